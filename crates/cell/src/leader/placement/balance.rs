@@ -21,6 +21,8 @@ use crate::{CellId, Stage, Time};
 
 /// With less work than this share of a thread, and less than a task a second, a cell has no load.
 const IDLE: f32 = 0.001;
+/// A resting cell keeps a load that has just surged, until the first cell has seen whether the world is to spread.
+const SURGE_LASTS: Duration = Duration::from_secs(2);
 /// A cell that has written this lately, and has load, may be handing some over.
 const GIVES_FOR: Duration = Duration::from_secs(1);
 
@@ -40,6 +42,7 @@ pub(crate) struct Balance {
     givers: usize,
     /// The share of the time for which the disk has been behind.
     short_of_disk: Rate,
+    surge_until: Time,
     round_at: Time,
 }
 
@@ -93,7 +96,11 @@ impl Balance {
         if now - self.round_at >= ROUND {
             self.round(cx, objects, peers, rng);
         }
+        if self.meter.is_surging() {
+            self.surge_until = now + SURGE_LASTS;
+        }
         match &mut self.gathering {
+            Some(gathering) if now < self.surge_until => gathering.pause(&mut self.groups),
             Some(gathering) => gathering.plan(now, peers, &self.meter, &mut self.groups, rng),
             None => self.shedding.shed(now, peers, &self.meter, &mut self.groups, rng),
         }
@@ -151,6 +158,7 @@ impl Balance {
             work: demand * meter.work.per_s,
             // What is spent on gathering is spent once.
             strain: (meter.strain() - meter.keeps.per_s * CROSSING.as_secs_f32() / 2.0).max(meter.work.per_s),
+            is_unsettled: demand > 1.01 || meter.keeps.per_s > (meter.tasks.per_s / 4.0).max(100.0),
             bulk: memory.min(1.0).max(2.0 * self.short_of_disk.per_s),
         }
     }

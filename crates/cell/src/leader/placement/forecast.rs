@@ -10,7 +10,7 @@ use crate::wire::mail::Report;
 /// What two leaders together spend on a task's loans. See journal/120-packing.md.
 pub(crate) const CROSSING: Duration = Duration::from_micros(100);
 /// Spreading must promise this many times the capacity of one cell. It also takes the other threads of every node.
-const WORTH_SPREADING: f32 = 1.5;
+const WORTH_SPREADING: f32 = 1.3;
 
 /// In threads.
 #[derive(Debug, Default)]
@@ -37,18 +37,24 @@ impl Forecast {
         Forecast { largest: (sum.largest / tasks_per_s.max(1.0)).min(1.0), ..sum }
     }
 
-    /// The share of the busiest cell's thread, memory or disk that would be in use.
-    pub fn strain(&self, cells: usize) -> f32 {
-        let share = 1.0 / cells as f32;
-        // A loan's cost falls on both of its ends.
-        let loans = self.crossings * (1.0 - share) * share.max(self.largest / 2.0);
-        (self.work * share.max(self.largest) + loans).max(self.bulk * share)
+    /// The share of each cell's thread, memory or disk that would be in use, if the load could be shared evenly.
+    pub fn mean_strain(&self, cells: usize) -> f32 {
+        self.threads(cells).max(self.bulk) / cells as f32
     }
 
-    /// The fewest cells that stay within `aim`, or else the number that comes closest.
+    /// That of the busiest cell.
+    pub fn strain(&self, cells: usize) -> f32 {
+        self.mean_strain(cells).max(self.largest * self.threads(cells))
+    }
+
+    fn threads(&self, cells: usize) -> f32 {
+        self.work + self.crossings * (1.0 - 1.0 / cells as f32)
+    }
+
+    /// The fewest cells that stay within `aim`, but for the one with the largest group. Or one, if more are no better.
     pub fn cells_for(&self, aim: f32, most: usize) -> usize {
-        let closest = || (1..=most).min_by(|&a, &b| self.strain(a).total_cmp(&self.strain(b))).unwrap_or(1);
-        (1..=most).find(|&cells| self.strain(cells) <= aim).unwrap_or_else(closest)
+        let enough = (1..most).find(|&cells| self.mean_strain(cells) <= aim).unwrap_or(most).max(1);
+        if self.strain(enough) < self.strain(1) { enough } else { 1 }
     }
 
     pub fn is_worth_spreading_to(&self, cells: usize) -> bool {
@@ -80,7 +86,12 @@ mod tests {
 
     #[test]
     fn cheap_tasks_between_any_two_objects_stay_in_a_full_cell_and_dear_ones_spread() {
-        assert_eq!([10.0, 200.0].map(|cost_us| cells(cost_us, 1.0, 0.0)), [1, 12]);
+        assert_eq!([8.0, 200.0].map(|cost_us| cells(cost_us, 1.0, 0.0)), [1, 12]);
+    }
+
+    #[test]
+    fn the_others_get_cells_enough_though_one_object_overloads_its_own() {
+        assert_eq!(cells(30.0, 0.4, 0.25), 12);
     }
 
     #[test]

@@ -39,6 +39,11 @@ impl Gathering {
         left.is_some()
     }
 
+    pub fn pause(&mut self, groups: &mut Groups) {
+        (self.departures, self.credit) = (Some(0), 0.0);
+        groups.call_off();
+    }
+
     /// Call it each round in which the cell has any load.
     pub fn ask(&mut self, now: Time, working: &[CellId], peers: &mut Peers, rng: &mut impl Rng) {
         if self.asked.is_some() {

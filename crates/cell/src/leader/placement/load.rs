@@ -6,6 +6,8 @@ use crate::Time;
 
 /// A task that costs its thread more than this counts as several, when cells compare their loads.
 const ORDINARY_TASK: Duration = Duration::from_micros(50);
+/// With less of a thread than this, a load is no surge, however new.
+const SURGE: f32 = 0.15;
 
 #[derive(Debug, Default)]
 pub(crate) struct LoadMeter {
@@ -70,6 +72,11 @@ impl LoadMeter {
     /// The share of its time that the thread is in use.
     pub fn strain(&self) -> f32 {
         self.awake.per_s.max(self.work.per_s)
+    }
+
+    /// Whether the thread has suddenly got much to do.
+    pub fn is_surging(&self) -> bool {
+        self.awake_just_now > SURGE.max(2.0 * self.awake.per_s)
     }
 
     pub fn update(&mut self, now: Time) {

@@ -22,6 +22,8 @@ const FULL: f32 = 1.4;
 /// A thread that is this busy hides how much more is wanted of it, so its load is taken for some times as much.
 const SATURATED: f32 = 0.95;
 const HIDDEN_DEMAND: f32 = 4.0;
+/// A resting cell whose thread is this busy carries a part of the load.
+const LOADED: f32 = 0.1;
 /// Cells must be full for this long, since a backlog soon passes. A load of twice what they can take is not waited for.
 const SPREAD_AFTER: Duration = Duration::from_millis(800);
 /// Fewer cells must have been enough for this long. It doubles whenever gathering is soon undone.
@@ -50,11 +52,15 @@ struct Judge {
     doublings: u32,
 }
 
-/// The strains of the cells that work.
+/// What the reports show beside the forecast.
 #[derive(Clone, Copy, Debug, Default)]
 struct Measured {
+    /// The strain of the cells that work.
     mean: f32,
-    most: f32,
+    /// No cell is full or unsettled.
+    is_calm: bool,
+    /// How many cells it takes to include every one that carries a part of the load.
+    loaded: usize,
 }
 
 impl Packing {
@@ -108,9 +114,12 @@ impl Packing {
         self.reports.extend(report.map(|report| (here, (now, report))));
         let forecast = Forecast::of(self.reports.values().map(|(_, report)| report));
         let working = self.reports.iter().filter(|(cell, _)| self.works(**cell));
-        let strains = working.map(|(_, (_, report))| report.strain);
-        let measured =
-            Measured { mean: strains.clone().sum::<f32>() / cells as f32, most: strains.fold(0.0, f32::max) };
+        let mean = working.map(|(_, (_, report))| report.strain).sum::<f32>() / cells as f32;
+        let is_calm = self.reports.values().all(|(_, it)| it.strain < FULL * aim && !it.is_unsettled);
+        let last_loaded =
+            self.reports.iter().rfind(|(_, (_, it))| it.strain >= LOADED).map(|(&cell, _)| cell);
+        let loaded = self.candidates(&cx.layout).take_while(|&cell| Some(cell) <= last_loaded).count();
+        let measured = Measured { mean, is_calm, loaded };
         let most = self.candidates(&cx.layout).count();
         tracing::trace!(?forecast, ?measured);
         if let Some(wanted) = self.judge.review(now, aim, &forecast, measured, (cells, most)) {
@@ -143,7 +152,7 @@ impl Judge {
         measured: Measured,
         (cells, most): (usize, usize),
     ) -> Option<usize> {
-        let expected = forecast.strain(cells);
+        let expected = forecast.mean_strain(cells);
         let is_full = expected.max(measured.mean) > FULL * aim;
         let hidden = if measured.mean > SATURATED { HIDDEN_DEMAND } else { 1.0 };
         let error = if is_full { hidden * (measured.mean / expected).max(1.0) } else { 1.0 };
@@ -151,22 +160,27 @@ impl Judge {
 
         let spreads = wanted > cells && is_full && forecast.is_worth_spreading_to(wanted);
         let has_lasted = lasted(&mut self.full_since, now, spreads) >= Some(SPREAD_AFTER);
-        // Gathering costs time, which a full cell lacks, unless it is full for being one of many.
-        let may_gather = measured.most < FULL * aim || forecast.strain(wanted) < expected;
+        // Gathering costs time, which full cells lack, unless they are full only for being many.
+        let is_cure = wanted == 1 && forecast.strain(1) < (FULL * aim).min(forecast.strain(cells));
+        // Among two cells or more most loans remain, so a few cells fewer would save little.
+        let is_gain = wanted < cells && (wanted == 1 || 3 * wanted <= cells);
         let patience = (GATHER_AFTER.0 * (1 << self.doublings)).min(GATHER_AFTER.1);
         let gathers =
-            lasted(&mut self.roomy_since, now, 3 * wanted <= 2 * cells && may_gather) >= Some(patience);
-        if has_lasted || spreads && expected > 2.0 * FULL * aim {
+            lasted(&mut self.roomy_since, now, is_gain && (measured.is_calm || is_cure)) >= Some(patience);
+        let wanted = if has_lasted || spreads && expected > 2.0 * FULL * aim {
             match self.gathered_at.take() {
                 Some(at) if now - at < SOON => self.doublings = (self.doublings + 1).min(8),
                 Some(_) => self.doublings = 0,
                 None => {}
             }
+            // Load that is spread already, as in a cold start, is not moved until things are calm.
+            wanted.max(measured.loaded)
         } else if gathers {
             self.gathered_at = Some(now);
+            wanted
         } else {
             return None;
-        }
+        };
         (self.full_since, self.roomy_since) = (None, None);
         Some(wanted)
     }
@@ -189,7 +203,15 @@ mod tests {
             for _ in 0..rounds {
                 now = now + ROUND;
                 let forecast = Forecast::of([Report { work, ..Report::default() }].iter());
-                cells = judge.review(now, 0.6, &forecast, Measured::default(), (cells, 12)).unwrap_or(cells);
+                cells = judge
+                    .review(
+                        now,
+                        0.6,
+                        &forecast,
+                        Measured { is_calm: true, ..Measured::default() },
+                        (cells, 12),
+                    )
+                    .unwrap_or(cells);
             }
             cells
         })
