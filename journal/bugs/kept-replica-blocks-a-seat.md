@@ -1,6 +1,6 @@
 # kept-replica-blocks-a-seat: after `recover`, an honest replica that was kept in doubt needs an operator
 
-Fixed, but for a replica that has missed two recoveries, which is [open](#what-is-left). Nothing is lost, and no answer is wrong. It is the price of [erased-without-proof](erased-without-proof.md) and [recover-erases-by-position](recover-erases-by-position.md).
+Fixed. Nothing was lost, and no answer was wrong. It was the price of [erased-without-proof](erased-without-proof.md) and [recover-erases-by-position](recover-erases-by-position.md).
 
 ## How it showed
 
@@ -36,16 +36,21 @@ It is safe for the cell because the replica had stopped for good, and had no vot
 A copy of the replica, until an operator deletes it. One more small packet in each tick while it is in the way. The wire is the same.
 A branch that cannot be recognised is now reported by a warning and a counter, where the node used to be not ready.
 
-## What is left
+## Two recoveries
 
-A cell compares only logs of the era before its own. So a replica that has missed two recoveries gets no answer, and blocks its seat as before.
-To make way without an answer would also dissolve the side that an operator may want to keep, into copies of one cell each. That was not built.
+An era's origin recorded where the survivors' log had ended, and so said nothing of any era but the one before. A replica that had missed two recoveries got no answer, and blocked its seat as before.
 
-The node is not ready, and `status` says why. [Start it with an empty folder](../../docs/operations.md#data-that-is-kept-in-doubt).
+That looked rare, and was left. But **one** `recover` can begin two eras. In seed 6034644965 of 4caf4877, the tool died once the cell had been founded again, and the survivor rebooted at once. The second run began another era.
+A replica that had been dismissed earlier, and kept its data, was then given a seat, and the cell stayed on two voters.
+
+The cell's own log knows where each of its eras ended, since the first mark of each term is kept (`replication/marks.rs`). So `Marks::had_reached` now answers for any era, and the origin no longer records an end.
+For the era before, that is the same answer as it was. The comparison of digests that follows is unchanged.
+
+An era is forgotten after 16,384 later terms, if the marks are full. Such a replica stops and keeps its data, as one does whose commits the cell lacks.
 
 ## Attempts to break it
 
-The change was read, and no fault was found. The copy itself [was tried on real nodes](snapshot-without-proof.md#attempts-to-break-it), but making way has run only in the simulator.
+The first change was read, and no fault was found. The copy itself [was tried on real nodes](snapshot-without-proof.md#attempts-to-break-it), but making way has run only in the simulator.
 
 ## Tests
 
@@ -53,4 +58,9 @@ In `sim/tests/scenarios/dormant.rs`:
 
 - `a_cell_that_was_recovered_without_it_needs_no_operator_after_a_reboot` was an expected failure, and passes unchanged. So do the two seeds and 8272611444, each with one copy.
 - `after_a_recovery_without_it_it_takes_a_seat_and_its_data_is_preserved` replaces a test which demanded the stall.
-- **Expected to fail:** `known_bug_a_kept_replica_takes_a_seat_though_it_has_missed_two_recoveries`.
+- `it_takes_a_seat_though_it_has_missed_two_recoveries` was the expected failure, and now also demands the vote. `it_takes_a_seat_though_recover_was_interrupted_and_its_survivor_has_rebooted` stages seed 6034644965, and failed first.
+
+In `unasked.rs`:
+
+- `a_disk_from_before_two_recoveries_that_has_nothing_of_its_own_joins_by_itself` replaces a test which demanded the stall.
+- `a_replica_with_the_last_copy_of_a_commit_keeps_it_though_it_has_missed_two_recoveries` shows that such a replica is still not erased.

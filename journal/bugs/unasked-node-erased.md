@@ -61,7 +61,7 @@ By reading, `check_recovery_knew_of` stops an honest node only if its map names 
   An origin now covers an empty log (`so_does_a_learner_that_was_still_blank_at_a_second_recovery`).
 - **Joining two maps gave a retired cell the era of the history in which it still lived.** By reading, that history's replicas were then erased. It now keeps the era in which it was retired (`a_retired_cell_keeps_the_era_in_which_it_was_retired`).
 
-An honest disk from before two recoveries stops too, unless the second named its node. Its cell goes on, and is whole again once that folder is emptied (`a_disk_from_before_two_recoveries_waits_for_an_operator_to_empty_it`).
+An honest disk from before two recoveries stopped too, unless the second named its node. That is [fixed](kept-replica-blocks-a-seat.md#two-recoveries).
 
 The rest was only read:
 

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Position};
+use crate::NodeId;
 
 /// The low bits of a term, which count elections.
 const TERM_BITS: u32 = 24;
@@ -22,11 +22,8 @@ const MARK_BITS: u32 = 11;
 /// This mark says that the id is too large for one, and comes before it. That rounds the era up to six days.
 const LONG_MARK: u64 = (1 << MARK_BITS) - 1;
 
-/// What else [`Origin::after`] holds: a node's id, a term's era, and the rest of that term above an index.
+/// What else [`Origin::after`] holds: a node's id. Format 6 had yet higher numbers there, which mean nothing now.
 const LOST_NODE: u64 = 1 << 61;
-const FLOOR_ERA: u64 = 1 << 62;
-const FLOOR_PLACE: u64 = 1 << 63;
-const INDEX_BITS: u32 = 63 - TERM_BITS;
 
 /// 0 for a cell that has never lost its majority for good.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -57,8 +54,8 @@ impl Era {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     pub era: Era,
-    /// The eras that the map or a survivor knew of. The format has no fields for the nodes that were given up, or for
-    /// the end of the survivors' log, so those are here too, as numbers that no era can have.
+    /// The eras that the map or a survivor knew of. The format has no field for the nodes that were given up, so those
+    /// are here too, as numbers that no era can have.
     pub after: BTreeSet<Era>,
     /// By the machine on which `recover` ran.
     pub at: Option<Uptime>,
@@ -77,24 +74,8 @@ impl Origin {
         self.after.extend(nodes.iter().map(|node| Era(LOST_NODE | u64::from(node.0))));
     }
 
-    /// The survivors' best log ends here.
-    pub(crate) fn begin_at(&mut self, Position { term, index }: Position) {
-        let place = (term % (1 << TERM_BITS)) << INDEX_BITS | index.min((1 << INDEX_BITS) - 1);
-        self.after.extend([Era(FLOOR_ERA | Era::of(term).0), Era(FLOOR_PLACE | place)]);
-    }
-
     pub(crate) fn has_given_up(&self, node: NodeId) -> bool {
         self.after.contains(&Era(LOST_NODE | u64::from(node.0)))
-    }
-
-    /// Whether a log that ends here is no further on than the survivors' was, by the rule of Raft's elections.
-    pub(crate) fn covers(&self, last: Position) -> bool {
-        let (era, place) =
-            (Era::of(last.term), self.after.last().and_then(|it| it.0.checked_sub(FLOOR_PLACE)));
-        let floor =
-            |it: u64| Position { term: era.first_term() + (it >> INDEX_BITS), index: it % (1 << INDEX_BITS) };
-        let is_of_their_era = self.after.contains(&Era(FLOOR_ERA | era.0));
-        last.index == 0 || is_of_their_era && place.is_some_and(|it| last <= floor(it))
     }
 
     pub(crate) fn earlier_eras(&self) -> impl Iterator<Item = Era> {
@@ -129,16 +110,10 @@ mod tests {
     }
 
     #[test]
-    fn an_origin_covers_only_logs_of_its_survivors_era_that_are_no_further_on() {
+    fn an_origin_tells_the_nodes_that_were_given_up_from_the_eras_before_it() {
         for era in [Era(0), Era(7), Era::of(u64::MAX)] {
-            let at = |elections, index| Position { term: era.first_term() + elections, index };
             let mut origin = Origin { after: [era].into(), ..Origin::default() };
             origin.give_up(&[NodeId(2)]);
-            assert!(!origin.covers(at(1, 1)));
-            origin.begin_at(at(3, 10));
-            let covered = [at(3, 10), at(2, u64::MAX), at(3, 11), at(4, 1)].map(|it| origin.covers(it));
-            assert_eq!(covered, [true, true, false, false]);
-            assert!(!origin.covers(Position { term: Era(5).first_term(), index: 1 }));
             assert!(origin.has_given_up(NodeId(2)) && !origin.has_given_up(NodeId(7)));
             assert_eq!(Vec::from_iter(origin.earlier_eras()), [era]);
         }

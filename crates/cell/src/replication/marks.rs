@@ -19,9 +19,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::log::{Log, Position, decode_snapshot, proposer};
-use crate::NodeId;
 use crate::disk::Checkpoint;
 use crate::planted::{self, Bug};
+use crate::{Era, NodeId};
 
 /// So many marks are kept, of the entries that follow the last that an absent voter has acknowledged.
 const KEPT_FOR_EACH: u64 = 1 << 14;
@@ -215,6 +215,18 @@ impl Marks {
         self.at(index).or_else(|| self.around(index)?.0)
     }
 
+    /// Whether this log has left the era of `last`, and had got at least that far in it, by the rule of Raft's elections.
+    pub fn had_reached(&self, last: Position) -> bool {
+        let era = Era::of(last.term);
+        let [kept, log] = [&self.kept, &self.log].map(|marks| {
+            let next = marks.partition_point(|it| Era::of(it.at.term) <= era);
+            (next.checked_sub(1).map(|it| marks[it].at), marks.get(next).map(|it| it.at))
+        });
+        // The first mark of each term is kept, so these are of the era's last term, and of the first entry after it.
+        let (Some(within), Some(after)) = (kept.0.max(log.0), kept.1.or(log.1)) else { return false };
+        Era::of(within.term) == era && last < Position { term: within.term, index: after.index }
+    }
+
     /// The nearest marks on either side of an entry that has been dropped.
     fn around(&self, index: u64) -> Option<(Option<Mark>, Mark)> {
         let base = self.log.front().filter(|it| index < it.at.index)?;
@@ -324,6 +336,22 @@ mod tests {
         let mut next = Marks { log: (index..index + 100_000).map(mark).collect(), ..Marks::default() };
         next.inherit(&Checkpoint::new(index, 1, "books".into(), &marks.save(index, acknowledged), index));
         next
+    }
+
+    #[test]
+    fn a_log_knows_how_far_it_got_in_each_era_that_it_has_left_though_those_entries_are_gone() {
+        let at = |era, elections, index| Position { term: Era(era).first_term() + elections, index };
+        let ends = [at(0, 1, 4), at(0, 3, 10), at(7, 1, 20), at(9, 1, 30)];
+        let term = |index| ends.iter().find(|end| index <= end.index).unwrap().term;
+        let log = (0..=30).map(|index| Mark { at: Position { term: term(index), index }, digest: 0 });
+        for base in [0, 8, 11, 15, 30] {
+            let mut marks = Marks { log: log.clone().collect(), ..Marks::default() };
+            marks.keep(base, &[30]);
+            marks.log.drain(..base as usize);
+            assert!([at(0, 3, 10), at(0, 2, u64::MAX), at(7, 1, 20)].iter().all(|&it| marks.had_reached(it)));
+            let beyond = [at(0, 3, 11), at(0, 4, 1), at(5, 1, 1), at(7, 1, 21), at(9, 1, 25)];
+            assert!(!beyond.iter().any(|&it| marks.had_reached(it)));
+        }
     }
 
     #[test]

@@ -167,7 +167,7 @@ impl Replication {
             self.rival.get_or_insert(from);
         } else if is_ours || is_outlived && may_go {
             self.group.outbox.push((from, Message::GivenUp(era)));
-        } else if let Some(last) = last.filter(|&it| is_outlived && origin.covers(it)) {
+        } else if let Some(last) = last.filter(|&it| is_outlived && self.group.marks.had_reached(it)) {
             // Old disks may have elected a leader of their own before `recover` ran, so the two logs must be compared.
             self.send_sample(from, last.index, true);
         }

@@ -96,10 +96,8 @@ fn a_cell_that_was_recovered_without_it_needs_no_operator_after_a_reboot() {
     });
 }
 
-/// A known bug: `journal/bugs/kept-replica-blocks-a-seat.md`. A cell compares only the logs of the era before its own.
 #[test]
-#[should_panic(expected = "a replica that was kept in doubt blocks its seat")]
-fn known_bug_a_kept_replica_takes_a_seat_though_it_has_missed_two_recoveries() {
+fn it_takes_a_seat_though_it_has_missed_two_recoveries() {
     with_a_dormant_replica(|stage, [first, second, third]| {
         let lose_two = [second, third].map(|it| Fault::Damage(it, Damage::Empty));
         stage.apply(Fault::Crash(first));
@@ -111,11 +109,34 @@ fn known_bug_a_kept_replica_takes_a_seat_though_it_has_missed_two_recoveries() {
         assert!(stage.recovers_in_place(vec![second, third]));
         all(stage, [first, second].map(Fault::Start));
         stage.until("a seat", |world| world.cluster.layout().replicas(A).contains(&first));
-        stage.run_for(20 * SECOND);
-        let trouble = status(stage, first, A).and_then(|it| it.trouble).unwrap_or_default();
-        assert!(!trouble.contains("keeps its data"), "a replica that was kept in doubt blocks its seat");
+        must_fill_its_seat(stage, first);
         stage.apply(Fault::Start(third));
     });
+}
+
+/// etcd hears nothing of the first run, so no muster can go on from it. The second run of `recover` begins another era, so the replica has missed two.
+#[test]
+fn it_takes_a_seat_though_recover_was_interrupted_and_its_survivor_has_rebooted() {
+    with_a_dormant_replica(|stage, [first, second, third]| {
+        all(stage, [second, third].map(|it| Fault::Damage(it, Damage::Empty)));
+        stage.apply(Fault::EtcdDown(true));
+        stage.leave_held(A, vec![second, third]);
+        stage.run_for(100 * MS);
+        reboot(stage, N4);
+        stage.apply(Fault::EtcdDown(false));
+        recover_and_seat(stage, [first, second, third]);
+        must_fill_its_seat(stage, first);
+        stage.apply(Fault::Start(third));
+    });
+}
+
+fn must_fill_its_seat(stage: &mut Stage, node: NodeId) {
+    stage.run_for(20 * SECOND);
+    let it = status(stage, node, A);
+    assert!(
+        it.as_ref().is_some_and(|it| it.is_counted),
+        "a replica that was kept in doubt blocks its seat: {it:?}"
+    );
 }
 
 fn recover_and_seat(stage: &mut Stage, [first, second, third]: [NodeId; 3]) {

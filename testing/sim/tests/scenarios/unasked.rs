@@ -78,6 +78,15 @@ fn so_it_does_though_an_earlier_recovery_is_known_to_have_come_first() {
 }
 
 #[test]
+fn a_replica_with_the_last_copy_of_a_commit_keeps_it_though_it_has_missed_two_recoveries() {
+    let stage = &mut forget_the_newcomers(five_nodes());
+    let kept = stage.cluster.log_on_disk(N4, A);
+    (0..2).for_each(|_| lose_two_disks(stage));
+    must_keep_its_data(stage);
+    assert!(stage.cluster.log_on_disk(N4, A) == kept);
+}
+
+#[test]
 fn so_does_the_true_disk_of_a_node_that_has_survived_with_an_old_copy() {
     let stage = &mut Stage::new(Setup::quiet(0, 5, 5));
     let (player, x) = (stage.add_player(Some(N1)), &stage.list_in(A, "x"));
@@ -183,15 +192,12 @@ fn is_stopped(trouble: Option<String>) -> bool {
     trouble.is_some_and(|it| it.contains("keeps its data"))
 }
 
-/// An origin knows only where the log of the era before it ended.
 #[test]
-fn a_disk_from_before_two_recoveries_waits_for_an_operator_to_empty_it() {
+fn a_disk_from_before_two_recoveries_that_has_nothing_of_its_own_joins_by_itself() {
     let stage = &mut Stage::new(with_a_spare(0));
     stage.apply(Fault::BackUp(N1));
     (0..2).for_each(|_| lose_two_disks(stage));
     all(stage, [Fault::Damage(N1, Damage::OldCopy), Fault::Start(N1)]);
     must_go_on(stage, A, N2);
-    assert!(status(stage, N1, A).is_some_and(|it| is_stopped(it.trouble)));
-    all(stage, [Fault::Damage(N1, Damage::Empty), Fault::Start(N1)]);
     stage.finish();
 }
