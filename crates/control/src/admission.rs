@@ -5,13 +5,14 @@
 use serde::{Deserialize, Serialize};
 
 use crate::versions::Unknown;
-use crate::{ClusterMap, Profile};
+use crate::{ClusterMap, EtcdLogin, Profile};
 
-/// What a node has from its files of certificates, as of now.
+/// What a node has from its files of certificates and secrets, as of now.
 #[derive(Clone, Debug)]
 pub struct Credentials {
     /// For talking to etcd.
     pub http: reqwest::Client,
+    pub login: Option<EtcdLogin>,
     /// An error once the node's certificate has expired.
     pub trust: Result<Trust, String>,
 }

@@ -70,6 +70,11 @@ pub enum ControlError {
     EtcdAddress(String),
 
     #[error(
+        "an address of --etcd has a user's name in it. Put NAME:PASSWORD in a file, and pass --etcd-login-file"
+    )]
+    EtcdPassword,
+
+    #[error(
         "{0:?} is neither a folder with a cluster.json nor a list of addresses. Give the folder of \
          `cluster up` or `dev`, or addresses like ws://host:7001/play,http://host:7002"
     )]

@@ -27,6 +27,7 @@ pub use admission::{Credentials, Trust};
 pub use control::{Backend, Control, Owner, Settings};
 pub use descent::{Ancestry, Birth};
 pub use error::{ControlError, DrainError};
+pub use etcd::login::EtcdLogin;
 pub use etcd_term::EtcdTerm;
 pub use founding::order_world;
 pub use map::{ClusterId, ClusterMap, Member, Profile};

@@ -180,6 +180,9 @@ pub struct NodeConfig {
     /// Its private key [default: --node-key-file]
     #[arg(long, env = "UNZONED_ETCD_KEY_FILE", value_name = "FILE", help_heading = SECURITY)]
     pub etcd_key_file: Option<PathBuf>,
+    /// Has one line, NAME:PASSWORD, for an etcd that has users
+    #[arg(long, env = "UNZONED_ETCD_LOGIN_FILE", value_name = "FILE", help_heading = SECURITY)]
+    pub etcd_login_file: Option<PathBuf>,
     /// Let these go beyond loopback without TLS or tokens, as behind a proxy that adds them
     #[arg(long, env = "UNZONED_INSECURE_PORTS", value_delimiter = ',', value_name = "PORTS", help_heading = SECURITY)]
     pub insecure_ports: Vec<Port>,

@@ -8,18 +8,21 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use reqwest::header::{AUTHORIZATION, HeaderValue};
 use reqwest::{StatusCode, Url};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 
+use super::login::{self, Token};
 use super::packing;
 use crate::{ControlError, Credentials, EtcdTerm};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// A watch on a member that is cut off from the others stays silent, so none is trusted for longer.
 const LONGEST_WATCH: Duration = Duration::from_secs(30);
+const REFUSED_WATCH_PAUSE: Duration = Duration::from_millis(100);
 
 /// Something that may be better next time.
 #[derive(Debug, thiserror::Error)]
@@ -40,6 +43,19 @@ impl From<reqwest::Error> for Hiccup {
             ""
         };
         Hiccup(text + advice)
+    }
+}
+
+/// etcd has answered, with an error.
+struct Refusal {
+    url: Url,
+    status: StatusCode,
+    text: String,
+}
+
+impl From<Refusal> for Hiccup {
+    fn from(Refusal { url, status, text }: Refusal) -> Hiccup {
+        Hiccup(format!("{url} answered {status}: {:.200}{}", text.trim(), login::advice(&text)))
     }
 }
 
@@ -83,6 +99,8 @@ pub(super) struct Client {
     credentials: Option<watch::Receiver<Credentials>>,
     endpoints: Vec<Url>,
     turn: AtomicUsize,
+    /// Locked during a login, which costs etcd a tenth of a second. So calls that are refused together make one.
+    token: Mutex<Token>,
 }
 
 impl Client {
@@ -90,6 +108,9 @@ impl Client {
         endpoints: &[String],
         credentials: Option<watch::Receiver<Credentials>>,
     ) -> Result<Client, ControlError> {
+        if endpoints.iter().any(|text| text.contains('@')) {
+            return Err(ControlError::EtcdPassword);
+        }
         let parse = |text: &String| {
             let url = Url::parse(&if text.contains("://") { text.clone() } else { format!("http://{text}") });
             url.ok()
@@ -101,7 +122,7 @@ impl Client {
             return Err(ControlError::EtcdAddress(String::new()));
         }
         let plain = reqwest::Client::builder().no_proxy().build().expect("plain HTTP needs nothing set up");
-        Ok(Client { plain, credentials, endpoints, turn: AtomicUsize::new(0) })
+        Ok(Client { plain, credentials, endpoints, turn: AtomicUsize::new(0), token: Mutex::default() })
     }
 
     /// Sends later calls to the next of the endpoints.
@@ -167,11 +188,10 @@ impl Client {
 
     /// `None` if this user is not allowed to ask.
     pub async fn status(&self) -> Result<Option<Status>, Hiccup> {
-        let response = self.send("maintenance/status", json!({})).await?;
-        if response.status() == StatusCode::FORBIDDEN {
-            return Ok(None);
-        }
-        let status = reply(response).await?;
+        let status = match self.ask("maintenance/status", &json!({})).await? {
+            Err(Refusal { status: StatusCode::FORBIDDEN, .. }) => return Ok(None),
+            answer => answer?,
+        };
         let mut errors = status["errors"].as_array().into_iter().flatten().filter_map(Value::as_str);
         Ok(Some(Status {
             revision: Revision(number(&status["header"]["revision"])),
@@ -195,12 +215,19 @@ impl Client {
         let mut request = range(key);
         request["start_revision"] = json!(seen.0 + 1);
         let watch = async {
-            let mut stream = self.post("watch", json!({"create_request": request})).send().await?;
+            let token = self.token.lock().await.clone();
+            let mut stream = self.post("watch", &json!({"create_request": request}), &token).send().await?;
             // The first line says that the watch has begun. Whatever follows is news.
             let mut received = Vec::new();
             while !received.trim_ascii_end().contains(&b'\n') {
                 let chunk = stream.chunk().await?.ok_or_else(|| Hiccup("etcd ended a watch".into()))?;
                 received.extend(chunk);
+                // A watch that is refused, as for an old token, is left open. The read that follows logs in again.
+                if serde_json::from_slice::<Value>(&received).is_ok_and(|it| it["result"]["canceled"] == true)
+                {
+                    tokio::time::sleep(REFUSED_WATCH_PAUSE).await;
+                    break;
+                }
             }
             Ok(())
         };
@@ -208,28 +235,55 @@ impl Client {
     }
 
     async fn call(&self, method: &str, request: Value) -> Result<Value, Hiccup> {
-        reply(self.send(method, request).await?).await
+        match self.ask(method, &request).await? {
+            // Or each node that was reading during an election would take a new lease, and fetch the map again.
+            Err(refusal) if method == "kv/range" && refusal.text.contains("leader changed") => {
+                Ok(self.ask(method, &request).await??)
+            }
+            answer => Ok(answer?),
+        }
     }
 
-    async fn send(&self, method: &str, request: Value) -> Result<reqwest::Response, Hiccup> {
-        Ok(self.post(method, request).timeout(CALL_TIMEOUT).send().await?)
+    /// Logs in if etcd asks for that. A call that is refused for its token has had no effect, so it can be sent again.
+    async fn ask(&self, method: &str, request: &Value) -> Result<Result<Value, Refusal>, Hiccup> {
+        let used = self.token.lock().await.clone();
+        let answer = self.send(method, request, &used).await?;
+        let is_wanted = answer.as_ref().is_err_and(|it| login::asks_for_a_token(&it.text));
+        let login = self.credentials.as_ref().filter(|_| is_wanted).and_then(|it| it.borrow().login.clone());
+        let Some(login) = login else { return Ok(answer) };
+        let mut token = self.token.lock().await;
+        if *token == used {
+            let granted = self.send("auth/authenticate", &json!(login), &None).await??;
+            *token = granted["token"].as_str().and_then(|text| HeaderValue::from_str(text).ok());
+        }
+        let renewed = token.clone();
+        drop(token);
+        self.send(method, request, &renewed).await
     }
 
-    fn post(&self, method: &str, request: Value) -> reqwest::RequestBuilder {
+    async fn send(
+        &self,
+        method: &str,
+        request: &Value,
+        token: &Token,
+    ) -> Result<Result<Value, Refusal>, Hiccup> {
+        let response = self.post(method, request, token).timeout(CALL_TIMEOUT).send().await?;
+        if !response.status().is_success() {
+            let (url, status) = (response.url().clone(), response.status());
+            return Ok(Err(Refusal { url, status, text: response.text().await? }));
+        }
+        Ok(Ok(response.json().await?))
+    }
+
+    fn post(&self, method: &str, request: &Value, token: &Token) -> reqwest::RequestBuilder {
         let mut url = self.endpoints[self.turn.load(Relaxed) % self.endpoints.len()].clone();
         url.set_path(&format!("/v3/{method}"));
         let http =
             self.credentials.as_ref().map_or_else(|| self.plain.clone(), |it| it.borrow().http.clone());
-        http.post(url).json(&request)
+        http.post(url)
+            .headers(token.iter().map(|token| (AUTHORIZATION, token.clone())).collect())
+            .json(request)
     }
-}
-
-async fn reply(response: reqwest::Response) -> Result<Value, Hiccup> {
-    if !response.status().is_success() {
-        let (url, status) = (response.url().clone(), response.status());
-        return Err(Hiccup(format!("{url} answered {status}: {:.200}", response.text().await?.trim())));
-    }
-    Ok(response.json().await?)
 }
 
 fn range(key: &str) -> Value {

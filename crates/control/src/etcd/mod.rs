@@ -15,6 +15,7 @@ pub(crate) mod client;
 mod doorstep;
 mod draining;
 mod history;
+pub(crate) mod login;
 pub(crate) mod milestones;
 mod mirror;
 mod packing;

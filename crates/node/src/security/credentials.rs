@@ -7,7 +7,7 @@ use anyhow::Context;
 use tokio::sync::watch;
 use tokio_rustls::rustls::pki_types::UnixTime;
 use tracing::{error, warn};
-use unzoned_control::{Credentials, Trust};
+use unzoned_control::{Credentials, EtcdLogin, Trust};
 
 use super::{Certificate, Renewed, Texts, tls};
 use crate::NodeConfig;
@@ -16,21 +16,28 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const WARN_EVERY_S: u64 = 3600;
 const WARN_AHEAD_S: u64 = 7 * 24 * 3600;
 
-/// `None` if the node has no use for TLS here. Must be called within a runtime.
+/// `None` if the node has no use for TLS or a login here. Must be called within a runtime.
 pub fn follow(
     config: &NodeConfig,
     certificate: Option<Renewed<Certificate>>,
 ) -> anyhow::Result<Option<watch::Receiver<Credentials>>> {
     let etcd = etcd(config)?;
-    if etcd.is_none() && certificate.is_none() {
+    let login = Renewed::start([config.etcd_login_file.clone()], |[text]| {
+        text.unwrap_or_default().parse::<EtcdLogin>().map_err(anyhow::Error::msg)
+    })?;
+    if etcd.is_none() && certificate.is_none() && login.is_none() {
         return Ok(None);
     }
     let etcd = etcd.unwrap_or(Renewed::fixed(reqwest::Client::builder().no_proxy().build()?));
     let certificate = move || certificate.as_ref().map(Renewed::get);
     let trust = |certificate: Option<&Certificate>| certificate.map_or(Ok(Trust::default()), |it| it.trust());
+    let login = move || login.as_ref().map(|it| EtcdLogin::clone(&it.get()));
     let mut http = etcd.get();
-    let (renew, current) =
-        watch::channel(Credentials { http: (*http).clone(), trust: trust(certificate().as_deref()) });
+    let (renew, current) = watch::channel(Credentials {
+        http: (*http).clone(),
+        login: login(),
+        trust: trust(certificate().as_deref()),
+    });
     tokio::spawn(async move {
         let mut warned_s = 0;
         loop {
@@ -41,10 +48,13 @@ pub fn follow(
                 warned_s = now_s;
             }
             let trust = trust(certificate.as_deref());
-            if trust != renew.borrow().trust || !Arc::ptr_eq(&http, &etcd.get()) {
+            if trust != renew.borrow().trust
+                || login() != renew.borrow().login
+                || !Arc::ptr_eq(&http, &etcd.get())
+            {
                 trust.as_ref().err().into_iter().for_each(|why| error!("no new link can be made: {why}"));
                 http = etcd.get();
-                renew.send_replace(Credentials { http: (*http).clone(), trust });
+                renew.send_replace(Credentials { http: (*http).clone(), login: login(), trust });
             }
             tokio::time::sleep(LOOK_EVERY).await;
         }

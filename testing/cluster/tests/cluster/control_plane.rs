@@ -691,6 +691,29 @@ async fn a_second_node_with_a_live_ones_name_is_refused() {
 }
 
 #[tokio::test]
+async fn a_node_joins_an_etcd_that_has_users_once_its_login_file_is_put_right() {
+    let cluster = cluster(&["--nodes", "1"]).await;
+    for (method, request) in [
+        ("user/add", json!({"name": "root", "password": "right"})),
+        ("role/add", json!({"name": "root"})),
+        ("user/grant", json!({"user": "root", "role": "root"})),
+        ("enable", json!({})),
+    ] {
+        ask_etcd(&cluster, &format!("auth/{method}"), request).await.expect(method);
+    }
+    let file = cluster.dir().join("login");
+    let node = || another_node(&cluster, "new").args(&["--etcd-login-file", file.to_str().unwrap()]);
+    fs::write(&file, "only a password").unwrap();
+    node().fails_saying(&["login", "NAME:PASSWORD"]).await;
+
+    fs::write(&file, "root:wrong").unwrap();
+    let _node = node().start(&cluster.log("new"));
+    cluster.until_logged("new", "see --etcd-login-file").await;
+    fs::write(&file, "\u{feff}# For etcd\r\nroot:right\r\n").unwrap();
+    cluster.until_logged("new", "registered in etcd").await;
+}
+
+#[tokio::test]
 async fn a_full_etcd_counts_as_unreachable_until_its_alarm_is_cleared() {
     let cluster = cluster(&["--nodes", "1"]).await;
     let is_reachable = async || {

@@ -1,5 +1,6 @@
 //! The control plane of nodes without cells, on a real etcd.
 
+mod logins;
 mod proxy;
 mod restores;
 mod server;
@@ -7,11 +8,12 @@ mod server;
 use std::time::Duration;
 
 use tempfile::TempDir;
+use tokio::sync::watch;
 use unzoned_cell::{CellId, NodeId, Stage, Wish};
 
 use self::server::{MAP, Server};
 use super::history::{self, Limits};
-use crate::{Backend, ClusterId, ClusterMap, Control, Policy, Profile, Settings};
+use crate::{Backend, ClusterId, ClusterMap, Control, Credentials, Policy, Profile, Settings};
 
 const CELL: CellId = CellId(0);
 const STRUCK: NodeId = NodeId(3);
@@ -50,17 +52,22 @@ struct Node {
 impl Node {
     /// It has seen no map.
     async fn join(url: &str, number: u16) -> Node {
-        Node::join_from(tempfile::tempdir().unwrap(), url, number).await
+        Node::join_with(tempfile::tempdir().unwrap(), url, number, None).await
     }
 
-    async fn join_from(dir: TempDir, url: &str, number: u16) -> Node {
+    async fn join_with(
+        dir: TempDir,
+        url: &str,
+        number: u16,
+        credentials: Option<watch::Receiver<Credentials>>,
+    ) -> Node {
         let settings = Settings {
             profile: profile(number),
             dir: dir.path().into(),
             owner: None,
             backend: Backend::Etcd { endpoints: vec![url.into()], prefix: "/c/".into() },
             policy: Policy::default(),
-            credentials: None,
+            credentials,
         };
         Node { control: Control::join(settings).await.unwrap(), dir }
     }

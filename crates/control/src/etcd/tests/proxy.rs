@@ -1,4 +1,4 @@
-//! Stands between a node and etcd, and refuses calls for etcd's status.
+//! Stands between a node and etcd, and refuses some calls.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -6,35 +6,39 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-/// Answers the first `count` of them with this HTTP status. Returns the URL that a node should call.
-pub async fn refusing_status(etcd_url: &str, status: u16, count: usize) -> String {
+struct Rule {
+    /// How a request that is to be refused begins.
+    request: String,
+    refusal: String,
+    left: AtomicUsize,
+}
+
+/// Answers the first `count` calls of the method with this HTTP status and text. Returns the URL that a node should call.
+pub async fn refusing(method: &str, etcd_url: &str, status: u16, text: &str, count: usize) -> String {
     let port = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (url, left) = (format!("http://{}", port.local_addr().unwrap()), Arc::new(AtomicUsize::new(count)));
+    let url = format!("http://{}", port.local_addr().unwrap());
+    let refusal =
+        format!("HTTP/1.1 {status} No\r\ncontent-length: {}\r\nconnection: close\r\n\r\n{text}", text.len());
+    let rule = Arc::new(Rule { request: format!("POST /v3/{method} "), refusal, left: count.into() });
     let etcd = etcd_url.trim_start_matches("http://").to_owned();
     tokio::spawn(async move {
         while let Ok((node, _)) = port.accept().await {
-            tokio::spawn(relay(node, etcd.clone(), status, left.clone()));
+            tokio::spawn(relay(node, etcd.clone(), rule.clone()));
         }
     });
     url
 }
 
-async fn relay(
-    mut node: TcpStream,
-    etcd: String,
-    status: u16,
-    left: Arc<AtomicUsize>,
-) -> std::io::Result<()> {
+async fn relay(mut node: TcpStream, etcd: String, rule: Arc<Rule>) -> std::io::Result<()> {
     let (mut etcd, mut request, mut reply) = (TcpStream::connect(etcd).await?, [0; 4096], [0; 4096]);
     loop {
         tokio::select! {
             count = node.read(&mut request) => {
                 let request = &request[..count?];
-                let is_refused = request.starts_with(b"POST /v3/maintenance/status ")
-                    && left.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok();
+                let is_refused = request.starts_with(rule.request.as_bytes())
+                    && rule.left.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok();
                 if is_refused {
-                    let refusal = format!("HTTP/1.1 {status} No\r\ncontent-length: 0\r\nconnection: close\r\n\r\n");
-                    node.write_all(refusal.as_bytes()).await?;
+                    node.write_all(rule.refusal.as_bytes()).await?;
                     return node.read_to_end(&mut Vec::new()).await.map(drop);
                 } else if request.is_empty() {
                     return Ok(());

@@ -3,6 +3,7 @@
 use super::server::{MAP, Server};
 use super::{CELL, Node, STRUCK, proxy, store_a_world, until};
 use crate::ClusterMap;
+use crate::etcd::client::Client;
 
 /// Doubts make the edition jump by more than this, and nothing else does.
 const JUMP: u64 = 1000;
@@ -73,7 +74,7 @@ async fn a_node_starts_on_its_own_map_while_no_planner_can_renew_etcds() {
     let mut unbelieved = server.map().await;
     unbelieved.version += JUMP;
     server.client.put_if(&[], MAP, &unbelieved, None).await.unwrap();
-    assert!(Node::join_from(dir, server.url(), 1).await.control.map().version < unbelieved.version);
+    assert!(Node::join_with(dir, server.url(), 1, None).await.control.map().version < unbelieved.version);
 }
 
 #[tokio::test]
@@ -95,11 +96,23 @@ async fn an_election_under_running_nodes_is_noticed_and_only_the_planner_writes(
     let has_renewed = |map: &ClusterMap| map.is_believed_in(term) && map.cells[&CELL].doubted;
     until("every node to have the doubt", async || nodes.iter().all(|it| has_renewed(&it.control.map())))
         .await;
-    // A refused write takes an entry of etcd's log too. A node whose call the election broke takes a new lease.
+    // If each node tried to write, each would take an entry of etcd's log, refused or not. The last plans for their joining
+    // may take a few. A node whose write the election broke takes a new lease.
     let rejoined =
         contacts().iter().zip(contacts_before).filter(|(now, before)| *now != before).count() as i64;
     let logged = entries().await - before;
-    assert!(logged <= 5 + 6 * rejoined, "{logged} entries, though only {rejoined} nodes took new leases");
+    assert!(
+        logged < i64::from(NODES / 2) + 6 * rejoined,
+        "{logged} entries, though only {rejoined} nodes took new leases"
+    );
+}
+
+/// etcd fails the reads that are under way when its leader changes.
+#[tokio::test]
+async fn a_read_that_an_election_has_failed_is_sent_again() {
+    let server = Server::start(1).await;
+    let url = proxy::refusing("kv/range", server.url(), 503, "etcdserver: leader changed", 1).await;
+    Client::new(&[url], None).unwrap().last_changed(MAP).await.unwrap();
 }
 
 /// The snapshot is taken after this etcd has seen some use. Its map names the very term that the restored etcd reaches.
@@ -135,7 +148,9 @@ async fn restore_behind_a_proxy(status: u16, refusals: usize) -> (Server, Node) 
     let mut server = Server::start(1).await;
     store_a_world(&server, 3).await;
     restore_to_the_same_term(&mut server).await;
-    let node = Node::join(&proxy::refusing_status(server.url(), status, refusals).await, 1).await;
+    let node =
+        Node::join(&proxy::refusing("maintenance/status", server.url(), status, "no", refusals).await, 1)
+            .await;
     node.await_a_plan().await;
     assert!(node.wish().doubted, "a plan is made on a restored map");
     (server, node)

@@ -126,9 +126,14 @@ impl Server {
             self.members[at].process = Some(process);
         }
         for member in 0..self.members.len() {
-            until("etcd", async || self.call(member, "kv/range", json!({"key": "eA=="})).await.is_some())
-                .await;
+            until("etcd", async || self.is_serving(member).await).await;
         }
+    }
+
+    /// With users, it refuses this read.
+    async fn is_serving(&self, member: usize) -> bool {
+        let client = Client::new(&[self.members[member].url.clone()], None).unwrap();
+        client.last_changed(MAP).await.err().is_none_or(|it| it.0.contains("user name is empty"))
     }
 
     fn describe<'a>(&self, member: &Member, dir: &Path, command: &'a mut Command) -> &'a mut Command {
