@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
-use unzoned_control::{Backend, ClusterMap, Control, LedCell, Policy, Profile, Report, Settings};
+use unzoned_control::{Backend, ClusterMap, Control, FORMATS, LedCell, Policy, Profile, Report, Settings};
 
 const CELLS_PER_NODE: u16 = 3;
 /// Longer than any of a node's timeouts.
@@ -26,7 +26,9 @@ async fn main() {
     let founders = (1..=nodes).map(|number| join(settings(etcd, dir.path(), number, nodes)));
     let mut controls = JoinSet::from_iter(founders).join_all().await;
     for control in &controls {
-        control.maps().wait_for(|map| map.opened).await.expect("no node is expelled");
+        // Each node writes the map once more, when it has saved it in the newest format.
+        let is_quiet = |map: &ClusterMap| map.opened && map.writable_format() == FORMATS.newest;
+        control.maps().wait_for(|map| is_quiet(map)).await.expect("no node is expelled");
     }
     meter.print("founding").await;
     tokio::time::sleep(IDLE).await;
