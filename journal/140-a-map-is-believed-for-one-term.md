@@ -69,7 +69,16 @@ Those runs have a fault every second or so. With every outage of etcd in the sce
 
 **Writes.** Each cell logs one entry, and each node that leads writes one report. Only the planner writes the map.
 
-With 48 nodes on three members, an election took 56 writes, 3 of them of the map, and was over in 0.8 s.
+`examples/crowd.rs` handed the lead of a three-member etcd 3.4 to another member, and waited until every node had a map without a doubt. The nodes and etcd shared three cores of an overloaded machine, so the times say little.
+
+| nodes | writes to etcd | of the map | time | |
+|--:|--:|--:|--:|---|
+| 48 | 56, 56 and 95 | 3, 3 and 4 | 0.8, 1.4 and 4.5 s | before reads were sent again |
+| 150 | 154 | 3 | 7.9 s | |
+| 150 | 752, 548 and 550 | 21, 17 and 13 | 13 to 28 s | spoilt: the nodes were still writing that they had saved a map of format 7 |
+| 399 | | | | not measured: the world did not open within four minutes |
+
+etcd fails the reads that are under way when its leader changes, and any failed call cost a node its lease. In one test 16 of 19 nodes registered again. Such a read is now sent once more.
 
 A first design let every node write the doubt, after a random pause. Each refused write would have carried the whole map through etcd's log, so it was not built.
 
