@@ -31,8 +31,8 @@ namespace Unzoned.Tests
 
         public static void Signal(int pid, string signal) => Run("/bin/sh", $"-c \"kill -{signal} {pid}\"");
 
-        /// <summary>Starts the nodes that are not running.</summary>
-        public void Up(string flags = "") => Sampler($"cluster up --secure --dir \"{Folder}\" {flags}");
+        /// <summary>Starts the nodes that are not running. Players are told to move only in a world that is spread.</summary>
+        public void Up(string flags = "") => Sampler($"cluster up --secure --dir \"{Folder}\" -- --placement even {flags}");
 
         public void Down() => Sampler($"cluster down --dir \"{Folder}\"");
 

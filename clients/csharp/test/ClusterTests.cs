@@ -77,7 +77,7 @@ namespace Unzoned.Tests
             { "a player who is over its rate still has every task run once and in order", async () =>
             {
                 cluster.Down();
-                cluster.Up("-- --session-tasks-per-s 100");
+                cluster.Up("--session-tasks-per-s 100");
                 using var client = await Client.Connect(cluster.For("eager"));
                 Assert.Same(await Task.WhenAll(UpTo(400).Select(_ => new GameClient(client).Tasks.Count())), UpTo(400));
             } },

@@ -19,7 +19,8 @@ const limit = { timeout: 180_000 };
 
 let folder: string;
 const run = (program: string, ...args: string[]) => promisify(execFile)(join(binaries, program), args);
-const up = () => run("tidefall", "cluster", "up", "--dir", folder);
+// Players are told to move only in a world that is spread.
+const up = () => run("tidefall", "cluster", "up", "--dir", folder, "--", "--placement", "even");
 
 async function nodes(): Promise<{ url: string; pid: number }[]> {
   return JSON.parse(await readFile(join(folder, "cluster.json"), "utf8")).nodes;

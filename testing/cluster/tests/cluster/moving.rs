@@ -6,14 +6,19 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 use unzoned_client::{Client, Event, Options};
-use unzoned_e2e::{Socket, within};
+use unzoned_e2e::{Cluster, Socket, within};
 
 use crate::{append, cluster, entries};
+
+/// A packed world sends nobody to the one node that works.
+async fn spread(flags: &[&str]) -> Cluster {
+    cluster(&[flags, &["--", "--placement", "even"]].concat()).await
+}
 
 /// The players all use one list, so their sessions gather at its cell, which only one of their nodes leads.
 #[tokio::test]
 async fn players_follow_their_sessions_over_tls_and_their_tasks_and_watches_carry_on() {
-    let cluster = cluster(&["--secure"]).await;
+    let cluster = spread(&["--secure"]).await;
     let has_moved: [Arc<AtomicBool>; 3] = Default::default();
     let open = async |node: usize| {
         let has_moved = has_moved[node].clone();
@@ -47,7 +52,7 @@ async fn players_follow_their_sessions_over_tls_and_their_tasks_and_watches_carr
 /// The node dies as the first player reaches it, so others may be on their way there.
 #[tokio::test]
 async fn players_lose_nothing_when_the_node_that_they_move_to_is_killed() {
-    let cluster = cluster(&[]).await;
+    let cluster = spread(&[]).await;
     let (arrivals, mut arrived) = tokio::sync::mpsc::unbounded_channel();
     let urls = Vec::from_iter(cluster.file().nodes.into_iter().map(|node| node.url));
     let open = async |player: usize| {
@@ -98,7 +103,7 @@ async fn hint_on_the_way(socket: &mut Socket, seq: u64) -> Option<Value> {
 
 #[tokio::test]
 async fn only_a_client_that_asks_gets_hints_and_one_that_ignores_them_is_served_all_the_same() {
-    let cluster = cluster(&[]).await;
+    let cluster = spread(&[]).await;
     let urls = Vec::from_iter(cluster.file().nodes.into_iter().map(|node| node.url));
     // One session from each node, so that some are in cells that the last node does not lead.
     let mut visitors = Vec::new();
