@@ -35,7 +35,8 @@ pub struct Status {
     pub term: u64,
     /// The nodes whose replicas vote.
     pub voters: Vec<NodeId>,
-    /// Those of them that cast no vote for now: they are off the roll, or a muster found their disks empty.
+    /// Those of them that cast no vote for now: they are off the roll, if only by an entry that may not have committed,
+    /// or a muster found their disks empty.
     #[serde(skip)]
     pub vacant: Vec<NodeId>,
     /// Those of the voters for which a muster has only kept a vote, each with the edition that says so. No replica has ever
