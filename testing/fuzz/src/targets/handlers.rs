@@ -63,6 +63,13 @@ pub fn objects(input: &[u8]) -> bool {
     let value = Value::new(Bytes::copy_from_slice(bytes));
     let is_ours = Timer::from_value(&value).is_some() | unzoned_cell::fuzzing::session(&value);
     let mut world = World { replaced: Some((kind, value.clone())), minted: 0 };
-    TASKS.iter().for_each(|(name, args)| drop(GAME.run(&call(name, args), &mut world)));
+    for (name, args) in TASKS.iter() {
+        for (key, new) in GAME.run(&call(name, args), &mut world).map_or(Vec::new(), |it| it.writes) {
+            // A build with debug assertions holds these changes against the bytes.
+            if let (Some(new), Ok(Some(old))) = (new, world.get(&key, Access::Read)) {
+                new.changes_since(&old);
+            }
+        }
+    }
     is_ours || value.is_decoded()
 }
