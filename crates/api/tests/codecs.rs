@@ -406,3 +406,58 @@ fn handles_and_the_objects_of_collections_have_codecs() {
     let purse = world.at_revision(0).eval(|tx| tx.read(Ref::<Guild>::singleton())?.0.get(tx, &"ann".into()));
     assert_eq!(purse, Ok(Some(Purse { gold: 1, gems: 2 })));
 }
+
+#[test]
+fn the_derive_takes_what_serdes_derives_take() {
+    fn doubled<S: serde::Serializer>(number: &u8, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_u8(number * 2)
+    }
+    #[derive(Codec, Clone, Copy, Debug, PartialEq, JsonSchema)]
+    #[repr(u8)]
+    #[non_exhaustive]
+    enum Rank {
+        Low = 3,
+        High = 7,
+    }
+    #[derive(Codec, Clone, Debug, PartialEq)]
+    pub struct Pair<A, B = u8>(A, B)
+    where
+        A: Clone;
+    #[derive(Codec, Clone, Debug, PartialEq)]
+    #[serde(bound = "")]
+    struct Link<T: Object>(Ref<T>);
+    #[derive(Codec, Clone, Debug, PartialEq)]
+    #[serde(from = "u8", into = "u8")]
+    struct Level(u8);
+    impl From<u8> for Level {
+        fn from(level: u8) -> Level {
+            Level(level)
+        }
+    }
+    impl From<Level> for u8 {
+        fn from(level: Level) -> u8 {
+            level.0
+        }
+    }
+    #[derive(Object, Codec, Clone, Debug, PartialEq)]
+    #[rustfmt::skip]
+    pub struct Wide {
+        a: u8, b: u8, c: u8, d: u8, e: u8, f: u8, g: u8, h: u8, i: u8, j: u8, k: u8, l: u8, m: u8,
+        #[cfg(any())] absent: Foreign,
+        a_name_of_more_than_thirty_one_bytes: Pair<Rank>,
+        größe: Link<Purse>,
+        next: Option<Ref<Self>>,
+    }
+    #[derive(Object, Codec, Clone, Debug, PartialEq)]
+    struct Odd(Level, #[serde(serialize_with = "doubled")] u8);
+
+    let mut wide = json!({"a_name_of_more_than_thirty_one_bytes": ["High", 1], "größe": 7, "next": null});
+    ('a'..='m').for_each(|name| wide[name.to_string()] = json!(1));
+    let wide: Wide = serde_json::from_value(wide).unwrap();
+    assert!(has_codec::<Wide>() && !has_codec::<Odd>());
+    assert_eq!(
+        Stored::of(value(&written(wide.clone())).bytes()).body,
+        rmp_serde::to_vec_named(&wide).unwrap()
+    );
+    assert_eq!(Stored::of(value(&written(Odd(Level(1), 2))).bytes()).body, [0x92, 1, 4]);
+}
