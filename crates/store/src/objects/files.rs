@@ -275,7 +275,7 @@ impl Open {
 }
 
 fn damaged(path: &Path, how: &str) -> Trouble {
-    Trouble::Damaged(format!("{} {how}", path.display()))
+    Trouble::Damaged(format!("the objects: {} {how}", path.display()))
 }
 
 fn unreadable(path: &Path) -> impl Fn(io::Error) -> Trouble {

@@ -88,10 +88,31 @@ async fn a_world_that_forgets_an_earlier_round_is_found_out() {
         rig.stop(&nodes, Signal::KILL).await?;
         folders.iter().try_for_each(|data| disk::copy(&data.with_extension("old"), data))?;
         rig.restart(&nodes)?;
-        Ok(legacy.verify(&rig.urls()).await)
+        // The nodes know, and wait for an operator.
+        let (urls, mut accepted) = (rig.urls(), 0);
+        let verdict = tokio::select! {
+            verdict = legacy.verify(&urls) => verdict,
+            () = accept_losses(&folders, &mut accepted) => unreachable!("it never ends"),
+        };
+        assert!(accepted >= 2, "the world went on with two old disks, and nobody had accepted that");
+        Ok(verdict)
     })
     .await;
     assert!(verdict.unwrap_err().to_string().contains("Durability"));
+}
+
+async fn accept_losses(folders: &[std::path::PathBuf], accepted: &mut usize) {
+    let mut ticks = tokio::time::interval(std::time::Duration::from_millis(500));
+    loop {
+        ticks.tick().await;
+        for data in folders {
+            for file in std::fs::read_dir(data.join("store")).unwrap().flatten() {
+                let code = file.file_name().to_string_lossy().strip_prefix("lost-writes-").map(String::from);
+                *accepted +=
+                    usize::from(code.is_some_and(|code| unzoned_node::accept_loss(data, &code).is_ok()));
+            }
+        }
+    }
 }
 
 fn reply(history: &mut History, task: usize) -> &mut Reply {
