@@ -23,9 +23,14 @@ the next one knew nothing.
 We considered ending the process at the start, if some cell had no other seat. That misses two disks of three, and goes by a map that may be as old as the disk.
 A process that stays up can also say why in `status`, and an operator can reach its folder in a container.
 
+**The first fix refused the right folder too.** The independent check started two nodes of three on empty folders, and then put the real ones back, as the cells asked. The starts in between had
+overwritten the notes, so the real folders were of another history, and the world stayed down. Now the note from before a loss is kept behind the new one for as long as the loss lasts, with the cells that have
+logged entries since. A folder that matches it is marked only for those cells. To forgive it whole would have been simpler, but a cell with just one empty disk catches up and commits on that disk.
+The cells are a mask of 64 bits, so in a larger world one may be taken for another, and wait for `accept-loss`.
+
 ## What it cost
 
-A copy of a world's folder that is run on the same machine shares its notes with the original. Whichever runs second is then an old copy for all that the node can tell, and waits for `accept-loss`.
+A copy of a world's folder that is run on the same machine shares its notes with the original. The original is then an old copy for all that the node can tell, and waits for `accept-loss`.
 
 ## What remains
 

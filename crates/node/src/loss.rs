@@ -31,9 +31,8 @@ pub fn accept_loss(data: &Path, code: &str) -> anyhow::Result<()> {
 /// What a node with such a disk is waiting for.
 pub(crate) fn advice(data: &Path, code: &str) -> String {
     format!(
-        "other replicas to make good the synced writes that its disk has lost. If they cannot, give up the tasks in \
-         those writes with `accept-loss {code} --data {}`. If you have a newer folder, put that back first. The node will \
-         ask once more, with another code, since it has written to this one meanwhile",
+        "other replicas to make good the synced writes that its disk has lost. If they cannot, put its data back, or \
+         give up the tasks in those writes with `accept-loss {code} --data {}`",
         data.display()
     )
 }

@@ -15,6 +15,7 @@ use crate::alarm::Alarm;
 use crate::disk::Tenant;
 use crate::engines::Engines;
 use crate::folder::Folder;
+use crate::lineage::{ALL_CELLS, bit};
 use crate::workers::{self, Queues, Thread};
 use crate::{DEFAULT_PROOF_DIR, Disk, Doubt, Fault, Identity, OpenError, PRESERVED, preserved};
 
@@ -139,9 +140,9 @@ impl Store {
         let witness = &self.engines.synced.witness;
         if witness.is_refuted_by(witnessed) {
             self.withdraw(self.lineage())
-        } else if witness.is_behind(witnessed) && !self.has_lost_writes() {
+        } else if witness.is_behind(witnessed) && self.engines.loss.lock().cells() != ALL_CELLS {
             // A reboot has taken the note that would have shown this, and the lineage with it.
-            self.alarm.guard(|| Ok(self.engines.loss.lock().record()?))
+            self.alarm.guard(|| Ok(self.engines.loss.lock().record(ALL_CELLS)?))
         } else {
             Ok(())
         }
@@ -154,15 +155,15 @@ impl Store {
             return Ok(());
         }
         self.alarm.guard(|| {
-            loss.record()?;
+            loss.record(ALL_CELLS)?;
             self.engines.synced.witness.withdraw(lineage)
         })
     }
 
-    /// Whether the disk is known to lack writes that it had synced. That is so before the lineage changes for it, and
+    /// Whether the disk is known to lack writes of this cell that it had synced. That is so before the lineage changes for it, and
     /// stays so through restarts, until [`Store::review_loss`] ends it.
-    pub fn has_lost_writes(&self) -> bool {
-        self.engines.loss.lock().code().is_some()
+    pub fn has_lost_writes(&self, cell: CellId) -> bool {
+        self.engines.loss.lock().cells() & bit(cell) != 0
     }
 
     /// What [`accept_loss`](crate::accept_loss) must be given, while the disk has lost writes.
@@ -176,6 +177,7 @@ impl Store {
         self.alarm.guard(|| {
             if caught_up_under == Some(self.lineage()) || loss.is_accepted()? {
                 loss.forget()?;
+                self.engines.synced.witness.forget_earlier()?;
             }
             Ok(())
         })

@@ -389,17 +389,17 @@ fn a_loss_is_remembered_through_restarts_until_the_replicas_have_caught_up_under
     let machine = Machine::new();
     let (first, copy) = (machine.run(), machine.copy());
     machine.run();
-    assert!(!machine.start().store.has_lost_writes());
+    assert!(!machine.start().store.has_lost_writes(CellId(1)));
     machine.put_back(&copy);
-    assert!(machine.start().store.has_lost_writes());
+    assert!(machine.start().store.has_lost_writes(CellId(1)));
     let node = Node::with(Options { proves: false, ..machine.options() }).unwrap();
     for caught_up_under in [None, Some(first)] {
         node.store.review_loss(caught_up_under).unwrap();
-        assert!(node.store.has_lost_writes());
+        assert!(node.store.has_lost_writes(CellId(1)));
     }
     node.store.review_loss(Some(lineage(&node))).unwrap();
     drop(node);
-    assert!(!machine.start().store.has_lost_writes());
+    assert!(!machine.start().store.has_lost_writes(CellId(1)));
 }
 
 #[test]
@@ -412,9 +412,51 @@ fn a_milestone_from_further_on_shows_a_loss_with_or_without_a_reboot() {
         }
         let node = machine.start();
         node.store.hear_of(reached).unwrap();
-        assert!(!node.store.has_lost_writes());
+        assert!(!node.store.has_lost_writes(CellId(1)));
         node.store.hear_of(Milestone { write: reached.write + 1, ..reached }).unwrap();
         drop(node);
-        assert!(machine.start().store.has_lost_writes());
+        assert!(machine.start().store.has_lost_writes(CellId(1)));
     }
+}
+
+/// As when a volume has not mounted, or the wrong one has.
+#[test]
+fn the_right_folder_that_is_put_back_has_lost_only_what_was_logged_in_the_wrong_one() {
+    for (is_empty, is_touched) in [(true, false), (false, false), (true, true)] {
+        let machine = Machine::new();
+        machine.run();
+        let wrong = if is_empty { Image::default() } else { machine.copy() };
+        let (last, right) = (machine.run(), machine.copy());
+        machine.put_back(&wrong);
+        drop(machine.start());
+        let node = machine.start();
+        assert!(node.store.has_lost_writes(CellId(1)));
+        if is_touched {
+            node.replica(2).unwrap().ask(append(1..=1, 1)).unwrap();
+        }
+        let witnessed = Milestone { write: 1000, ..node.store.milestone().unwrap() };
+        drop(node);
+
+        machine.put_back(&right);
+        let node = machine.start();
+        node.store.hear_of(witnessed).unwrap();
+        assert_ne!(lineage(&node), last);
+        drop(node);
+        let node = machine.start();
+        assert_eq!([1, 2].map(|cell| node.store.has_lost_writes(CellId(cell))), [false, is_touched]);
+        assert_eq!((node.store.loss_code().is_some(), node.store.doubt()), (is_touched, None));
+    }
+}
+
+#[test]
+fn the_folder_from_before_a_loss_that_has_been_made_good_is_an_old_copy() {
+    let machine = Machine::new();
+    let (_, right) = (machine.run(), machine.copy());
+    machine.put_back(&Image::default());
+    let node = machine.start();
+    node.store.review_loss(Some(lineage(&node))).unwrap();
+    drop(node);
+    assert_eq!(machine.start().store.doubt(), None);
+    machine.put_back(&right);
+    assert!(machine.start().store.has_lost_writes(CellId(1)));
 }

@@ -122,7 +122,7 @@ impl Driver {
             replica.set_congested(congestion.observe(now.time, now.time - oldest));
             replica.set_lineage(self.shared.store.lineage());
             // In this order, so that no lineage is taken up without the loss that ended the last.
-            replica.set_lost_writes(self.shared.store.has_lost_writes());
+            replica.set_lost_writes(self.shared.store.has_lost_writes(self.cell));
             let has_turn = batch.iter().any(|input| matches!(input, Input::Disk(DiskReply::Appended)));
             for input in batch.drain(..) {
                 match input {

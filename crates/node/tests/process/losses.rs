@@ -109,3 +109,19 @@ async fn a_loss_that_other_replicas_have_made_good_is_not_held_against_a_later_o
     world.ready().await;
     assert_eq!(count(&world.player().await).await, 8);
 }
+
+#[tokio::test]
+async fn a_world_goes_on_by_itself_once_the_right_folders_are_put_back() {
+    let mut world = World::start(3).await;
+    count(&world.player().await).await;
+    kill(&mut world).await;
+    let stores = [0, 1].map(|node| world.configs[node].data.join("store"));
+    stores.iter().for_each(|store| fs::rename(store, store.with_extension("right")).unwrap());
+    start(&mut world);
+    until(async || world.get(0, "status").await.is_some_and(|it| it.contains("have empty disks"))).await;
+    kill(&mut world).await;
+    stores.iter().for_each(|store| copy(&store.with_extension("right"), store));
+    start(&mut world);
+    world.ready().await;
+    assert_eq!(count(&world.player().await).await, 2);
+}

@@ -1,5 +1,5 @@
 //! Remembers that the disk lacks writes which this node had synced, until other replicas have made that good, or an
-//! operator accepts it. The note that showed the loss is overwritten by the same start.
+//! operator accepts it.
 //!
 //! The mark is a file's name and no more, so it fits on a disk that is full. The name ends in a random code, which the
 //! operator must quote. So a command that is left in a script accepts no later loss.
@@ -8,52 +8,69 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use unzoned_cell::CellId;
+
 use crate::record::{if_present, sync_dir};
 
 const PREFIX: &str = "lost-writes-";
 
+/// A set of cells in a fixed size. It takes those whose numbers differ by a multiple of 64 for one.
+pub(crate) type Cells = u64;
+pub(crate) const ALL_CELLS: Cells = Cells::MAX;
+
+pub(crate) fn bit(cell: CellId) -> Cells {
+    1 << (cell.0 % Cells::BITS)
+}
+
 pub(crate) struct Loss {
     dir: PathBuf,
-    code: Option<String>,
+    /// The code, and after a dash the cells that have lost writes, unless all may have.
+    mark: Option<String>,
 }
 
 impl Loss {
     pub(crate) fn read(dir: &Path) -> io::Result<Loss> {
-        let mut code = None;
+        let mut mark = None;
         for entry in fs::read_dir(dir)? {
-            code = code.or(entry?.file_name().to_string_lossy().strip_prefix(PREFIX).map(String::from));
+            mark = mark.or(entry?.file_name().to_string_lossy().strip_prefix(PREFIX).map(String::from));
         }
-        Ok(Loss { dir: dir.into(), code })
+        Ok(Loss { dir: dir.into(), mark })
     }
 
     pub(crate) fn code(&self) -> Option<&str> {
-        self.code.as_deref()
+        self.mark.as_ref()?.split('-').next()
     }
 
-    /// A second loss takes the place of the first under a new code, since the operator has not seen it yet.
-    pub(crate) fn record(&mut self) -> io::Result<()> {
-        let code = format!("{:08x}", rand::random::<u32>());
-        let renamed = self.code().map(|old| if_present(fs::rename(self.path(old), self.path(&code))));
+    pub(crate) fn cells(&self) -> Cells {
+        let named = |mark: &str| Cells::from_str_radix(mark.split_once('-')?.1, 16).ok();
+        self.mark.as_deref().map_or(0, |mark| named(mark).unwrap_or(ALL_CELLS))
+    }
+
+    /// A second loss joins the first under a new code, since the operator has not seen it yet.
+    pub(crate) fn record(&mut self, cells: Cells) -> io::Result<()> {
+        let (code, cells) = (rand::random::<u32>(), cells | self.cells());
+        let mark = if cells == ALL_CELLS { format!("{code:08x}") } else { format!("{code:08x}-{cells:x}") };
+        let renamed = self.mark.as_ref().map(|old| if_present(fs::rename(self.path(old), self.path(&mark))));
         if renamed.transpose()?.flatten().is_none() {
-            File::create(self.path(&code))?;
+            File::create(self.path(&mark))?;
         }
-        self.code = Some(code);
+        self.mark = Some(mark);
         sync_dir(&self.dir)
     }
 
     pub(crate) fn forget(&mut self) -> io::Result<()> {
-        self.code().map(|code| if_present(fs::remove_file(self.path(code)))).transpose()?;
-        self.code = None;
+        self.mark.as_ref().map(|mark| if_present(fs::remove_file(self.path(mark)))).transpose()?;
+        self.mark = None;
         sync_dir(&self.dir)
     }
 
     /// Whether an operator has removed the mark since it was read.
     pub(crate) fn is_accepted(&self) -> io::Result<bool> {
-        self.code().map_or(Ok(false), |code| self.path(code).try_exists().map(|exists| !exists))
+        self.mark.as_ref().map_or(Ok(false), |mark| self.path(mark).try_exists().map(|exists| !exists))
     }
 
-    fn path(&self, code: &str) -> PathBuf {
-        self.dir.join(format!("{PREFIX}{code}"))
+    fn path(&self, mark: &str) -> PathBuf {
+        self.dir.join(format!("{PREFIX}{mark}"))
     }
 }
 

@@ -17,7 +17,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use postcard::fixint;
@@ -26,13 +26,16 @@ use tracing::{error, info, warn};
 use unzoned_cell::disk::Milestone;
 
 pub use self::folder::{DEFAULT_PROOF_DIR, drop_proof};
-pub(crate) use self::loss::Loss;
 pub use self::loss::accept_loss;
+pub(crate) use self::loss::{ALL_CELLS, Cells, Loss, bit};
 use crate::error::{Result, Trouble};
 use crate::{Options, record};
 
 const NOTE: &[u8] = b"note";
-/// More than any note has.
+const EARLIER: &[u8] = b"earlier";
+/// Of a [`Note`]'s record. An [`Earlier`] may follow it.
+const NOTE_BYTES: usize = 72;
+/// More than both have.
 const MAX_NOTE_BYTES: u64 = 256;
 /// A write of the note that takes longer than this costs the proof, if it is the last.
 const WRITE_MS: i64 = 250;
@@ -63,6 +66,16 @@ pub(crate) struct Note {
     written_ms: i64,
 }
 
+/// The note from before a loss, kept for as long as that lasts. The node may have been started on the wrong folder, or on
+/// an empty one, and this knows the right one when it is put back.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Earlier {
+    note: Note,
+    /// The cells that have logged entries since, which the right folder lacks.
+    #[serde(with = "fixint::le")]
+    touched: Cells,
+}
+
 /// Why a disk is not proved.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Doubt {
@@ -87,11 +100,12 @@ pub enum Doubt {
 }
 
 impl Note {
-    fn write_to(&mut self, file: &File) -> io::Result<()> {
+    fn write_to(&mut self, file: &File, earlier: Option<Earlier>) -> io::Result<()> {
         // Straight from the kernel, whose clock stamps the file, whatever a library makes of the time.
         let now = rustix::time::clock_gettime(rustix::time::ClockId::Realtime);
         self.written_ms = now.tv_sec * 1000 + now.tv_nsec / 1_000_000;
-        file.write_all_at(&record::encode(NOTE, self), 0)
+        let earlier = earlier.map_or(Vec::new(), |it| record::encode(EARLIER, &it));
+        file.write_all_at(&[record::encode(NOTE, self), earlier].concat(), 0)
     }
 
     fn milestone(&self) -> Milestone {
@@ -121,6 +135,8 @@ struct Reading {
     boot: u64,
     /// The lineage, and when the note was written.
     proved: Result<(u64, i64), Doubt>,
+    /// What a folder must have, if it is to have lost nothing but in the cells that have been touched.
+    earlier: Option<Earlier>,
 }
 
 impl Reading {
@@ -130,9 +146,12 @@ impl Reading {
         let mut bytes = Vec::new();
         (&file).take(MAX_NOTE_BYTES).read_to_end(&mut bytes)?;
         let changed_ms = file.metadata().map(|it| it.ctime() * 1000 + it.ctime_nsec() / 1_000_000)?;
-        let proved = match record::decode::<Note>(NOTE, &bytes) {
+        let (first, rest) = bytes.split_at(NOTE_BYTES.min(bytes.len()));
+        let second = || (!rest.is_empty()).then(|| record::decode::<Earlier>(EARLIER, rest)).transpose();
+        let both = record::decode::<Note>(NOTE, first).and_then(|note| Ok((note, second()?)));
+        let proved = match &both {
             _ if was_in_use => Err(Doubt::Twin),
-            Ok(note) => note.vouch(boot, log, objects).and_then(|lineage| {
+            Ok((note, _)) => note.vouch(boot, log, objects).and_then(|lineage| {
                 (changed_ms <= note.written_ms.saturating_add(WRITE_MS))
                     .then_some((lineage, note.written_ms))
                     .ok_or(Doubt::CopiedNote)
@@ -140,7 +159,14 @@ impl Reading {
             Err(_) if bytes.is_empty() => Err(Doubt::NoNote),
             Err(_) => Err(Doubt::DamagedNote),
         };
-        Ok(Reading { file, boot, proved })
+        let earlier = match (&proved, both) {
+            (Ok(_), Ok((_, earlier))) => earlier,
+            (Err(Doubt::Behind(_) | Doubt::OtherHistory), Ok((note, earlier))) => {
+                earlier.or(Some(Earlier { note, touched: 0 }))
+            }
+            _ => None,
+        };
+        Ok(Reading { file, boot, proved, earlier })
     }
 }
 
@@ -170,7 +196,9 @@ pub(crate) struct Witness {
     lineage: AtomicU64,
     /// Where the last run left the disk, or else where this one found it.
     began: OnceLock<Milestone>,
-    kept: Mutex<Option<(File, Note)>>,
+    /// The right folder is back, so what others have seen of the runs in between tells nothing new.
+    is_put_back: AtomicBool,
+    kept: Mutex<Option<(File, Note, Option<Earlier>)>>,
 }
 
 impl Default for Witness {
@@ -179,6 +207,7 @@ impl Default for Witness {
             run: rand::random(),
             lineage: AtomicU64::new(0),
             began: OnceLock::new(),
+            is_put_back: AtomicBool::new(false),
             kept: Mutex::new(None),
         }
     }
@@ -199,14 +228,23 @@ impl Witness {
         loss: &mut Loss,
     ) -> Result<Verdict> {
         let no_place = |error: io::Error| Doubt::NoPlace(error.to_string());
-        let reading = if options.proves {
+        let mut reading = if options.proves {
             Reading::of(options, log, objects).map_err(no_place)
         } else {
             Err(Doubt::TurnedOff)
         };
         // The old note is the only evidence, so it stays until this is durable.
-        if let Ok(Reading { proved: Err(Doubt::Behind(_) | Doubt::OtherHistory), .. }) = reading {
-            loss.record()?;
+        if let Ok(Reading { boot, proved, earlier, .. }) = &mut reading {
+            if proved.is_ok() {
+                earlier.take_if(|_| loss.code().is_none());
+            } else if let Some(Earlier { touched, .. }) =
+                earlier.take_if(|it| it.note.vouch(*boot, log, objects).is_ok())
+            {
+                self.is_put_back.store(true, Ordering::Release);
+                (touched != 0).then(|| loss.record(touched)).transpose()?;
+            } else if earlier.is_some() {
+                loss.record(ALL_CELLS)?;
+            }
         }
         let attempt = reading.and_then(|reading| self.take_over(reading, log, objects).map_err(no_place));
         let verdict = attempt.or_else(|doubt| {
@@ -218,16 +256,16 @@ impl Witness {
     }
 
     fn take_over(&self, reading: Reading, log: Position, objects: Position) -> io::Result<Verdict> {
-        let Reading { file, boot, proved } = reading;
-        if proved.is_err() {
-            file.set_len(0)?;
+        let Reading { file, boot, proved, earlier } = reading;
+        if earlier.is_none() {
+            file.set_len(if proved.is_ok() { NOTE_BYTES as u64 } else { 0 })?;
         }
         let lineage = proved.as_ref().map_or_else(|_| rand::random(), |&(lineage, _)| lineage);
         let mut note = Note { boot, lineage, run: self.run, log, objects, written_ms: 0 };
-        note.write_to(&file)?;
+        note.write_to(&file, earlier)?;
         let at_ms = proved.as_ref().map_or(note.written_ms, |&(_, at_ms)| at_ms);
         self.began.get_or_init(|| Milestone { at_ms, ..note.milestone() });
-        *self.kept.lock() = Some((file, note));
+        *self.kept.lock() = Some((file, note, earlier));
         Ok(Verdict { lineage, doubt: proved.err() })
     }
 
@@ -236,7 +274,7 @@ impl Witness {
     }
 
     pub(crate) fn milestone(&self) -> Option<Milestone> {
-        self.kept.lock().as_ref().map(|(_, note)| note.milestone())
+        self.kept.lock().as_ref().map(|(_, note, _)| note.milestone())
     }
 
     /// Whether this node has been further than this run knows. `witnessed` is not one that this run remembers giving.
@@ -250,7 +288,8 @@ impl Witness {
 
     /// Whether this node has written more than this run found on the disk, under whichever lineage.
     pub(crate) fn is_behind(&self, witnessed: Milestone) -> bool {
-        self.began.get().is_some_and(|began| witnessed.write > began.write)
+        !self.is_put_back.load(Ordering::Acquire)
+            && self.began.get().is_some_and(|began| witnessed.write > began.write)
     }
 
     /// Draws a new lineage, unless this one has been withdrawn already.
@@ -265,22 +304,34 @@ impl Witness {
             "this node has been further than its disk: its machine has gone back to a snapshot, or it has run \
              elsewhere meanwhile. Its replicas will catch up before they count again"
         );
-        self.update(|note| note.lineage = self.lineage())
+        self.update(0, |note| note.lineage = self.lineage())
     }
 
-    pub(crate) fn log_synced(&self, write: u64) -> Result<()> {
-        self.update(|note| note.log = Position { run: self.run, write })
+    /// The loss has been made good or accepted, so the folder from before it is an old copy like any other.
+    pub(crate) fn forget_earlier(&self) -> Result<()> {
+        if let Some((file, _, earlier)) = &mut *self.kept.lock() {
+            file.set_len(NOTE_BYTES as u64)?;
+            *earlier = None;
+        }
+        // To cut the file has changed its time.
+        self.update(0, |_| {})
+    }
+
+    /// `touched` are the cells that have entries in that write.
+    pub(crate) fn log_synced(&self, write: u64, touched: Cells) -> Result<()> {
+        self.update(touched, |note| note.log = Position { run: self.run, write })
     }
 
     pub(crate) fn objects_synced(&self, write: u64) -> Result<()> {
-        self.update(|note| note.objects = Position { run: self.run, write })
+        self.update(0, |note| note.objects = Position { run: self.run, write })
     }
 
-    fn update(&self, change: impl FnOnce(&mut Note)) -> Result<()> {
+    fn update(&self, touched: Cells, change: impl FnOnce(&mut Note)) -> Result<()> {
         let mut kept = self.kept.lock();
-        let Some((file, note)) = &mut *kept else { return Ok(()) };
+        let Some((file, note, earlier)) = &mut *kept else { return Ok(()) };
+        earlier.iter_mut().for_each(|it| it.touched |= touched);
         change(note);
-        let Err(error) = note.write_to(file) else { return Ok(()) };
+        let Err(error) = note.write_to(file, *earlier) else { return Ok(()) };
         drop(kept);
         warn!(%error, "cannot update the note in memory, so the next start will not prove the disk");
         self.retract()
@@ -289,7 +340,7 @@ impl Witness {
     /// Makes sure that the next start draws a new lineage.
     pub(crate) fn retract(&self) -> Result<()> {
         let mut kept = self.kept.lock();
-        if let Some((file, _)) = &*kept {
+        if let Some((file, ..)) = &*kept {
             file.set_len(0).map_err(|error| Trouble::Io(format!("emptying the note in memory: {error}")))?;
         }
         *kept = None;
@@ -303,6 +354,11 @@ mod tests {
 
     const FIRST: Position = Position { run: 1, write: 1 };
     const A_NOTE: Note = Note { written_ms: 0, boot: 7, lineage: 9, run: 2, log: FIRST, objects: FIRST };
+
+    #[test]
+    fn a_note_has_the_size_by_which_it_is_told_from_what_follows() {
+        assert_eq!(record::encode(NOTE, &A_NOTE).len(), NOTE_BYTES);
+    }
 
     #[test]
     fn a_note_from_another_boot_proves_nothing() {
@@ -332,9 +388,10 @@ mod tests {
     #[test]
     fn a_note_that_cannot_be_updated_is_emptied_or_else_the_write_fails() {
         let path = tempfile::NamedTempFile::new().unwrap();
-        let keeping = |file| Witness { run: 2, kept: Mutex::new(Some((file, A_NOTE))), ..Witness::default() };
+        let keeping =
+            |file| Witness { run: 2, kept: Mutex::new(Some((file, A_NOTE, None))), ..Witness::default() };
         let read_only = keeping(File::open(&path).unwrap());
-        assert!(read_only.log_synced(2).is_err() && read_only.objects_synced(2).is_err());
+        assert!(read_only.log_synced(2, 0).is_err() && read_only.objects_synced(2).is_err());
 
         // A file that can shrink, but not take a whole note.
         #[cfg(target_os = "linux")]
@@ -343,7 +400,7 @@ mod tests {
             let file = File::from(memfd_create("note", MemfdFlags::ALLOW_SEALING).unwrap());
             file.set_len(8).unwrap();
             fcntl_add_seals(&file, SealFlags::GROW).unwrap();
-            keeping(file.try_clone().unwrap()).log_synced(2).unwrap();
+            keeping(file.try_clone().unwrap()).log_synced(2, 0).unwrap();
             assert_eq!(file.metadata().unwrap().len(), 0);
         }
     }

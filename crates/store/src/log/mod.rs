@@ -24,6 +24,7 @@ use self::files::{Files, Meter};
 use self::ledger::Ledger;
 use crate::engines::{Pairing, Start, Synced};
 use crate::error::{Result, Trouble, contain, contain_with_pool};
+use crate::lineage::bit;
 use crate::record::{if_present, sync_dir};
 use crate::{Options, Stats};
 
@@ -118,16 +119,19 @@ impl Log {
     /// Makes all the changes durable, with one write and one sync.
     pub(crate) fn write<'a>(&self, changes: impl IntoIterator<Item = (CellId, &'a Change)>) -> Result<()> {
         let mut ledger = self.ledger.lock();
-        let mut batch = LogBatch::default();
+        let (mut batch, mut touched) = (LogBatch::default(), 0);
         for (cell, change) in changes {
             ledger.record(&mut batch, cell, change)?;
+            if matches!(change, Change::Append(append) if !append.entries.is_empty()) {
+                touched |= bit(cell);
+            }
         }
         ledger.seal(&mut batch, &self.synced)?;
         let began = Instant::now();
         checked(&self.meter, || Ok(self.engine.write(&mut batch, true)?))?;
         self.meter.latencies.lock().record(began.elapsed());
         self.synced.log.store(ledger.pairing().own, Ordering::Release);
-        self.synced.witness.log_synced(ledger.pairing().own)
+        self.synced.witness.log_synced(ledger.pairing().own, touched)
     }
 
     /// The state and the entries of a cell that is not being written.
