@@ -38,7 +38,7 @@ Only the last row has [the prefetch](#two-smaller-changes).
 **The engine's separation** still writes each value to the journal first, and had let the folder grow to 2.1 times the world after three rounds. That is [the old bug](bugs/garbage-never-collected.md).
 
 **Segments under the tree** were the plan. They cure moves, and do nothing for a packed cell, whose cost is heads: a lookup, a journal, a skip list, a flush and a compaction for each.
-A checkpoint took 4.4 to 5.7 s for what 200,000 tasks a second bring in 6 s. It would also have added a collector to the 1,400 lines that already worked around the engine.
+A checkpoint took 4.4 to 5.7 s for what 200,000 tasks a second bring in 6 s. It would also have added a collector to the code that already worked around the engine.
 
 **So the tree went too.** A checkpoint already is a sorted batch, and the log already is its journal. All that an engine adds beyond sorted files is what we do not need. We did not try `lsm-tree` alone,
 with sorted tables loaded straight in. It would have kept the checks of its manifest and tables, the driving of its compaction and the padded deletions.
@@ -76,7 +76,7 @@ appends' p99 was 5.3 to 5.6 ms during checkpoints and 4.0 to 5.2 between them.
 at once before it reads them. **That is half of the gain in `packed`, and the tree could have had it too.** On a busy machine, in turn, the tree took 5.4, 6.2 and 6.2 µs a task,
 our files 2.9, 3.5 and 3.7 without it, and 1.6, 1.7 and 1.8 with it. So by subtraction the best of the other options would take about 3 in `packed` and 4 in `spread`, or twice what ours does.
 
-**The log is not compressed.** For writes of 200 KB, its thread took 2,400 to 3,000 µs for each MB with LZ4, and 1,100 to 1,400 without. An append's median fell from 0.73 to 0.92 ms to 0.37 to 0.49. The log
+**The log is not compressed.** For writes of 200 KB, its thread took 2,900 to 3,300 µs for each MB with LZ4, and 1,100 to 1,400 without. An append's median fell from 0.73 to 0.92 ms to 0.37 to 0.49. The log
 grows by a sixth. At 171 bytes a task what is left is 0.2 µs a replica, and the cost of each sync. So `raft-engine` stays: a log of our own would save little, and need a migration.
 
 ## What it costs
@@ -85,7 +85,7 @@ grows by a sixth. At 171 bytes a task what is left is 0.2 µs a replica, and the
 - A folder may take one and a half times its objects, where the tree took 1.3 in this test. A merge of all runs needs their live size once more, while it lasts.
 - A checkpoint takes five or six syncs, however small it is, and rewrites a manifest of 45 bytes for each 32 MB that the node holds.
 - A scan reads all segments side by side, and relies on the kernel to read ahead in each. The disk that we measured on reads 8 MB ahead. The usual 128 KB may be slower.
-- The code is ours, and new.
+- The code is ours, and new. It is about as long as what it replaces, and format 6 takes 350 lines more.
 
 ## Evidence
 

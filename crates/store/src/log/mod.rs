@@ -71,7 +71,7 @@ impl Log {
             dir: dir.to_str().ok_or_else(|| Trouble::Io("its path is not valid UTF-8".into()))?.to_owned(),
             target_file_size: ReadableSize(options.log_bytes / FILES),
             purge_threshold: ReadableSize(options.log_bytes),
-            // Never: LZ4 saved a sixth of the bytes, for a third of the time that a task waits on this thread.
+            // Never: LZ4 saved a sixth of the bytes, for half of this thread's time. See journal 150.
             batch_compression_threshold: ReadableSize(0),
             recovery_threads: 1,
             ..raft_engine::Config::default()
