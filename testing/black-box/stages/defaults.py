@@ -38,7 +38,8 @@ class Defaults(Stage):
 
     async def known_loss(self, how: str) -> None:
         """A majority goes back to old copies while the rest is behind, and no machine has rebooted. Nothing may commit, through crashes,
-        reboots, a wiped etcd and wrong codes. With `emptied`, one of them has an empty folder instead. Then the right folders are put back."""
+        reboots, a wiped etcd and wrong codes. With `emptied`, one of them has an empty folder instead. Then the right folders are put back.
+        With `briefly` there has been no reboot by then, so they must be enough."""
         nodes = self.pick(len(self.nodes))
         struck, behind = nodes[: self.minority + 1], nodes[self.minority + 1 :]
         await self.back_up(struck)
@@ -56,7 +57,7 @@ class Defaults(Stage):
         await self.commits_nothing("on old disks", 10)
         for wrong in "0" * 8, str(code)[:-1], "", f"../lost-writes-{code}", "*":
             self.expect(f"the status of accept-loss {wrong!r}", await self.accept(struck[0], wrong), 1, 2)
-        for blow in "crash", "reboot", "reboot and wipe":
+        for blow in ["crash"] + ["reboot", "reboot and wipe"] * ("briefly" not in how):
             await self.kill_these(self.nodes)
             if "wipe" in blow:
                 await self.wipe_etcd()
@@ -70,9 +71,44 @@ class Defaults(Stage):
             node.start()
         self.say("with the right folders, these are not ready after 15 s:", late := await self.cluster.ready(15))
         for node in struck:
-            if "accept-loss" in late.get(node.name, ""):
+            if "accept-loss" in late.get(node.name, "") and "briefly" not in how:
                 self.say(f"accept-loss on {node.name}:", await self.accept(node, await self.loss_code(node)))
         await self.must_go_on("the right folders were put back")
+        await asyncio.sleep(TIMER_PAUSE)
+
+    async def wrong_folder_commits(self, how: str) -> None:
+        """A node starts on an empty folder. When some of its cells have caught up, they commit without the third node. Then it gets its first
+        folder back, and the second node an old copy. Those cells must wait until the second has its own again."""
+        await within(asyncio.gather(*map(self.load_ballast, range(20))), 120)
+        first, second, behind = self.pick(3)
+
+        async def mix_up() -> None:
+            await self.back_up([second])
+            await first.stop()
+            os.rename(first.data, first.data + ".old")
+            first.start()
+            while not re.search("^ready|replica of cell [1-9]", waits := (await first.page("/readyz"))[1]):
+                await asyncio.sleep(0.02)
+            await self.isolate([behind])
+            self.say(f"{first.name} is", waits[:60])
+            await asyncio.sleep(2)
+            with self.watching(f"with {behind.name} cut off"):
+                await asyncio.sleep(4)
+            await self.kill_these([first, second])
+            await self.cut([])
+            for node in first, second:
+                swap(node.data, node.data + ".old")
+                node.start()
+            with self.watching("on both old folders"):
+                await asyncio.sleep(12)
+            self.say("marks:", [path.name for node in self.nodes for path in pathlib.Path(node.data).glob("store/lost-writes-*")])
+            await second.stop()
+            swap(second.data, second.data + ".old")
+            second.start()
+            await self.must_go_on(f"{second.name} had its folder back")
+
+        await self.during([self.workload.hermit(f"hermit{i}") for i in range(36)], mix_up)
+        await self.all_ready_for(2)
         await asyncio.sleep(TIMER_PAUSE)
 
     async def before_accepted_loss(self, how: str) -> None:
