@@ -79,6 +79,9 @@ class Defaults(Stage):
     async def wrong_folder_commits(self, how: str) -> None:
         """A node starts on an empty folder. When some of its cells have caught up, they commit without the third node. Then it gets its first
         folder back, and the second node an old copy. Those cells must wait until the second has its own again."""
+        with self.stranger("smith") as session:
+            for slab in range(2):  # So that some cells take longer.
+                self.expect("a large object", (await self.insist(session, "temper", slabs=[slab], bytes=900_000, round=1))["type"], "committed")
         await within(asyncio.gather(*map(self.load_ballast, range(20))), 120)
         first, second, behind = self.pick(3)
 
@@ -87,10 +90,10 @@ class Defaults(Stage):
             await first.stop()
             os.rename(first.data, first.data + ".old")
             first.start()
-            while not re.search("^ready|replica of cell [1-9]", waits := (await first.page("/readyz"))[1]):
+            while len(counted := [it["cell"] for it in (await self.status(first))["replicas"] if it["is_counted"]]) < 3:
                 await asyncio.sleep(0.02)
             await self.isolate([behind])
-            self.say(f"{first.name} is", waits[:60])
+            self.say(f"{first.name} counts in the cells", counted)
             await asyncio.sleep(2)
             with self.watching(f"with {behind.name} cut off"):
                 await asyncio.sleep(4)

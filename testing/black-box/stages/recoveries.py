@@ -1,6 +1,7 @@
 """`recover` goes on from one survivor, and then the nodes that were given up return."""
 
 import asyncio
+import signal
 import glob
 import os
 import pathlib
@@ -105,15 +106,16 @@ class Recoveries(Stage):
 
     async def lost_majority_returns(self, how):
         """Play has gone on at one survivor. It reboots while etcd is down, and the two that were given up return with their disks, with
-        `first` 3 s before it. Once they have met it, they must serve nobody from what they had. When etcd is back, nothing may be lost."""
+        `first` 3 s before it. Once they have met it, they must serve nobody from what they had. When etcd is back, nothing may be lost.
+        If etcd was `restarted`, and not only paused, the roll is doubted, and the cells may ask for `recover` again."""
         survivor, *lost = self.survivors
-        await self.cluster.etcd.stop()
+        await self.cluster.etcd.stop() if "restarted" in how else self.cluster.etcd.send(signal.SIGSTOP)
         await self.kill_these([survivor])
         survivor.reboot()
         await asyncio.gather(*(node.drop(NO_PLAYERS) for node in self.nodes))  # Until the sides meet, each serves its own players.
         for node in lost:
             node.start()
-        await asyncio.sleep(3 * (how == "first"))
+        await asyncio.sleep(3 * ("first" in how))
         survivor.start()
         while not (await self.status(survivor))["replicas"]:
             await asyncio.sleep(0.1)
@@ -122,6 +124,9 @@ class Recoveries(Stage):
         with self.watching("without etcd"):
             await asyncio.sleep(8)
         self.cluster.etcd.start()
+        self.cluster.etcd.send(signal.SIGCONT)
+        if "restarted" in how:
+            await self.recover_if_asked(survivor)
         await self.must_go_on("etcd came back")
         await self.all_ready_for(2)
         await self.kill_these([survivor])
