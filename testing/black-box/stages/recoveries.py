@@ -1,10 +1,10 @@
 """`recover` goes on from one survivor, and then the nodes that were given up return."""
 
 import asyncio
-import signal
 import glob
 import os
 import pathlib
+import signal
 import uuid
 
 from run import finishes
