@@ -25,6 +25,9 @@ A new program counts as one that needs a clock, which is the safe side.
 
 ## Times
 
+One run on 32 cores, which other work kept at a load average of over 100, and with a compiler cache: **15:23.** The build, the lints and the new project had ended at 3:07, the small programs and the clients' suites at 9:52,
+and the four large programs took 5:31. Two tests of the TypeScript client failed in that run, and each waited three minutes first, on the critical path. No run from a clean clone on a quiet machine has been timed.
+
 On three cores of a machine whose load average was 50 to 80, with the workspace built. The first column's programs had the cores first, and the second's what was left.
 
 | with a clock | took | without | took |

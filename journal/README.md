@@ -33,6 +33,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [59](59-the-test-kit-and-the-tutorial.md) A test kit that distrusts handlers, and a tutorial that cannot drift
 - [130](130-a-declared-revision.md) A declared revision, a stamp, and one comparison
 - [147](147-runaways-take-nothing-from-others.md) Runaways that leak nothing, and take nothing from other players
+- [131](131-changes-from-the-types.md) Finding what changed from the types
 
 ## Players and gateways
 
@@ -59,6 +60,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [34](34-fjall-against-rocksdb.md) fjall against RocksDB
 - [35](35-encodings-and-deltas.md) The encoding of values, and the format of deltas
 - [52](52-messages-are-objects.md) Messages are objects, and the client holds the cursors
+- [150](150-objects-in-files-of-our-own.md) Objects in files of our own
+- [151](151-format-6-comes-forward.md) A folder of format 6 comes forward by a copy
 
 ## Nodes and the control plane
 
@@ -80,6 +83,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [140](140-a-map-is-believed-for-one-term.md) A map is believed only in the etcd term that wrote it
 - [145](145-growing-replicas.md) Growing a cell from one replica to three
 - [146](146-the-generation-counter.md) A machine that is resumed with its memory
+- [141](141-etcd-with-users.md) An etcd with users, and later versions of etcd
 
 ## Evidence
 
@@ -98,6 +102,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [166](166-long-simulator-runs.md) Long runs of the simulator, and names for its seeds
 - [167](167-runs-of-the-independent-check.md) Runs of the independent check
 - [168](168-runs-of-faults-fuzzers-and-overload.md) Runs of the fault tests, the fuzzers and the overload tool
+- [170](170-the-check-after-the-cures.md) The independent check, after the cures, the new store and packing
 
 ## Speed
 

@@ -12,7 +12,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [resumed-recording](bugs/resumed-recording.md) | `known_bug_a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `known_bug_a_cell_outlives_a_death_and_a_reboot_at_once`, `known_bug_a_cell_outlives_a_death_though_the_stand_in_restarts_before_word_of_the_founding`, `known_bug_five_replicas_outlive_two_deaths_though_only_some_join_a_second_muster` |
 | [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `known_bug_a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe` |
-| [kept-replica-blocks-a-seat](bugs/kept-replica-blocks-a-seat.md#what-is-left) | `known_bug_a_kept_replica_takes_a_seat_though_it_has_missed_two_recoveries` |
 | [waits-for-a-map](bugs/waits-for-a-map.md#what-is-left) | `known_bug_two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart` |
 | [refused-again-after-recover](bugs/refused-again-after-recover.md#what-is-left) | `known_bug_disks_that_were_given_up_are_not_missed_again_after_a_muster_that_came_to_nothing` |
 | [reboot-after-recover](bugs/reboot-after-recover.md) | `known_bug_a_survivor_that_reboots_does_not_wait_for_the_nodes_that_were_given_up` |
@@ -36,7 +35,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | Lost data and wrong answers | [second-world](bugs/second-world.md), [late-resume](bugs/late-resume.md), [one-replica-for-good](bugs/one-replica-for-good.md), [known-loss-served](bugs/known-loss-served.md), [release-builds-wrap](bugs/release-builds-wrap.md), [others-history-compacted](bugs/others-history-compacted.md), [status-call-fails](bugs/status-call-fails.md) |
 | Secrets | [comment-signs-tokens](bugs/comment-signs-tokens.md), [panics-told-to-players](bugs/panics-told-to-players.md) |
 | Runaways | [runaways-leak](bugs/runaways-leak.md), [three-accounts-bar-a-task](bugs/three-accounts-bar-a-task.md), [three-objects-bar-views](bugs/three-objects-bar-views.md) |
-| Stalls and refusals | [unread-log](bugs/unread-log.md), [idle-behind-a-proxy](bugs/idle-behind-a-proxy.md), [stopped-nodes-bar-an-upgrade](bugs/stopped-nodes-bar-an-upgrade.md), [new-project-does-not-compile](bugs/new-project-does-not-compile.md). [heard-too-much](bugs/heard-too-much.md) went with its cause |
+| Stalls and refusals | [kept-replica-blocks-a-seat](bugs/kept-replica-blocks-a-seat.md), [unread-log](bugs/unread-log.md), [idle-behind-a-proxy](bugs/idle-behind-a-proxy.md), [stopped-nodes-bar-an-upgrade](bugs/stopped-nodes-bar-an-upgrade.md), [new-project-does-not-compile](bugs/new-project-does-not-compile.md). [heard-too-much](bugs/heard-too-much.md) went with its cause |
 | Clients and tools | [token-never-comes](bugs/token-never-comes.md), [silent-address-hides-the-next](bugs/silent-address-hides-the-next.md), [options-at-their-extremes](bugs/options-at-their-extremes.md), [client-in-a-proxy](bugs/client-in-a-proxy.md), [call-guesses-types](bugs/call-guesses-types.md), [demo-keeps-a-stale-error](bugs/demo-keeps-a-stale-error.md) |
 
 ## One page for each bug
