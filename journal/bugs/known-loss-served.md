@@ -45,4 +45,4 @@ A reboot takes the note. On a node without etcd, a last write that is then damag
 
 A model that wrote none of the cure made these, with [the independent check](../170-the-check-after-the-cures.md).
 `known_loss` put old copies under a lone node, under two of three, and beside an emptied disk. Nothing committed, through crashes, reboots, a wiped etcd and wrong codes. `accepted_loss` found the copies' world whole, and an earlier code refused.
-It did find that [the right folder was marked too](../170-the-check-after-the-cures.md#what-it-found).
+It did find that [the right folder was marked too](../170-the-check-after-the-cures.md#what-it-found). After that was fixed, `wrong_folder_commits` let some cells commit on the wrong folder first. They waited, and nothing was lost.
