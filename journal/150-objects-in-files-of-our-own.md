@@ -79,6 +79,12 @@ our files 2.9, 3.5 and 3.7 without it, and 1.6, 1.7 and 1.8 with it. So by subtr
 **The log is not compressed.** For writes of 200 KB, its thread took 2,900 to 3,300 µs for each MB with LZ4, and 1,100 to 1,400 without. An append's median fell from 0.73 to 0.92 ms to 0.37 to 0.49. The log
 grows by a sixth. At 171 bytes a task what is left is 0.2 µs a replica, and the cost of each sync. So `raft-engine` stays: a log of our own would save little, and need a migration.
 
+## In a cluster
+
+Three nodes and the load generator shared three busy cores, with 1,000 players of `peak` spread evenly and checkpoints after 4 MiB, in turn with 4caf4877. The threads for objects took 24, 26 and 28 µs a task
+over all replicas before, and 6.5, 6.9 and 10.6 after. The log's took 44 to 71, and then 42 to 60: at 5,000 tasks a second that is all syncs. Every run passed its check and its audit.
+The p99 was 29 ms, 82 ms and one run with refusals before, and 59, 87 and 136 ms after. The generator itself was up to 28 ms late, and the builds differ in much else, so those say little. We have no such comparison on a quiet machine.
+
 ## What it costs
 
 - The indexes of runs are always in memory: about 2 bytes an object, and 1% of the heads.
