@@ -104,6 +104,7 @@ impl Cluster {
     /// a minority of those that have rebooted or are off the roll, must be a majority. One that never had data, or that is a
     /// voter to no disk, counts only beside a voter that is off the roll or gone, whose vote a muster might have given it. A
     /// voter that the newest disk lacks counts as blank. A voter that is off the roll and its own heir are one seat, not two.
+    /// An entry that takes a voter off the roll counts from when it is logged, since it may have committed on a blank disk.
     fn may_hide_a_move(&self, cell: CellId) -> bool {
         let Some(wish) = self.map().cells.get(&cell).filter(|it| it.doubted) else { return false };
         let statuses = Vec::from_iter(self.statuses().map(|(_, it)| it).filter(|it| it.cell == cell));
@@ -120,7 +121,8 @@ impl Cluster {
             let is_unproved = |id: &&NodeId| {
                 self.node(**id).rebooted
                     || self.node(**id).forgetful
-                    || counts_vacant && statuses.iter().any(|it| it.vacant.contains(id))
+                    || counts_vacant
+                        && statuses.iter().any(|it| it.vacant.contains(id) || it.struck.contains(id))
             };
             blank + others.iter().filter(is_unproved).count().min((replicas - 1) / 2) > replicas / 2
         };

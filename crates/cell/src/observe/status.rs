@@ -35,10 +35,12 @@ pub struct Status {
     pub term: u64,
     /// The nodes whose replicas vote.
     pub voters: Vec<NodeId>,
-    /// Those of them that cast no vote for now: they are off the roll, if only by an entry that may not have committed,
-    /// or a muster found their disks empty.
+    /// Those of them that cast no vote for now: they are off the roll, or a muster found their disks empty.
     #[serde(skip)]
     pub vacant: Vec<NodeId>,
+    /// Those of the voters that the log has taken off the roll, whether or not that has committed.
+    #[serde(skip)]
+    pub struck: Vec<NodeId>,
     /// Those of the voters for which a muster has only kept a vote, each with the edition that says so. No replica has ever
     /// cast such a vote, so no commit rests on it.
     #[serde(skip)]
