@@ -85,7 +85,7 @@ class Disks(Stage):
         for node in self.nodes:
             self.spoil(node, "empty, reboot")
             node.start()
-        await shell(f"{self.options.binary} found --nodes {len(self.nodes)} --data {self.nodes[0].data} >/dev/null")
+        await shell(f"{self.options.binary} found --nodes {sum(node.is_founder for node in self.nodes)} --data {self.nodes[0].data} >/dev/null")
         await self.settle()
 
     async def before_forked_logs(self, how):
