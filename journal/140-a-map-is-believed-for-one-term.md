@@ -67,6 +67,9 @@ If its survivors are then emptied, and one of those nodes returns, the roll is t
 In the simulator, a cell with a dead node outlives a power cut two seconds after an election. Of 1,200 random runs, each of which could lose etcd, 344 had an election and about 140 a wipe or a restore. In 28 a cell needed `recover`, which lost nothing.
 Those runs have a fault every second or so. With every outage of etcd in the scenarios made an election, 4 of the 120 in those files wait, all after a `recover` and a reboot, and none loses a commit.
 
+The simulator's judge first refused one such wait. A leader had logged a paused voter's strike just after the third disk was emptied. The survivors cannot tell that from a strike that committed on that disk,
+so they were right to wait, and the judge now counts a strike from when it is logged.
+
 **Writes.** Each cell logs one entry, and each node that leads writes one report. Only the planner writes the map.
 
 `examples/crowd.rs` handed the lead of a three-member etcd 3.4 to another member, and waited until every node had a map without a doubt. The nodes and etcd shared three cores of an overloaded machine, so the times say little.

@@ -19,6 +19,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [101](101-advances.md) Advances: lending without waiting for the commit, since removed
 - [103](103-rooms.md) Rooms for the leader
 - [44](44-catching-up.md) A snapshot is worth nothing without the log behind it
+- [120](120-packing.md) The load is packed into as few cells as it needs
 - [121](121-reading-format-6.md) Deleting advances, and still reading format 6
 
 ## Handlers
