@@ -8,10 +8,8 @@ use std::time::Duration;
 use unzoned_api::Key;
 use unzoned_api::host::SaltedMap;
 use unzoned_cell::packet::{Body, CellMessage, LeaderNews, Packet};
-use unzoned_cell::request::{Request, Work};
+use unzoned_cell::request::{Request, Requests};
 use unzoned_cell::{CellId, Layout, NodeId, Routes, Time};
-
-use crate::line::weight;
 
 /// Fewer timeouts than this may be lost packets.
 const SILENT_TIMEOUTS: u32 = 3;
@@ -19,17 +17,13 @@ const SILENT_TIMEOUTS: u32 = 3;
 const LIVELY: Duration = Duration::from_millis(100);
 /// How often an unreachable cell is tried again.
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
-/// A packet takes no more requests once it has this many bytes of tasks.
-const PACKET_BYTES: usize = 1 << 20;
-/// A batch starts with room for this many, which spares most from growing.
-const FIRST_REQUESTS: usize = 16;
 
 pub(crate) struct Cells {
     node: NodeId,
     routes: Routes,
     unreachable_after: Duration,
     health: SaltedMap<CellId, Health>,
-    batches: BTreeMap<CellId, Vec<Request>>,
+    batches: BTreeMap<CellId, Vec<Requests>>,
     /// The open cells that have a seat on this node, so that a login need not look through all.
     seated: Vec<CellId>,
     /// Deals new sessions to cells in turn.
@@ -182,22 +176,26 @@ impl Cells {
     }
 
     pub fn send(&mut self, cell: CellId, request: Request) {
-        self.batches.entry(cell).or_insert_with(|| Vec::with_capacity(FIRST_REQUESTS)).push(request);
+        let batches = self.batches.entry(cell).or_default();
+        if batches.last().is_none_or(Requests::is_full) {
+            batches.push(Requests::new(request.connection.gateway));
+        }
+        batches.last_mut().expect("there is one with room").push(&request);
     }
 
     #[cfg(test)]
     pub fn take_requests(&mut self) -> Vec<(CellId, Request)> {
         let batches = std::mem::take(&mut self.batches).into_iter();
-        batches.flat_map(|(cell, batch)| batch.into_iter().map(move |request| (cell, request))).collect()
+        batches
+            .flat_map(|(cell, all)| Vec::from_iter(all.iter().flat_map(Requests::owned).map(|it| (cell, it))))
+            .collect()
     }
 
     pub fn flush(&mut self, packets: &mut Vec<Packet>) {
-        while let Some((cell, mut requests)) = self.batches.pop_first() {
-            while !requests.is_empty()
-                && let Some((to, postmark)) = self.routes.address(cell)
-            {
-                let rest = requests.split_off(packet_length(&requests));
-                let message = CellMessage::requests(postmark, std::mem::replace(&mut requests, rest));
+        while let Some((cell, batches)) = self.batches.pop_first() {
+            for requests in batches {
+                let Some((to, postmark)) = self.routes.address(cell) else { break };
+                let message = CellMessage::requests(postmark, requests);
                 packets.push(Packet { from: self.node, to, body: Body::Cell { cell, message } });
             }
         }
@@ -206,17 +204,4 @@ impl Cells {
 
 fn seated(layout: &Layout, node: NodeId) -> Vec<CellId> {
     layout.open_cells().filter(|&cell| layout.replicas(cell).contains(&node)).collect()
-}
-
-/// How many of these requests go in the next packet.
-fn packet_length(requests: &[Request]) -> usize {
-    let mut bytes = 0;
-    let fits = |request: &&Request| {
-        let had_room = bytes < PACKET_BYTES;
-        if let Work::Tasks { tasks, .. } = &request.work {
-            bytes += tasks.iter().map(weight).sum::<usize>();
-        }
-        had_room
-    };
-    requests.iter().take_while(fits).count()
 }

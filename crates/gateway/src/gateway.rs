@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use unzoned_api::host::SaltedMap;
 use unzoned_cell::packet::LeaderNews;
-use unzoned_cell::request::{self, Outcome, Response};
+use unzoned_cell::request::{self, Outcome, Responses};
 use unzoned_cell::{CellId, GatewayId, Latencies, Layout, Now, Time};
 use unzoned_protocol::{ClientMessage, Malformed, Numbers, code};
 use unzoned_recording::Tape;
@@ -243,8 +243,8 @@ impl Gateway {
         self.with(now, id, |connection, context| connection.handle_malformed(malformed, context));
     }
 
-    pub fn handle_responses(&mut self, now: Now, responses: Vec<Response>) {
-        for response in responses {
+    pub fn handle_responses(&mut self, now: Now, responses: impl Into<Responses>) {
+        for response in responses.into().owned() {
             let id = self.names.bearer(response.connection);
             let is_anothers =
                 || self.connections.get(&id).is_some_and(|it| !it.connection.is(response.connection));

@@ -132,10 +132,10 @@ impl Leader {
         match input {
             Input::Requests(..) if !is_first => {}
             Input::Requests(_, requests) if orders::awaits_restore(cx, &self.objects.draft) => {
-                requests.iter().for_each(|request| self.peers.refuse(request))
+                requests.owned().for_each(|request| self.peers.refuse(&request))
             }
             Input::Requests(_, requests) => {
-                for request in requests {
+                for request in requests.owned() {
                     if let Work::Orders(orders) = request.work {
                         let subjects = self.objects.subjects_mut();
                         self.publisher.handle_orders(cx.now.time, subjects, request.connection, orders);

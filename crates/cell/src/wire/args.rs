@@ -23,6 +23,7 @@ enum Stored {
 }
 
 impl Args {
+    #[inline]
     fn inline(args: &[u8]) -> Option<Args> {
         let mut bytes = [0; INLINE_BYTES];
         bytes.get_mut(..args.len())?.copy_from_slice(args);
@@ -43,9 +44,17 @@ impl From<Bytes> for Args {
     }
 }
 
+impl From<&[u8]> for Args {
+    #[inline]
+    fn from(args: &[u8]) -> Args {
+        Args::inline(args).unwrap_or_else(|| Args(Stored::Shared(Bytes::copy_from_slice(args))))
+    }
+}
+
 impl Deref for Args {
     type Target = [u8];
 
+    #[inline]
     fn deref(&self) -> &[u8] {
         match &self.0 {
             Stored::Inline { length, bytes } => &bytes[..usize::from(*length)],
@@ -90,7 +99,7 @@ impl Visitor<'_> for ArgsVisitor {
     }
 
     fn visit_bytes<E: de::Error>(self, args: &[u8]) -> Result<Args, E> {
-        Ok(Args::inline(args).unwrap_or_else(|| Args(Stored::Shared(Bytes::copy_from_slice(args)))))
+        Ok(args.into())
     }
 }
 

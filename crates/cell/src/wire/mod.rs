@@ -1,6 +1,7 @@
 //! What crosses the network: between gateways and cells, between cells, and from operators' tools.
 
 mod args;
+mod batch;
 pub(crate) mod errand;
 pub mod feed;
 pub(crate) mod mail;

@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::request::{Request, Response};
+use crate::request::{Requests, Responses};
 use crate::wire::mail::Mail;
 use crate::{CellId, NodeId, Postmark, Stuck, replication};
+
+/// Roughly what a packet takes besides its batch.
+const HEAD_BYTES: usize = 32;
 
 /// `to` may equal `from`: a driver delivers such a packet without encoding it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,7 +24,7 @@ pub enum Body {
     /// For the node's replica of this cell. Dropped if it has none.
     Cell { cell: CellId, message: CellMessage },
     /// For one of the node's gateways.
-    Gateway { shard: u16, responses: Vec<Response> },
+    Gateway { shard: u16, responses: Responses },
     /// For every replica and gateway on the node.
     News(LeaderNews),
 }
@@ -61,14 +64,14 @@ pub(crate) enum Message {
 /// What a leader takes in.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Input {
-    Requests(Postmark, Vec<Request>),
+    Requests(Postmark, Requests),
     Mail(Postmark, Mail),
 }
 
 impl Input {
     pub fn sender(&self) -> Option<NodeId> {
         match self {
-            Input::Requests(_, requests) => requests.first().map(|request| request.connection.gateway.node),
+            Input::Requests(_, requests) => Some(requests.gateway.node),
             Input::Mail(_, mail) => Some(mail.from.leader),
         }
     }
@@ -76,7 +79,7 @@ impl Input {
 
 impl CellMessage {
     /// A gateway's requests. A leader that the postmark does not name drops them, and sends news of itself.
-    pub fn requests(postmark: Postmark, requests: Vec<Request>) -> CellMessage {
+    pub fn requests(postmark: Postmark, requests: Requests) -> CellMessage {
         CellMessage::for_leader(Input::Requests(postmark, requests))
     }
 
@@ -121,8 +124,8 @@ impl Packet {
             Body::Cell {
                 message: CellMessage(Message::ForLeader { input: Input::Requests(_, requests), .. }),
                 ..
-            } => requests.iter().map(Request::size).sum(),
-            Body::Gateway { responses, .. } => responses.iter().map(Response::size).sum(),
+            } => HEAD_BYTES + requests.size(),
+            Body::Gateway { responses, .. } => HEAD_BYTES + responses.size(),
             _ => postcard::experimental::serialized_size(self).expect("a packet is plain data"),
         }
     }

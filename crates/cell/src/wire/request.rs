@@ -15,6 +15,7 @@ use unzoned_api::host::Rejection;
 pub use unzoned_api::host::SESSION_KIND;
 
 pub use super::args::Args;
+pub use super::batch::{Committed, Header, RequestRef, Requests, ResponseRef, Responses, TaskRef, Tasks};
 use crate::feed::{Orders, Push, Update, Verdict};
 use crate::{CellId, GatewayId, Path};
 

@@ -51,7 +51,7 @@ impl Scene {
             outcome: outcome.clone(),
             path: Default::default(),
         });
-        self.gateway.handle_responses(now, responses.collect());
+        self.gateway.handle_responses(now, Vec::from_iter(responses));
     }
 
     /// Every 100 ms each player has a task answered, with its session in the next of `cells`. Returns the hints.

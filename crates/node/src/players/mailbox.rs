@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use smol_str::SmolStr;
 use unzoned_cell::Layout;
 use unzoned_cell::packet::LeaderNews;
-use unzoned_cell::request::Response;
+use unzoned_cell::request::Responses;
 use unzoned_gateway::{Addresses, ConnectionId, Verdict};
 
 use super::Arrival;
@@ -21,7 +21,7 @@ const WAKER: Token = Token(0);
 pub enum Mail {
     Connection(Arrival),
     Verdict(ConnectionId, Verdict, Option<Seat<SmolStr>>),
-    Responses(Vec<Response>),
+    Responses(Responses),
     News(LeaderNews),
     Layout(Arc<Layout>),
     Addresses(Addresses),
@@ -58,8 +58,8 @@ impl Mailbox {
     }
 
     /// False if they were dropped.
-    pub fn push_responses(&self, responses: Vec<Response>, bytes: usize) -> bool {
-        let bytes = bytes + size_of_val(&responses[..]);
+    pub fn push_responses(&self, responses: Responses, bytes: usize) -> bool {
+        let bytes = bytes + size_of::<Mail>();
         self.push(Mail::Responses(responses), Some(bytes))
     }
 

@@ -150,7 +150,9 @@ mod tests {
     use super::*;
 
     fn push_request(inbox: &Inbox, bytes: usize) -> bool {
-        inbox.push_message(NodeId(1), CellMessage::requests(Default::default(), Vec::new()), bytes)
+        let requests =
+            unzoned_cell::request::Requests::new(unzoned_cell::GatewayId { node: NodeId(1), shard: 0 });
+        inbox.push_message(NodeId(1), CellMessage::requests(Default::default(), requests), bytes)
     }
 
     #[test]

@@ -417,7 +417,7 @@ impl Peers {
         }
         while let Some((GatewayId { node, shard }, mut all)) = self.responses.pop_first() {
             while !all.is_empty() {
-                let responses = take_packetful(&mut all, Response::size);
+                let responses = take_packetful(&mut all, Response::size).into();
                 cx.output.packets.push(Packet { from, to: node, body: Body::Gateway { shard, responses } });
             }
         }

@@ -380,7 +380,7 @@ mod tests {
             commits.then(|| bench.commit());
             bench.peers.send(&mut bench.cx, Default::default(), Default::default());
             let responses = bench.cx.output.packets.drain(..).flat_map(|packet| match packet.body {
-                Body::Gateway { responses, .. } => responses,
+                Body::Gateway { responses, .. } => responses.owned().collect(),
                 _ => Vec::new(),
             });
             responses
@@ -453,7 +453,7 @@ mod tests {
             self.bench.peers.send(&mut self.bench.cx, Default::default(), Default::default());
             for packet in self.bench.cx.output.packets.drain(..) {
                 let Body::Gateway { responses, .. } = packet.body else { continue };
-                for Response { connection, outcome, .. } in responses {
+                for Response { connection, outcome, .. } in responses.owned() {
                     let Outcome::Push(push) = outcome else { continue };
                     self.last_pushes[connection as usize] = push.number;
                     for Update { id, content, .. } in push.updates {
