@@ -112,7 +112,7 @@ impl<T: Object> AnyObject for T {
         if let Some(bound) =
             T::proof().filter(|_| unknown.is_none()).and_then(|it| it.check(&self, MAX_OBJECT_BYTES))
         {
-            return Ok((Value::unencoded(self, stamp.with_version(T::VERSION)), bound));
+            return Ok((Value::unencoded(self, stamp.with_version(T::VERSION), bound), bound));
         }
         let before = before.map(|value| &value.bytes()[..]);
         let bytes = schema::write(&*self, stamp, unknown.as_deref(), key, before, MAX_OBJECT_BYTES)?;
@@ -138,11 +138,7 @@ pub(crate) fn decode_object<T: Object>(
     stamp: Stamp,
     unknown: &OnceCell<Arc<Unknown>>,
 ) -> Result<Arc<T>> {
-    if let Some(cached) = value.decoded().get() {
-        let cached: Arc<dyn Any + Send + Sync> = match cached {
-            Decoded::Proved(object) => object.clone(),
-            Decoded::Other(object) => object.clone(),
-        };
+    if let Some(cached) = value.decoded() {
         let cached = match cached.downcast() {
             Ok(object) => return Ok(object),
             Err(other) => other,
@@ -153,7 +149,7 @@ pub(crate) fn decode_object<T: Object>(
         }
     }
     if let Some(object) = decode_proved::<T>(value.bytes()).map(Arc::new) {
-        value.decoded().get_or_init(|| Decoded::Proved(object.clone()));
+        value.keep_decoded(|| Decoded::Proved(object.clone()));
         return Ok(object);
     }
     let reading = Reading::new(value.bytes(), stamp, key);
@@ -166,7 +162,7 @@ pub(crate) fn decode_object<T: Object>(
     if let Some(more) = &more {
         unknown.get_or_init(|| more.clone());
     }
-    value.decoded().get_or_init(|| Decoded::Other(to_cache(object.clone(), more)));
+    value.keep_decoded(|| Decoded::Other(to_cache(object.clone(), more)));
     Ok(object)
 }
 

@@ -42,6 +42,7 @@ struct Registered {
     task: TypeId,
     attempt: fn(&Handlers, &Call<'_>, &mut dyn Host) -> Result<Effects>,
     decode: fn(&[u8]) -> Result<()>,
+    peek_references: fn(&[u8], &mut Vec<Key>) -> bool,
     signature: fn() -> Signature,
     overflow: fn(),
     panics: AtomicU64,
@@ -199,6 +200,7 @@ impl Handlers {
                 })
             },
             decode: |args| encoding::decode_by_serde::<T>(Stored::of(args).body).map(drop),
+            peek_references: |args, keys| T::proof().is_some_and(|it| it.peek_references(args, keys)),
             signature: T::signature,
             overflow: T::overflow,
             panics: AtomicU64::new(0),
@@ -299,6 +301,10 @@ impl Logic for Handlers {
 
     fn hooks(&self) -> HookSet {
         self.hooks.as_ref().map(Hooks::set).unwrap_or_default()
+    }
+
+    fn peek_references(&self, name: &str, args: &[u8], keys: &mut Vec<Key>) -> bool {
+        self.tasks.get(name).is_some_and(|registered| (registered.peek_references)(args, keys))
     }
 
     fn references(&self, name: &str, args: &[u8]) -> Vec<Key> {

@@ -63,11 +63,13 @@ impl Key {
     }
 
     /// The part before the first slash.
+    #[inline]
     pub fn kind(&self) -> &str {
         split(&self.text).0
     }
 
     /// The part after the first slash.
+    #[inline]
     pub fn name(&self) -> &str {
         split(&self.text).1
     }
@@ -76,6 +78,13 @@ impl Key {
     #[inline]
     pub fn is_internal(&self) -> bool {
         self.text.starts_with('$')
+    }
+
+    /// The same on every node, so players can make it collide.
+    #[doc(hidden)]
+    #[inline]
+    pub fn public_hash(&self) -> u64 {
+        self.hash
     }
 
     /// The slot that decides this key's home. Stored worlds depend on it, so it never changes.
@@ -106,7 +115,7 @@ impl From<&str> for Key {
 impl PartialEq for Key {
     #[inline]
     fn eq(&self, other: &Key) -> bool {
-        self.hash == other.hash && self.as_str() == other.as_str()
+        self.hash == other.hash && self.text == other.text
     }
 }
 

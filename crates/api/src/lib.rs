@@ -43,6 +43,7 @@ mod nesting;
 mod object;
 mod overflow;
 mod panics;
+mod prefetch;
 mod random;
 mod reference;
 mod schema;

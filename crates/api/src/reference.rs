@@ -171,6 +171,7 @@ impl<T: Object> Serialize for Ref<T> {
 impl<T: Object> Codec for Ref<T> {
     #[inline]
     fn encode<S: Sink>(&self, sink: &mut S) {
+        sink.refer(&self.key);
         if self.number != NO_NUMBER {
             return sink.signed(self.number);
         }

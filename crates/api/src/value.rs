@@ -10,12 +10,13 @@
 
 use std::any::Any;
 use std::fmt;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 
 use crate::codec::{Changes, Sink, audit};
+use crate::prefetch::{prefetch, prefetch_counted};
 use crate::schema::{STAMP_BYTES, Stored};
 use crate::{Object, panics};
 
@@ -23,14 +24,20 @@ use crate::{Object, panics};
 #[derive(Clone)]
 pub struct Value(Arc<Forms>);
 
-/// It has bytes, or is `Decoded::Proved`.
-struct Forms {
-    bytes: OnceLock<Bytes>,
-    decoded: OnceLock<Decoded>,
-    /// What the bytes will start with, if it is made without them.
+enum Forms {
+    Stored { bytes: Bytes, decoded: OnceLock<Decoded> },
+    Written(Written),
+}
+
+struct Written {
+    object: Arc<dyn Proved>,
+    /// What the bytes will start with.
     stamp: [u8; STAMP_BYTES],
+    /// At least their length.
+    max_len: u32,
     /// Theirs, once it is known. Until then, zero.
-    len: AtomicUsize,
+    len: AtomicU32,
+    bytes: OnceLock<Bytes>,
 }
 
 /// An object as its handlers know it.
@@ -43,7 +50,9 @@ pub(crate) enum Decoded {
 /// A cell drops values whenever it overwrites or evicts them, and that may run the game's code.
 impl Drop for Forms {
     fn drop(&mut self) {
-        if let Some(Decoded::Other(object)) = self.decoded.take() {
+        if let Forms::Stored { decoded, .. } = self
+            && let Some(Decoded::Other(object)) = decoded.take()
+        {
             panics::discard(object);
         }
     }
@@ -51,29 +60,72 @@ impl Drop for Forms {
 
 impl Value {
     /// An object that nobody has decoded yet.
+    #[inline]
     pub fn new(bytes: Bytes) -> Value {
-        Value::of(OnceLock::from(bytes), OnceLock::new(), [0; STAMP_BYTES])
+        Value(Arc::new(Forms::Stored { bytes, decoded: OnceLock::new() }))
     }
 
     /// What is stored and replicated. The first call encodes the object, if it [is not yet](Value::is_encoded). That cannot
     /// fail, and runs none of the game's code.
     #[inline]
     pub fn bytes(&self) -> &Bytes {
-        self.0.bytes.get_or_init(|| self.encode())
+        match &*self.0 {
+            Forms::Stored { bytes, .. } => bytes,
+            Forms::Written(written) => written.bytes.get_or_init(|| {
+                let mut buffer = Vec::with_capacity(written.len());
+                written.encode(&mut buffer);
+                buffer.into()
+            }),
+        }
+    }
+
+    /// The same for bytes that are needed only once. If they have to be made, they replace what is in `scratch`.
+    #[inline]
+    pub fn bytes_in<'a>(&'a self, scratch: &'a mut Vec<u8>) -> &'a [u8] {
+        match &*self.0 {
+            Forms::Written(written) if written.bytes.get().is_none() => {
+                written.encode(scratch);
+                scratch
+            }
+            _ => self.bytes(),
+        }
     }
 
     /// The length of [`bytes`](Value::bytes), without making them.
     #[inline]
     #[expect(clippy::len_without_is_empty, reason = "an object is no collection")]
     pub fn len(&self) -> usize {
-        match (self.0.bytes.get(), self.0.len.load(Relaxed)) {
-            (Some(bytes), _) => bytes.len(),
-            (None, 0) => {
-                let len = STAMP_BYTES + self.proved().expect("it has one form or the other").size();
-                self.0.len.store(len, Relaxed);
-                len
-            }
-            (None, len) => len,
+        match &*self.0 {
+            Forms::Stored { bytes, .. } => bytes.len(),
+            Forms::Written(written) => written.len(),
+        }
+    }
+
+    /// At least [`len`](Value::len), without a pass over the object.
+    #[inline]
+    pub fn max_len(&self) -> usize {
+        match &*self.0 {
+            Forms::Stored { bytes, .. } => bytes.len(),
+            Forms::Written(written) => written.max_len as usize,
+        }
+    }
+
+    /// Starts to bring the value into the processor's cache, without what it holds.
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch_counted(&*self.0);
+    }
+
+    /// The same for what it holds, in the form that a task would use.
+    #[inline]
+    pub fn prefetch_contents(&self) {
+        match &*self.0 {
+            Forms::Written(written) => prefetch_counted(&*written.object),
+            Forms::Stored { bytes, decoded } => match decoded.get() {
+                Some(Decoded::Proved(object)) => prefetch_counted(&**object),
+                Some(Decoded::Other(object)) => prefetch_counted(&**object),
+                None => prefetch(&bytes[..]),
+            },
         }
     }
 
@@ -98,55 +150,93 @@ impl Value {
             after.compare(before, changes);
         })?;
         if audit::IS_ON {
-            let [old, new] = [old, self].map(|it| it.0.bytes.get().cloned().unwrap_or_else(|| it.encode()));
+            let [old, new] = [old, self].map(|it| it.bytes_in(&mut Vec::new()).to_vec());
             audit::changes(&changes, &old, &new);
         }
-        self.0.len.store(changes.new_len(), Relaxed);
+        if let Forms::Written(written) = &*self.0 {
+            written.len.store(changes.new_len() as u32, Relaxed);
+        }
         Some(changes)
     }
 
     /// Whether [`bytes`](Value::bytes) has nothing left to do.
     pub fn is_encoded(&self) -> bool {
-        self.0.bytes.get().is_some()
+        !matches!(&*self.0, Forms::Written(written) if written.bytes.get().is_none())
     }
 
     /// Whether an attempt has made or read the Rust value.
+    #[inline]
     pub fn is_decoded(&self) -> bool {
-        self.0.decoded.get().is_some()
+        !matches!(&*self.0, Forms::Stored { decoded, .. } if decoded.get().is_none())
     }
 
-    /// The object has passed its proof's check.
-    pub(crate) fn unencoded(object: Arc<dyn Proved>, stamp: [u8; STAMP_BYTES]) -> Value {
-        Value::of(OnceLock::new(), OnceLock::from(Decoded::Proved(object)), stamp)
+    /// The object has passed its proof's check, which has found this bound on its length.
+    #[inline]
+    pub(crate) fn unencoded(object: Arc<dyn Proved>, stamp: [u8; STAMP_BYTES], bound: usize) -> Value {
+        let (max_len, len, bytes) = ((STAMP_BYTES + bound) as u32, AtomicU32::new(0), OnceLock::new());
+        Value(Arc::new(Forms::Written(Written { object, stamp, max_len, len, bytes })))
     }
 
     /// `object` must be what `bytes` decode to.
     pub(crate) fn with_decoded(bytes: Bytes, object: Arc<dyn Any + Send + Sync>) -> Value {
-        Value::of(OnceLock::from(bytes), OnceLock::from(Decoded::Other(object)), [0; STAMP_BYTES])
+        Value(Arc::new(Forms::Stored { bytes, decoded: OnceLock::from(Decoded::Other(object)) }))
     }
 
-    pub(crate) fn decoded(&self) -> &OnceLock<Decoded> {
-        &self.0.decoded
+    #[inline]
+    pub(crate) fn decoded(&self) -> Option<Arc<dyn Any + Send + Sync>> {
+        Some(match &*self.0 {
+            Forms::Written(written) => written.object.clone(),
+            Forms::Stored { decoded, .. } => match decoded.get()? {
+                Decoded::Proved(object) => object.clone(),
+                Decoded::Other(object) => object.clone(),
+            },
+        })
     }
 
-    fn of(bytes: OnceLock<Bytes>, decoded: OnceLock<Decoded>, stamp: [u8; STAMP_BYTES]) -> Value {
-        Value(Arc::new(Forms { bytes, decoded, stamp, len: AtomicUsize::new(0) }))
+    /// Unless it has a decoded form already.
+    pub(crate) fn keep_decoded(&self, object: impl FnOnce() -> Decoded) {
+        if let Forms::Stored { decoded, .. } = &*self.0 {
+            decoded.get_or_init(object);
+        }
     }
 
+    #[inline]
     fn proved(&self) -> Option<&dyn Proved> {
-        if let Decoded::Proved(object) = self.0.decoded.get()? { Some(&**object) } else { None }
+        match &*self.0 {
+            Forms::Written(written) => Some(&*written.object),
+            Forms::Stored { decoded, .. } => {
+                if let Decoded::Proved(object) = decoded.get()? {
+                    Some(&**object)
+                } else {
+                    None
+                }
+            }
+        }
     }
 
+    #[inline]
     fn stamp(&self) -> &[u8] {
-        self.0.bytes.get().map_or(&self.0.stamp, |bytes| &bytes[..bytes.len() - Stored::of(bytes).body.len()])
+        match &*self.0 {
+            Forms::Written(written) => &written.stamp,
+            Forms::Stored { bytes, .. } => &bytes[..bytes.len() - Stored::of(bytes).body.len()],
+        }
+    }
+}
+
+impl Written {
+    #[inline]
+    fn len(&self) -> usize {
+        if self.len.load(Relaxed) == 0 {
+            self.len.store((STAMP_BYTES + self.object.size()) as u32, Relaxed);
+        }
+        self.len.load(Relaxed) as usize
     }
 
-    fn encode(&self) -> Bytes {
-        let mut buffer = Vec::with_capacity(self.len());
-        buffer.extend(self.0.stamp);
-        self.proved().expect("it has one form or the other").encode(&mut buffer);
+    fn encode(&self, buffer: &mut Vec<u8>) {
+        buffer.clear();
+        buffer.extend_from_slice(&self.stamp);
+        self.object.encode(buffer);
         assert_eq!(buffer.len(), self.len(), "a codec has miscounted the bytes of a value");
-        buffer.into()
     }
 }
 

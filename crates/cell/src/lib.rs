@@ -4,6 +4,7 @@
 //! `handle_*`, and collects what it wants sent and stored with [`Replica::poll`].
 
 mod config;
+mod encoding;
 mod era;
 #[doc(hidden)]
 pub mod fuzzing;

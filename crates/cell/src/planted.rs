@@ -47,6 +47,8 @@ pub enum Bug {
     BelieveOldNews,
     /// A cell is cut for a backup only when it is told to, and not by the mail of one that has been.
     KeepCutToItself,
+    /// A cut is logged before the held writes of tasks that ran before it.
+    CutBeforeWrites,
     /// A backup lacks what was done to the objects that were on loan at its cut.
     ForgetLoans,
     /// A cell goes on from its survivors, whatever the other cells know that it did.

@@ -228,7 +228,11 @@ fn every_planted_bug_is_caught() {
             Bug::TaskAfterDrop => "hooks",
             Bug::SlotsWithoutRecords | Bug::BelieveOldNews => "reshaping",
             Bug::CheckpointWhileListing => "reshaping+late-listings",
-            Bug::KeepCutToItself | Bug::ForgetLoans | Bug::TrustSurvivors | Bug::WelcomeTheLost => "backups",
+            Bug::KeepCutToItself
+            | Bug::CutBeforeWrites
+            | Bug::ForgetLoans
+            | Bug::TrustSurvivors
+            | Bug::WelcomeTheLost => "backups",
             _ => "plain",
         };
         let mut caught = None;

@@ -8,12 +8,19 @@ use super::sink::{Family, RAW, TEXT};
 pub struct Input<'a> {
     rest: &'a [u8],
     owner: Option<&'a Bytes>,
+    /// To order the keys of a map or a set may run the game's code.
+    pub(super) may_order: bool,
 }
 
 impl<'a> Input<'a> {
     #[inline]
     pub(super) fn new(rest: &'a [u8], owner: Option<&'a Bytes>) -> Input<'a> {
-        Input { rest, owner }
+        Input { rest, owner, may_order: true }
+    }
+
+    #[inline]
+    pub(super) fn unordered(rest: &'a [u8]) -> Input<'a> {
+        Input { rest, owner: None, may_order: false }
     }
 
     /// Steps over these bytes, if they come next.

@@ -27,11 +27,14 @@ use serde::de::DeserializeOwned;
 pub use self::changes::{Changes, Stretch};
 pub use self::input::Input;
 pub use self::sink::Sink;
-use self::sink::{Bound, Count};
+use self::sink::{Bound, Count, References};
+use crate::Key;
 use crate::schema::STAMP_BYTES;
 
 /// A type that nests deeper than this is left to serde.
 const MAX_NESTING: usize = 32;
+/// Longer arguments are not decoded a second time only to see their references.
+const MAX_PEEKED_BYTES: usize = 256;
 
 /// Only the derive implements this. No method runs any of the game's code, except that `decode` orders keys.
 pub trait Codec: Sized {
@@ -84,6 +87,7 @@ pub struct Proof<T> {
     pub(crate) size: fn(&T) -> usize,
     pub(crate) encode: fn(&T, &mut Vec<u8>),
     decode: fn(&mut Input<'_>) -> Option<T>,
+    references: fn(&mut Input<'_>, &mut Vec<Key>) -> bool,
     pub(crate) compare: fn(&T, &T, &mut Changes),
 }
 
@@ -119,6 +123,12 @@ impl<T: Serialize + DeserializeOwned> Proof<T> {
         self.decode_unaudited(body, owner).inspect(|value| audit::value(self, value, Some(body)))
     }
 
+    /// Adds the keys of the references in an encoded value, unless it is long, or has keys that the game would have to order.
+    #[inline]
+    pub(crate) fn peek_references(&self, body: &[u8], keys: &mut Vec<Key>) -> bool {
+        body.len() <= MAX_PEEKED_BYTES && (self.references)(&mut Input::unordered(body), keys)
+    }
+
     #[inline]
     fn decode_unaudited(&self, body: &[u8], owner: Option<&Bytes>) -> Option<T> {
         let mut input = Input::new(body, owner);
@@ -136,6 +146,9 @@ impl<T: Codec> Prover<T> {
             size: size::<T>,
             encode: T::encode::<Vec<u8>>,
             decode: T::decode,
+            references: |input, keys| {
+                T::decode(input).inspect(|it| it.encode(&mut References(keys))).is_some()
+            },
             compare: T::compare,
         }),
         _ => None,

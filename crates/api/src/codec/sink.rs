@@ -1,6 +1,7 @@
 //! Where a codec writes MessagePack. A value has one `encode`, so its bytes, their count and their bound cannot disagree.
 
 use super::Codec;
+use crate::Key;
 
 /// The markers of a kind of value that has a length.
 #[derive(Clone, Copy)]
@@ -26,6 +27,10 @@ pub trait Sink {
     /// The value is one that may not be stored.
     #[inline]
     fn refuse(&mut self) {}
+
+    /// What comes next is a reference to this.
+    #[inline]
+    fn refer(&mut self, _: &Key) {}
 
     #[inline]
     fn unsigned(&mut self, number: u64) {
@@ -84,6 +89,19 @@ impl Sink for Count {
     #[inline]
     fn put(&mut self, bytes: &[u8]) {
         self.0 = self.0.wrapping_add(bytes.len());
+    }
+}
+
+/// Keeps only the keys of the references.
+pub(super) struct References<'a>(pub &'a mut Vec<Key>);
+
+impl Sink for References<'_> {
+    #[inline]
+    fn put(&mut self, _: &[u8]) {}
+
+    #[inline]
+    fn refer(&mut self, key: &Key) {
+        self.0.push(key.clone());
     }
 }
 

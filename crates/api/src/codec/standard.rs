@@ -239,13 +239,13 @@ const MAX_RESERVED_BYTES: usize = 1 << 20;
 
 fn take_set<T: Codec + Ord>(input: &mut Input<'_>) -> Option<BTreeSet<T>> {
     let items = take_list::<T>(input)?;
-    items.is_sorted_by(|one, next| one < next).then(|| BTreeSet::from_iter(items))
+    items.is_sorted_by(|one, next| input.may_order && one < next).then(|| BTreeSet::from_iter(items))
 }
 
 fn take_map<K: Codec + Ord, V: Codec>(input: &mut Input<'_>) -> Option<BTreeMap<K, V>> {
     let entries = (0..input.length(MAP)?).map(|_| Some((K::decode(input)?, V::decode(input)?)));
     let entries = entries.collect::<Option<Vec<_>>>()?;
-    entries.is_sorted_by(|one, next| one.0 < next.0).then(|| BTreeMap::from_iter(entries))
+    entries.is_sorted_by(|one, next| input.may_order && one.0 < next.0).then(|| BTreeMap::from_iter(entries))
 }
 
 macro_rules! tuples {

@@ -58,7 +58,7 @@ use crate::query::{Order, Reply};
 use crate::request::Work;
 use crate::state::books::Books;
 use crate::wire::errand::Errand;
-use crate::wire::mail::{Dateline, Forward, Hint, Unnumbered};
+use crate::wire::mail::{Dateline, Hint, Unnumbered};
 use crate::{CellId, Event, NodeId, Now, Time};
 
 /// How often timeouts are looked for, and ops that nobody waits for are committed.
@@ -135,19 +135,13 @@ impl Leader {
                 requests.owned().for_each(|request| self.peers.refuse(&request))
             }
             Input::Requests(_, requests) => {
-                for request in requests.owned() {
+                for request in requests.others() {
                     if let Work::Orders(orders) = request.work {
                         let subjects = self.objects.subjects_mut();
                         self.publisher.handle_orders(cx.now.time, subjects, request.connection, orders);
-                        continue;
                     }
-                    let born_us = request.born_us;
-                    self.dispatch(cx).admit(Forward {
-                        errand: Errand::Request(request),
-                        born_us,
-                        forwards: 0,
-                    });
                 }
+                self.dispatch(cx).handle_requests(requests);
             }
             // A leader that cannot commit must not run ahead without end. Letters are resent.
             Input::Mail(..) if self.objects.draft.uncommitted_bytes() > 4 * MAX_UNCOMMITTED_BYTES => {}

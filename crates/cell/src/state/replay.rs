@@ -47,6 +47,14 @@ impl Replay {
         for entry in self.entries.drain(..) {
             let mut ops = Op::in_entry(&entry.data)?;
             while !ops.is_empty() {
+                if let Some((key, change)) = Op::decode_write(&mut ops) {
+                    let key = key.into();
+                    if cfg!(debug_assertions) {
+                        books.check_write(&key);
+                    }
+                    overlay.push(key, entry.index, change);
+                    continue;
+                }
                 books.replay(Op::decode(&mut ops)?, &mut |effect| match effect {
                     Effect::Changed(key, change) => overlay.push(key, entry.index, &change),
                     Effect::Discarded(titles) => disk.push(DiskRequest::Free(Garbage::new(titles))),

@@ -3,31 +3,31 @@
 //! It holds the next sequence number and the answers not yet acknowledged. Send order, reading one's own
 //! writes and at-most-once follow from that, with no mechanism of their own.
 
-use std::collections::VecDeque;
-
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use unzoned_api::Key;
-use unzoned_api::host::{HookSet, Value};
+use unzoned_api::host::{HookSet, Rejection, Value};
 
 use super::delta::Delta;
+use crate::encoding::{append, length};
 use crate::finding::SessionRecord;
 use crate::planted::{self, Bug};
-use crate::request::{Answer, Connection, Identity, MAX_UNACKNOWLEDGED, Outcome, Seq, answer_size};
+use crate::request::{Answer, Connection, Identity, MAX_UNACKNOWLEDGED, Outcome, SESSION_KIND, Seq};
 
 /// A session with this many bytes of answers unacknowledged runs no more tasks.
 const MAX_UNACKNOWLEDGED_BYTES: usize = 2 << 20;
-/// Above this size, a search for a session's delta could be led astray at some cost.
-const SMALL_BYTES: usize = 2048;
+/// A session up to this size is logged whole.
+const SMALL_BYTES: usize = 128;
 
-/// The fields that every task changes come near the end, which keeps its delta short.
-#[derive(Debug, Serialize, Deserialize)]
+/// It is stored in the order of its fields.
+#[derive(Debug)]
 pub(crate) struct Session {
     pub identity: Identity,
     pub connection: Connection,
     /// Older backups have a time here.
     unused: u64,
     /// The highest `number` of a resume that it has taken, or 0. It is stored after all else, with `hooks`.
-    #[serde(skip)]
     pub highest_resume: u64,
     /// Raised by each resume and drop, which shuts out the connections before it.
     pub epoch: u64,
@@ -36,16 +36,26 @@ pub(crate) struct Session {
     pub used_ms: u64,
     pub next: Seq,
     /// Those of the tasks just before `next`.
-    answers: VecDeque<Answer>,
+    answers: Answers,
     pub presence: Presence,
     /// Those of the build that logged it in. They are stored after all else, with `highest_resume` and `is_stuck`,
     /// unless all three are empty.
-    #[serde(skip)]
     pub hooks: HookSet,
     /// The runtime has refused the hook that its alarm was to run, and it has not been used since.
-    #[serde(skip)]
     pub is_stuck: bool,
 }
+
+/// They stay encoded, since few are ever read again.
+#[derive(Debug, Default)]
+struct Answers {
+    count: u64,
+    encoded: SmallVec<[u8; 256]>,
+}
+
+/// An [`Answer`] where it lies.
+type AnswerRef<'a> = Result<&'a [u8], (&'a [u8], &'a [u8])>;
+/// What is stored before the answers: `unused`, `epoch`, `alarm_ms`, `used_ms` and `next`, and then their count.
+type Head = (Identity, Connection, [u64; 5], u64);
 
 /// How `highest_resume` is stored, unless it is 0.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -81,19 +91,40 @@ impl Session {
             alarm_ms,
             used_ms,
             next: 1,
-            answers: VecDeque::new(),
+            answers: Answers::default(),
             presence: Presence::Ignored,
             hooks: HookSet::default(),
             is_stuck: false,
         }
     }
 
+    #[inline]
+    pub fn is_key(key: &Key) -> bool {
+        key.is_internal() && key.kind() == SESSION_KIND
+    }
+
+    #[inline]
     pub fn from_value(value: &Value) -> Option<Session> {
-        let (session, rest) = postcard::take_from_bytes(value.bytes()).ok()?;
+        let (head, answers) = postcard::take_from_bytes::<Head>(value.bytes()).ok()?;
+        let (identity, connection, [unused, epoch, alarm_ms, used_ms, next], count) = head;
+        let (answers, rest) = answers.split_at(length_of(count, answers).filter(|_| count < next)?);
+        let (presence, rest) = postcard::take_from_bytes(rest).ok()?;
         let (hooks, resume, is_stuck): (_, Option<StoredResume>, _) =
             if rest.is_empty() { (0, None, false) } else { postcard::from_bytes(rest).ok()? };
-        let highest_resume = resume.map_or(0, |resume| resume.highest);
-        Some(Session { hooks: HookSet(hooks), highest_resume, is_stuck, ..session })
+        Some(Session {
+            identity,
+            connection,
+            unused,
+            highest_resume: resume.map_or(0, |resume| resume.highest),
+            epoch,
+            alarm_ms,
+            used_ms,
+            next,
+            answers: Answers { count, encoded: SmallVec::from_slice(answers) },
+            presence,
+            hooks: HookSet(hooks),
+            is_stuck,
+        })
     }
 
     /// It is stored first, so this costs the same however many answers the session holds.
@@ -102,29 +133,39 @@ impl Session {
     }
 
     pub fn to_value(&self) -> Value {
-        let mut bytes = postcard::to_io(self, Vec::with_capacity(96 + self.unacknowledged_bytes()));
+        let Session {
+            identity, connection, unused, epoch, alarm_ms, used_ms, next, answers, presence, ..
+        } = self;
+        let head = (identity, connection, [unused, epoch, alarm_ms, used_ms, next], answers.count);
         let resume = StoredResume { unused: [0; 4], highest: self.highest_resume };
         let trailer = (self.hooks.0, (resume.highest > 0).then_some(resume), self.is_stuck);
-        if trailer != (0, None, false) {
-            bytes = bytes.and_then(|bytes| postcard::to_io(&trailer, bytes));
-        }
-        Value::new(bytes.expect("a session is plain data").into())
+        let trailer = (trailer != (0, None, false)).then_some(trailer);
+        // With no room to spare, the buffer is taken over as it is.
+        let length = length(&(&head, presence)) + answers.encoded.len() + trailer.as_ref().map_or(0, length);
+        let mut bytes = Vec::with_capacity(length);
+        append(&mut bytes, &head);
+        bytes.extend_from_slice(&answers.encoded);
+        append(&mut bytes, presence);
+        trailer.iter().for_each(|trailer| append(&mut bytes, trailer));
+        Value::new(bytes.into())
     }
 
-    /// From the bytes that it was read from, to its own. Players choose what is in their answers, and could hide from a
-    /// search that those which remain have only shifted.
-    pub fn delta(&self, old: &[u8], new: &[u8]) -> Delta {
-        let oldest = self.next - self.answers.len() as u64;
-        let places = || Some((place_of_answer(old, oldest)?, place_of_answer(new, oldest)?));
-        match (old.len() > SMALL_BYTES).then(places).flatten() {
-            Some((from, at)) => Delta::lined_up(old, from, new, at),
-            None => Delta::between(old, new),
+    /// Writes nothing if the session is better logged whole. There is no search: players choose what is in their answers,
+    /// and could hide from one that those which remain have only shifted.
+    pub fn write_delta(old: &[u8], new: &[u8], delta: &mut Vec<u8>) {
+        let places = || {
+            let ((was_oldest, from), (oldest, at)) = (oldest_answer(old)?, oldest_answer(new)?);
+            Some((from + length_of(oldest.checked_sub(was_oldest)?, &old[from..])?, at))
+        };
+        if let Some((from, at)) = (old.len() > SMALL_BYTES).then(places).flatten() {
+            Delta::write_lined_up(old, from, new, at, delta);
         }
     }
 
     pub fn into_record(self) -> SessionRecord {
         let Session { identity, connection, epoch, used_ms, next, answers, presence, .. } = self;
-        let (node, presence, answers) = (connection.gateway.node, presence.into(), answers.into());
+        let answers = (0..answers.count).map(|nth| answers.get(nth)).collect();
+        let (node, presence) = (connection.gateway.node, presence.into());
         SessionRecord { identity, node, presence, epoch, used_ms, next, answers }
     }
 
@@ -144,31 +185,37 @@ impl Session {
     }
 
     pub fn acknowledge(&mut self, through: Seq) {
-        let unacknowledged = (self.next - 1).saturating_sub(through);
-        self.answers.drain(..self.answers.len().saturating_sub(unacknowledged as usize));
+        let Answers { count, encoded } = &mut self.answers;
+        let left = (self.next - 1).saturating_sub(through).min(*count);
+        let gone = if left == 0 { encoded.len() } else { length_of(*count - left, encoded).expect(WHOLE) };
+        encoded.copy_within(gone.., 0);
+        encoded.truncate(encoded.len() - gone);
+        *count = left;
     }
 
     /// What to say to a task that is not to be run now. `None` if it is.
+    #[inline]
     pub fn outcome_without_running(&self, seq: Seq) -> Option<Outcome> {
         if seq < self.next {
-            let answer =
-                seq.checked_sub(self.next - self.answers.len() as u64).map(|at| &self.answers[at as usize]);
+            let answer = seq.checked_sub(self.next - self.answers.count).map(|nth| self.answers.get(nth));
             return Some(
-                answer.map_or(Outcome::Forgotten { seq }, |it| Outcome::Finished { seq, answer: it.clone() }),
+                answer.map_or(Outcome::Forgotten { seq }, |answer| Outcome::Finished { seq, answer }),
             );
         }
-        let full = self.answers.len() >= MAX_UNACKNOWLEDGED
+        let full = self.answers.count >= MAX_UNACKNOWLEDGED as u64
             || self.unacknowledged_bytes() >= MAX_UNACKNOWLEDGED_BYTES;
         (seq > self.next && !planted::is(Bug::TaskOutOfTurn) || full).then_some(Outcome::Busy { seq })
     }
 
-    pub fn finish(&mut self, answer: Answer) {
-        self.answers.push_back(answer);
+    #[inline]
+    pub fn finish(&mut self, answer: &Answer) {
+        append(&mut self.answers.encoded, answer);
+        self.answers.count += 1;
         self.next += 1;
     }
 
     pub fn unacknowledged_bytes(&self) -> usize {
-        self.answers.iter().map(answer_size).sum()
+        self.answers.encoded.len()
     }
 
     /// The object that remembers one of this account's own ids for a task, for good.
@@ -178,18 +225,36 @@ impl Session {
     }
 }
 
-/// Where this task's answer starts in a session's bytes, if it is there.
-fn place_of_answer(session: &[u8], seq: Seq) -> Option<usize> {
-    type FieldsBeforeNext = (Identity, Connection, [u64; 4]);
-    let ((_, next, answers), mut rest) =
-        postcard::take_from_bytes::<(FieldsBeforeNext, Seq, u64)>(session).ok()?;
-    if !(next.checked_sub(answers)?..next).contains(&seq) {
-        return None;
+const WHOLE: &str = "a session's answers are checked when it is read";
+
+impl Answers {
+    fn get(&self, nth: u64) -> Answer {
+        let answer: AnswerRef =
+            postcard::from_bytes(&self.encoded[length_of(nth, &self.encoded).expect(WHOLE)..]).expect(WHOLE);
+        let text = String::from_utf8_lossy;
+        answer
+            .map(Bytes::copy_from_slice)
+            .map_err(|(code, message)| Rejection::new(&text(code), text(message)))
     }
-    for _ in next - answers..seq {
-        rest = postcard::take_from_bytes::<Answer>(rest).ok()?.1;
+}
+
+/// Of the first so many answers.
+#[inline]
+fn length_of(count: u64, answers: &[u8]) -> Option<usize> {
+    let mut rest = answers;
+    for _ in 0..count {
+        rest = match rest {
+            [0, length @ 0..0x80, reply @ ..] => reply.get(usize::from(*length)..)?,
+            _ => postcard::take_from_bytes::<AnswerRef>(rest).ok()?.1,
+        };
     }
-    Some(session.len() - rest.len())
+    Some(answers.len() - rest.len())
+}
+
+/// The task whose answer comes first in a session's bytes, and where that starts.
+fn oldest_answer(session: &[u8]) -> Option<(Seq, usize)> {
+    let ((.., [.., next], count), answers) = postcard::take_from_bytes::<Head>(session).ok()?;
+    Some((next.checked_sub(count)?, session.len() - answers.len()))
 }
 
 #[cfg(test)]
@@ -205,7 +270,7 @@ mod tests {
     fn after_tasks(count: usize) -> Session {
         let mut session =
             Session::new(Identity { account: "7".into(), operator: false }, connection(1), 0, 1);
-        (1..=count).for_each(|n| session.finish(Ok(n.to_string().into())));
+        (1..=count).for_each(|n| session.finish(&Ok(n.to_string().into())));
         session
     }
 
@@ -227,13 +292,15 @@ mod tests {
             Ok(Vec::from_iter((0..1024).map(byte)).into())
         };
         let mut session = after_tasks(0);
-        (1..=500).for_each(|seq| session.finish(answer(seq)));
+        (1..=500).for_each(|seq| session.finish(&answer(seq)));
         for acknowledged in [0, 1, 2, 400, 503] {
             let old = session.to_value();
             session.acknowledge(acknowledged);
-            session.finish(answer(session.next));
+            session.finish(&answer(session.next));
             let new = session.to_value();
-            let delta = session.delta(old.bytes(), new.bytes());
+            let mut delta = Vec::new();
+            Session::write_delta(old.bytes(), new.bytes(), &mut delta);
+            let delta = Delta::from_encoded(&delta);
             assert_eq!(delta.apply(old.bytes()).unwrap(), new.bytes()[..]);
             assert!(delta.len() < 1100, "{} bytes", delta.len());
         }

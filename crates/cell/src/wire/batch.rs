@@ -9,6 +9,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::request::{Connection, Outcome, Request, Response, Seq, Task, Work};
+use crate::encoding::append;
 use crate::{CellId, GatewayId, Path};
 
 /// A batch of this size takes no more records.
@@ -108,24 +109,17 @@ impl Records {
         self.0[start..start + 4].copy_from_slice(&length.to_le_bytes());
     }
 
-    /// Each with the bytes that follow it.
+    /// From the one that starts at `at`. Each comes with the bytes that follow it, and the start of the next.
     #[inline]
-    fn iter<'a, T: Deserialize<'a>>(&'a self) -> impl Iterator<Item = (T, &'a [u8])> {
-        let mut rest = &self.0[..];
+    fn iter<'a, T: Deserialize<'a>>(&'a self, mut at: usize) -> impl Iterator<Item = (T, &'a [u8], usize)> {
         std::iter::from_fn(move || {
-            let (length, after) = rest.split_first_chunk()?;
+            let (length, after) = self.0[at..].split_first_chunk()?;
             let (record, after) = after.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-            let read = postcard::take_from_bytes(record).ok()?;
-            rest = after;
-            Some(read)
+            let (read, rest) = postcard::take_from_bytes(record).ok()?;
+            at = self.0.len() - after.len();
+            Some((read, rest, at))
         })
     }
-}
-
-#[inline]
-fn append(bytes: &mut Vec<u8>, value: &impl Serialize) {
-    // Not `to_extend`, which copies a byte at a time.
-    postcard::to_io(value, bytes).expect("a record is plain data");
 }
 
 impl Requests {
@@ -155,18 +149,29 @@ impl Requests {
 
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = RequestRef<'_>> {
-        self.records.iter().map(|(record, tasks)| match record {
-            Record::Usual(header) => RequestRef::Tasks(header, Tasks(tasks)),
-            Record::Other(request) => RequestRef::Other(request),
+        self.iter_from(0).map(|(request, _)| request)
+    }
+
+    /// From the request that starts at this byte. Each comes with the start of the next.
+    #[inline]
+    pub(crate) fn iter_from(&self, at: usize) -> impl Iterator<Item = (RequestRef<'_>, usize)> {
+        self.records.iter(at).map(|(record, tasks, next)| match record {
+            Record::Usual(header) => (RequestRef::Tasks(header, Tasks(tasks)), next),
+            Record::Other(request) => (RequestRef::Other(request), next),
+        })
+    }
+
+    /// The requests that are not for tasks. It passes over the others without decoding them.
+    pub(crate) fn others(&self) -> impl Iterator<Item = Request> {
+        self.records.iter::<Record<(), _>>(0).filter_map(|(record, ..)| match record {
+            Record::Usual(()) => None,
+            Record::Other(request) => Some(request),
         })
     }
 
     /// Copies each request out of the buffer.
     pub fn owned(&self) -> impl Iterator<Item = Request> {
-        self.iter().map(|request| match request {
-            RequestRef::Tasks(header, tasks) => header.to_request(self.gateway, tasks),
-            RequestRef::Other(request) => request,
-        })
+        self.iter().map(|request| request.into_owned(self.gateway))
     }
 
     pub fn size(&self) -> usize {
@@ -176,6 +181,16 @@ impl Requests {
     /// Whether it should go in a packet as it is.
     pub fn is_full(&self) -> bool {
         self.size() >= FULL_BYTES
+    }
+}
+
+impl RequestRef<'_> {
+    #[inline]
+    pub(crate) fn into_owned(self, gateway: GatewayId) -> Request {
+        match self {
+            RequestRef::Tasks(header, tasks) => header.to_request(gateway, tasks),
+            RequestRef::Other(request) => request,
+        }
     }
 }
 
@@ -239,7 +254,7 @@ impl Responses {
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = ResponseRef<'_>> {
         let add_commit = |path: &mut Path| path.commit_us = path.commit_us.saturating_add(self.commit_us);
-        self.records.iter::<Record<Committed, Response>>().map(move |(record, _)| match record {
+        self.records.iter::<Record<Committed, Response>>(0).map(move |(record, ..)| match record {
             Record::Usual(mut committed) => {
                 add_commit(&mut committed.path);
                 ResponseRef::Committed(committed)

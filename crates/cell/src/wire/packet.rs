@@ -132,8 +132,7 @@ impl Packet {
 
     /// Appends the packet to `buffer`. Framing is the driver's business.
     pub fn encode(&self, buffer: &mut Vec<u8>) {
-        // Not `to_extend`, which copies a byte at a time.
-        postcard::to_io(self, buffer).expect("a packet is plain data");
+        crate::encoding::append(buffer, self);
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Packet, Malformed> {

@@ -16,7 +16,7 @@ pub use unzoned_api::host::SESSION_KIND;
 
 pub use super::args::Args;
 pub use super::batch::{Committed, Header, RequestRef, Requests, ResponseRef, Responses, TaskRef, Tasks};
-use crate::feed::{Orders, Push, Update, Verdict};
+use crate::feed::{Orders, Push, Verdict};
 use crate::{CellId, GatewayId, Path};
 
 /// A session with this many answers unacknowledged runs no more tasks.
@@ -155,6 +155,11 @@ impl Request {
         }
     }
 
+    /// Orders go straight to the publisher.
+    pub(crate) fn is_job(&self) -> bool {
+        !matches!(self.work, Work::Orders(_))
+    }
+
     pub(crate) fn response(&self, session_at: CellId, outcome: Outcome) -> Response {
         Response {
             connection: self.connection.number,
@@ -171,17 +176,6 @@ impl Request {
             Work::Tasks { tasks, .. } => Outcome::Busy { seq: tasks.front().map_or(0, |task| task.seq) },
             Work::Watch { .. } => Outcome::Verdict(Verdict::Busy),
             _ => Outcome::Busy { seq: 0 },
-        }
-    }
-}
-
-impl Response {
-    /// Roughly its size on the wire.
-    pub(crate) fn size(&self) -> usize {
-        match &self.outcome {
-            Outcome::Finished { answer, .. } => 32 + answer_size(answer),
-            Outcome::Push(push) => 64 + push.updates.iter().map(Update::size).sum::<usize>(),
-            _ => 64,
         }
     }
 }

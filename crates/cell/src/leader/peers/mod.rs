@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Context;
-use super::commit::{Draft, Released};
+use super::commit::{Draft, Released, Replies};
 use super::objects::Objects;
 use crate::packet::{Body, CellMessage, Input, LeaderNews, Packet};
-use crate::request::{Request, Response};
+use crate::request::Request;
 use crate::state::books::LetterNo;
 use crate::wire::mail::{Dateline, Hint, Load, Mail, Parcel, Unnumbered};
 use crate::{CellId, Event, GatewayId, Layout, NodeId, Routes, Stage, Time, Wish};
@@ -45,7 +45,7 @@ pub(crate) struct Peers {
     suspected: BTreeMap<CellId, bool>,
     /// The mail that the next [`Peers::send`] sends, even if it is empty.
     bags: BTreeMap<CellId, Bag>,
-    responses: BTreeMap<GatewayId, Vec<Response>>,
+    responses: Replies,
 }
 
 #[derive(Debug, Default)]
@@ -131,7 +131,7 @@ impl Peers {
 
     /// Answers `busy` now, which tells nothing of the cell's state.
     pub fn refuse(&mut self, request: &Request) {
-        self.respond(request.connection.gateway, request.response(self.here.cell, request.busy()));
+        self.responses.to(request.connection.gateway).push(&request.response(self.here.cell, request.busy()));
     }
 
     fn pack(&mut self, to: CellId, message: Unnumbered) {
@@ -139,10 +139,6 @@ impl Peers {
         if to != self.here.cell {
             self.bags.entry(to).or_default().unnumbered.push(message);
         }
-    }
-
-    fn respond(&mut self, gateway: GatewayId, response: Response) {
-        self.responses.entry(gateway).or_default().push(response);
     }
 
     /// Tells a leader whose cell has gone on without it who leads now, which ends it.
@@ -161,7 +157,6 @@ impl Peers {
     /// Sends what was waiting for an entry that has committed.
     pub fn release(&mut self, now: Time, released: Released) {
         let mut outputs = released.into_outputs();
-        outputs.responses.iter_mut().for_each(|(_, response)| response.path.end(now));
         for (_, message) in &mut outputs.unnumbered {
             if let Unnumbered::Visit(visit) = message {
                 visit.path.end(now);
@@ -175,7 +170,8 @@ impl Peers {
         }
         outputs.taken.into_iter().for_each(|(from, letter)| self.unsettle(from).taken = letter);
         outputs.unnumbered.into_iter().for_each(|(to, message)| self.pack(to, message));
-        outputs.responses.into_iter().for_each(|(gateway, response)| self.respond(gateway, response));
+        let commit_us = outputs.ran_at.map_or(0, |at| (now - at).as_micros().try_into().unwrap_or(u32::MAX));
+        self.responses.append(outputs.responses, commit_us);
         outputs.receipts.into_iter().for_each(|to| self.send_receipt(to));
     }
 
@@ -415,11 +411,8 @@ impl Peers {
                 }
             }
         }
-        while let Some((GatewayId { node, shard }, mut all)) = self.responses.pop_first() {
-            while !all.is_empty() {
-                let responses = take_packetful(&mut all, Response::size).into();
-                cx.output.packets.push(Packet { from, to: node, body: Body::Gateway { shard, responses } });
-            }
+        for (GatewayId { node, shard }, responses) in self.responses.drain() {
+            cx.output.packets.push(Packet { from, to: node, body: Body::Gateway { shard, responses } });
         }
     }
 }

@@ -197,20 +197,22 @@ impl Serving<'_> {
             }
             match self.run_task(&key, &session, task) {
                 Ok(Finished { answer, wrote }) => {
-                    session.finish(answer.clone());
+                    session.finish(&answer);
+                    let is_of_known_task =
+                        answer.is_ok() && task.id.is_none() || self.runner.logic.has_task(&task.name);
                     let (outcome, mut path) =
                         (Outcome::Finished { seq: task.seq, answer }, self.path.finish(self.cx.now.time));
                     path.is_packed = self.placement.balance.is_packed();
-                    path.is_of_known_task = self.runner.logic.has_task(&task.name);
+                    path.is_of_known_task = is_of_known_task;
                     path.session_bytes = std::mem::take(&mut session_bytes);
                     let response = Response { path, ..request.response(owner, outcome) };
                     let early = Released::forged(Bug::ReadWithoutConfirming, |early| {
-                        early
-                            .responses
-                            .extend((!wrote).then(|| (request.connection.gateway, response.clone())))
+                        if !wrote {
+                            early.responses.to(request.connection.gateway).push(&response);
+                        }
                     });
                     early.into_iter().for_each(|early| self.peers.release(self.cx.now.time, early));
-                    self.objects.draft.respond(request.connection.gateway, response);
+                    self.objects.draft.answer(self.cx.now.time, request.connection.gateway, &response);
                     tasks.pop_front();
                 }
                 Err(needs) => {
@@ -291,8 +293,7 @@ impl Serving<'_> {
 
     /// Unlike a save, this does not count as a use.
     pub fn write(&mut self, key: Key, session: &Session) {
-        self.objects
-            .write_with(self.cx.now.time, key, Some(session.to_value()), |old, new| session.delta(old, new));
+        self.objects.write(self.cx.now.time, key, Some(session.to_value()));
     }
 
     /// Tells a connection something that it has not asked.

@@ -321,9 +321,8 @@ impl Publisher {
                 outcome,
                 path: Default::default(),
             };
-            match Released::forged(Bug::PushBeforeCommit, |early| {
-                early.responses.push((gateway, response.clone()))
-            }) {
+            match Released::forged(Bug::PushBeforeCommit, |early| early.responses.to(gateway).push(&response))
+            {
                 Some(early) => peers.release(cx.now.time, early),
                 None => objects.draft.respond(gateway, response),
             }

@@ -21,7 +21,7 @@ use bytes::Bytes;
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
-use unzoned_api::host::Salted;
+use unzoned_api::host::{Access, Salted};
 
 pub(crate) use self::channel::Channel;
 use self::claim::{Claim, Loan};
@@ -220,16 +220,26 @@ impl Books {
         if cfg!(debug_assertions) { self.apply(op, effects) } else { self.enter(op, effects) }
     }
 
+    #[inline]
+    pub fn check_write(&self, key: &Key) {
+        // The leader found the object in its cache, which is as good as a title and spares a lookup.
+        let is_ours = !cfg!(debug_assertions) || self.tenure(key) == Tenure::Owned;
+        assert!(is_ours && self.allows(key, Access::Write), "writing {key} without the sole right to it");
+    }
+
+    /// Whether loans and copies leave one of our objects free for this use.
+    #[inline]
+    pub fn allows(&self, key: &Key, access: Access) -> bool {
+        let is_shared = access == Access::Read || planted::is(Bug::SkipRecall);
+        self.claims
+            .get(key)
+            .is_none_or(|claim| claim.loan.is_none() && (is_shared || claim.holders.is_empty()))
+    }
+
     pub fn apply(&mut self, op: Op, effects: &mut impl FnMut(Effect<'_>)) {
         let is_owned = |key| self.tenure(key) == Tenure::Owned;
         match &op {
-            Op::Write { key, .. } => {
-                let is_alone = self.holders(key).is_empty() || planted::is(Bug::SkipRecall);
-                // The leader found the object in its cache, which is as good as a title and spares a lookup.
-                let is_ours =
-                    if cfg!(debug_assertions) { is_owned(key) } else { self.tenure_by_loan(key).is_none() };
-                assert!(is_ours && is_alone, "writing {key} without the sole right to it");
-            }
+            Op::Write { key, .. } => self.check_write(key),
             Op::Lend { key, .. } => {
                 assert!(is_owned(key) && self.holders(key).is_empty(), "lending {key} without the sole right")
             }

@@ -8,9 +8,13 @@ use unzoned_api::Key;
 
 use super::{Handover, Note, Stamp, Titles};
 use crate::disk::Damaged;
+use crate::encoding::append;
 use crate::state::format::{self, FORMAT, Retired};
-use crate::state::overlay::Change;
+use crate::state::overlay::{Change, ChangeRef};
 use crate::{CellId, Run};
+
+/// The first byte of an [`Op::Write`].
+const WRITE: u8 = 0;
 
 /// A letter's place among those that one cell has sent to another, from 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -198,7 +202,21 @@ impl Alarm {
 
 impl Op {
     pub fn encode(&self, entry: &mut Vec<u8>) {
-        postcard::to_io(self, entry).expect("an op is plain data");
+        append(entry, self);
+    }
+
+    /// Most ops are an [`Op::Write`], which changes nothing in the books. So it is encoded and read without being made.
+    #[inline]
+    pub fn encode_write(key: &Key, change: ChangeRef, entry: &mut Vec<u8>) {
+        append(entry, &(WRITE, key, change));
+    }
+
+    /// Takes the first op off an entry, if it is a whole [`Op::Write`].
+    #[inline]
+    pub fn decode_write<'a>(entry: &mut &'a [u8]) -> Option<(&'a str, ChangeRef<'a>)> {
+        let (write, rest) = postcard::take_from_bytes(entry.strip_prefix(&[WRITE])?).ok()?;
+        *entry = rest;
+        Some(write)
     }
 
     /// The log entry with these encoded ops. Unless it is empty, its first byte is its format.

@@ -13,6 +13,7 @@ use unzoned_api::host::{Changes, Stretch};
 
 pub(crate) use self::plan::Plan;
 use crate::disk::Damaged;
+use crate::encoding::append;
 
 /// This many equal bytes show that the versions have lined up again.
 const ANCHOR: usize = 16;
@@ -49,15 +50,19 @@ fn misfit() -> Damaged {
 
 impl Delta {
     pub fn between(old: &[u8], new: &[u8]) -> Delta {
-        let mut encoded = Vec::with_capacity(64);
+        let mut encoded = Vec::new();
+        Delta::write_between(old, new, &mut encoded);
+        Delta(encoded.into())
+    }
+
+    pub(crate) fn write_between(old: &[u8], new: &[u8], encoded: &mut Vec<u8>) {
         let (mut fresh, mut from, mut at) = (&new[..0], 0, 0);
         loop {
             let len = common_prefix(&old[from..], &new[at..]);
-            encoded =
-                postcard::to_extend(&Piece { fresh, from, len }, encoded).expect("a piece is plain data");
+            append(encoded, &Piece { fresh, from, len });
             at += len;
             if at == new.len() {
-                return Delta(encoded.into());
+                return;
             }
             let (next_from, skipped) = line_up(old, from + len, &new[at..]);
             (fresh, from) = (&new[at..at + skipped], next_from);
@@ -66,21 +71,23 @@ impl Delta {
     }
 
     /// From what the object's type has found.
-    pub(crate) fn of(changes: &Changes) -> Delta {
-        let pieces = changes.stretches().map(|Stretch { fresh, from, len }| Piece { fresh, from, len });
-        let encoded = pieces.fold(Vec::with_capacity(64), |encoded, piece| {
-            postcard::to_extend(&piece, encoded).expect("a piece is plain data")
-        });
-        Delta(encoded.into())
+    #[inline]
+    pub(crate) fn write_changes(changes: &Changes, encoded: &mut Vec<u8>) {
+        changes
+            .stretches()
+            .for_each(|Stretch { fresh, from, len }| append(encoded, &Piece { fresh, from, len }));
     }
 
     /// With no search, for a caller that knows where the versions line up: at `from` in `old`, and `at` in `new`.
     /// All before that, and all after they part again, is logged as new.
-    pub(crate) fn lined_up(old: &[u8], from: usize, new: &[u8], at: usize) -> Delta {
+    pub(crate) fn write_lined_up(old: &[u8], from: usize, new: &[u8], at: usize, encoded: &mut Vec<u8>) {
         let len = common_prefix(&old[from..], &new[at..]);
-        let pieces =
-            (Piece { fresh: &new[..at], from, len }, Piece { fresh: &new[at + len..], from: 0, len: 0 });
-        Delta(postcard::to_stdvec(&pieces).expect("a piece is plain data").into())
+        append(encoded, &Piece { fresh: &new[..at], from, len });
+        append(encoded, &Piece { fresh: &new[at + len..], from: 0, len: 0 });
+    }
+
+    pub(crate) fn from_encoded(encoded: &[u8]) -> Delta {
+        Delta(Bytes::copy_from_slice(encoded))
     }
 
     /// The delta that leaves a version of this length as it is.

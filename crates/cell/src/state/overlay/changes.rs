@@ -39,13 +39,42 @@ impl Change {
     }
 }
 
-/// A [`Change`] whose bytes lie elsewhere, with the index of its entry.
+/// A [`Change`] whose bytes lie elsewhere. The two are encoded alike.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum ChangeRef<'a> {
+    Put(#[serde(with = "serde_bytes")] &'a [u8]),
+    Patch(#[serde(with = "serde_bytes")] &'a [u8]),
+    Delete,
+}
+
+impl<'a> From<&'a Change> for ChangeRef<'a> {
+    fn from(change: &'a Change) -> ChangeRef<'a> {
+        match change {
+            Change::Put(bytes) => ChangeRef::Put(bytes),
+            Change::Patch(delta) => ChangeRef::Patch(delta.as_bytes()),
+            Change::Delete => ChangeRef::Delete,
+        }
+    }
+}
+
+impl From<ChangeRef<'_>> for Change {
+    fn from(change: ChangeRef) -> Change {
+        match change {
+            ChangeRef::Put(bytes) => Change::Put(Bytes::copy_from_slice(bytes)),
+            ChangeRef::Patch(delta) => Change::Patch(Delta::from_encoded(delta)),
+            ChangeRef::Delete => Change::Delete,
+        }
+    }
+}
+
+/// A change, with the index of its entry.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Step<'a> {
+    #[serde(with = "postcard::fixint::le")]
     index: u64,
     kind: Kind,
     #[serde(with = "serde_bytes")]
-    bytes: &'a [u8],
+    pub bytes: &'a [u8],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,11 +85,12 @@ enum Kind {
 }
 
 impl<'a> Step<'a> {
-    pub fn new(index: u64, change: &'a Change) -> Step<'a> {
+    #[inline]
+    pub fn new(index: u64, change: ChangeRef<'a>) -> Step<'a> {
         let (kind, bytes) = match change {
-            Change::Put(bytes) => (Kind::Put, &bytes[..]),
-            Change::Patch(delta) => (Kind::Patch, delta.as_bytes()),
-            Change::Delete => (Kind::Delete, &[][..]),
+            ChangeRef::Put(bytes) => (Kind::Put, bytes),
+            ChangeRef::Patch(delta) => (Kind::Patch, delta),
+            ChangeRef::Delete => (Kind::Delete, &[][..]),
         };
         Step { index, kind, bytes }
     }
@@ -76,7 +106,7 @@ pub struct Changes {
 
 impl Changes {
     pub(crate) fn push(&mut self, index: u64, change: Change) {
-        self.extend(&[Step::new(index, &change)]);
+        self.extend(&[Step::new(index, (&change).into())]);
     }
 
     pub(super) fn extend(&mut self, steps: &[Step<'_>]) {

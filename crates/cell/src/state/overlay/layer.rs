@@ -6,7 +6,8 @@
 use unzoned_api::Key;
 use unzoned_api::host::SaltedMap;
 
-use super::changes::{Change, Changes, Step};
+use super::changes::{ChangeRef, Changes, Step};
+use crate::encoding::append;
 
 const PAGE_BYTES: usize = 64 << 10;
 /// The most that a record adds to its change's bytes.
@@ -47,8 +48,10 @@ impl Layer {
         self.record_bytes + size_of_val(&self.records[..]) + KEY_BYTES * self.latest.len()
     }
 
-    pub fn push(&mut self, key: Key, index: u64, change: &Change) {
-        let needed = HEADER_BYTES + change.len();
+    #[inline]
+    pub fn push(&mut self, key: Key, index: u64, change: ChangeRef) {
+        let step = Step::new(index, change);
+        let needed = HEADER_BYTES + step.bytes.len();
         if self.pages.last().is_none_or(|page| page.capacity() - page.len() < needed) {
             self.record_bytes += self.pages.last().map_or(0, |page| page.capacity() - page.len());
             self.pages.push(Vec::with_capacity(needed.max(PAGE_BYTES)));
@@ -56,9 +59,9 @@ impl Layer {
         let number = self.pages.len() - 1;
         let page = &mut self.pages[number];
         let offset = page.len();
-        postcard::to_io(&Step::new(index, change), &mut *page).expect("a record is plain data");
+        append(page, &step);
         self.record_bytes += page.len() - offset;
-        let earlier = if change.builds_on_earlier() { UNLINKED } else { NONE };
+        let earlier = if matches!(change, ChangeRef::Patch(_)) { UNLINKED } else { NONE };
         self.records.push(Record { page: number as u32, offset: offset as u32, earlier });
         self.unlinked.push(key);
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use unzoned_api::Key;
 
-pub(crate) use self::changes::Change;
+pub(crate) use self::changes::{Change, ChangeRef};
 pub use self::changes::{Changes, Patched};
 use self::layer::Layer;
 use crate::disk::{Checkpoint, Garbage};
@@ -27,8 +27,9 @@ pub(crate) struct Overlay {
 
 impl Overlay {
     /// Files a change. Nothing may be read until [`Overlay::link`].
-    pub fn push(&mut self, key: Key, index: u64, change: &Change) {
-        self.recent.push(key, index, change);
+    #[inline]
+    pub fn push<'a>(&mut self, key: Key, index: u64, change: impl Into<ChangeRef<'a>>) {
+        self.recent.push(key, index, change.into());
     }
 
     pub fn link(&mut self) {

@@ -1,0 +1,142 @@
+//! The ops of the open entry.
+//!
+//! An object's first write in an entry is logged at once, while both of its versions are in the processor's cache. Its
+//! later ones are *held*, and logged as one. So a hot object is compared and encoded twice for each entry, however many
+//! tasks write it.
+//!
+//! **No op overtakes a held write,** except those that set or clear an alarm. So a loan, a return or a backup's cut comes
+//! after all that ran before it, and the log means what it would if each write were an op.
+
+use unzoned_api::Key;
+use unzoned_api::host::{MAX_OBJECT_BYTES, Value};
+
+use crate::planted::{self, Bug};
+use crate::state::books::{Note, Op};
+use crate::state::delta::Delta;
+use crate::state::overlay::ChangeRef;
+use crate::state::session::Session;
+
+/// The whole value is logged again after this many times its size in deltas, so that no replica has a
+/// long chain of them to apply when it takes over. Held writes are not counted, and at most double the chain.
+const DELTAS_PER_PUT: usize = 8;
+/// Held writes could come to this much before they are logged, which bounds an entry.
+const MAX_HELD_BYTES: usize = 2 * MAX_OBJECT_BYTES;
+
+#[derive(Debug, Default)]
+pub(super) struct Ops {
+    pub encoded: Vec<u8>,
+    held: Vec<Held>,
+    held_bytes: usize,
+    /// Counts the times that the held writes have been taken.
+    run: u32,
+}
+
+pub(crate) struct Write<'a> {
+    pub key: &'a Key,
+    pub is_borrowed: bool,
+    pub old: Option<Value>,
+    pub new: Option<&'a Value>,
+}
+
+/// Writes to one object, from the last value that was logged.
+#[derive(Debug)]
+pub(super) struct Held {
+    key: Key,
+    is_borrowed: bool,
+    old: Option<Value>,
+    new: Option<Value>,
+}
+
+impl Held {
+    pub fn as_write(&mut self) -> Write<'_> {
+        Write { key: &self.key, is_borrowed: self.is_borrowed, old: self.old.take(), new: self.new.as_ref() }
+    }
+}
+
+/// What the log has of one object. It is kept beside the value.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Logged {
+    /// The bytes of deltas since the last whole value.
+    patched: u32,
+    /// The [`Ops::run`] of its last write, and 1.
+    run: u32,
+    /// Where in [`Ops::held`] it was last.
+    held_at: u32,
+}
+
+impl Ops {
+    pub fn is_empty(&self) -> bool {
+        self.encoded.is_empty() && self.held.is_empty()
+    }
+
+    /// Notes a write, and says whether it is the object's first since the held ones were last taken.
+    #[inline]
+    pub fn is_first(&self, logged: &mut Logged) -> bool {
+        let run = self.run.wrapping_add(1);
+        std::mem::replace(&mut logged.run, run) != run
+    }
+
+    #[inline]
+    pub fn hold(&mut self, Write { key, is_borrowed, old, new }: Write, logged: &mut Logged) {
+        self.held_bytes += new.map_or(0, Value::max_len);
+        match self.held.get_mut(logged.held_at as usize).filter(|held| held.key == *key) {
+            Some(held) => {
+                self.held_bytes -= held.new.as_ref().map_or(0, Value::max_len);
+                held.new = new.cloned();
+            }
+            None => {
+                logged.held_at = self.held.len() as u32;
+                self.held.push(Held { key: key.clone(), is_borrowed, old, new: new.cloned() });
+            }
+        }
+    }
+
+    pub fn holds_too_much(&self) -> bool {
+        self.held_bytes > MAX_HELD_BYTES
+    }
+
+    pub fn take_held(&mut self) -> Vec<Held> {
+        (self.run, self.held_bytes) = (self.run.wrapping_add(1), 0);
+        if self.held.is_empty() { Vec::new() } else { self.held.drain(..).collect() }
+    }
+}
+
+pub(super) fn may_overtake_writes(op: &Op) -> bool {
+    match op {
+        Op::SetAlarm { .. } | Op::ClearAlarm(_) => true,
+        Op::Note(Note::Cut(_)) => planted::is(Bug::CutBeforeWrites),
+        _ => false,
+    }
+}
+
+impl Write<'_> {
+    /// What to log, if it changes anything. Its bytes may be put in `scratch`.
+    #[inline]
+    pub(super) fn change<'a>(
+        &'a self,
+        logged: &mut Logged,
+        scratch: &'a mut Vec<u8>,
+    ) -> Option<ChangeRef<'a>> {
+        let Some(new) = self.new else { return self.old.as_ref().map(|_| ChangeRef::Delete) };
+        scratch.clear();
+        if let Some(old) = &self.old {
+            match &new.changes_since(old) {
+                Some(changes) if changes.is_empty() => return None,
+                Some(changes) => Delta::write_changes(changes, scratch),
+                None if old.bytes() == new.bytes() => return None,
+                None if Session::is_key(&self.key) => Session::write_delta(old.bytes(), new.bytes(), scratch),
+                None => Delta::write_between(old.bytes(), new.bytes(), scratch),
+            }
+        }
+        let whole = new.len();
+        if !scratch.is_empty()
+            && 2 * scratch.len() < whole
+            && (logged.patched as usize) < DELTAS_PER_PUT * whole
+        {
+            logged.patched += scratch.len() as u32;
+            return Some(ChangeRef::Patch(scratch));
+        }
+        logged.patched = 0;
+        Some(ChangeRef::Put(new.bytes_in(scratch)))
+    }
+}

@@ -1,0 +1,126 @@
+//! A large map by key, in which a lookup seldom waits for memory.
+//!
+//! A task asks for each of its keys a dozen times. So the positions of recent keys are remembered, by the hash that a key
+//! carries. That hash has no secret, but a position is only a guess: whoever makes keys collide gets ordinary lookups.
+
+use std::cell::Cell;
+use std::hash::BuildHasher;
+use std::ops::{Deref, DerefMut};
+
+use indexmap::IndexMap;
+use indexmap::map::RawEntryApiV1;
+use smallvec::SmallVec;
+use unzoned_api::Key;
+use unzoned_api::host::{Salted, prefetch};
+
+const RECENT: usize = 2048;
+
+#[derive(Debug)]
+pub(super) struct Table<V> {
+    map: IndexMap<Key, V, Salted>,
+    recent: Box<[Cell<Recent>; RECENT]>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Recent {
+    /// Spares most other keys a look at the entry.
+    tag: u32,
+    position: u32,
+}
+
+impl<V> Default for Table<V> {
+    fn default() -> Table<V> {
+        Table { map: IndexMap::default(), recent: Box::new(std::array::from_fn(|_| Cell::default())) }
+    }
+}
+
+impl<V> Table<V> {
+    #[inline]
+    pub fn get(&self, key: &Key) -> Option<&V> {
+        Some(&self.map[self.get_index_of(key)?])
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, key: &Key) -> Option<&mut V> {
+        self.get_index_of(key).map(|position| &mut self.map[position])
+    }
+
+    #[inline]
+    pub fn get_index_of(&self, key: &Key) -> Option<usize> {
+        let is_it = |&position: &usize| self.map.get_index(position).is_some_and(|(other, _)| other == key);
+        self.guess(key).filter(is_it).or_else(|| self.search(key))
+    }
+
+    /// Starts to bring these keys' entries into the processor's cache, and returns them, or now and then another's. Each
+    /// step is taken for all keys before the next, so that their waits overlap.
+    pub fn prefetch(&self, keys: &[Key]) -> SmallVec<[&V; 128]> {
+        let hashes = SmallVec::<[u64; 128]>::from_iter(keys.iter().map(|key| Salted.hash_one(key)));
+        let mut positions = SmallVec::<[Option<usize>; 128]>::from_elem(None, keys.len());
+        for (position, &hash) in positions.iter_mut().zip(&hashes) {
+            *position = self.map.raw_entry_v1().index_from_hash(hash, |_| true);
+        }
+        let entries = keys.iter().zip(&positions).filter_map(|(key, &position)| {
+            let (stored, entry) = self.map.get_index(self.remember(key, position?))?;
+            prefetch(stored);
+            prefetch(entry);
+            Some(entry)
+        });
+        entries.collect()
+    }
+
+    #[inline]
+    fn guess(&self, key: &Key) -> Option<usize> {
+        let (recent, tag) = self.recent(key);
+        (recent.get().tag == tag).then_some(recent.get().position as usize)
+    }
+
+    #[inline(never)]
+    fn search(&self, key: &Key) -> Option<usize> {
+        Some(self.remember(key, self.map.get_index_of(key)?))
+    }
+
+    #[inline]
+    fn remember(&self, key: &Key, position: usize) -> usize {
+        let (recent, tag) = self.recent(key);
+        recent.set(Recent { tag, position: position as u32 });
+        position
+    }
+
+    #[inline]
+    fn recent(&self, key: &Key) -> (&Cell<Recent>, u32) {
+        let hash = key.public_hash();
+        (&self.recent[(hash >> 16) as usize % RECENT], (hash >> 32) as u32)
+    }
+}
+
+/// Whatever is done to the map, no guess can mislead.
+impl<V> Deref for Table<V> {
+    type Target = IndexMap<Key, V, Salted>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.map
+    }
+}
+
+impl<V> DerefMut for Table<V> {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.map
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_is_found_after_its_entry_has_moved_and_not_after_it_has_gone() {
+        let (mut table, keys) =
+            (Table::default(), Vec::from_iter((0..5000).map(|n| Key::new("x", &n.to_string()))));
+        table.extend(keys.iter().cloned().zip(0..));
+        assert_eq!(table.prefetch(&keys).len(), keys.len());
+        keys.iter().step_by(2).for_each(|key| _ = table.swap_remove(key));
+        for (n, key) in keys.iter().enumerate().rev() {
+            assert_eq!(table.get(key), (n % 2 == 1).then_some(&n));
+        }
+    }
+}

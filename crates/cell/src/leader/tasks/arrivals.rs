@@ -1,0 +1,144 @@
+//! Gateways' requests, between their arrival and their first attempt.
+//!
+//! ```text
+//!   buffers, as they came ── a few requests ──> decode ──> prefetch sessions ──> prefetch objects ──> ready
+//! ```
+//!
+//! A task spends more time waiting for memory than computing. Its objects are known beforehand, from its arguments and from
+//! what its kind has used before, so those of a few dozen tasks are asked for together.
+
+use std::collections::VecDeque;
+
+use smallvec::SmallVec;
+use smol_str::SmolStr;
+use unzoned_api::Key;
+use unzoned_api::host::{Logic, SaltedMap};
+
+use crate::Time;
+use crate::leader::objects::Objects;
+use crate::request::{Request, Requests, Work};
+use crate::state::session::Session;
+use crate::wire::errand::Need;
+
+/// Enough for the waits to overlap, and few enough that their objects stay in the processor's cache.
+const TASKS_AT_A_TIME: usize = 32;
+/// One finished task in this many is learnt from.
+const LEARN_EVERY: u32 = 61;
+const MAX_OWN_KINDS: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Arrivals {
+    /// Each with the time at which it came.
+    buffers: VecDeque<(Time, Requests)>,
+    /// How much of the first has been decoded.
+    read: usize,
+    bytes: usize,
+    ready: VecDeque<(Time, Request)>,
+    keys: Vec<Key>,
+}
+
+/// By task name: the kinds of its caller's own objects that it has used.
+#[derive(Default)]
+pub(super) struct OwnKinds {
+    by_task: SaltedMap<SmolStr, SmallVec<[SmolStr; MAX_OWN_KINDS]>>,
+    tasks: u32,
+}
+
+impl OwnKinds {
+    /// Only a task that exists can touch anything, so the game bounds the table.
+    #[inline]
+    pub fn learn(&mut self, task: &str, touched: &[Need]) {
+        self.tasks = self.tasks.wrapping_add(1);
+        if self.tasks.is_multiple_of(LEARN_EVERY) && touched.iter().any(|need| !need.key.is_internal()) {
+            let kinds = touched.iter().filter(|need| need.own).map(|need| need.key.kind().into());
+            self.by_task.insert(task.into(), kinds.take(MAX_OWN_KINDS).collect());
+        }
+    }
+}
+
+impl Arrivals {
+    pub fn push(&mut self, now: Time, requests: Requests) {
+        self.bytes += requests.size();
+        self.buffers.push_back((now, requests));
+    }
+
+    /// When the next request came.
+    #[inline]
+    pub fn since(&self) -> Option<Time> {
+        self.ready.front().map(|(since, _)| *since).or_else(|| self.buffers.front().map(|(since, _)| *since))
+    }
+
+    /// Of the requests that have not been decoded.
+    pub fn bytes(&self) -> usize {
+        self.bytes - self.read
+    }
+
+    /// At least this many requests are here, up to `most`.
+    pub fn count(&self, most: usize) -> usize {
+        let starts = [self.read].into_iter().chain(std::iter::repeat(0));
+        let unread = self.buffers.iter().zip(starts).flat_map(|((_, requests), at)| requests.iter_from(at));
+        self.ready.len() + unread.take(most.saturating_sub(self.ready.len())).count()
+    }
+
+    #[inline]
+    pub fn pop(&mut self, objects: &Objects, logic: &dyn Logic, own: &OwnKinds) -> Option<(Time, Request)> {
+        if self.ready.is_empty() {
+            self.decode();
+            self.prefetch(objects, logic, own);
+        }
+        self.ready.pop_front()
+    }
+
+    /// For one that will be refused.
+    pub fn pop_unprepared(&mut self) -> Option<(Time, Request)> {
+        if self.ready.is_empty() {
+            self.decode();
+        }
+        self.ready.pop_front()
+    }
+
+    fn decode(&mut self) {
+        let mut tasks = 0;
+        while let Some((since, requests)) = self.buffers.front() {
+            for (request, end) in requests.iter_from(self.read) {
+                if tasks >= TASKS_AT_A_TIME {
+                    return;
+                }
+                let request = request.into_owned(requests.gateway);
+                tasks += if let Work::Tasks { tasks, .. } = &request.work { tasks.len().max(1) } else { 1 };
+                if request.is_job() {
+                    self.ready.push_back((*since, request));
+                }
+                self.read = end;
+            }
+            (self.bytes, self.read) = (self.bytes - requests.size(), 0);
+            self.buffers.pop_front();
+        }
+    }
+
+    fn prefetch(&mut self, objects: &Objects, logic: &dyn Logic, own: &OwnKinds) {
+        let requests = self.ready.iter().filter_map(|(_, request)| match &request.work {
+            Work::Tasks { session, tasks, .. } => Some((session, tasks)),
+            _ => None,
+        });
+        let keys = &mut self.keys;
+        keys.clear();
+        for (session, tasks) in requests.clone() {
+            keys.push(session.clone());
+            tasks.iter().for_each(|task| _ = logic.peek_references(&task.name, &task.args, keys));
+        }
+        objects.prefetch(keys);
+        keys.clear();
+        for (session, tasks) in requests {
+            // The later tasks of a session mostly use the same.
+            if let Some(kinds) =
+                tasks.front().and_then(|task| own.by_task.get(&task.name)).filter(|it| !it.is_empty())
+                && let Some(Some(session)) = objects.cached(session).and_then(|entry| entry.value())
+                && let Some(identity) = Session::identity_in(session)
+            {
+                keys.extend(kinds.iter().map(|kind| Key::new(kind, &identity.account)));
+            }
+        }
+        objects.prefetch(keys);
+    }
+}
