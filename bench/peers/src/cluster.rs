@@ -69,6 +69,11 @@ impl Cluster {
         Options::new(urls.map(|node| &node.url), token)
     }
 
+    /// That of each node in turn, by a client's `number`.
+    pub fn url(&self, number: usize) -> &str {
+        &self.nodes[number % self.nodes.len()].url
+    }
+
     /// Summed over the nodes.
     pub fn counters(&self) -> Result<BTreeMap<String, u64>> {
         let http = reqwest::blocking::Client::builder().no_proxy().build()?;

@@ -4,16 +4,16 @@ use anyhow::{Result, ensure};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use super::load::{Attempt, Teller};
+use super::load::Teller;
 use super::workload::Transfer;
 use crate::machine;
 
-/// How a system is asked for a transfer.
+/// How a system is asked for transfers.
 pub trait Wire: Send {
-    fn request(&self, transfer: Transfer, out: &mut Vec<u8>);
+    fn request(&self, transfers: &[Transfer], out: &mut Vec<u8>);
 
-    /// Whether the bytes that have come so far are a whole answer. Any but a durable success is an error.
-    fn is_answered(&self, bytes: &[u8]) -> Result<bool>;
+    /// Whether the bytes that have come so far answer `count` transfers. Any but a durable success is an error.
+    fn is_answered(&self, bytes: &[u8], count: usize) -> Result<bool>;
 }
 
 pub struct Link<W> {
@@ -31,15 +31,15 @@ impl<W> Link<W> {
 }
 
 impl<W: Wire> Teller for Link<W> {
-    async fn attempt(&mut self, transfer: Transfer) -> Result<Attempt> {
+    async fn commit(&mut self, transfers: &[Transfer]) -> Result<u64> {
         self.buffer.clear();
-        self.wire.request(transfer, &mut self.buffer);
+        self.wire.request(transfers, &mut self.buffer);
         self.socket.write_all(&self.buffer).await?;
         self.buffer.clear();
         loop {
             ensure!(self.socket.read_buf(&mut self.buffer).await? > 0, "the server hung up");
-            if self.wire.is_answered(&self.buffer)? {
-                return Ok(Attempt::Committed);
+            if self.wire.is_answered(&self.buffer, transfers.len())? {
+                return Ok(0);
             }
         }
     }

@@ -36,6 +36,8 @@ pub struct Step<'a> {
     /// The number of the next transfer to take.
     pub next: &'a AtomicU64,
     pub clients: usize,
+    /// How many transfers each sends before it waits for their answers.
+    pub in_flight: u64,
     pub warm_up: Duration,
     pub window: Duration,
 }
@@ -56,15 +58,10 @@ pub struct Tally {
     pub counted: Counters,
 }
 
-pub enum Attempt {
-    Committed,
-    /// It changed nothing, and may succeed next time.
-    Aborted,
-}
-
 /// One client's connection.
 pub trait Teller: Send {
-    async fn attempt(&mut self, transfer: Transfer) -> Result<Attempt>;
+    /// Sends these at once, each as a request of its own, and tries until all have committed. Returns how many attempts failed.
+    async fn commit(&mut self, transfers: &[Transfer]) -> Result<u64>;
 }
 
 /// Clients keep their connections from one step to the next. They are dealt to the threads in turn.
@@ -151,22 +148,22 @@ async fn client(
     tally: &RefCell<Tally>,
 ) -> Result<()> {
     let window = step.warm_up..step.warm_up + step.window;
-    let mut now = began.elapsed();
+    let (mut now, mut transfers) = (began.elapsed(), Vec::new());
     while now < window.end {
-        let transfer = step.script.get(step.next.fetch_add(1, Ordering::Relaxed), number);
-        let mut retries = 0;
-        while let Attempt::Aborted = teller.attempt(transfer).await? {
-            retries += 1;
-        }
+        let first = step.next.fetch_add(step.in_flight, Ordering::Relaxed);
+        transfers.extend((first..first + step.in_flight).map(|at| step.script.get(at, number)));
+        let retries = teller.commit(&transfers).await?;
         let sent = std::mem::replace(&mut now, began.elapsed());
         let mut tally = tally.borrow_mut();
-        tally.ledger.apply(transfer);
-        tally.by_second.get_mut(now.as_secs() as usize).into_iter().for_each(|commits| *commits += 1);
-        if now >= window.start {
-            tally.waits.add(now - sent);
+        for transfer in transfers.drain(..) {
+            tally.ledger.apply(transfer);
+            tally.by_second.get_mut(now.as_secs() as usize).into_iter().for_each(|commits| *commits += 1);
+            if now >= window.start {
+                tally.waits.add(now - sent);
+            }
         }
         if window.contains(&now) {
-            tally.committed += 1;
+            tally.committed += step.in_flight;
             tally.retries += retries;
         }
     }

@@ -5,6 +5,7 @@ mod load;
 mod plain;
 mod postgres;
 mod report;
+mod session;
 mod system;
 mod unzoned;
 mod valkey;
@@ -46,6 +47,9 @@ pub struct Args {
     /// Try these numbers of clients, in place of those that suit each system
     #[arg(long, value_delimiter = ',')]
     clients: Vec<usize>,
+    /// How many transfers each client sends at once, before it waits for their answers
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u64).range(1..=256))]
+    in_flight: u64,
     /// How long each step is measured
     #[arg(long, default_value = "3", value_parser = seconds)]
     seconds: Duration,
@@ -91,6 +95,7 @@ pub fn compare(args: &Args) -> Result<()> {
     let mut report = Report {
         machine: machine::describe(machine::data_folder(&args.under)?.path())?,
         accounts: args.accounts,
+        in_flight: args.in_flight,
         window_s: args.seconds.as_secs_f64(),
         warm_up_s: args.warm_up.as_secs_f64(),
         versions: Vec::new(),
@@ -124,12 +129,19 @@ fn measure(name: Name, args: &Args, report: &mut Report) -> Result<()> {
     };
     report.versions.push(system.version());
     let mut priming = system.priming();
-    let mut bank = Bank { system, dir, ledger: Ledger::new(args.accounts), next: AtomicU64::new(0) };
+    let mut bank = Bank {
+        system,
+        dir,
+        ledger: Ledger::new(args.accounts),
+        next: AtomicU64::new(0),
+        in_flight: args.in_flight,
+    };
     for &workload in &args.workloads {
         let script = Script::new(workload, args.accounts);
-        let ladder = if args.clients.is_empty() { bank.system.ladder(workload) } else { &args.clients };
+        let suitable = bank.system.ladder(workload).iter().map(|it| it.div_ceil(args.in_flight as usize));
+        let ladder = if args.clients.is_empty() { suitable.collect() } else { args.clients.clone() };
         let mut points: Vec<Point> = Vec::new();
-        for &clients in ladder {
+        for clients in ladder {
             let point =
                 bank.step(&script, clients, args.warm_up + std::mem::take(&mut priming), args.seconds)?;
             eprintln!("{}", row(&name.to_string(), workload, &point));
@@ -156,6 +168,7 @@ struct Bank<'a> {
     ledger: Ledger,
     /// The number of the next transfer.
     next: AtomicU64,
+    in_flight: u64,
 }
 
 impl Bank<'_> {
@@ -167,7 +180,7 @@ impl Bank<'_> {
         window: Duration,
     ) -> Result<Point> {
         interrupt::check()?;
-        let step = Step { script, next: &self.next, clients, warm_up, window };
+        let step = Step { script, next: &self.next, clients, in_flight: self.in_flight, warm_up, window };
         let gauge = || {
             let cpu = [
                 (SERVERS_CPU_US, machine::servers_cpu_us(self.dir)?),

@@ -118,14 +118,16 @@ impl System for Plain {
 struct Numbers;
 
 impl Wire for Numbers {
-    fn request(&self, Transfer { from, to, gold, fee }: Transfer, out: &mut Vec<u8>) {
-        out.extend_from_slice([from, to, gold, fee].map(i32::to_le_bytes).as_flattened());
+    fn request(&self, transfers: &[Transfer], out: &mut Vec<u8>) {
+        for &Transfer { from, to, gold, fee } in transfers {
+            out.extend_from_slice([from, to, gold, fee].map(i32::to_le_bytes).as_flattened());
+        }
     }
 
-    fn is_answered(&self, bytes: &[u8]) -> Result<bool> {
-        let Some((&left, rest)) = bytes.split_first_chunk() else { return Ok(false) };
-        ensure!(rest.is_empty(), "more answers came than were owed");
-        ensure!(i64::from_le_bytes(left) >= 0, "not enough gold");
-        Ok(true)
+    fn is_answered(&self, bytes: &[u8], count: usize) -> Result<bool> {
+        let answers = bytes.as_chunks().0;
+        ensure!(bytes.len() <= count * size_of::<i64>(), "more answers came than were owed");
+        ensure!(answers.iter().all(|&left| i64::from_le_bytes(left) >= 0), "not enough gold");
+        Ok(answers.len() == count)
     }
 }

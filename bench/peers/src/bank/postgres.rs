@@ -12,7 +12,7 @@ use tokio::runtime::Runtime;
 use tokio_postgres::{Client, NoTls, Statement};
 
 use super::Args;
-use super::load::{Attempt, Clients, Gauge, Step, Tally, Teller};
+use super::load::{Clients, Gauge, Step, Tally, Teller};
 use super::system::System;
 use super::workload::{STARTING_GOLD, Transfer, Workload};
 use crate::machine::{free_ports, output, runtime};
@@ -150,9 +150,12 @@ struct Connection {
 }
 
 impl Teller for Connection {
-    async fn attempt(&mut self, Transfer { from, to, gold, fee }: Transfer) -> Result<Attempt> {
-        self.client.query_one(&self.transfer, &[&from, &to, &gold, &fee]).await?;
-        Ok(Attempt::Committed)
+    async fn commit(&mut self, transfers: &[Transfer]) -> Result<u64> {
+        let query = async |Transfer { from, to, gold, fee }: &Transfer| {
+            self.client.query_one(&self.transfer, &[from, to, gold, fee]).await
+        };
+        futures_util::future::try_join_all(transfers.iter().map(query)).await?;
+        Ok(0)
     }
 }
 

@@ -18,6 +18,8 @@ pub const DRIVER_CPU_US: &str = "driver_cpu_us";
 pub struct Report {
     pub machine: String,
     pub accounts: i32,
+    /// For each client.
+    pub in_flight: u64,
     pub window_s: f64,
     pub warm_up_s: f64,
     pub versions: Vec<String>,
@@ -85,6 +87,7 @@ impl Display for Report {
             f,
             "The most transfers a second with p99 within {TICK_MS} ms (*: it was not). Every balance was right."
         )?;
+        writeln!(f, "Each client had {} in flight.", self.in_flight)?;
         writeln!(f, "{HEADING}")?;
         let mut sweeps: Vec<&Sweep> = self.sweeps.iter().collect();
         sweeps.sort_by_key(|sweep| sweep.workload as u8);

@@ -5,19 +5,19 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use tokio::runtime::Runtime;
 use unzoned_api::Key;
-use unzoned_client::{Client, Error, Lookout, Options};
+use unzoned_client::{Client, Error};
 
 use super::Args;
-use super::load::{Attempt, Clients, Gauge, Step, Tally, Teller};
+use super::load::{Clients, Gauge, Step, Tally};
+use super::session::Session;
 use super::system::{LONG_LADDER, System};
-use super::workload::{STARTING_GOLD, Transfer, Workload};
+use super::workload::{STARTING_GOLD, Workload};
 use crate::cluster::{Cluster, Game};
-use crate::machine::{runtime, source};
+use crate::machine::runtime;
 
 /// How many accounts one task opens or reads, and how many such tasks run at once.
 const BATCH: usize = 100;
@@ -79,17 +79,9 @@ impl System for Unzoned {
     }
 
     fn run(&mut self, step: &Step, gauge: &Gauge) -> Result<Tally> {
-        thread_local!(static LOOKOUT: Lookout = Lookout::default());
         let with_counters = || Ok(gauge()?.into_iter().chain(self.cluster.counters()?).collect());
         self.sessions.run(step, &with_counters, async |number| {
-            let options = self.cluster.options(number, &format!("dev:{number}"));
-            let client = Client::open(Options {
-                bind: Some(source(number)),
-                lookout: LOOKOUT.with(Lookout::clone),
-                ..options
-            })
-            .await?;
-            Ok(Session { client, compute_us: self.compute_us })
+            Session::open(number, self.cluster.url(number), self.compute_us).await
         })
     }
 
@@ -98,31 +90,5 @@ impl System for Unzoned {
         let by_account: BTreeMap<i32, i64> =
             batches.into_iter().flat_map(|(accounts, gold)| accounts.into_iter().zip(gold)).collect();
         Ok(vec![by_account.into_values().collect()])
-    }
-}
-
-struct Session {
-    client: Client,
-    compute_us: u64,
-}
-
-#[derive(Serialize)]
-struct SlowTransfer {
-    #[serde(flatten)]
-    transfer: Transfer,
-    us: u64,
-}
-
-impl Teller for Session {
-    async fn attempt(&mut self, transfer: Transfer) -> Result<Attempt> {
-        let answer: Result<u64, Error> = match self.compute_us {
-            0 => self.client.call("transfer", &transfer).await,
-            us => self.client.call("slow_transfer", &SlowTransfer { transfer, us }).await,
-        };
-        match answer {
-            Ok(_) => Ok(Attempt::Committed),
-            Err(Error::Rejected(rejection)) if rejection.code == "unavailable" => Ok(Attempt::Aborted),
-            Err(error) => Err(error.into()),
-        }
     }
 }

@@ -129,20 +129,24 @@ impl System for Valkey {
 }
 
 impl Wire for Resp {
-    fn request(&self, Transfer { from, to, gold, fee }: Transfer, out: &mut Vec<u8>) {
-        out.extend_from_slice(b"*6\r\n$8\r\ntransfer\r\n");
-        for number in [from, to, 0, gold, fee] {
-            _ = write!(out, "${}\r\n{number}\r\n", number.checked_ilog10().unwrap_or(0) + 1);
+    fn request(&self, transfers: &[Transfer], out: &mut Vec<u8>) {
+        for &Transfer { from, to, gold, fee } in transfers {
+            out.extend_from_slice(b"*6\r\n$8\r\ntransfer\r\n");
+            for number in [from, to, 0, gold, fee] {
+                _ = write!(out, "${}\r\n{number}\r\n", number.checked_ilog10().unwrap_or(0) + 1);
+            }
         }
         out.extend_from_slice(b"*4\r\n$7\r\nWAITAOF\r\n$1\r\n0\r\n$1\r\n2\r\n$1\r\n0\r\n");
     }
 
-    /// What the payer has left, and then how many disks have it: none of the primary's, and both replicas'.
-    fn is_answered(&self, bytes: &[u8]) -> Result<bool> {
+    /// What each payer has left, and then how many disks have it: none of the primary's, and both replicas'.
+    fn is_answered(&self, bytes: &[u8], count: usize) -> Result<bool> {
         let lines = bytes.iter().filter(|&&byte| byte == b'\n').count();
-        let is_right = bytes.starts_with(b":") && (lines < 4 || bytes.ends_with(b"*2\r\n:0\r\n:2\r\n"));
+        let mut lefts = bytes.split_inclusive(|&byte| byte == b'\n').take(count);
+        let is_right = lefts.all(|line| line.starts_with(b":"))
+            && (lines < count + 3 || bytes.ends_with(b"*2\r\n:0\r\n:2\r\n"));
         ensure!(is_right, "the server said {}", bytes.escape_ascii());
-        Ok(lines >= 4)
+        Ok(lines >= count + 3)
     }
 }
 
