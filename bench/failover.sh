@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# Usage: bench/failover.sh kill|pause|cut [--boss] [NODES [RUN_FLAGS...]]
+# Usage: bench/failover.sh kill|pause|cut|stutter|sync [--boss] [NODES [RUN_FLAGS...]]
 #
-# Hits one node in the middle of a run, brings it back, and prints how the players came through.
+# Hits the busiest node in the middle of a run, brings it back, and prints how the players came through.
 # With --boss the run is the boss storm, and the node is the one that has the boss.
 #
 #     bench/failover.sh pause 3 --players 30000
@@ -11,7 +11,7 @@
 # namespace for itself. See also play.sh.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-[[ ${1:-} =~ ^(kill|pause|cut)$ ]] || { sed -n '2s/# //p' "$0" >&2; exit 2; }
+[[ ${1:-} =~ ^(kill|pause|cut|stutter|sync)$ ]] || { sed -n '2s/# //p' "$0" >&2; exit 2; }
 
 if [[ $1 == cut && -z ${OWN_NETWORK:-} ]]; then
     # Tools are fetched first, since the namespace reaches nothing.

@@ -1,12 +1,14 @@
 #!/usr/bin/env python3
-"""Usage: fault.py kill|pause|cut AT_S FOR_S [KEY]
+"""Usage: fault.py kill|pause|cut|stutter|sync AT_S FOR_S [KEY]
 
 Does the harm for failover.sh, to the cluster in the folder WORLD, and says what it did in the file FAULT.
-It hits the node that owns KEY, or else the last one.
+It hits the node that owns KEY, or else the one that commits the most.
+`stutter` pauses it for 20 to 80 ms, three times a second. `sync` holds up every node's syncs: see storms.sh.
 """
 
 import json
 import os
+import random
 import re
 import signal
 import subprocess
@@ -48,6 +50,26 @@ def owner(key):
     return (hosts + [index for index, cell, home in cells if cell["cell"] == home])[0]
 
 
+def busiest() -> int:
+    def commits() -> list[int]:
+        statuses = (json.load(HTTP.open(f"{node['admin']}/status", timeout=10)) for node in NODES)
+        return [status["counters"].get("tasks_committed", 0) for status in statuses]
+
+    before = commits()
+    time.sleep(0.3)
+    rises = [now - then for now, then in zip(commits(), before, strict=True)]
+    return rises.index(max(rises))
+
+
+def stutter(pid: int, for_s: float) -> None:
+    for _ in range(round(3 * for_s)):
+        stall_s = random.uniform(0.02, 0.08)
+        os.kill(pid, signal.SIGSTOP)
+        time.sleep(stall_s)
+        os.kill(pid, signal.SIGCONT)
+        time.sleep(1 / 3 - stall_s)
+
+
 def port(node, flag):
     return node["command"][node["command"].index(flag) + 1].rsplit(":", 1)[1]
 
@@ -73,7 +95,7 @@ def rules_to_cut(node):
 def main(kind, at_s, for_s, key=None):
     await_start()
     time.sleep(max(0, float(at_s) - 0.5))
-    index = owner(key) if key else len(NODES) - 1
+    index = owner(key) if key else busiest()
     node = NODES[index]
     if kind == "cut":
         # The rules are loaded asleep, so that waking them is quick.
@@ -86,16 +108,22 @@ def main(kind, at_s, for_s, key=None):
     fault["at_unix_us"] = now_us()
     if kind == "cut":
         subprocess.run(["nft", "add table ip fault"], check=True)
+    elif kind == "sync":
+        Path(os.environ["HANG_WHILE"]).touch()
+    elif kind == "stutter":
+        stutter(node["pid"], float(for_s))
     else:
         os.kill(node["pid"], signal.SIGKILL if kind == "kill" else signal.SIGSTOP)
-    time.sleep(float(for_s))
+    time.sleep(0 if kind == "stutter" else float(for_s))
 
     fault["back_unix_us"] = now_us()
     if kind == "cut":
         subprocess.run(["nft", "delete table ip fault"], check=True)
     elif kind == "pause":
         os.kill(node["pid"], signal.SIGCONT)
-    else:
+    elif kind == "sync":
+        Path(os.environ["HANG_WHILE"]).unlink()
+    elif kind == "kill":
         with open(WORLD / f"{node['name']}.log", "a") as log:
             subprocess.Popen(node["command"], stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
     Path(os.environ["FAULT"]).write_text(json.dumps({**fault, "census": [json.loads(it) for it in answers]}))
