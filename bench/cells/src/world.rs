@@ -8,7 +8,7 @@ use unzoned_api::Key;
 use unzoned_api::host::Logic;
 use unzoned_cell::disk::{DiskReply, DiskRequest, Stored};
 use unzoned_cell::packet::{Body, CellMessage, Packet};
-use unzoned_cell::{CellId, Config, GatewayId, Layout, NodeId, Now, Output, Replica, Role, Time};
+use unzoned_cell::{CellId, Config, Filing, GatewayId, Layout, NodeId, Now, Output, Replica, Role, Time};
 use unzoned_gateway::{ConnectionId, DevTokens, Gateway, ToClient};
 use unzoned_protocol::{ClientMessage, ServerMessage, Task};
 
@@ -155,6 +155,7 @@ impl Cell {
         let frames = self.work(now, &mut output);
         self.spent += began.elapsed();
         packets.extend(frames.iter().map(|frame| Packet::decode(frame).expect("it was just encoded")));
+        output.filing.iter().for_each(Filing::run);
         for request in output.disk {
             let reply = self.serve(request);
             self.replies.extend(reply);

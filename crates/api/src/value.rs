@@ -141,7 +141,13 @@ impl Value {
         }
         let changes = Changes::find(old.len(), |changes| {
             match (old.stamp(), self.stamp()) {
-                (was, is) if was == is => changes.keep(is.len()),
+                // Arrays are compared in line.
+                (was, is)
+                    if was.as_array::<STAMP_BYTES>().is_some_and(|was| Some(was) == is.as_array())
+                        || was == is =>
+                {
+                    changes.keep(is.len())
+                }
                 (was, is) => {
                     changes.leave_out(was.len());
                     changes.put(is);

@@ -15,6 +15,8 @@ pub struct Config {
     /// it is done, a leader answers `busy`, starts no timers and lends nothing, and a follower takes no entries.
     /// A leader does the same while this much waits behind one write to its log.
     pub max_backlog_bytes: usize,
+    /// From this many bytes at once, a leader has its committed changes filed on another thread.
+    pub file_apart_bytes: usize,
     /// How much log is kept from before the checkpoint, for replicas that are a little behind.
     pub retained_log_bytes: usize,
     /// A busy leader sends replicas that are behind this much log in each of Raft's ticks, or more if it grows fast.
@@ -73,6 +75,7 @@ impl Default for Config {
             cache_bytes: 256 << 20,
             checkpoint_bytes: 96 << 20,
             max_backlog_bytes: 96 << 20,
+            file_apart_bytes: 64 << 10,
             retained_log_bytes: 64 << 20,
             catch_up_bytes: 256 << 10,
             snapshot_chunk_bytes: 1 << 20,

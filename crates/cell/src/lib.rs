@@ -33,6 +33,7 @@ pub use replica::{Output, Replica};
 pub use replication::Position;
 pub use roll::{Objection, Petition, Roll};
 pub use state::format::{FORMAT, OLDEST_FORMAT};
+pub use state::overlay::Filing;
 pub use state::slots::{Run, SlotMap};
 pub use state::{disk, flatten};
 pub use wire::path::Path;

@@ -17,6 +17,8 @@ pub enum Bug {
     ReceiptBeforeCommit,
     /// A checkpoint may begin while slots are listed, so that an object is found neither in memory nor on disk.
     CheckpointWhileListing,
+    /// A leader evicts an object whose changes have committed, and have yet to be filed.
+    EvictBeforeFiling,
     /// A replica counts an entry as durable before its disk has said so.
     ReplyBeforeSync,
     /// A leader lets out what it read without committing an entry first.

@@ -431,6 +431,7 @@ impl Process {
         let (node, run) = (around.machine.id, around.env.dice.seed());
         let (mut config, logic) = (around.setup.cell.clone(), around.logic.clone());
         config.pack_to = config.pack_to.filter(|_| around.setup.packs);
+        config.file_apart_bytes = if run.is_multiple_of(3) { config.file_apart_bytes } else { 0 };
         match Replica::new(around.now(), node, cell, run, config, layout, logic, disk) {
             Ok(mut replica) => {
                 if run.is_multiple_of(2) {
@@ -486,6 +487,10 @@ impl Process {
         }
         hosted.replica.set_lineage(around.machine.lineage);
         let next = hosted.replica.poll(around.now(), &mut output);
+        // Another thread has got some way with it, or has not begun. It goes on from there when it is next asked.
+        if let Some(filing) = output.filing.take().filter(|_| around.env.now.is_multiple_of(3)) {
+            if around.env.now.is_multiple_of(2) { filing.run() } else { _ = filing.step() }
+        }
         if handovers(hosted) > before && around.env.dice.chance(around.setup.strains.fumbles) {
             hosted.fumbles_until = around.env.now + 400 * MS;
         }

@@ -5,10 +5,12 @@
 
 use std::time::Duration;
 
+use unzoned_api::Key;
+
 use crate::Time;
 use crate::disk::{Damaged, DiskRequest, Entry, Garbage};
 use crate::state::books::{Books, Effect, Op};
-use crate::state::overlay::Overlay;
+use crate::state::overlay::{STEP_BYTES, Unfiled};
 
 /// Little enough that a leader's next beat is not held up for long.
 const BATCH_BYTES: usize = 96 << 10;
@@ -19,6 +21,7 @@ pub(crate) struct Replay {
     entries: Vec<Entry>,
     bytes: usize,
     entered_at: Time,
+    changes: Vec<(u64, Unfiled)>,
 }
 
 impl Replay {
@@ -36,33 +39,37 @@ impl Replay {
         self.entries.first().map_or(applied, |entry| entry.index - 1)
     }
 
+    /// Enters all in the books. Returns the changes to objects, for the overlay.
     pub fn enter(
         &mut self,
         now: Time,
         books: &mut Books,
-        overlay: &mut Overlay,
         disk: &mut Vec<DiskRequest>,
-    ) -> Result<(), Damaged> {
+    ) -> Result<&mut Vec<(u64, Unfiled)>, Damaged> {
         (self.bytes, self.entered_at) = (0, now);
-        for entry in self.entries.drain(..) {
-            let mut ops = Op::in_entry(&entry.data)?;
+        for Entry { index, data, .. } in self.entries.drain(..) {
+            let mut ops = Op::in_entry(&data)?;
             while !ops.is_empty() {
-                if let Some((key, change)) = Op::decode_write(&mut ops) {
-                    let key = key.into();
+                let start = ops;
+                while start.len() - ops.len() < STEP_BYTES
+                    && let Some((key, _)) = Op::decode_write(&mut ops)
+                {
                     if cfg!(debug_assertions) {
-                        books.check_write(&key);
+                        books.check_write(&Key::from(&*String::from_utf8_lossy(key)));
                     }
-                    overlay.push(key, entry.index, change);
+                }
+                if ops.len() < start.len() {
+                    self.changes
+                        .push((index, Unfiled::Writes(data.slice_ref(&start[..start.len() - ops.len()]))));
                     continue;
                 }
                 books.replay(Op::decode(&mut ops)?, &mut |effect| match effect {
-                    Effect::Changed(key, change) => overlay.push(key, entry.index, &change),
+                    Effect::Changed(key, change) => self.changes.push((index, Unfiled::One(key, change))),
                     Effect::Discarded(titles) => disk.push(DiskRequest::Free(Garbage::new(titles))),
                     _ => {}
                 });
             }
         }
-        overlay.link();
-        Ok(())
+        Ok(&mut self.changes)
     }
 }

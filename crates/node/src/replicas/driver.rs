@@ -7,13 +7,14 @@ use std::time::Duration;
 use anyhow::ensure;
 use tracing::{error, info, warn};
 use unzoned_cell::disk::{Damaged, DiskReply};
-use unzoned_cell::{CellId, Layout, Output, Replica, Role, Status, Time};
+use unzoned_cell::{CellId, Filing, Layout, Output, Replica, Role, Status, Time};
 use unzoned_store::{Disk, Progress};
 
 use super::Shared;
 use super::congestion::Congestion;
 use super::inbox::{Inbox, Input};
 use super::questions::Questions;
+use super::stage::Stage;
 use crate::births::Label;
 use crate::board::{POST_INTERVAL, Tally};
 use crate::clock;
@@ -29,6 +30,8 @@ const GRACE: Duration = Duration::from_millis(20);
 const LASTING: Duration = Duration::from_secs(2);
 /// A cell that works has this many times the cache of one that rests.
 const WORKING_SHARES: usize = 8;
+/// A leader whose thread is this busy has its packets sent by another, which delays each by a wake-up.
+const SENDS_APART_FROM_PERCENT: u64 = 50;
 /// How often the diary is read.
 const PAGE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -105,6 +108,10 @@ impl Driver {
         let mut complaint = Complaint::default();
         let (mut questions, mut turn_at) = (Questions::default(), clock::time());
         let mut askers = Askers::default();
+        let (router, mut is_busy) = (self.shared.router.clone(), false);
+        let sending =
+            Stage::new(format!("send-{}", self.cell), move |mut it| router.send(&mut it, Sender::Replica));
+        let filing = Stage::new(format!("file-{}", self.cell), |filing: Filing| filing.run());
         replica.set_stopwatch(clock::time);
         replica.set_work_clock(clock::time);
         let mut post_at = clock::time();
@@ -152,7 +159,12 @@ impl Driver {
             if has_turn {
                 disk.end_turn();
             }
-            self.shared.router.send(&mut output.packets, Sender::Replica);
+            if !output.packets.is_empty() && (is_busy || !sending.is_idle()) {
+                sending.push(std::mem::take(&mut output.packets));
+            } else {
+                self.shared.router.send(&mut output.packets, Sender::Replica);
+            }
+            output.filing.take().filter(|_| filing.is_idle()).into_iter().for_each(|it| filing.push(it));
             output.findings.drain(..).for_each(|finding| questions.answer(finding));
             askers.answer(&mut output.replies);
 
@@ -183,6 +195,7 @@ impl Driver {
                 if status.role == Role::Dismissed {
                     return Ok(status);
                 }
+                is_busy = status.busy_percent >= SENDS_APART_FROM_PERCENT;
                 complaint.observe(now.time, status.trouble.as_deref());
                 self.post(status);
             }

@@ -38,9 +38,11 @@ impl Breadcrumb {
     }
 
     pub fn enter(&self, name: &str, deed: Deed) {
-        let (words, mut bytes) = (self.0.words(), name.bytes());
-        for word in &words[NAME..] {
-            word.store(u64::from_ne_bytes(std::array::from_fn(|_| bytes.next().unwrap_or(0))), Relaxed);
+        let (words, mut padded) = (self.0.words(), [0; 8 * (WORDS - NAME)]);
+        let length = name.len().min(padded.len());
+        padded[..length].copy_from_slice(&name.as_bytes()[..length]);
+        for (word, bytes) in words[NAME..].iter().zip(padded.as_chunks().0) {
+            word.store(u64::from_ne_bytes(*bytes), Relaxed);
         }
         words[ACCOUNT].store(deed.account.unwrap_or_default().0, Relaxed);
         words[CALL].store(deed.call.0, Release);

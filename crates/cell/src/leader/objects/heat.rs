@@ -77,7 +77,7 @@ impl Heat {
     }
 
     pub fn uses_per_s(&self, now: Time) -> f32 {
-        self.uses_per_s * (-self.idle_seconds(now)).exp()
+        self.uses_per_s * self.fading(now, 1.0)
     }
 
     pub fn weight(&self, now: Time) -> f32 {
@@ -88,7 +88,7 @@ impl Heat {
     /// once a second would often be waited for. It stays, and their tasks come to it. A player's own is not shared so.
     pub fn draw(&self, now: Time) -> f32 {
         // One change is a handover.
-        let turns = self.turns * (-self.idle_seconds(now) / MIX_SECONDS).exp() - 1.0;
+        let turns = self.turns * self.fading(now, MIX_SECONDS) - 1.0;
         let turns_per_s = turns.max(0.0) / MIX_SECONDS;
         let shared = if self.attended_at.is_some() { 0.0 } else { (turns_per_s / SHARED_PER_S).min(1.0) };
         self.weight(now) + shared * SHARED_DRAW
@@ -99,7 +99,7 @@ impl Heat {
     }
 
     pub fn note_uses(&mut self, now: Time, access: Access, count: u32) {
-        let fading = (-self.idle_seconds(now) / MIX_SECONDS).exp();
+        let fading = self.fading(now, MIX_SECONDS);
         let quickly = fading.powi(MIX_SECONDS as i32);
         self.uses_per_s = self.uses_per_s * quickly + count as f32;
         self.churn_per_s *= quickly;
@@ -139,7 +139,7 @@ impl Heat {
     /// Whether this cell's tasks use it, and it has had more than one use in the last seconds.
     pub fn is_in_use(&self, now: Time) -> bool {
         (self.tie.founded.is_some() || self.tie.leading.is_some())
-            && (self.reads + self.writes) * (-self.idle_seconds(now) / MIX_SECONDS).exp() > 1.0
+            && (self.reads + self.writes) * self.fading(now, MIX_SECONDS) > 1.0
     }
 
     pub fn is_read_mostly(&self) -> bool {
@@ -159,8 +159,11 @@ impl Heat {
         self.suitor.filter(|(cell, _)| Some(*cell) == borrower).map_or(0, |(_, lead)| lead)
     }
 
-    fn idle_seconds(&self, now: Time) -> f32 {
-        self.last_used.map_or(0.0, |at| now.0.saturating_sub(at.0) as f32 / 1e6)
+    /// What is left of a count that fades over so many seconds.
+    #[inline]
+    fn fading(&self, now: Time, seconds: f32) -> f32 {
+        let idle_us = self.last_used.map_or(0, |at| now.0.saturating_sub(at.0));
+        if idle_us == 0 { 1.0 } else { (-(idle_us as f32 / 1e6) / seconds).exp() }
     }
 }
 

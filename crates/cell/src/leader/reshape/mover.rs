@@ -95,8 +95,12 @@ impl Batch {
     fn add_memory(&mut self, cx: &Context, objects: &Objects) -> usize {
         let (Batch { slots, keys, .. }, books) = (self, objects.draft.books());
         let mut seen = books.keys_on_record();
-        let in_memory = cx.overlay.keys().chain(objects.keys_in_memory()).inspect(|_| seen += 1);
-        keys.extend(in_memory.filter(|key| slots.contains(&key.slot().0) && !books.has_title(key)).cloned());
+        let mut add = |key: &Key| {
+            seen += 1;
+            keys.extend((slots.contains(&key.slot().0) && !books.has_title(key)).then(|| key.clone()));
+        };
+        cx.overlay.for_each_key(&mut add);
+        objects.keys_in_memory().for_each(add);
         seen
     }
 

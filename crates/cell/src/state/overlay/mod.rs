@@ -4,6 +4,7 @@
 //! it into the store later, on another thread. So followers never read an object, and need no cache.
 
 mod changes;
+mod filing;
 mod layer;
 
 use std::sync::Arc;
@@ -13,43 +14,63 @@ use unzoned_api::Key;
 
 pub(crate) use self::changes::{Change, ChangeRef};
 pub use self::changes::{Changes, Patched};
+pub use self::filing::Filing;
+pub(crate) use self::filing::{STEP_BYTES, Unfiled};
 use self::layer::Layer;
 use crate::disk::{Checkpoint, Garbage};
+use crate::planted::{self, Bug};
 use crate::state::books::Books;
 use crate::state::delta::Delta;
+
+/// With this much waiting to be filed by another thread, the replica does it itself.
+const MAX_UNFILED_BYTES: usize = 8 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct Overlay {
     /// What the checkpoint in progress is writing.
     frozen: Option<Arc<Layer>>,
-    recent: Layer,
+    recent: Filing,
 }
 
 impl Overlay {
-    /// Files a change. Nothing may be read until [`Overlay::link`].
-    #[inline]
-    pub fn push<'a>(&mut self, key: Key, index: u64, change: impl Into<ChangeRef<'a>>) {
-        self.recent.push(key, index, change.into());
+    /// Files changes, each with the index of its entry. If they come to `apart_bytes`, it returns that work instead.
+    pub fn push(&mut self, changes: &mut Vec<(u64, Unfiled)>, apart_bytes: usize) -> Option<Filing> {
+        if (apart_bytes..MAX_UNFILED_BYTES).contains(&self.recent.queue(changes)) {
+            return Some(self.recent.clone());
+        }
+        self.file_all();
+        None
     }
 
-    pub fn link(&mut self) {
-        self.recent.link();
+    fn file_all(&mut self) {
+        self.recent.run();
     }
 
-    fn file(&mut self, key: Key, index: u64, change: Change) {
-        self.push(key, index, &change);
-        self.link();
+    pub fn file(&mut self, key: Key, index: u64, change: Change) {
+        self.push(&mut vec![(index, Unfiled::One(key, change))], usize::MAX);
     }
 
-    /// The keys that have changes. One may come twice.
-    pub fn keys(&self) -> impl Iterator<Item = &Key> {
-        self.frozen.as_deref().into_iter().chain([&self.recent]).flat_map(Layer::keys)
+    /// The last index up to which all is filed, if all up to `pushed` has been pushed. Reads see no more for certain.
+    pub fn filed(&self, pushed: u64) -> u64 {
+        let unfiled = self.recent.first_unfiled().filter(|_| !planted::is(Bug::EvictBeforeFiling));
+        unfiled.map_or(pushed, |index| index - 1)
+    }
+
+    /// Visits the keys that have changes. One may come twice.
+    pub fn for_each_key(&self, visit: impl FnMut(&Key)) {
+        self.frozen
+            .as_deref()
+            .into_iter()
+            .chain([&*self.recent.layer()])
+            .flat_map(Layer::keys)
+            .for_each(visit);
     }
 
     /// All that a read of the store, started now, might lack.
     pub fn changes(&self, key: &Key) -> Changes {
         let mut all = Changes::default();
-        self.frozen.as_deref().into_iter().chain([&self.recent]).for_each(|layer| layer.read(key, &mut all));
+        self.frozen.iter().for_each(|layer| layer.read(key, &mut all));
+        self.recent.layer().read(key, &mut all);
         all
     }
 
@@ -65,8 +86,11 @@ impl Overlay {
     /// Starts a checkpoint of everything up to this entry.
     pub fn freeze(&mut self, index: u64, term: u64, digest: u64, books: Books) -> CheckpointJob {
         assert!(!self.is_frozen(), "one checkpoint at a time");
-        let fresh = self.recent.successor();
-        let objects = Arc::new(std::mem::replace(&mut self.recent, fresh));
+        self.file_all();
+        let mut recent = self.recent.layer();
+        let fresh = recent.successor();
+        let objects = Arc::new(std::mem::replace(&mut *recent, fresh));
+        self.recent.note_size(&recent);
         self.frozen = Some(objects.clone());
         CheckpointJob { index, term, digest, marks: Vec::new(), books: Box::new(books), objects }
     }

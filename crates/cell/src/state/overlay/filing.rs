@@ -1,0 +1,125 @@
+//! Files committed changes in the newest layer, on any thread.
+//!
+//! That takes an eighth of a busy leader's time, and nobody waits for it: the leader keeps an object in its cache until its
+//! changes are filed. So the replica only queues them, and hands its driver a [`Filing`]. Whenever it needs the layer
+//! whole, or the queue is long, it does the rest itself. A `Filing` may therefore be run late, or never.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use unzoned_api::Key;
+
+use super::Change;
+use super::layer::Layer;
+use crate::state::books::Op;
+
+/// How much is filed before a reader of the layer gets its turn.
+pub(crate) const STEP_BYTES: usize = 4 << 10;
+
+/// Work that a replica would like done on another thread than its own.
+#[derive(Clone, Debug, Default)]
+pub struct Filing(Arc<Shared>);
+
+#[derive(Debug, Default)]
+struct Shared {
+    /// Whoever takes from the queue holds this, so changes are filed in order.
+    layer: Mutex<Layer>,
+    queue: Mutex<Queue>,
+}
+
+#[derive(Debug, Default)]
+struct Queue {
+    /// Each with the index of its entry.
+    changes: VecDeque<(u64, Unfiled)>,
+    bytes: usize,
+    /// The index of the first of those that are being filed.
+    taken_from: Option<u64>,
+    /// It is kept here, so that nobody waits for the layer to learn it.
+    layer_bytes: usize,
+}
+
+#[derive(Debug)]
+pub(crate) enum Unfiled {
+    /// A part of an entry that has been checked to hold only [`Op::Write`]s.
+    Writes(Bytes),
+    One(Key, Change),
+}
+
+impl Unfiled {
+    fn bytes(&self) -> usize {
+        match self {
+            Unfiled::Writes(ops) => ops.len(),
+            Unfiled::One(_, change) => size_of::<Key>() + change.len(),
+        }
+    }
+}
+
+impl Filing {
+    /// Files all that is queued.
+    pub fn run(&self) {
+        while self.step() {}
+    }
+
+    /// Files a little. Returns whether there is more.
+    pub fn step(&self) -> bool {
+        let mut layer = self.layer();
+        let taken = self.0.queue.lock().take();
+        for (index, unfiled) in taken {
+            match unfiled {
+                Unfiled::One(key, change) => layer.push(key, index, (&change).into()),
+                Unfiled::Writes(ops) => {
+                    let mut ops = &ops[..];
+                    while let Some((key, change)) = Op::decode_write(&mut ops) {
+                        layer.push(str::from_utf8(key).expect("it has been checked").into(), index, change);
+                    }
+                }
+            }
+        }
+        layer.link();
+        let mut queue = self.0.queue.lock();
+        (queue.taken_from, queue.layer_bytes) = (None, layer.bytes());
+        MutexGuard::unlock_fair(layer);
+        !queue.changes.is_empty()
+    }
+
+    /// Returns how many bytes are queued now.
+    pub(super) fn queue(&self, changes: &mut Vec<(u64, Unfiled)>) -> usize {
+        let mut queue = self.0.queue.lock();
+        queue.bytes += changes.iter().map(|(_, unfiled)| unfiled.bytes()).sum::<usize>();
+        queue.changes.extend(changes.drain(..));
+        queue.bytes
+    }
+
+    /// The first entry of which some change is not in the layer yet.
+    pub(super) fn first_unfiled(&self) -> Option<u64> {
+        let queue = self.0.queue.lock();
+        queue.taken_from.or(queue.changes.front().map(|(index, _)| *index))
+    }
+
+    /// The memory that the layer takes.
+    pub(super) fn bytes(&self) -> usize {
+        self.0.queue.lock().layer_bytes
+    }
+
+    pub(super) fn note_size(&self, layer: &Layer) {
+        self.0.queue.lock().layer_bytes = layer.bytes();
+    }
+
+    pub(super) fn layer(&self) -> MutexGuard<'_, Layer> {
+        self.0.layer.lock()
+    }
+}
+
+impl Queue {
+    fn take(&mut self) -> Vec<(u64, Unfiled)> {
+        self.taken_from = self.changes.front().map(|(index, _)| *index);
+        let (mut taken, left) = (Vec::new(), self.bytes.saturating_sub(STEP_BYTES));
+        while let Some(next) = self.changes.pop_front_if(|_| self.bytes > left) {
+            self.bytes -= next.1.bytes();
+            taken.push(next);
+        }
+        taken
+    }
+}

@@ -1,0 +1,83 @@
+//! A thread that takes one kind of work off a busy replica's own. It exists only while it has some.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+const ENDS_AFTER: Duration = Duration::from_secs(5);
+/// With this many items queued, the replica waits.
+const MAX_QUEUED: usize = 64;
+
+pub struct Stage<T>(Arc<Shared<T>>);
+
+struct Shared<T> {
+    name: String,
+    work: Box<dyn Fn(T) + Send + Sync>,
+    state: Mutex<State<T>>,
+    change: Condvar,
+}
+
+struct State<T> {
+    queue: VecDeque<T>,
+    has_thread: bool,
+    is_working: bool,
+}
+
+impl<T: Send + 'static> Stage<T> {
+    pub fn new(name: String, work: impl Fn(T) + Send + Sync + 'static) -> Stage<T> {
+        let state = Mutex::new(State { queue: VecDeque::new(), has_thread: false, is_working: false });
+        Stage(Arc::new(Shared { name, work: Box::new(work), state, change: Condvar::new() }))
+    }
+
+    /// Whether all that was pushed is done.
+    pub fn is_idle(&self) -> bool {
+        let state = self.0.state.lock();
+        state.queue.is_empty() && !state.is_working
+    }
+
+    /// Items are worked on in order.
+    pub fn push(&self, item: T) {
+        let (shared, mut state) = (self.0.clone(), self.0.state.lock());
+        self.0.change.wait_while(&mut state, |state| state.queue.len() >= MAX_QUEUED);
+        let spawn = || std::thread::Builder::new().name(self.0.name.clone()).spawn(move || shared.serve());
+        state.has_thread = state.has_thread || spawn().is_ok();
+        if !state.has_thread {
+            return (self.0.work)(item);
+        }
+        state.queue.push_back(item);
+        drop(state);
+        self.0.change.notify_all();
+    }
+}
+
+impl<T> Shared<T> {
+    fn serve(&self) {
+        let mut state = self.state.lock();
+        loop {
+            self.change.wait_while_for(&mut state, |state| state.queue.is_empty(), ENDS_AFTER);
+            let Some(item) = state.queue.pop_front() else { break };
+            state.is_working = true;
+            MutexGuard::unlocked(&mut state, || {
+                self.change.notify_all();
+                (self.work)(item)
+            });
+            state.is_working = false;
+        }
+        state.has_thread = false;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn more_items_than_the_queue_holds_are_all_worked_on_in_order() {
+        let (sender, done) = std::sync::mpsc::channel();
+        let stage = Stage::new("test".into(), move |item| sender.send(item).unwrap());
+        (0..10 * MAX_QUEUED).for_each(|item| stage.push(item));
+        assert!(done.iter().take(10 * MAX_QUEUED).eq(0..10 * MAX_QUEUED));
+    }
+}
