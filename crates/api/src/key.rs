@@ -3,9 +3,11 @@
 use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
+use std::num::NonZeroU64;
+use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use smol_str::{SmolStr, format_smolstr};
+use smol_str::format_smolstr;
 
 use crate::tables::salt_for;
 
@@ -20,29 +22,56 @@ pub struct Slot(pub u32);
 ///
 /// Kinds that start with `$` belong to the runtime. Names that start with `~` were minted by it, and
 /// spell out their slot, so that an object is homed where it was made.
-#[derive(Clone)]
-pub struct Key {
-    text: SmolStr,
-    /// Anybody can work it out. The low bits are the slot.
-    hash: u64,
+#[derive(Clone, PartialEq, Eq)]
+pub struct Key(Text);
+
+/// Keys are copied and compared dozens of times for each task, so one is four whole words, with no tag of a byte among
+/// them. Anybody can work out the hash. Its low bits are the slot. A text has only one form.
+#[derive(Clone, PartialEq, Eq)]
+enum Text {
+    /// UTF-8, then zeros, and last its length.
+    Short {
+        hash: NonZeroU64,
+        bytes: [u8; INLINE_BYTES + 1],
+    },
+    Long {
+        hash: u64,
+        text: Arc<str>,
+    },
 }
 
 /// The longest text that needs no allocation.
 const INLINE_BYTES: usize = 23;
+const _: () = assert!(size_of::<Key>() == 32);
 
 impl Key {
     /// The key of the object of this kind with this name, which may be empty.
+    #[inline]
     pub fn new(kind: &str, name: &str) -> Key {
-        let mut buffer = [b'/'; INLINE_BYTES];
-        match buffer.get_mut(..kind.len() + 1 + name.len()) {
-            _ if name.is_empty() => Key::from(kind),
-            Some(whole) => {
-                whole[..kind.len()].copy_from_slice(kind.as_bytes());
-                whole[kind.len() + 1..].copy_from_slice(name.as_bytes());
-                Key::from(str::from_utf8(whole).expect("its parts are text"))
+        if name.is_empty() { Key::from(kind) } else { Key::joined([kind, "/", name]) }
+    }
+
+    #[inline(always)]
+    fn joined<const PARTS: usize>(parts: [&str; PARTS]) -> Key {
+        if parts.iter().map(|part| part.len()).sum::<usize>() <= INLINE_BYTES {
+            let (mut bytes, mut length) = ([0; INLINE_BYTES + 1], 0);
+            for part in parts {
+                bytes[length..length + part.len()].copy_from_slice(part.as_bytes());
+                length += part.len();
             }
-            None => Key::from(&*[kind, name].join("/")),
+            bytes[INLINE_BYTES] = length as u8;
+            let whole = if PARTS == 1 { parts[0].as_bytes() } else { &bytes[..length] };
+            if let Some(hash) = NonZeroU64::new(hash_of(whole)) {
+                return Key(Text::Short { hash, bytes });
+            }
         }
+        Key::long(&parts)
+    }
+
+    #[inline(never)]
+    fn long(parts: &[&str]) -> Key {
+        let text: Arc<str> = if let [whole] = *parts { whole.into() } else { parts.concat().into() };
+        Key(Text::Long { hash: hash_of(text.as_bytes()), text })
     }
 
     /// The same for a name that is an integer.
@@ -58,39 +87,49 @@ impl Key {
 
     /// The whole key.
     #[inline]
+    #[allow(unsafe_code)]
     pub fn as_str(&self) -> &str {
-        &self.text
+        match &self.0 {
+            // SAFETY: only `joined` makes this form, by laying whole strings end to end.
+            Text::Short { bytes, .. } => unsafe {
+                str::from_utf8_unchecked(&bytes[..bytes[INLINE_BYTES].into()])
+            },
+            Text::Long { text, .. } => text,
+        }
     }
 
     /// The part before the first slash.
     #[inline]
     pub fn kind(&self) -> &str {
-        split(&self.text).0
+        split(self.as_str()).0
     }
 
     /// The part after the first slash.
     #[inline]
     pub fn name(&self) -> &str {
-        split(&self.text).1
+        split(self.as_str()).1
     }
 
     /// Whether this is one of the runtime's own objects: a session, a timer, a caller's id.
     #[inline]
     pub fn is_internal(&self) -> bool {
-        self.text.starts_with('$')
+        self.as_str().starts_with('$')
     }
 
     /// The same on every node, so players can make it collide.
     #[doc(hidden)]
     #[inline]
     pub fn public_hash(&self) -> u64 {
-        self.hash
+        match self.0 {
+            Text::Short { hash, .. } => hash.get(),
+            Text::Long { hash, .. } => hash,
+        }
     }
 
     /// The slot that decides this key's home. Stored worlds depend on it, so it never changes.
     #[inline]
     pub fn slot(&self) -> Slot {
-        Slot(self.hash as u32 % SLOTS)
+        Slot(self.public_hash() as u32 % SLOTS)
     }
 }
 
@@ -99,27 +138,22 @@ fn split(whole: &str) -> (&str, &str) {
     whole.bytes().position(|byte| byte == b'/').map_or((whole, ""), |at| (&whole[..at], &whole[at + 1..]))
 }
 
+#[inline]
+fn hash_of(whole: &[u8]) -> u64 {
+    let hash = xxhash_rust::xxh3::xxh3_64(whole);
+    let spelled = || {
+        let name = whole[whole.iter().position(|&byte| byte == b'/')?..].strip_prefix(b"/~")?;
+        let digits = &name[..name.iter().position(|&byte| byte == b'.')?];
+        u32::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
+    };
+    spelled().map_or(hash, |slot| hash & !u64::from(SLOTS - 1) | u64::from(slot % SLOTS))
+}
+
 impl From<&str> for Key {
     fn from(whole: &str) -> Key {
-        let hash = xxhash_rust::xxh3::xxh3_64(whole.as_bytes());
-        let spelled = split(whole).1.strip_prefix('~').and_then(|name| {
-            let digits = name.bytes().position(|byte| byte == b'.')?;
-            u32::from_str_radix(&name[..digits], 16).ok()
-        });
-        let hash = spelled.map_or(hash, |slot| hash & !u64::from(SLOTS - 1) | u64::from(slot % SLOTS));
-        let text = if whole.len() <= INLINE_BYTES { SmolStr::new_inline(whole) } else { SmolStr::new(whole) };
-        Key { text, hash }
+        Key::joined([whole])
     }
 }
-
-impl PartialEq for Key {
-    #[inline]
-    fn eq(&self, other: &Key) -> bool {
-        self.hash == other.hash && self.text == other.text
-    }
-}
-
-impl Eq for Key {}
 
 impl Ord for Key {
     fn cmp(&self, other: &Key) -> Ordering {
@@ -137,15 +171,15 @@ impl Hash for Key {
     #[inline]
     fn hash<H: Hasher>(&self, state: &mut H) {
         state.write_u64(match salt_for::<H>() {
-            Some(salt) => xxhash_rust::xxh3::xxh3_64_with_seed(self.text.as_bytes(), salt),
-            None => self.hash,
+            Some(salt) => xxhash_rust::xxh3::xxh3_64_with_seed(self.as_str().as_bytes(), salt),
+            None => self.public_hash(),
         });
     }
 }
 
 impl Serialize for Key {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(&self.text)
+        serializer.serialize_str(self.as_str())
     }
 }
 
@@ -169,7 +203,7 @@ impl<'de> Deserialize<'de> for Key {
 
 impl fmt::Display for Key {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.text)
+        f.write_str(self.as_str())
     }
 }
 

@@ -119,42 +119,71 @@ impl<T: fmt::Debug> fmt::Debug for ReadGuard<T> {
 ///
 /// The object is cloned at the first change. A guard that is only looked through writes nothing.
 pub struct WriteGuard<'tx, T: Object> {
-    object: Arc<T>,
-    changed: bool,
+    object: Held<T>,
     place: Place,
     touched: &'tx RefCell<Touched>,
 }
 
+enum Held<T> {
+    Shared {
+        object: Arc<T>,
+        is_changed: bool,
+    },
+    /// Outside of an `Arc`, each change is spared an atomic check.
+    Own(T),
+    Released,
+}
+
 impl<'tx, T: Object> WriteGuard<'tx, T> {
+    #[inline]
     pub(crate) fn hold(touched: &'tx RefCell<Touched>, place: Place, object: Arc<T>) -> Self {
-        let changed = touched.borrow_mut()[place].hold();
-        WriteGuard { object, changed, place, touched }
+        let is_changed = touched.borrow_mut()[place].hold();
+        let own = if is_changed { Arc::try_unwrap(object) } else { Err(object) };
+        WriteGuard {
+            object: own.map_or_else(|object| Held::Shared { object, is_changed }, Held::Own),
+            place,
+            touched,
+        }
     }
 }
 
 impl<T: Object> Deref for WriteGuard<'_, T> {
     type Target = T;
 
+    #[inline]
     fn deref(&self) -> &T {
-        &self.object
+        match &self.object {
+            Held::Shared { object, .. } => object,
+            Held::Own(object) => object,
+            Held::Released => unreachable!("the guard has been dropped"),
+        }
     }
 }
 
 impl<T: Object> DerefMut for WriteGuard<'_, T> {
+    #[inline]
     fn deref_mut(&mut self) -> &mut T {
-        self.changed = true;
-        Arc::make_mut(&mut self.object)
+        if let Held::Shared { object, .. } = &self.object {
+            self.object = Held::Own(T::clone(object));
+        }
+        let Held::Own(object) = &mut self.object else { unreachable!("the guard has been dropped") };
+        object
     }
 }
 
 impl<T: Object> Drop for WriteGuard<'_, T> {
     fn drop(&mut self) {
-        self.touched.borrow_mut()[self.place].release(self.changed.then(|| self.object.clone()));
+        let changed = match std::mem::replace(&mut self.object, Held::Released) {
+            Held::Shared { object, is_changed } => is_changed.then_some(object),
+            Held::Own(object) => Some(Arc::new(object)),
+            Held::Released => None,
+        };
+        self.touched.borrow_mut()[self.place].release(changed);
     }
 }
 
 impl<T: Object + fmt::Debug> fmt::Debug for WriteGuard<'_, T> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.object.fmt(f)
+        T::fmt(self, f)
     }
 }

@@ -60,6 +60,7 @@ enum State {
 }
 
 impl Touched {
+    #[inline]
     pub fn find(&self, key: &Key) -> Option<Place> {
         let near = self.entries.iter().take(FEW).position(|entry| entry.key == *key);
         near.map(Place).or_else(|| self.overflow.get(key).copied())
@@ -76,6 +77,7 @@ impl Touched {
         ))
     }
 
+    #[inline]
     pub fn add(&mut self, key: Key, access: Access, before: Option<Value>) -> Place {
         let place = Place(self.entries.len());
         if place.0 >= FEW {
@@ -136,12 +138,14 @@ impl Drop for Touched {
 impl Index<Place> for Touched {
     type Output = Entry;
 
+    #[inline]
     fn index(&self, place: Place) -> &Entry {
         &self.entries[place.0]
     }
 }
 
 impl IndexMut<Place> for Touched {
+    #[inline]
     fn index_mut(&mut self, place: Place) -> &mut Entry {
         &mut self.entries[place.0]
     }
@@ -157,6 +161,7 @@ impl Entry {
     }
 
     /// Zero once any attempt has decoded the object.
+    #[inline]
     pub fn undecoded_bytes(&self) -> usize {
         let undecoded = self.before.as_ref().filter(|value| !value.is_decoded());
         undecoded.map_or(0, |value| value.bytes().len())
@@ -189,6 +194,7 @@ impl Entry {
     }
 
     /// Leaves the object to a write guard, and says whether it has been changed already.
+    #[inline]
     pub fn hold(&mut self) -> bool {
         matches!(std::mem::replace(&mut self.state, State::Held), State::Written(_))
     }

@@ -77,6 +77,7 @@ impl Groups {
         objects: &mut Usage,
         anchor: &Key,
         used: &[Used],
+        count: u8,
     ) -> Verdict {
         let mut founders = SmallVec::<[(&Key, Group, f32); 4]>::new();
         let mut drawn: Option<(Group, f32)> = None;
@@ -107,7 +108,7 @@ impl Groups {
         // A task runs where its heavy object is.
         let heavy = drawn.filter(|&(_, weight)| weight >= HEAVY).map(|(group, _)| group);
         if let Some(host) = heavy.or(group) {
-            self.record(host).tasks.add(1.0);
+            self.record(host).tasks.add(count.into());
         }
         let mut crosses = group.is_none();
         for &Used { key, own, .. } in used {

@@ -33,6 +33,7 @@ pub(super) fn vote(
     loads: Loads,
     session: &Key,
     (cell, weight): (CellId, f32),
+    count: u8,
 ) -> bool {
     let other = (cell != objects.here()).then_some(cell);
     let Some(heat) = objects.heat_mut(session).filter(|_| session.kind() == SESSION_KIND) else {
@@ -40,7 +41,9 @@ pub(super) fn vote(
     };
 
     let needed = if heat.was_kept_within(now, RECENTLY) { LEAD_TO_MOVE_AGAIN } else { LEAD_TO_MOVE };
-    let leads = heat.court(other, if weight >= SHARED { 2 } else { 1 }) >= needed;
+    // One task that stands for several may hold a session back, but is too little to move it.
+    let votes = if weight >= SHARED { 2 } else { 1 } * if other.is_none() { count } else { 1 };
+    let leads = heat.court(other, votes) >= needed;
     let is_devoted = heat.unopposed >= DEVOTED;
     leads
         && objects.draft.may_settle(cell)

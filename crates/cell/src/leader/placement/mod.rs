@@ -24,6 +24,7 @@ mod packing;
 mod panel;
 mod prefetch;
 mod reach;
+mod sampling;
 mod shedding;
 mod trail;
 
@@ -44,6 +45,7 @@ pub(crate) use self::panel::FEW_CELLS;
 use self::prefetch::Prefetch;
 pub(crate) use self::prefetch::is_own;
 use self::reach::{Hearsay, Reach};
+use self::sampling::Sampling;
 use self::trail::{LINGERS, Trails};
 use super::Context;
 use super::objects::heat::{HEAVY, HOT};
@@ -73,6 +75,7 @@ pub(crate) struct Placement {
     pub locations: Locations,
     pub prefetch: Prefetch,
     pub balance: Balance,
+    pub sampling: Sampling,
     hearsay: Hearsay,
     /// Our own objects that have been heavy of late.
     heavy: IndexSet<Key, Salted>,
@@ -187,11 +190,11 @@ impl Placement {
         session: &Key,
         to: (CellId, f32),
     ) -> bool {
-        household::vote(now, &mut objects, self.balance.loads(peers), session, to)
+        household::vote(now, &mut objects, self.balance.loads(peers), session, to, 1)
     }
 
     /// A task has finished, having used `touched`. The first is its anchor, whose use is counted once for each request.
-    /// Returns where its timers should go, if its group is leaving.
+    /// It stands for `count` tasks. Returns where its timers should go, if its group is leaving.
     pub fn handle_task(
         &mut self,
         cx: &mut Context,
@@ -199,9 +202,10 @@ impl Placement {
         peers: &Peers,
         caller: &str,
         touched: &[Need],
+        count: u8,
     ) -> Option<CellId> {
-        self.balance.meter.tasks.add(1.0);
-        self.balance.meter.work.add(cx.config.task_overhead.as_secs_f32());
+        self.balance.meter.tasks.add(count.into());
+        self.balance.meter.work.add(f32::from(count) * cx.config.task_overhead.as_secs_f32());
         let (now, anchor, here) = (cx.now.time, &touched[0].key, objects.here());
         let lives_here = objects.cached(anchor).is_some();
         let user = if lives_here { here } else { self.locations.locate(now, &objects, anchor).owner };
@@ -209,7 +213,7 @@ impl Placement {
         let mut hottest: Option<(&Key, f32)> = None;
         let (mut ours, mut has_borrowed) = (SmallVec::<[Used; 4]>::new(), false);
         for Need { key, access, own, .. } in touched[1..].iter().filter(|need| !need.key.is_internal()) {
-            let Some((owner, weight)) = objects.note_use(now, key, *access) else {
+            let Some((owner, weight)) = objects.note_use(now, key, *access, count) else {
                 continue;
             };
             if owner == here && weight >= HEAVY && !self.heavy.contains(key) {
@@ -236,12 +240,13 @@ impl Placement {
         if let Some((hottest, weight)) = hottest {
             self.note_trail(cx, &objects, (hottest, weight), &touched[1..]);
         }
-        let verdict = self.balance.groups.note_task(now, &mut objects, anchor, &ours);
-        self.balance.meter.crossings.add(f32::from(verdict.crosses || has_borrowed));
+        let verdict = self.balance.groups.note_task(now, &mut objects, anchor, &ours, count);
+        self.balance.meter.crossings.add(f32::from(u8::from(verdict.crosses || has_borrowed) * count));
 
         let loads = self.balance.loads(peers);
-        let drawn_to =
-            heaviest.filter(|&to| household::vote(now, &mut objects, loads, anchor, to)).map(|(to, _)| to);
+        let drawn_to = heaviest
+            .filter(|&to| household::vote(now, &mut objects, loads, anchor, to, count))
+            .map(|(to, _)| to);
         let leaves_for = drawn_to.or_else(|| self.balance.take_departure(now, verdict.group?));
         if let Some(to) = leaves_for.filter(|_| anchor.kind() == SESSION_KIND) {
             cx.counters.count(Event::HouseholdsMoved);
@@ -290,6 +295,7 @@ impl Placement {
 
     pub fn sweep(&mut self, now: Time) {
         self.balance.meter.update(now);
+        self.sampling.set_rate(self.tasks_per_s());
         self.trails.sweep(now);
         self.hearsay.sweep(now);
     }

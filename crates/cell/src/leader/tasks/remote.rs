@@ -103,7 +103,7 @@ impl Dispatch<'_> {
         let result = (!is_popular).then(|| self.jobs.runner.logic.run(&call, &mut reader));
         let Some(result) = result.filter(|_| !reader.failed) else { return self.decline(read) };
         for key in reader.read {
-            self.objects.note_use(now.time, &key, Access::Read);
+            self.objects.note_use(now.time, &key, Access::Read, 1);
         }
         let answer = result.map(|effects| {
             assert!(effects.writes.is_empty(), "the task {name} wrote without asking");

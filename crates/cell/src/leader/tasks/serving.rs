@@ -287,7 +287,7 @@ impl Serving<'_> {
 
     pub fn save(&mut self, key: Key, session: &mut Session) {
         (session.used_ms, session.is_stuck) = (self.cx.now.wall_ms(), false);
-        self.objects.note_use(self.cx.now.time, &key, Access::Write);
+        self.objects.note_use(self.cx.now.time, &key, Access::Write, 1);
         self.write(key, session);
     }
 

@@ -1,0 +1,45 @@
+//! Which of a busy cell's tasks placement looks at.
+//!
+//! To look costs a sixth of a small task. So above a rate that is ample for every guess, one task stands for several.
+
+/// About this many tasks a second are looked at, or up to twice as many.
+const AMPLE_PER_S: f32 = 50_000.0;
+/// With more, an object that is used twice would pass for a heavy one.
+const MAX_SHARE: u32 = 8;
+
+#[derive(Debug, Default)]
+pub(crate) struct Sampling {
+    /// One less than a power of two.
+    mask: u32,
+    /// Random, since tasks may come in a pattern.
+    dice: u32,
+}
+
+impl Sampling {
+    pub fn set_rate(&mut self, tasks_per_s: f32) {
+        self.mask = (1 << ((tasks_per_s / AMPLE_PER_S) as u32).clamp(1, MAX_SHARE).ilog2()) - 1;
+    }
+
+    /// How many tasks the next one stands for, which may be none.
+    #[inline]
+    pub fn next(&mut self) -> u8 {
+        self.dice = self.dice.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
+        if self.dice >> 24 & self.mask == 0 { self.mask as u8 + 1 } else { 0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_tasks_that_are_looked_at_stand_for_all_at_any_rate() {
+        for (rate, share) in [(0.0, 1), (99_000.0, 1), (100_000.0, 2), (1e7, 8)] {
+            let mut sampling = Sampling::default();
+            sampling.set_rate(rate);
+            let counts = Vec::from_iter((0..100_000).map(|_| sampling.next()).filter(|&count| count > 0));
+            assert!(counts.iter().all(|&count| count == share));
+            assert!((97_000..103_000).contains(&(counts.len() * usize::from(share))));
+        }
+    }
+}
