@@ -322,6 +322,8 @@ One lost data. Of the first 100,800 seeds 21 failed, and of the next 100,800 eig
 |---|---|---|
 | "The timer does not fire", of a timer that was not due for another 89 minutes. The calm sets every clock to the latest time that any has shown, but that was estimated as each jump began, and missed a jump back that was undone during a jump forward | Seed 29902 | Each clock records its own peak, in `sim/src/clock.rs`. No check, fault or limit changed |
 
+Its operator [did not always come](bugs/operator-never-comes.md) when a cell asked for `recover`.
+
 ## The bugs
 
 | what | how it was found | fix |

@@ -64,6 +64,10 @@ impl World {
             let cells = world.cluster.map().cells.iter().filter(|(_, wish)| wish.doubted);
             Vec::from_iter(cells.map(|(&cell, _)| cell))
         };
+        // After an election the rolls are doubted only once the planner has reached etcd.
+        self.run_while(10 * MS, |world| {
+            world.cluster.etcd.believed_map().is_none().then(|| "the map is of an earlier term".into())
+        });
         self.run_while(10 * MS, |world| {
             let cell = doubted(world).into_iter().find(|&cell| !has_cause(world, cell))?;
             Some(format!("the roll of cell {cell} stays doubted"))
