@@ -21,6 +21,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [44](44-catching-up.md) A snapshot is worth nothing without the log behind it
 - [120](120-packing.md) The load is packed into as few cells as it needs
 - [121](121-reading-format-6.md) Deleting advances, and still reading format 6
+- [185](185-raft-and-its-upstream.md) `raft` 0.7 and its upstream
 
 ## Handlers
 
