@@ -2,7 +2,7 @@
 
 **The problem.** `raft` 0.7.0, of March 2023, is the last release. Its repository has gone on, and we had not looked.
 
-We listed the 26 commits that touch `src` or `proto` between that release and b7a2521, of December 2026, and read those whose subjects suggest a fix.
+We listed the 29 commits that touch `src` or `proto` between that release and b7a2521, of December 2026, and read those whose subjects suggest a fix.
 
 | upstream | what it changes | for us |
 |---|---|---|
@@ -12,7 +12,7 @@ We listed the 26 commits that touch `src` or `proto` between that release and b7
 | 3cfa667, a76fb6e, 0d01b20 | Entries may be applied before they are on disk, and two fixes of that | Not in 0.7. A leader already answers at the commit, whatever its own disk has done |
 | 63aec46 | Followers can be told not to forward proposals | Only a leader proposes |
 | 975ce71, 1fd05e0 | Read indexes | Not used |
-| the other 16 | Lints, comments, log lines, interfaces, dependencies and the Prost codec | Nothing |
+| the other 20 | Lints, comments, log lines, interfaces, dependencies and the Prost codec | Nothing |
 
 None of them mends Raft's safety.
 

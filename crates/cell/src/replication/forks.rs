@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::group::Group;
 use super::marks::{Mark, Marks};
+use super::message::Annex;
 use super::muster::Caller;
 use super::recovery::is_leaderless;
 use super::report::Report;
@@ -119,7 +120,7 @@ impl Group {
         let has_all = |mark: Mark| mark.at.index >= known && self.marks.at(mark.at.index) == Some(mark);
         let is_harmless = known == 0 || Marks::in_snapshot(offer.get_snapshot()).any(has_all);
         let last = self.marks.last();
-        self.step(now, offer);
+        self.step(now, offer, &Annex::default());
         if self.has_snapshot_to_take() && !is_harmless {
             self.preserve(last);
         }

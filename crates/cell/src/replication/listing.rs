@@ -5,16 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use super::Message;
-use super::membership::{Membership, ReplicaId};
+use super::membership::Membership;
 use crate::{Era, NodeId, Wish};
 
 /// That a map of at least this edition and era, which is not doubted, names the holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Listing {
+pub(crate) struct Listing {
     pub holder: NodeId,
     edition: u64,
     era: Era,
@@ -34,24 +32,7 @@ impl Listing {
     pub fn is_later_than(self, wish: &Wish) -> bool {
         wish.roll.edition < self.edition || wish.era < self.era
     }
-
-    /// It travels as a Raft message of a kind that is otherwise unused, and to no replica. Older builds pass over that.
-    pub fn message(self, kind: MessageType, from: ReplicaId, term: u64) -> Message {
-        let context = postcard::to_stdvec(&self).expect("it is plain data").into();
-        let mut message = eraftpb::Message { from: from.0, term, context, ..Default::default() };
-        message.set_msg_type(kind);
-        Message::Raft(message.into(), Vec::new())
-    }
-
-    pub fn carried_by(message: &eraftpb::Message) -> Option<Listing> {
-        [QUESTION, ANSWER]
-            .contains(&message.get_msg_type())
-            .then(|| postcard::from_bytes(&message.context).ok())?
-    }
 }
-
-pub(super) const QUESTION: MessageType = MessageType::MsgReadIndex;
-pub(super) const ANSWER: MessageType = MessageType::MsgReadIndexResp;
 
 /// What other replicas' maps have shown. A restart forgets it.
 #[derive(Debug, Default)]

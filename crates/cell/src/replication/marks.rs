@@ -251,7 +251,7 @@ impl Marks {
     }
 
     /// The marks for a message that leaves in `term`.
-    pub fn of(&self, message: &Message, term: u64) -> Vec<Mark> {
+    pub fn of(&self, message: &Message, term: u64, committed: u64) -> Vec<Mark> {
         use MessageType::*;
         let (at, last) = (|index| self.at(index), Some(self.last()));
         let marks = match message.get_msg_type() {
@@ -265,9 +265,7 @@ impl Marks {
                 [at(message.index), last.filter(|it| it.at.index != message.index), None]
             }
             MsgAppend | MsgAppendResponse => [at(message.index), None, None],
-            MsgHeartbeat => {
-                [at(message.index), at(message.commit).filter(|it| it.at.index != message.index), None]
-            }
+            MsgHeartbeat => [at(committed), at(message.commit).filter(|it| it.at.index != committed), None],
             MsgSnapshot => [at(message.get_snapshot().get_metadata().index), None, None],
             _ => [None; 3],
         };
@@ -275,7 +273,13 @@ impl Marks {
     }
 
     /// `leads_in` is this replica's term, if it leads.
-    pub fn judge(&mut self, message: &Message, marks: &[Mark], leads_in: Option<u64>) -> Verdict {
+    pub fn judge(
+        &mut self,
+        message: &Message,
+        marks: &[Mark],
+        leaders_commit: Option<u64>,
+        leads_in: Option<u64>,
+    ) -> Verdict {
         // A leader that writes the same entries again does not fork its log. It has still forgotten those that followed.
         let is_forgotten = |mark: Mark| {
             leads_in == Some(mark.at.term) && mark.at > self.last().at && !planted::is(Bug::TrustTermAndIndex)
@@ -283,7 +287,8 @@ impl Marks {
         if let Some(&mark) = marks.iter().find(|&&mark| self.contradicts(mark) || is_forgotten(mark)) {
             return Verdict::Forked(mark);
         }
-        let named = marks.first().copied().filter(|it| it.at.index == message.index);
+        let named =
+            marks.first().copied().filter(|it| it.at.index == leaders_commit.unwrap_or(message.index));
         let fork = match (message.get_msg_type(), named) {
             (MessageType::MsgHeartbeat, Some(commit)) if commit.at > self.hearsay.at => {
                 self.hearsay = commit;

@@ -8,16 +8,19 @@ use unzoned_api::Key;
 
 use super::forks::Sample;
 use super::founding::Founding;
+use super::listing::Listing;
 use super::log::Position;
 use super::marks::Mark;
 use super::membership::ReplicaId;
 use super::report::{Likeness, Report};
+use super::standing::Counted;
+use super::witness::Testimony;
 use crate::disk::Stored;
 use crate::{Era, NodeId, Uptime};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
-    Raft(#[serde(with = "as_protobuf")] Box<eraftpb::Message>, Vec<Mark>),
+    Raft(#[serde(with = "as_protobuf")] Box<eraftpb::Message>, Annex),
     /// The sender has no leader. One that hears this takes it in; the others may hold a muster.
     Hello(Box<Report>),
     /// The cell has no more use for this replica.
@@ -78,6 +81,30 @@ pub(crate) enum Message {
     GivenUp(Era),
     /// The sender has stopped for this rival, and so must the other replicas of its era.
     Rivalled(Era, NodeId),
+    /// Asks whether the receiver's map shows this.
+    AskListing(Listing),
+    /// It does.
+    Listed(Listing),
+}
+
+/// What we send along with one of Raft's messages.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Annex {
+    pub marks: Vec<Mark>,
+    pub testimony: Testimony,
+    /// With a heartbeat, whose own commit is capped at what its receiver has.
+    pub leaders_commit: Option<u64>,
+    /// With a heartbeat.
+    pub counted: Option<Counted>,
+    /// With its answer.
+    pub condition: Option<Condition>,
+}
+
+/// What a follower tells its leader about itself.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Condition {
+    /// It vouches for etcd, or else lacks more than a leader's word.
+    pub is_settled: bool,
 }
 
 impl Message {

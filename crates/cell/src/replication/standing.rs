@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use super::membership::ReplicaId;
 use crate::Time;
 
@@ -12,16 +14,10 @@ use crate::Time;
 const LASTS: u32 = 5;
 
 /// What a leader says of a voter or a learner that answers it, and that needs no snapshot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Counted {
-    Behind = 1,
-    CaughtUp = 2,
-}
-
-impl Counted {
-    pub fn decode(number: u64) -> Option<Counted> {
-        [Counted::Behind, Counted::CaughtUp].into_iter().find(|&it| it as u64 == number)
-    }
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Counted {
+    Behind,
+    CaughtUp,
 }
 
 #[derive(Debug, Default)]

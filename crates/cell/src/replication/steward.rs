@@ -1,12 +1,13 @@
 //! The leader's care of its group: who joins, who leaves, and who should lead instead.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Setting;
 use super::group::{Group, Progress};
 use super::listing::Listing;
 use super::membership::{Health, Membership, ReplicaId};
+use super::message::Condition;
 use super::standing::Counted;
 use crate::{NodeId, Time, Wish};
 
@@ -32,8 +33,8 @@ pub(super) struct Steward {
     stopping: BTreeMap<NodeId, Time>,
     /// And that its disk is often behind.
     lagging: BTreeMap<NodeId, Time>,
-    /// Those that last said that they vouch for etcd, or else lack more than a leader's word.
-    settled: BTreeSet<ReplicaId>,
+    /// What each last said of itself.
+    conditions: BTreeMap<ReplicaId, Condition>,
 }
 
 /// One look at the group.
@@ -65,7 +66,7 @@ impl Steward {
     pub fn next_membership(&mut self, survey: &Survey, applicants: &[ReplicaId]) -> Option<Membership> {
         let membership = survey.group.membership();
         self.first_seen.retain(|&id, _| membership.contains(id));
-        self.settled.retain(|&id| membership.contains(id));
+        self.conditions.retain(|&id, _| membership.contains(id));
         for id in membership.members() {
             self.first_seen.entry(id).or_insert(survey.now);
         }
@@ -95,14 +96,11 @@ impl Steward {
             && voters.iter().filter(|it| roll.nodes.contains(&it.node())).count() + 1 >= wish.seats.len()
             && voters.iter().all(|voter| voter.node() != id.node())
             && wish.trusted.contains_key(&id.node())
-            && !self.settled.contains(&id)
+            && !self.conditions.get(&id).is_some_and(|it| it.is_settled)
     }
 
-    pub fn note_answer(&mut self, id: ReplicaId, is_settled: bool) {
-        match is_settled {
-            true => self.settled.insert(id),
-            false => self.settled.remove(&id),
-        };
+    pub fn note_condition(&mut self, id: ReplicaId, condition: Condition) {
+        self.conditions.insert(id, condition);
     }
 
     /// `None` while its old self has a vote. The cell is then a vote short.

@@ -9,12 +9,13 @@
 //!   a request for a vote, an append, or an answer ── how far the receiver had got ──> a voter or a leader
 //! ```
 //!
-//! This rides in fields that Raft leaves unused. It is a best effort: a replica that was cut off has seen nothing.
+//! It is a best effort: a replica that was cut off has seen nothing.
 
 use std::collections::BTreeMap;
 
 use raft::eraftpb::{Message, MessageType};
 use raft::{Raft, RaftLog};
+use serde::{Deserialize, Serialize};
 
 use super::ReplicaId;
 use super::log::Log;
@@ -28,40 +29,52 @@ pub(super) struct Witness {
     unseated: BTreeMap<NodeId, u64>,
 }
 
+/// What one message tells. A field is zero in those that it is not for.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    /// How far the sender has seen the receiver get.
+    receiver_reached: u64,
+    /// With an append: how far its sender has got.
+    sender_reached: u64,
+    /// With a heartbeat: the term of the entry that is its commit.
+    commit_term: u64,
+    /// With a heartbeat: how far each voter has got, by its id.
+    voters_reached: Vec<(u64, u64)>,
+}
+
 fn asks_for_vote(message: &Message) -> bool {
     matches!(message.get_msg_type(), MessageType::MsgRequestVote | MessageType::MsgRequestPreVote)
 }
 
 impl Witness {
-    /// Adds what this replica knows to a message that is about to leave.
-    pub fn sign(&mut self, raft: &Raft<Log>, own_reach: u64, message: &mut Message) {
-        let log = &raft.raft_log;
-        let (kind, reached) =
-            (message.get_msg_type(), self.acknowledged.get(&message.to).copied().unwrap_or(0));
-        if kind == MessageType::MsgHeartbeat {
-            let voters = log.store.state.membership.electors().map(|id| id.0);
-            let progress = voters.filter_map(|id| Some((id, raft.prs().get(id)?.matched.min(log.committed))));
-            let progress = Vec::from_iter(progress);
-            message.context = postcard::to_stdvec(&progress).expect("it is plain data").into();
-            self.note(progress);
-            message.log_term = log.term(message.commit).unwrap_or(0);
-        } else if asks_for_vote(message) {
-            message.reject_hint = reached;
-        } else if kind == MessageType::MsgAppend {
-            (message.commit_term, message.reject_hint) = (reached, own_reach);
-        } else if matches!(kind, MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse) {
-            message.commit_term = reached;
+    /// What this replica knows, for a message that is about to leave.
+    pub fn testify(&mut self, raft: &Raft<Log>, own_reach: u64, message: &Message) -> Testimony {
+        use MessageType::*;
+        let (log, none) = (&raft.raft_log, Testimony::default());
+        let receiver_reached = self.acknowledged.get(&message.to).copied().unwrap_or(0);
+        match message.get_msg_type() {
+            MsgHeartbeat => {
+                let voters = log.store.state.membership.electors().map(|id| id.0);
+                let reached = |id| Some((id, raft.prs().get(id)?.matched.min(log.committed)));
+                let voters_reached = Vec::from_iter(voters.filter_map(reached));
+                self.note(&voters_reached);
+                Testimony { voters_reached, commit_term: log.term(message.commit).unwrap_or(0), ..none }
+            }
+            MsgAppend => Testimony { receiver_reached, sender_reached: own_reach, ..none },
+            MsgRequestVote | MsgRequestPreVote | MsgAppendResponse | MsgHeartbeatResponse => {
+                Testimony { receiver_reached, ..none }
+            }
+            _ => none,
         }
     }
 
-    /// Takes out of a heartbeat what is not for Raft.
-    pub fn handle_heartbeat(&mut self, heartbeat: &mut Message) {
-        self.note(postcard::from_bytes(&heartbeat.take_context()).unwrap_or_default());
+    pub fn handle_heartbeat(&mut self, testimony: &Testimony) {
+        self.note(&testimony.voters_reached);
     }
 
-    fn note(&mut self, progress: Vec<(u64, u64)>) {
+    fn note(&mut self, progress: &[(u64, u64)]) {
         let known = |id| self.acknowledged.get(&id).copied().unwrap_or(0);
-        let latest = progress.into_iter().map(|(id, index)| (id, index.max(known(id)))).collect();
+        let latest = progress.iter().map(|&(id, index)| (id, index.max(known(id)))).collect();
         for (id, index) in std::mem::replace(&mut self.acknowledged, latest) {
             if !self.acknowledged.contains_key(&id) {
                 self.unseated.insert(ReplicaId(id).node(), index);
@@ -75,9 +88,9 @@ impl Witness {
     }
 
     /// Whether this is from a candidate or a leader that has not come as far as it once had.
-    pub fn refutes(&self, message: &Message) -> bool {
+    pub fn refutes(&self, message: &Message, testimony: &Testimony) -> bool {
         let reach = match message.get_msg_type() {
-            MessageType::MsgAppend => message.reject_hint,
+            MessageType::MsgAppend => testimony.sender_reached,
             _ if asks_for_vote(message) => message.index,
             _ => return false,
         };
@@ -85,22 +98,18 @@ impl Witness {
     }
 }
 
-/// How far the sender has seen the receiver get, if it says.
-pub(super) fn testimony(message: &Message) -> u64 {
-    match message.get_msg_type() {
-        MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => message.reject_hint,
-        MessageType::MsgAppend | MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse => {
-            message.commit_term
-        }
-        _ => 0,
+impl Testimony {
+    /// Whether it shows that its receiver, which has got as far as `reach`, has lost what it had acknowledged.
+    pub(super) fn shows_loss(&self, raft: &Raft<Log>, reach: u64, message: &Message) -> bool {
+        self.receiver_reached > reach || self.is_commit_lacking(&raft.raft_log, raft.term, message)
     }
-}
 
-/// Whether this is a heartbeat that counts on an entry that the log lacks.
-pub(super) fn lacks_commit(log: &RaftLog<Log>, term: u64, message: &Message) -> bool {
-    let is_another = || message.log_term != 0 && !log.match_term(message.commit, message.log_term);
-    message.get_msg_type() == MessageType::MsgHeartbeat
-        && message.term >= term
-        && message.commit > log.committed
-        && (message.commit > log.last_index() || is_another())
+    /// Whether this is a heartbeat that counts on an entry that the log lacks.
+    fn is_commit_lacking(&self, log: &RaftLog<Log>, term: u64, message: &Message) -> bool {
+        let is_another = || self.commit_term != 0 && !log.match_term(message.commit, self.commit_term);
+        message.get_msg_type() == MessageType::MsgHeartbeat
+            && message.term >= term
+            && message.commit > log.committed
+            && (message.commit > log.last_index() || is_another())
+    }
 }
