@@ -1,17 +1,17 @@
 #!/usr/bin/env bash
-# Usage: bench/failover.sh kill|pause|cut [--boss] [NODES [RUN_FLAGS...]]
+# Usage: bench/failover.sh kill|pause|cut|stall [--boss] [NODES [RUN_FLAGS...]]
 #
-# Hits one node in the middle of a run, brings it back, and prints how the players came through.
+# Hits the busiest node in the middle of a run, brings it back, and prints how the players came through.
 # With --boss the run is the boss storm, and the node is the one that has the boss.
 #
 #     bench/failover.sh pause 3 --players 30000
 #
 # The fault comes FAULT_AT (20) seconds after the start of the warm-up, and lasts DOWN_FOR (10). `cut` parts the
 # node from the others and from etcd, but not from its players. It needs nft and ss, and makes a network
-# namespace for itself. See also play.sh.
+# namespace for itself. `stall` stops it for 20 to 80 ms, three times a second. See also play.sh.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-[[ ${1:-} =~ ^(kill|pause|cut)$ ]] || { sed -n '2s/# //p' "$0" >&2; exit 2; }
+[[ ${1:-} =~ ^(kill|pause|cut|stall)$ ]] || { sed -n '2s/# //p' "$0" >&2; exit 2; }
 
 if [[ $1 == cut && -z ${OWN_NETWORK:-} ]]; then
     # Tools are fetched first, since the namespace reaches nothing.

@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
-"""Usage: fault.py kill|pause|cut AT_S FOR_S [KEY]
+"""Usage: fault.py kill|pause|cut|stall AT_S FOR_S [KEY]
 
 Does the harm for failover.sh, to the cluster in the folder WORLD, and says what it did in the file FAULT.
-It hits the node that owns KEY, or else the last one.
+It hits the node that owns KEY, or else the one that runs the most tasks.
 """
 
 import json
 import os
+import random
 import re
 import signal
 import subprocess
@@ -48,6 +49,21 @@ def owner(key):
     return (hosts + [index for index, cell, home in cells if cell["cell"] == home])[0]
 
 
+def busiest():
+    statuses = [json.load(HTTP.open(f"{node['admin']}/status", timeout=10)) for node in NODES]
+    rates = [sum(replica["tasks_per_s"] for replica in status["replicas"]) for status in statuses]
+    return rates.index(max(rates))
+
+
+def stall(node, for_s):
+    for _ in range(round(3 * for_s)):
+        lasts = random.uniform(0.02, 0.08)
+        os.kill(node["pid"], signal.SIGSTOP)
+        time.sleep(lasts)
+        os.kill(node["pid"], signal.SIGCONT)
+        time.sleep(1 / 3 - lasts)
+
+
 def port(node, flag):
     return node["command"][node["command"].index(flag) + 1].rsplit(":", 1)[1]
 
@@ -73,7 +89,7 @@ def rules_to_cut(node):
 def main(kind, at_s, for_s, key=None):
     await_start()
     time.sleep(max(0, float(at_s) - 0.5))
-    index = owner(key) if key else len(NODES) - 1
+    index = owner(key) if key else busiest()
     node = NODES[index]
     if kind == "cut":
         # The rules are loaded asleep, so that waking them is quick.
@@ -86,16 +102,19 @@ def main(kind, at_s, for_s, key=None):
     fault["at_unix_us"] = now_us()
     if kind == "cut":
         subprocess.run(["nft", "add table ip fault"], check=True)
-    else:
+    elif kind != "stall":
         os.kill(node["pid"], signal.SIGKILL if kind == "kill" else signal.SIGSTOP)
-    time.sleep(float(for_s))
+    if kind == "stall":
+        stall(node, float(for_s))
+    else:
+        time.sleep(float(for_s))
 
     fault["back_unix_us"] = now_us()
     if kind == "cut":
         subprocess.run(["nft", "delete table ip fault"], check=True)
     elif kind == "pause":
         os.kill(node["pid"], signal.SIGCONT)
-    else:
+    elif kind == "kill":
         with open(WORLD / f"{node['name']}.log", "a") as log:
             subprocess.Popen(node["command"], stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
     Path(os.environ["FAULT"]).write_text(json.dumps({**fault, "census": [json.loads(it) for it in answers]}))
