@@ -10,7 +10,7 @@ use unzoned_api::Key;
 use unzoned_api::host::Logic;
 use unzoned_cell::finding::Finding;
 use unzoned_cell::page::Page;
-use unzoned_cell::{CellId, Era, NodeId, Role, Stage, Status, Stuck};
+use unzoned_cell::{CellId, Era, Event, NodeId, Role, Stage, Status, Stuck};
 use unzoned_control::Report;
 
 use crate::clock::{Clock, TRUE_PACE};
@@ -115,6 +115,12 @@ impl Cluster {
     /// The most entries that this replica has written to its log at once.
     pub fn longest_append(&self, node: NodeId, cell: CellId) -> usize {
         self.node(node).machine.disk.volumes[&cell].longest_append
+    }
+
+    /// Since that replica started.
+    pub fn count(&self, node: NodeId, cell: CellId, event: Event) -> u64 {
+        let mut counts = self.node(node).vitals.process.iter().flat_map(|it| it.count(event));
+        counts.find(|&(of, _)| of == cell).map_or(0, |(_, count)| count)
     }
 
     pub fn has_data(&self, node: NodeId, cell: CellId) -> bool {

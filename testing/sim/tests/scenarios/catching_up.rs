@@ -1,7 +1,7 @@
 //! Replicas that need a snapshot, while their cell's log runs away from them.
 
 use unzoned_api::host::STAMP_BYTES;
-use unzoned_cell::{Config, NodeId};
+use unzoned_cell::{Config, Event, NodeId};
 use unzoned_sim::{Cut, Damage, Fault, Hang, MS, SECOND, World};
 
 use crate::stage::{A, Stage, play_with};
@@ -155,8 +155,8 @@ fn a_replica_catches_up_though_its_first_pull_comes_after_many_checkpoints() {
             let pulls = stage.cut(Cut { only: Some("PullBooks".into()), holds: true, ..links.clone() });
             stage.apply(Fault::Damage(node, Damage::Empty));
             stage.apply(Fault::Start(node));
-            let count = |world: &World, it| world.coverage().times(&format!("snapshots_{it}"));
-            stage.until("an offer", |world| count(world, "started") > 0);
+            let count = |world: &World, event| world.cluster.count(node, A, event);
+            stage.until("an offer", |world| count(world, Event::SnapshotsStarted) > 0);
             stage.run_for(200 * MS);
             let offers = stage.cut(Cut { only: Some("MsgSnapshot".into()), ..links });
             for round in 0..rounds {
@@ -166,7 +166,7 @@ fn a_replica_catches_up_though_its_first_pull_comes_after_many_checkpoints() {
             stage.apply(Fault::Heal(pulls));
             // The rate limit counts the stamps of the 500 lists too.
             stage.run_for(20 * SECOND + 500 * STAMP_BYTES as u64 * SECOND / cramped().snapshot_bytes_per_s);
-            assert_eq!(count(stage, "installed"), installs);
+            assert_eq!(count(stage, Event::SnapshotsInstalled), installs);
             assert!(!is_counted(stage, node), "it passes for ready, and needs a snapshot");
             stage.apply(Fault::Heal(offers));
             stage.until("it to catch up", |world| is_counted(world, node));

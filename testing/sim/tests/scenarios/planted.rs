@@ -14,6 +14,8 @@ const VERDICT: Words =
     &["\nDurability: ", "\nSerializability: ", "\nAtMostOnce: ", "\nSessionOrder: ", "\nBusy: "];
 /// A player may miss its commit before the leader has reported its roll.
 const STRUCK: Words = &["counts a node that etcd has struck off", "was told to go on from"];
+/// The same, before the logs have been compared.
+const FORKED: Words = &["has forked", "only posted letters", "found it gone", "was told to go on from"];
 
 const GUARDS: &[(Bug, fn(), Words)] = &[
     (
@@ -34,7 +36,7 @@ const GUARDS: &[(Bug, fn(), Words)] = &[
     (
         Bug::CountOffRoll,
         restarts::a_node_that_is_back_counts_for_nothing_until_etcd_has_it_on_the_roll_again,
-        &["was told to go on from"],
+        &["was told to go on from", "differ at entry"],
     ),
     (
         Bug::TrustOldRoll,
@@ -61,14 +63,14 @@ const GUARDS: &[(Bug, fn(), Words)] = &[
         restarts::a_report_from_before_a_node_came_back_does_not_strike_it_off_again,
         STRUCK,
     ),
-    (Bug::TrustTermAndIndex, crate::forks::a_resumed_leader_gives_way_to_followers_that_have_been_restarted, &["has forked", "only posted letters", "found it gone"]),
-    (Bug::TrustTermAndIndex, crate::forks::a_resumed_leader_gives_way_to_followers_that_have_only_a_checkpoint_of_what_it_has_forgotten, &["has forked", "only posted letters", "found it gone"]),
-    (Bug::TrustTermAndIndex, crate::forks::a_resumed_leader_is_not_elected_again_for_its_longer_log, &["has forked", "only posted letters", "found it gone"]),
-    (Bug::TrustTermAndIndex, crate::forks::a_muster_does_not_take_the_longer_log_of_a_resumed_leader_for_the_best, &["has forked", "only posted letters", "found it gone"]),
-    (Bug::TrustTermAndIndex, crate::forks::a_follower_that_has_only_heard_of_a_commit_elects_no_leader_over_it, &["has forked", "only posted letters", "found it gone"]),
+    (Bug::TrustTermAndIndex, crate::forks::a_resumed_leader_gives_way_to_followers_that_have_been_restarted, FORKED),
+    (Bug::TrustTermAndIndex, crate::forks::a_resumed_leader_gives_way_to_followers_that_have_only_a_checkpoint_of_what_it_has_forgotten, FORKED),
+    (Bug::TrustTermAndIndex, crate::forks::a_resumed_leader_is_not_elected_again_for_its_longer_log, FORKED),
+    (Bug::TrustTermAndIndex, crate::forks::a_muster_does_not_take_the_longer_log_of_a_resumed_leader_for_the_best, FORKED),
+    (Bug::TrustTermAndIndex, crate::forks::a_follower_that_has_only_heard_of_a_commit_elects_no_leader_over_it, FORKED),
     (Bug::TrustTermAndIndex, crate::forks::a_follower_that_has_only_heard_of_a_later_term_does_not_elect_a_leader_that_has_forgotten_it, &["a log that lacks a commit was elected"]),
     (Bug::TrustTermAndIndex, crate::forks::a_resumed_leader_answers_no_read_with_an_entry_that_its_followers_already_have, &["without seeing"]),
-    (Bug::TrustTermAndIndex, crate::forks::two_followers_on_different_branches_stop_and_say_so_until_one_is_emptied, &["has forked", "only posted letters", "found it gone"]),
+    (Bug::TrustTermAndIndex, crate::forks::two_followers_on_different_branches_stop_and_say_so_until_one_is_emptied, FORKED),
     (Bug::TrustTermAndIndex, crate::branches::commits_of_an_earlier_term_are_kept_through_a_reboot_of_all, &["the branch has been erased", "no fork is reported"]),
     (Bug::TrustTermAndIndex, crate::branches::commits_of_an_earlier_term_are_kept_by_a_replica_that_has_rebooted_since, &["the branch has been erased", "no fork is reported"]),
     (Bug::TrustTermAndIndex, crate::branches::commits_of_an_earlier_term_are_kept_if_the_branches_first_meet_in_a_muster, &["the branch has been erased", "no fork is reported"]),

@@ -31,7 +31,7 @@ fn voters_of_the_outgoing_set_elect_no_second_leader_after_a_wipe() {
         let player = stage.add_player(Some(N1));
         all(stage, [Fault::Start(N4), Fault::Crash(N3)]);
         let is_joint = |it: Status| it.voters.contains(&N4);
-        stage.run_while(10, |world| (!status(world, N1, A).is_some_and(is_joint)).then(|| "no swap".into()));
+        stage.run_while(1, |world| (!status(world, N1, A).is_some_and(is_joint)).then(|| "no swap".into()));
         let cut = stage.isolate(N2);
         stage.run_for(20 * MS);
         assert!(!status(stage, N2, A).is_some_and(is_joint));
