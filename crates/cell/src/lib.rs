@@ -16,6 +16,7 @@ mod replica;
 mod replication;
 mod roll;
 mod state;
+mod warm;
 mod wire;
 
 pub use config::Config;
@@ -34,6 +35,7 @@ pub use roll::{Objection, Petition, Roll};
 pub use state::format::{FORMAT, OLDEST_FORMAT};
 pub use state::slots::{Run, SlotMap};
 pub use state::{disk, flatten};
+pub use warm::{Room, Warm};
 pub use wire::path::Path;
 pub use wire::postmark::Postmark;
 pub use wire::routes::Routes;

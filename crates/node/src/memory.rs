@@ -2,7 +2,8 @@
 //!
 //! | share | for |
 //! |---|---|
-//! | 1/2 | the caches of the cells that this node leads |
+//! | 3/8 | the caches of the cells that this node leads |
+//! | 1/8 | the objects in use in the cells that it follows, in case it must take over |
 //! | 3/8 | every replica's log and overlay |
 //! | 1/8 | room for the store's indexes. The operating system caches its files, in memory that is free |
 
@@ -63,7 +64,11 @@ impl Budget {
     }
 
     pub fn cell_caches(self) -> u64 {
-        self.0 / 2
+        self.0 / 8 * 3
+    }
+
+    pub fn warm_objects(self) -> u64 {
+        self.0 / 8
     }
 
     pub fn log_share(self, replicas: usize) -> LogShare {
@@ -88,7 +93,7 @@ mod tests {
         for (budget, replicas) in (20..40).flat_map(|bits| [1, 12, 50].map(|n| (Budget(1 << bits), n))) {
             let log = budget.log_share(replicas);
             let logs = replicas as u64 * (4 * log.checkpoint_bytes + log.retained_bytes);
-            assert!(budget.cell_caches() + logs + budget.0 / 8 <= budget.0);
+            assert!(budget.cell_caches() + budget.warm_objects() + logs + budget.0 / 8 <= budget.0);
             assert!(log.checkpoint_bytes > 0);
         }
     }

@@ -39,6 +39,8 @@ pub struct Options {
     /// How far the log grows before its files are reused. Entries that are still needed by then are
     /// written a second time, so it should exceed the log that the cells keep.
     pub log_bytes: u64,
+    /// The memory for objects that followers keep [warm](unzoned_cell::Warm).
+    pub warm_bytes: u64,
     /// How many threads load objects.
     pub readers: usize,
     /// How many cells can write a checkpoint at once.
@@ -60,6 +62,7 @@ impl Options {
             generation: 0,
             scrub_pause: Duration::from_secs(600),
             log_bytes: 1 << 30,
+            warm_bytes: 256 << 20,
             readers: 3,
             writers: 2,
             sync_delay: None,
@@ -207,7 +210,8 @@ impl Store {
             let checkpoint = self.engines.objects.last_checkpoint(cell)?;
             Ok(Recovered { lineage: self.lineage(), checkpoint, state, entries })
         })?;
-        let (tenant, disk) = Tenant::admit(cell, self.queues.clone(), reply);
+        let (tenant, disk) =
+            Tenant::admit(cell, self.queues.clone(), self.engines.objects.renew_warm(cell), reply);
         tenants.insert(cell, tenant);
         Ok((disk, recovered))
     }

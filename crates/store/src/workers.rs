@@ -38,6 +38,11 @@ enum Read {
     List { ticket: u64, slots: Range<u32>, enough: usize },
 }
 
+struct Warming {
+    keys: Vec<Key>,
+    ends_lap: bool,
+}
+
 enum Write {
     Checkpoint(Box<CheckpointJob>),
     Stage { first: bool, objects: Vec<(Key, Stored)> },
@@ -50,6 +55,7 @@ pub(crate) struct Queues {
     log: Sender<(Caller, Change)>,
     loads: Sender<(Caller, Read)>,
     scans: Sender<(Caller, Read)>,
+    warmings: Sender<(Caller, Warming)>,
     writes: Sender<(Caller, Write)>,
     copies: Sender<(Caller, String)>,
     garbage: Sender<Garbage>,
@@ -68,6 +74,7 @@ impl Queues {
             }
             DiskRequest::Truncate { before } => send(&self.log, caller, Change::Truncate { before }),
             DiskRequest::Load { ticket, key } => send(&self.loads, caller, Read::Load { ticket, key }),
+            DiskRequest::Warm { keys, ends_lap } => send(&self.warmings, caller, Warming { keys, ends_lap }),
             DiskRequest::Scan { ticket, after, max_bytes } => {
                 send(&self.scans, caller, Read::Scan { ticket, after, max_bytes });
             }
@@ -126,6 +133,7 @@ pub(crate) fn start(
     let (log, changes) = unbounded();
     let (loads, waiting_loads) = unbounded();
     let (scans, waiting_scans) = unbounded();
+    let (warmings, waiting_warmings) = unbounded();
     let (writes, waiting_writes) = unbounded();
     let (copies, waiting_copies) = unbounded();
     let (chores, woken) = bounded(1);
@@ -136,6 +144,7 @@ pub(crate) fn start(
         log,
         loads,
         scans,
+        warmings,
         writes,
         copies,
         garbage,
@@ -153,6 +162,7 @@ pub(crate) fn start(
         worker.spawn("store-preserve", Some("copying a replica"), move |worker| {
             worker.preserve(&waiting_copies, &for_copies)
         })?,
+        worker.spawn("store-warm", None, move |worker| worker.warm(&waiting_warmings))?,
         worker.spawn("store-tidy", None, move |worker| worker.tidy(&woken))?,
         worker.spawn("store-compact", None, move |worker| worker.compact_and_scrub(&closed, scrub))?,
         worker.spawn("store-free", None, move |_| {
@@ -259,6 +269,14 @@ impl Worker {
                 Ok(DiskReply::Scanned { ticket, objects: objects.scan(cell, after.as_ref(), max_bytes)? })
             }
         })
+    }
+
+    fn warm(&self, warmings: &Receiver<(Caller, Warming)>) -> Result<(), Fault> {
+        for (caller, Warming { keys, ends_lap }) in warmings {
+            self.alarm.guard(|| self.engines.objects.warm(caller.cell(), &keys, ends_lap))?;
+            self.reply(caller, DiskReply::Warmed)?;
+        }
+        Ok(())
     }
 
     fn write(&self, writes: &Receiver<(Caller, Write)>, chores: &Chores) -> Result<(), Fault> {

@@ -199,6 +199,7 @@ impl Disk {
                 (self.objects, *checkpoint) = (std::mem::take(&mut self.staged), Some(installed));
                 DiskReply::Installed
             }
+            DiskRequest::Warm { .. } => DiskReply::Warmed,
             DiskRequest::Preserve { .. } => DiskReply::Preserved,
         })
     }

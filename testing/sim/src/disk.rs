@@ -9,10 +9,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use unzoned_api::Key;
-use unzoned_cell::CellId;
 use unzoned_cell::disk::{
     Append, Changes, Checkpoint, Damaged, Delta, DiskReply, DiskRequest, Entry, Patched, Recovered, Stored,
 };
+use unzoned_cell::{CellId, Room, Warm};
 use unzoned_control::ClusterMap;
 
 use crate::dice::Dice;
@@ -44,6 +44,7 @@ pub struct Volume {
     storing: bool,
     /// Objects as the real store would have them: an old version and one delta.
     patched: BTreeMap<Key, (Bytes, Patched)>,
+    warm: Warm,
 }
 
 #[derive(Clone, Default)]
@@ -71,9 +72,12 @@ impl Job {
     pub fn part(&self) -> Hang {
         match self.request {
             None => Hang::Log,
-            Some(DiskRequest::Load { .. } | DiskRequest::Scan { .. } | DiskRequest::List { .. }) => {
-                Hang::Reads
-            }
+            Some(
+                DiskRequest::Load { .. }
+                | DiskRequest::Warm { .. }
+                | DiskRequest::Scan { .. }
+                | DiskRequest::List { .. },
+            ) => Hang::Reads,
             Some(_) => Hang::Store,
         }
     }
@@ -158,6 +162,12 @@ impl Volume {
         Recovered { lineage, checkpoint: self.checkpoint.clone(), state, entries }
     }
 
+    /// For a replica that is starting.
+    pub fn renew_warm(&mut self, bytes: usize) -> Warm {
+        self.warm = Warm::new(Room::new(bytes));
+        self.warm.clone()
+    }
+
     /// Ends what a stopped replica has left under way, as the real store does before the next one starts. That store
     /// finishes a checkpoint too. Here it stays half merged, as after a crash.
     pub fn vacate(&mut self) {
@@ -181,7 +191,10 @@ impl Volume {
                 self.unsynced.push_back(LogWrite::Append(append));
                 None
             }
-            DiskRequest::Load { .. } | DiskRequest::Scan { .. } | DiskRequest::List { .. } => Some(request),
+            DiskRequest::Load { .. }
+            | DiskRequest::Warm { .. }
+            | DiskRequest::Scan { .. }
+            | DiskRequest::List { .. } => Some(request),
             DiskRequest::Checkpoint(_)
             | DiskRequest::Stage { .. }
             | DiskRequest::Install(_)
@@ -202,6 +215,15 @@ impl Volume {
         let reply = match request {
             DiskRequest::Load { ticket, key } => {
                 DiskReply::Loaded { ticket, stored: self.objects.get(&key).cloned(), key }
+            }
+            DiskRequest::Warm { keys, ends_lap } => {
+                for key in keys.iter().filter(|key| !self.warm.renew(key)) {
+                    self.warm.keep(key, self.objects.get(key).cloned(), None);
+                }
+                if ends_lap {
+                    self.warm.end_lap();
+                }
+                DiskReply::Warmed
             }
             DiskRequest::Scan { ticket, after, max_bytes } => {
                 DiskReply::Scanned { ticket, objects: self.scan(after, max_bytes) }
@@ -246,6 +268,7 @@ impl Volume {
             }
             DiskRequest::Install(checkpoint) => {
                 self.objects = std::mem::take(&mut self.staged);
+                self.warm.clear();
                 (self.checkpoint, self.storing) = (Some(checkpoint), false);
                 DiskReply::Installed
             }
@@ -306,6 +329,7 @@ impl Volume {
     }
 
     fn put(&mut self, key: &Key, stored: Option<Stored>) {
+        self.warm.note_replaced(key, stored.as_ref());
         match stored {
             Some(stored) => self.objects.insert(key.clone(), stored),
             None => self.objects.remove(key),

@@ -428,11 +428,13 @@ impl Process {
         trace::enter_cell(cell);
         let volume = around.machine.disk.volumes.entry(cell).or_default();
         let disk = volume.recovered(around.machine.lineage);
+        let warm = volume.renew_warm(around.setup.cell.cache_bytes);
         let (node, run) = (around.machine.id, around.env.dice.seed());
         let (mut config, logic) = (around.setup.cell.clone(), around.logic.clone());
         config.pack_to = config.pack_to.filter(|_| around.setup.packs);
         match Replica::new(around.now(), node, cell, run, config, layout, logic, disk) {
             Ok(mut replica) => {
+                replica.set_warm(warm);
                 if run.is_multiple_of(2) {
                     replica.set_stopwatch(crate::clock::hasty);
                 }

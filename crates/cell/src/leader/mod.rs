@@ -342,6 +342,11 @@ impl Leader {
         self.jobs.waiting.len()
     }
 
+    /// Those among `count` places of the cache, and the next place. From call to call some may be skipped or repeated.
+    pub fn keys_in_use(&self, now: Time, place: usize, count: usize) -> (Vec<Key>, Option<usize>) {
+        self.objects.keys_in_use(now, place, count)
+    }
+
     pub fn cached_bytes(&self) -> usize {
         self.objects.cached_bytes()
     }

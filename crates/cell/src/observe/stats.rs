@@ -140,6 +140,8 @@ pub enum Event {
     Farewells,
     /// An object was read from disk.
     ObjectsLoaded,
+    /// A leader needed no read for an object, since its replica had kept that in memory as a follower.
+    ObjectsFoundWarm,
     /// An object was dropped from a leader's cache, to make room.
     ObjectsEvicted,
     /// A letter to another cell was sent again.

@@ -105,6 +105,8 @@ pub(crate) struct Annex {
 pub(crate) struct Condition {
     /// It vouches for etcd, or else lacks more than a leader's word.
     pub is_settled: bool,
+    /// It has the objects that are in use in memory, as far as there is room.
+    pub is_warm: bool,
 }
 
 impl Message {

@@ -129,7 +129,7 @@ impl Steward {
     }
 
     /// The replica that the layout would rather see leading, once it has been fit for a while. If our own node
-    /// is `stopping`, any that is fit will do. If it is only `lagging`, any that is not.
+    /// is `stopping`, any that is fit will do. Otherwise it must be warm. If ours is only `lagging`, any that is not.
     ///
     /// A new leader would begin a snapshot again. So one that `is_uploading` goes only if it must.
     pub fn successor(&mut self, survey: &Survey, setting: &Setting, is_uploading: bool) -> Option<ReplicaId> {
@@ -144,12 +144,15 @@ impl Steward {
             let is_staying = |&id: &ReplicaId| {
                 id != group.id && !self.stopping.contains_key(&node) && !self.lagging.contains_key(&node)
             };
-            voter.filter(is_staying).filter(|&id| match self.health(survey, id) {
-                // Each lost packet stops the stream for a moment, and on a busy cell the wait would never end.
-                Health::Behind if self.successor.is_some_and(|(chosen, _)| chosen == id) => {
-                    group.progress(id).is_some_and(|it| it.matched + NEARLY >= group.committed())
+            let is_ready = |id: &ReplicaId| self.conditions.get(id).is_some_and(|it| it.is_warm);
+            voter.filter(is_staying).filter(|id| stopping || is_ready(id)).filter(|&id| {
+                match self.health(survey, id) {
+                    // Each lost packet stops the stream for a moment, and on a busy cell the wait would never end.
+                    Health::Behind if self.successor.is_some_and(|(chosen, _)| chosen == id) => {
+                        group.progress(id).is_some_and(|it| it.matched + NEARLY >= group.committed())
+                    }
+                    health => health == Health::CaughtUp,
                 }
-                health => health == Health::CaughtUp,
             })
         };
         let rivals = match may_stay && !is_leaving {

@@ -23,6 +23,8 @@ pub enum DiskRequest {
     Truncate { before: u64 },
     /// Answered by `Loaded`.
     Load { ticket: u64, key: Key },
+    /// Have these objects in the cell's [`Warm`](crate::Warm), as far as there is room. Answered by `Warmed`.
+    Warm { keys: Vec<Key>, ends_lap: bool },
     /// Merge each object's changes into the store, in as many steps as suits it. Once all of them are
     /// durable, replace the checkpoint and sync. Answered by `Checkpointed`.
     Checkpoint(CheckpointJob),
@@ -83,6 +85,7 @@ pub enum DiskReply {
         slots: Range<u32>,
         keys: Vec<Key>,
     },
+    Warmed,
     Staged,
     Installed,
     Preserved,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use unzoned_api::Key;
 
 use crate::request::{Request, Response};
 use crate::wire::mail::Mail;
@@ -56,6 +57,15 @@ pub(crate) enum Message {
     },
     /// For the next leader, which would learn of each only when it is next tried.
     Stuck(Vec<Stuck>),
+    /// A follower asks which objects are in use, from this place in the leader's cache on.
+    AskKeysInUse {
+        place: usize,
+    },
+    KeysInUse {
+        place: usize,
+        keys: Vec<Key>,
+        next: Option<usize>,
+    },
 }
 
 /// What a leader takes in.

@@ -105,6 +105,7 @@ impl Driver {
         let mut complaint = Complaint::default();
         let (mut questions, mut turn_at) = (Questions::default(), clock::time());
         let mut askers = Askers::default();
+        replica.set_warm(disk.warm());
         replica.set_stopwatch(clock::time);
         replica.set_work_clock(clock::time);
         let mut post_at = clock::time();

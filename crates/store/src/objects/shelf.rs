@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
-use unzoned_cell::disk::{Checkpoint, Stored};
+use unzoned_cell::Warm;
+use unzoned_cell::disk::{Checkpoint, Patched, Stored};
 
 use super::files::{DataFile, Files, Kind, Listed, Reader, Writer};
 use super::head::{Head, key_of, slot_start, sortable};
@@ -110,6 +111,24 @@ impl Shelf {
     pub(super) fn load(&self, key: &Key) -> Result<Option<Stored>> {
         let head = self.heads().find(&sortable(key))?;
         head.map(|head| Head::decode(key, &head)?.assemble(key, &mut self.bulks())).transpose()
+    }
+
+    /// Reads these objects into `warm`, until one finds no room. Keys must rise.
+    pub(super) fn warm(&self, keys: &[&Key], warm: &Warm) -> Result<()> {
+        let (mut heads, mut bulks) = (self.heads(), self.bulks());
+        for key in keys {
+            let fits = match heads.find(&sortable(key))?.map(|head| Head::decode(key, &head)).transpose()? {
+                None => warm.keep(key, None, None),
+                Some(Head::Whole(stored)) => warm.keep(key, Some(stored), None),
+                Some(Head::Split { bulk, patched: Patched { stamp, delta } }) => {
+                    warm.keep(key, Some(Stored { stamp, bytes: bulks.read(bulk)? }), Some(delta))
+                }
+            };
+            if !fits {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// See [`DiskRequest::Scan`](unzoned_cell::disk::DiskRequest::Scan).

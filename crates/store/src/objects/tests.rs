@@ -129,6 +129,30 @@ fn no_order_of_checkpoints_upkeep_and_restarts_changes_an_object_or_miscounts_a_
 }
 
 #[test]
+fn a_warm_object_is_what_a_load_gives_after_any_checkpoints_upkeep_and_snapshots() {
+    let (bench, mut random) = (Bench::new(), StdRng::seed_from_u64(3));
+    let (objects, mut found) = (&bench.objects, 0);
+    let warm = objects.renew_warm(CELL);
+    for _ in 0..400 {
+        let keys = Vec::from_iter((0..40).map(|_| key(random.random_range(..200))));
+        match random.random_range(0..40) {
+            0 => {
+                objects.install(CELL, &Checkpoint { index: 1, term: 1, books: "books".into() }).unwrap();
+                bench.expected.lock().clear();
+            }
+            1..10 => _ = objects.keep_up(|| true).unwrap(),
+            10..20 => objects.warm(CELL, &keys, false).unwrap(),
+            _ => write_at_random(&bench, &mut random),
+        }
+        for (key, stored) in keys[..5].iter().filter_map(|key| Some((key, warm.take(key)?))) {
+            assert_eq!(stored, objects.load(CELL, key).unwrap());
+            found += 1;
+        }
+    }
+    assert!(found > 500, "only {found} were warm");
+}
+
+#[test]
 fn garbage_that_is_collected_beside_checkpoints_costs_no_delta_and_no_reader_its_files() {
     let (bench, mut random) = (Bench::new(), StdRng::seed_from_u64(2));
     std::thread::scope(|scope| {

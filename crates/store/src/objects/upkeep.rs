@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use unzoned_api::Key;
+use unzoned_cell::Warm;
 
 use super::draft::{Draft, in_order};
 use super::run::{Heads, Run, RunWriter};
@@ -93,12 +94,12 @@ pub(super) fn segments_due(shelf: &Shelf) -> BTreeSet<u64> {
 }
 
 /// The shelf without these segments.
-pub(super) fn collect(shelf: &Shelf, segments: &BTreeSet<u64>) -> Result<Shelf> {
+pub(super) fn collect(shelf: &Shelf, segments: &BTreeSet<u64>, warm: &Warm) -> Result<Shelf> {
     let mut keys: Vec<Key> = Vec::new();
     for id in segments {
         keys.extend(shelf.segments[id].file.notes(&shelf.files)?);
     }
-    let mut draft = Draft::new(shelf.clone());
+    let mut draft = Draft::new(shelf.clone()).telling(warm);
     in_order(keys.iter()).into_iter().try_for_each(|key| draft.move_out(key, segments))?;
     let next = draft.finish()?;
     assert!(segments.iter().all(|id| !next.segments.contains_key(id)), "live bytes are counted exactly");

@@ -35,6 +35,7 @@ mod single_rules;
 mod slots;
 mod stage;
 mod stand_ins;
+mod successors;
 mod unasked;
 mod unruly;
 mod wipes;

@@ -1,7 +1,7 @@
 //! The committed changes that the store does not hold yet.
 //!
 //! A replica does not apply a delta when it commits. It files it under its key, and the checkpoint merges
-//! it into the store later, on another thread. So followers never read an object, and need no cache.
+//! it into the store later, on another thread. So no task makes a follower read an object.
 
 mod changes;
 mod layer;
