@@ -198,6 +198,7 @@ impl Cell {
                 }
                 Some(DiskReply::Checkpointed(job.checkpoint()))
             }
+            DiskRequest::Warm { .. } => Some(DiskReply::Warmed),
             DiskRequest::Truncate { .. } | DiskRequest::Free(_) => None,
             other => unreachable!("a lone replica whose slots stay has asked for {other:?}"),
         }

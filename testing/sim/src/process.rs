@@ -428,12 +428,14 @@ impl Process {
         trace::enter_cell(cell);
         let volume = around.machine.disk.volumes.entry(cell).or_default();
         let disk = volume.recovered(around.machine.lineage);
+        let warm = volume.renew_warm(around.setup.cell.cache_bytes);
         let (node, run) = (around.machine.id, around.env.dice.seed());
         let (mut config, logic) = (around.setup.cell.clone(), around.logic.clone());
         config.pack_to = config.pack_to.filter(|_| around.setup.packs);
         config.file_apart_bytes = if run.is_multiple_of(3) { config.file_apart_bytes } else { 0 };
         match Replica::new(around.now(), node, cell, run, config, layout, logic, disk) {
             Ok(mut replica) => {
+                replica.set_warm(warm);
                 if run.is_multiple_of(2) {
                     replica.set_stopwatch(crate::clock::hasty);
                 }

@@ -112,6 +112,7 @@ impl Driver {
         let sending =
             Stage::new(format!("send-{}", self.cell), move |mut it| router.send(&mut it, Sender::Replica));
         let filing = Stage::new(format!("file-{}", self.cell), |filing: Filing| filing.run());
+        replica.set_warm(disk.warm());
         replica.set_stopwatch(clock::time);
         replica.set_work_clock(clock::time);
         let mut post_at = clock::time();
