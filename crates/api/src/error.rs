@@ -39,6 +39,8 @@ pub mod code {
     pub const UNSETTLED: &str = "unsettled";
     /// The handler has looped, blocked or ended its process, and the call or the whole task is barred.
     pub const RUNAWAY: &str = "runaway";
+    /// A step of an erasure has failed. It is tried again, and no client sees this.
+    pub const UNFINISHED: &str = "unfinished";
 }
 
 /// How a message begins that is not for players, where its code does not say so.

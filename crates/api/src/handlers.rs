@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use crate::accounts::Accounts;
 use crate::hooks::Hooks;
 use crate::host::{
     CANCEL_TASK, Call, Effects, HookSet, Host, Logic, MAX_OBJECTS, Origin, Patience, Rejection, Stamp, Stored,
@@ -14,7 +15,7 @@ use crate::host::{
 use crate::shape::{Shape, Signature};
 use crate::watch::Views;
 use crate::{Handler, Key, Object, Ref, Result, Task, Tx};
-use crate::{channels, code, encoding, panics, reference, reject, timers};
+use crate::{builtin, channels, code, encoding, panics, reference, reject, timers};
 
 type NewWorld = dyn Fn(&mut Tx<'_>) -> Result<()> + Send + Sync;
 
@@ -31,6 +32,7 @@ pub struct Handlers {
     messages: Vec<Shape>,
     described: Vec<Shape>,
     pub(crate) hooks: Option<Hooks>,
+    pub(crate) accounts: Accounts,
     views: Views,
     pub(crate) keep_empty_channels: Option<Duration>,
     /// Of all that is not a task.
@@ -190,12 +192,15 @@ impl Handlers {
             audience,
             task: TypeId::of::<T>(),
             attempt: |handlers, call, host| {
+                let id = if handlers.accounts.are_tracked { host.task_id() } else { None };
                 Tx::attempt(handlers, call, host, |tx| {
                     let task: T = match call.origin {
                         Origin::Timer => timers::decode(call.args, handlers.stamp)?,
                         _ => encoding::decode_arguments(call.args)?,
                     };
-                    task.run(tx)
+                    handlers.accounts.guard(tx, call)?;
+                    let reply = task.run(tx)?;
+                    id.map_or(Ok(()), |id| tx.track_id(call.caller, &id)).map(|()| reply)
                 })
             },
             decode: |args| encoding::decode_by_serde::<T>(Stored::of(args).body).map(drop),
@@ -230,13 +235,19 @@ impl Handlers {
         }
         if let Origin::Hook(hook) = call.origin {
             let session = str::from_utf8(call.args)?;
-            let run = |tx: &mut Tx<'_>| self.hooks.as_ref().map_or(Ok(()), |it| it.run(hook, tx, session));
+            let run = |tx: &mut Tx<'_>| {
+                self.hooks.as_ref().map_or(Ok(()), |it| it.run(hook, tx, session))?;
+                tx.track_session(hook, session)
+            };
             return Tx::attempt(self, call, host, run);
         }
         if let Origin::Watcher { .. } | Origin::View(_) = call.origin {
             return self.views.attempt(self, call, host);
         }
         let Some(registered) = self.tasks.get(name) else {
+            if let Some(outcome) = builtin::attempt(self, call, host) {
+                return outcome;
+            }
             return match call.origin {
                 Origin::Timer if name == channels::SWEEP => {
                     Tx::attempt(self, call, host, |tx| tx.sweep(str::from_utf8(call.args)?))

@@ -25,6 +25,8 @@ pub enum Leaving {
     LoggedOut,
     /// The player dropped, and did not resume within the grace period.
     Expired,
+    /// A task has ended the account's sessions, or erased it.
+    Ended,
 }
 
 /// Something that happens to a player's session.
@@ -57,6 +59,13 @@ impl Hook {
 pub struct HookSet(pub u8);
 
 impl HookSet {
+    const TRACKS_ACCOUNTS: u8 = 8;
+
+    /// Whether its hooks list each account's sessions. If so, no player's session may do without them.
+    pub fn tracks_accounts(self) -> bool {
+        self.0 & HookSet::TRACKS_ACCOUNTS != 0
+    }
+
     fn bit(hook: Hook) -> u8 {
         match hook {
             Hook::Login => 0,
@@ -102,6 +111,7 @@ pub(crate) struct Hooks {
     resume: Option<OnEvent>,
     leave: Option<OnLeave>,
     pub patience: Patience,
+    pub tracks_accounts: bool,
 }
 
 impl Hooks {
@@ -110,7 +120,8 @@ impl Hooks {
         HookSet(
             bit(self.drop.is_some(), Hook::Drop)
                 | bit(self.resume.is_some(), Hook::Resume)
-                | bit(self.leave.is_some(), Hook::Leave(Leaving::Expired)),
+                | bit(self.leave.is_some(), Hook::Leave(Leaving::Expired))
+                | if self.tracks_accounts { HookSet::TRACKS_ACCOUNTS } else { 0 },
         )
     }
 
@@ -185,6 +196,6 @@ impl Handlers {
 }
 
 #[track_caller]
-fn set<T>(hook: &mut Option<T>, handler: T, name: &str) {
+pub(crate) fn set<T>(hook: &mut Option<T>, handler: T, name: &str) {
     assert!(hook.replace(handler).is_none(), "`{name}` is set twice: let one handler call the other");
 }

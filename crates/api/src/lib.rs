@@ -28,6 +28,8 @@
 // For the derives in this crate.
 extern crate self as unzoned_api;
 
+mod accounts;
+mod builtin;
 pub mod channels;
 #[allow(missing_docs, reason = "most of it is public for the derive's output only")]
 mod codec;

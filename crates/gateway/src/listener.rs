@@ -95,7 +95,7 @@ impl Listener {
         while let Some(notice) = inbox.log.get(cursors.inbox + 1).filter(|_| !turn.is_full()) {
             let number = cursors.inbox + 1;
             let delivery = match notice.clone() {
-                Notice::Direct(body) => Delivery::Message { channel: None, number, body },
+                Notice::Direct(body) => message(None, number, body),
                 Notice::Joined(channel, after) => {
                     memberships.insert(channel.clone(), Membership { joined: number, after });
                     Delivery::Joined { channel, number, after }
@@ -151,12 +151,17 @@ fn relay(channel: &SmolStr, log: &Window<Bytes>, until: u64, cursors: &mut Curso
     while let Some(&cursor) =
         cursors.channels.get(channel).filter(|&&cursor| cursor < until && !turn.is_full())
     {
-        let message = || {
-            let (number, body) = (cursor + 1, log.get(cursor + 1)?.clone());
-            Some(Delivery::Message { channel: Some(channel.clone()), number, body })
-        };
-        let Some(delivery) = gap(Some(channel), log, cursor, until).or_else(message) else { return };
+        let next = || Some(message(Some(channel.clone()), cursor + 1, log.get(cursor + 1)?.clone()));
+        let Some(delivery) = gap(Some(channel), log, cursor, until).or_else(next) else { return };
         turn.give(cursors, delivery);
+    }
+}
+
+/// A message without a body has been erased with its sender.
+fn message(channel: Option<SmolStr>, number: u64, body: Bytes) -> Delivery {
+    match body.is_empty() {
+        true => Delivery::Gap { channel, number, missed: 1 },
+        false => Delivery::Message { channel, number, body },
     }
 }
 

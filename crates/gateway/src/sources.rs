@@ -146,8 +146,8 @@ impl Source {
             return Some(true);
         }
         let channel = Channel::decode(&self.stored).ok()?;
-        // Joins and leaves are no news: an older version serves until there is a new message.
-        if matches!(&self.view, Some(View::Channel(view)) if view.log.last() == channel.log.last()) {
+        // Joins and leaves are no news: an older version serves until its messages change.
+        if matches!(&self.view, Some(View::Channel(view)) if view.log.shows(&channel.log)) {
             self.round = update.round;
             // A listener may be waiting to hear again that it does not exist.
             return Some(self.stored.is_empty());

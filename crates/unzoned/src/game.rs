@@ -157,6 +157,60 @@ impl Game {
     }
 }
 
+/// Kicks, bans and erasure. `docs/accounts.md` specifies them.
+///
+/// ```
+/// # use unzoned::prelude::*;
+/// #[derive(Object, Serialize, Deserialize, Clone)]
+/// struct Ban;
+///
+/// #[task]
+/// fn ban(tx: &mut Tx, account: String) -> Result<()> {
+///     tx.create(Ref::named(&account), Ban)?;
+///     tx.end_sessions(&account, "you are banned").map(drop)
+/// }
+///
+/// fn not_banned(tx: &mut Tx, _: &str) -> Result<()> {
+///     if tx.exists(Ref::<Ban>::named(tx.caller()))? { Err(reject!("you are banned")) } else { Ok(()) }
+/// }
+///
+/// let game = Game::new().track_accounts().operator(ban).on_login(not_banned).before_task(not_banned);
+/// ```
+impl Game {
+    /// Lists each account's sessions, ids and messages, which [`Tx::end_sessions`] and [`Tx::erase_account`] need.
+    /// It costs what a hook does, and one more object in a task that has an id or sends a message.
+    pub fn track_accounts(self) -> Game {
+        Game(self.0.track_accounts())
+    }
+
+    /// Sets the handler that runs before each task that a player sends, in the same transaction. It is given the task's
+    /// name, and its rejection is the task's. It does not run before operators' tasks, scheduled tasks or hooks.
+    #[track_caller]
+    pub fn before_task(
+        self,
+        guard: impl Fn(&mut Tx<'_>, &str) -> Result<()> + Send + Sync + 'static,
+    ) -> Game {
+        Game(self.0.before_task(guard))
+    }
+
+    /// Sets the handler that deletes the game's own data of an account that is being erased, once its sessions have
+    /// ended. It is given the account, and runs again until it returns `true`. This also [tracks accounts](Game::track_accounts).
+    #[track_caller]
+    pub fn on_erase(
+        self,
+        handler: impl Fn(&mut Tx<'_>, &str) -> Result<bool> + Send + Sync + 'static,
+    ) -> Game {
+        Game(self.0.on_erase(handler))
+    }
+
+    /// Forgets each task's id, and its reply, once it is this old. A task that is sent again after that runs again.
+    /// This also [tracks accounts](Game::track_accounts). Panics below 1 s.
+    #[track_caller]
+    pub fn expire_ids_after(self, period: Duration) -> Game {
+        Game(self.0.expire_ids_after(period))
+    }
+}
+
 impl From<Handlers> for Game {
     fn from(handlers: Handlers) -> Game {
         Game(handlers)

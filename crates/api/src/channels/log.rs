@@ -16,6 +16,21 @@ pub trait Entry: Serialize + DeserializeOwned {
 
     /// What this one counts for, against [`WINDOW_BYTES`].
     fn bytes(&self) -> usize;
+
+    /// What is left of a message that has been taken back: an empty body, which no other has.
+    fn unsent() -> Self;
+}
+
+/// A hash of the account whose task sent a message. The default is nobody's.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Sender([u8; SENDER_BYTES]);
+
+const SENDER_BYTES: usize = 8;
+
+impl Sender {
+    pub fn of(account: &str) -> Sender {
+        Sender(xxhash_rust::xxh3::xxh3_64(account.as_bytes()).max(1).to_le_bytes())
+    }
 }
 
 /// Entries are numbered in a row, and a number is never used twice.
@@ -27,6 +42,9 @@ pub struct Log<T> {
     bytes: usize,
     /// The entries as MessagePack, end to end, so that adding one only copies the others.
     kept: Bytes,
+    /// A [`Sender`] for each of the last entries, from the first that had one.
+    #[serde(default, skip_serializing_if = "Bytes::is_empty")]
+    senders: Bytes,
     #[serde(skip)]
     entry: PhantomData<T>,
 }
@@ -36,11 +54,12 @@ pub struct Log<T> {
 pub struct Window<T> {
     forgotten: u64,
     kept: Vec<T>,
+    bytes: usize,
 }
 
 impl<T> Default for Log<T> {
     fn default() -> Self {
-        Log { forgotten: 0, last: 0, bytes: 0, kept: Bytes::new(), entry: PhantomData }
+        Log { forgotten: 0, last: 0, bytes: 0, kept: Bytes::new(), senders: Bytes::new(), entry: PhantomData }
     }
 }
 
@@ -56,10 +75,10 @@ impl<T: Entry> Log<T> {
         while !rest.is_empty() {
             kept.push(rmp_serde::from_read(&mut rest)?);
         }
-        Ok(Window { forgotten: self.forgotten, kept })
+        Ok(Window { forgotten: self.forgotten, kept, bytes: self.bytes })
     }
 
-    pub(super) fn push(&mut self, entry: T) -> Result<()> {
+    pub(super) fn push(&mut self, entry: T, sender: Option<Sender>) -> Result<()> {
         let mut rest = &self.kept[..];
         (self.last, self.bytes) = (self.last + 1, self.bytes + entry.bytes());
         while self.last - self.forgotten > T::WINDOW || self.bytes > WINDOW_BYTES {
@@ -67,6 +86,25 @@ impl<T: Entry> Log<T> {
             self.forgotten += 1;
         }
         self.kept = [rest, &rmp_serde::to_vec(&entry)?].concat().into();
+        if sender.is_some() || !self.senders.is_empty() {
+            let others = (self.last - self.forgotten - 1) as usize;
+            let earlier = &self.senders[self.senders.len().saturating_sub(others * SENDER_BYTES)..];
+            self.senders = [earlier, &sender.unwrap_or_default().0].concat().into();
+        }
+        Ok(())
+    }
+
+    /// Takes back all of the sender's messages.
+    pub(super) fn unsend(&mut self, sender: Sender) -> Result<()> {
+        let (mut entries, mut senders, mut kept) = (self.window()?.kept, self.senders.to_vec(), Vec::new());
+        for (entry, mark) in entries.iter_mut().rev().zip(senders.rchunks_exact_mut(SENDER_BYTES)) {
+            if *mark == sender.0 {
+                mark.fill(0);
+                self.bytes -= std::mem::replace(entry, T::unsent()).bytes();
+            }
+        }
+        entries.iter().try_for_each(|entry| rmp_serde::encode::write(&mut kept, entry))?;
+        (self.kept, self.senders) = (kept.into(), senders.into());
         Ok(())
     }
 
@@ -89,6 +127,11 @@ impl<T> Window<T> {
     /// The number of the latest entry.
     pub fn last(&self) -> u64 {
         self.forgotten.saturating_add(self.kept.len() as u64)
+    }
+
+    /// Whether a version of its log has just these entries: none has been added or taken back.
+    pub fn shows(&self, log: &Log<T>) -> bool {
+        (self.last(), self.bytes) == (log.last, log.bytes)
     }
 
     /// The entry with this number, if it is kept.

@@ -7,6 +7,7 @@
 mod log;
 mod stored;
 mod sweep;
+mod unsend;
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -82,7 +83,7 @@ impl Tx<'_> {
         *stored = Channel { members, ..old };
         let after = stored.log.last();
         inbox.channels.insert(name.into(), Membership { joined, after });
-        inbox.log.push(Notice::Joined(name.into(), after))?;
+        inbox.log.push(Notice::Joined(name.into(), after), None)?;
         Ok(true)
     }
 
@@ -104,7 +105,7 @@ impl Tx<'_> {
         stored.members = members;
         let mut inbox = self.write(&inbox)?;
         inbox.channels.remove(name);
-        inbox.log.push(Notice::Left(name.into(), membership, stored.log.last()))?;
+        inbox.log.push(Notice::Left(name.into(), membership, stored.log.last()), None)?;
         Ok(true)
     }
 
@@ -112,8 +113,9 @@ impl Tx<'_> {
     /// Fails with `too_large` above 16 KiB.
     pub fn send(&self, channel: impl Name, message: &(impl Serialize + ?Sized)) -> Result<()> {
         let (channel, body) = (channel_named(channel)?, encode(message)?);
-        if let Some(mut channel) = self.try_write(channel)?.filter(|channel| !channel.members.is_empty()) {
-            channel.log.push(body)?;
+        if let Some(mut stored) = self.try_write(&channel)?.filter(|stored| !stored.members.is_empty()) {
+            let sender = self.track_sender(channel.key())?;
+            stored.log.push(body, sender)?;
         }
         Ok(())
     }
@@ -122,7 +124,8 @@ impl Tx<'_> {
     /// account exists, and its inbox is stored for good, so check a name that a player gave.
     pub fn send_to(&self, account: impl Name, message: &(impl Serialize + ?Sized)) -> Result<()> {
         let (inbox, body) = (inbox_of(account)?, encode(message)?);
-        self.write_or_create(&inbox)?.log.push(Notice::Direct(body))
+        let sender = self.track_sender(inbox.key())?;
+        self.write_or_create(&inbox)?.log.push(Notice::Direct(body), sender)
     }
 
     /// The accounts in the channel, in alphabetical order.
@@ -159,7 +162,7 @@ impl Tx<'_> {
         Ok(())
     }
 
-    fn write_or_create<T: Object + Default>(&self, object: &Ref<T>) -> Result<WriteGuard<'_, T>> {
+    pub(crate) fn write_or_create<T: Object + Default>(&self, object: &Ref<T>) -> Result<WriteGuard<'_, T>> {
         if let Some(guard) = self.try_write(object)? {
             return Ok(guard);
         }

@@ -2,7 +2,7 @@
 //!
 //! A membership is written in both, by one task. A gateway sees each object at its own pace, so each must
 //! be able to speak for itself: the channel, for who may hear its latest message, and the inbox, for where
-//! an ended membership stopped. An inbox is never deleted, and a channel only as `sweep` does it.
+//! an ended membership stopped. An inbox is deleted only with its account, and a channel only as `sweep` does it.
 
 use std::collections::BTreeMap;
 
@@ -134,6 +134,10 @@ impl Entry for Bytes {
     fn bytes(&self) -> usize {
         self.len()
     }
+
+    fn unsent() -> Bytes {
+        Bytes::new()
+    }
 }
 
 impl Entry for Notice {
@@ -141,6 +145,10 @@ impl Entry for Notice {
 
     fn bytes(&self) -> usize {
         if let Notice::Direct(body) = self { body.len() } else { 0 }
+    }
+
+    fn unsent() -> Notice {
+        Notice::Direct(Bytes::new())
     }
 }
 

@@ -136,6 +136,11 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
         Ok(outcome)
     }
 
+    /// One of the runtime's own, which no name of a game's can lead to.
+    pub(crate) fn of_kind(kind: &str, name: &str) -> Self {
+        Self::at(Handle::new(crate::Key::new(kind, name)))
+    }
+
     pub(super) fn with_handle(handle: Handle) -> Self {
         Self::at(handle)
     }

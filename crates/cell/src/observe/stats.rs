@@ -59,6 +59,8 @@ pub enum Event {
     SessionsResumed,
     /// A session ended, because nobody used it or came back to it.
     SessionsExpired,
+    /// A task ended a session.
+    SessionsEnded,
     /// A player ended a session.
     SessionsLoggedOut,
     /// A session lost its connection, and the game's hooks were told.

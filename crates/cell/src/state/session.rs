@@ -67,6 +67,8 @@ pub(crate) enum Presence {
     Dropped,
     /// The player has logged out, and `on_leave` has yet to run.
     Leaving,
+    /// A task has ended it for this reason, and `on_leave` has yet to run.
+    Ended(String),
 }
 
 impl Session {
@@ -171,10 +173,9 @@ impl Session {
         self.answers.iter().map(answer_size).sum()
     }
 
-    /// The object that remembers one of this account's own ids for a task, for good.
+    /// The object that remembers one of this account's own ids for a task.
     pub fn key_of_id(&self, id: &str) -> Key {
-        let Identity { account, operator } = &self.identity;
-        Key::new(if *operator { "$operator_id" } else { "$id" }, &format!("{}:{account}:{id}", account.len()))
+        unzoned_api::host::key_of_id(&self.identity.account, self.identity.operator, id)
     }
 }
 

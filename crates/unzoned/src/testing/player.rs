@@ -129,6 +129,12 @@ impl Player {
         self.session.resume(&mut self.world.stage())
     }
 
+    /// The reason that a task gave for [ending this session](crate::Tx::end_sessions), if one has. That takes effect
+    /// at the next [`World::settle`] or [`World::advance`].
+    pub fn ended_because(&self) -> Option<String> {
+        self.world.stage().state.away.reasons.get(&self.session).cloned()
+    }
+
     /// Ends the session for good, so `on_leave` runs.
     #[track_caller]
     pub fn log_out(self) {

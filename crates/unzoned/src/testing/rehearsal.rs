@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use rmpv::Value as Packed;
+use unzoned_api::Key;
 use unzoned_api::host::{Call, Effects, Logic, MAX_OBJECTS, Rejection};
 
 use super::shelf::{Attempt, Scene, Shelf};
@@ -22,10 +23,17 @@ const SHOWN_KEYS: usize = 4;
 ///
 /// Every object begins elsewhere. An attempt that misses one is abandoned, and the next has it.
 #[track_caller]
-pub(super) fn rehearse(task: &str, logic: &dyn Logic, call: &Call<'_>, shelf: &Shelf) -> Outcome {
+pub(super) fn rehearse(
+    task: &str,
+    logic: &dyn Logic,
+    call: &Call<'_>,
+    id: Option<&Key>,
+    shelf: &Shelf,
+) -> Outcome {
     let (mut fetched, mut misses) = (BTreeMap::new(), Vec::new());
     for _ in 0..MAX_ATTEMPTS {
         let mut attempt = Attempt::new(shelf, Scene::Elsewhere { fetched: &fetched });
+        attempt.id = id.cloned();
         let outcome = logic.run(call, &mut attempt);
         let missed = attempt.missed;
         let Some((first, _)) = missed.first() else { return outcome };

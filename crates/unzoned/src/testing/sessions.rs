@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use unzoned_api::host::{Hook, HookSet, Logic, Origin, Rejection};
-use unzoned_api::{Bytes, Leaving};
+use unzoned_api::host::{Ending, Hook, HookSet, Logic, Origin, Rejection, SESSION_KIND, Value};
+use unzoned_api::{Bytes, Key, Leaving};
 use unzoned_cell::Config;
 
 use super::stage::{Order, Pending, Stage};
@@ -17,12 +17,16 @@ pub(super) struct Session {
     hooks: HookSet,
 }
 
-/// Any other session is connected.
+/// A session that has neither dropped nor ended is connected.
 #[derive(Clone, Default)]
 pub(super) struct Away {
     /// With the time at which each expires, unless its `on_drop` is stuck.
     pub dropped: BTreeMap<Session, Option<u64>>,
     pub ended: BTreeSet<Session>,
+    /// Why tasks have ended sessions.
+    pub reasons: BTreeMap<Session, String>,
+    /// All that have not ended, by name.
+    living: BTreeMap<String, Session>,
 }
 
 impl Session {
@@ -54,13 +58,31 @@ impl Session {
         let session = Session { name: format!("~0.{}", stage.sessions_opened), account, operator, hooks };
         match session.run(stage, Hook::Login) {
             Err(why) if !why.is_verdict() => Err(unavailable(Hook::Login, why)),
-            outcome => outcome.map(|_| session),
+            Err(why) => Err(why),
+            Ok(_) => {
+                stage.state.away.living.insert(session.name.clone(), session.clone());
+                // An erasure waits until the account's sessions no longer exist.
+                stage.state.shelf.write(session.key(), Some(Value::new(session.account.clone().into())));
+                Ok(session)
+            }
+        }
+    }
+
+    fn key(&self) -> Key {
+        Key::new(SESSION_KIND, &self.name)
+    }
+
+    #[track_caller]
+    pub fn end_by_order(stage: &mut Stage, Ending { session, reason }: Ending) {
+        if let Some(session) = stage.state.away.living.get(session.name()).cloned() {
+            session.end(stage, Leaving::Ended);
+            stage.state.away.reasons.insert(session, reason);
         }
     }
 
     #[track_caller]
     pub fn insist_on_connection(&self, stage: &Stage) {
-        let (Away { dropped, ended }, account) = (&stage.state.away, &self.account);
+        let (Away { dropped, ended, .. }, account) = (&stage.state.away, &self.account);
         assert!(!ended.contains(self), "this session of `{account}` has ended: log in again");
         assert!(!dropped.contains_key(self), "`{account}` is disconnected: call `resume` first");
     }
@@ -104,7 +126,10 @@ impl Session {
     pub fn end(&self, stage: &mut Stage, why: Leaving) {
         stage.state.away.dropped.remove(self);
         stage.state.away.ended.insert(self.clone());
-        self.tell(stage, Hook::Leave(why));
+        stage.state.away.living.remove(&self.name);
+        if self.tell(stage, Hook::Leave(why)) {
+            stage.state.shelf.write(self.key(), None);
+        }
     }
 }
 

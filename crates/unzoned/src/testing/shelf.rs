@@ -40,12 +40,20 @@ pub(super) struct Attempt<'a> {
     /// What it asked for in vain.
     pub missed: Vec<(Key, Access)>,
     pub minted: u64,
+    pub id: Option<Key>,
     writable: BTreeSet<Key>,
 }
 
 impl<'a> Attempt<'a> {
     pub fn new(shelf: &'a Shelf, scene: Scene<'a>) -> Attempt<'a> {
-        Attempt { shelf, scene, missed: Vec::new(), minted: shelf.minted, writable: BTreeSet::new() }
+        Attempt {
+            shelf,
+            scene,
+            missed: Vec::new(),
+            minted: shelf.minted,
+            id: None,
+            writable: BTreeSet::new(),
+        }
     }
 
     /// A cell asserts the same.
@@ -70,6 +78,10 @@ impl Host for Attempt<'_> {
                 Ok(value.map(|value| Value::new(value.bytes().clone())))
             }
         }
+    }
+
+    fn task_id(&self) -> Option<Key> {
+        self.id.clone()
     }
 
     fn mint(&mut self, kind: &str) -> Key {

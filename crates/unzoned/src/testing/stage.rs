@@ -1,10 +1,8 @@
 //! What a cell does for a game, less the cluster: runs tasks one at a time, remembers ids, and fires timers.
 
-use std::collections::BTreeMap;
-
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use unzoned_api::host::{self, Call, Effects, Hook, Logic, Origin, Rejection, Timer};
+use unzoned_api::host::{self, Call, Effects, Ending, Hook, Logic, Origin, Rejection, Timer, Value};
 use unzoned_api::{Bytes, Handlers, Key, Leaving, Tx};
 
 use super::sessions::{Away, Session};
@@ -32,8 +30,6 @@ pub(super) struct State {
     pub unheard: Vec<Unheard>,
     /// What the runtime has refused, oldest first.
     pub stuck: Vec<Pending>,
-    /// The first reply for each account and id.
-    ids: BTreeMap<(String, String), Bytes>,
     rng: SmallRng,
     improvised: u64,
 }
@@ -74,7 +70,6 @@ impl Stage {
             away: Away::default(),
             unheard: Vec::new(),
             stuck: Vec::new(),
-            ids: BTreeMap::new(),
             rng,
             improvised: 0,
         };
@@ -87,15 +82,22 @@ impl Stage {
     }
 
     #[track_caller]
-    pub fn run(&mut self, Order { name, args, caller, origin }: Order<'_>) -> Result<Bytes, Rejection> {
+    pub fn run(&mut self, order: Order<'_>) -> Result<Bytes, Rejection> {
+        self.run_with(order, None)
+    }
+
+    #[track_caller]
+    fn run_with(&mut self, order: Order<'_>, id: Option<&Key>) -> Result<Bytes, Rejection> {
+        let Order { name, args, caller, origin } = order;
         let Stage { game, state, rehearse, .. } = self;
         let call = Call { name, args, caller, origin, now_ms: state.now_ms, seed: state.rng.random() };
         let name = if origin == Origin::NewWorld { "on_new_world" } else { name };
         // Not in a closure, which would hide the test's line from a failure.
         let rehearsed =
-            if *rehearse { Some(rehearsal::rehearse(name, game, &call, &state.shelf)) } else { None };
+            if *rehearse { Some(rehearsal::rehearse(name, game, &call, id, &state.shelf)) } else { None };
 
         let mut attempt = Attempt::new(&state.shelf, if *rehearse { Scene::Cached } else { Scene::Stored });
+        attempt.id = id.cloned();
         let outcome = host::caching_as_written(|| game.run(&call, &mut attempt));
         if let Some(rehearsed) = rehearsed {
             rehearsal::insist_on_same(name, &rehearsed, &outcome);
@@ -109,12 +111,12 @@ impl Stage {
     /// As `run`, for a task with the caller's own id.
     #[track_caller]
     pub fn run_once(&mut self, order: Order<'_>, id: String) -> Result<Bytes, Rejection> {
-        let id = (order.caller.to_owned(), id);
-        if let Some(first_reply) = self.state.ids.get(&id) {
-            return Ok(first_reply.clone());
+        let id = host::key_of_id(order.caller, order.origin == Origin::Operator, &id);
+        if let Some(first_reply) = self.state.shelf.objects.get(&id) {
+            return Ok(first_reply.bytes().clone());
         }
-        let reply = self.run(order)?;
-        self.state.ids.insert(id, reply.clone());
+        let reply = self.run_with(order, Some(&id))?;
+        self.state.shelf.write(id, Some(Value::new(reply.clone())));
         Ok(reply)
     }
 
@@ -220,6 +222,9 @@ impl Stage {
         let outcome = self.run(Order { name, args, caller, origin: Origin::Timer });
         if !self.conclude(Pending::Timer(key.clone()), name, outcome) {
             return;
+        }
+        if let Some(ending) = Ending::of(&timer) {
+            Session::end_by_order(self, ending);
         }
         let cancelled_itself = self.state.shelf.objects.remove(&key).is_none();
         let due_ms = timer.period_ms.and_then(|period_ms| timer.due_ms.checked_add(period_ms));

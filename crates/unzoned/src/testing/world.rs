@@ -175,6 +175,17 @@ impl World {
         near.filter(|key| key.kind() == T::KIND).map(|key| Ref::named(key.name())).collect()
     }
 
+    /// The keys of all objects that have this text in their names or their bytes, the runtime's own included. After
+    /// an [erasure](Tx::erase_account), it shows what a backup would still hold of the account.
+    pub fn traces_of(&self, text: &str) -> Vec<String> {
+        let has_it = |key: &Key, value: &Value| {
+            key.name().contains(text) || String::from_utf8_lossy(value.bytes()).contains(text)
+        };
+        let stage = self.stage();
+        let traces = stage.state.shelf.objects.iter().filter(|(key, value)| has_it(key, value));
+        traces.map(|(key, _)| key.to_string()).collect()
+    }
+
     /// Runs a closure once, as a task without a caller. It can do all that a handler can, and may borrow
     /// from the test. Like a handler, it changes nothing if it fails.
     ///

@@ -1,5 +1,6 @@
 //! The test kit, as `docs/testing.md` specifies it.
 
+mod accounts;
 mod clock;
 mod elsewhere;
 mod messages;

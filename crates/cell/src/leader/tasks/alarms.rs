@@ -38,6 +38,7 @@ pub(super) fn answer(serving: &mut Serving, alarm: &Alarm, set_by: CellId) -> Re
             open_sheet(&mut serving.objects.draft, &value);
             rewind(serving, &alarm.key, None);
         } else if let Some(timer) = Timer::from_value(&value).filter(|timer| timer.due_ms == alarm.due_ms) {
+            presence::end_if_ordered(serving, &alarm.key, &timer)?;
             fire(serving, alarm, timer, now_ms)?;
         }
     }

@@ -22,6 +22,7 @@ pub(super) struct Attempt<'a> {
     pub missed: bool,
     /// It has ended for having decoded enough, which counts as a miss too.
     pub has_paused: bool,
+    pub id: Option<&'a Key>,
 }
 
 /// Makes keys that have never been used.
@@ -69,7 +70,18 @@ impl<'a> Attempt<'a> {
         age: Age,
         touched: Needs,
     ) -> Attempt<'a> {
-        Attempt { objects, waiting, mint, age, touched, minted, mints: 0, missed: false, has_paused: false }
+        Attempt {
+            objects,
+            waiting,
+            mint,
+            age,
+            touched,
+            minted,
+            mints: 0,
+            missed: false,
+            has_paused: false,
+            id: None,
+        }
     }
 
     fn has_minted(&self, key: &Key) -> bool {
@@ -107,6 +119,10 @@ impl Host for Attempt<'_> {
         }
         self.mints += 1;
         self.minted[self.mints - 1].clone()
+    }
+
+    fn task_id(&self) -> Option<Key> {
+        self.id.cloned()
     }
 
     fn pause(&mut self) -> Result<(), Missing> {

@@ -8,13 +8,14 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use smol_str::SmolStr;
-use unzoned_api::host::{Access, Effects, Host, Missing, Rejection, TIMER_KIND, Timer, Value, is_player};
+use unzoned_api::host::{
+    Access, Effects, Host, Missing, Rejection, TIMER_KIND, Timer, USAGE_KIND, Value, is_player,
+};
 use unzoned_api::{Key, code};
 
 use crate::Config;
 use crate::state::books::{Alarm, Books};
 
-const USAGE_KIND: &str = "$usage";
 const DAY_MS: u64 = 24 * 3600 * 1000;
 /// A dead alarm that is due within this time is not counted, since it is soon gone.
 const SOON_MS: u64 = 600 * 1000;

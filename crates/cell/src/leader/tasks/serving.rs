@@ -85,7 +85,7 @@ impl Serving<'_> {
             (Some(session), Work::Resume { identity, .. }) if session.identity != *identity => {
                 Outcome::UnknownSession
             }
-            (Some(session), _) if session.presence == Presence::Leaving => presence::still_leaving(),
+            (Some(session), _) if let Some(refusal) = presence::refusal(&session) => refusal,
             (Some(session), Work::Resume { number, .. }) => self.resume(request, *number, key, session)?,
             (Some(session), Work::Tasks { epoch, .. }) if session.epoch == *epoch => {
                 return Ok(self.run_tasks(request, key, session, owner)?);

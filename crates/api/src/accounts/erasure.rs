@@ -1,0 +1,102 @@
+//! Erasing an account: a chain of short tasks, during which it cannot log in.
+//!
+//! ```text
+//!   its sessions end ──> on_erase ──> its memberships, messages and ids ──> its inbox, usage and lists
+//! ```
+//!
+//! Each task does the first of these that is left to do. So the last sees that all are done, whatever ran in between.
+
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use super::Account;
+use crate::channels::Inbox;
+use crate::host::USAGE_KIND;
+use crate::{Error, Key, Name, Object, Ref, Result, Tx, code, reject};
+
+pub(crate) const ERASE: &str = "$erase_account";
+const REASON: &str = "the account has been erased";
+/// A channel may be as large as any object, and a task writes eight of those at most.
+const CHANNELS_PER_STEP: usize = 7;
+/// While sessions are ending. That takes long only if an `on_leave` is stuck.
+const FIRST_PAUSE_MS: u64 = 20;
+const LONGEST_PAUSE_MS: u64 = 10_000;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Erasure {
+    account: SmolStr,
+    pause_ms: u64,
+    is_game_done: bool,
+}
+
+/// Erasure. The game must [track accounts](crate::Handlers::track_accounts).
+impl Tx<'_> {
+    /// Erases the account, right after this task. Its sessions end, the game's `on_erase` runs, and then its memberships,
+    /// inbox, ids, stored replies, usage and sent messages are deleted. Until all that is done, its logins are refused.
+    pub fn erase_account(&self, account: impl Name) -> Result<()> {
+        let account = self.tracked(account, "erase_account")?;
+        self.update_account(&account, |stored| {
+            if !std::mem::replace(&mut stored.is_being_erased, true) {
+                self.check_room(stored.sessions.len() + 1)?;
+                self.end_all(stored, REASON)?;
+                let erasure =
+                    Erasure { account: account.name().into(), pause_ms: FIRST_PAUSE_MS, is_game_done: false };
+                self.schedule_builtin(
+                    ERASE,
+                    &erasure,
+                    "",
+                    if stored.sessions.is_empty() { 0 } else { FIRST_PAUSE_MS },
+                )?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Whether an erasure of the account has begun, and has not finished.
+    pub fn is_being_erased(&self, account: impl Name) -> Result<bool> {
+        Ok(self.try_read(self.tracked(account, "is_being_erased")?)?.is_some_and(|it| it.is_being_erased))
+    }
+
+    /// Says whether nothing is left.
+    fn erase_some(&self, account: &Ref<Account>) -> Result<bool> {
+        let name = account.name();
+        let channels = self.channels_of(name)?;
+        for channel in channels.iter().take(CHANNELS_PER_STEP) {
+            self.leave(channel, name)?;
+        }
+        let is_done = channels.is_empty()
+            && self.unsend(name, CHANNELS_PER_STEP)?
+            && self.forget_ids(name, u64::MAX)?.is_none();
+        if is_done {
+            self.read(account)?.id_expiry.iter().try_for_each(|timer| self.cancel(timer).map(drop))?;
+            for kind in [Inbox::KIND, USAGE_KIND, Account::KIND] {
+                self.remove(&Key::new(kind, name))?;
+            }
+        }
+        Ok(is_done)
+    }
+}
+
+/// The handler of [`ERASE`].
+pub(crate) fn erase(tx: &mut Tx<'_>, mut erasure: Erasure) -> Result<()> {
+    let account = Ref::named(&*erasure.account);
+    let sessions = tx.update_account(&account, |stored| {
+        tx.unlist_the_gone(stored)?;
+        tx.end_all(stored, REASON)
+    })?;
+    let mut delay_ms = 0;
+    if sessions > 0 {
+        erasure.pause_ms = LONGEST_PAUSE_MS.min(2 * erasure.pause_ms);
+        (delay_ms, erasure.is_game_done) = (erasure.pause_ms, false);
+    } else if let Some(on_erase) = tx.handlers.accounts.on_erase.as_ref().filter(|_| !erasure.is_game_done) {
+        erasure.is_game_done = on_erase(tx, &erasure.account)?;
+    } else if tx.erase_some(&account)? {
+        return Ok(());
+    }
+    tx.schedule_builtin(ERASE, &erasure, "", delay_ms).map(drop)
+}
+
+/// If `on_erase` says no or panics, the erasure must not end there, as another timer would.
+pub(crate) fn keep_pending(error: Error) -> Error {
+    reject!(code = code::UNFINISHED, "an account cannot be erased for now: {error} ({})", error.code())
+}

@@ -1,0 +1,138 @@
+//! What the runtime holds of each account, listed so that a task can end or erase it.
+//!
+//! Sessions, ids and messages lie all over the world, under names that do not lead back from the account. So a game
+//! that tracks accounts has three lists for each, in ordinary objects that are named after it and move with its session.
+//!
+//! | object | lists | written by |
+//! |---|---|---|
+//! | `@account/ann` | its sessions | its logins and leaves |
+//! | `@ids/ann` | its ids, oldest first | its tasks that have one |
+//! | `@sent/ann` | the channels and accounts that it has talked with | the first message |
+
+mod erasure;
+mod ids;
+mod sessions;
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+pub(crate) use self::erasure::{ERASE, erase, keep_pending};
+pub use self::ids::key_of_id;
+pub(crate) use self::ids::{EXPIRE_IDS, expire_ids};
+pub(crate) use self::sessions::END_SESSION;
+pub use self::sessions::Ending;
+use crate::host::{Call, Origin, is_player};
+use crate::{Handlers, Name, Object, Ref, Result, TimerHandle, Tx, code, reject, timers};
+
+type Callback<R> = Box<dyn Fn(&mut Tx<'_>, &str) -> Result<R> + Send + Sync>;
+
+/// A game's settings.
+#[derive(Default)]
+pub(crate) struct Accounts {
+    pub are_tracked: bool,
+    ids_expire_after_ms: Option<u64>,
+    guard: Option<Callback<()>>,
+    on_erase: Option<Callback<bool>>,
+}
+
+/// It exists only while it differs from the default.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Account {
+    /// A few may be gone: a leave whose handler fails changes nothing here.
+    sessions: Vec<SmolStr>,
+    id_expiry: Option<TimerHandle>,
+    is_being_erased: bool,
+}
+
+#[diagnostic::do_not_recommend]
+impl Object for Account {
+    const KIND: &'static str = "@account";
+}
+
+/// Accounts. `unzoned::Game` documents these.
+impl Handlers {
+    /// Lists each account's sessions, ids and messages, so that tasks can end and erase them.
+    pub fn track_accounts(mut self) -> Handlers {
+        self.hooks.get_or_insert_default().tracks_accounts = true;
+        self.accounts.are_tracked = true;
+        self
+    }
+
+    /// Sets the handler that runs before each task that a player sends.
+    #[track_caller]
+    pub fn before_task(
+        mut self,
+        guard: impl Fn(&mut Tx<'_>, &str) -> Result<()> + Send + Sync + 'static,
+    ) -> Handlers {
+        crate::hooks::set(&mut self.accounts.guard, Box::new(guard), "before_task");
+        self
+    }
+
+    /// Sets the handler that deletes the game's own data of an account that is being erased.
+    #[track_caller]
+    pub fn on_erase(
+        mut self,
+        handler: impl Fn(&mut Tx<'_>, &str) -> Result<bool> + Send + Sync + 'static,
+    ) -> Handlers {
+        crate::hooks::set(&mut self.accounts.on_erase, Box::new(handler), "on_erase");
+        self.track_accounts()
+    }
+
+    /// Forgets each task's id once it is this old.
+    #[track_caller]
+    pub fn expire_ids_after(mut self, period: Duration) -> Handlers {
+        assert!(
+            period >= Duration::from_secs(1),
+            "ids cannot expire after {period:?}: keep them for 1 s or more"
+        );
+        self.accounts.ids_expire_after_ms = Some(timers::whole_ms(period));
+        self.track_accounts()
+    }
+}
+
+impl Accounts {
+    #[inline]
+    pub fn guard(&self, tx: &mut Tx<'_>, call: &Call<'_>) -> Result<()> {
+        self.guard
+            .as_ref()
+            .filter(|_| call.origin == Origin::Player)
+            .map_or(Ok(()), |guard| guard(tx, call.name))
+    }
+}
+
+impl Tx<'_> {
+    /// For a method that a game has called.
+    fn tracked(&self, account: impl Name, method: &str) -> Result<Ref<Account>> {
+        if !self.handlers.accounts.are_tracked {
+            return Err(reject!(
+                code = code::UNKNOWN_TASK,
+                "`{method}` cannot find an account's sessions in this game: add `.track_accounts()` to it"
+            ));
+        }
+        Some(Ref::<Account>::named(account)).filter(|it| is_player(it.name())).ok_or_else(|| {
+            reject!(
+                code = code::BAD_NAME,
+                "`{method}` takes a player's account, which is not empty and has no `#`"
+            )
+        })
+    }
+
+    fn update_account<R>(
+        &self,
+        account: &Ref<Account>,
+        change: impl FnOnce(&mut Account) -> Result<R>,
+    ) -> Result<R> {
+        self.prefetch([account.for_write()])?;
+        let before = self.try_read(account)?.map(|it| Account::clone(&it)).unwrap_or_default();
+        let mut after = before.clone();
+        let outcome = change(&mut after)?;
+        if after == Account::default() {
+            self.remove(account.key())?;
+        } else if after != before {
+            *self.write_or_create(account)? = after;
+        }
+        Ok(outcome)
+    }
+}

@@ -1,0 +1,59 @@
+//! Taking back all that an account's tasks have sent, when it is erased.
+//!
+//! Each message is marked with its sender, and the account has a list of where it has sent any. A message that is taken
+//! back keeps its number and loses its body, and a listener gets a gap for it.
+//!
+//! A list that names an inbox is a trace of that inbox's owner. So two accounts are on each other's lists, or on neither.
+
+use super::log::Sender;
+use super::{Channel, Inbox};
+use crate::collections::SortedMap;
+use crate::host::{Access, is_player};
+use crate::{Key, Need, Object, Ref, Result, Tx};
+
+const KIND: &str = "@sent";
+
+/// The keys of channels and inboxes.
+fn places_of(account: &str) -> SortedMap<String, ()> {
+    SortedMap::of_kind(KIND, account)
+}
+
+fn inbox_of(account: &str) -> String {
+    Key::new(Inbox::KIND, account).to_string()
+}
+
+impl Tx<'_> {
+    /// The caller is about to send to this channel or inbox. Returns its mark, if the game tracks accounts.
+    pub(super) fn track_sender(&self, place: &Key) -> Result<Option<Sender>> {
+        if !self.handlers.accounts.are_tracked || !is_player(self.caller()) {
+            return Ok(None);
+        }
+        let is_new = places_of(self.caller()).insert(self, &place.to_string(), ())?.is_none();
+        if is_new && place.kind() == Inbox::KIND {
+            let theirs = [place, &Key::new(KIND, place.name())];
+            self.prefetch(theirs.map(|key| Need { key, access: Access::Write }))?;
+            places_of(place.name()).insert(self, &inbox_of(self.caller()), ())?;
+        }
+        Ok(Some(Sender::of(self.caller())))
+    }
+
+    /// Takes back what the account has sent to `most` places, and says whether those were the last.
+    pub(crate) fn unsend(&self, account: &str, most: usize) -> Result<bool> {
+        let (places, sender) = (places_of(account), Sender::of(account));
+        let page = places.range(..).page(self, most)?;
+        let keys = Vec::from_iter(page.entries.iter().map(|(key, ())| Key::from(&**key)));
+        self.prefetch(keys.iter().map(|key| Need { key, access: Access::Write }))?;
+        for key in keys {
+            places.discard(self, &key.as_str().into())?;
+            if key.kind() == Inbox::KIND {
+                places_of(key.name()).discard(self, &inbox_of(account))?;
+                self.try_write(Ref::<Inbox>::from_key(key))?
+                    .map_or(Ok(()), |mut it| it.log.unsend(sender))?;
+            } else {
+                self.try_write(Ref::<Channel>::from_key(key))?
+                    .map_or(Ok(()), |mut it| it.log.unsend(sender))?;
+            }
+        }
+        places.is_empty(self)
+    }
+}
