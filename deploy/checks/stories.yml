@@ -101,5 +101,7 @@ stories:
   - {name: a node is crowded, a: {connections: 70x200}, fires: [UnzonedConnectionsHigh]}
   - {name: a handler loops, a: {runaways_total: 0x175 1x25}, fires: [UnzonedRunawayHandler]}
   - {name: a hook panics, a: {hooks_failed_total: 0+1x200}, fires: [UnzonedHooksFailing]}
+  - {name: timers fall behind, a: {'cell_timers_late_milliseconds{cell="7"}': 17000x200}, fires: [UnzonedTimersLate]}
+  - {name: timers catch up after an outage, a: {'cell_timers_late_milliseconds{cell="7"}': 0x177 9000x23}, fires: []}
   - {name: a scheduled task never settles, a: {stuck_tasks: 1x200}, fires: [UnzonedTasksStuck]}
   - {name: a scheduled task waits out a restart, a: {stuck_tasks: 0x177 1x23}, fires: []}

@@ -211,6 +211,13 @@ groups:
         annotations:
           summary: "The game's hooks keep failing."
 
+      - alert: UnzonedTimersLate
+        expr: max by (job) (unzoned_cell_timers_late_milliseconds) > 1000
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Scheduled tasks run more than a second late."
+
       - alert: UnzonedTasksStuck
         expr: sum by (job) (unzoned_stuck_tasks) > 0
         for: 5m

@@ -53,18 +53,42 @@ impl TimerHandle {
     }
 }
 
+/// How a task repeats.
+#[derive(Clone, Copy)]
+pub(crate) struct Period {
+    pub ms: u64,
+    skips: bool,
+}
+
+impl Period {
+    pub fn making_up(period: Duration) -> Result<Period> {
+        if period.is_zero() {
+            return Err(reject!(
+                code = code::BAD_ARGUMENTS,
+                "a task cannot repeat every 0 ms: use 1 ms or more"
+            ));
+        }
+        Ok(Period { ms: whole_ms(period), skips: false })
+    }
+
+    pub fn skipping(period: Duration) -> Result<Period> {
+        Ok(Period { skips: true, ..Period::making_up(period)? })
+    }
+}
+
 /// The object that will start `task`.
 pub(crate) fn encode<T: Task>(
     task: T,
     stamp: Stamp,
     caller: &str,
     due_ms: u64,
-    period_ms: Option<u64>,
+    period: Option<Period>,
 ) -> Result<Value> {
     let what = format_args!("the scheduled task `{}`", T::NAME);
     let proved = T::proof().and_then(|proof| proof.write(&task, stamp.with_version(1), MAX_OBJECT_BYTES));
     let args = proved.map_or_else(|| encode_by_serde(task, stamp, &what), Ok)?;
-    let timer = Timer { period_ms, ..once(T::NAME, args, caller, due_ms) };
+    let (period_ms, skips) = (period.map(|it| it.ms), period.is_some_and(|it| it.skips));
+    let timer = Timer { period_ms, skips, ..once(T::NAME, args, caller, due_ms) };
     encoding::encode(&timer, what, MAX_OBJECT_BYTES + STAMP_BYTES).map(Value::new)
 }
 
@@ -82,7 +106,7 @@ fn encode_by_serde<T: Task>(task: T, stamp: Stamp, what: &dyn Display) -> Result
 
 pub(crate) fn once(name: &'static str, args: Bytes, caller: &str, due_ms: u64) -> Timer {
     let (name, caller) = (SmolStr::new_static(name), caller.into());
-    Timer { name, args, caller, due_ms, period_ms: None }
+    Timer { name, args, caller, due_ms, period_ms: None, skips: false }
 }
 
 pub(crate) fn cancel_by_name(tx: &Tx<'_>, args: &[u8]) -> Result<bool> {

@@ -330,6 +330,10 @@ impl Leader {
     }
 
     /// The share of its time that the thread is in use.
+    pub fn timers_late_ms(&self) -> u64 {
+        self.jobs.timers_late_ms()
+    }
+
     pub fn strain(&self) -> f32 {
         self.placement.balance.meter.strain()
     }

@@ -82,6 +82,9 @@ pub struct Status {
     /// How much of its time a leader's thread is in use.
     #[serde(default)]
     pub busy_percent: u64,
+    /// How long the most overdue timer has been due, leaving out those that are stuck.
+    #[serde(default)]
+    pub timers_late_ms: u64,
     /// It leads a cell that the load does not need, and that is only the home of cold objects.
     #[serde(default)]
     pub rests: bool,

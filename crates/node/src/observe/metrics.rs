@@ -207,6 +207,9 @@ fn replicas(registry: &mut Registry, replicas: &[Status]) {
     per_cell("voters", "Replicas that vote, dead or alive", |it| it.voters.len() as u64);
     per_cell("applied", "The last entry applied", |it| it.applied);
     per_cell("busy_percent", "How much of its time the leader's thread is in use", |it| it.busy_percent);
+    per_cell("timers_late_milliseconds", "How long the most overdue timer has been due", |it| {
+        it.timers_late_ms
+    });
     per_cell("rests", "1 if the load does not need the cell", |it| it.rests.into());
     per_cell("tasks_per_second", "Tasks run in the last second", |it| it.tasks_per_s);
     per_cell("waiting", "Requests that wait for objects", |it| it.waiting as u64);

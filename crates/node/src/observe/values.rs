@@ -155,7 +155,14 @@ mod tests {
     #[test]
     fn a_timer_shows_its_arguments() {
         let args = Bytes::from_static(b"\x81\xa3lot\x05");
-        let timer = Timer { name: "settle".into(), args, caller: "7".into(), due_ms: 9, period_ms: None };
+        let timer = Timer {
+            name: "settle".into(),
+            args,
+            caller: "7".into(),
+            due_ms: 9,
+            period_ms: None,
+            skips: false,
+        };
         let (_, json) = to_json(&"$timer/~1.1.1".into(), timer.to_value().bytes());
         assert!(
             json.get().starts_with(r#"{"name":"settle","args":{"lot":5},"caller":"7","due_ms":9,"#),

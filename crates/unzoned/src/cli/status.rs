@@ -177,6 +177,8 @@ fn cells(nodes: &[Node]) -> Vec<Cell> {
         troubles.extend(unzoned_node::shortfall(&best.voters, wanted));
         let unseen = best.voters.iter().filter(|&&id| statuses().all(|node| node.id != id));
         troubles.extend(unseen.map(|&id| format!("no word from {}", label(id))));
+        let late_s = best.timers_late_ms / 1000;
+        troubles.extend((late_s > 0).then(|| format!("timers are {late_s} s late")));
         let is_led = best.role == Role::Leader;
         for (node, replica) in &replicas {
             let recovering = (!replica.is_counted).then_some("catching up");

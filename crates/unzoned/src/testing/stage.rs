@@ -201,7 +201,7 @@ impl Stage {
     fn fire_until(&mut self, until_ms: u64) {
         let mut at_once = 0;
         while let Some((key, timer)) = self.state.take_due(until_ms) {
-            at_once = if timer.due_ms > self.state.now_ms { 1 } else { at_once + 1 };
+            at_once = if timer.due_ms != self.state.now_ms { 1 } else { at_once + 1 };
             assert!(
                 at_once <= MAX_TIMERS_AT_ONCE,
                 "{MAX_TIMERS_AT_ONCE} timers fired while the clock stood still, and `{}` is next: if it schedules \
@@ -211,7 +211,7 @@ impl Stage {
             self.state.now_ms = self.state.now_ms.max(timer.due_ms);
             self.fire(key, timer);
         }
-        self.state.now_ms = until_ms;
+        self.state.now_ms = self.state.now_ms.max(until_ms);
     }
 
     #[track_caller]
@@ -222,10 +222,9 @@ impl Stage {
             return;
         }
         let cancelled_itself = self.state.shelf.objects.remove(&key).is_none();
-        let due_ms = timer.period_ms.and_then(|period_ms| timer.due_ms.checked_add(period_ms));
-        if let Some(due_ms) = due_ms.filter(|_| !cancelled_itself) {
-            self.state.shelf.write(key.clone(), Some(Timer { due_ms, ..timer }.to_value()));
-            self.state.set_alarm(key, due_ms);
+        if let Some(next) = timer.next(self.state.now_ms).filter(|_| !cancelled_itself) {
+            self.state.shelf.write(key.clone(), Some(next.to_value()));
+            self.state.set_alarm(key, next.due_ms);
         }
     }
 }

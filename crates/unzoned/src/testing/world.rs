@@ -111,8 +111,20 @@ impl World {
     /// and at the end.
     #[track_caller]
     pub fn advance(&self, by: Duration) {
-        let until_ms = self.now_ms().saturating_add(by.as_millis().try_into().unwrap_or(u64::MAX));
+        let until_ms = self.after(by);
         self.stage().advance(until_ms);
+    }
+
+    /// As [`advance`](World::advance), but the cluster is down meanwhile. So the timers that come due all fire at the end.
+    #[track_caller]
+    pub fn outage(&self, length: Duration) {
+        let until_ms = self.after(length);
+        self.stage().state.now_ms = until_ms;
+        self.settle();
+    }
+
+    fn after(&self, time: Duration) -> u64 {
+        self.now_ms().saturating_add(time.as_millis().try_into().unwrap_or(u64::MAX))
     }
 
     /// Runs the tasks that were scheduled without a delay, and those that they schedule so.

@@ -136,3 +136,17 @@ fn a_task_that_schedules_itself_for_ever_fails_the_test_and_does_not_hang_it() {
     world.player("ann").call(for_ever()).unwrap();
     world.settle();
 }
+
+#[test]
+fn after_an_outage_a_tick_runs_once_and_keeps_its_phase_while_a_schedule_makes_up_every_run() {
+    let (ticking, scheduled) = (world(0), world(0));
+    ticking.run(|tx| tx.tick_every(SECOND, note("a".into(), None))).unwrap();
+    scheduled.run(|tx| tx.schedule_every(SECOND, note("a".into(), None))).unwrap();
+    for world in [&ticking, &scheduled] {
+        world.outage(SECOND * 7 / 2);
+        world.advance(SECOND);
+    }
+    assert_eq!(lines(&ticking), ["a 3500", "a 4000"]);
+    assert_eq!(lines(&scheduled), ["a 3500", "a 3500", "a 3500", "a 4000"]);
+    assert_eq!(ticking.run(|tx| tx.tick_every(Duration::ZERO, roll())).unwrap_err().code, "bad_arguments");
+}

@@ -250,6 +250,7 @@ fn files() {
         caller: "0".into(),
         due_ms: 5,
         period_ms: None,
+        skips: false,
     };
     save("objects", &[&b"$timer"[..], timer.to_value().bytes()]);
     [[0, 0, 0, 0], [3, 0, 40, 1], [9, 1, 7, 128]].iter().for_each(|damage| save("folder", &[damage]));

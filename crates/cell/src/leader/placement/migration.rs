@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use unzoned_api::Key;
+use unzoned_api::host::TIMER_KIND;
 
 use super::SETTLING;
 use super::packing::Packing;
@@ -77,8 +78,8 @@ pub(super) fn should_give(
     let may_go = load.would_send_to(to);
     match why {
         Lending::Gift => return true,
-        // A session moves only with its household.
-        Lending::Carried if key.is_internal() => return false,
+        // A session moves only with its household. A periodic timer follows its task, as any object would.
+        Lending::Carried if key.is_internal() && key.kind() != TIMER_KIND => return false,
         Lending::Carried => {}
         Lending::Asked { .. } => {
             let in_a_row = heat.note_asked_loan(now, to);

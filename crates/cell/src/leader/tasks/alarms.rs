@@ -15,7 +15,7 @@ use crate::leader::Context;
 use crate::leader::objects::Objects;
 use crate::query::Step;
 use crate::request::SESSION_KIND;
-use crate::state::books::{Alarm, Op};
+use crate::state::books::{Alarm, Op, Ring};
 use crate::state::session::Session;
 use crate::wire::errand::Needs;
 use crate::wire::mail::Unnumbered;
@@ -36,7 +36,7 @@ pub(super) fn answer(serving: &mut Serving, alarm: &Alarm, set_by: CellId) -> Re
             session.map_or(Ok(()), |session| presence::look_in(serving, &alarm.key, session, now_ms))?;
         } else if alarm.key.kind() == SHEET_KIND {
             open_sheet(&mut serving.objects.draft, &value);
-            rewind(serving, &alarm.key, None);
+            serving.objects.write(serving.cx.now.time, alarm.key.clone(), None);
         } else if let Some(timer) = Timer::from_value(&value).filter(|timer| timer.due_ms == alarm.due_ms) {
             fire(serving, alarm, timer, now_ms)?;
         }
@@ -81,20 +81,14 @@ fn fire(serving: &mut Serving, alarm: &Alarm, timer: Timer, now_ms: u64) -> Resu
     }
     serving.cx.counters.count(Event::TimersFired);
     let cancelled_itself = !matches!(serving.objects.get(key, Access::Write), Some(Some(_)));
-    let due_ms = timer.period_ms.and_then(|period_ms| timer.due_ms.checked_add(period_ms.max(1)));
-    let next =
-        due_ms.filter(|_| !cancelled_itself).map(|due_ms| (due_ms, Timer { due_ms, ..timer }.to_value()));
-    rewind(serving, key, next);
-    Ok(())
-}
-
-/// Writes an object with its next alarm, or deletes it.
-fn rewind(serving: &mut Serving, key: &Key, next: Option<(u64, Value)>) {
-    let (due_ms, value) = next.unzip();
-    serving.objects.write(serving.cx.now.time, key.clone(), value);
-    if let Some(due_ms) = due_ms {
-        serving.objects.draft.set_alarm(Alarm { due_ms, key: key.clone() });
+    let next = timer.next(now_ms).filter(|_| !cancelled_itself);
+    serving.objects.write(serving.cx.now.time, key.clone(), next.as_ref().map(Timer::to_value));
+    if let Some(Timer { due_ms, .. }) = next {
+        // A run that is due already queues behind all else that is, or those that are made up would starve the rest.
+        let ring = Ring { at_ms: due_ms.max(serving.cx.now.wall_ms()), tries: 0 };
+        serving.objects.draft.ring_at(ring, Alarm { due_ms, key: key.clone() });
     }
+    Ok(())
 }
 
 /// Each cell does this once. The first to hold [`WORLD`] runs the handler, and the others find it done.
@@ -132,4 +126,70 @@ pub(super) fn begin(serving: &mut Serving) -> Result<(), Needs> {
     }
     serving.objects.draft.record(Op::Begun);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use unzoned_api::host::{Call, Effects, Host, Logic, Patience, TIMER_KIND};
+
+    use super::super::{Dispatch, Scheduler};
+    use super::*;
+    use crate::leader::testing::{A, Bench};
+
+    struct Idle;
+
+    impl Logic for Idle {
+        fn run(&self, _: &Call<'_>, _: &mut dyn Host) -> Result<Effects, Rejection> {
+            Ok(Effects::default())
+        }
+
+        fn references(&self, _: &str, _: &[u8]) -> Vec<Key> {
+            Vec::new()
+        }
+
+        fn has_task(&self, _: &str) -> bool {
+            true
+        }
+
+        fn patience(&self) -> Option<Patience> {
+            None
+        }
+    }
+
+    /// At 10 s, a timer of 1 ms has been due from the start, and another is due once, at 9 s. After a few turns,
+    /// returns when each is next due, and the lateness that is reported.
+    fn after_an_outage(skips: bool) -> ([Option<u64>; 2], u64) {
+        let Bench { cx, objects, peers } = &mut Bench::new(A);
+        let keys = [(0, Some(1)), (9000, None)].map(|(due_ms, period_ms)| {
+            let key = Key::new(TIMER_KIND, &format!("~0.{due_ms}"));
+            let timer =
+                Timer { name: "t".into(), args: Bytes::new(), caller: "".into(), due_ms, period_ms, skips };
+            objects.write(cx.now.time, key.clone(), Some(timer.to_value()));
+            objects.draft.set_alarm(Alarm { due_ms, key: key.clone() });
+            key
+        });
+        let jobs = &mut Scheduler::new(cx, &objects.draft, Arc::new(Idle), 1);
+        let (placement, broker) = (&mut Default::default(), &mut Default::default());
+        let mut dispatch = Dispatch { cx, objects, peers, placement, broker, jobs };
+        for _ in 0..5 {
+            dispatch.work();
+            if let Some(alarm) = dispatch.jobs.ringer.poll(dispatch.cx.now, &dispatch.objects.draft) {
+                dispatch.enqueue(crate::wire::errand::Errand::Alarm { alarm, set_by: A }, 0);
+            }
+        }
+        let due_ms = |key| Some(Timer::from_value(objects.get(&key, Access::Read)?.as_ref()?)?.due_ms);
+        (keys.map(due_ms), jobs.timers_late_ms())
+    }
+
+    #[test]
+    fn runs_that_are_made_up_do_not_keep_another_timer_waiting_and_are_reported_late() {
+        assert_eq!(after_an_outage(false), ([Some(3), None], 10_000));
+    }
+
+    #[test]
+    fn a_timer_that_skips_runs_once_after_an_outage() {
+        assert_eq!(after_an_outage(true).0, [Some(10_001), None]);
+    }
 }

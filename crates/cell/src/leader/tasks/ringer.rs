@@ -43,12 +43,14 @@ pub(super) struct Ringer {
     /// What is left of the window.
     room: usize,
     reviewed_at: Time,
+    /// As of then.
+    pub late_ms: u64,
 }
 
 impl Ringer {
     pub fn new(draft: &Draft) -> Ringer {
         let upcoming = draft.books().alarms().iter().map(|(alarm, &ring)| (ring, alarm.clone())).collect();
-        Ringer { upcoming, unanswered: VecDeque::new(), room: 0, reviewed_at: Time::default() }
+        Ringer { upcoming, unanswered: VecDeque::new(), room: 0, reviewed_at: Time::default(), late_ms: 0 }
     }
 
     pub fn poll(&mut self, now: Now, draft: &Draft) -> Option<Alarm> {
@@ -81,7 +83,7 @@ impl Ringer {
         }
         let is_full = draft.books().alarms().len() > limit && draft.books().slots() > 0;
         if is_full || now - self.reviewed_at >= REVIEW_INTERVAL {
-            self.reviewed_at = now;
+            (self.reviewed_at, self.late_ms) = (now, late_ms(cx.now, draft));
             bring_forward(cx.now, draft);
         }
         if is_full {
@@ -111,6 +113,14 @@ fn put_off(cx: &mut Context, draft: &mut Draft, alarm: Alarm, extra_ms: u64) {
     cx.counters.count(Event::AlarmsPutOff);
     let at_ms = cx.now.wall_ms().max(alarm.due_ms) + extra_ms + pause_ms(&alarm, tries);
     draft.ring_at(Ring { at_ms, tries: tries.saturating_add(1) }, alarm);
+}
+
+/// How long the most overdue alarm has been due. Those that have been put off are reported as stuck, and would hide the rest.
+fn late_ms(now: Now, draft: &Draft) -> u64 {
+    let alarms =
+        draft.books().alarms().iter().filter(|(it, ring)| ring.tries == 0 && it.due_ms < now.wall_ms());
+    let due = alarms.map(|(it, ring)| if it.key.kind() == SHEET_KIND { ring.at_ms } else { it.due_ms });
+    due.min().map_or(0, |due_ms| now.wall_ms().saturating_sub(due_ms))
 }
 
 /// Ends the pauses that have become too long because the clock has gone back.
