@@ -52,6 +52,10 @@ L4, L18, L19 and L52 were begun, and stopped for lack of time.
 | 4 | The check's own mistakes, as above | 1799417696177, 1799417548021, 1799417013261, 1799419408249 |
 | 2 | Mistakes in running it: two runs shared a folder, and the TypeScript client had not been built | 1799417013013, 1799418616134 |
 
+**The late timer was the check's mistake.** Its record was read again. The last fault had healed at 132.0 s. The audit read the timer's first list at 141.4 s, without it, and its second at 142.7 s, with it.
+There it is the very last of 4,933 entries, behind all of the play and two other late timers. So it ran after the play had ended, and not during a fault. It had been set at 97 s, as a fault began, and the pause after a failed try may be 30 s.
+The nodes' data is gone, so the first list cannot be read again, and this falls short of proof.
+
 Nobody tried to break the cures of `others-history-compacted`, `status-call-fails` and `three-objects-bar-views`, nor a raised revision.
 
 ## The fault tests that were changed with the cures
