@@ -7,7 +7,7 @@ Seed `reshaping-backups+moves+watchers/73250633`: "the watch of few-0 from 13189
 ## Cause
 
 Each cell had two places, and rights were renewed every 79 ms, so six cells were full for good. A connection sends its next ask as soon as one is answered, which is just when a place has become free.
-One that has met only `busy` comes back by the clock, every 728 ms, and nearly always finds the cell full. In four seconds of the trace one connection had 238 verdicts, and 16 had none.
+One that has met only `busy` comes back by the clock, every 728 ms, and nearly always finds the cell full. In four seconds of the trace one connection had 238 verdicts, and more than a dozen had none.
 
 [watch-starved-by-renewals](watch-starved-by-renewals.md) had put one connection's asks in order of age. Nothing ordered those of different connections, or of different gateways.
 With the default of 4,096 places, it takes a cell that stays full.

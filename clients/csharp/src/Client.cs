@@ -104,12 +104,40 @@ namespace Unzoned
         {
             // A reference is written as its whole key if its name has a slash.
             string key = name == "" ? kind : name.StartsWith(kind + "/", StringComparison.Ordinal) ? name : $"{kind}/{name}";
+            return StartWatch(key, value => onValue(WrongTypeException.Decode(value, read, key)), onRefused, null);
+        }
+
+        /// <summary>
+        /// Watches what the account sees of a space, with looks as <c>read</c> makes them. A player may name only its own account. After
+        /// a lost connection, the handlers are told only what has changed meanwhile.
+        /// </summary>
+        public Near<T> Near<T>(string space, string account, Func<Reader, T> read, Action<Member<T>>? onEnter = null,
+            Action<Member<T>>? onChange = null, Action<Member<T>>? onLeave = null, Action<RejectionException>? onRefused = null)
+        {
+            var (key, scene) = ($"@eye:{space}/{account}", new Scene());
+            var near = new Near<T>(look => WrongTypeException.Decode(look, read, key), Report, onEnter, onChange, onLeave);
+            lock (host.Gate) near.Watch = StartWatch(key, _ => near.CatchUp(Latest()), onRefused, scene.Apply);
+            return near;
+
+            System.Collections.Generic.List<Member<byte[]>> Latest()
+            {
+                lock (host.Gate) return scene.Latest();
+            }
+
+            void Report(Exception error)
+            {
+                lock (host.Gate) host.Tell(System.Runtime.ExceptionServices.ExceptionDispatchInfo.Capture(error).Throw);
+            }
+        }
+
+        IDisposable StartWatch(string key, Action<Value> onValue, Action<RejectionException>? onRefused, Action<Value>? onEach)
+        {
             Protocol.CheckLength(key, Protocol.MaxKeyBytes, "a key");
-            lock (host.Gate) return watches.Add(key, Show, Refuse);
+            lock (host.Gate) return watches.Add(key, Show, Refuse, onEach);
 
             void Show(Value value)
             {
-                if (!isDisposed) onValue(WrongTypeException.Decode(value, read, key));
+                if (!isDisposed) onValue(value);
             }
 
             void Refuse(RejectionException rejection)

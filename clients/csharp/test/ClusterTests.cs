@@ -28,6 +28,24 @@ namespace Unzoned.Tests
                 Assert.Same(await tasks.Repeat(numbers), numbers);
                 Assert.Equal((await Assert.Fails<RejectionException>(tasks.Refuse())).Code, "rejected");
             } },
+            { "a walker enters a watcher's sight, moves and leaves it", async () =>
+            {
+                using Client one = await Client.Connect(cluster.For("watcher")), other = await Client.Connect(cluster.For("walker"));
+                var (watcher, walker, news) = (new GameClient(one), new GameClient(other), new TaskCompletionSource<string>());
+                Action<Member<Said>> Note(string what) => it => news.SetResult($"{it.Look.From.Name} {what} at {it.X}: {it.Look.Text}");
+                using var near = watcher.Watch.NearYard("watcher", Note("entered"), Note("changed"), Note("left"));
+                foreach (var (who, x, expected) in new[]
+                {
+                    (watcher, 0, "watcher entered at 0: 0"), (walker, 90, "walker entered at 90: 90"),
+                    (walker, -5, "walker changed at -5: -5"), (walker, 101, "walker left at -5: -5"),
+                })
+                {
+                    await who.Tasks.Stand(x);
+                    Assert.Equal(await news.Task, expected);
+                    news = new TaskCompletionSource<string>();
+                }
+                Assert.Equal(near.Members.Count, 1);
+            } },
             { "a task with an id commits once, whatever the session", async () =>
             {
                 using Client one = await Client.Connect(cluster.For("ids")), other = await Client.Connect(cluster.For("ids"));

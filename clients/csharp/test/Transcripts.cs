@@ -79,6 +79,11 @@ namespace Unzoned.Tests
                     string[] key = $"{(string?)json}/".Split('/');
                     watches[json.ToString()] = client.Watch(key[0], key[1], value => See(("key", json), ("value", value)), no => See(("key", json), ("error", no.Code)));
                     break;
+                case "near":
+                    var (space, account) = ((string)json["space"]!, (string)json["account"]!);
+                    client.Near(space, account, r => r.Value(), it => See("entered", it), it => See("changed", it), it => See(("left", it.Id)),
+                        no => See(("key", $"@eye:{space}/{account}"), ("error", no.Code)));
+                    break;
                 case "unwatch": watches[json.ToString()].Dispose(); break;
                 case "listen": client.Listen(Deliver, json.Kind == ValueKind.Nil ? null : Cursors.From(json)); break;
                 case "logout": _ = client.LogOut(); break;
@@ -154,6 +159,8 @@ namespace Unzoned.Tests
             }
             return false;
         }
+
+        void See(string what, Member<Value> it) => See((what, it.Id), ("x", it.X), ("y", it.Y), ("look", it.Look));
 
         void See(params (string, Value)[] fields) => outputs.Add(("game", $"sees {Json.Show(Value.Map(fields))}"));
 

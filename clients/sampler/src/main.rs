@@ -6,6 +6,7 @@ use unzoned::prelude::*;
 use unzoned::watch::owner;
 
 const CHANNEL: &str = "square";
+const YARD: Space<Said> = Space::new("yard", 100);
 
 /// How many of an account's tasks have taken effect. A loss, a repeat or a reordering shows in the replies.
 #[derive(Object, Serialize, Deserialize, Clone, JsonSchema)]
@@ -50,6 +51,22 @@ fn say(tx: &mut Tx, text: String) -> Result<()> {
     tx.send(CHANNEL, &Said { from: Ref::named(tx.caller()), text })
 }
 
+#[derive(Object, Codec, Clone)]
+struct Stance(Spot);
+
+/// Puts the caller there, saying so, and has it look around.
+#[task]
+fn stand(tx: &mut Tx, x: i32) -> Result<()> {
+    let me = Ref::named(tx.caller());
+    if !tx.exists(&me)? {
+        tx.create(&me, Stance(YARD.enter(tx, (x, 0), Looks::hidden())?))?;
+    }
+    let Stance(spot) = &mut *tx.write(me)?;
+    YARD.move_to(tx, spot, (x, 0))?;
+    YARD.show(tx, spot, Said { from: Ref::named(tx.caller()), text: x.to_string() })?;
+    YARD.set_eye(tx, tx.caller(), Eye::new((x, 0), 100))
+}
+
 #[task]
 fn repeat(_tx: &mut Tx, numbers: Vec<u32>) -> Result<Vec<u32>> {
     Ok(numbers)
@@ -62,5 +79,6 @@ fn refuse(_tx: &mut Tx) -> Result<()> {
 
 fn main() -> std::process::ExitCode {
     let tasks = Game::new().task(count).task(raid).task(join).task(say).task(repeat).task(refuse);
+    let tasks = tasks.task(stand).space(YARD).describe::<Said>();
     (tasks.task(awkward::echo).task(awkward::dispose)).watch(owner, Tally::clone).message::<Said>().main()
 }

@@ -1,8 +1,9 @@
 // What a game calls: tasks, watches and messages, all typed by the game's generated `Game`.
 
 import { type Rejection, SessionError } from "./errors.js";
-import type { AnyGame, CallRest } from "./game.js";
+import type { AnyGame, CallRest, Look, Space } from "./game.js";
 import { type Cursors, type Delivery, Listener } from "./listener.js";
+import { type Near, type NearHandlers, Scene } from "./near.js";
 import { type Options, type Settings, type Status, settle } from "./options.js";
 import type { ServerMessage } from "./protocol.js";
 import { Session } from "./session.js";
@@ -108,6 +109,29 @@ export class Client<Game extends AnyGame = AnyGame> {
     // A reference is written as its whole key if its name has a slash.
     const key = name === "" ? kind : `${name}`.startsWith(`${kind}/`) ? `${name}` : `${kind}/${name}`;
     return this.#watches.add(key, { onValue, onRefused });
+  }
+
+  /**
+   * Watches what the account sees of a space. A player may name only its own account. After a lost connection,
+   * the handlers are told only what has changed meanwhile.
+   */
+  near<Name extends Space<Game>>(
+    space: Name,
+    account: string | number | bigint,
+    handlers: NearHandlers<Look<Game, Name>> = {},
+  ): Near<Look<Game, Name>> {
+    const scene = new Scene(handlers);
+    const unwatch = this.#watches.add(`@eye:${space}/${account}`, {
+      onValue: (value) => scene.apply(value),
+      onRefused: handlers.onRefused ?? ((rejection) => console.error(rejection)),
+    });
+    return {
+      members: scene.members,
+      stop: () => {
+        scene.isStopped = true;
+        unwatch();
+      },
+    };
   }
 
   /**

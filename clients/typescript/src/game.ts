@@ -7,6 +7,12 @@ export type AnyGame = {
   message: unknown;
 };
 
+type SpaceOf<Kind> = string extends Kind ? string : Kind extends `@eye:${infer Name}` ? Name : never;
+/** The names of a game's spaces. */
+export type Space<Game extends AnyGame> = SpaceOf<keyof Game["objects"]>;
+/** What is shown of a space's members. */
+export type Look<Game extends AnyGame, Name extends string> = Game["objects"][`@eye:${Name}`];
+
 export interface CallOptions {
   /** Your own name for the task. For one account it commits at most once, whatever the session. */
   id?: string | number | bigint;

@@ -1,6 +1,7 @@
 // One connection to one node, and the judgement of whether that node is still there.
 
 import { parse } from "./json.js";
+import { unpack } from "./msgpack.js";
 import type { Options } from "./options.js";
 import { SUBPROTOCOL, type ServerMessage } from "./protocol.js";
 
@@ -51,6 +52,7 @@ export class Link {
       clearInterval(this.#ticker);
       throw error;
     }
+    this.#socket.binaryType = "arraybuffer";
     this.#socket.onopen = () => {
       this.#heard();
       this.owner.connected();
@@ -94,7 +96,9 @@ export class Link {
   #receive(data: unknown): void {
     let message;
     try {
-      message = parse(data as string) as ServerMessage | null;
+      message = (
+        typeof data === "string" ? parse(data) : unpack(new Uint8Array(data as ArrayBuffer))
+      ) as ServerMessage | null;
     } catch {}
     if (!message?.type) return this.#lose("it does not speak the protocol", "closed");
     this.#heard();

@@ -78,6 +78,13 @@ class Stage {
           this.#client.watch(kind, name, (value) => this.#see({ key, value }), onRefused),
         );
       }
+      case "near":
+        return void this.#client.near(json.space as string, json.account, {
+          onEnter: ({ id, ...rest }) => this.#see({ entered: id, ...rest }),
+          onChange: ({ id, ...rest }) => this.#see({ changed: id, ...rest }),
+          onLeave: ({ id }) => this.#see({ left: id }),
+          onRefused: ({ code }) => this.#see({ key: `@eye:${json.space}/${json.account}`, error: code }),
+        });
       case "unwatch":
         return this.#stops.get(json)!();
       case "listen":

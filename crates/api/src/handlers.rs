@@ -133,6 +133,13 @@ impl Handlers {
         self
     }
 
+    /// Lets each player watch what its own eye sees of the space. See [`space`](crate::space).
+    #[track_caller]
+    pub fn space<L>(mut self, space: crate::space::Space<L>) -> Handlers {
+        self.views.add_space(&space);
+        self
+    }
+
     /// Gives a view its type in clients' generated types. A view that is the whole object needs no such call.
     pub fn describe<V: schemars::JsonSchema>(mut self) -> Handlers {
         self.described.push(Shape::of::<V>());

@@ -47,6 +47,7 @@ mod random;
 mod reference;
 mod schema;
 pub mod shape;
+pub mod space;
 mod storable;
 mod tables;
 mod task;
@@ -82,6 +83,7 @@ pub mod prelude {
     pub use unzoned_macros::{Codec, task};
 
     pub use crate::collections::{Map, Page, Queue, SortedMap};
+    pub use crate::space::{Eye, Looks, Space, Spot};
     pub use crate::{Bytes, Leaving, Object, Ref, Result, Task as _, TimerHandle, Tx, reject, watch};
 }
 

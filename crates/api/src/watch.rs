@@ -26,6 +26,7 @@ use serde::Serialize;
 
 use crate::host::{Call, Effects, Host, MAX_NAME_BYTES, Origin, Permit, ViewId};
 use crate::shape::Shape;
+use crate::space::{Eye, Space};
 use crate::{Handlers, Key, Object, Ref, Result, Tx, code, reject};
 
 /// A rule that lets in everybody who has logged in.
@@ -78,6 +79,16 @@ impl Views {
         });
     }
 
+    /// An eye may be watched by its account, and by operators. Gateways read it as it is stored, so its view never runs.
+    #[track_caller]
+    pub fn add_space<L>(&mut self, space: &Space<L>) {
+        let kind: &str = space.eye_kind().to_string().leak();
+        assert!(self.of(kind).next().is_none(), "`{kind}` is registered twice: give each space its own name");
+        self.add(|tx, eye: &Ref<Eye>| Ok(eye.key().name() == tx.caller() || tx.is_operator()), |_| ());
+        let view = self.0.last_mut().expect("it was just added");
+        (view.kind, view.shape) = (kind, Shape::unknown::<L>());
+    }
+
     /// The kind and the type of each.
     pub fn shapes(&self) -> impl Iterator<Item = (&'static str, Shape)> {
         self.0.iter().map(|view| (view.kind, view.shape))
@@ -106,6 +117,12 @@ impl Views {
     ) -> Result<Effects> {
         let kind = key.kind();
         if self.of(kind).next().is_none() {
+            if let Some(space) = Eye::space_of(key) {
+                return Err(reject!(
+                    code = code::FORBIDDEN,
+                    "the game has no space `{space}`: it adds one with `.space(...)`"
+                ));
+            }
             return Err(reject!(
                 code = code::FORBIDDEN,
                 "nobody may watch objects of the kind `{kind}`: a game allows it with `.watch(rule, view)`"

@@ -132,6 +132,11 @@ impl Client {
         Watch::start(self, key)
     }
 
+    /// Watches what the account sees of a space. A player may name only its own account.
+    pub fn near(&self, space: &str, account: &str) -> Result<crate::Near, Error> {
+        crate::Near::start(self, space, account)
+    }
+
     /// Watches an object whose values go to the listener.
     pub fn follow(&self, key: &str) -> Result<(), Error> {
         self.wish(key, Interest::Listener(true))

@@ -6,6 +6,7 @@ use std::time::Instant;
 use serde::de::DeserializeOwned;
 use smol_str::SmolStr;
 use tokio::sync::watch;
+use unzoned_protocol::near::Scene;
 
 use crate::session::Session;
 use crate::{Client, Error, Event, Rejection, Reply};
@@ -27,44 +28,85 @@ pub type Sight = Result<Option<Reply>, Rejection>;
 /// # Ok(()) }
 /// ```
 #[derive(Debug)]
-pub struct Watch {
-    client: Client,
-    key: SmolStr,
-    sights: Option<watch::Receiver<Sight>>,
-}
+pub struct Watch(Subscription<Option<Reply>>);
 
 impl Watch {
     pub(crate) fn start(client: &Client, key: &str) -> Result<Watch, Error> {
-        let (sender, sights) = watch::channel(Ok(None));
-        client.wish(key, Interest::Handle(sender))?;
-        Ok(Watch { client: client.clone(), key: key.into(), sights: Some(sights) })
+        Subscription::start(client, key, Handle::Object).map(Watch)
     }
 
     /// Waits for a value that this has not returned yet. It is the latest: any that came meanwhile are
     /// skipped. `None` says that the object does not exist, and the watch goes on.
     pub async fn changed<T: DeserializeOwned>(&mut self) -> Result<Option<T>, Error> {
-        let sights = self.sights.as_mut().expect("only a drop takes it");
-        let is_over = sights.changed().await.is_err();
-        match &*sights.borrow_and_update() {
+        self.0.changed(|value| value.as_ref().map(Reply::decode).transpose()).await
+    }
+}
+
+/// A program's end of a watch, which always has the latest state.
+#[derive(Debug)]
+pub(crate) struct Subscription<S> {
+    client: Client,
+    key: SmolStr,
+    states: Option<watch::Receiver<Result<S, Rejection>>>,
+}
+
+impl<S: Default> Subscription<S> {
+    pub fn start(
+        client: &Client,
+        key: &str,
+        handle: fn(watch::Sender<Result<S, Rejection>>) -> Handle,
+    ) -> Result<Self, Error> {
+        let (sender, states) = watch::channel(Ok(S::default()));
+        client.wish(key, Interest::Handle(handle(sender)))?;
+        Ok(Subscription { client: client.clone(), key: key.into(), states: Some(states) })
+    }
+
+    pub async fn changed<T>(&mut self, read: impl FnOnce(&S) -> Result<T, Error>) -> Result<T, Error> {
+        let states = self.states.as_mut().expect("only a drop takes it");
+        let is_over = states.changed().await.is_err();
+        match &*states.borrow_and_update() {
             Err(why) => Err(Error::WatchEnded(why.clone())),
             Ok(_) if is_over => Err(self.client.ending()),
-            Ok(value) => value.as_ref().map(Reply::decode).transpose(),
+            Ok(state) => read(state),
         }
     }
 }
 
-impl Drop for Watch {
+impl<S> Drop for Subscription<S> {
     fn drop(&mut self) {
-        self.sights = None;
+        self.states = None;
         // A session that has ended watches nothing.
         let _ = self.client.wish(&self.key, Interest::HandleDropped);
+    }
+}
+
+/// The driver's end.
+#[derive(Debug)]
+pub(crate) enum Handle {
+    Object(watch::Sender<Sight>),
+    Near(watch::Sender<Result<Scene, Rejection>>),
+}
+
+impl Handle {
+    fn show(&self, sight: &Sight) {
+        match self {
+            Handle::Object(sender) => drop(sender.send_replace(sight.clone())),
+            Handle::Near(sender) => crate::near::apply(sender, sight),
+        }
+    }
+
+    fn is_closed(&self) -> bool {
+        match self {
+            Handle::Object(sender) => sender.is_closed(),
+            Handle::Near(sender) => sender.is_closed(),
+        }
     }
 }
 
 /// What a program asks about one key.
 #[derive(Debug)]
 pub(crate) enum Interest {
-    Handle(watch::Sender<Sight>),
+    Handle(Handle),
     HandleDropped,
     /// Whether the listener is to be told.
     Listener(bool),
@@ -84,7 +126,7 @@ struct OfKey {
 
 #[derive(Default)]
 struct Party {
-    handles: Vec<watch::Sender<Sight>>,
+    handles: Vec<Handle>,
     listener: bool,
 }
 
@@ -122,7 +164,7 @@ impl Watchers {
         session: &mut Session,
     ) -> Option<Event> {
         let OfKey { served, is_starting, .. } = self.0.get_mut(&key)?;
-        served.handles.iter().for_each(|sender| drop(sender.send_replace(sight.clone())));
+        served.handles.iter().for_each(|handle| handle.show(&sight));
         let listener = served.listener;
         *is_starting = false;
         if sight.is_err() {
@@ -171,7 +213,7 @@ mod tests {
         let mut on_the_way = VecDeque::new();
         for step in 0..20 {
             let (sender, handle) = watch::channel(Ok(None));
-            watchers.handle_interest(KEY.into(), Interest::Handle(sender), &mut session);
+            watchers.handle_interest(KEY.into(), Interest::Handle(Handle::Object(sender)), &mut session);
             handles.push(handle);
             while let Some((_, message)) = on_the_way.pop_front_if(|(at, _)| *at <= step) {
                 session.handle_message(now, message);

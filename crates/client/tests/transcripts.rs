@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use unzoned_client::session::{Action, Session, Ticket};
-use unzoned_client::{Answer, Call, Delivery, Encoding, Error, Reply, Since, Timeouts};
+use unzoned_client::{
+    Answer, Call, Change, Delivery, Encoding, Error, Known, Member, Reply, Scene, Since, Timeouts,
+};
 use unzoned_protocol::{ClientMessage, ServerMessage};
 
 /// A session, with what its driver would keep.
@@ -17,6 +19,7 @@ struct Stage {
     spare: Option<usize>,
     frozen: BTreeSet<usize>,
     unanswered: VecDeque<Ticket>,
+    near: Option<(Scene, Known)>,
     /// By connection, or `game`.
     outputs: BTreeMap<String, VecDeque<(String, Value)>>,
 }
@@ -38,6 +41,7 @@ impl Stage {
             connections: 0,
             present: None,
             spare: None,
+            near: None,
             frozen,
             unanswered,
             outputs,
@@ -57,6 +61,11 @@ impl Stage {
                 self.unanswered.push_back(self.session.submit(call));
             }
             "watch" => self.session.watch(json.as_str().unwrap()),
+            "near" => {
+                self.near = Some(Default::default());
+                let [space, account] = ["space", "account"].map(|it| json[it].as_str().unwrap());
+                self.session.watch(&unzoned_protocol::near::key(space, account))
+            }
             "unwatch" => self.session.unwatch(json.as_str().unwrap()),
             "listen" => {
                 self.session.listen(serde_json::from_value(json.clone()).map_or(Since::Now, Since::Cursors))
@@ -136,6 +145,7 @@ impl Stage {
             Action::Opened => self.see(json!({ "opened": self.session.name() })),
             Action::Answer { answer, .. } => self.answer(self.unanswered[0], answer),
             Action::Withdrawn { ticket, rejection } => self.answer(ticket, Err(rejection)),
+            Action::Changed { sight: Ok(Some(value)), .. } if self.near.is_some() => self.see_near(&value.0),
             Action::Changed { key, sight: Ok(value) } => {
                 self.see(json!({ "key": key, "value": value.map(decode) }))
             }
@@ -156,6 +166,20 @@ impl Stage {
                 }
                 self.see(json!({ "ended": code(&error) }));
             }
+        }
+    }
+
+    fn see_near(&mut self, value: &[u8]) {
+        let (scene, known) = self.near.as_mut().unwrap();
+        scene.apply(value).unwrap();
+        let show =
+            |what: &str, it: Member<Value>| json!({what: it.id, "x": it.at.0, "y": it.at.1, "look": it.look});
+        for change in known.catch_up(scene).unwrap() {
+            self.see(match change {
+                Change::Entered(member) => show("entered", member),
+                Change::Changed(member) => show("changed", member),
+                Change::Left(id) => json!({ "left": id }),
+            });
         }
     }
 

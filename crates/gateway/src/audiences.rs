@@ -123,6 +123,10 @@ impl Audiences {
         self.wake(now, id);
     }
 
+    pub fn is_stalled(&self, who: ConnectionId) -> bool {
+        self.stalled.contains(&who)
+    }
+
     pub fn set_stalled(&mut self, who: ConnectionId, is_stalled: bool) {
         _ = if is_stalled { self.stalled.insert(who) } else { self.stalled.remove(&who) };
     }

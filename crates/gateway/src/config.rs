@@ -4,6 +4,11 @@ use std::time::Duration;
 
 use crate::{MovePolicy, Rate};
 
+/// How long a right to watch that may lapse is good for, from when it was first asked for.
+pub(crate) const LEASE: Duration = Duration::from_secs(5);
+/// The next ask is due no later than this, to be answered before the lease ends.
+pub(crate) const RENEW_AFTER: Duration = Duration::from_secs(4);
+
 /// The defaults suit a data centre. Tests shrink them to reach rare paths sooner.
 #[derive(Clone, Debug)]
 pub struct Config {

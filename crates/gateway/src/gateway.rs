@@ -357,7 +357,7 @@ impl Gateway {
             self.with(now, id, |connection, context| connection.poll(now, context));
         }
         let asker = |id| self.connections.get(&id)?.connection.asker();
-        let watches_at = self.watches.poll(now, asker, &mut self.context);
+        let watches_at = self.watches.poll(now, asker, &mut self.feeds, &mut self.context);
         let listeners_at = self.listeners.poll(now.time, &mut self.feeds, &mut self.context);
         let feeds_at = self.feeds.poll(now, &mut self.context);
         self.push_at = [watches_at, listeners_at, feeds_at].into_iter().flatten().min();

@@ -22,6 +22,7 @@ mod listener;
 mod listeners;
 mod moves;
 mod names;
+mod near;
 mod output;
 mod pace;
 mod paths;

@@ -135,11 +135,7 @@ impl Sources {
 impl Source {
     /// Says whether there is news. `None` if the update cannot be read.
     fn update(&mut self, update: Update) -> Option<bool> {
-        self.stored = match update.content {
-            Content::Shown(stored) => stored.unwrap_or_default(),
-            Content::Edited(delta) => delta.apply(&std::mem::take(&mut self.stored)).ok()?.into(),
-            Content::Failed(_) | Content::Moved(_) => return None,
-        };
+        self.stored = stored_after(update.content, &std::mem::take(&mut self.stored))?;
         if self.key.kind() == Inbox::KIND {
             let inbox = Inbox::decode(&self.stored).and_then(InboxView::new).ok()?;
             (self.view, self.round) = (Some(View::Inbox(inbox)), update.round);
@@ -154,5 +150,14 @@ impl Source {
         }
         (self.view, self.round) = (Some(View::Channel(ChannelView::new(channel).ok()?)), update.round);
         Some(true)
+    }
+}
+
+/// An object's bytes after an update through [`Lens::Stored`]. They are empty if it does not exist.
+pub(crate) fn stored_after(content: Content, before: &Bytes) -> Option<Bytes> {
+    match content {
+        Content::Shown(stored) => Some(stored.unwrap_or_default()),
+        Content::Edited(delta) => delta.apply(before).ok().map(Bytes::from),
+        Content::Failed(_) | Content::Moved(_) => None,
     }
 }

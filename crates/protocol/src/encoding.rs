@@ -70,7 +70,20 @@ impl Encoding {
     }
 
     pub fn decode_server(self, frame: &[u8]) -> Result<ServerMessage, Malformed> {
-        Fields::read(self, frame, MAX_REPLY_DEPTH)?.into_server()
+        // No JSON starts like a MessagePack map.
+        let encoding = if matches!(frame, [0x80..=0x8f, ..]) { Encoding::MessagePack } else { self };
+        Fields::read(encoding, frame, MAX_REPLY_DEPTH)?.into_server()
+    }
+
+    /// How a connection with this encoding is sent the message. What is [near](crate::near) always comes as MessagePack.
+    #[inline]
+    pub fn of(self, message: &ServerMessage) -> Encoding {
+        match message {
+            ServerMessage::Changed { key, .. } if crate::near::space_of(key).is_some() => {
+                Encoding::MessagePack
+            }
+            _ => self,
+        }
     }
 
     /// For JSON, the bytes are UTF-8.
@@ -82,7 +95,7 @@ impl Encoding {
 
     /// As [`Encoding::encode_server`], at the end of `bytes`.
     pub fn append_server(self, message: &ServerMessage, bytes: &mut Vec<u8>) {
-        let frame = Frame::new(self, bytes);
+        let frame = Frame::new(self.of(message), bytes);
         match message {
             ServerMessage::Delivery(delivery) => delivery.frame(frame),
             ServerMessage::Opened { session, next } => {

@@ -8,6 +8,7 @@ mod encoding;
 mod fields;
 mod frame;
 mod message;
+pub mod near;
 mod payload;
 mod skim;
 

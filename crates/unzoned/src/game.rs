@@ -66,6 +66,12 @@ impl Game {
         Game(self.0.watch(rule, view))
     }
 
+    /// Lets each player watch what its own eye sees of the space. See [`space`](crate::space).
+    #[track_caller]
+    pub fn space<L>(self, space: unzoned_api::space::Space<L>) -> Game {
+        Game(self.0.space(space))
+    }
+
     /// Gives a view its type in clients' generated types. A view that is the whole object needs no such call.
     pub fn describe<V: unzoned_api::schemars::JsonSchema>(self) -> Game {
         Game(self.0.describe::<V>())

@@ -68,7 +68,7 @@ pub struct Schedule {
 }
 
 pub fn handlers() -> Handlers {
-    let lists = crate::collections::add_to(crate::unruly::add_to(Handlers::new()))
+    let lists = crate::collections::add_to(crate::unruly::add_to(crate::near::add_to(Handlers::new())))
         .on_new_world(genesis)
         .task(update)
         .task(look)

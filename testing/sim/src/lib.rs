@@ -24,6 +24,7 @@ mod game;
 mod hooks;
 mod lines;
 mod moving;
+mod near;
 mod nemesis;
 mod network;
 mod node;

@@ -64,11 +64,11 @@ pub struct Reach<'a> {
 
 pub struct Player {
     number: usize,
-    account: usize,
+    pub account: usize,
     /// The only node that it connects to, if it is that stubborn.
     pub node: Option<NodeId>,
     pub habits: Option<Habits>,
-    client: Session,
+    pub client: Session,
     session: usize,
     pub line: Option<LineId>,
     /// To the node that it is moving to.
@@ -333,6 +333,11 @@ impl Player {
                 Action::Opened => {
                     self.opened_on = self.line;
                     self.consider_giving_up(reach)
+                }
+                Action::Changed { sight: Ok(Some(value)), .. }
+                    if let Some(gaze) = reach.record.gazes.get_mut(&self.number) =>
+                {
+                    gaze.shown(&value.0)
                 }
                 Action::Changed { key, sight } => {
                     reach.record.watches.shown();

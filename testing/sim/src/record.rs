@@ -23,6 +23,8 @@ use crate::{Setup, unruly};
 pub struct Record {
     pub history: History,
     pub watches: Watches,
+    /// By player.
+    pub gazes: BTreeMap<usize, crate::near::Gaze>,
     pub transcripts: Transcripts,
     /// For each session, the place in the history of each of its tasks.
     sessions: Vec<Vec<usize>>,
@@ -59,6 +61,7 @@ impl Record {
             notes: BTreeMap::new(),
             visits: Visits::default(),
             watches: Watches::default(),
+            gazes: BTreeMap::new(),
             transcripts: Transcripts::new(setup),
             farewells: Farewells::new(setup),
             last_mark: 0,

@@ -51,6 +51,7 @@ impl Watches {
     pub fn heard(&mut self, env: &mut Env, (id, line): (LineId, &Line), message: &ServerMessage) {
         self.offered = None;
         let (key, value) = match message {
+            ServerMessage::Changed { key, .. } if unzoned_protocol::near::space_of(key).is_some() => return,
             ServerMessage::Changed { key, value } => (key, value.as_deref()),
             ServerMessage::WatchEnded { key, code, message } => {
                 let is_due = code == unzoned_api::code::FORBIDDEN && !game::may_be_watched(key);

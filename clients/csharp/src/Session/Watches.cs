@@ -20,10 +20,11 @@ namespace Unzoned
 
         public Watches(Host host, Session session) => (this.host, this.session) = (host, session);
 
-        public IDisposable Add(string key, Action<Value> onValue, Action<RejectionException> onRefused)
+        /// <summary><c>onEach</c> is called under the lock, for every value. The game's thread is told only of the latest.</summary>
+        public IDisposable Add(string key, Action<Value> onValue, Action<RejectionException> onRefused, Action<Value>? onEach)
         {
             if (!byKey.TryGetValue(key, out var watch)) watch = new Watch(key);
-            var watcher = new Watcher(this, watch, onValue, onRefused);
+            var watcher = new Watcher(this, watch, onValue, onRefused) { OnEach = onEach };
             watch.Newcomers.Add(watcher);
             if (byKey.TryAdd(key, watch)) Start(watch);
             else RestartOrStop(watch);
@@ -100,6 +101,7 @@ namespace Unzoned
         {
             /// <summary>How many pongs must have come before anything is new enough for it.</summary>
             public long StartsAfter;
+            public Action<Value>? OnEach;
             readonly Watches all;
             readonly Watch watch;
             readonly Action<Value> onValue;
@@ -121,6 +123,7 @@ namespace Unzoned
                     });
                     return;
                 }
+                OnEach?.Invoke(message.Payload);
                 if (untold == null) all.host.Tell(TellValue);
                 untold = message.Payload;
             }

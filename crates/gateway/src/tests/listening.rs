@@ -2,22 +2,23 @@
 
 use std::collections::BTreeMap;
 
-use unzoned_api::host::{Access, Call, Host, Missing, Origin, Value};
+use unzoned_api::host::{Access, Call, Host, Missing, Origin, Value, ViewId};
 use unzoned_api::{Handlers, Key, Result, Tx};
 use unzoned_cell::CellId;
-use unzoned_cell::feed::{Content, Order, Push, Round, SubscriptionId, Update};
+use unzoned_cell::feed::{Content, Order, Push, Round, SubscriptionId, Update, Verdict};
 use unzoned_cell::request::{Outcome, Request, Response, SESSION_KIND, Work};
 use unzoned_protocol::{ClientMessage, Cursors, Delivery, ServerMessage};
 
 use super::{at_ms, gateway};
 use crate::{Config, ConnectionId, Gateway, Held, Output, ToClient};
 
-const ANN: ConnectionId = ConnectionId(1);
+pub(super) const ANN: ConnectionId = ConnectionId(1);
 
-struct Scene {
-    gateway: Gateway,
-    now_ms: u64,
+pub(super) struct Scene {
+    pub(super) gateway: Gateway,
+    pub(super) now_ms: u64,
     objects: Objects,
+    sight: unzoned_protocol::near::Scene,
     /// For each cell: the feed's name, its pushes so far, and the last round.
     feeds: BTreeMap<CellId, (u64, u64, Round)>,
     subscriptions: BTreeMap<SubscriptionId, (CellId, Key, Round)>,
@@ -38,15 +39,15 @@ impl Host for Objects {
 
 impl Scene {
     /// Bob is in the channel `a`, and has had one message there.
-    fn new() -> Scene {
-        let (objects, feeds, subscriptions) = Default::default();
+    pub(super) fn new() -> Scene {
+        let (objects, sight, feeds, subscriptions) = Default::default();
         let mut scene =
-            Scene { gateway: gateway(Config::default()), now_ms: 1000, objects, feeds, subscriptions };
+            Scene { gateway: gateway(Config::default()), now_ms: 1000, objects, sight, feeds, subscriptions };
         scene.commit(|tx| tx.join("a", "bob").and(tx.send("a", "secret")));
         scene
     }
 
-    fn commit(&mut self, task: impl FnOnce(&mut Tx) -> Result<()>) {
+    pub(super) fn commit(&mut self, task: impl FnOnce(&mut Tx) -> Result<()>) {
         let call = Call { name: "", args: &[], caller: "", origin: Origin::Operator, now_ms: 0, seed: 0 };
         let ((), effects) = Handlers::new().run_closure(&call, &mut self.objects, task).unwrap();
         for (key, value) in effects.writes {
@@ -58,7 +59,7 @@ impl Scene {
     }
 
     /// Ann logs in, and listens without waiting.
-    fn listen(&mut self, inbox: u64, channels: &[(&str, u64)]) -> String {
+    pub(super) fn listen(&mut self, inbox: u64, channels: &[(&str, u64)]) -> String {
         let channels = channels.iter().map(|&(name, number)| (name.into(), number)).collect();
         let (now, cursors) = (at_ms(self.now_ms), Some(Cursors { inbox, channels }));
         self.gateway.handle_connected(now, ANN);
@@ -67,15 +68,15 @@ impl Scene {
         self.settle()
     }
 
-    /// Tells the gateway of the objects of one kind, as they are now.
-    fn publish(&mut self, kind: &str) -> String {
+    /// Tells the gateway of the objects whose keys start so, as they are now.
+    pub(super) fn publish(&mut self, prefix: &str) -> String {
         for (id, (cell, key, _)) in self.subscriptions.clone() {
-            self.push(cell, Vec::from_iter((key.kind() == kind).then_some(id)));
+            self.push(cell, Vec::from_iter(key.as_str().starts_with(prefix).then_some(id)));
         }
         self.settle()
     }
 
-    fn settle(&mut self) -> String {
+    pub(super) fn settle(&mut self) -> String {
         while let requests @ [_, ..] = &self.gateway.take_requests(at_ms(self.now_ms))[..] {
             requests.iter().cloned().for_each(|(cell, request)| self.serve(cell, request));
         }
@@ -83,6 +84,10 @@ impl Scene {
         self.gateway.poll(at_ms(self.now_ms), &mut output);
         let said = output.clients.into_iter().filter_map(|(_, said)| match said {
             ToClient::Message(ServerMessage::Error { code, .. }) => Some(code.into()),
+            ToClient::Message(ServerMessage::Changed { value, .. }) => {
+                self.sight.apply(&value?).unwrap();
+                Some(format!("{:?}", Vec::from_iter(self.sight.members().values().map(|it| it.at.0))))
+            }
             ToClient::Message(ServerMessage::Delivery(delivery)) => Some(match delivery {
                 Delivery::Listening { cursors } => format!("listening {}", cursors.inbox),
                 Delivery::Message { channel, number, .. } => {
@@ -98,6 +103,10 @@ impl Scene {
     }
 
     fn serve(&mut self, cell: CellId, Request { connection, ticket, work, .. }: Request) {
+        if let Work::Watch { .. } = work {
+            let verdict = Verdict::Allowed { view: ViewId(0), may_lapse: false };
+            return self.respond(cell, connection.number, ticket, Outcome::Verdict(verdict));
+        }
         let Work::Orders(orders) = work else {
             let session = Key::new(SESSION_KIND, "~0.1");
             return self.respond(

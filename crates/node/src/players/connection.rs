@@ -179,7 +179,7 @@ impl Connection {
         }
         self.close_code = close_code_after(message);
         self.unsent.reserve(FIRST_BUFFER_BYTES.saturating_sub(self.unsent.len()));
-        frames::write(&mut self.unsent, kind_of(self.encoding), |bytes| {
+        frames::write(&mut self.unsent, kind_of(self.encoding.of(message)), |bytes| {
             self.encoding.append_server(message, bytes)
         });
         self.limit_backlog()

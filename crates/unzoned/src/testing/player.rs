@@ -6,6 +6,7 @@ use std::fmt::{self, Display};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use unzoned_api::host::{Origin, Permit, Rejection};
+use unzoned_api::space::{Member, Space};
 use unzoned_api::{Leaving, Object, Ref, Task};
 
 use super::sessions::Session;
@@ -82,6 +83,15 @@ impl Player {
         }
         let shown = stage.look(Order { origin: Origin::View(view), caller: "", ..rules })?;
         Ok(Some(decode(&name, &shown)))
+    }
+
+    /// What a watch of the space would show this player now, by id. It is `forbidden` if the game has not registered the space.
+    #[track_caller]
+    pub fn near<L: DeserializeOwned>(&self, space: Space<L>) -> Result<Vec<Member<L>>, Rejection> {
+        let (mut stage, key) = (self.connected(), space.eye_key(self.account()));
+        let origin = Origin::Watcher { operator: self.session.operator };
+        stage.look(Order { origin, ..self.session.task("near", key.as_str().as_bytes()) })?;
+        stage.improvise(|tx| space.in_sight(tx, self.account()))
     }
 
     /// Listens to all that is sent to this player's account from now on. See [`World::listen`].

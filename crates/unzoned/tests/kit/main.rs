@@ -6,5 +6,6 @@ mod messages;
 mod objects;
 mod players;
 mod rehearsal;
+mod spaces;
 mod stuck;
 mod watching;

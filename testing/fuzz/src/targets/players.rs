@@ -67,6 +67,9 @@ pub fn frames(input: &[u8]) -> bool {
 fn check_spelling(message: &ServerMessage) {
     let (binary, text) = (Encoding::MessagePack, Encoding::Json);
     assert_eq!(binary.decode_server(&binary.encode_server(message)).as_ref(), Ok(message));
+    if text.of(message) == binary {
+        return;
+    }
     let json = String::from_utf8(text.encode_server(message)).expect("a text frame must be UTF-8");
     text.decode_server(json.as_bytes()).expect("a client can read what a node says");
 }

@@ -19,6 +19,7 @@ mod late_founding;
 mod lone_voter;
 mod lost_disks;
 mod moves;
+mod near;
 mod observing;
 mod old_maps;
 mod one_death;

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::Value;
 use unzoned_api::shape::KIND_KEYWORD;
+use unzoned_protocol::near::space_of;
 
 use self::classes::{Classes, Member, write_members};
 use self::forms::{Field, form};
@@ -62,8 +63,10 @@ pub(super) fn generate(schemas: &Schemas, namespace: &str) -> String {
     let mut scope = Scope::without(["GameTasks"]);
     let tasks = schemas.tasks.iter().map(|it| task(it, &scope.upper(it.name), &sent, &received));
     let mut scope = Scope::without(["GameWatches"]);
-    let watches = (schemas.views.iter())
-        .map(|(kind, views)| watch(kind, &scope.upper(kind), &kinds[*kind], one_of(views, &received)));
+    let watches = (schemas.views.iter()).map(|(kind, views)| match space_of(kind) {
+        Some(space) => near(space, &scope.upper(&format!("near_{space}")), one_of(views, &received)),
+        None => watch(kind, &scope.upper(kind), &kinds[*kind], one_of(views, &received)),
+    });
     let markers = kinds.values().map(|kind| format!("public abstract class {kind} {{ }}\n"));
     let parts = [
         game_client(&one_of(&schemas.messages, &received)),
@@ -83,7 +86,8 @@ pub(super) fn generate(schemas: &Schemas, namespace: &str) -> String {
 
 /// All that can be watched or referred to.
 fn kinds(schemas: &Schemas) -> BTreeSet<&str> {
-    let mut kinds = BTreeSet::from_iter(schemas.views.keys().copied());
+    let mut kinds =
+        BTreeSet::from_iter(schemas.views.keys().copied().filter(|kind| space_of(kind).is_none()));
     let of_tasks =
         schemas.tasks.iter().flat_map(|it| it.arguments.iter().map(|it| &it.schema).chain([&it.reply]));
     let mut left = Vec::from_iter(of_tasks.chain(&schemas.messages).chain(schemas.views.values().flatten()));
@@ -173,5 +177,16 @@ fn watch(kind: &str, method: &str, marker: &str, view: Type) -> String {
         literal(kind),
         view.read(),
         view = view.name(),
+    )
+}
+
+fn near(space: &str, method: &str, look: Type) -> String {
+    let handler = format!("global::System.Action<U::Member<{}>>?", look.name());
+    format!(
+        "public U::Near<{look}> {method}(string account, {handler} onEnter = null, {handler} onChange = null, {handler} onLeave = null, global::System.Action<U::RejectionException>? onRefused = null) =>
+    client.Near<{look}>({}, account, r => {}, onEnter, onChange, onLeave, onRefused);\n",
+        literal(space),
+        look.read(),
+        look = look.name(),
     )
 }

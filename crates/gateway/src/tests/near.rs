@@ -1,0 +1,78 @@
+//! A watcher of what is near, whose tiles come at different ages. Each sight is written as its members' x.
+
+use unzoned_api::space::{Eye, Space, Spot};
+use unzoned_protocol::{ClientMessage, near};
+
+use super::at_ms;
+use super::listening::{ANN, Scene};
+
+const ROAD: Space<()> = Space::new("road", 10);
+const WEST: &str = "@tile/road.10.-1.0";
+const EAST: &str = "@tile/road.10.0.0";
+
+/// Ann stands between two tiles, and sees one member in the western.
+fn watching() -> (Scene, Spot) {
+    let (mut scene, mut spot) = (Scene::new(), None);
+    scene.commit(|tx| ROAD.enter(tx, (-1, 0), ()).map(|it| spot = Some(it)));
+    scene.commit(|tx| ROAD.set_eye(tx, "ann", Eye::new((0, 0), 5)));
+    scene.listen(0, &[]);
+    scene.gateway.handle_message(
+        at_ms(scene.now_ms),
+        ANN,
+        ClientMessage::Watch { key: near::key("road", "ann") },
+    );
+    assert_eq!(scene.settle(), "[-1]");
+    (scene, spot.unwrap())
+}
+
+fn after_a_tick(scene: &mut Scene, prefix: &str) -> String {
+    scene.now_ms += 50;
+    scene.publish(prefix)
+}
+
+#[test]
+fn a_member_that_crosses_is_seen_once_all_the_while_whichever_tile_comes_first() {
+    for (order, sights) in [([WEST, EAST], ["", "[1]"]), ([EAST, WEST], ["[1]", ""])] {
+        let (mut scene, mut spot) = watching();
+        scene.commit(|tx| ROAD.move_to(tx, &mut spot, (1, 0)));
+        assert_eq!(order.map(|tile| after_a_tick(&mut scene, tile)), sights);
+    }
+}
+
+#[test]
+fn a_member_that_has_crossed_and_left_does_not_come_back_from_an_old_tile() {
+    let (mut scene, mut spot) = watching();
+    scene.commit(|tx| ROAD.move_to(tx, &mut spot, (1, 0)));
+    assert_eq!(after_a_tick(&mut scene, EAST), "[1]");
+    scene.commit(|tx| ROAD.leave(tx, &spot));
+    assert_eq!(after_a_tick(&mut scene, EAST), "[]");
+}
+
+#[test]
+fn a_member_that_goes_where_nobody_looks_leaves_at_once() {
+    for x in [-11, 1000] {
+        let (mut scene, mut spot) = watching();
+        scene.commit(|tx| ROAD.move_to(tx, &mut spot, (x, 0)));
+        assert_eq!(after_a_tick(&mut scene, WEST), "[]");
+    }
+}
+
+#[test]
+fn a_watcher_that_does_not_read_gets_the_latest_sight_and_no_backlog() {
+    let (mut scene, mut spot) = watching();
+    scene.gateway.set_stalled(at_ms(scene.now_ms), ANN, true);
+    for x in 0..5 {
+        scene.commit(|tx| ROAD.move_to(tx, &mut spot, (x, 0)));
+        assert_eq!(after_a_tick(&mut scene, "@tile"), "");
+    }
+    scene.gateway.set_stalled(at_ms(scene.now_ms), ANN, false);
+    assert_eq!(scene.settle(), "[4]");
+}
+
+#[test]
+fn an_eye_that_has_not_been_confirmed_for_five_seconds_is_shown_nothing_until_it_is() {
+    let (mut scene, mut spot) = watching();
+    scene.commit(|tx| ROAD.close_eye(tx, "ann").and(ROAD.move_to(tx, &mut spot, (-2, 0))));
+    scene.now_ms += 5000;
+    assert_eq!(scene.publish(WEST), "[]");
+}
