@@ -8,6 +8,7 @@ cd "$(dirname "$0")/.."
 
 client=clients/typescript
 page=games/tidefall/web
+meadow=games/meadow/web
 bench=bench/peers/typescript
 
 have() { command -v "$1" >/dev/null; }
@@ -18,7 +19,7 @@ install() {
     fi
 }
 
-for package in $client $page $bench; do
+for package in $client $page $meadow $bench; do
     install $package
     (cd $package && npm run --silent build)
 done
@@ -50,6 +51,8 @@ export CHROMIUM UNZONED_BINARIES
 "$UNZONED_BINARIES/tidefall" types --out $client/test/tidefall.ts
 (cd $client && npm test)
 (cd $page && npm test)
+"$UNZONED_BINARIES/meadow" types --out $meadow/src/game.ts --check
+(cd $meadow && npm test)
 (cd $bench && npm test)
 install console
 (cd console && npm test)
