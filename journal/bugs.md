@@ -35,7 +35,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | Lost data and wrong answers | [second-world](bugs/second-world.md), [late-resume](bugs/late-resume.md), [one-replica-for-good](bugs/one-replica-for-good.md), [known-loss-served](bugs/known-loss-served.md), [release-builds-wrap](bugs/release-builds-wrap.md), [others-history-compacted](bugs/others-history-compacted.md), [status-call-fails](bugs/status-call-fails.md) |
 | Secrets | [comment-signs-tokens](bugs/comment-signs-tokens.md), [panics-told-to-players](bugs/panics-told-to-players.md) |
 | Runaways | [runaways-leak](bugs/runaways-leak.md), [three-accounts-bar-a-task](bugs/three-accounts-bar-a-task.md), [three-objects-bar-views](bugs/three-objects-bar-views.md) |
-| Stalls and refusals | [kept-replica-blocks-a-seat](bugs/kept-replica-blocks-a-seat.md), [unread-log](bugs/unread-log.md), [idle-behind-a-proxy](bugs/idle-behind-a-proxy.md), [stopped-nodes-bar-an-upgrade](bugs/stopped-nodes-bar-an-upgrade.md), [new-project-does-not-compile](bugs/new-project-does-not-compile.md). [heard-too-much](bugs/heard-too-much.md) went with its cause |
+| Stalls and refusals | [watch-starved-by-others](bugs/watch-starved-by-others.md), [timers-starved-by-missed-runs](bugs/timers-starved-by-missed-runs.md), [kept-replica-blocks-a-seat](bugs/kept-replica-blocks-a-seat.md), [unread-log](bugs/unread-log.md), [idle-behind-a-proxy](bugs/idle-behind-a-proxy.md), [stopped-nodes-bar-an-upgrade](bugs/stopped-nodes-bar-an-upgrade.md), [new-project-does-not-compile](bugs/new-project-does-not-compile.md). [heard-too-much](bugs/heard-too-much.md) went with its cause |
 | Clients and tools | [token-never-comes](bugs/token-never-comes.md), [silent-address-hides-the-next](bugs/silent-address-hides-the-next.md), [options-at-their-extremes](bugs/options-at-their-extremes.md), [client-in-a-proxy](bugs/client-in-a-proxy.md), [call-guesses-types](bugs/call-guesses-types.md), [demo-keeps-a-stale-error](bugs/demo-keeps-a-stale-error.md) |
 
 ## One page for each bug
