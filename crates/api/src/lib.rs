@@ -50,6 +50,7 @@ mod random;
 mod reference;
 mod schema;
 pub mod shape;
+pub mod space;
 mod storable;
 mod tables;
 mod task;
@@ -85,6 +86,7 @@ pub mod prelude {
     pub use unzoned_macros::{Codec, task};
 
     pub use crate::collections::{Map, Page, Queue, SortedMap};
+    pub use crate::space::{Eye, Looks, Space, Spot};
     pub use crate::{Bytes, Leaving, Object, Ref, Result, Task as _, TimerHandle, Tx, reject, watch};
 }
 
