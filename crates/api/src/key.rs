@@ -9,7 +9,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smol_str::format_smolstr;
 
-use crate::tables::salt_for;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::tables;
 
 /// How many slots a world has. Each slot belongs to one cell, the home of its keys.
 pub const SLOTS: u32 = 1 << 14;
@@ -22,12 +24,12 @@ pub struct Slot(pub u32);
 ///
 /// Kinds that start with `$` belong to the runtime. Names that start with `~` were minted by it, and
 /// spell out their slot, so that an object is homed where it was made.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone)]
 pub struct Key(Text);
 
 /// Keys are copied and compared dozens of times for each task, so one is four whole words, with no tag of a byte among
-/// them. Anybody can work out the hash. Its low bits are the slot. A text has only one form.
-#[derive(Clone, PartialEq, Eq)]
+/// them. A text has only one form. For the hash, see [`hash_of`].
+#[derive(Clone)]
 enum Text {
     /// UTF-8, then zeros, and last its length.
     Short {
@@ -35,13 +37,16 @@ enum Text {
         bytes: [u8; INLINE_BYTES + 1],
     },
     Long {
-        hash: u64,
+        hash: NonZeroU64,
         text: Arc<str>,
     },
 }
 
 /// The longest text that needs no allocation.
 const INLINE_BYTES: usize = 23;
+const ALWAYS_SET: NonZeroU64 = NonZeroU64::new(SLOTS as u64).unwrap();
+/// The key was made after the process had settled its secret.
+const IS_SALTED: u64 = 2 * SLOTS as u64;
 const _: () = assert!(size_of::<Key>() == 32);
 
 impl Key {
@@ -61,9 +66,7 @@ impl Key {
             }
             bytes[INLINE_BYTES] = length as u8;
             let whole = if PARTS == 1 { parts[0].as_bytes() } else { &bytes[..length] };
-            if let Some(hash) = NonZeroU64::new(hash_of(whole)) {
-                return Key(Text::Short { hash, bytes });
-            }
+            return Key(Text::Short { hash: hash_of(whole), bytes });
         }
         Key::long(&parts)
     }
@@ -116,20 +119,19 @@ impl Key {
         self.as_str().starts_with('$')
     }
 
-    /// The same on every node, so players can make it collide.
+    /// It differs from process to process, and seldom even between equal keys. So it can only serve for a guess.
     #[doc(hidden)]
     #[inline]
-    pub fn public_hash(&self) -> u64 {
+    pub fn quick_hash(&self) -> u64 {
         match self.0 {
-            Text::Short { hash, .. } => hash.get(),
-            Text::Long { hash, .. } => hash,
+            Text::Short { hash, .. } | Text::Long { hash, .. } => hash.get(),
         }
     }
 
     /// The slot that decides this key's home. Stored worlds depend on it, so it never changes.
     #[inline]
     pub fn slot(&self) -> Slot {
-        Slot(self.public_hash() as u32 % SLOTS)
+        Slot(self.quick_hash() as u32 % SLOTS)
     }
 }
 
@@ -138,9 +140,21 @@ fn split(whole: &str) -> (&str, &str) {
     whole.bytes().position(|byte| byte == b'/').map_or((whole, ""), |at| (&whole[..at], &whole[at + 1..]))
 }
 
+/// The slot, then a bit that is always set, then [`IS_SALTED`], and then the hash for the runtime's tables.
 #[inline]
-fn hash_of(whole: &[u8]) -> u64 {
-    let hash = xxhash_rust::xxh3::xxh3_64(whole);
+fn hash_of(whole: &[u8]) -> NonZeroU64 {
+    let public = public_hash_of(whole);
+    let (hash, is_salted) = match tables::salt_if_settled() {
+        Some(salt) => (salt.map_or(public, |salt| xxh3_64_with_seed(whole, salt)), IS_SALTED),
+        None => (public, 0),
+    };
+    ALWAYS_SET | (hash & !(2 * IS_SALTED - 1) | is_salted | public & (ALWAYS_SET.get() - 1))
+}
+
+/// Anybody can work it out. The low bits are the slot.
+#[inline]
+fn public_hash_of(whole: &[u8]) -> u64 {
+    let hash = xxh3_64(whole);
     let spelled = || {
         let name = whole[whole.iter().position(|&byte| byte == b'/')?..].strip_prefix(b"/~")?;
         let digits = &name[..name.iter().position(|&byte| byte == b'.')?];
@@ -154,6 +168,19 @@ impl From<&str> for Key {
         Key::joined([whole])
     }
 }
+
+impl PartialEq for Key {
+    #[inline]
+    fn eq(&self, other: &Key) -> bool {
+        match (&self.0, &other.0) {
+            (Text::Short { bytes, .. }, Text::Short { bytes: other, .. }) => bytes == other,
+            (Text::Long { text, .. }, Text::Long { text: other, .. }) => text == other,
+            _ => false,
+        }
+    }
+}
+
+impl Eq for Key {}
 
 impl Ord for Key {
     fn cmp(&self, other: &Key) -> Ordering {
@@ -170,11 +197,18 @@ impl PartialOrd for Key {
 impl Hash for Key {
     #[inline]
     fn hash<H: Hasher>(&self, state: &mut H) {
-        state.write_u64(match salt_for::<H>() {
-            Some(salt) => xxhash_rust::xxh3::xxh3_64_with_seed(self.as_str().as_bytes(), salt),
-            None => self.public_hash(),
+        state.write_u64(match self.quick_hash() {
+            _ if !tables::is_salted::<H>() => public_hash_of(self.as_str().as_bytes()),
+            hash if hash & IS_SALTED != 0 => hash,
+            _ => hash_again(self.as_str()),
         });
     }
+}
+
+#[cold]
+fn hash_again(whole: &str) -> u64 {
+    tables::settle_salt();
+    hash_of(whole.as_bytes()).get()
 }
 
 impl Serialize for Key {

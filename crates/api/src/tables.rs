@@ -24,10 +24,19 @@ pub fn salt_tables(secret: u64) -> bool {
     SALT.set(Some(secret)).is_ok()
 }
 
-/// The secret, if `H` is to be told it. `Hash` allows hashers that are not `'static`, so `TypeId` cannot be used.
+/// Whether `H` is to be told the secret. `Hash` allows hashers that are not `'static`, so `TypeId` cannot be used.
 #[inline]
-pub(crate) fn salt_for<H: Hasher>() -> Option<u64> {
-    if type_name::<H>() == type_name::<SaltedHasher>() { *SALT.get_or_init(|| None) } else { None }
+pub(crate) fn is_salted<H: Hasher>() -> bool {
+    type_name::<H>() == type_name::<SaltedHasher>()
+}
+
+#[inline]
+pub(crate) fn salt_if_settled() -> Option<Option<u64>> {
+    SALT.get().copied()
+}
+
+pub(crate) fn settle_salt() {
+    SALT.get_or_init(|| None);
 }
 
 /// Hashes a [`Key`](crate::Key) with this process's secret, and all else as `FxHasher` does.

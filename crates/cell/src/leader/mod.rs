@@ -323,11 +323,11 @@ impl Leader {
         self.placement.balance.meter.awake.add(time.as_secs_f32());
     }
 
-    /// The share of its time that the thread is in use.
     pub fn timers_late_ms(&self) -> u64 {
         self.jobs.timers_late_ms()
     }
 
+    /// The share of its time that the thread is in use.
     pub fn strain(&self) -> f32 {
         self.placement.balance.meter.strain()
     }

@@ -1,7 +1,7 @@
 //! A large map by key, in which a lookup seldom waits for memory.
 //!
-//! A task asks for each of its keys a dozen times. So the positions of recent keys are remembered, by the hash that a key
-//! carries. That hash has no secret, but a position is only a guess: whoever makes keys collide gets ordinary lookups.
+//! A task asks for each of its keys a dozen times. So the positions of recent keys are remembered, in a table
+//! that stays in the processor's cache. A position is only a guess, and is checked.
 
 use std::cell::Cell;
 use std::hash::BuildHasher;
@@ -88,7 +88,7 @@ impl<V> Table<V> {
 
     #[inline]
     fn recent(&self, key: &Key) -> (&Cell<Recent>, u32) {
-        let hash = key.public_hash();
+        let hash = key.quick_hash();
         (&self.recent[(hash >> 16) as usize % RECENT], (hash >> 32) as u32)
     }
 }
