@@ -34,7 +34,7 @@ def line(report):
     ]
     if report.get("settled_within_ms") is not None:
         parts.append(f"settled within {report['settled_within_ms']:.0f} ms")
-    return "; ".join(parts) + start(report) + storm(report) + (recovery(report) if report.get("recovery") else "")
+    return "; ".join(parts) + start(report) + storm(report) + surge(report) + (recovery(report) if report.get("recovery") else "")
 
 
 def start(report):
@@ -47,6 +47,19 @@ def storm(report):
     parts = [f"{name} {it['committed'] / report['seconds']:.0f}/s {figure(it['p50_ms'], 1)}/{figure(it['p99_ms'], 1)} busy {it['refused']}"
              for name in ("storm", "participants", "bystanders") if (it := report.get(name))]
     return "\n  p50/99: " + "; ".join(parts) if parts else ""
+
+
+def surge(report):
+    if report["scenario"] != "surge":
+        return ""
+    began = round(report["windows"][0]["from_s"])
+    ended = began + round(report["seconds"] * 2 / 3)
+    during, after = report["timeline"][began:ended], [it for it in report["timeline"][ended:] if it["offered"]]
+    back = max((nth + 1 for nth, it in enumerate(after) if it["over_tick"] * 100 > it["offered"]), default=0)
+    per_s = lambda name: sum(it[name] for it in during) / max(len(during), 1)
+    return (f"\n  surge: {per_s('commits_answered'):.0f}/s of {per_s('offered'):.0f}, {per_s('given_up'):.0f}/s given up; "
+            + (f"BACK after {back} s" if back < len(after) else "NOT BACK") + "; percent over the tick: "
+            + " ".join(f"{100 * it['over_tick'] / it['offered']:.0f}" for it in after))
 
 
 def recovery(report):

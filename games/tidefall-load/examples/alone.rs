@@ -74,7 +74,8 @@ fn measure(args: &Args) -> Result<()> {
         closed_lots: Default::default(),
     });
     let threads = args.threads.unwrap_or(script.threads(1.0));
-    let job = Job { script, urls, share: Share::ALL, threads, patience_us: 10 * SECOND_US };
+    let job =
+        Job { script, urls, share: Share::ALL, threads, patience_us: 10 * SECOND_US, give_up_after: None };
     let players = workers::connect(&job, None)?;
     let played = players.play(Clock::starting_at(unix_us() + SECOND_US / 5), &mut |_| {})?;
 

@@ -180,6 +180,9 @@ pub struct Run {
     /// How long to wait for answers after the end
     #[arg(long, value_name = "S", value_parser = seconds_as_us, default_value = "120")]
     pub patience: u64,
+    /// Give up a task that has waited this long, or a quarter of it for a move, a blow or a look. A move replaces an unsent one
+    #[arg(long, value_name = "S", value_parser = seconds_as_us)]
+    pub give_up_after: Option<u64>,
     /// Threads for the players [default: one for each 12,000 tasks a second, up to half of the cores, or all but one with --summary]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=256))]
     pub threads: Option<u32>,

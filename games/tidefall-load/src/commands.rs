@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
@@ -110,8 +111,14 @@ fn run(options: Run) -> Result<bool> {
     let headroom = if judging.fault.is_some() || options.summary.is_some() { 2.0 } else { 1.0 };
     let needed = script.threads(headroom / f64::from(share.of));
     let threads = options.threads.unwrap_or(needed.min(most_threads as u32));
-    let job =
-        Job { script, urls: cluster.addresses.play.clone(), share, threads, patience_us: options.patience };
+    let job = Job {
+        script,
+        urls: cluster.addresses.play.clone(),
+        share,
+        threads,
+        patience_us: options.patience,
+        give_up_after: options.give_up_after.map(Duration::from_micros),
+    };
     let crowd = workers::connect(&job, options.processes)?;
     let login = Span::since(began_unix_us);
     let took_s = login.ended_unix_us.saturating_sub(began_unix_us) as f64 / 1e6;

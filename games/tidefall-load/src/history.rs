@@ -43,6 +43,8 @@ pub enum Fate {
     Unknown,
     /// The run ended while it was still queued behind its player's earlier tasks.
     Unsent,
+    /// Its client let it expire, or replaced it, and says that it never ran.
+    GivenUp,
 }
 
 impl Record {

@@ -58,6 +58,15 @@ impl Task {
         rmp_serde::to_vec_named(&args).expect("a task is plain data")
     }
 
+    /// Whether it is soon worthless. A player waits longer for what spends or trades.
+    pub fn is_fleeting(&self) -> bool {
+        use Task::*;
+        matches!(
+            self,
+            Sail { .. } | Strike { .. } | Broadside { .. } | Gather {} | HitBoss { .. } | Inspect { .. }
+        )
+    }
+
     /// Whether the task wrote `object`, one of the `touched` objects that its reply lists.
     pub fn wrote(&self, me: u32, object: Object, touched: usize) -> bool {
         match self {

@@ -31,8 +31,33 @@ fn main() -> ExitCode {
         tokio::runtime::Runtime::new()?.block_on(keep_machines_in_step());
         Ok(())
     });
+    let giving_up = Trial::test("tasks_that_are_given_up_while_a_node_is_frozen_leave_no_mark", || {
+        tokio::runtime::Runtime::new()?.block_on(give_tasks_up());
+        Ok(())
+    });
     let fleet = fleet.with_ignored_flag(!cfg!(target_os = "linux"));
-    libtest_mimic::run(&Arguments::from_args(), vec![backup, fleet, shares, trial]).exit_code()
+    libtest_mimic::run(&Arguments::from_args(), vec![backup, fleet, giving_up, shares, trial]).exit_code()
+}
+
+async fn give_tasks_up() {
+    let cluster = Cluster::new(std::env::current_exe().unwrap().to_str().unwrap());
+    let path = |name| cluster.dir().join(name).to_str().unwrap().to_owned();
+    cluster.up(&["--nodes", "3"]).await;
+    let words = "run --scenario peak --players 60 --seed 1 --warm-up 0 --seconds 8 --give-up-after 0.1";
+    let run = Program::new([env!("CARGO_BIN_EXE_tidefall-load")].into_iter().chain(words.split(' ')));
+    let mut run =
+        run.args(&["--cluster", &path(""), "--report", &path("report.json")]).start(&cluster.log("load"));
+    let printed = || std::fs::read_to_string(cluster.log("load")).unwrap();
+    until("the players to connect", async || printed().contains("connecting")).await;
+    let frozen = cluster.node(1).pid;
+    cluster.signal(frozen, "STOP").await;
+    assert!(within("the run", run.wait()).await.unwrap().success(), "{}", printed());
+    cluster.kill(1).await;
+
+    let report: Value = serde_json::from_slice(&std::fs::read(path("report.json")).unwrap()).unwrap();
+    assert_eq!([&report["check"], &report["audit"]], ["passed"; 2]);
+    assert_eq!([&report["unanswered"], &report["replies_not_compared"]], [0; 2]);
+    assert!(report["given_up"].as_u64() > Some(0) && report["committed"].as_u64() > Some(0), "{report}");
 }
 
 async fn kill_a_node_and_run_again() {

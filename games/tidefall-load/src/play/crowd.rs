@@ -64,7 +64,8 @@ impl Crowd {
         let (connected, all_connected) = blocking::channel();
         let (mut shards, mut hands) = (Vec::new(), Vec::new());
         for share in job.share.split(job.threads) {
-            let ledger = Ledger::new(share.players(job.script.size()).len(), 2 * tasks / share.of as usize);
+            let players = share.players(job.script.size()).len();
+            let ledger = Ledger::new(players, 2 * tasks / share.of as usize, job.give_up_after);
             let ledger = SharedLedger(Arc::new(Mutex::new(ledger)));
             let (hand, slices) = mpsc::channel(SLICES_AHEAD);
             let (start, started) = oneshot::channel();

@@ -1,6 +1,7 @@
 //! One thread's books: the tasks that its players are waiting for, and the history of all the others.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use unzoned_client::{Call, Client, Error, Event};
 
@@ -9,6 +10,7 @@ use crate::history::{Fate, History, NEVER, Record};
 use crate::object::Object;
 use crate::reply::Reply;
 use crate::report::is_slow;
+use crate::task::Task;
 use crate::traffic::Arrival;
 
 /// Five minutes of a busy thread's tasks. Room that is not used takes no memory.
@@ -19,6 +21,7 @@ pub struct Ledger {
     /// Known once the run has a start.
     pub clock: Option<Clock>,
     pub pulse: Pulse,
+    give_up_after: Option<Duration>,
     sessions: Vec<Session>,
     played: Played,
 }
@@ -27,17 +30,20 @@ pub struct Ledger {
 struct Session {
     itinerary: Itinerary,
     submitted: u64,
+    /// The client's number for its last answered task. It leaves out those that it gave up unsent.
+    answered: u64,
     /// The keys that it watches, each with its place among the pushes. Whoever watches also chats.
     watches: Vec<(String, usize)>,
-    /// In order of `seq`, which is the order in which answers come.
+    /// In order of `seq`.
     waiting: VecDeque<Record>,
 }
 
 impl Ledger {
     /// To copy a long history as it grows would stop a thread's players for longer than a tick.
-    pub fn new(sessions: usize, tasks: usize) -> Ledger {
+    pub fn new(sessions: usize, tasks: usize, give_up_after: Option<Duration>) -> Ledger {
         let played = Played { history: History::with_room(tasks.min(MOST_ROOM)), ..Played::default() };
-        Ledger { sessions: (0..sessions).map(|_| Session::default()).collect(), played, ..Ledger::default() }
+        let sessions = (0..sessions).map(|_| Session::default()).collect();
+        Ledger { sessions, played, give_up_after, ..Ledger::default() }
     }
 
     pub fn logged_in(&mut self, place: usize, player: u32, name: &str, node: usize) {
@@ -64,7 +70,11 @@ impl Ledger {
         let Arrival { due_us, player, task, storm } = arrival;
         let session = &mut self.sessions[place];
         let args = if session.watches.is_empty() { task.args() } else { task.args_with_chat() };
-        let (seq, call) = (session.submitted + 1, Call::raw(task.name(), args));
+        let (seq, mut call) = (session.submitted + 1, Call::raw(task.name(), args));
+        if let Some(time) = self.give_up_after {
+            call.time_to_live = Some(if task.is_fleeting() { time / 4 } else { time });
+            call.slot = matches!(task, Task::Sail { .. }).then(|| call.name.clone());
+        }
         let sent_us = self.clock.expect("the run has started").now_us();
         let fate = Fate::Unknown;
         let record =
@@ -80,16 +90,18 @@ impl Ledger {
 
     /// `nodes` gives the place in the job of each of the session's own addresses.
     pub fn hear(&mut self, place: usize, nodes: &[usize], event: Event) {
-        let waiting = &mut self.sessions[place].waiting;
-        let mut take = |seq| waiting.pop_front_if(|oldest| oldest.seq == seq);
+        let Session { waiting, answered, .. } = &mut self.sessions[place];
+        let mut take = |tag| waiting.remove(waiting.binary_search_by_key(&tag, |record| record.seq).ok()?);
         match event {
-            Event::Answered { tag, answer, received_at, .. } => {
+            Event::Answered { tag, seq, answer, received_at } => {
+                *answered = seq.max(*answered);
                 let (Some(record), Some(clock)) = (take(tag), self.clock) else { return };
                 let fate = match answer {
                     Ok(reply) => {
                         Reply::decode(&reply.0).map_or_else(|e| Fate::Garbled(e.to_string()), Fate::Committed)
                     }
                     Err(rejection) if rejection.code == "unavailable" => Fate::Unavailable,
+                    Err(rejection) if matches!(&*rejection.code, "expired" | "replaced") => Fate::GivenUp,
                     Err(rejection) => Fate::Rejected(rejection.to_string()),
                 };
                 self.finish(Record { answered_us: clock.read_us(received_at), fate, ..record });
@@ -100,8 +112,9 @@ impl Ledger {
                 }
             }
             Event::Busy { seq } => {
-                if let Ok(turned_away) = waiting.binary_search_by_key(&seq, |record| record.seq) {
-                    waiting[turned_away].refused = true;
+                let place = seq.checked_sub(*answered + 1);
+                if let Some(turned_away) = place.and_then(|place| waiting.get_mut(place as usize)) {
+                    turned_away.refused = true;
                 }
             }
             Event::Delivered { delivery, received_at } => {

@@ -14,6 +14,7 @@ use std::fmt;
 use std::ops::{Add, Range};
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -103,6 +104,8 @@ pub struct Job {
     pub threads: u32,
     /// How long to wait for answers after the run's end.
     pub patience_us: u64,
+    /// The tasks' longest time to live, if they have any.
+    pub give_up_after: Option<Duration>,
 }
 
 /// The players, or the lanes of a world, whose numbers leave `index` when divided by `of`.

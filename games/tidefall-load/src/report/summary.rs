@@ -27,6 +27,7 @@ impl Display for Report {
         let mishaps = [
             (all.rejected, "rejected by the game"),
             (all.unavailable, "unavailable"),
+            (all.given_up, "given up"),
             (all.refused, "told busy"),
             (all.late, "late"),
             (all.unanswered, "unanswered"),

@@ -7,7 +7,7 @@ use super::timing::{FOREVER_MS, Figures, LATE_US, Percentiles, is_slow, wait_us}
 use crate::history::{Fate, NEVER, Record};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-#[serde(from = "([u64; 8], Spread)", into = "([u64; 8], Spread)")]
+#[serde(from = "([u64; 9], Spread)", into = "([u64; 9], Spread)")]
 pub struct Tally {
     pub figures: Figures,
     waits: Spread,
@@ -21,6 +21,7 @@ impl Tally {
             Fate::Committed(_) | Fate::Garbled(_) => &mut figures.committed,
             Fate::Rejected(_) => &mut figures.rejected,
             Fate::Unavailable => &mut figures.unavailable,
+            Fate::GivenUp => &mut figures.given_up,
             Fate::Unknown | Fate::Unsent => &mut figures.unanswered,
         } += 1;
         figures.refused += u64::from(record.refused);
@@ -44,30 +45,31 @@ impl Tally {
         Figures { wait: self.waits.finish(), ..self.figures }
     }
 
-    fn counts(&mut self) -> [&mut u64; 8] {
+    fn counts(&mut self) -> [&mut u64; 9] {
         let Figures {
             offered,
             committed,
             rejected,
             unavailable,
+            given_up,
             unanswered,
             refused,
             late,
             over_tick,
             wait: _,
         } = &mut self.figures;
-        [offered, committed, rejected, unavailable, unanswered, refused, late, over_tick]
+        [offered, committed, rejected, unavailable, given_up, unanswered, refused, late, over_tick]
     }
 }
 
-impl From<Tally> for ([u64; 8], Spread) {
+impl From<Tally> for ([u64; 9], Spread) {
     fn from(mut tally: Tally) -> Self {
         (tally.counts().map(|count| *count), tally.waits)
     }
 }
 
-impl From<([u64; 8], Spread)> for Tally {
-    fn from((counts, waits): ([u64; 8], Spread)) -> Tally {
+impl From<([u64; 9], Spread)> for Tally {
+    fn from((counts, waits): ([u64; 9], Spread)) -> Tally {
         let mut tally = Tally { figures: Figures::default(), waits };
         tally.counts().into_iter().zip(counts).for_each(|(count, value)| *count = value);
         tally

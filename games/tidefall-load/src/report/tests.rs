@@ -61,7 +61,8 @@ fn a_kind_of_task_is_judged_alone_once_a_thousand_were_sent() {
 
 #[test]
 fn a_refused_unavailable_or_unanswered_task_is_slower_than_any_limit() {
-    let spoilers: [fn(&mut Record); 3] = [
+    let spoilers: [fn(&mut Record); 4] = [
+        |record| record.fate = Fate::GivenUp,
         |record| record.refused = true,
         |record| record.fate = Fate::Unavailable,
         |record| (record.fate, record.answered_us) = (Fate::Unknown, NEVER),

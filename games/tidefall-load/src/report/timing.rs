@@ -23,7 +23,8 @@ pub const FOREVER_MS: f64 = 3_600_000.0;
 /// `None` is slower than any limit.
 pub(super) fn wait_us(record: &Record) -> Option<u64> {
     let wait_us = record.answered_us.saturating_sub(record.due_us);
-    (!record.refused && record.fate != Fate::Unavailable && wait_us <= LATE_US).then_some(wait_us)
+    let is_served = !record.refused && !matches!(record.fate, Fate::Unavailable | Fate::GivenUp);
+    (is_served && wait_us <= LATE_US).then_some(wait_us)
 }
 
 pub fn is_slow(record: &Record) -> bool {
@@ -39,6 +40,8 @@ pub struct Figures {
     pub rejected: u64,
     /// Rejected by the cluster.
     pub unavailable: u64,
+    /// By their clients. They count as slower than any limit.
+    pub given_up: u64,
     pub unanswered: u64,
     /// Turned away with `busy` at least once, whatever came of it later.
     pub refused: u64,

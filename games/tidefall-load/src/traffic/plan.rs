@@ -39,11 +39,13 @@ pub enum Scenario {
     Bursts,
     /// The five above at once
     Untidy,
+    /// Peak, with --storm-rate more of it for the first two thirds of the timed part
+    Surge,
 }
 
 impl Scenario {
     pub fn has_storm(self) -> bool {
-        self.has_steady_storm() || !self.untidy_storms().is_empty()
+        self.has_steady_storm() || self == Scenario::Surge || !self.untidy_storms().is_empty()
     }
 
     pub(super) fn has_steady_storm(self) -> bool {

@@ -298,6 +298,9 @@ fn streams(plan: &Plan, raiders: usize, rng: &mut impl Rng) -> Vec<Stream> {
         let next_us = rng.random_range(LULL_US);
         streams.push(Stream { next_us, burst_ends_us: Some(next_us + rng.random_range(BURST_US)), ..extra });
     }
+    if plan.scenario == Scenario::Surge {
+        streams.push(stream(Source::Everyday, f64::from(plan.storm_per_s), warm..(warm + 2.0 * end) / 3.0));
+    }
     let untidy = plan.scenario.untidy_storms();
     let untidy_per_s = f64::from(plan.storm_per_s) / untidy.len() as f64;
     streams.extend(untidy.iter().map(|&storm| stream(Source::Untidy(storm), untidy_per_s, warm..end)));

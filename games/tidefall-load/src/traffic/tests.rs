@@ -139,6 +139,14 @@ fn bursts_keep_the_mean_rate_and_treble_it_at_times() {
 }
 
 #[test]
+fn a_surge_adds_to_the_first_two_thirds_of_the_timed_part() {
+    let (size, timed_us) = (Size { players: 1_000, accounts: 1_000 }, 10 * SECOND_US..40 * SECOND_US);
+    let arrivals = draw(Plan { size, timed_us, storm_per_s: 10_000, ..plan(Scenario::Surge, 0) });
+    let stretches = arrivals.chunk_by(|a, b| a.due_us / (10 * SECOND_US) == b.due_us / (10 * SECOND_US));
+    assert_eq!(Vec::from_iter(stretches.map(|tasks| (tasks.len() + 5_000) / 10_000)), [5, 15, 15, 5]);
+}
+
+#[test]
 fn a_scenario_comes_back_from_a_trace_unchanged() {
     let (folder, plan) = (tempfile::tempdir().unwrap(), plan(Scenario::Boss, 3));
     for name in ["plain.jsonl", "packed.jsonl.zst"] {
