@@ -21,4 +21,4 @@ A slot replaces only unsent tasks. The newer one goes to the back, so that tasks
 The transcripts in `6-giving-up.txt` hold all three clients to this. On a real cluster, the C# client sends 6,000 tasks that expire at once or share a slot, while its node is frozen and then killed. Those that say that they committed
 have counted 1, 2, 3 and so on without a gap, so none that was given up ran.
 
-**The gain in recovery from overload has not been measured.** The load generator gives its tasks no time to live, and nor do the simulator's players.
+[Its gain in recovery from overload](210-recovering-from-a-surge.md) was measured later. The simulator's players give no task up.

@@ -8,7 +8,7 @@ import { MAX_UNACKNOWLEDGED } from "./protocol.js";
 import { type Answer, Task } from "./task.js";
 import { type Timer, after } from "./time.js";
 
-/** How many tasks are sent at first after `busy`, and after a resume. Each answer allows one more. */
+/** How many tasks are sent at first after `busy`, and after a resume. */
 const WINDOW_AFTER_BUSY = 1;
 const WINDOW_AFTER_RESUME = 32;
 
@@ -25,6 +25,8 @@ export class Outbox {
   /** The next task to send on this connection, and how far beyond `ack` that may go. */
   #next = 1;
   #window = 0;
+  /** Answers since the window last grew. After `busy` it grows by one for each windowful, and not for each answer. */
+  #answersSinceGrowth: number | undefined;
   #pause: Timer | undefined;
   /** Pauses since the last answer. */
   #pauses = 0;
@@ -85,7 +87,7 @@ export class Outbox {
 
   disconnected(): void {
     clearTimeout(this.#pause);
-    this.#pause = undefined;
+    this.#pause = this.#answersSinceGrowth = undefined;
     this.#window = this.#pauses = 0;
   }
 
@@ -98,7 +100,10 @@ export class Outbox {
       task.finish();
       this.ack += 1;
       this.#pauses = 0;
-      this.#window = Math.min(MAX_UNACKNOWLEDGED, this.#window + 1);
+      if (this.#answersSinceGrowth !== undefined) {
+        this.#answersSinceGrowth = (this.#answersSinceGrowth + 1) % this.#window;
+      }
+      if (!this.#answersSinceGrowth) this.#window = Math.min(MAX_UNACKNOWLEDGED, this.#window + 1);
     }
     this.#flush();
     return this.ack > before;
@@ -108,6 +113,7 @@ export class Outbox {
     if (seq <= this.ack || seq >= this.#next) return;
     this.#next = seq;
     this.#window = WINDOW_AFTER_BUSY;
+    this.#answersSinceGrowth = 0;
     // A node that asks for a long pause has done the backing off already.
     const backedOffMs = Math.min(retryAfterMs, 50) * 2 ** Math.min(this.#pauses, 3);
     const pauseMs = Math.max(Math.min(retryAfterMs, 60_000), backedOffMs) * (1 + Math.random() / 2);

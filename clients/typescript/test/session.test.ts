@@ -78,7 +78,7 @@ test("answers are handed out once and in order", async (t) => {
   assert.deepEqual(fates, ["yes", "no"]);
 });
 
-test("after busy it pauses, and goes on with one task and one more for each answer", async (t) => {
+test("after busy it pauses, and goes on with one task and then two", async (t) => {
   const { first, call, wait } = await scene(t);
   call(5);
   first.take();

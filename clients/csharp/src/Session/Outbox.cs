@@ -9,7 +9,7 @@ namespace Unzoned
 {
     internal sealed class Outbox
     {
-        /// <summary>How many tasks are sent at first after <c>busy</c>, and after a resume. Each answer allows one more.</summary>
+        /// <summary>How many tasks are sent at first after <c>busy</c>, and after a resume.</summary>
         const ulong WindowAfterBusy = 1, WindowAfterResume = 32;
 
         /// <summary>Every task up to this one has been answered.</summary>
@@ -23,6 +23,8 @@ namespace Unzoned
         readonly Dictionary<string, Call> unsentBySlot = new Dictionary<string, Call>();
         /// <summary>The next task to send on this connection, and how far beyond <c>Ack</c> that may go.</summary>
         ulong next = 1, window;
+        /// <summary>Answers since the window last grew. After <c>busy</c> it grows by one for each windowful, and not for each answer.</summary>
+        ulong? answersSinceGrowth;
         Alarm? pause;
         /// <summary>Pauses since the last answer.</summary>
         int pauses;
@@ -68,7 +70,7 @@ namespace Unzoned
         public void Disconnected()
         {
             pause?.Cancel();
-            (pause, window, pauses) = (null, 0, 0);
+            (pause, answersSinceGrowth, window, pauses) = (null, null, 0, 0);
         }
 
         /// <summary>Returns whether this let any task finish.</summary>
@@ -82,7 +84,8 @@ namespace Unzoned
                 sent.Remove(++Ack);
                 call.Finish(null);
                 pauses = 0;
-                window = Math.Min(Protocol.MaxUnacknowledged, window + 1);
+                if (answersSinceGrowth is ulong answers) answersSinceGrowth = (answers + 1) % window;
+                if ((answersSinceGrowth ?? 0) == 0) window = Math.Min(Protocol.MaxUnacknowledged, window + 1);
             }
             Flush();
             return Ack > before;
@@ -91,7 +94,7 @@ namespace Unzoned
         public void Busy(Message busy)
         {
             if (busy.Seq <= Ack || busy.Seq >= next) return;
-            (next, window) = (busy.Seq, WindowAfterBusy);
+            (next, window, answersSinceGrowth) = (busy.Seq, WindowAfterBusy, 0);
             // A node that asks for a long pause has done the backing off already.
             ulong backedOffMs = Math.Min(busy.RetryAfterMs, 50) << Math.Min(pauses, 3);
             pause ??= host.After(Math.Max(Math.Min(busy.RetryAfterMs, 60_000), backedOffMs) * (1 + host.Random.NextDouble() / 2), () =>
