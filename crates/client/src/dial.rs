@@ -1,4 +1,4 @@
-//! A TCP connection to whichever of a name's addresses accepts first.
+//! A TCP connection to whichever of a name's addresses accepts first. Nodes call each other with it too.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -12,10 +12,7 @@ use tokio::net::{TcpSocket, TcpStream};
 const HEAD_START: Duration = Duration::from_millis(250);
 
 /// The caller sets the time limit.
-pub(crate) async fn any(
-    addresses: impl Iterator<Item = SocketAddr>,
-    bind: Option<IpAddr>,
-) -> io::Result<TcpStream> {
+pub async fn any(addresses: impl Iterator<Item = SocketAddr>, bind: Option<IpAddr>) -> io::Result<TcpStream> {
     // The two families take turns, since it is usually a whole family that is out of reach.
     let mut turns = [0, 0];
     let mut untried = Vec::from_iter(addresses.map(|address| {

@@ -16,7 +16,8 @@
 
 mod call;
 mod client;
-mod dial;
+#[doc(hidden)]
+pub mod dial;
 mod driver;
 mod error;
 mod link;

@@ -49,7 +49,8 @@ impl Caller {
     pub async fn dial(&self, node: NodeId) -> anyhow::Result<TcpStream> {
         let map = self.map();
         let member = map.member(node).context("it is not in this node's cluster map")?;
-        let socket = TcpStream::connect(&member.profile.peer).await?;
+        let socket =
+            unzoned_client::dial::any(tokio::net::lookup_host(&member.profile.peer).await?, None).await?;
         socket.set_nodelay(true)?;
         // The backlog must stay in the sender's outbox, where heartbeats can overtake it.
         #[cfg(target_os = "linux")]
