@@ -51,6 +51,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [160](160-a-csharp-client.md) A C# client
 - [161](161-one-suite-for-three-clients.md) One suite for three clients
 - [162](162-giving-a-task-up.md) Giving a task up
+- [210](210-recovering-from-a-surge.md) Recovering from a surge
+- [211](211-undoing-a-release.md) Undoing a release
 
 ## Storage
 

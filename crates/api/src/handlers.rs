@@ -3,14 +3,18 @@
 use std::any::TypeId;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use serde::Serialize;
 
 use crate::hooks::Hooks;
 use crate::host::{
-    CANCEL_TASK, Call, Effects, HookSet, Host, Logic, MAX_OBJECTS, Origin, Patience, Rejection, Stamp, Stored,
+    CANCEL_TASK, Call, Effects, HookSet, Host, Logic, MAX_OBJECTS, Misfits, Origin, Patience, Rejection,
+    Stamp, Stored, is_private,
 };
+use crate::schema::probe::StoredType;
+use crate::schema::{Dropped, dropping};
 use crate::shape::{Shape, Signature};
 use crate::watch::Views;
 use crate::{Handler, Key, Object, Ref, Result, Task, Tx};
@@ -35,6 +39,8 @@ pub struct Handlers {
     pub(crate) keep_empty_channels: Option<Duration>,
     /// Of all that is not a task.
     other_panics: AtomicU64,
+    dropped: Dropped,
+    misfits: Mutex<Misfits>,
 }
 
 struct Registered {
@@ -43,6 +49,7 @@ struct Registered {
     attempt: fn(&Handlers, &Call<'_>, &mut dyn Host) -> Result<Effects>,
     decode: fn(&[u8]) -> Result<()>,
     signature: fn() -> Signature,
+    stored: StoredType,
     overflow: fn(),
     panics: AtomicU64,
 }
@@ -94,6 +101,22 @@ impl Handlers {
     pub fn revision(mut self, revision: u16) -> Handlers {
         self.stamp.revision = revision;
         self
+    }
+
+    /// Forgets a stored field that this build does not have. See `unzoned::Game::drop_field`.
+    pub fn drop_field(mut self, path: &str) -> Handlers {
+        self.dropped = self.dropped.iter().cloned().chain([path.into()]).collect();
+        self
+    }
+
+    /// The paths that were given to [`Handlers::drop_field`].
+    pub fn dropped_fields(&self) -> &[String] {
+        &self.dropped
+    }
+
+    /// Each task's arguments, as a timer would store them.
+    pub fn stored_tasks(&self) -> impl Iterator<Item = StoredType> {
+        self.tasks.values().map(|task| task.stored)
     }
 
     /// Tells this build from others of its revision. With `None` it compares even what it has written itself.
@@ -166,7 +189,9 @@ impl Handlers {
         closure: impl FnOnce(&mut Tx<'_>) -> Result<R>,
     ) -> Result<(R, Effects), Rejection> {
         let mut reply = None;
-        let effects = Tx::attempt(self, call, host, |tx| closure(tx).map(|value| reply = Some(value)));
+        let effects = dropping(&self.dropped, || {
+            Tx::attempt(self, call, host, |tx| closure(tx).map(|value| reply = Some(value)))
+        });
         let effects = effects.map_err(|error| error.into_rejection())?;
         Ok((reply.expect("the closure has succeeded"), effects))
     }
@@ -200,6 +225,7 @@ impl Handlers {
             },
             decode: |args| encoding::decode_by_serde::<T>(Stored::of(args).body).map(drop),
             signature: T::signature,
+            stored: StoredType::task::<T>(),
             overflow: T::overflow,
             panics: AtomicU64::new(0),
         };
@@ -263,6 +289,10 @@ impl Handlers {
         }
     }
 
+    fn lock_misfits(&self) -> MutexGuard<'_, Misfits> {
+        self.misfits.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     /// Logs a task's 1st, 2nd, 4th, 8th... panic, so that a bug is seen but cannot flood the log.
     fn report_panic(&self, task: &str, rejection: &Rejection) {
         let panics = self.tasks.get(task).map_or(&self.other_panics, |task| &task.panics);
@@ -275,14 +305,28 @@ impl Handlers {
 
 impl Logic for Handlers {
     fn run(&self, call: &Call<'_>, host: &mut dyn Host) -> Result<Effects, Rejection> {
-        self.attempt(call, host).map_err(|error| {
+        dropping(&self.dropped, || self.attempt(call, host)).map_err(|error| {
             let rejection = error.into_rejection();
             // Whoever runs a hook logs its failures.
             if rejection.code == code::PANICKED && !matches!(call.origin, Origin::Hook(_)) {
                 self.report_panic(call.name, &rejection);
             }
+            if matches!(&*rejection.code, code::OUTDATED | code::WRONG_TYPE)
+                && is_private(&rejection.code, &rejection.message)
+            {
+                let mut misfits = self.lock_misfits();
+                *misfits = Misfits {
+                    count: misfits.count + 1,
+                    last_ms: call.now_ms,
+                    last: rejection.message.clone(),
+                };
+            }
             rejection
         })
+    }
+
+    fn misfits(&self) -> Misfits {
+        self.lock_misfits().clone()
     }
 
     fn has_task(&self, name: &str) -> bool {

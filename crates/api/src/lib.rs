@@ -88,7 +88,7 @@ pub mod prelude {
 /// For the macros' output only.
 #[doc(hidden)]
 pub mod __private {
-    pub use serde;
+    pub use {inventory, serde};
 
     pub use crate::schema::{Reading, version_before};
     pub use crate::task::Outcome;

@@ -22,6 +22,10 @@ pub trait Storable: Serialize + DeserializeOwned {
     #[doc(hidden)]
     const STORED_VERSION: u16 = 1;
 
+    /// What the path of a dropped field begins with.
+    #[doc(hidden)]
+    const STORED_NAME: &'static str = "";
+
     #[doc(hidden)]
     fn from_older(older: Reading<'_>) -> Result<Self> {
         older.refuse()
@@ -36,6 +40,7 @@ pub trait Storable: Serialize + DeserializeOwned {
 #[diagnostic::do_not_recommend]
 impl<T: Object> Storable for T {
     const STORED_VERSION: u16 = T::VERSION;
+    const STORED_NAME: &'static str = T::KIND;
 
     fn from_older(older: Reading<'_>) -> Result<T> {
         T::upgrade_stored(older)

@@ -108,7 +108,9 @@ pub(crate) fn cancel_by_name(tx: &Tx<'_>, args: &[u8]) -> Result<bool> {
 struct Pending<T>(T);
 
 #[diagnostic::do_not_recommend]
-impl<T: Serialize + de::DeserializeOwned> Storable for Pending<T> {}
+impl<T: Task> Storable for Pending<T> {
+    const STORED_NAME: &'static str = T::NAME;
+}
 
 /// Reads a timer's arguments as an object is read, so what has been added since is filled in. They fitted
 /// the build that stored them, so any misfit is `outdated`.

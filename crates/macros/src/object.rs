@@ -41,6 +41,7 @@ pub fn expand(item: DeriveInput) -> Result<TokenStream> {
                 #shape
             }
         }
+        #api::__private::inventory::submit!(#api::host::probe::StoredType::object::<#name>());
         #check
     })
 }

@@ -71,6 +71,10 @@ pub struct NodeConfig {
     /// What `status` calls this build, such as 1.4.2. Different builds must differ in it [default: a hash]
     #[arg(long, env = "UNZONED_BUILD", value_name = "NAME")]
     pub build: Option<String>,
+    /// After a rollback: stored fields for objects to LOSE, such as player.bag.*.traded, with commas between them
+    #[arg(long, env = "UNZONED_DROP_FIELDS", value_name = "PATHS", value_delimiter = ',')]
+    #[serde(deserialize_with = "names")]
+    pub drop_fields: Vec<String>,
     /// The game's name. A world refuses any other than its own [default: the crate of the first task]
     #[arg(long, env = "UNZONED_GAME", value_name = "NAME")]
     pub game: Option<String>,

@@ -144,6 +144,7 @@ async fn serve(
         router: OnceLock::new(),
         client: AdminClient::of_node(&config)?,
         build: profile.build.clone(),
+        logic: logic.clone(),
         certificate: certificate.clone(),
         observer: Observer::new(&config)?,
     });

@@ -50,6 +50,14 @@ impl Game {
         Game(self.0.revision(revision))
     }
 
+    /// Forgets a stored field that this build does not have, such as `player.bag.*.traded`. Each object loses it for good
+    /// when it is next written. A node's `--drop-fields` does the same, with no new build.
+    ///
+    /// The path begins with a kind, or with the task of a timer. `*` stands for each item of a list or value of a map.
+    pub fn drop_field(self, path: &str) -> Game {
+        Game(self.0.drop_field(path))
+    }
+
     /// Names a type that handlers send as a message, so that clients' generated types include it.
     pub fn message<T: unzoned_api::schemars::JsonSchema>(self) -> Game {
         Game(self.0.message::<T>())

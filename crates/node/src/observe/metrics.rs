@@ -35,6 +35,7 @@ const RARE: &[(&str, &str)] = &[
     ("connections_silent", "A player's connection was closed, because it answered no ping"),
     ("isolations", "This node found itself cut off from the others, and sent its players away"),
     ("links_relayed", "A link to another node failed, and packets took a way round it"),
+    ("tasks_outdated", "A task was rejected, because this build's types do not fit what is stored"),
     ("log_lines_dropped", "A line of the log was dropped, because standard error was read too slowly"),
     ("packets_of_another_history", "A packet was dropped, because its cell is another of the same number"),
     ("packets_dropped_inbound", "A packet was dropped, because a replica's or a gateway's queue was full"),

@@ -1,10 +1,10 @@
 //! `dev`: a whole world in one process.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use anyhow::{bail, ensure};
-use unzoned_api::host::Logic;
+use unzoned_api::Handlers;
 use unzoned_control::local::{ClusterFile, NodeEntry};
 
 use super::folder::Folder;
@@ -29,7 +29,7 @@ pub(super) struct Dev {
 }
 
 impl Dev {
-    pub fn run(self, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
+    pub fn run(self, logic: Handlers) -> anyhow::Result<()> {
         let folder = Folder::lock(&self.dir)?;
         let dir = folder.path.display();
         let last = ClusterFile::load(&folder.path)?.unwrap_or_default();
@@ -63,6 +63,8 @@ impl Dev {
         ])?)?;
         // Whatever the environment says, this insecure node joins nobody's cluster.
         config.etcd.clear();
+        let build = build_hash()?;
+        config.build.get_or_insert(format!("{build:08x}"));
 
         #[rustfmt::skip]
         let command = command(&[
@@ -72,6 +74,13 @@ impl Dev {
         println!("world    {dir}\nplayers  {url}  (the token dev:17 logs in as 17)\nadmin    {admin}");
         let node = NodeEntry { name: NAME.into(), pid: std::process::id(), url, admin, data, command };
         ClusterFile { nodes: vec![node], etcd: None }.save(&folder.path)?;
-        unzoned_node::run(config, logic)
+        super::run_node(config, logic.built_as(Some(build)))
     }
+}
+
+/// No other node has to agree on it, so it need not come from the program's contents, which take seconds to hash in a
+/// debug build.
+fn build_hash() -> anyhow::Result<u32> {
+    let program = std::fs::metadata(super::program()?)?;
+    Ok(BuildHasherDefault::<DefaultHasher>::new().hash_one((program.len(), program.modified()?)) as u32)
 }

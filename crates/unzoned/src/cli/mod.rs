@@ -17,6 +17,7 @@ mod login;
 mod output;
 mod ports;
 mod record;
+mod release;
 mod remote;
 mod schemas;
 mod status;
@@ -85,18 +86,14 @@ enum Command {
     /// Make the certificates and tokens that a real cluster needs
     #[command(subcommand)]
     Certs(certs::Command),
-    /// Write the game's types for the TypeScript client
+    /// Write the game's types for the TypeScript or the C# client
     Types(types::Types),
+    /// Say whether this build's types would let the one that runs now come back
+    CheckRelease(release::CheckRelease),
 }
 
 pub(crate) fn main(logic: Handlers) -> ExitCode {
-    let command = Cli::parse().command;
-    let logic = match &command {
-        Command::Dev(_) => logic.built_as(unzoned_node::build_hash(None)),
-        Command::Node(node) => logic.built_as(unzoned_node::build_hash(node.0.build.as_deref())),
-        _ => logic,
-    };
-    match run(command, Arc::new(logic)) {
+    match run(Cli::parse().command, logic) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
@@ -105,12 +102,16 @@ pub(crate) fn main(logic: Handlers) -> ExitCode {
     }
 }
 
-fn run(command: Command, logic: Arc<Handlers>) -> anyhow::Result<()> {
+fn run(command: Command, logic: Handlers) -> anyhow::Result<()> {
     match command {
         Command::Dev(dev) => check_allocator().and_then(|()| dev.run(logic)),
-        Command::Node(node) => check_allocator().and_then(|()| unzoned_node::run(node.0, logic)),
+        Command::Node(node) => {
+            check_allocator()?;
+            let build = unzoned_node::build_hash(node.0.build.as_deref());
+            run_node(node.0, logic.built_as(build))
+        }
         Command::Found(found) => found.run(),
-        Command::Cluster(command) => command.run(&*logic),
+        Command::Cluster(command) => command.run(&logic),
         Command::Status(status) => status.run(),
         Command::Drain(drain) => drain.run(),
         Command::Record(record) => record.run(),
@@ -127,7 +128,13 @@ fn run(command: Command, logic: Arc<Handlers>) -> anyhow::Result<()> {
         Command::Token(token) => token.run(),
         Command::Certs(command) => command.run(),
         Command::Types(types) => types.run(&logic),
+        Command::CheckRelease(check) => check.run(&logic),
     }
+}
+
+fn run_node(config: NodeConfig, logic: Handlers) -> anyhow::Result<()> {
+    let logic = release::drop_fields(logic, &config.drop_fields)?;
+    unzoned_node::run(config, Arc::new(logic))
 }
 
 /// The settings that a node would have, if it were started with this whole command line.
@@ -158,7 +165,7 @@ mod tests {
     #[test]
     fn a_game_whose_own_allocator_is_not_wrapped_starts_no_node() {
         for line in ["game dev --dir /dev/null/world", "game node --insecure --data /dev/null/world"] {
-            let error = run(Cli::parse_from(line.split(' ')).command, Arc::new(Handlers::new())).unwrap_err();
+            let error = run(Cli::parse_from(line.split(' ')).command, Handlers::new()).unwrap_err();
             assert!(error.to_string().contains("unzoned::Stoppable"), "`{line}` got as far as: {error:#}");
         }
     }

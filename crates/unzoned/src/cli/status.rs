@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{bail, ensure};
 use bytesize::ByteSize;
@@ -245,6 +246,7 @@ fn tables(nodes: &[Node], cells: &[Cell]) -> String {
     if builds.len() > 1 {
         text += &format!("\n\nThe nodes run {} different builds.", builds.len());
     }
+    text.extend(outdated(nodes));
     let ready = nodes.iter().filter_map(Node::status).filter(|status| status.ready).count();
     let led = cells.iter().filter(|cell| cell.leader.is_some()).count();
     format!(
@@ -252,6 +254,22 @@ fn tables(nodes: &[Node], cells: &[Cell]) -> String {
         nodes.len(),
         cells.len()
     )
+}
+
+/// It is shown for a while, since only some tasks may meet such data.
+fn outdated(nodes: &[Node]) -> Option<String> {
+    let all = || nodes.iter().filter_map(Node::status).map(|status| &status.outdated);
+    let latest = all().max_by_key(|it| it.last_ms)?;
+    let ago = UNIX_EPOCH.elapsed().ok()?.saturating_sub(Duration::from_millis(latest.last_ms));
+    (ago < Duration::from_mins(10)).then(|| {
+        format!(
+            "\n\nOUTDATED: tasks are rejected because a build's types do not fit what is stored, {} so far. The last was \
+             {} s ago: {}\nBring the newer build back, or see what its `check-release` says about --drop-fields.",
+            all().map(|it| it.count).sum::<u64>(),
+            ago.as_secs(),
+            latest.last.replace(char::is_control, " ")
+        )
+    })
 }
 
 #[cfg(test)]

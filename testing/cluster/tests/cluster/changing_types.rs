@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use unzoned_client::{Client, Error};
-use unzoned_e2e::{Cluster, until, within};
+use unzoned_e2e::{Cluster, Program, until, within};
 
 use crate::{ARCHIVE, call, is_unavailable};
 
@@ -60,6 +60,41 @@ async fn a_world_goes_back_and_forth_between_builds_and_loses_no_field() {
     assert_outdated(&client, "show", "bob", "version 2").await;
     assert_outdated(&client, "earn", "bob", "version 2").await;
     assert_eq!(act(&client, "show", "ann").await, ann);
+}
+
+#[tokio::test]
+async fn after_a_rollback_status_shows_the_rejections_and_dropping_the_field_ends_them() {
+    let cluster = Cluster::new(ARCHIVE);
+    let client = start_as(&cluster, "wider").await;
+    let bob = json!({"gold": 2, "sword": {"edge": 2, "rune": 7}, "title": "Sir"});
+    call::<()>(&client, "enlist", json!({"hero": "bob", "value": bob})).await;
+    let status = async || {
+        Program::new([ARCHIVE, "status", "--cluster", cluster.dir().to_str().unwrap()]).succeeds().await
+    };
+
+    let client = restart_as(&cluster, "first").await;
+    assert!(!status().await.contains("OUTDATED"));
+    assert_outdated(&client, "sharpen", "bob", "`rune`").await;
+    let said = status().await;
+    assert!(said.contains("OUTDATED") && said.contains("`rune`"), "{said}");
+
+    cluster.down().await;
+    let dropping =
+        |path| cluster.up_command(&["--", "--drop-fields", path]).env("ARCHIVE_BUILD", Some("first"));
+    dropping("hero.sword.rune").succeeds().await;
+    cluster.up(&[]).await;
+    let client = Client::open(cluster.options(0, "dev-operator:ann")).await.unwrap();
+    act(&client, "sharpen", "bob").await;
+    cluster.kill(0).await;
+    act(&client, "sharpen", "bob").await;
+
+    cluster.down().await;
+    dropping("").env("ARCHIVE_BUILD", Some("wider")).succeeds().await;
+    let client = start_as(&cluster, "wider").await;
+    assert_eq!(
+        act(&client, "show", "bob").await,
+        json!({"gold": 2, "sword": {"edge": 4, "rune": 0}, "title": "Sir"})
+    );
 }
 
 #[tokio::test]

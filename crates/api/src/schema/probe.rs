@@ -1,0 +1,326 @@
+//! Finds out what a type stores, by offering it a deserializer and noting what it asks for.
+//!
+//! One probe follows one path into the type, and stops there with an error that holds the finding. So it needs no
+//! value of the type, but for a map's key or the earlier parts of a tuple, and a game derives nothing for it.
+
+use std::any::type_name;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use serde::de::value::BorrowedStrDeserializer;
+use serde::de::{
+    self, DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, MapAccess, SeqAccess, VariantAccess,
+    Visitor,
+};
+
+use crate::Object;
+use crate::shape::Shape;
+
+/// A sample of a type that holds itself would never end.
+const MAX_SAMPLE_DEPTH: u8 = 32;
+
+/// A type of object, or a task's arguments, which a timer stores.
+#[derive(Clone, Copy)]
+pub struct StoredType {
+    /// The object's kind, or the task's name.
+    pub name: &'static str,
+    /// A task's is 1.
+    pub version: u16,
+    /// The types in it that may describe themselves.
+    pub shapes: fn() -> Vec<Shape>,
+    /// What the type asks for at the end of a path. `None` if it cannot be led there.
+    pub probe: fn(&[Step]) -> Option<Asked>,
+}
+
+inventory::collect!(StoredType);
+
+impl StoredType {
+    /// For the derive's output only.
+    pub const fn object<T: Object>() -> StoredType {
+        StoredType { name: T::KIND, version: T::VERSION, shapes: || vec![T::shape()], probe: probe::<T> }
+    }
+
+    pub(crate) fn task<T: crate::Task>() -> StoredType {
+        let shapes = || T::signature().parameters.iter().map(|it| it.shape).collect();
+        StoredType { name: T::NAME, version: 1, shapes, probe: probe::<T> }
+    }
+
+    /// Every type in this program that derives `Object`, in no order.
+    pub fn objects() -> impl Iterator<Item = StoredType> {
+        inventory::iter::<StoredType>.into_iter().copied()
+    }
+}
+
+/// One step of a path into a type.
+#[derive(Clone, Copy)]
+pub enum Step {
+    /// Into a part of a tuple. A map's key is 0 and its value 1, and any other container has only 0.
+    Part(usize),
+    /// Into a field or a variant.
+    Named(&'static str),
+    /// Asks which field or variant this name stands for.
+    Identify(&'static str),
+}
+
+/// What a type has asked for. `rust` is the name of the type that asked, and is empty for a variant's contents.
+#[derive(Debug)]
+#[expect(missing_docs, reason = "these are serde's words")]
+pub enum Asked {
+    Plain(&'static str),
+    Option,
+    List,
+    Map {
+        rust: &'static str,
+    },
+    Tuple(usize),
+    Newtype {
+        rust: &'static str,
+    },
+    Struct {
+        rust: &'static str,
+        names: Names,
+    },
+    Enum {
+        rust: &'static str,
+        names: Names,
+    },
+    /// It takes whatever is stored, as a tagged enum does. `within` is the type of the field or item.
+    Anything {
+        rust: &'static str,
+        within: &'static str,
+    },
+    /// The answer to [`Step::Identify`]. A name and its aliases have the same.
+    Identity(u64),
+}
+
+type Names = &'static [&'static str];
+
+fn probe<T: DeserializeOwned>(path: &[Step]) -> Option<Asked> {
+    T::deserialize(Probe { path: Some(path), within: type_name::<T>(), depth: 0, part: 0, parts: 0 }).err()?.0
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the probe has ended")]
+struct Stop(Option<Asked>);
+
+impl de::Error for Stop {
+    fn custom<T>(_: T) -> Stop {
+        Stop(None)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Probe<'a> {
+    /// What is left of it. `None` beside the path, where any sample will do.
+    path: Option<&'a [Step]>,
+    within: &'static str,
+    depth: u8,
+    /// The next of a container's items or entries, and how many it has.
+    part: usize,
+    parts: usize,
+}
+
+impl Probe<'_> {
+    fn stop_if_there(self, asked: Asked) -> Result<Self, Stop> {
+        match self.path {
+            Some([]) => Err(Stop(Some(asked))),
+            None if self.depth > MAX_SAMPLE_DEPTH => Err(Stop(None)),
+            _ => Ok(self),
+        }
+    }
+
+    fn inside(self, part: usize) -> Self {
+        let path = match self.path {
+            Some([Step::Part(other), ..]) if *other != part => None,
+            path => path.and_then(|path| path.get(1..)),
+        };
+        Probe { path, depth: self.depth + u8::from(path.is_none()), part: 0, ..self }
+    }
+
+    fn with_parts(self, parts: usize) -> Self {
+        Probe { parts, ..self }
+    }
+
+    /// A sample of a list or a map is empty.
+    fn with_one_on_the_path(self) -> Self {
+        self.with_parts(self.path.is_some().into())
+    }
+
+    fn next_part(&mut self) -> Option<Self> {
+        self.part += 1;
+        (self.part <= self.parts).then(|| self.inside(self.part - 1))
+    }
+
+    fn offer<'de, S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value, Stop> {
+        seed.deserialize(Probe { within: type_name::<S::Value>(), ..self })
+    }
+
+    /// Gives the name of the field or variant that the path goes into.
+    fn name<'de, S: DeserializeSeed<'de>>(step: Step, seed: S) -> Result<S::Value, Stop> {
+        let (Step::Named(name) | Step::Identify(name)) = step else { return Err(Stop(None)) };
+        let known = seed.deserialize(BorrowedStrDeserializer::new(name))?;
+        let Step::Identify(_) = step else { return Ok(known) };
+        let identity = BuildHasherDefault::<DefaultHasher>::new().hash_one(std::mem::discriminant(&known));
+        Err(Stop(Some(Asked::Identity(identity))))
+    }
+
+    fn fields<'de, V: Visitor<'de>>(
+        self,
+        rust: &'static str,
+        names: Names,
+        visitor: V,
+    ) -> Result<V::Value, Stop> {
+        match self.stop_if_there(Asked::Struct { rust, names })?.path {
+            Some(_) => visitor.visit_map(self.with_parts(1)),
+            None => visitor.visit_seq(self.with_parts(names.len())),
+        }
+    }
+}
+
+macro_rules! plain {
+    ($($($method:ident $word:literal)|+ => $visit:ident $sample:tt,)*) => {$($(
+        fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Stop> {
+            self.stop_if_there(Asked::Plain($word))?;
+            visitor.$visit $sample
+        }
+    )+)*};
+}
+
+impl<'de> Deserializer<'de> for Probe<'_> {
+    type Error = Stop;
+
+    // The samples suit a number that may not be zero, a timer's handle and a UUID.
+    plain! {
+        deserialize_bool "bool" => visit_bool(false),
+        deserialize_u8 "u8" | deserialize_u16 "u16" | deserialize_u32 "u32" | deserialize_u64 "u64" => visit_u64(1),
+        deserialize_i8 "i8" | deserialize_i16 "i16" | deserialize_i32 "i32" | deserialize_i64 "i64" => visit_i64(1),
+        deserialize_u128 "u128" | deserialize_i128 "i128" => visit_u64(1),
+        deserialize_f32 "f32" | deserialize_f64 "f64" => visit_f64(1.0),
+        deserialize_char "char" => visit_char('a'),
+        deserialize_str "a string" | deserialize_string "a string" | deserialize_identifier "a name" => visit_str("~1"),
+        deserialize_bytes "bytes" | deserialize_byte_buf "bytes" => visit_bytes(&[0; 16]),
+        deserialize_unit "nothing" | deserialize_ignored_any "anything" => visit_unit(),
+    }
+
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Stop> {
+        self.stop_if_there(Asked::Anything { rust: type_name::<V::Value>(), within: self.within })?;
+        visitor.visit_u64(1)
+    }
+
+    fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Stop> {
+        match self.stop_if_there(Asked::Option)?.path {
+            Some(_) => visitor.visit_some(self.inside(0)),
+            None => visitor.visit_none(),
+        }
+    }
+
+    fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Stop> {
+        visitor.visit_seq(self.stop_if_there(Asked::List)?.with_one_on_the_path())
+    }
+
+    fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Stop> {
+        visitor.visit_map(
+            self.stop_if_there(Asked::Map { rust: type_name::<V::Value>() })?.with_one_on_the_path(),
+        )
+    }
+
+    fn deserialize_tuple<V: Visitor<'de>>(self, length: usize, visitor: V) -> Result<V::Value, Stop> {
+        visitor.visit_seq(self.stop_if_there(Asked::Tuple(length))?.with_parts(length))
+    }
+
+    fn deserialize_tuple_struct<V: Visitor<'de>>(
+        self,
+        _: &str,
+        length: usize,
+        visitor: V,
+    ) -> Result<V::Value, Stop> {
+        self.deserialize_tuple(length, visitor)
+    }
+
+    fn deserialize_unit_struct<V: Visitor<'de>>(self, _: &str, visitor: V) -> Result<V::Value, Stop> {
+        self.stop_if_there(Asked::Tuple(0))?;
+        visitor.visit_unit()
+    }
+
+    fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: &str, visitor: V) -> Result<V::Value, Stop> {
+        visitor.visit_newtype_struct(
+            self.stop_if_there(Asked::Newtype { rust: type_name::<V::Value>() })?.inside(0),
+        )
+    }
+
+    fn deserialize_struct<V: Visitor<'de>>(
+        self,
+        _: &str,
+        names: Names,
+        visitor: V,
+    ) -> Result<V::Value, Stop> {
+        self.fields(type_name::<V::Value>(), names, visitor)
+    }
+
+    fn deserialize_enum<V: Visitor<'de>>(self, _: &str, names: Names, visitor: V) -> Result<V::Value, Stop> {
+        let step = match self.stop_if_there(Asked::Enum { rust: type_name::<V::Value>(), names })?.path {
+            Some(path) => path[0],
+            None => Step::Named(names.first().ok_or(Stop(None))?),
+        };
+        visitor.visit_enum(Variant(step, self.inside(0)))
+    }
+
+    fn is_human_readable(&self) -> bool {
+        false
+    }
+}
+
+impl<'de> SeqAccess<'de> for Probe<'_> {
+    type Error = Stop;
+
+    fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, Stop> {
+        self.next_part().map(|part| part.offer(seed)).transpose()
+    }
+}
+
+impl<'de> MapAccess<'de> for Probe<'_> {
+    type Error = Stop;
+
+    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, Stop> {
+        let Some(key) = self.next_part() else { return Ok(None) };
+        match self.path {
+            Some([Step::Part(_), ..] | []) | None => key.offer(seed).map(Some),
+            Some([step, ..]) => Probe::name(*step, seed).map(Some),
+        }
+    }
+
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, Stop> {
+        self.inside(1).offer(seed)
+    }
+}
+
+struct Variant<'a>(Step, Probe<'a>);
+
+impl<'de, 'a> EnumAccess<'de> for Variant<'a> {
+    type Error = Stop;
+    type Variant = Probe<'a>;
+
+    fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<(S::Value, Probe<'a>), Stop> {
+        Ok((Probe::name(self.0, seed)?, self.1))
+    }
+}
+
+impl<'de> VariantAccess<'de> for Probe<'_> {
+    type Error = Stop;
+
+    /// It may gain fields, as a struct may.
+    fn unit_variant(self) -> Result<(), Stop> {
+        self.stop_if_there(Asked::Struct { rust: "", names: &[] }).map(drop)
+    }
+
+    fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value, Stop> {
+        self.offer(seed)
+    }
+
+    fn tuple_variant<V: Visitor<'de>>(self, length: usize, visitor: V) -> Result<V::Value, Stop> {
+        self.deserialize_tuple(length, visitor)
+    }
+
+    fn struct_variant<V: Visitor<'de>>(self, names: Names, visitor: V) -> Result<V::Value, Stop> {
+        self.fields("", names, visitor)
+    }
+}

@@ -1,0 +1,190 @@
+//! What an older build would make of all that a newer one stores. The rules are those of docs/changing-types.md.
+
+use std::collections::BTreeSet;
+
+use super::outline::{Form, Member, Outline, Outlines};
+
+/// Of one kind or task. Types that hold each other can be reached in very many ways.
+const MAX_CHANGES: usize = 100;
+
+/// What a change means for going back, from the mildest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Effect {
+    /// The older build keeps the field, but cannot remove an object that has it.
+    Kept,
+    /// A timer waits for the newer build.
+    Timers,
+    /// The older build rejects tasks, until it is told to drop the field.
+    MustDrop,
+    Unknown,
+    OneWay,
+}
+
+#[derive(Debug)]
+pub(super) struct Change {
+    pub effect: Effect,
+    pub path: String,
+    pub what: String,
+}
+
+pub(super) fn releases(old: &Outlines, new: &Outlines) -> Vec<Change> {
+    let mut changes = Vec::new();
+    for (kind, old) in &old.objects {
+        let what = "is gone: if its type was only renamed, keep the kind".into();
+        match new.objects.get(kind) {
+            Some(new) => changes.extend(outlines(kind, old, new)),
+            None => changes.push(Change { effect: Effect::Unknown, path: kind.clone(), what }),
+        }
+    }
+    for (task, outline) in &new.tasks {
+        let timers = |change| Change { effect: Effect::Timers, ..change };
+        match old.tasks.get(task) {
+            Some(old) => changes.extend(outlines(task, old, outline).into_iter().map(timers)),
+            None => changes.push(Change {
+                effect: Effect::Timers,
+                path: task.clone(),
+                what: "is a new task".into(),
+            }),
+        }
+    }
+    changes
+}
+
+pub(super) fn outlines(name: &str, old: &Outline, new: &Outline) -> Vec<Change> {
+    let mut walk = Walk { old, new, changes: Vec::new(), around: Vec::new(), same: BTreeSet::new() };
+    match old.version == new.version {
+        true => walk.forms(name, &old.form, &new.form, Effect::Kept),
+        false => {
+            walk.note(Effect::OneWay, name, format!("goes from version {} to {}", old.version, new.version))
+        }
+    }
+    if walk.changes.len() >= MAX_CHANGES {
+        walk.note(Effect::Unknown, name, "may have more changes than these");
+    }
+    walk.changes
+}
+
+struct Walk<'a> {
+    old: &'a Outline,
+    new: &'a Outline,
+    changes: Vec<Change>,
+    /// The pairs of types that the walk is inside, and whether each has been met inside itself.
+    around: Vec<((usize, usize), bool)>,
+    same: BTreeSet<(usize, usize)>,
+}
+
+impl Walk<'_> {
+    fn note(&mut self, effect: Effect, path: &str, what: impl Into<String>) {
+        self.changes.push(Change { effect, path: path.into(), what: what.into() });
+    }
+
+    /// `added` is what a new field means here.
+    fn forms(&mut self, path: &str, old: &Form, new: &Form, added: Effect) {
+        let (&Form::Type(one), &Form::Type(other)) = (old, new) else {
+            return self.parts(path, old, new, added);
+        };
+        if let Some((_, holds_itself)) = self.around.iter_mut().find(|it| it.0 == (one, other)) {
+            return *holds_itself = true;
+        }
+        let before = self.changes.len();
+        if self.same.contains(&(one, other)) || before >= MAX_CHANGES {
+            return;
+        }
+        self.around.push(((one, other), false));
+        self.parts(path, old, new, added);
+        if self.around.pop().is_some_and(|(_, holds_itself)| holds_itself) {
+            // No path names a field at every depth.
+            for change in self.changes[before..].iter_mut().filter(|it| it.effect < Effect::Unknown) {
+                (change.effect, change.what) =
+                    (Effect::OneWay, "is a new field of a type that holds itself".into());
+            }
+        }
+        if self.changes.len() == before {
+            self.same.insert((one, other));
+        }
+    }
+
+    fn parts(&mut self, path: &str, old: &Form, new: &Form, added: Effect) {
+        let (each, nested) = (format!("{path}.*"), added.max(Effect::MustDrop));
+        let Some(both) = self.old.resolve(old).zip(self.new.resolve(new)) else {
+            return self.note(Effect::Unknown, path, "has no form");
+        };
+        match both {
+            (Form::Plain(old), Form::Plain(new)) if old == new => {}
+            (Form::Option(old), Form::Option(new)) => self.forms(path, old, new, nested),
+            (Form::List(old), Form::List(new)) => self.forms(&each, old, new, nested),
+            (Form::Map(old_key, old), Form::Map(new_key, new)) => {
+                self.forms(&format!("{path}.(key)"), old_key, new_key, Effect::OneWay);
+                self.forms(&each, old, new, nested);
+            }
+            (Form::Tuple(old), Form::Tuple(new)) if old.len() == new.len() => {
+                for (at, (old, new)) in old.iter().zip(new).enumerate() {
+                    self.forms(&format!("{path}.{at}"), old, new, nested);
+                }
+            }
+            (Form::Struct { fields: old, denies_unknown }, Form::Struct { fields: new, .. }) => {
+                self.members(path, [old, new], "field", if *denies_unknown { nested } else { added }, nested)
+            }
+            (Form::Enum(old), Form::Enum(new)) => {
+                self.members(path, [old, new], "variant", Effect::OneWay, nested)
+            }
+            (Form::Hidden { schemas: old }, Form::Hidden { schemas: new })
+                if old.is_empty() || new.is_empty() =>
+            {
+                self.note(
+                    Effect::Unknown,
+                    path,
+                    "cannot be seen into, unless both builds derive `JsonSchema` for the object",
+                )
+            }
+            (Form::Hidden { schemas: old }, Form::Hidden { schemas: new }) if old == new => {}
+            (Form::Hidden { .. }, Form::Hidden { .. }) => {
+                self.note(Effect::Unknown, path, "cannot be seen into, and its schema has changed")
+            }
+            (old, new) => {
+                self.note(Effect::OneWay, path, format!("changes from {} to {}", word(old), word(new)))
+            }
+        }
+    }
+
+    fn members(&mut self, path: &str, [old, new]: [&[Member]; 2], noun: &str, added: Effect, nested: Effect) {
+        let shared =
+            |one: &Member, other: &Member| one.names.iter().find(|it| other.names.contains(it)).cloned();
+        let own_path = |member: &Member| format!("{path}.{}", member.names.join("|"));
+        for new in new {
+            let Some((old, name)) = old.iter().find_map(|old| Some((old, shared(old, new)?))) else {
+                for name in &new.names {
+                    self.note(added, &format!("{path}.{name}"), format!("is a new {noun}"));
+                }
+                continue;
+            };
+            if let Some(other) = new.names.iter().find(|it| !old.names.contains(it)) {
+                self.note(
+                    Effect::OneWay,
+                    &format!("{path}.{name}"),
+                    format!("may now be stored as `{other}`"),
+                );
+            }
+            for name in new.names.iter().filter(|it| old.names.contains(it)) {
+                self.forms(&format!("{path}.{name}"), &old.form, &new.form, nested);
+            }
+        }
+        for gone in old.iter().filter(|old| new.iter().all(|new| shared(old, new).is_none())) {
+            self.note(Effect::OneWay, &own_path(gone), "is gone, which takes a new version");
+        }
+    }
+}
+
+fn word(form: &Form) -> String {
+    match form {
+        Form::Plain(word) => word,
+        Form::Option(_) => "an option",
+        Form::List(_) => "a list",
+        Form::Map(..) => "a map",
+        Form::Tuple(parts) => return format!("a tuple of {}", parts.len()),
+        Form::Struct { .. } => "a struct",
+        Form::Enum(_) => "an enum",
+        Form::Type(_) | Form::Hidden { .. } => "a tagged, untagged or flattened type",
+    }
+    .into()
+}

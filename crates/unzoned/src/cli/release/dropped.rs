@@ -1,0 +1,43 @@
+//! Checks the fields that a build is told to drop, so that a slip neither loses data nor passes in silence.
+
+use anyhow::{Context, Result, bail, ensure};
+use unzoned_api::host::probe::StoredType;
+
+use super::outline::{Form, Member, Outline};
+
+/// Several of the `types` may share a name, as a kind's versions do.
+pub(super) fn check(types: impl Iterator<Item = StoredType>, path: &str) -> Result<()> {
+    let ends = types.filter_map(|stored| {
+        let (rest, outline) = (path.strip_prefix(stored.name)?.strip_prefix('.')?, Outline::of(stored));
+        Some(knows(&outline, &outline.form, rest))
+    });
+    let is_known = ends.max_by_key(|it| it.as_ref().ok().map(|is_known| !is_known));
+    let is_known =
+        is_known.context("it must begin with a kind or a task, as `player.bag.*.traded` does")??;
+    ensure!(!is_known, "this build has that field. If the newer build is back, remove the setting");
+    Ok(())
+}
+
+/// Whether the struct that the path leads to has the path's last field.
+fn knows(outline: &Outline, form: &Form, path: &str) -> Result<bool> {
+    let (step, rest) = path.split_once('.').map_or((path, None), |(step, rest)| (step, Some(rest)));
+    ensure!(!step.is_empty() && path != "*", "it must end with a field's name, and have no empty step");
+    let is_it = |member: &&Member| member.names.iter().any(|name| name == step);
+    let inner = match (outline.resolve(form), rest) {
+        (Some(Form::Hidden { .. }), _) => return Ok(false),
+        (Some(Form::Option(inner)), _) => return knows(outline, inner, path),
+        (Some(Form::Struct { fields, .. }), None) => return Ok(fields.iter().any(|it| is_it(&it))),
+        (Some(Form::Struct { fields: members, .. } | Form::Enum(members)), Some(_)) => {
+            members.iter().find(is_it).map(|it| &it.form)
+        }
+        (Some(Form::List(inner) | Form::Map(_, inner)), _) if step == "*" => Some(&**inner),
+        (Some(Form::List(_) | Form::Map(..)), _) => {
+            bail!("`{step}` is in a list or a map, so put `*.` before it")
+        }
+        (Some(Form::Tuple(parts)), _) => step.parse().ok().and_then(|at: usize| parts.get(at)),
+        _ => None,
+    };
+    let (inner, rest) =
+        inner.zip(rest).with_context(|| format!("this build has no struct with `{step}` there"))?;
+    knows(outline, inner, rest)
+}
