@@ -1,6 +1,6 @@
 # Each target first installs what it needs. See scripts/.
 
-.PHONY: audit chaos demo demo-check lint-scripts play promises quick rehearse sweep test test-csharp test-deploy test-new-project test-web fuzz
+.PHONY: audit chaos demo demo-check lint-scripts play promises publish-dry-run quick rehearse sweep test test-csharp test-deploy test-new-project test-web fuzz
 
 # The next two, one after the other.
 demo: demo-check
@@ -33,6 +33,12 @@ lint-scripts:
 # The tutorial's game outside this checkout, with no lock file, from a git URL and from packaged crates.
 test-new-project:
 	scripts/tools.sh scripts/new-project.sh
+
+# All that publishing the crates and the clients would do, but the upload.
+publish-dry-run:
+	cargo publish --dry-run --workspace --locked
+	cd clients/typescript && ../../scripts/tools.sh --node sh -c 'npm ci && npm publish --dry-run'
+	scripts/csharp.sh pack
 
 # The alert rules, the manifests, the Dockerfile and the unit. It builds what `cargo test` did, and no more.
 test-deploy:

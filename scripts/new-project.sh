@@ -23,19 +23,15 @@ trap clean_up EXIT
 
 fail() { echo "error: $*" >&2; exit 1; }
 
-# Usage: blocks LANGUAGE. Prints the tutorial's blocks of code.
-blocks() { awk -v fence='```'"$1" '/^```/ { inside = $0 == fence; next } inside' "$checkout/docs/tutorial.md"; }
-
-# Usage: follow_the_tutorial COMMAND. The command takes the place of the one that adds Unzoned.
+# Usage: follow_the_tutorial COMMAND. The command runs in the new folder, and says where Unzoned is to come from.
 follow_the_tutorial() {
     local steps
-    steps=$(blocks sh | sed "s|^cargo add unzoned .*|$1|")
-    [[ $steps == *"$1"* ]] || fail "the tutorial no longer says \`cargo add unzoned\`"
+    steps=$(awk '/^```/ { inside = $0 == "```sh"; next } inside' "$checkout/docs/tutorial.md" | sed "s|^cd dig$|&; $1|")
+    [[ $steps == *"$1"* ]] || fail "the tutorial no longer says \`cd dig\`"
     cd "$(mktemp -d "$outside/project.XXXXXX")"
+    ln -s "$checkout" unzoned
     eval "$steps"
-    blocks rust >src/main.rs
     cargo test
-    cargo build
 }
 
 play() {
@@ -61,7 +57,7 @@ refuses_without_checks_in() {
 # The files as they are now, committed or not. With a fixed date, the same files are not compiled again.
 repository=$kept/repository
 rm -rf "$repository" && mkdir "$repository"
-tar -c --exclude target --exclude node_modules Cargo.toml bench console crates games testing | tar -x -C "$repository"
+tar -c --exclude target --exclude node_modules Cargo.toml rustfmt.toml LICENSE README.md bench clients/sampler console crates games testing | tar -x -C "$repository"
 git -C "$repository" init --quiet
 git -C "$repository" add --all
 GIT_AUTHOR_DATE='@0 +0000' GIT_COMMITTER_DATE='@0 +0000' git -C "$repository" \
@@ -70,6 +66,14 @@ GIT_AUTHOR_DATE='@0 +0000' GIT_COMMITTER_DATE='@0 +0000' git -C "$repository" \
 echo "== From a git URL"
 follow_the_tutorial "cargo add unzoned --git 'file://$repository'"
 play
+
+echo "== A release that is one-way"
+cp "$dig" "$outside/old"
+"$dig" check-release --from "$outside/old"
+sed -i 's/^    dug_by:/    #[serde(rename = "owner")]\n&/' src/main.rs
+cargo build
+said=$("$dig" check-release --from "$outside/old" 2>&1) && fail "a renamed field has passed: $said"
+[[ $said == *hole.dug_by*one-way* ]] || fail "of a renamed field, \`check-release\` said: $said"
 
 echo "== Without overflow checks"
 refuses_without_checks_in dig 'the task `dig`'
@@ -89,7 +93,7 @@ for package in "$CARGO_TARGET_DIR"/package/*.crate; do
     folder=$(basename "$package" .crate)
     echo "${folder%-*} = { path = '$kept/crates/$folder' }" >>"$outside/.cargo/config.toml"
 done
-follow_the_tutorial "echo 'unzoned = \"${folder##*-}\"' >>Cargo.toml"
+follow_the_tutorial "sed -i 's/^unzoned = .*/unzoned = \"${folder##*-}\"/' Cargo.toml"
 play
 
 echo "A new project builds and plays, from git and from packages."

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: web.sh build | test
 #
-# Builds the TypeScript client and Tidefall's page, or tests both, and the console, on real clusters and in a real browser.
+# Builds the TypeScript client and Tidefall's page, or tests both, the console and a new game's page, on real clusters and in a real browser.
 # Run it through `tools.sh --node`.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -50,6 +50,7 @@ export CHROMIUM UNZONED_BINARIES
 "$UNZONED_BINARIES/tidefall" types --out $client/test/tidefall.ts
 (cd $client && npm test)
 (cd $page && npm test)
+node --test crates/new/tests/page.test.mjs
 (cd $bench && npm test)
 install console
 (cd console && npm test)

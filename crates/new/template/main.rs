@@ -1,0 +1,1 @@
+../../../games/dig/src/main.rs
