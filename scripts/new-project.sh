@@ -21,6 +21,10 @@ clean_up() {
 }
 trap clean_up EXIT
 
+# Optimised libraries would make this test much longer.
+mkdir "$outside/.cargo"
+printf '[profile.dev.package."*"]\nopt-level = 0\n' >"$outside/.cargo/config.toml"
+
 fail() { echo "error: $*" >&2; exit 1; }
 
 # Usage: follow_the_tutorial COMMAND. The command runs in the new folder, and says where Unzoned is to come from.
@@ -84,16 +88,15 @@ cd "$checkout"
 rm -rf "$CARGO_TARGET_DIR/package" "$kept/crates" && mkdir "$kept/crates"
 cargo package --locked --allow-dirty --no-verify --exclude-lockfile --quiet \
     $(sed -n 's/^name = "\(unzoned.*\)"/--package \1/p' crates/*/Cargo.toml)
-# Cargo reads this in every project below it, and takes the packages as if they had been published.
-mkdir "$outside/.cargo"
-echo '[patch.crates-io]' >"$outside/.cargo/config.toml"
+# With this, a project takes the packages as if they had been published.
+echo '[patch.crates-io]' >"$outside/patch.toml"
 for package in "$CARGO_TARGET_DIR"/package/*.crate; do
     # With today's dates, or cargo would take changed files for those that it has compiled.
     tar -xzmf "$package" -C "$kept/crates"
     folder=$(basename "$package" .crate)
-    echo "${folder%-*} = { path = '$kept/crates/$folder' }" >>"$outside/.cargo/config.toml"
+    echo "${folder%-*} = { path = '$kept/crates/$folder' }" >>"$outside/patch.toml"
 done
-follow_the_tutorial "sed -i 's/^unzoned = .*/unzoned = \"${folder##*-}\"/' Cargo.toml"
+follow_the_tutorial "sed -i 's/^unzoned = .*/unzoned = \"${folder##*-}\"/' Cargo.toml; cat ../../patch.toml >>Cargo.toml"
 play
 
 echo "A new project builds and plays, from git and from packages."
