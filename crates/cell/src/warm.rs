@@ -80,6 +80,10 @@ impl Warm {
         Some(Some(Stored { stamp: *stamp, bytes: delta.apply(bytes).ok()?.into() }))
     }
 
+    pub(crate) fn has(&self, key: &Key) -> bool {
+        self.shard(key).contains_key(key)
+    }
+
     /// A lap has named the object. False if it is not kept yet.
     pub fn renew(&self, key: &Key) -> bool {
         self.shard(key).get_mut(key).map(|it| it.laps_unnamed = 0).is_some()

@@ -124,7 +124,7 @@ impl Write<'_> {
                 Some(changes) if changes.is_empty() => return None,
                 Some(changes) => Delta::write_changes(changes, scratch),
                 None if old.bytes() == new.bytes() => return None,
-                None if Session::is_key(&self.key) => Session::write_delta(old.bytes(), new.bytes(), scratch),
+                None if Session::is_key(self.key) => Session::write_delta(old.bytes(), new.bytes(), scratch),
                 None => Delta::write_between(old.bytes(), new.bytes(), scratch),
             }
         }

@@ -15,6 +15,7 @@ use unzoned_api::Key;
 use unzoned_api::host::{Logic, SaltedMap};
 
 use crate::Time;
+use crate::leader::Context;
 use crate::leader::objects::Objects;
 use crate::request::{Request, Requests, Work};
 use crate::state::session::Session;
@@ -81,10 +82,16 @@ impl Arrivals {
     }
 
     #[inline]
-    pub fn pop(&mut self, objects: &Objects, logic: &dyn Logic, own: &OwnKinds) -> Option<(Time, Request)> {
+    pub fn pop(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        logic: &dyn Logic,
+        own: &OwnKinds,
+    ) -> Option<(Time, Request)> {
         if self.ready.is_empty() {
             self.decode();
-            self.prefetch(objects, logic, own);
+            self.prefetch(cx, objects, logic, own);
         }
         self.ready.pop_front()
     }
@@ -116,7 +123,7 @@ impl Arrivals {
         }
     }
 
-    fn prefetch(&mut self, objects: &Objects, logic: &dyn Logic, own: &OwnKinds) {
+    fn prefetch(&mut self, cx: &mut Context, objects: &mut Objects, logic: &dyn Logic, own: &OwnKinds) {
         let requests = self.ready.iter().filter_map(|(_, request)| match &request.work {
             Work::Tasks { session, tasks, .. } => Some((session, tasks)),
             _ => None,
@@ -127,7 +134,7 @@ impl Arrivals {
             keys.push(session.clone());
             tasks.iter().for_each(|task| _ = logic.peek_references(&task.name, &task.args, keys));
         }
-        objects.prefetch(keys);
+        objects.prefetch(cx, keys);
         keys.clear();
         for (session, tasks) in requests {
             // The later tasks of a session mostly use the same.
@@ -139,6 +146,6 @@ impl Arrivals {
                 keys.extend(kinds.iter().map(|kind| Key::new(kind, &identity.account)));
             }
         }
-        objects.prefetch(keys);
+        objects.prefetch(cx, keys);
     }
 }

@@ -237,7 +237,11 @@ impl Books {
     }
 
     pub fn apply(&mut self, op: Op, effects: &mut impl FnMut(Effect<'_>)) {
-        let is_owned = |key| self.tenure(key) == Tenure::Owned;
+        // What a leader lends or copies is in its cache too.
+        let is_owned = |key| match cfg!(debug_assertions) {
+            true => self.tenure(key) == Tenure::Owned,
+            false => self.tenure_by_loan(key).is_none(),
+        };
         match &op {
             Op::Write { key, .. } => self.check_write(key),
             Op::Lend { key, .. } => {

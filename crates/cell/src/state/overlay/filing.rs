@@ -99,7 +99,7 @@ impl Filing {
     }
 
     /// The memory that the layer takes.
-    pub(super) fn bytes(&self) -> usize {
+    pub(super) fn layer_bytes(&self) -> usize {
         self.0.queue.lock().layer_bytes
     }
 

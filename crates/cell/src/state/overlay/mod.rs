@@ -76,7 +76,7 @@ impl Overlay {
 
     /// The memory that the changes since the last checkpoint began take.
     pub fn recent_bytes(&self) -> usize {
-        self.recent.bytes()
+        self.recent.layer_bytes()
     }
 
     pub fn is_frozen(&self) -> bool {
