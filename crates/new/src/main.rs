@@ -72,7 +72,9 @@ fn make(folder: &Path) -> Result<()> {
 
 /// Where a game gets Unzoned and its client: from the clone that this was built in, or else from the registries.
 fn sources() -> Result<(String, String)> {
-    let Some(clone) = env!("CARGO_MANIFEST_DIR").strip_suffix("/crates/new") else {
+    // Cargo does not build this again when the clone is moved, but `cargo run` says where it is now.
+    let source = std::env::var("CARGO_MANIFEST_DIR").unwrap_or(env!("CARGO_MANIFEST_DIR").into());
+    let Some(clone) = source.strip_suffix("/crates/new") else {
         return Ok((json!(VERSION).to_string(), json!(VERSION).to_string()));
     };
     Path::new(clone)

@@ -20,6 +20,16 @@ fn a_folder_that_has_anything_in_it_is_left_alone() {
 }
 
 #[test]
+fn a_game_depends_on_the_clone_where_that_is_now() {
+    let parent = tempfile::tempdir().unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_unzoned-new"));
+    command.arg(parent.path().join("game")).env("CARGO_MANIFEST_DIR", parent.path().join("crates/new"));
+    assert!(command.status().unwrap().success());
+    let manifest = std::fs::read_to_string(parent.path().join("game/Cargo.toml")).unwrap();
+    assert!(manifest.contains(parent.path().join("crates/unzoned").to_str().unwrap()), "{manifest}");
+}
+
+#[test]
 fn a_name_that_cargo_would_refuse_makes_nothing() {
     let parent = tempfile::tempdir().unwrap();
     for name in ["my game", "2048", "a\"b", "unzoned", "deps"] {
