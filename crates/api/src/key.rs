@@ -3,11 +3,15 @@
 use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
+use std::num::NonZeroU64;
+use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use smol_str::{SmolStr, format_smolstr};
+use smol_str::format_smolstr;
 
-use crate::tables::salt_for;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::tables;
 
 /// How many slots a world has. Each slot belongs to one cell, the home of its keys.
 pub const SLOTS: u32 = 1 << 14;
@@ -21,28 +25,56 @@ pub struct Slot(pub u32);
 /// Kinds that start with `$` belong to the runtime. Names that start with `~` were minted by it, and
 /// spell out their slot, so that an object is homed where it was made.
 #[derive(Clone)]
-pub struct Key {
-    text: SmolStr,
-    /// Anybody can work it out. The low bits are the slot.
-    hash: u64,
+pub struct Key(Text);
+
+/// Keys are copied and compared dozens of times for each task, so one is four whole words, with no tag of a byte among
+/// them. A text has only one form. For the hash, see [`hash_of`].
+#[derive(Clone)]
+enum Text {
+    /// UTF-8, then zeros, and last its length.
+    Short {
+        hash: NonZeroU64,
+        bytes: [u8; INLINE_BYTES + 1],
+    },
+    Long {
+        hash: NonZeroU64,
+        text: Arc<str>,
+    },
 }
 
 /// The longest text that needs no allocation.
 const INLINE_BYTES: usize = 23;
+const ALWAYS_SET: NonZeroU64 = NonZeroU64::new(SLOTS as u64).unwrap();
+/// The key was made after the process had settled its secret.
+const IS_SALTED: u64 = 2 * SLOTS as u64;
+const _: () = assert!(size_of::<Key>() == 32);
 
 impl Key {
     /// The key of the object of this kind with this name, which may be empty.
+    #[inline]
     pub fn new(kind: &str, name: &str) -> Key {
-        let mut buffer = [b'/'; INLINE_BYTES];
-        match buffer.get_mut(..kind.len() + 1 + name.len()) {
-            _ if name.is_empty() => Key::from(kind),
-            Some(whole) => {
-                whole[..kind.len()].copy_from_slice(kind.as_bytes());
-                whole[kind.len() + 1..].copy_from_slice(name.as_bytes());
-                Key::from(str::from_utf8(whole).expect("its parts are text"))
+        if name.is_empty() { Key::from(kind) } else { Key::joined([kind, "/", name]) }
+    }
+
+    #[inline(always)]
+    fn joined<const PARTS: usize>(parts: [&str; PARTS]) -> Key {
+        if parts.iter().map(|part| part.len()).sum::<usize>() <= INLINE_BYTES {
+            let (mut bytes, mut length) = ([0; INLINE_BYTES + 1], 0);
+            for part in parts {
+                bytes[length..length + part.len()].copy_from_slice(part.as_bytes());
+                length += part.len();
             }
-            None => Key::from(&*[kind, name].join("/")),
+            bytes[INLINE_BYTES] = length as u8;
+            let whole = if PARTS == 1 { parts[0].as_bytes() } else { &bytes[..length] };
+            return Key(Text::Short { hash: hash_of(whole), bytes });
         }
+        Key::long(&parts)
+    }
+
+    #[inline(never)]
+    fn long(parts: &[&str]) -> Key {
+        let text: Arc<str> = if let [whole] = *parts { whole.into() } else { parts.concat().into() };
+        Key(Text::Long { hash: hash_of(text.as_bytes()), text })
     }
 
     /// The same for a name that is an integer.
@@ -58,30 +90,48 @@ impl Key {
 
     /// The whole key.
     #[inline]
+    #[allow(unsafe_code)]
     pub fn as_str(&self) -> &str {
-        &self.text
+        match &self.0 {
+            // SAFETY: only `joined` makes this form, by laying whole strings end to end.
+            Text::Short { bytes, .. } => unsafe {
+                str::from_utf8_unchecked(&bytes[..bytes[INLINE_BYTES].into()])
+            },
+            Text::Long { text, .. } => text,
+        }
     }
 
     /// The part before the first slash.
+    #[inline]
     pub fn kind(&self) -> &str {
-        split(&self.text).0
+        split(self.as_str()).0
     }
 
     /// The part after the first slash.
+    #[inline]
     pub fn name(&self) -> &str {
-        split(&self.text).1
+        split(self.as_str()).1
     }
 
     /// Whether this is one of the runtime's own objects: a session, a timer, a caller's id.
     #[inline]
     pub fn is_internal(&self) -> bool {
-        self.text.starts_with('$')
+        self.as_str().starts_with('$')
+    }
+
+    /// It differs from process to process, and seldom even between equal keys. So it can only serve for a guess.
+    #[doc(hidden)]
+    #[inline]
+    pub fn quick_hash(&self) -> u64 {
+        match self.0 {
+            Text::Short { hash, .. } | Text::Long { hash, .. } => hash.get(),
+        }
     }
 
     /// The slot that decides this key's home. Stored worlds depend on it, so it never changes.
     #[inline]
     pub fn slot(&self) -> Slot {
-        Slot(self.hash as u32 % SLOTS)
+        Slot(self.quick_hash() as u32 % SLOTS)
     }
 }
 
@@ -90,23 +140,43 @@ fn split(whole: &str) -> (&str, &str) {
     whole.bytes().position(|byte| byte == b'/').map_or((whole, ""), |at| (&whole[..at], &whole[at + 1..]))
 }
 
+/// The slot, then a bit that is always set, then [`IS_SALTED`], and then the hash for the runtime's tables.
+#[inline]
+fn hash_of(whole: &[u8]) -> NonZeroU64 {
+    let public = public_hash_of(whole);
+    let (hash, is_salted) = match tables::salt_if_settled() {
+        Some(salt) => (salt.map_or(public, |salt| xxh3_64_with_seed(whole, salt)), IS_SALTED),
+        None => (public, 0),
+    };
+    ALWAYS_SET | (hash & !(2 * IS_SALTED - 1) | is_salted | public & (ALWAYS_SET.get() - 1))
+}
+
+/// Anybody can work it out. The low bits are the slot.
+#[inline]
+fn public_hash_of(whole: &[u8]) -> u64 {
+    let hash = xxh3_64(whole);
+    let spelled = || {
+        let name = whole[whole.iter().position(|&byte| byte == b'/')?..].strip_prefix(b"/~")?;
+        let digits = &name[..name.iter().position(|&byte| byte == b'.')?];
+        u32::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
+    };
+    spelled().map_or(hash, |slot| hash & !u64::from(SLOTS - 1) | u64::from(slot % SLOTS))
+}
+
 impl From<&str> for Key {
     fn from(whole: &str) -> Key {
-        let hash = xxhash_rust::xxh3::xxh3_64(whole.as_bytes());
-        let spelled = split(whole).1.strip_prefix('~').and_then(|name| {
-            let digits = name.bytes().position(|byte| byte == b'.')?;
-            u32::from_str_radix(&name[..digits], 16).ok()
-        });
-        let hash = spelled.map_or(hash, |slot| hash & !u64::from(SLOTS - 1) | u64::from(slot % SLOTS));
-        let text = if whole.len() <= INLINE_BYTES { SmolStr::new_inline(whole) } else { SmolStr::new(whole) };
-        Key { text, hash }
+        Key::joined([whole])
     }
 }
 
 impl PartialEq for Key {
     #[inline]
     fn eq(&self, other: &Key) -> bool {
-        self.hash == other.hash && self.as_str() == other.as_str()
+        match (&self.0, &other.0) {
+            (Text::Short { bytes, .. }, Text::Short { bytes: other, .. }) => bytes == other,
+            (Text::Long { text, .. }, Text::Long { text: other, .. }) => text == other,
+            _ => false,
+        }
     }
 }
 
@@ -127,16 +197,23 @@ impl PartialOrd for Key {
 impl Hash for Key {
     #[inline]
     fn hash<H: Hasher>(&self, state: &mut H) {
-        state.write_u64(match salt_for::<H>() {
-            Some(salt) => xxhash_rust::xxh3::xxh3_64_with_seed(self.text.as_bytes(), salt),
-            None => self.hash,
+        state.write_u64(match self.quick_hash() {
+            _ if !tables::is_salted::<H>() => public_hash_of(self.as_str().as_bytes()),
+            hash if hash & IS_SALTED != 0 => hash,
+            _ => hash_again(self.as_str()),
         });
     }
 }
 
+#[cold]
+fn hash_again(whole: &str) -> u64 {
+    tables::settle_salt();
+    hash_of(whole.as_bytes()).get()
+}
+
 impl Serialize for Key {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(&self.text)
+        serializer.serialize_str(self.as_str())
     }
 }
 
@@ -160,7 +237,7 @@ impl<'de> Deserialize<'de> for Key {
 
 impl fmt::Display for Key {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.text)
+        f.write_str(self.as_str())
     }
 }
 

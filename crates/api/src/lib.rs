@@ -28,6 +28,8 @@
 // For the derives in this crate.
 extern crate self as unzoned_api;
 
+mod accounts;
+mod builtin;
 pub mod channels;
 #[allow(missing_docs, reason = "most of it is public for the derive's output only")]
 mod codec;
@@ -43,10 +45,12 @@ mod nesting;
 mod object;
 mod overflow;
 mod panics;
+mod prefetch;
 mod random;
 mod reference;
 mod schema;
 pub mod shape;
+pub mod space;
 mod storable;
 mod tables;
 mod task;
@@ -82,6 +86,7 @@ pub mod prelude {
     pub use unzoned_macros::{Codec, task};
 
     pub use crate::collections::{Map, Page, Queue, SortedMap};
+    pub use crate::space::{Eye, Looks, Space, Spot};
     pub use crate::{Bytes, Leaving, Object, Ref, Result, Task as _, TimerHandle, Tx, reject, watch};
 }
 

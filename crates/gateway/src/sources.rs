@@ -135,24 +135,29 @@ impl Sources {
 impl Source {
     /// Says whether there is news. `None` if the update cannot be read.
     fn update(&mut self, update: Update) -> Option<bool> {
-        self.stored = match update.content {
-            Content::Shown(stored) => stored.unwrap_or_default(),
-            Content::Edited(delta) => delta.apply(&std::mem::take(&mut self.stored)).ok()?.into(),
-            Content::Failed(_) | Content::Moved(_) => return None,
-        };
+        self.stored = stored_after(update.content, &std::mem::take(&mut self.stored))?;
         if self.key.kind() == Inbox::KIND {
             let inbox = Inbox::decode(&self.stored).and_then(InboxView::new).ok()?;
             (self.view, self.round) = (Some(View::Inbox(inbox)), update.round);
             return Some(true);
         }
         let channel = Channel::decode(&self.stored).ok()?;
-        // Joins and leaves are no news: an older version serves until there is a new message.
-        if matches!(&self.view, Some(View::Channel(view)) if view.log.last() == channel.log.last()) {
+        // Joins and leaves are no news: an older version serves until its messages change.
+        if matches!(&self.view, Some(View::Channel(view)) if view.log.shows(&channel.log)) {
             self.round = update.round;
             // A listener may be waiting to hear again that it does not exist.
             return Some(self.stored.is_empty());
         }
         (self.view, self.round) = (Some(View::Channel(ChannelView::new(channel).ok()?)), update.round);
         Some(true)
+    }
+}
+
+/// An object's bytes after an update through [`Lens::Stored`]. They are empty if it does not exist.
+pub(crate) fn stored_after(content: Content, before: &Bytes) -> Option<Bytes> {
+    match content {
+        Content::Shown(stored) => Some(stored.unwrap_or_default()),
+        Content::Edited(delta) => delta.apply(before).ok().map(Bytes::from),
+        Content::Failed(_) | Content::Moved(_) => None,
     }
 }

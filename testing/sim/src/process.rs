@@ -428,11 +428,14 @@ impl Process {
         trace::enter_cell(cell);
         let volume = around.machine.disk.volumes.entry(cell).or_default();
         let disk = volume.recovered(around.machine.lineage);
+        let warm = volume.renew_warm(around.setup.cell.cache_bytes);
         let (node, run) = (around.machine.id, around.env.dice.seed());
         let (mut config, logic) = (around.setup.cell.clone(), around.logic.clone());
         config.pack_to = config.pack_to.filter(|_| around.setup.packs);
+        config.file_apart_bytes = if run.is_multiple_of(3) { config.file_apart_bytes } else { 0 };
         match Replica::new(around.now(), node, cell, run, config, layout, logic, disk) {
             Ok(mut replica) => {
+                replica.set_warm(warm);
                 if run.is_multiple_of(2) {
                     replica.set_stopwatch(crate::clock::hasty);
                 }
@@ -486,6 +489,10 @@ impl Process {
         }
         hosted.replica.set_lineage(around.machine.lineage);
         let next = hosted.replica.poll(around.now(), &mut output);
+        // Another thread has got some way with it, or has not begun. It goes on from there when it is next asked.
+        if let Some(filing) = output.filing.take().filter(|_| around.env.now.is_multiple_of(3)) {
+            if around.env.now.is_multiple_of(2) { filing.run() } else { _ = filing.step() }
+        }
         if handovers(hosted) > before && around.env.dice.chance(around.setup.strains.fumbles) {
             hosted.fumbles_until = around.env.now + 400 * MS;
         }
