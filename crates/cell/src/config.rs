@@ -62,6 +62,8 @@ pub struct Config {
     /// costs several times the CPU at low loads, but a failover touches fewer players and a sudden storm finds every
     /// thread at work. See journal/120-packing.md.
     pub pack_to: Option<f32>,
+    /// A batch of tasks gets one thread for each this much work. With less, waking a thread costs more than it gives.
+    pub thread_work: Duration,
     /// What a task costs its leader outside of its attempt, which is timed. A simulation has no other cost.
     pub task_overhead: Duration,
     /// Whether leaders note tasks by name, and the hottest and most moved objects. Nothing else depends on it.
@@ -97,7 +99,8 @@ impl Default for Config {
             linger: Duration::from_millis(20),
             busy_tasks_per_s: 600.0,
             pack_to: Some(0.6),
-            task_overhead: Duration::from_micros(3),
+            thread_work: Duration::from_micros(400),
+            task_overhead: Duration::from_nanos(300),
             keeps_diary: true,
         }
     }

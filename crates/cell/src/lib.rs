@@ -19,6 +19,7 @@ mod roll;
 mod state;
 mod warm;
 mod wire;
+mod workers;
 
 pub use config::Config;
 pub use era::{Era, Origin, Uptime};
@@ -42,3 +43,4 @@ pub use wire::path::Path;
 pub use wire::postmark::Postmark;
 pub use wire::routes::Routes;
 pub use wire::{feed, packet, query, request};
+pub use workers::Workers;

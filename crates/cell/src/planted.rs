@@ -19,6 +19,8 @@ pub enum Bug {
     CheckpointWhileListing,
     /// A leader evicts an object whose changes have committed, and have yet to be filed.
     EvictBeforeFiling,
+    /// A request that ran beside others counts, though one before it has written what it read.
+    TrustStaleReads,
     /// A replica counts an entry as durable before its disk has said so.
     ReplyBeforeSync,
     /// A leader lets out what it read without committing an entry first.

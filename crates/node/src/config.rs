@@ -219,6 +219,9 @@ pub struct NodeConfig {
     /// Threads that serve players [default: one for every 4 of this node's cores]
     #[arg(long, env = "UNZONED_GATEWAYS", value_name = "N", help_heading = TUNING)]
     pub gateways: Option<u16>,
+    /// How many threads a busy cell runs handlers on [default: half the cores, up to 8]
+    #[arg(long, env = "UNZONED_HANDLER_THREADS", value_name = "N", value_parser = clap::value_parser!(u16).range(1..=64), help_heading = TUNING)]
+    pub handler_threads: Option<u16>,
     /// How long a busy gateway gathers messages into one batch. Longer saves processor time
     #[arg(long, env = "UNZONED_GATHER_US", default_value_t = 1000, value_name = "US", help_heading = TUNING)]
     pub gather_us: u64,
@@ -419,6 +422,12 @@ impl NodeConfig {
     /// This node's share of the machine's cores.
     pub(crate) fn cores(&self) -> usize {
         std::thread::available_parallelism().map_or(1, usize::from).div_ceil(self.nodes_per_machine)
+    }
+
+    /// Of the whole machine, since in a packed world its other nodes have little to do.
+    pub(crate) fn handler_threads(&self) -> usize {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        self.handler_threads.map_or((cores / 2).clamp(1, 8), usize::from)
     }
 
     /// The fewer the cells, the fewer tasks need two of them, and the more share each entry and each packet.

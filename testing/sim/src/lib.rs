@@ -55,6 +55,7 @@ mod trap;
 mod trial;
 mod unruly;
 mod watching;
+mod workers;
 mod workload;
 mod world;
 

@@ -433,8 +433,12 @@ impl Process {
         let (mut config, logic) = (around.setup.cell.clone(), around.logic.clone());
         config.pack_to = config.pack_to.filter(|_| around.setup.packs);
         config.file_apart_bytes = if run.is_multiple_of(3) { config.file_apart_bytes } else { 0 };
+        config.thread_work = std::time::Duration::ZERO;
         match Replica::new(around.now(), node, cell, run, config, layout, logic, disk) {
             Ok(mut replica) => {
+                if !run.is_multiple_of(5) {
+                    replica.set_workers(Box::new(crate::workers::InTurn(around.logic.clone())));
+                }
                 replica.set_warm(warm);
                 if run.is_multiple_of(2) {
                     replica.set_stopwatch(crate::clock::hasty);

@@ -26,6 +26,13 @@ impl Stopwatch {
         self.up_at = self.clock.map_or(Time(0), |clock| clock() + SLICE);
     }
 
+    /// Another, from now.
+    pub fn started(&self) -> Stopwatch {
+        let mut other = Stopwatch { ..*self };
+        other.start();
+        other
+    }
+
     pub fn is_up(&self) -> bool {
         self.clock.is_some_and(|clock| clock() >= self.up_at)
     }

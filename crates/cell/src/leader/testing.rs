@@ -98,8 +98,13 @@ fn each_room_uses_only_those_below_it() {
     let rooms =
         ["commit", "objects", "peers", "placement", "lending", "tasks", "watch", "reshape", "operate"];
     for (floor, room) in rooms.iter().enumerate() {
-        for file in std::fs::read_dir(format!("{}/src/leader/{room}", env!("CARGO_MANIFEST_DIR"))).unwrap() {
-            let path = file.unwrap().path();
+        let mut paths =
+            vec![std::path::PathBuf::from(format!("{}/src/leader/{room}", env!("CARGO_MANIFEST_DIR")))];
+        while let Some(path) = paths.pop() {
+            if let Ok(files) = std::fs::read_dir(&path) {
+                paths.extend(files.map(|file| file.unwrap().path()));
+                continue;
+            }
             let text = std::fs::read_to_string(&path).unwrap();
             for above in &rooms[floor + 1..] {
                 let is_used = ["leader", "super"].iter().any(|by| text.contains(&format!("{by}::{above}::")));

@@ -137,6 +137,16 @@ impl Diary {
         }
     }
 
+    /// So many tasks have committed that were not noted one by one.
+    pub fn count_committed(&mut self, name: &str, count: u64) {
+        if self.is_kept && count > 0 {
+            if !self.names.contains_key(name) && self.names.len() < Page::MAX_NAMES {
+                self.names.insert(name.into(), Column::default());
+            }
+            self.names.get_mut(name).unwrap_or(&mut self.other).counts.committed += count;
+        }
+    }
+
     /// An object is leaving for good.
     pub fn note_gift(&mut self, now: Now, key: &Key, to: CellId, weight: impl FnOnce() -> f32) {
         if self.is_kept && !key.is_internal() {
@@ -181,7 +191,7 @@ impl Diary {
         let other = SmolStr::new_static(Page::OTHER);
         for (name, column) in self.names.iter_mut().chain([(&other, &mut self.other)]) {
             let Column { counts, slowest, most_retried } = std::mem::take(column);
-            page.tasks.extend(slowest.is_some().then(|| (name.clone(), counts)));
+            page.tasks.extend((slowest.is_some() || counts.committed > 0).then(|| (name.clone(), counts)));
             page.slowest.extend(slowest);
             page.most_retried.extend(most_retried);
         }

@@ -12,6 +12,10 @@ use strum::{EnumCount, IntoEnumIterator};
 pub enum Event {
     /// A task ran to the end and succeeded. Counted when it runs, a moment before it commits.
     TasksCommitted,
+    /// It did so in a batch that ran on several threads.
+    TasksInParallel,
+    /// A request of such a batch had a conflict, or was out of the ordinary, and went on by itself.
+    RequestsRunAgain,
     /// A task was refused by its handler, failed, or was unknown, malformed or `unavailable`.
     TasksRejected,
     /// A finished task had waited for another cell, or travelled to one.

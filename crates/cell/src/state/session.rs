@@ -10,6 +10,7 @@ use unzoned_api::Key;
 use unzoned_api::host::{HookSet, Rejection, Value};
 
 use super::delta::Delta;
+use crate::Now;
 use crate::encoding::{append, length};
 use crate::finding::SessionRecord;
 use crate::planted::{self, Bug};
@@ -184,6 +185,10 @@ impl Session {
         self.highest_resume = number;
         self.epoch += u64::from(!planted::is(Bug::TaskAfterResume));
         Some(std::mem::replace(&mut self.connection, connection))
+    }
+
+    pub fn note_use(&mut self, now: Now) {
+        (self.used_ms, self.is_stuck) = (now.wall_ms(), false);
     }
 
     pub fn acknowledge(&mut self, through: Seq) {

@@ -5,6 +5,7 @@
 //! into its owned type. A record that cannot be decoded ends its batch, as if the rest had been lost.
 
 use std::fmt;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -161,6 +162,19 @@ impl Requests {
         })
     }
 
+    /// From the request that starts at this byte: stretches of whole requests, each of at least so many bytes but the last.
+    pub(crate) fn parts(&self, mut at: usize, bytes: usize) -> impl Iterator<Item = Range<usize>> {
+        std::iter::from_fn(move || {
+            let start = at;
+            while at - start <= bytes
+                && let Some(length) = self.records.0[at..].first_chunk()
+            {
+                at = self.size().min(at + 4 + u32::from_le_bytes(*length) as usize);
+            }
+            (at > start).then_some(start..at)
+        })
+    }
+
     /// The requests that are not for tasks. It passes over the others without decoding them.
     pub(crate) fn others(&self) -> impl Iterator<Item = Request> {
         self.records.iter::<Record<(), _>>(0).filter_map(|(record, ..)| match record {
@@ -266,6 +280,17 @@ impl Responses {
                 ResponseRef::Other(response)
             }
         })
+    }
+
+    /// Adds those that another batch took while its [size](Responses::size) went through this range.
+    #[inline]
+    pub(crate) fn extend_from(&mut self, other: &Responses, sizes: Range<usize>) {
+        self.records.0.extend_from_slice(&other.records.0[sizes]);
+    }
+
+    /// Goes back to an earlier size.
+    pub(crate) fn truncate(&mut self, size: usize) {
+        self.records.0.truncate(size);
     }
 
     /// Copies each response out of the buffer.

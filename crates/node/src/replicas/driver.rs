@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::ensure;
+use parking_lot::Mutex;
 use tracing::{error, info, warn};
 use unzoned_cell::disk::{Damaged, DiskReply};
 use unzoned_cell::{CellId, Filing, Layout, Output, Replica, Role, Status, Time};
@@ -13,14 +14,16 @@ use unzoned_store::{Disk, Progress};
 use super::Shared;
 use super::congestion::Congestion;
 use super::inbox::{Inbox, Input};
+use super::pool::Pool;
 use super::questions::Questions;
 use super::stage::Stage;
+use super::watched::Watched;
 use crate::births::Label;
 use crate::board::{POST_INTERVAL, Tally};
 use crate::clock;
 use crate::peers::Sender;
 use crate::queries::Askers;
-use crate::runaway::{Guard, Probe};
+use crate::runaway::Probe;
 
 /// A thread that wakes this late was paused, and the threads that read its sockets with it.
 const PAUSE: Duration = Duration::from_millis(150);
@@ -42,6 +45,7 @@ pub struct Driver {
     pub layout: Arc<Layout>,
     pub inbox: Arc<Inbox>,
     pub probe: &'static Probe,
+    pub threads: Arc<Mutex<Vec<Watched>>>,
     pub progress: Arc<Progress>,
 }
 
@@ -51,21 +55,24 @@ impl Driver {
         let Driver { cell, probe, .. } = self;
         let shared = self.shared.clone();
         let (id, inbox) = (shared.router.id, self.inbox.clone());
-        let guard = Guard::new(
-            shared.logic.clone(),
-            shared.bans.clone(),
-            shared.deaths.clone(),
-            shared.rollout.clone(),
-            probe,
-            cell,
-        )?;
+        let guard = Arc::new(shared.guard(probe, &cell.to_string())?);
         let (disk, mut recovered) =
             shared.store.recover(cell, move |reply| inbox.push_certain(Input::Disk(reply)))?;
         let config = shared.config.cell(self.layout.cells_on(id).count());
         let (seed, layout) = (rand::random(), self.layout.clone());
         let ending = Label::peel(cell, &mut recovered).and_then(|label| {
-            let replica =
-                Replica::new(clock::now(), id, cell, seed, config, layout, Arc::new(guard), recovered)?;
+            let mut replica =
+                Replica::new(clock::now(), id, cell, seed, config, layout, guard.clone(), recovered)?;
+            let (shared, threads, watched) =
+                (shared.clone(), shared.config.handler_threads(), self.threads.clone());
+            replica.set_workers(Box::new(Pool {
+                shared,
+                cell,
+                guard,
+                threads,
+                watched,
+                started: Default::default(),
+            }));
             self.drive(replica, &disk, label)
         });
         self.progress.rest();

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tracing::warn;
 use unzoned_api::code;
 use unzoned_api::host::Rejection;
-use unzoned_cell::{CellId, Time};
+use unzoned_cell::Time;
 
 use super::bans::{Bans, Deed, MAX_BANS, Offence};
 use super::breadcrumb::Breadcrumb;
@@ -82,8 +82,8 @@ impl Deaths {
         })
     }
 
-    pub fn breadcrumb(&self, cell: CellId) -> anyhow::Result<Breadcrumb> {
-        Breadcrumb::new(&self.dir.join(cell.to_string())).with_context(|| cannot_write(&self.dir))
+    pub fn breadcrumb(&self, thread: &str) -> anyhow::Result<Breadcrumb> {
+        Breadcrumb::new(&self.dir.join(thread)).with_context(|| cannot_write(&self.dir))
     }
 
     /// This has run to its end, so it is no suspect.
@@ -171,7 +171,7 @@ fn take_breadcrumbs(dir: &Path) -> io::Result<Vec<Offence>> {
     let mut running = Vec::new();
     for entry in fs::read_dir(dir)? {
         let entry = entry?;
-        if entry.file_name().to_string_lossy().parse().map(CellId).is_ok() {
+        if entry.file_name().to_string_lossy().split('-').all(|part| part.parse::<u32>().is_ok()) {
             running.extend(Breadcrumb::read(&entry.path()).filter(|offence| !running.contains(offence)));
             fs::remove_file(entry.path())?;
         }
@@ -209,7 +209,7 @@ mod tests {
     fn die_in(data: &TempDir, calls: &[u64]) {
         let (deaths, _) = start(data, "first");
         for (cell, &call) in (0..).zip(calls) {
-            deaths.breadcrumb(CellId(cell)).unwrap().enter("hoard_everything", deed(call));
+            deaths.breadcrumb(&cell.to_string()).unwrap().enter("hoard_everything", deed(call));
         }
     }
 

@@ -34,7 +34,7 @@ pub(super) struct Ops {
 pub(crate) struct Write<'a> {
     pub key: &'a Key,
     pub is_borrowed: bool,
-    pub old: Option<Value>,
+    pub old: Option<&'a Value>,
     pub new: Option<&'a Value>,
 }
 
@@ -48,14 +48,21 @@ pub(super) struct Held {
 }
 
 impl Held {
-    pub fn as_write(&mut self) -> Write<'_> {
-        Write { key: &self.key, is_borrowed: self.is_borrowed, old: self.old.take(), new: self.new.as_ref() }
+    pub fn as_write(&self) -> Write<'_> {
+        Write {
+            key: &self.key,
+            is_borrowed: self.is_borrowed,
+            old: self.old.as_ref(),
+            new: self.new.as_ref(),
+        }
     }
 }
 
 /// What the log has of one object. It is kept beside the value.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Logged {
+    /// Of its value.
+    pub len: u32,
     /// The bytes of deltas since the last whole value.
     patched: u32,
     /// The [`Ops::run`] of its last write, and 1.
@@ -86,9 +93,13 @@ impl Ops {
             }
             None => {
                 logged.held_at = self.held.len() as u32;
-                self.held.push(Held { key: key.clone(), is_borrowed, old, new: new.cloned() });
+                self.held.push(Held { key: key.clone(), is_borrowed, old: old.cloned(), new: new.cloned() });
             }
         }
+    }
+
+    pub fn holds_nothing(&self) -> bool {
+        self.held.is_empty()
     }
 
     pub fn holds_too_much(&self) -> bool {
@@ -112,14 +123,10 @@ pub(super) fn may_overtake_writes(op: &Op) -> bool {
 impl Write<'_> {
     /// What to log, if it changes anything. Its bytes may be put in `scratch`.
     #[inline]
-    pub(super) fn change<'a>(
-        &'a self,
-        logged: &mut Logged,
-        scratch: &'a mut Vec<u8>,
-    ) -> Option<ChangeRef<'a>> {
+    pub fn change<'a>(&'a self, logged: &mut Logged, scratch: &'a mut Vec<u8>) -> Option<ChangeRef<'a>> {
         let Some(new) = self.new else { return self.old.as_ref().map(|_| ChangeRef::Delete) };
         scratch.clear();
-        if let Some(old) = &self.old {
+        if let Some(old) = self.old {
             match &new.changes_since(old) {
                 Some(changes) if changes.is_empty() => return None,
                 Some(changes) => Delta::write_changes(changes, scratch),
@@ -129,6 +136,7 @@ impl Write<'_> {
             }
         }
         let whole = new.len();
+        logged.len = whole as u32;
         if !scratch.is_empty()
             && 2 * scratch.len() < whole
             && (logged.patched as usize) < DELTAS_PER_PUT * whole

@@ -51,21 +51,9 @@ impl<V> Table<V> {
         self.guess(key).filter(is_it).or_else(|| self.search(key))
     }
 
-    /// Starts to bring these keys' entries into the processor's cache, and returns them, or now and then another's. Each
-    /// step is taken for all keys before the next, so that their waits overlap.
+    /// See [`prefetch_entries`].
     pub fn prefetch(&self, keys: &[Key]) -> SmallVec<[&V; 128]> {
-        let hashes = SmallVec::<[u64; 128]>::from_iter(keys.iter().map(|key| Salted.hash_one(key)));
-        let mut positions = SmallVec::<[Option<usize>; 128]>::from_elem(None, keys.len());
-        for (position, &hash) in positions.iter_mut().zip(&hashes) {
-            *position = self.map.raw_entry_v1().index_from_hash(hash, |_| true);
-        }
-        let entries = keys.iter().zip(&positions).filter_map(|(key, &position)| {
-            let (stored, entry) = self.map.get_index(self.remember(key, position?))?;
-            prefetch(stored);
-            prefetch(entry);
-            Some(entry)
-        });
-        entries.collect()
+        prefetch_entries(&self.map, keys, |key, position| _ = self.remember(key, position))
     }
 
     #[inline]
@@ -91,6 +79,30 @@ impl<V> Table<V> {
         let hash = key.quick_hash();
         (&self.recent[(hash >> 16) as usize % RECENT], (hash >> 32) as u32)
     }
+}
+
+/// Starts to bring these keys' entries into the processor's cache, and returns them, or now and then another's. Each
+/// step is taken for all keys before the next, so that their waits overlap.
+pub(super) fn prefetch_entries<'a, V>(
+    map: &'a IndexMap<Key, V, Salted>,
+    keys: &[Key],
+    found: impl Fn(&Key, usize),
+) -> SmallVec<[&'a V; 128]> {
+    let mut positions = SmallVec::<[Option<usize>; 128]>::from_elem(None, keys.len());
+    for (position, key) in positions.iter_mut().zip(keys) {
+        *position = map.raw_entry_v1().index_from_hash(Salted.hash_one(key), |_| true);
+    }
+    let mut entries = SmallVec::new();
+    for (key, &position) in keys.iter().zip(&positions) {
+        let Some((position, (stored, entry))) = position.and_then(|it| Some((it, map.get_index(it)?))) else {
+            continue;
+        };
+        found(key, position);
+        prefetch(stored);
+        prefetch(entry);
+        entries.push(entry);
+    }
+    entries
 }
 
 /// Whatever is done to the map, no guess can mislead.

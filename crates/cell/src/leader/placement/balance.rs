@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::time::Duration;
 
 use rand::Rng;
+use rand::seq::IteratorRandom;
 
 use super::forecast::CROSSING;
 use super::gathering::Gathering;
@@ -16,7 +17,7 @@ use crate::leader::Context;
 use crate::leader::objects::Objects;
 use crate::leader::objects::heat::Group;
 use crate::leader::peers::Peers;
-use crate::wire::mail::{Load, Report};
+use crate::wire::mail::{Hint, Load, Report};
 use crate::{CellId, Stage, Time};
 
 /// With less work than this share of a thread, and less than a task a second, a cell has no load.
@@ -25,6 +26,11 @@ const IDLE: f32 = 0.001;
 const SURGE_LASTS: Duration = Duration::from_secs(2);
 /// A cell that has written this lately, and has load, may be handing some over.
 const GIVES_FOR: Duration = Duration::from_secs(1);
+
+/// The resting cells together pass on this many new sessions at once, and as many again in this long. Their load shows only
+/// later, and a greater rush will need many cells.
+const NEWCOMERS: f32 = 100_000.0;
+const NEWCOMERS_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub(crate) struct Balance {
@@ -43,6 +49,8 @@ pub(crate) struct Balance {
     /// The share of the time for which the disk has been behind.
     short_of_disk: Rate,
     surge_until: Time,
+    /// When the new sessions that have been passed on would all have gone, at the steady rate.
+    newcomers_until: Time,
     round_at: Time,
 }
 
@@ -52,12 +60,27 @@ impl Balance {
     }
 
     pub fn handle_cold_loan(&mut self) {
-        self.meter.work.add(CROSSING.as_secs_f32() / 2.0);
+        self.meter.work.add(CROSSING.as_secs_f32() / 8.0);
     }
 
     /// Whether a session that lives here will probably leave after its next task, and so should fetch nothing for good.
     pub fn is_emptying(&self) -> bool {
         self.gathering.as_ref().is_some_and(Gathering::is_open)
+    }
+
+    /// The cell in which a new session should be made, if that is another. Its player's objects then move only once.
+    pub fn take_newcomer(&mut self, cx: &Context, peers: &mut Peers, rng: &mut impl Rng) -> Option<CellId> {
+        let (now, here) = (cx.now.time, peers.news().cell);
+        let to = self.packing.working(&cx.layout).choose(rng).filter(|_| !self.packing.works(here))?;
+        if peers.misses(now, to) {
+            peers.hint(to, Hint::HowBusy);
+        }
+        let share = NEWCOMERS_FOR.mul_f32(cx.layout.cells.len() as f32 / NEWCOMERS);
+        let has_room = peers.heard(to).is_some_and(|(_, load)| load.room > 0.0 && !load.congested);
+        (has_room && peers.is_awake(now, to) && self.newcomers_until < now + NEWCOMERS_FOR).then(|| {
+            self.newcomers_until = self.newcomers_until.max(now) + share;
+            to
+        })
     }
 
     pub fn is_packed(&self) -> bool {

@@ -47,10 +47,19 @@ impl Loads<'_> {
         self.peers.heard(cell).map_or(0.0, |(_, load)| load.tasks_per_s as f32)
     }
 
+    /// Whether the cell rests and runs next to nothing, so that nothing is gained by leaving an object there.
+    pub fn is_dormant(self, cell: CellId) -> bool {
+        let load = if cell == self.peers.news().cell { self.ours } else { self.of(cell) };
+        !self.packing.works(cell) && load < LOAD_NOISE
+    }
+
     /// Whether load should go to that cell, if only one of the two works. It goes towards that one, while it has room.
     pub fn would_send_to(self, cell: CellId) -> Option<bool> {
         let works = self.packing.works(cell);
-        let has_room = || self.peers.heard(cell).is_some_and(|(_, load)| load.room > 0.0);
+        let has_room = || {
+            self.is_dormant(self.peers.news().cell)
+                || self.peers.heard(cell).is_some_and(|(_, load)| load.room > 0.0)
+        };
         (works != self.packing.works(self.peers.news().cell)).then(|| works && has_room())
     }
 

@@ -45,7 +45,7 @@ pub(crate) use self::panel::FEW_CELLS;
 use self::prefetch::Prefetch;
 pub(crate) use self::prefetch::is_own;
 use self::reach::{Hearsay, Reach};
-use self::sampling::Sampling;
+pub(crate) use self::sampling::Sampling;
 use self::trail::{LINGERS, Trails};
 use super::Context;
 use super::objects::heat::{HEAVY, HOT};
@@ -151,6 +151,18 @@ impl Placement {
     /// The player's objects that should go along with the session.
     pub fn belongings(&self, now: Time, objects: &Objects, player: &str) -> Vec<Key> {
         household::belongings(now, objects, self.prefetch.own_kinds(), player, self.portable_bytes).collect()
+    }
+
+    /// Whether this cell works, and all that it lacks is in dormant ones. It is then fetched, however heavy.
+    pub fn draws_all(&self, now: Time, objects: &Objects, peers: &Peers, needs: &[Need]) -> bool {
+        let is_dormant =
+            |key| self.balance.loads(peers).is_dormant(self.locations.locate(now, objects, key).owner);
+        let is_here = |need: &Need| {
+            objects.tenure(&need.key) == Tenure::Owned || objects.get(&need.key, need.access).is_some()
+        };
+        self.balance.packing.leaves_some_at_rest()
+            && self.balance.packing.works(objects.here())
+            && needs.iter().all(|need| is_here(need) || is_dormant(&need.key))
     }
 
     pub fn handle_refusal(&mut self) {

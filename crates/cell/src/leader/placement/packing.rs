@@ -73,6 +73,10 @@ impl Packing {
         if self.aim.is_some() { self.crew } else { Crew { last: CellId(u32::MAX), ..self.crew } }
     }
 
+    pub fn leaves_some_at_rest(&self) -> bool {
+        self.aim.is_some()
+    }
+
     pub fn works(&self, cell: CellId) -> bool {
         cell <= self.crew().last.max(self.first)
     }

@@ -3,11 +3,11 @@
 //! To look costs a sixth of a small task. So above a rate that is ample for every guess, one task stands for several.
 
 /// About this many tasks a second are looked at, or up to twice as many.
-const AMPLE_PER_S: f32 = 50_000.0;
+const AMPLE_PER_S: f32 = 20_000.0;
 /// With more, an object that is used twice would pass for a heavy one.
 const MAX_SHARE: u32 = 8;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Sampling {
     /// One less than a power of two.
     mask: u32,
@@ -24,7 +24,13 @@ impl Sampling {
     #[inline]
     pub fn next(&mut self) -> u8 {
         self.dice = self.dice.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
-        if self.dice >> 24 & self.mask == 0 { self.mask as u8 + 1 } else { 0 }
+        self.draw(self.dice)
+    }
+
+    /// The same, by a random number.
+    #[inline]
+    pub fn draw(&self, dice: u32) -> u8 {
+        if dice >> 24 & self.mask == 0 { self.mask as u8 + 1 } else { 0 }
     }
 }
 
@@ -34,7 +40,7 @@ mod tests {
 
     #[test]
     fn the_tasks_that_are_looked_at_stand_for_all_at_any_rate() {
-        for (rate, share) in [(0.0, 1), (99_000.0, 1), (100_000.0, 2), (1e7, 8)] {
+        for (rate, share) in [(0.0, 1), (39_000.0, 1), (40_000.0, 2), (1e7, 8)] {
             let mut sampling = Sampling::default();
             sampling.set_rate(rate);
             let counts = Vec::from_iter((0..100_000).map(|_| sampling.next()).filter(|&count| count > 0));

@@ -75,7 +75,12 @@ impl Admission {
         };
         self.overdue = if is_outage { jobs().count() } else { 0 };
 
-        let counts = (cx.counters.get(Event::LoansGranted), cx.counters.get(Event::LoansRecalled));
+        // A cell that only borrows learns of conflicts by the pins that it has to give up.
+        let count = |events: [Event; 2]| events.map(|event| cx.counters.get(event)).iter().sum::<u64>();
+        let counts = (
+            count([Event::LoansGranted, Event::TasksWaited]),
+            count([Event::LoansRecalled, Event::PinsBroken]),
+        );
         let (granted, recalled) = (counts.0 - self.counted.0, counts.1 - self.counted.1);
         if granted >= SAMPLE {
             self.counted = counts;

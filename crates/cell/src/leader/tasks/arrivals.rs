@@ -8,11 +8,12 @@
 //! what its kind has used before, so those of a few dozen tasks are asked for together.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 use unzoned_api::Key;
-use unzoned_api::host::{Logic, SaltedMap};
+use unzoned_api::host::{Logic, SaltedMap, Value};
 
 use crate::Time;
 use crate::leader::Context;
@@ -34,6 +35,8 @@ pub(super) struct Arrivals {
     /// How much of the first has been decoded.
     read: usize,
     bytes: usize,
+    /// Those that a batch has left, which come before the buffers.
+    left: VecDeque<(Time, Request)>,
     ready: VecDeque<(Time, Request)>,
     keys: Vec<Key>,
 }
@@ -55,6 +58,16 @@ impl OwnKinds {
             self.by_task.insert(task.into(), kinds.take(MAX_OWN_KINDS).collect());
         }
     }
+
+    /// Adds those of the session's player that the task will probably use.
+    #[inline]
+    pub fn add_keys<'a>(&self, task: &str, session: impl FnOnce() -> Option<&'a Value>, keys: &mut Vec<Key>) {
+        if let Some(kinds) = self.by_task.get(task).filter(|it| !it.is_empty())
+            && let Some(identity) = session().and_then(Session::identity_in)
+        {
+            keys.extend(kinds.iter().map(|kind| Key::new(kind, &identity.account)));
+        }
+    }
 }
 
 impl Arrivals {
@@ -66,7 +79,11 @@ impl Arrivals {
     /// When the next request came.
     #[inline]
     pub fn since(&self) -> Option<Time> {
-        self.ready.front().map(|(since, _)| *since).or_else(|| self.buffers.front().map(|(since, _)| *since))
+        self.ready
+            .front()
+            .or(self.left.front())
+            .map(|(since, _)| *since)
+            .or_else(|| self.buffers.front().map(|(since, _)| *since))
     }
 
     /// Of the requests that have not been decoded.
@@ -78,7 +95,8 @@ impl Arrivals {
     pub fn count(&self, most: usize) -> usize {
         let starts = [self.read].into_iter().chain(std::iter::repeat(0));
         let unread = self.buffers.iter().zip(starts).flat_map(|((_, requests), at)| requests.iter_from(at));
-        self.ready.len() + unread.take(most.saturating_sub(self.ready.len())).count()
+        let decoded = self.ready.len() + self.left.len();
+        decoded + unread.take(most.saturating_sub(decoded)).count()
     }
 
     #[inline]
@@ -104,7 +122,39 @@ impl Arrivals {
         self.ready.pop_front()
     }
 
+    pub fn has_decoded(&self) -> bool {
+        !self.ready.is_empty() || !self.left.is_empty()
+    }
+
+    pub fn buffer(&self, nth: usize) -> &(Time, Requests) {
+        &self.buffers[nth]
+    }
+
+    /// What has not been decoded, in stretches of about so many bytes, each with the number of its buffer.
+    pub fn parts(&self, bytes: usize) -> impl Iterator<Item = (usize, Range<usize>)> {
+        self.buffers.iter().enumerate().flat_map(move |(nth, (_, requests))| {
+            requests.parts(if nth == 0 { self.read } else { 0 }, bytes).map(move |part| (nth, part))
+        })
+    }
+
+    /// The request that starts here is to become a job, though it is about to be skipped.
+    pub fn leave(&mut self, nth: usize, at: usize) {
+        let (since, requests) = &self.buffers[nth];
+        let request = requests.iter_from(at).next().map(|(request, _)| request.into_owned(requests.gateway));
+        self.left.extend(request.filter(Request::is_job).map(|request| (*since, request)));
+    }
+
+    pub fn skip_to(&mut self, nth: usize, at: usize) {
+        let is_whole = at == self.buffers[nth].1.size();
+        self.bytes -=
+            self.buffers.drain(..nth + usize::from(is_whole)).map(|(_, it)| it.size()).sum::<usize>();
+        self.read = if is_whole { 0 } else { at };
+    }
+
     fn decode(&mut self) {
+        if !self.left.is_empty() {
+            return self.ready.extend(self.left.drain(..self.left.len().min(TASKS_AT_A_TIME)));
+        }
         let mut tasks = 0;
         while let Some((since, requests)) = self.buffers.front() {
             for (request, end) in requests.iter_from(self.read) {
@@ -138,13 +188,8 @@ impl Arrivals {
         keys.clear();
         for (session, tasks) in requests {
             // The later tasks of a session mostly use the same.
-            if let Some(kinds) =
-                tasks.front().and_then(|task| own.by_task.get(&task.name)).filter(|it| !it.is_empty())
-                && let Some(Some(session)) = objects.cached(session).and_then(|entry| entry.value())
-                && let Some(identity) = Session::identity_in(session)
-            {
-                keys.extend(kinds.iter().map(|kind| Key::new(kind, &identity.account)));
-            }
+            let session = || objects.cached(session)?.value()?.as_ref();
+            tasks.front().into_iter().for_each(|task| own.add_keys(&task.name, session, keys));
         }
         objects.prefetch(cx, keys);
     }

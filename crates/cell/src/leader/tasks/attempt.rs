@@ -99,10 +99,8 @@ impl Host for Attempt<'_> {
         if self.has_minted(key) {
             return Ok(None);
         }
-        match self.touched.iter_mut().find(|need| need.key == *key) {
-            Some(need) => need.access = need.access.max(access),
-            None => self.touched.push(Need::sure(key, access)),
-        }
+        let new = Need::raise(&mut self.touched, key, access);
+        self.touched.extend(new);
         let value = self.waiting.get(self.objects, key, access, self.age);
         self.missed |= value.is_none();
         value.cloned().ok_or(Missing)

@@ -22,7 +22,7 @@ use crate::wire::errand::{Age, Need, Needs};
 use crate::{CellId, Event, Path};
 
 /// After this many of one request's tasks, the others get a turn.
-const TASKS_AT_A_TIME: usize = 64;
+pub(super) const TASKS_AT_A_TIME: usize = 64;
 /// While a task is still finding its objects, its gateway hears of it this often.
 const WORD_EVERY: Duration = Duration::from_secs(1);
 
@@ -286,7 +286,7 @@ impl Serving<'_> {
     }
 
     pub fn save(&mut self, key: Key, session: &mut Session) {
-        (session.used_ms, session.is_stuck) = (self.cx.now.wall_ms(), false);
+        session.note_use(self.cx.now);
         self.objects.note_use(self.cx.now.time, &key, Access::Write, 1);
         self.write(key, session);
     }

@@ -167,7 +167,8 @@ impl Waiting {
     }
 
     /// Whether a job of this age must wait its turn to use the key so.
-    fn is_reserved(&self, key: &Key, access: Access, age: Age) -> bool {
+    #[inline]
+    pub(super) fn is_reserved(&self, key: &Key, access: Access, age: Age) -> bool {
         let reserved = || self.pins.get(key).filter(|pins| pins.reservations > 0);
         let by_older =
             |pins: &Pins| pins.queue.iter().take_while(|pin| pin.age < age).any(|pin| pin.reserves);

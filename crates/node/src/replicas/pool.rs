@@ -1,0 +1,61 @@
+//! The threads on which a busy leader runs handlers beside its own. They start when it first wants them.
+
+use std::cell::OnceCell;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rayon_core::{ThreadPool, ThreadPoolBuilder};
+use tracing::warn;
+use unzoned_api::host::Logic;
+use unzoned_cell::{CellId, Workers};
+
+use super::Shared;
+use super::watched::Watched;
+use crate::runaway::{Guard, Probe};
+
+pub struct Pool {
+    pub shared: Arc<Shared>,
+    pub cell: CellId,
+    /// That of the replica's own thread.
+    pub guard: Arc<Guard>,
+    pub threads: usize,
+    /// The supervisor's. If one of these is parked, the replica waits for it for good, and is replaced.
+    pub watched: Arc<Mutex<Vec<Watched>>>,
+    pub started: OnceCell<Option<(ThreadPool, Vec<Guard>)>>,
+}
+
+impl Pool {
+    fn start(&self) -> anyhow::Result<(ThreadPool, Vec<Guard>)> {
+        let Pool { shared, cell, .. } = self;
+        let probes =
+            Vec::from_iter((1..self.threads).map(|number| (format!("{cell}-{number}"), Probe::new())));
+        let guards =
+            probes.iter().map(|(name, probe)| shared.guard(probe, name)).collect::<Result<_, _>>()?;
+        let builder = ThreadPoolBuilder::new().num_threads(probes.len()).spawn_handler(|thread| {
+            let (name, probe) = &probes[thread.index()];
+            self.watched
+                .lock()
+                .push(Watched::spawn(format!("run-{name}"), probe, &shared.config, || thread.run())?);
+            Ok(())
+        });
+        Ok((builder.build()?, guards))
+    }
+}
+
+impl Workers for Pool {
+    fn threads(&self) -> usize {
+        if let Some(None) = self.started.get() { 1 } else { self.threads }
+    }
+
+    fn run(&self, threads: usize, work: &(dyn Fn(&dyn Logic) + Sync)) {
+        let start =
+            || self.start().inspect_err(|error| warn!("the cell makes do with one thread: {error:#}")).ok();
+        let Some((pool, guards)) = self.started.get_or_init(start) else { return work(&*self.guard) };
+        pool.in_place_scope(|scope| {
+            for _ in 1..threads {
+                scope.spawn(|_| work(&guards[pool.current_thread_index().expect("it is one of the pool's")]));
+            }
+            work(&*self.guard);
+        });
+    }
+}

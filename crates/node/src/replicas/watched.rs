@@ -1,0 +1,43 @@
+//! A thread that runs the game's code, and its watchdog.
+
+use std::thread::{self, JoinHandle};
+
+use crate::config::NodeConfig;
+use crate::runaway::{self, Offence, Probe, Watchdog};
+
+/// Handlers run on this stack. Only what is touched takes memory.
+const STACK_BYTES: usize = 32 << 20;
+
+pub struct Watched {
+    thread: JoinHandle<()>,
+    watchdog: Watchdog,
+    probe: &'static Probe,
+}
+
+impl Watched {
+    pub fn spawn(
+        name: String,
+        probe: &'static Probe,
+        config: &NodeConfig,
+        run: impl FnOnce() + Send + 'static,
+    ) -> std::io::Result<Watched> {
+        let thread = thread::Builder::new().name(name).stack_size(STACK_BYTES).spawn(|| {
+            runaway::limit_stack(STACK_BYTES);
+            run()
+        })?;
+        Ok(Watched { thread, watchdog: Watchdog::new(probe, config), probe })
+    }
+
+    pub fn is_in_attempt(&self) -> bool {
+        self.probe.attempt().is_some()
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.thread.is_finished()
+    }
+
+    /// See [`Watchdog::tick`].
+    pub fn tick(&mut self) -> Option<Offence> {
+        self.watchdog.tick(&self.thread)
+    }
+}
