@@ -212,7 +212,7 @@ pub struct NodeConfig {
     /// How many bytes a second a cell sends to others when the world grows or shrinks [default: 4MiB]
     #[arg(long, env = "UNZONED_MOVE_RATE", value_name = "SIZE", help_heading = TUNING)]
     pub move_rate: Option<ByteSize>,
-    /// Threads that serve players [default: one for every 4 of this node's cores]
+    /// The most threads that serve players [default: one for every 2 of this node's cores]
     #[arg(long, env = "UNZONED_GATEWAYS", value_name = "N", help_heading = TUNING)]
     pub gateways: Option<u16>,
     /// How long a busy gateway gathers messages into one batch. Longer saves processor time

@@ -164,7 +164,7 @@ async fn serve(
     process::stop_on_panic();
     runaway::catch_deaths();
 
-    let shards = config.gateways.map_or(config.cores().div_ceil(4), usize::from);
+    let shards = config.gateways.map_or(config.cores().div_ceil(2), usize::from);
     let (gateways, polls) = (0..shards).map(|_| Mailbox::new()).collect::<Result<(Vec<_>, Vec<_>), _>>()?;
     let caller = Caller {
         id: control.id(),
@@ -184,23 +184,23 @@ async fn serve(
     let deaths = Arc::new(Deaths::open(&config.data, &profile.build.id, &bans)?);
     let rollout = Rollout::follow(&profile.build, control.maps());
 
-    let greeters = (0..shards).map(|number| process::reactor(&format!("greeter-{number}")));
+    let greeters = (0..shards.div_ceil(2)).map(|number| process::reactor(&format!("greeter-{number}")));
     let greeters = greeters.collect::<Result<Vec<_>, _>>()?;
-    let round = Duration::from_micros(config.gather_us);
+    let greeters = Vec::from_iter(greeters.into_iter().cycle().take(shards));
+    let mut all = Vec::new();
     for (number, poll) in (0..).zip(polls) {
         let at = usize::from(number);
         let tokens = Checker::new(login.clone(), greeters[at].clone(), router.gateways[at].clone());
-        let shard = Shard::new(
+        all.push(Shard::new(
             number,
             gateway(&config, &control, tokens, number, shards),
             router.clone(),
             poll,
-            round,
             config.gateway_buffer_bytes(shards),
             logic.patience().map(|patience| patience.drop_after),
-        );
-        spawn(format!("gateway-{number}"), &fatal, move || shard.run())?;
+        ));
     }
+    players::workers::start(all, router.clone(), Duration::from_micros(config.gather_us), fatal.clone())?;
     let election_timeout = config.cell(1).election_timeout;
     let arrivals = Arrivals::new(router.clone(), config.one_way_delay())?;
     let receiver = peers::Receiver {

@@ -1,4 +1,4 @@
-//! Players' WebSockets. Each is upgraded here, at the door, and then belongs to one gateway's thread.
+//! Players' WebSockets. Each is upgraded here, at the door, and then belongs to one gateway.
 
 mod buffers;
 mod conduct;
@@ -9,6 +9,7 @@ mod pings;
 mod shard;
 mod socket;
 mod strangers;
+pub mod workers;
 
 use std::io::Write;
 use std::net::IpAddr;
@@ -52,7 +53,7 @@ const TLS_HANDSHAKE: u8 = 22;
 
 pub struct Door {
     pub gateways: Vec<Arc<Mailbox>>,
-    /// One for each gateway.
+    /// That of each gateway. Several may share one.
     pub greeters: Vec<Handle>,
     pub login: Arc<Login>,
     pub board: Arc<Board>,

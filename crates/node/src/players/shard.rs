@@ -1,4 +1,4 @@
-//! A gateway's thread. In each round every connection gets at most one turn to read, and one write.
+//! A gateway with its sockets. In each round every connection gets at most one turn to read, and one write.
 
 use std::collections::VecDeque;
 use std::io::ErrorKind;
@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use anyhow::Context;
 use mio::net::TcpStream;
-use mio::{Events, Interest, Poll, Token};
+use mio::{Events, Interest, Poll, Registry, Token};
 use unzoned_api::host::{SaltedMap, SaltedSet};
+use unzoned_cell::packet::Packet;
 use unzoned_cell::{Now, Time};
 use unzoned_gateway::{ConnectionId, Gateway, Held, Output, Proof, ToClient};
 use unzoned_protocol::{Delivery, ServerMessage, code};
+use unzoned_store::Progress;
 
 use super::buffers::Buffers;
 use super::conduct::{Lane, Meter};
@@ -21,17 +23,10 @@ use super::pings::{Finding, Pings};
 use super::socket::{Gone, Socket};
 use super::strangers::Place;
 use super::{Arrival, Greeted};
-use crate::board::{POST_INTERVAL, Tally};
+use crate::board::Tally;
 use crate::clock;
-use crate::peers::Sender;
 use crate::router::Router;
 
-/// With fewer connections than this there is little to gather, so a round is not drawn out.
-const CROWD: usize = 32;
-/// With this many, a round is twice as long. Fewer may all be waiting for their answers, and would get less done.
-const THRONG: usize = 256;
-/// Time enough for a round's packets to reach their leaders.
-const HEAD_START_US: u64 = 600;
 /// The most that is read from one connection before the others have their turn.
 const TURN_BYTES: usize = 4 << 10;
 /// The same, when most of it is likely to be refused.
@@ -55,9 +50,13 @@ pub struct Shard {
     gateway: Gateway,
     router: Arc<Router>,
     poll: Poll,
-    /// The least that a round lasts. What arrives meanwhile travels together, and shares every wake-up and
-    /// system call from here to the disk.
-    round: Duration,
+    events: Events,
+    mail: Vec<Mail>,
+    output: Output,
+    /// When the gateway wants its next poll.
+    poll_at: Option<Time>,
+    tally: Tally,
+    progress: Arc<Progress>,
     connections: SaltedMap<ConnectionId, Connection>,
     last_id: u64,
     /// All connections are read into this.
@@ -90,7 +89,6 @@ impl Shard {
         gateway: Gateway,
         router: Arc<Router>,
         poll: Poll,
-        round: Duration,
         buffer_bytes: usize,
         drop_after: Option<Duration>,
     ) -> Shard {
@@ -98,9 +96,14 @@ impl Shard {
         Shard {
             number,
             gateway,
+            progress: router.board.stalls.watch(format!("gateway {number}")),
             router,
             poll,
-            round,
+            events: Events::with_capacity(1024),
+            mail: Vec::new(),
+            output: Output::default(),
+            poll_at: None,
+            tally: Tally::default(),
             connections,
             last_id: 0,
             buffer: vec![0; SKIMMED_TURN_BYTES],
@@ -119,66 +122,73 @@ impl Shard {
         }
     }
 
-    /// Returns only if the operating system fails it.
-    pub fn run(mut self) -> anyhow::Result<()> {
-        let mailbox: Arc<Mailbox> = self.router.gateways[usize::from(self.number)].clone();
-        let (mut events, mut mail, mut output) = (Events::with_capacity(1024), Vec::new(), Output::default());
-        let mut tally = Tally::default();
-        let mut post_at = clock::time();
-        let mut wake_at = post_at;
-        let progress = self.router.board.stalls.watch(format!("gateway {}", self.number));
-        loop {
-            let idle =
-                !std::mem::take(&mut self.has_caught_up) && !self.has_input(clock::time()) && mailbox.doze();
-            let timeout = if idle { wake_at - clock::time() } else { Duration::ZERO };
-            match self.poll.poll(&mut events, Some(timeout)) {
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                polled => polled.context("cannot wait for players' sockets")?,
-            }
-            let now = clock::now();
-            mailbox.take(&mut mail);
-            mail.drain(..).for_each(|mail| self.handle_mail(now, mail));
-            self.handle_events(now, &events);
-            self.read(now);
+    /// The first half of a round: takes in all that has come, and adds the gateway's packets to `packets`.
+    pub(super) fn gather(&mut self, packets: &mut Vec<Packet>) -> anyhow::Result<()> {
+        match self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            polled => polled.context("cannot look at players' sockets")?,
+        }
+        let (now, mut mail) = (clock::now(), std::mem::take(&mut self.mail));
+        self.mailbox().take(&mut mail);
+        mail.drain(..).for_each(|mail| self.handle_mail(now, mail));
+        (self.mail, self.has_caught_up) = (mail, false);
+        self.handle_events(now);
+        self.read(now);
+        self.poll_at = self.gateway.poll(now, &mut self.output);
+        packets.append(&mut self.output.packets);
+        Ok(())
+    }
 
-            let poll_at = self.gateway.poll(now, &mut output);
-            self.router.send(&mut output.packets, Sender::Gateway);
-            output.clients.iter().for_each(|(id, what)| self.queue(now, *id, what));
-            output.clients.clear();
-            self.flush(now);
+    /// The second half: writes to the players.
+    pub(super) fn answer(&mut self, now: Now) {
+        let mut clients = std::mem::take(&mut self.output.clients);
+        clients.drain(..).for_each(|(id, what)| self.queue(now, id, &what));
+        self.output.clients = clients;
+        self.flush(now);
+    }
 
-            if now.time >= post_at {
-                post_at = now.time + POST_INTERVAL;
-                progress.advance();
-                self.shed_laggards(now);
-                self.ping_the_quiet(now);
-                self.flush_the_overdrawn(now);
-                self.serve_the_waiting(now);
-                self.to_read.append(&mut self.flooding);
-                tally.post(&self.router.board, self.gateway.counters().iter());
-                tally.post_latencies(&self.router.board.task_latencies, self.gateway.latencies());
-                self.router.board.paths.lock().add(&self.gateway.take_paths());
-                self.router.board.gateways.lock().insert(self.number, self.gateway.status());
-                // A gateway does not wait for a recording. Its tape keeps until the next time.
-                if let Some(mut spool) = self.router.board.spool.try_lock() {
-                    spool.collect(now.time.0, self.number, self.gateway.tape());
-                }
-            }
-            wake_at = [poll_at, self.rested_at()].into_iter().flatten().fold(post_at, Time::min);
-            if self.connections.len() >= CROWD && !self.has_input(now.time) {
-                std::thread::sleep(self.round_end(now) - clock::time());
-            }
+    /// What is due only now and then.
+    pub(super) fn tidy_up(&mut self, now: Now) {
+        self.progress.advance();
+        self.shed_laggards(now);
+        self.ping_the_quiet(now);
+        self.flush_the_overdrawn(now);
+        self.serve_the_waiting(now);
+        self.to_read.append(&mut self.flooding);
+        let board = &self.router.board;
+        self.tally.post(board, self.gateway.counters().iter());
+        self.tally.post_latencies(&board.task_latencies, self.gateway.latencies());
+        board.paths.lock().add(&self.gateway.take_paths());
+        board.gateways.lock().insert(self.number, self.gateway.status());
+        // A gateway does not wait for a recording. Its tape keeps until the next time.
+        if let Some(mut spool) = board.spool.try_lock() {
+            spool.collect(now.time.0, self.number, self.gateway.tape());
         }
     }
 
-    /// A throng's rounds keep time with the wall clock, as a leader's entries do, and end just before one is sealed.
-    /// So each entry takes one packet from each gateway, and those arrive together.
-    fn round_end(&self, now: Now) -> Time {
-        let period_us = 2 * self.round.as_micros() as u64;
-        if self.connections.len() < THRONG || period_us == 0 {
-            return now.time + self.round;
-        }
-        now.time + Duration::from_micros(period_us - (now.wall_us + HEAD_START_US) % period_us)
+    /// Whether it has nothing to do. If so, [`Shard::sockets`] is readable once it has.
+    pub(super) fn doze(&self, now: Time) -> bool {
+        !self.has_caught_up && !self.has_input(now) && self.mailbox().doze()
+    }
+
+    pub(super) fn wake_at(&self) -> Option<Time> {
+        [self.poll_at, self.rested_at()].into_iter().flatten().min()
+    }
+
+    pub(super) fn sockets(&self) -> &Registry {
+        self.poll.registry()
+    }
+
+    pub(super) fn connections(&self) -> usize {
+        self.connections.len()
+    }
+
+    pub(super) fn number(&self) -> usize {
+        self.number.into()
+    }
+
+    fn mailbox(&self) -> &Mailbox {
+        &self.router.gateways[self.number()]
     }
 
     fn handle_mail(&mut self, now: Now, mail: Mail) {
@@ -206,8 +216,8 @@ impl Shard {
         }
     }
 
-    fn handle_events(&mut self, now: Now, events: &Events) {
-        for event in events {
+    fn handle_events(&mut self, now: Now) {
+        for event in &self.events {
             let id = ConnectionId(event.token().0 as u64);
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             connection.handle_event(now.time, event);
@@ -241,7 +251,7 @@ impl Shard {
         }
     }
 
-    fn has_input(&self, now: Time) -> bool {
+    pub(super) fn has_input(&self, now: Time) -> bool {
         !self.to_read.is_empty() || !self.fast_lane.is_empty() || self.rested_at().is_some_and(|at| at <= now)
     }
 
