@@ -9,7 +9,7 @@ use unzoned_api::Key;
 use unzoned_api::host::SaltedMap;
 use unzoned_cell::packet::{Body, CellMessage, LeaderNews, Packet};
 use unzoned_cell::request::{Request, Requests};
-use unzoned_cell::{CellId, Layout, NodeId, Routes, Time};
+use unzoned_cell::{CellId, GatewayId, Layout, NodeId, Routes, Time};
 
 /// Fewer timeouts than this may be lost packets.
 const SILENT_TIMEOUTS: u32 = 3;
@@ -176,11 +176,16 @@ impl Cells {
     }
 
     pub fn send(&mut self, cell: CellId, request: Request) {
+        self.batch(cell, request.connection.gateway).push(&request);
+    }
+
+    /// Where the next request to `cell` is to be written.
+    pub fn batch(&mut self, cell: CellId, gateway: GatewayId) -> &mut Requests {
         let batches = self.batches.entry(cell).or_default();
         if batches.last().is_none_or(Requests::is_full) {
-            batches.push(Requests::new(request.connection.gateway));
+            batches.push(Requests::new(gateway));
         }
-        batches.last_mut().expect("there is one with room").push(&request);
+        batches.last_mut().expect("there is one with room")
     }
 
     #[cfg(test)]

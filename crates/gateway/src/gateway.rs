@@ -1,6 +1,7 @@
 //! The gateway as its driver sees it. This file hands inputs to connections and wakes those that are due,
 //! without ever looking at the idle ones.
 
+use std::hint::black_box;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -186,16 +187,15 @@ impl Gateway {
         }
     }
 
-    /// Input for this connection is about to come. If this is called for many in a row, the processor fetches their
-    /// state side by side, and not each when it is needed.
-    pub fn prefetch(&self, id: ConnectionId) {
-        if let Some(Scheduled { connection, place }) = self.connections.get(&id) {
-            std::hint::black_box((
-                connection.load(),
-                connection.wake_at(&self.context.config),
-                connection.is(0),
-                place.clone(),
-            ));
+    /// Input for these connections is about to come. A player's state has left the processor's cache by its next task,
+    /// and only in a short loop does the processor fetch that of many side by side.
+    pub fn prefetch(&self, ids: impl Iterator<Item = ConnectionId>) {
+        let found = Vec::from_iter(ids.map(|id| self.connections.get(&id)));
+        for Scheduled { connection, place } in found.iter().flatten() {
+            black_box((connection.load(), connection.is_flying(), connection.is(0), place.clone()));
+        }
+        for Scheduled { connection, .. } in found.iter().flatten() {
+            black_box(connection.asker().map(|asker| asker.session.as_str().bytes().last()));
         }
     }
 
@@ -244,7 +244,9 @@ impl Gateway {
     }
 
     pub fn handle_responses(&mut self, now: Now, responses: impl Into<Responses>) {
-        for response in responses.into().owned() {
+        let responses = responses.into();
+        self.prefetch(responses.connections().map(|number| self.names.bearer(number)));
+        for response in responses.owned() {
             let id = self.names.bearer(response.connection);
             let is_anothers =
                 || self.connections.get(&id).is_some_and(|it| !it.connection.is(response.connection));

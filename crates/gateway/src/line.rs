@@ -130,6 +130,12 @@ impl Line {
 
     /// The first of these places whose task is not below `seq`, or their end.
     fn place_of(&self, seq: Seq, Range { mut start, mut end }: Range<usize>) -> usize {
+        // Tasks mostly come last, and are answered first.
+        if start == end || self.entries[start].task.seq >= seq {
+            return start;
+        } else if self.entries[end - 1].task.seq < seq {
+            return end;
+        }
         while start < end {
             let middle = start.midpoint(end);
             if self.entries[middle].task.seq < seq { start = middle + 1 } else { end = middle }
@@ -188,6 +194,8 @@ impl Line {
         self.next = self.next.max(task.seq + 1);
         self.bytes += weight(&task);
         let at = self.place_of(task.seq, self.flying..self.len());
+        // Most players have one task at a time, and the usual first room is for four.
+        self.entries.reserve_exact(self.entries.is_empty().into());
         self.entries.insert(at, Entry { task, born_us, launched_us: 0, may_go_early, copies: 1, fate: None });
     }
 
@@ -206,11 +214,9 @@ impl Line {
     }
 
     /// The tasks in flight that lack an answer, from this one on.
-    pub fn unanswered(&self, from: Seq) -> VecDeque<Task> {
+    pub fn unanswered(&self, from: Seq) -> impl Iterator<Item = &Task> {
         let entries = self.entries.range(self.place_of(from, 0..self.flying)..self.flying);
-        let mut tasks = VecDeque::with_capacity(entries.len());
-        tasks.extend(entries.filter(|entry| entry.fate.is_none()).map(|entry| entry.task.clone()));
-        tasks
+        entries.filter(|entry| entry.fate.is_none()).map(|entry| &entry.task)
     }
 
     /// False if this is no news.

@@ -1,11 +1,12 @@
 //! A connection's open session: which tasks get in at the door, and what the client hears of them.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 use std::time::Duration;
 
 use smol_str::SmolStr;
 use unzoned_api::Key;
-use unzoned_cell::request::{Seq, Task, Work};
+use unzoned_cell::request::{Connection, Header, Request, Requests, Seq, Task, TaskRef, Work};
 use unzoned_cell::{CellId, Now, Time};
 use unzoned_protocol::{MAX_FRAME_BYTES, Numbers, ServerMessage, code};
 use unzoned_recording::{Sent, Tape};
@@ -175,17 +176,26 @@ impl Session {
         self.is_leaving && self.line.len() == 0
     }
 
-    /// With the unanswered tasks from this one on.
-    pub fn work(&self, from: Seq) -> Work {
+    /// Adds a request with the unanswered tasks from `from` on, and returns their numbers.
+    pub fn request(
+        &self,
+        from: Seq,
+        (connection, ticket, born_us): (Connection, u32, u64),
+        batch: &mut Requests,
+    ) -> Range<Seq> {
+        let (session, epoch, ack) = (self.key.as_str(), self.epoch, self.line.ack());
+        let mut numbers = None;
         if self.is_logging_out() {
-            return Work::Logout { session: self.key.clone(), epoch: self.epoch };
+            let work = Work::Logout { session: self.key.clone(), epoch };
+            batch.push(&Request { connection, ticket, born_us, work });
+        } else {
+            let note = |task: &TaskRef| numbers.get_or_insert(task.seq..0).end = task.seq + 1;
+            batch.push_tasks(
+                Header { connection: connection.number, ticket, born_us, session, epoch, ack },
+                self.line.unanswered(from).map(TaskRef::from).inspect(note),
+            );
         }
-        Work::Tasks {
-            session: self.key.clone(),
-            epoch: self.epoch,
-            ack: self.line.ack(),
-            tasks: self.line.unanswered(from),
-        }
+        numbers.unwrap_or_default()
     }
 
     /// Passes on the answers that no earlier task holds back.

@@ -77,6 +77,7 @@ pub enum ResponseRef<'a> {
 /// A [`Response`] whose task has finished with a reply.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Committed<'a> {
+    /// It comes first, for [`Responses::connections`].
     #[serde(with = "postcard::fixint::le")]
     pub connection: u64,
     pub ticket: u32,
@@ -124,8 +125,32 @@ impl Records {
 
 #[inline]
 fn append(bytes: &mut Vec<u8>, value: &impl Serialize) {
-    // Not `to_extend`, which copies a byte at a time.
-    postcard::to_io(value, bytes).expect("a record is plain data");
+    postcard::serialize_with_flavor(value, Appender(bytes)).expect("a record is plain data");
+}
+
+/// Of postcard's own, `to_extend` copies a slice byte by byte, and `to_io` calls `memcpy` for a single byte.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [byte] => self.0.push(byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 impl Requests {
@@ -253,6 +278,15 @@ impl Responses {
         })
     }
 
+    /// The connections that its replies are for, found without reading those.
+    #[inline]
+    pub fn connections(&self) -> impl Iterator<Item = u64> {
+        self.records.iter().filter_map(|(record, _)| match record {
+            Record::Usual(connection) => Some(u64::from_le_bytes(connection)),
+            Record::Other(()) => None,
+        })
+    }
+
     /// Copies each response out of the buffer.
     pub fn owned(&self) -> impl Iterator<Item = Response> {
         self.iter().map(|response| match response {
@@ -349,6 +383,7 @@ mod tests {
         let response = |outcome| Response { connection: 1, ticket: 2, session_at: CellId(3), outcome, path };
         let mut batch = Responses::from(Vec::from(outcomes.clone().map(response)));
         batch.commit_us = 9;
+        assert_eq!(Vec::from_iter(batch.connections()), [1, 1]);
         let read = Vec::from_iter(batch.owned().map(|it| (it.outcome, it.path.commit_us)));
         assert_eq!(read, Vec::from_iter(outcomes.into_iter().zip([9, 0, 9])));
     }

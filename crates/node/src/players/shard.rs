@@ -1,6 +1,7 @@
 //! A gateway with its sockets. In each round every connection gets at most one turn to read, and one write.
 
 use std::collections::VecDeque;
+use std::hint::black_box;
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
@@ -142,6 +143,7 @@ impl Shard {
     /// The second half: writes to the players.
     pub(super) fn answer(&mut self, now: Now) {
         let mut clients = std::mem::take(&mut self.output.clients);
+        self.prefetch(clients.iter().map(|&(id, _)| id));
         clients.drain(..).for_each(|(id, what)| self.queue(now, id, &what));
         self.output.clients = clients;
         self.flush(now);
@@ -217,17 +219,26 @@ impl Shard {
     }
 
     fn handle_events(&mut self, now: Now) {
+        let ids = || self.events.iter().map(|event| ConnectionId(event.token().0 as u64));
+        self.prefetch(ids());
+        self.gateway.prefetch(ids());
         for event in &self.events {
             let id = ConnectionId(event.token().0 as u64);
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             connection.handle_event(now.time, event);
-            self.gateway.prefetch(id);
             if connection.is_readable() {
                 enlist(&mut self.to_read, id, &mut connection.to_read);
             }
             if connection.is_stalled() {
                 enlist(&mut self.to_flush, id, &mut connection.to_flush);
             }
+        }
+    }
+
+    /// As [`Gateway::prefetch`].
+    fn prefetch(&self, ids: impl Iterator<Item = ConnectionId>) {
+        for it in Vec::from_iter(ids.map(|id| self.connections.get(&id))).into_iter().flatten() {
+            black_box((it.held_bytes(), it.deadline(), it.is_metered(), it.conduct.unread_since, it.to_read));
         }
     }
 
