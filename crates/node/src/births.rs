@@ -64,11 +64,12 @@ impl Births {
     }
 
     /// Appends the packet, and then the birth of each cell that it is from or for.
-    pub fn encode(&self, packet: &Packet, buffer: &mut Vec<u8>) {
-        packet.encode(buffer);
+    pub fn encode(&self, packet: &Packet, buffer: &mut Vec<u8>) -> Vec<(usize, Bytes)> {
+        let left_out = packet.encode_around(buffer);
         for label in packet.cells().filter_map(|cell| Some((cell, self.of(cell)?))) {
             *buffer = postcard::to_extend(&label, std::mem::take(buffer)).expect("it is plain data");
         }
+        left_out
     }
 
     pub fn decode(&self, bytes: &[u8]) -> postcard::Result<Decoded> {

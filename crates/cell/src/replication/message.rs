@@ -91,14 +91,22 @@ mod as_protobuf {
 
     use super::*;
 
+    /// The entries' data goes beside the message, so that [`Packet::encode_around`](crate::packet::Packet::encode_around) need not copy it.
     pub fn serialize<S: Serializer>(message: &eraftpb::Message, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&message.write_to_bytes().map_err(ser::Error::custom)?)
+        let mut message = message.clone();
+        let data = Vec::from_iter(message.entries.iter_mut().map(eraftpb::Entry::take_data));
+        (Bytes::from(message.write_to_bytes().map_err(ser::Error::custom)?), data).serialize(serializer)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(
         deserializer: D,
     ) -> Result<Box<eraftpb::Message>, D::Error> {
-        let bytes = Bytes::deserialize(deserializer)?;
-        eraftpb::Message::parse_from_carllerche_bytes(&bytes).map(Box::new).map_err(de::Error::custom)
+        let (bytes, data) = <(Bytes, Vec<Bytes>)>::deserialize(deserializer)?;
+        let mut message = eraftpb::Message::parse_from_carllerche_bytes(&bytes).map_err(de::Error::custom)?;
+        if message.entries.len() != data.len() {
+            return Err(de::Error::custom("entries and their data differ in number"));
+        }
+        message.entries.iter_mut().zip(data).for_each(|(entry, data)| entry.data = data);
+        Ok(Box::new(message))
     }
 }

@@ -8,6 +8,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use super::append::append;
 use super::request::{Connection, Outcome, Request, Response, Seq, Task, Work};
 use crate::{CellId, GatewayId, Path};
 
@@ -120,36 +121,6 @@ impl Records {
             rest = after;
             Some(read)
         })
-    }
-}
-
-#[inline]
-fn append(bytes: &mut Vec<u8>, value: &impl Serialize) {
-    postcard::serialize_with_flavor(value, Appender(bytes)).expect("a record is plain data");
-}
-
-/// Of postcard's own, `to_extend` copies a slice byte by byte, and `to_io` calls `memcpy` for a single byte.
-struct Appender<'a>(&'a mut Vec<u8>);
-
-impl postcard::ser_flavors::Flavor for Appender<'_> {
-    type Output = ();
-
-    #[inline]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.try_extend(&[byte])
-    }
-
-    #[inline]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        match *bytes {
-            [byte] => self.0.push(byte),
-            _ => self.0.extend_from_slice(bytes),
-        }
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
     }
 }
 

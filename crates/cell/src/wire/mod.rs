@@ -1,5 +1,6 @@
 //! What crosses the network: between gateways and cells, between cells, and from operators' tools.
 
+mod append;
 mod args;
 mod batch;
 pub(crate) mod errand;

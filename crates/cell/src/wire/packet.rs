@@ -2,14 +2,18 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::request::{Requests, Responses};
+use crate::wire::append::{append, append_around};
 use crate::wire::mail::Mail;
 use crate::{CellId, NodeId, Postmark, Stuck, replication};
 
 /// Roughly what a packet takes besides its batch.
 const HEAD_BYTES: usize = 32;
+/// A smaller entry is cheaper to copy than to send as a piece of its own.
+const LARGE_BYTES: usize = 4 << 10;
 
 /// `to` may equal `from`: a driver delivers such a packet without encoding it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -132,11 +136,47 @@ impl Packet {
 
     /// Appends the packet to `buffer`. Framing is the driver's business.
     pub fn encode(&self, buffer: &mut Vec<u8>) {
-        // Not `to_extend`, which copies a byte at a time.
-        postcard::to_io(self, buffer).expect("a packet is plain data");
+        append(buffer, self);
+    }
+
+    /// As [`Packet::encode`], but large entries of the log are left out, and returned with their places in `buffer`. So
+    /// they can be sent to each follower from where they lie.
+    pub fn encode_around(&self, buffer: &mut Vec<u8>) -> Vec<(usize, Bytes)> {
+        let entries = match &self.body {
+            Body::Cell {
+                message: CellMessage(Message::Replication(replication::Message::Raft(raft, ..))),
+                ..
+            } => raft.get_entries(),
+            _ => &[],
+        };
+        let large = entries.iter().map(|entry| &entry.data).filter(|data| data.len() >= LARGE_BYTES);
+        append_around(buffer, self, large)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Packet, Malformed> {
         Ok(postcard::from_bytes(bytes)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use raft::eraftpb;
+
+    use super::*;
+
+    #[test]
+    fn large_entries_are_not_copied_and_in_their_places_make_the_whole_packet() {
+        let entries = [LARGE_BYTES, 3, 0, 2 * LARGE_BYTES]
+            .map(|length| eraftpb::Entry { data: vec![7; length].into(), ..Default::default() });
+        let raft = eraftpb::Message { entries: entries.to_vec().into(), ..Default::default() };
+        let message = CellMessage(Message::Replication(replication::Message::Raft(raft.into(), Vec::new())));
+        let packet = Packet { from: NodeId(1), to: NodeId(2), body: Body::Cell { cell: CellId(0), message } };
+        let mut bytes = Vec::new();
+        let left_out = packet.encode_around(&mut bytes);
+        assert!(
+            left_out.iter().map(|(_, data)| data.as_ptr()).eq([0, 3].map(|at| entries[at].data.as_ptr()))
+        );
+        left_out.into_iter().rev().for_each(|(at, data)| drop(bytes.splice(at..at, data)));
+        assert_eq!(format!("{:?}", Packet::decode(&bytes).unwrap()), format!("{packet:?}"));
     }
 }

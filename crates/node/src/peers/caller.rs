@@ -1,9 +1,12 @@
 //! Who this node is to the others: all that goes into the two handshakes of a link.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::Context;
-use tokio::net::TcpStream;
+use anyhow::{Context, ensure};
+use futures_util::future::select_ok;
+use tokio::net::{TcpStream, lookup_host};
 use tokio::sync::watch;
 use tracing::debug;
 use unzoned_cell::NodeId;
@@ -12,6 +15,9 @@ use unzoned_control::{Build, ClusterMap};
 use super::frame::Kind;
 use super::hello::{self, Accord, Call, Card};
 use super::stream::{self, Lock, Stream};
+
+/// That of each address of a name over the next.
+const HEAD_START: Duration = Duration::from_millis(20);
 
 pub struct Caller {
     pub id: NodeId,
@@ -49,7 +55,7 @@ impl Caller {
     pub async fn dial(&self, node: NodeId) -> anyhow::Result<TcpStream> {
         let map = self.map();
         let member = map.member(node).context("it is not in this node's cluster map")?;
-        let socket = TcpStream::connect(&member.profile.peer).await?;
+        let socket = connect_to_any(Vec::from_iter(lookup_host(&member.profile.peer).await?)).await?;
         socket.set_nodelay(true)?;
         // The backlog must stay in the sender's outbox, where heartbeats can overtake it.
         #[cfg(target_os = "linux")]
@@ -64,6 +70,18 @@ impl Caller {
         debug!(%to, ?kind, wire, "shook hands");
         Ok(stream)
     }
+}
+
+/// None is waited for before the next is tried, since one that is silent would use up the call's time.
+async fn connect_to_any(addresses: Vec<SocketAddr>) -> anyhow::Result<TcpStream> {
+    ensure!(!addresses.is_empty(), "its name has no address");
+    let calls = (0..).zip(addresses).map(|(place, address)| async move {
+        if place > 0 {
+            tokio::time::sleep(HEAD_START * place).await;
+        }
+        TcpStream::connect(address).await
+    });
+    Ok(select_ok(calls.map(Box::pin)).await?.0)
 }
 
 #[cfg(test)]

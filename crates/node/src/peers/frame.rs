@@ -7,7 +7,7 @@
 //! The header has a checksum of its own, so that a damaged length is never waited for.
 
 use anyhow::{Context, ensure};
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use serde::Serialize;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
@@ -28,22 +28,44 @@ pub enum Kind {
     /// These two measure the round trip: see [`super::arrivals`].
     Probe,
     Echo,
+    /// If nothing follows this, the sender will hang up only because it has nothing to say.
+    Idle,
 }
 
 /// Appends a frame whose body `encode` appends. False, with nothing appended, if it is too long.
 pub fn write(buffer: &mut Vec<u8>, kind: Kind, encode: impl FnOnce(&mut Vec<u8>)) -> bool {
+    let whole = |body: &mut Vec<u8>| {
+        encode(body);
+        Vec::new()
+    };
+    write_around(buffer, kind, whole).is_some()
+}
+
+/// The same for a body that leaves pieces out, to be sent at their places in `buffer`.
+pub fn write_around(
+    buffer: &mut Vec<u8>,
+    kind: Kind,
+    encode: impl FnOnce(&mut Vec<u8>) -> Vec<(usize, Bytes)>,
+) -> Option<Vec<(usize, Bytes)>> {
     let start = buffer.len();
     buffer.extend([0; HEADER_BYTES]);
-    encode(buffer);
-    let (header, body) = buffer[start..].split_at_mut(HEADER_BYTES);
-    if body.len() > MAX_BODY_BYTES {
+    let left_out = encode(buffer);
+    let (mut checksum, mut from) = (crc32fast::Hasher::new(), start + HEADER_BYTES);
+    let length = buffer.len() - from + left_out.iter().map(|(_, piece)| piece.len()).sum::<usize>();
+    if length > MAX_BODY_BYTES {
         buffer.truncate(start);
-        return false;
+        return None;
     }
-    let fields = [body.len() as u32, kind as u32, crc32fast::hash(body)].map(u32::to_le_bytes);
+    for (at, piece) in &left_out {
+        checksum.update(&buffer[std::mem::replace(&mut from, *at)..*at]);
+        checksum.update(piece);
+    }
+    checksum.update(&buffer[from..]);
+    let header = &mut buffer[start..start + HEADER_BYTES];
+    let fields = [length as u32, kind as u32, checksum.finalize()].map(u32::to_le_bytes);
     header[..12].copy_from_slice(fields.as_flattened());
     header[12..].copy_from_slice(&crc32fast::hash(fields.as_flattened()).to_le_bytes());
-    true
+    Some(left_out)
 }
 
 /// A whole frame, for the small messages of the transport itself.

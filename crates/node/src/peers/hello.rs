@@ -15,8 +15,10 @@ use unzoned_control::{Build, ClusterId, ClusterMap, Span, Terms};
 use super::frame::{self, Kind, Reader};
 
 const MAX_BYTES: usize = 4096;
-/// For connecting and the handshakes together.
+/// A call that has not connected and shaken hands in this time is made again, since its packets may have been lost.
 pub const TIMEOUT: Duration = Duration::from_secs(1);
+/// The node may also be only slow. So one call at a time is given this long.
+pub const PATIENCE: Duration = Duration::from_secs(20);
 
 /// It is followed by the caller's [`Card`], except from builds that spoke only wire version 3.
 #[derive(Serialize, Deserialize)]

@@ -69,7 +69,7 @@ pub async fn serve(
             (socket, address) = process::accept(&listener), if handshakes.len() < 2 * max_handshakes => {
                 let us = router.links.caller.clone();
                 let handshake = async move {
-                    let heard = timeout(hello::TIMEOUT, us.answer(socket)).await;
+                    let heard = timeout(hello::PATIENCE, us.answer(socket)).await;
                     (heard.context("it said nothing").flatten(), address)
                 };
                 if lobby.enter(address.ip(), Known::default(), handshakes.spawn_on(handshake, &greeter)) {
@@ -119,7 +119,7 @@ async fn receive(
         ended = read_frames(stream, from, accord, &receiver, &inbound, &mut was_used) => ended,
         error = distrust => return warn!("closed the connection from node {from}: {error}"),
     };
-    // A sender hangs up on the connections that it made and did not need.
+    // A sender hangs up on the connections that it made and did not need, or needs no more.
     if was_used {
         receiver.arrivals.batch(from, accord).add(Arrival::Closed);
     }
@@ -175,7 +175,9 @@ async fn read_frames(
         }
         let mut batch = arrivals.batch(from, accord);
         while let Some((kind, body)) = reader.next(MAX_BODY_BYTES)? {
+            *was_used = kind != Kind::Idle;
             match kind {
+                Kind::Idle => {}
                 Kind::Packet => {
                     let packet = match router.links.births.decode(&body)? {
                         Decoded::Packet(packet) => packet,

@@ -1,5 +1,5 @@
-//! The sending end of one link: connect when there is something to say, and change to a better connection
-//! when there is one.
+//! The sending end of one link: connect when there is something to say, change to a better connection
+//! when there is one, and hang up when there has long been nothing.
 //!
 //! One connection empties the outbox at a time. It is a direct one whenever that can be had, and it is
 //! not given up while another is being looked for.
@@ -15,6 +15,7 @@ use unzoned_cell::NodeId;
 
 use super::Caller;
 use super::connection::{Connection, Doubt};
+use super::frame::{self, Kind};
 use super::outbound::Outboxes;
 use super::outbox::Outbox;
 use super::search::Search;
@@ -29,6 +30,9 @@ const RETURN_PAUSE: Duration = Duration::from_millis(500);
 const FLAP_MEMORY: Duration = Duration::from_secs(30);
 /// etcd may know nothing of a shorter time than this.
 const LONG_PAUSE: Duration = Duration::from_millis(1500);
+/// A connection that has carried nothing for this long, or up to twice as long, is closed after so much notice.
+const IDLE_AFTER: Duration = Duration::from_secs(if cfg!(test) { 4 } else { 30 });
+const NOTICE: Duration = Duration::from_secs(2);
 
 pub struct Link {
     pub to: NodeId,
@@ -48,12 +52,18 @@ impl Link {
             let outcome = tokio::select! {
                 biased;
                 error = connection.carry(&self.outbox, &self.caller.lock, &doubt) => Err(error),
-                next = self.find_return(stay), if relay.is_some() => Ok(next),
-                next = self.find_detour(relay, &doubt) => Ok(next),
-                next = self.renew_after_pause() => Ok(next),
+                next = self.find_return(stay), if relay.is_some() => Ok(Some(next)),
+                next = self.find_detour(relay, &doubt) => Ok(Some(next)),
+                next = self.renew_after_pause() => Ok(Some(next)),
+                () = self.fall_idle() => Ok(None),
             };
             connection = match outcome {
-                Ok(next) => {
+                Ok(None) => {
+                    drop(connection);
+                    self.outbox.is_indirect.store(false, Relaxed);
+                    self.connect(&mut complaint).await
+                }
+                Ok(Some(next)) => {
                     self.report(next.relay, relay.is_some());
                     next.replacing(connection)
                 }
@@ -123,6 +133,25 @@ impl Link {
                 return self.keep_calling(RETURN_PAUSE).await;
             }
         }
+    }
+
+    /// Returns once the connection has long had nothing to carry, and the receiver has been told so.
+    async fn fall_idle(&self) {
+        let notice = frame::of(Kind::Idle, &());
+        let has_carried = |frames| self.outbox.sent().frames == frames && self.outbox.is_empty();
+        while !self.outbox.is_vital.load(Relaxed) {
+            let frames = self.outbox.sent().frames;
+            sleep(IDLE_AFTER).await;
+            if has_carried(frames) {
+                self.outbox.push(&notice, true);
+                self.outbox.flush();
+                sleep(NOTICE).await;
+                if has_carried(frames + 1) {
+                    return;
+                }
+            }
+        }
+        std::future::pending().await
     }
 
     async fn find_return(&self, after: Duration) -> Connection {

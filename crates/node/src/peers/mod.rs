@@ -10,7 +10,8 @@
 //!         <────────────────────────── a receipt of one byte, soon after anything arrives
 //! ```
 //!
-//! Receipts are how a sender notices a link that swallows everything. An idle link carries nothing.
+//! Receipts are how a sender notices a link that swallows everything. An idle link carries nothing, and in the end
+//! is closed, unless the two nodes have shared a cell.
 //! While a node cannot be reached directly, its connection runs through a third: see [`search`] and [`relay`].
 //! Replication's and gateways' packets are written by the thread that sends them: see [`wire`].
 //! [`arrivals`] measures the round trip, and can lengthen it on purpose.

@@ -70,7 +70,10 @@ impl Links {
                 used.len() - 1
             });
             let (_, outbox, writes_itself) = &mut used[at];
-            *writes_itself |= matches!(&packet.body, Body::Cell { message, .. } if message.is_replication());
+            if matches!(&packet.body, Body::Cell { message, .. } if message.is_replication()) {
+                *writes_itself = true;
+                outbox.is_vital.store(true, Relaxed);
+            }
             dropped += usize::from(!self.push(outbox, packet));
         }
         used.iter().filter(|(.., writes_itself)| !writes_itself).for_each(|(_, outbox, _)| outbox.flush());
@@ -87,12 +90,12 @@ impl Links {
             Body::News(_) => true,
         };
         SCRATCH.with_borrow_mut(|scratch| {
-            let framed = frame::write(scratch, Kind::Packet, |body| self.births.encode(packet, body));
-            if !framed {
+            let framed = frame::write_around(scratch, Kind::Packet, |body| self.births.encode(packet, body));
+            if framed.is_none() {
                 report_too_long(packet);
             }
             outbox.leaders_here.store(self.board.leaders.load(Relaxed), Relaxed);
-            let queued = framed && outbox.push(scratch, is_urgent);
+            let queued = framed.is_some_and(|left_out| outbox.push_around(scratch, left_out, is_urgent));
             scratch.clear();
             scratch.shrink_to(1 << 20);
             queued

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use unzoned_api::host::MAX_OBJECT_BYTES;
@@ -27,6 +28,8 @@ pub struct Outbox {
     pub is_down: AtomicBool,
     /// The connection is relayed, or in doubt.
     pub is_indirect: AtomicBool,
+    /// It has carried replication's packets. Its connection is then kept, so that no election waits for a new one.
+    pub is_vital: AtomicBool,
     /// How many cells this node leads.
     pub leaders_here: AtomicUsize,
     lanes: Mutex<(Lane, Lane)>,
@@ -55,32 +58,51 @@ pub struct Sent {
 
 #[derive(Default)]
 struct Lane {
-    /// Each with how many frames it holds.
-    chunks: VecDeque<(Vec<u8>, u64)>,
+    chunks: VecDeque<Chunk>,
+    bytes: usize,
+}
+
+/// Whole frames, which go in one write.
+#[derive(Default)]
+struct Chunk {
+    copied: Vec<u8>,
+    /// Large pieces, each with its place among the copied bytes.
+    shared: Vec<(usize, Bytes)>,
+    frames: u64,
     bytes: usize,
 }
 
 impl Lane {
-    fn push(&mut self, frame: &[u8], limit: usize) -> bool {
+    fn push(&mut self, frame: &[u8], left_out: Vec<(usize, Bytes)>, limit: usize) -> bool {
         if self.bytes >= limit {
             return false;
         }
-        let (chunk, frames) = match self.chunks.back_mut() {
-            Some(last) if last.0.len() + frame.len() <= CHUNK_BYTES => last,
-            _ => self.chunks.push_back_mut((Vec::with_capacity(FIRST_BYTES.max(frame.len())), 0)),
+        let bytes = frame.len() + left_out.iter().map(|(_, piece)| piece.len()).sum::<usize>();
+        let chunk = match self.chunks.back_mut() {
+            Some(last) if last.bytes + bytes <= CHUNK_BYTES => last,
+            _ => {
+                let copied = Vec::with_capacity(FIRST_BYTES.max(frame.len()));
+                self.chunks.push_back_mut(Chunk { copied, ..Chunk::default() })
+            }
         };
-        chunk.extend_from_slice(frame);
-        *frames += 1;
-        self.bytes += frame.len();
+        chunk.shared.extend(left_out.into_iter().map(|(at, piece)| (chunk.copied.len() + at, piece)));
+        chunk.copied.extend_from_slice(frame);
+        chunk.frames += 1;
+        chunk.bytes += bytes;
+        self.bytes += bytes;
         true
     }
 
-    fn pop(&mut self, sent: &mut Sent) -> Vec<u8> {
-        let (chunk, frames) = self.chunks.pop_front().unwrap_or_default();
+    fn pop(&mut self, pieces: &mut VecDeque<Bytes>, sent: &mut Sent) {
+        let Some(Chunk { copied, shared, frames, bytes }) = self.chunks.pop_front() else { return };
         sent.frames += frames;
-        sent.bytes += chunk.len() as u64;
-        self.bytes -= chunk.len();
-        chunk
+        sent.bytes += bytes as u64;
+        self.bytes -= bytes;
+        let (mut copied, mut taken) = (Bytes::from(copied), 0);
+        for (at, piece) in shared {
+            pieces.extend([copied.split_to(at - std::mem::replace(&mut taken, at)), piece]);
+        }
+        pieces.push_back(copied);
     }
 }
 
@@ -92,10 +114,16 @@ impl Outbox {
 
     /// False if the frame was dropped.
     pub fn push(&self, frame: &[u8], is_urgent: bool) -> bool {
+        self.push_around(frame, Vec::new(), is_urgent)
+    }
+
+    /// The same for a frame that has pieces left out.
+    pub fn push_around(&self, frame: &[u8], left_out: Vec<(usize, Bytes)>, is_urgent: bool) -> bool {
         let mut lanes = self.lanes.lock();
         let (urgent, ordinary) = &mut *lanes;
-
-        if is_urgent { urgent.push(frame, URGENT_BYTES) } else { ordinary.push(frame, self.ordinary_limit()) }
+        let (lane, limit) =
+            if is_urgent { (urgent, URGENT_BYTES) } else { (ordinary, self.ordinary_limit()) };
+        lane.push(frame, left_out, limit)
     }
 
     /// Each leader's feeds may go beyond their window by one value. If that were dropped, its feed would begin again.
@@ -144,10 +172,13 @@ impl Outbox {
     }
 
     /// One write's worth: a chunk of urgent frames, and a chunk of ordinary ones. Either may be empty.
-    pub fn take(&self) -> (Vec<u8>, Vec<u8>) {
+    pub fn take(&self) -> VecDeque<Bytes> {
         let (mut lanes, mut sent) = (self.lanes.lock(), self.sent.lock());
         sent.writes += 1;
-        (lanes.0.pop(&mut sent), lanes.1.pop(&mut sent))
+        let mut pieces = VecDeque::new();
+        lanes.0.pop(&mut pieces, &mut sent);
+        lanes.1.pop(&mut pieces, &mut sent);
+        pieces
     }
 
     pub fn sent(&self) -> Sent {
@@ -162,15 +193,28 @@ impl Outbox {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::peers::frame::{self, Kind};
 
     #[test]
     fn a_heartbeat_goes_in_the_next_write_however_much_else_is_waiting() {
         let outbox = Outbox::default();
         while outbox.push(&[0; 1000], false) {}
         assert!(outbox.push(b"heartbeat", true));
-        let (urgent, ordinary) = outbox.take();
-        assert_eq!(urgent, b"heartbeat");
+        let [urgent, ordinary] = Vec::from(outbox.take()).try_into().unwrap();
+        assert_eq!(urgent, "heartbeat");
         assert!((1..=CHUNK_BYTES).contains(&ordinary.len()));
+    }
+
+    #[test]
+    fn a_frame_with_pieces_left_out_is_sent_as_the_whole_one_would_be() {
+        let (outbox, mut whole, mut around) = (Outbox::default(), Vec::new(), Vec::new());
+        frame::write(&mut whole, Kind::Packet, |body| body.extend(b"abcde"));
+        let left_out = frame::write_around(&mut around, Kind::Packet, |body| {
+            body.extend(b"ad");
+            vec![(body.len() - 1, "bc".into()), (body.len(), "e".into())]
+        });
+        (0..2).for_each(|_| assert!(outbox.push_around(&around, left_out.clone().unwrap(), true)));
+        assert_eq!(Vec::from(outbox.take()).concat(), whole.repeat(2));
     }
 
     #[test]

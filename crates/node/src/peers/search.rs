@@ -50,6 +50,7 @@ impl Search<'_> {
         direct: impl Future<Output = Connection>,
         is_wanted: watch::Receiver<bool>,
     ) -> Connection {
+        let patient = self.call_patiently(is_wanted.clone());
         let relayed = async {
             let (relayed, took) = self.ask_relays(is_wanted).await;
             // A node that was only busy or starting answers now, as it has just answered the relay.
@@ -68,7 +69,19 @@ impl Search<'_> {
         tokio::select! {
             biased;
             connection = direct => connection,
+            connection = patient => connection,
             connection = relayed => connection,
+        }
+    }
+
+    /// Begins once a first call has had its time.
+    async fn call_patiently(&self, mut is_wanted: watch::Receiver<bool>) -> Connection {
+        loop {
+            drop(is_wanted.wait_for(|&is_wanted| is_wanted).await);
+            sleep(hello::TIMEOUT).await;
+            if let Ok(Ok(stream)) = timeout(hello::PATIENCE, self.caller.call(self.to, None)).await {
+                return Connection::new(stream, None);
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 //! Waking the link's thread for each entry and each acknowledgement would put two more threads on a commit's
 //! way. So a sender makes the write itself, and leaves to the link only what the socket would not take.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -29,7 +30,7 @@ pub struct Wire {
 struct State {
     stream: Stream,
     /// What remains of the write that is under way. Even with nothing left, TLS may still hold some of it.
-    unsent: Option<bytes::buf::Chain<Bytes, Bytes>>,
+    unsent: Option<VecDeque<Bytes>>,
     /// What a sender met, for the link to report.
     failure: Option<io::Error>,
 }
@@ -73,8 +74,7 @@ impl Wire {
         if state.unsent.is_some() || outbox.is_empty() {
             return false;
         }
-        let (urgent, ordinary) = outbox.take();
-        state.unsent = Some(Bytes::from(urgent).chain(Bytes::from(ordinary)));
+        state.unsent = Some(outbox.take());
         if !self.is_owed.swap(true, Relaxed) {
             self.incurred.notify_one();
         }
@@ -115,12 +115,16 @@ impl State {
         self.failure.take().map_or(Ok(()), Err)?;
         let Some(unsent) = &mut self.unsent else { return Poll::Ready(Ok(())) };
         unzoned_control::generation::check();
-        while unsent.has_remaining() {
-            let parts = [IoSlice::new(unsent.first_ref()), IoSlice::new(unsent.last_ref())];
-            match ready!(Pin::new(&mut self.stream).poll_write_vectored(cx, &parts))? {
-                0 => return Poll::Ready(Err(ErrorKind::WriteZero.into())),
-                written => unsent.advance(written),
+        while !unsent.is_empty() {
+            let parts = Vec::from_iter(unsent.iter().map(|piece| IoSlice::new(piece)));
+            let mut written = ready!(Pin::new(&mut self.stream).poll_write_vectored(cx, &parts))?;
+            if written == 0 {
+                return Poll::Ready(Err(ErrorKind::WriteZero.into()));
             }
+            while let Some(piece) = unsent.pop_front_if(|piece| piece.len() <= written) {
+                written -= piece.len();
+            }
+            unsent.front_mut().into_iter().for_each(|piece| piece.advance(written));
         }
         ready!(Pin::new(&mut self.stream).poll_flush(cx))?;
         self.unsent = None;

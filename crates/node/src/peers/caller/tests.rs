@@ -1,6 +1,6 @@
 //! What each end of a link is told, for each way in which a certificate can be wrong.
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 use tokio::net::TcpListener;
@@ -111,4 +111,16 @@ fn a_node_does_not_take_up_a_certificate_that_the_others_would_refuse() {
         let refusal = load(&ours, files).err().unwrap().to_string();
         assert!(refusal.contains(mention), "{refusal}");
     }
+}
+
+#[tokio::test]
+async fn a_node_is_reached_though_the_first_address_of_its_name_is_silent() {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let (full, open) = (socket.listen(0).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let addresses = [&full, &open].map(|port| port.local_addr().unwrap());
+    // With this in its queue, the kernel drops the first packet of any other.
+    let _queued = TcpStream::connect(addresses[0]).await.unwrap();
+    let called = tokio::time::timeout(Duration::from_secs(30), connect_to_any(addresses.into())).await;
+    assert_eq!(called.expect("it waits for the first").unwrap().peer_addr().unwrap(), addresses[1]);
 }

@@ -2,6 +2,8 @@
 
 use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -155,4 +157,39 @@ async fn a_node_that_was_only_late_keeps_its_connection_though_a_relay_got_throu
     late.write_all(&[0]).await.unwrap();
     assert!(!has_frames(&mut relayed).await);
     assert!(has_frames(&mut late).await);
+}
+
+#[tokio::test]
+async fn an_idle_connection_is_closed_with_notice_and_the_next_packet_makes_another() {
+    let stage = Stage::new(1).await;
+    let mut idle = stage.in_debt().await;
+    let mut last = [0; 16];
+    idle.write_all(&[0]).await.unwrap();
+    idle.read_exact(&mut last).await.unwrap();
+    assert_eq!(last[..], frame::of(Kind::Idle, &()));
+    idle.write_all(&[0]).await.unwrap();
+    assert!(!has_frames(&mut idle).await && !stage.links.are_all_down());
+    stage.in_debt().await;
+}
+
+#[tokio::test]
+async fn a_node_that_takes_seconds_over_every_handshake_is_reached() {
+    let stage = Stage::new(1).await;
+    let (card, to, mut calls) = (&stage.card, stage.nodes[0].0, FuturesUnordered::new());
+    for _ in 0..30 {
+        stage.send();
+        tokio::select! {
+            mut stream = stage.accept(0) => calls.push(async move {
+                sleep(2 * hello::TIMEOUT).await;
+                hello::hear(&mut stream, card, to).await.map(|_| stream)
+            }),
+            Some(Ok(mut stream)) = calls.next() => {
+                stage.send();
+                if has_frames(&mut stream).await {
+                    return;
+                }
+            }
+        }
+    }
+    panic!("the sender has given up every call");
 }

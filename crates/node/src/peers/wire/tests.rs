@@ -40,7 +40,7 @@ async fn a_sender_leaves_alone_a_connection_that_is_in_doubt_or_has_been_given_u
     drop(lent);
     doubt.send_replace(false);
     send(&outbox, b"given up");
-    assert_eq!(outbox.take().0, b"in doubtgiven up");
+    assert_eq!(outbox.take(), ["in doubtgiven up"]);
 }
 
 #[tokio::test]
