@@ -35,8 +35,12 @@ pub fn serve<W: Work>(
         match input {
             Some(Input::Player(stream)) => players.add(stream)?,
             Some(Input::Answers(Round { connections, bytes, .. })) => {
-                let answers = connections.into_iter().zip(bytes.chunks(W::ANSWER_BYTES));
-                answers.for_each(|(connection, answer)| players.send(connection, answer));
+                let mut rest = &bytes[..];
+                for same in connections.chunk_by(usize::eq) {
+                    let answers;
+                    (answers, rest) = rest.split_at(same.len() * W::ANSWER_BYTES);
+                    players.send(same[0], answers);
+                }
             }
             None => {}
         }

@@ -354,7 +354,7 @@ mod tests {
         let response = |outcome| Response { connection: 1, ticket: 2, session_at: CellId(3), outcome, path };
         let mut batch = Responses::from(Vec::from(outcomes.clone().map(response)));
         batch.commit_us = 9;
-        assert_eq!(Vec::from_iter(batch.connections()), [1, 1]);
+        assert_eq!(Vec::from_iter(batch.connections()), [1]);
         let read = Vec::from_iter(batch.owned().map(|it| (it.outcome, it.path.commit_us)));
         assert_eq!(read, Vec::from_iter(outcomes.into_iter().zip([9, 0, 9])));
     }
