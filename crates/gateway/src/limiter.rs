@@ -2,7 +2,8 @@
 //!
 //! In a healthy system the limit rests at its maximum, where bursts do not reach it. Once most answers
 //! have been slow for a while, a queue is standing somewhere. The limit then drops to about what the
-//! cluster finishes within the target latency, and from there it follows the latency up and down.
+//! cluster finishes within the target latency, and from there it follows the latency up and down. It does not hold
+//! for a player whose own answers are prompt, since the queue may be for one object or one cell.
 
 use std::time::Duration;
 

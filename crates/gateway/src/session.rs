@@ -20,6 +20,8 @@ use crate::{Config, ConnectionId, Event, Pace};
 const BYTES_FOR_A_TASK: usize = 1024;
 /// So does this much of unacknowledged answers, each time that a cell has to go through them.
 const SESSION_BYTES_FOR_A_TASK: usize = 64 << 10;
+/// A bystander may have this many tasks here, however low the limit on all of them has fallen.
+const BYSTANDER_TASKS: usize = 4;
 
 pub(crate) struct Session {
     pub key: Key,
@@ -32,6 +34,8 @@ pub(crate) struct Session {
     pub heartbeat: Option<Duration>,
     /// The client has sent `logout`, which goes once the line is empty.
     pub is_leaving: bool,
+    /// Its last task stood in no queue, so whatever overload there is, it has no part in it.
+    pub is_bystander: bool,
     /// `None` for an operator.
     pub pace: Option<Pace>,
 }
@@ -160,6 +164,8 @@ impl Session {
         let is_admitted = if is_stalled {
             // Its tasks do not count against others, so it may queue only in room that nobody else needs.
             !context.limiter.is_overloaded() && context.load.tasks + self.line.len() < context.limiter.limit()
+        } else if self.is_bystander && self.line.len() < BYSTANDER_TASKS {
+            context.load.moving_tasks < context.config.max_in_flight
         } else {
             context.limiter.admits(context.load.moving_tasks, self.line.len())
         };
@@ -223,6 +229,7 @@ impl Session {
             context.counters.count(Event::TasksAnswered);
             context.latencies.record(Duration::from_micros(took_us));
             context.limiter.task_finished();
+            self.is_bystander = Duration::from_micros(took_us) < context.config.target_latency / 2;
             std::iter::repeat_n(message, copies).for_each(|message| context.say(id, message));
         }
     }

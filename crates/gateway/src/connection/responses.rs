@@ -42,6 +42,7 @@ impl Connection {
                     keep_alive_at,
                     heartbeat,
                     is_leaving: false,
+                    is_bystander: false,
                     pace: None,
                 };
                 session.touch(now.time, &context.config);
@@ -138,6 +139,7 @@ impl Connection {
                 // If another request may yet run some of these tasks, `busy` could be a lie. The resends carry on.
                 context.counters.add(Event::BusyWithheld, (!is_whole).into());
                 for seq in session.line.take_back(from, was_early) {
+                    session.is_bystander = false;
                     context.busy(self.id, seq, Event::BusyFromCell);
                 }
             }

@@ -26,9 +26,17 @@ struct Scenario {
     delay_ms: u64,
     /// A third of the sessions are in a cell that answers no tasks.
     has_dead_cell: bool,
+    /// A hundredth of the clients need nothing that the others queue for, and only their refusals are counted.
+    has_bystanders: bool,
 }
 
-const QUIET: Scenario = Scenario { offered: |_| CAPACITY / 2, flood: 0, delay_ms: 2, has_dead_cell: false };
+const QUIET: Scenario = Scenario {
+    offered: |_| CAPACITY / 2,
+    flood: 0,
+    delay_ms: 2,
+    has_dead_cell: false,
+    has_bystanders: false,
+};
 
 /// All but `most_tasks` are counted after the warm-up.
 #[derive(Debug, Default)]
@@ -43,6 +51,8 @@ struct Figures {
 fn run(scenario: Scenario) -> Figures {
     let mut gateway = gateway(Config::default());
     let is_dead = |client: u64| scenario.has_dead_cell && client % 3 == 2;
+    let is_bystander = |client: u64| scenario.has_bystanders && client % 100 == 1;
+    let mut bystanders = Vec::new();
     for client in 0..CLIENTS {
         gateway.handle_connected(at_ms(0), ConnectionId(client));
         gateway.handle_message(
@@ -54,6 +64,8 @@ fn run(scenario: Scenario) -> Figures {
     for (_, request) in gateway.take_requests(at_ms(0)) {
         let Work::Open { identity } = request.work else { unreachable!() };
         let session_at = CellId(if is_dead(identity.account.parse().unwrap()) { 2 } else { 0 });
+        bystanders
+            .extend(is_bystander(identity.account.parse().unwrap()).then_some(request.connection.number));
         let session = Key::from(format!("$s/~{:x}.1", session_at.0 * 8000).as_str());
         let (connection, outcome) =
             (request.connection.number, Outcome::Opened { session, epoch: 1, next: 1, heartbeat: None });
@@ -71,7 +83,7 @@ fn run(scenario: Scenario) -> Figures {
 
     let mut figures = Figures::default();
     let mut next = vec![1; CLIENTS as usize];
-    let mut queue = VecDeque::new();
+    let (mut queue, mut aside) = (VecDeque::new(), VecDeque::new());
     let mut turns = (1..CLIENTS).cycle();
     for ms in 1..=RUN_MS {
         let (now, counts) = (at_ms(ms), ms > WARM_UP_MS);
@@ -85,8 +97,10 @@ fn run(scenario: Scenario) -> Figures {
             figures.longest_queue_ms = figures.longest_queue_ms.max(if counts { ms - due_ms } else { 0 });
             gateway.handle_responses(now, vec![response]);
         }
+        gateway.handle_responses(now, Vec::from_iter(aside.drain(..).map(|(_, response)| response)));
         for (session_at, request) in gateway.take_requests(now).into_iter().filter(|(cell, _)| cell.0 != 2) {
             let Work::Tasks { tasks, .. } = request.work else { unreachable!() };
+            let queue = if bystanders.contains(&request.connection.number) { &mut aside } else { &mut queue };
             queue.extend(tasks.iter().map(|task| {
                 let outcome = Outcome::Finished { seq: task.seq, answer: Ok(Bytes::new()) };
                 let (connection, ticket) = (request.connection.number, request.ticket);
@@ -105,7 +119,12 @@ fn run(scenario: Scenario) -> Figures {
                 }
                 ToClient::Message(ServerMessage::Busy { seq, .. }) => {
                     next[client as usize] = next[client as usize].min(seq);
-                    figures.busy += u64::from(counts && client != 0 && !is_dead(client));
+                    figures.busy += u64::from(
+                        counts
+                            && is_bystander(client) == scenario.has_bystanders
+                            && client != 0
+                            && !is_dead(client),
+                    );
                 }
                 ToClient::Close => assert!(is_dead(client), "client {client} was closed at {ms} ms"),
                 _ => {}
@@ -156,4 +175,12 @@ fn a_dead_cell_does_not_use_up_the_allowance_of_the_others() {
     assert_eq!(run(Scenario { offered: |_| CAPACITY, has_dead_cell: true, ..QUIET }).busy, 0);
     let figures = run(Scenario { offered: |_| 10 * CAPACITY, has_dead_cell: true, ..QUIET });
     assert!(figures.share_of_capacity > 0.9);
+}
+
+#[test]
+fn a_storm_that_is_refused_at_the_door_does_not_shut_it_to_those_who_are_answered_promptly() {
+    let offered = |ms| if ms < 1000 { CAPACITY / 2 } else { 3 * CAPACITY };
+    let figures = run(Scenario { offered, has_bystanders: true, ..QUIET });
+    assert_eq!(figures.busy, 0);
+    assert!(figures.share_of_capacity > 0.9 && figures.longest_queue_ms < 250);
 }
