@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::Deserialize;
 use unzoned_client::Options;
 
@@ -40,6 +40,7 @@ struct Listing {
 struct Node {
     url: String,
     admin: String,
+    pid: u32,
 }
 
 #[derive(Deserialize)]
@@ -72,6 +73,17 @@ impl Cluster {
     /// That of each node in turn, by a client's `number`.
     pub fn url(&self, number: usize) -> &str {
         &self.nodes[number % self.nodes.len()].url
+    }
+
+    /// The memory of all the nodes' processes. The kernel's for their sockets is not in it.
+    pub fn resident_kib(&self) -> Result<u64> {
+        let resident = |node: &Node| {
+            let status = std::fs::read_to_string(format!("/proc/{}/status", node.pid))?;
+            let line =
+                status.lines().find_map(|line| line.strip_prefix("VmRSS:")).context("a node has ended")?;
+            anyhow::Ok(line.trim_end_matches("kB").trim().parse::<u64>()?)
+        };
+        self.nodes.iter().map(resident).sum()
     }
 
     /// Summed over the nodes.

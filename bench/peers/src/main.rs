@@ -25,6 +25,10 @@ enum Command {
     Floor(floor::peak::Args),
     /// Time what `peak` leaves out, through the Rust and the TypeScript client
     Features(features::Args),
+    /// Time many players who log in at once, and weigh their connections
+    Logins(bank::logins::Args),
+    #[command(hide = true)]
+    LoginsShare(bank::logins::Share),
     #[command(hide = true)]
     FloorNode(floor::node::Args),
     #[command(hide = true)]
@@ -43,6 +47,8 @@ fn execute(command: Command) -> Result<()> {
         Command::Bank(args) => bank::compare(&args),
         Command::Floor(args) => floor::peak::measure(&args),
         Command::Features(args) => features::measure(&args),
+        Command::Logins(args) => bank::logins::measure(&args),
+        Command::LoginsShare(share) => bank::logins::play(&share),
         Command::FloorNode(args) => floor::node::serve(&args),
         Command::FloorPlayers(args) => floor::players::play(&args),
     }

@@ -2,6 +2,7 @@
 
 mod link;
 mod load;
+pub mod logins;
 mod plain;
 mod postgres;
 mod report;
