@@ -124,6 +124,7 @@ impl Moves {
         let is_due = now - since >= policy.after && now >= mover.not_before;
         if !is_due
             || context.limiter.is_overloaded()
+            || now < context.calm_from
             || self.elected_at.get(&cell).is_some_and(|&at| now - at < policy.calm)
         {
             return;

@@ -48,7 +48,7 @@ pub fn measure(args: &Args) -> Result<()> {
     let cluster = Cluster::up(Game::new(None, "peers-bank")?, folder.path(), nodes, &args.settings)?;
     machine::runtime()?.block_on(async {
         let accounts = json!({ "accounts": Vec::from_iter(0..ACCOUNTS), "gold": STARTING_GOLD });
-        Client::open(cluster.options(0, "dev-operator:bench")).await?.call::<()>("open", &accounts).await
+        Client::open(cluster.options(0, "dev-operator:bench")).await?.call::<(), _>("open", &accounts).await
     })?;
 
     let (each, before_kib, began) = (args.players.div_ceil(nodes), cluster.resident_kib()?, Instant::now());
