@@ -59,6 +59,8 @@ pub enum Event {
     SessionsResumed,
     /// A session ended, because nobody used it or came back to it.
     SessionsExpired,
+    /// A task ended a session.
+    SessionsEnded,
     /// A player ended a session.
     SessionsLoggedOut,
     /// A session lost its connection, and the game's hooks were told.
@@ -140,6 +142,8 @@ pub enum Event {
     Farewells,
     /// An object was read from disk.
     ObjectsLoaded,
+    /// A leader needed no read for an object, since its replica had kept that in memory as a follower.
+    ObjectsFoundWarm,
     /// An object was dropped from a leader's cache, to make room.
     ObjectsEvicted,
     /// A letter to another cell was sent again.

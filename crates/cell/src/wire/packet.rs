@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use unzoned_api::Key;
 
+use crate::encoding::{append, append_around};
 use crate::request::{Requests, Responses};
-use crate::wire::append::{append, append_around};
 use crate::wire::mail::Mail;
 use crate::{CellId, NodeId, Postmark, Stuck, replication};
 
@@ -63,6 +64,15 @@ pub(crate) enum Message {
     },
     /// For the next leader, which would learn of each only when it is next tried.
     Stuck(Vec<Stuck>),
+    /// A follower asks which objects are in use, from this place in the leader's cache on.
+    AskKeysInUse {
+        place: usize,
+    },
+    KeysInUse {
+        place: usize,
+        keys: Vec<Key>,
+        next: Option<usize>,
+    },
 }
 
 /// What a leader takes in.
@@ -150,7 +160,7 @@ impl Packet {
             _ => &[],
         };
         let large = entries.iter().map(|entry| &entry.data).filter(|data| data.len() >= LARGE_BYTES);
-        append_around(buffer, self, large)
+        append_around(buffer, self, &Vec::from_iter(large))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Packet, Malformed> {
@@ -169,7 +179,8 @@ mod tests {
         let entries = [LARGE_BYTES, 3, 0, 2 * LARGE_BYTES]
             .map(|length| eraftpb::Entry { data: vec![7; length].into(), ..Default::default() });
         let raft = eraftpb::Message { entries: entries.to_vec().into(), ..Default::default() };
-        let message = CellMessage(Message::Replication(replication::Message::Raft(raft.into(), Vec::new())));
+        let message =
+            CellMessage(Message::Replication(replication::Message::Raft(raft.into(), Default::default())));
         let packet = Packet { from: NodeId(1), to: NodeId(2), body: Body::Cell { cell: CellId(0), message } };
         let mut bytes = Vec::new();
         let left_out = packet.encode_around(&mut bytes);
