@@ -79,6 +79,7 @@ pub enum ResponseRef<'a> {
 /// A [`Response`] whose task has finished with a reply.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Committed<'a> {
+    /// It comes first, for [`Responses::connections`].
     #[serde(with = "postcard::fixint::le")]
     pub connection: u64,
     pub ticket: u32,
@@ -293,6 +294,15 @@ impl Responses {
         self.records.0.truncate(size);
     }
 
+    /// The connections that its replies are for, found without reading those.
+    #[inline]
+    pub fn connections(&self) -> impl Iterator<Item = u64> {
+        self.records.iter(0).filter_map(|(record, ..)| match record {
+            Record::Usual(connection) => Some(u64::from_le_bytes(connection)),
+            Record::Other(()) => None,
+        })
+    }
+
     /// Copies each response out of the buffer.
     pub fn owned(&self) -> impl Iterator<Item = Response> {
         self.iter().map(|response| match response {
@@ -389,6 +399,7 @@ mod tests {
         let response = |outcome| Response { connection: 1, ticket: 2, session_at: CellId(3), outcome, path };
         let mut batch = Responses::from(Vec::from(outcomes.clone().map(response)));
         batch.commit_us = 9;
+        assert_eq!(Vec::from_iter(batch.connections()), [1]);
         let read = Vec::from_iter(batch.owned().map(|it| (it.outcome, it.path.commit_us)));
         assert_eq!(read, Vec::from_iter(outcomes.into_iter().zip([9, 0, 9])));
     }
