@@ -23,7 +23,7 @@ SUITES = test-web test-csharp test-deploy
 
 # Formatting, lints, licences and every test, including those with real clusters. It prints each stage's time.
 test:
-	@scripts/tools.sh --lints --etcdctl --strace python3 scripts/ci/run.py all $(SUITES)
+	@scripts/tools.sh --lints --etcdctl --strace --minio python3 scripts/ci/run.py all $(SUITES)
 
 # Lints and types of the Python and TypeScript, and the tests of scripts/ci.
 lint-scripts:

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Usage: tools.sh [--lints] [--node] [--deploy] [--scripts] [--etcdctl] [--strace] [--promises] COMMAND...
+# Usage: tools.sh [--lints] [--node] [--deploy] [--scripts] [--etcdctl] [--strace] [--minio] [--promises] COMMAND...
 #
 # Runs a command with the project's tools at hand. What is missing is installed without root: etcd into
 # .tools/, with --node Node.js too, with --deploy Prometheus and the validators of deploy/, with --scripts the
 # linters of Python and TypeScript, with --etcdctl or --strace
-# that, the last on Linux, and with --lints, rustfmt and clippy through rustup. With --promises, root gets the system's
+# that, the last on Linux, with --minio that S3 server, by micromamba, and with --lints, rustfmt and clippy through rustup. With --promises, root gets the system's
 # packages that the check from outside needs. Otherwise it says what to install.
 set -euo pipefail
 
@@ -102,6 +102,13 @@ if [[ ${1:-} == --strace ]]; then
     for libraries in "$tools"/{usr/,}lib/*-linux-*; do
         [[ ! -d $libraries ]] || export LD_LIBRARY_PATH="${LD_LIBRARY_PATH:+$LD_LIBRARY_PATH:}$libraries"
     done
+fi
+
+if [[ ${1:-} == --minio ]]; then
+    shift
+    export PATH="$PATH:$tools/minio/bin"
+    have minio || micromamba create --quiet --yes --prefix "$tools/minio" --channel conda-forge minio-server ||
+        fail "minio is missing. Install it, or micromamba, which then fetches it."
 fi
 
 if [[ ${1:-} == --promises ]]; then

@@ -23,6 +23,7 @@ jobs:
       - uses: actions/checkout@v4
       - run: rustup toolchain install 1.95 --profile minimal --component rustfmt,clippy && rustup default 1.95
       - run: sudo apt-get update && sudo apt-get install --yes mono-devel
+      - uses: mamba-org/setup-micromamba@v2
       - run: make test
       - if: failure()
         uses: actions/upload-artifact@v4

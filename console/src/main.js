@@ -4,6 +4,7 @@ import { ask } from "./api.js";
 import { html } from "./dom.js";
 import { time } from "./format.js";
 import * as inspector from "./inspector.js";
+import * as objects from "./objects.js";
 import { show } from "./views.js";
 
 const INTERVAL_MS = 2000;
@@ -15,6 +16,7 @@ pause.onclick = () => {
   pause.ariaPressed = `${pause.ariaPressed === "false"}`;
 };
 inspector.start();
+objects.start();
 
 for (;;) {
   if (!document.hidden && pause.ariaPressed === "false") await ask("overview").then(update, complain);

@@ -2,6 +2,7 @@
 // folder to get pictures.
 
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
@@ -103,6 +104,28 @@ test("an object opens from a table, and a session from its task", async () => {
   await page.locator('#most-retried a[title^="$s/"], #slowest a[title^="$s/"]').first().click();
   await shows("#inspector pre", '"unacknowledged"');
   await page.keyboard.press("Escape");
+});
+
+test("objects are listed in pages, opened from there, and exported", async () => {
+  const prefix = page.getByLabel("How the keys begin");
+  await prefix.fill("");
+  await page.keyboard.press("Enter");
+  await shows("#objects p", /^500 of/);
+  const last = await page.locator("#objects li").last().textContent();
+  await page.click("#objects [name=more]");
+  await shows("#objects p", / of /);
+  assert((await page.locator("#objects li").first().textContent()) > last);
+
+  await prefix.fill(`ship/${IDLE}`);
+  await page.keyboard.press("Enter");
+  await shows("#objects p", "1 of 1 keys");
+  const [file] = await Promise.all([page.waitForEvent("download"), page.click("#objects [name=download]")]);
+  const { stored } = await cluster.ask("inspect", `ship/${IDLE}`);
+  assert.deepEqual(JSON.parse(await readFile(await file.path(), "utf8")).value, stored.value);
+  await page.click("#objects li a");
+  await shows("#inspector h2", `ship/${IDLE}`);
+  await page.keyboard.press("Escape");
+  await photograph("objects");
 });
 
 test("the command line shows the value that the page shows", async () => {

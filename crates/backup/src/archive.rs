@@ -3,16 +3,17 @@
 //! It says nothing of cells, logs or loans, so it fits a world of any shape, and outlives changes to those.
 //! The manifest is written last. A folder without one is not a backup.
 
-use std::io::{ErrorKind, Read};
+use std::io::ErrorKind;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use futures_util::FutureExt;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Folder;
-use crate::frames::{Reader, Writer};
+use crate::frames::{Cursor, Part, Reader};
+use crate::{Folder, InMemory};
 
 /// Raise it when the files change, or the encoding of a session, a timer, a collection or a channel does.
 const FORMAT: u32 = 1;
@@ -44,20 +45,6 @@ pub struct Manifest {
     checksum: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Part {
-    pub cell: u32,
-    pub objects: u64,
-    pub bytes: u64,
-    pub checksum: u64,
-}
-
-impl Part {
-    pub fn file(cell: u32) -> String {
-        format!("{cell}.objects")
-    }
-}
-
 impl Manifest {
     pub(crate) fn new(
         origin: Origin,
@@ -71,16 +58,20 @@ impl Manifest {
 
     /// Writes a backup that has these objects in each of two parts.
     #[doc(hidden)]
-    pub fn for_tests(folder: &dyn Folder, frames: &[Vec<(Key, Bytes)>]) -> Manifest {
-        let part = |cell| {
-            let mut writer = Writer::create(folder, Part::file(cell)).expect("the folder can be written");
-            writer.write(&vec![(Key::new("part", &cell.to_string()), Bytes::new())]).expect("likewise");
-            frames.iter().for_each(|objects| writer.write(objects).expect("likewise"));
-            Part { cell, objects: 0, bytes: writer.bytes, checksum: writer.checksum }
+    pub fn for_tests(folder: &InMemory, frames: &[Vec<(Key, Bytes)>]) -> Manifest {
+        let part = |number: u32| {
+            let (mut part, mut file) = (Part::new(number), Vec::new());
+            part.frame(&[(Key::new("part", &number.to_string()), Bytes::new())], &mut file);
+            frames.iter().for_each(|objects| part.frame(objects, &mut file));
+            folder.0.borrow_mut().insert(part.file(), file);
+            Part { objects: 0, ..part }
         };
         let origin = Origin { game: "chess".into(), ..Origin::default() };
         let manifest = Manifest::new(origin, 1, vec![part(0), part(7)], None);
-        manifest.publish(folder).expect("likewise");
+        assert!(
+            matches!(manifest.publish(folder).now_or_never(), Some(Ok(()))),
+            "memory takes anything at once"
+        );
         manifest
     }
 
@@ -103,19 +94,19 @@ impl Manifest {
     }
 
     /// The parts must have been synced.
-    pub(crate) fn publish(&self, folder: &dyn Folder) -> Result<()> {
-        let written = folder.append(MANIFEST, &serde_json::to_vec_pretty(self)?);
-        written.and_then(|()| folder.sync(MANIFEST)).with_context(|| format!("cannot write {MANIFEST}"))
+    pub(crate) async fn publish(&self, folder: &impl Folder) -> Result<()> {
+        let written = folder.write(MANIFEST, serde_json::to_vec_pretty(self)?.into()).await;
+        written.with_context(|| format!("cannot write {MANIFEST}"))
     }
 
-    fn read(folder: &dyn Folder) -> Result<Manifest> {
+    /// It reads none of the parts.
+    pub async fn read(folder: &impl Folder) -> Result<Manifest> {
         #[derive(Deserialize)]
         struct Versioned {
             format: u32,
         }
 
-        let mut text = Vec::new();
-        match folder.open(MANIFEST).and_then(|file| file.take(1 << 26).read_to_end(&mut text)) {
+        let text = match folder.read_up_to(MANIFEST, 1 << 26).await {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 bail!("it has no {MANIFEST}, so it is no backup, or one that never finished")
             }
@@ -137,38 +128,29 @@ impl Manifest {
     }
 }
 
-/// A backup that has been read from end to end, and found whole.
-pub struct Archive<'a> {
+/// Parts that are known to be whole.
+pub struct Archive<F> {
     pub manifest: Manifest,
-    folder: &'a dyn Folder,
+    pub(crate) folder: F,
 }
 
-impl<'a> Archive<'a> {
-    pub fn open(folder: &'a dyn Folder) -> Result<Archive<'a>> {
-        let archive = Archive { manifest: Manifest::read(folder)?, folder };
-        archive.batches().try_for_each(|batch| batch.map(drop))?;
+impl<F: Folder> Archive<F> {
+    /// Reads a backup from end to end.
+    pub async fn open(folder: F) -> Result<Archive<F>> {
+        let archive = Archive { manifest: Manifest::read(&folder).await?, folder };
+        archive.for_each(|_, _| Ok(())).await?;
         Ok(archive)
     }
 
-    /// Every object, a few at a time. The checks are made again.
-    pub fn batches(&self) -> impl Iterator<Item = Result<Vec<(Key, Bytes)>>> {
-        let (mut parts, mut open) = (self.manifest.parts.iter(), None);
-        let mut next = move || loop {
-            let (part, reader): &mut (&Part, Reader) = match &mut open {
-                Some(open) => open,
-                None => match parts.next() {
-                    Some(part) => open.insert((part, Reader::open(self.folder, &Part::file(part.cell))?)),
-                    None => return Ok(None),
-                },
-            };
-            if let Some(objects) = reader.read()? {
-                return Ok(Some(objects));
+    /// Goes through every object. The checks are made again.
+    pub async fn for_each(&self, mut each: impl FnMut(Key, Bytes) -> Result<()>) -> Result<()> {
+        for &part in &self.manifest.parts {
+            let mut reader = Reader::open(&self.folder, part, Cursor::default()).await?;
+            while let Some(objects) = reader.read().await? {
+                objects.into_iter().try_for_each(|(key, bytes)| each(key, bytes))?;
             }
-            let file = Part::file(part.cell);
-            ensure!(reader.checksum == part.checksum, "{file} is cut short, or belongs to another backup");
-            open = None;
-        };
-        std::iter::from_fn(move || next().context("it is damaged or partial").transpose())
+        }
+        Ok(())
     }
 }
 
@@ -186,13 +168,13 @@ mod tests {
     fn complaint(name: &str, harm: impl FnOnce(&mut Vec<u8>)) -> Option<String> {
         let folder = backup();
         harm(folder.0.borrow_mut().get_mut(name).unwrap());
-        Archive::open(&folder).err().map(|error| format!("{error:#}"))
+        Archive::open(folder).now_or_never().unwrap().err().map(|error| format!("{error:#}"))
     }
 
     #[test]
     fn a_backup_is_refused_whichever_bit_is_flipped_and_wherever_a_file_ends() {
         assert_eq!(complaint(MANIFEST, |_| {}), None);
-        for (name, bytes) in backup().0.into_inner() {
+        for (name, bytes) in backup().0.take() {
             for at in 0..bytes.len() {
                 assert!(complaint(&name, |file| file.truncate(at)).is_some(), "{name} cut at {at}");
                 // With other whitespace, a manifest still says the same.
@@ -208,10 +190,12 @@ mod tests {
 
     #[test]
     fn a_backup_is_refused_if_a_file_is_missing_or_is_another_one() {
-        for name in backup().0.into_inner().keys() {
+        for name in backup().0.take().keys() {
             let folder = backup();
-            folder.remove(name).unwrap();
-            assert!(format!("{:#}", Archive::open(&folder).err().unwrap()).contains(name));
+            folder.0.borrow_mut().remove(name);
+            assert!(
+                format!("{:#}", Archive::open(folder).now_or_never().unwrap().err().unwrap()).contains(name)
+            );
         }
         let other = backup().0.borrow()["7.objects"].clone();
         assert!(complaint("0.objects", |file| *file = other).unwrap().contains("another backup"));

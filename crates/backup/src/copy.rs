@@ -1,300 +1,288 @@
-//! Copies one cell as a new replica would: a checkpoint, a scan of the store, and the log from that checkpoint on.
+//! Copies one moment of the world: all of it for a backup, or the objects that have a prefix.
 //!
-//! The store changes during the scan, which does no harm: each object is stamped with the last entry that it
-//! reflects. Any replica that has come far enough may serve any piece. If none can, the copy starts again.
+//! The nodes work side by side, each on one cell at a time. The tool sets the pace, and never reads a log.
 
-use std::cell::Cell;
-use std::pin::pin;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use futures_util::future::{Either, select};
-use unzoned_cell::disk::Checkpoint;
-use unzoned_cell::query::{ENTRY_OVERHEAD_BYTES, Query, Reply};
-use unzoned_cell::{CellId, Era, NodeId};
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use unzoned_api::Key;
+use unzoned_cell::flatten::Dealings;
+use unzoned_cell::{CellId, NodeId};
 
-use crate::frames::Writer;
-use crate::reach::{Cluster, RETRY};
-use crate::{Folder, Plan, Reach};
+use crate::audit::Audit;
+use crate::call::{Answer, Caller, Copied, Page, Selection, Step};
+use crate::cut::make_cut;
+use crate::folder::{CLAIM, check_claim, claim};
+use crate::frames::Part;
+use crate::holders::{Holders, MomentLost, Tool};
+use crate::reach::Cluster;
+use crate::{Archive, Dispatch, Folder, InMemory, Manifest, NewFile, Plan};
 
-/// How many cells are scanned at once. The others wait, since a cell's log must be followed from then on.
-const SCANS_AT_ONCE: usize = 4;
-/// How long a scan waits for a replica that is far enough, when those that answer are not.
-const AWAIT_SOURCE: Duration = Duration::from_secs(3);
-/// The log is read at up to this many times the rate of the scan, so that a busy cell can be caught up with.
-const TAIL_PACE: u64 = 2;
+/// A node takes at least this many steps a second, so that a low rate is an even one.
+const STEPS_PER_S: u64 = 16;
+const LEAST_STEP_BYTES: u64 = 16 << 10;
+const OTHER_BUILD: &str = "a node's answer makes no sense: use the same build as the nodes";
 
-/// The files of a copy, which last until it is flattened.
-pub(crate) struct Files {
-    pub checkpoint: String,
-    pub scan: String,
-    pub log: String,
+/// Backs the world up into an empty folder. After an error, what is in the folder does not pass for a backup.
+pub async fn back_up(reach: &impl Dispatch, folder: &impl Folder, plan: &Plan) -> Result<Manifest> {
+    claim(folder, plan.origin.id).await?;
+    let copied = copy(reach, folder, plan, Selection::default()).await;
+    let is_ours = check_claim(folder, plan.origin.id).await;
+    if is_ours.is_ok() {
+        folder.remove(CLAIM).await.with_context(|| format!("cannot remove the file `{CLAIM}`"))?;
+    }
+    let ((manifest, _), ()) = (copied?, is_ours?);
+    manifest.publish(folder).await.map(|()| manifest)
 }
 
-impl Files {
-    pub fn of(cell: CellId) -> Files {
-        let [checkpoint, scan, log] = ["checkpoint", "scan", "log"].map(|what| format!("{cell}.{what}.tmp"));
-        Files { checkpoint, scan, log }
-    }
-
-    pub fn remove(&self, folder: &dyn Folder) -> Result<()> {
-        Ok([&self.checkpoint, &self.scan, &self.log].into_iter().try_for_each(|name| folder.remove(name))?)
-    }
+/// Copies the objects whose keys begin with `prefix` into an empty folder, where they do not pass for a backup.
+pub async fn export<F: Folder>(
+    reach: &impl Dispatch,
+    folder: F,
+    plan: &Plan,
+    prefix: &str,
+) -> Result<Archive<F>> {
+    let selection = Selection { prefix: prefix.into(), ..Selection::default() };
+    let (manifest, _) = copy(reach, &folder, plan, selection).await?;
+    Ok(Archive { manifest, folder })
 }
 
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Progress {
-    /// How often the copy has started again.
-    pub restarts: u32,
-    pub era: Era,
-    pub is_scanned: bool,
-    /// The last entry that is in the log's file.
-    pub tailed: u64,
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    /// In order.
+    pub keys: Vec<Key>,
+    /// How many objects have the prefix, on all pages.
+    pub total: u64,
+    /// Whether there is another page.
+    pub more: bool,
 }
 
-/// What the copies of all cells share.
-pub(crate) struct Copier<'a, R> {
-    pub cluster: Cluster<'a, R>,
-    folder: &'a dyn Folder,
-    plan: &'a Plan,
-    scanning: Cell<usize>,
-    /// When the rate allows the next chunk, of any cell.
-    next_chunk: Cell<Duration>,
+/// The first keys after `after` that begin with `prefix`, at one moment.
+pub async fn list(
+    reach: &impl Dispatch,
+    plan: &Plan,
+    prefix: &str,
+    after: Option<Key>,
+    limit: usize,
+) -> Result<Listing> {
+    let page = Some(Page { after, limit: limit.saturating_add(1) });
+    let (folder, selection) =
+        (InMemory::default(), Selection { prefix: prefix.into(), page, ..Selection::default() });
+    let (manifest, total) = copy(reach, &folder, plan, selection).await?;
+    let mut keys = Vec::new();
+    let gather = |key, _| {
+        keys.push(key);
+        Ok(())
+    };
+    Archive { manifest, folder }.for_each(gather).await?;
+    keys.sort_unstable();
+    let more = keys.len() > limit;
+    keys.truncate(limit);
+    Ok(Listing { keys, total, more })
 }
 
-struct Source {
-    node: NodeId,
-    era: Era,
-    checkpoint: Option<Checkpoint>,
-}
-
-impl<'a, R: Reach> Copier<'a, R> {
-    pub fn new(cluster: Cluster<'a, R>, folder: &'a dyn Folder, plan: &'a Plan) -> Copier<'a, R> {
-        Copier { cluster, folder, plan, scanning: Cell::new(0), next_chunk: Cell::default() }
-    }
-
-    /// Goes on until it is dropped, or the cell is retired.
-    pub async fn follow(&self, cell: CellId, progress: &Cell<Progress>) -> Result<()> {
-        while self.cluster.has(cell) {
-            self.attempt(cell, progress).await?;
-            let restarts = progress.get().restarts + 1;
-            progress.set(Progress { restarts, ..Progress::default() });
-            ensure!(
-                restarts <= self.plan.max_restarts,
-                "cell {cell} has dropped its log {restarts} times before it was copied: the backup needs a faster \
-                 link or disk, or a higher --mib-per-s"
-            );
-            if self.cluster.has(cell) {
-                self.cluster
-                    .reach
-                    .tell(&format!("cell {cell}: no replica has what comes next, so its copy starts again"));
-            }
-            self.cluster.back_off().await;
-        }
-        Files::of(cell).remove(self.folder)
-    }
-
-    /// Returns when the copy cannot be finished.
-    async fn attempt(&self, cell: CellId, progress: &Cell<Progress>) -> Result<()> {
-        while self.scanning.get() >= SCANS_AT_ONCE {
-            self.cluster.reach.sleep(RETRY).await;
-        }
-        let turn = Turn::take(&self.scanning);
-        let Some(Source { node, era, checkpoint }) = self.find_source(cell).await? else { return Ok(()) };
-        let (files, since) = (Files::of(cell), checkpoint.as_ref().map_or(0, |it| it.index));
-        Writer::create(self.folder, files.checkpoint)?.write(&checkpoint)?;
-        drop(checkpoint);
-        progress.update(|it| Progress { era, tailed: since, ..it });
-
-        let (objects, log) =
-            (Writer::create(self.folder, files.scan)?, Writer::create(self.folder, files.log)?);
-        let (scan, tail) =
-            (pin!(self.scan(cell, (node, era, since), objects)), pin!(self.tail(cell, progress, log)));
-        match select(tail, scan).await {
-            Either::Right((Ok(true), tail)) => {
-                drop(turn);
-                self.cluster.reach.tell(&format!("cell {cell}: copied, and following its log"));
-                progress.update(|it| Progress { is_scanned: true, ..it });
-                tail.await
-            }
-            Either::Right((scanned, _)) => scanned.map(drop),
-            Either::Left((tailed, _)) => tailed,
-        }
-    }
-
-    /// A follower, if one will do.
-    async fn find_source(&self, cell: CellId) -> Result<Option<Source>> {
-        let (cluster, query) = (&self.cluster, Query::Checkpoint { reader: self.plan.origin.id });
-        let began = cluster.reach.now();
-        while cluster.has(cell) {
-            for node in cluster.replicas(cell) {
-                if let Some(Reply::Checkpoint { era, checkpoint }) = cluster.ask(node, cell, &query).await {
-                    return Ok(Some(Source { node, era, checkpoint }));
+/// Also returns how many objects have the prefix.
+async fn copy(
+    reach: &impl Dispatch,
+    folder: &impl Folder,
+    plan: &Plan,
+    selection: Selection,
+) -> Result<(Manifest, u64)> {
+    let (cluster, caller) =
+        (Cluster::find(reach, plan.patience).await?, Caller::new(reach, plan.origin.id, plan.patience));
+    let tool = Tool { cluster, caller, plan };
+    let copier = Copier {
+        tool,
+        folder,
+        selection,
+        parts_begun: Cell::new(0),
+        copied_bytes: Cell::new(0),
+        next_step_at: Cell::default(),
+    };
+    let attempts = async {
+        for _ in 0..plan.max_restarts {
+            match copier.attempt().await {
+                Err(lost) if lost.is::<MomentLost>() => {
+                    reach.tell(&format!("{lost}, so a later moment is taken"))
                 }
+                outcome => return outcome,
             }
-            cluster.wait_for(cell, began).await?;
+            copier.tool.cluster.back_off().await;
         }
-        Ok(None)
+        copier.attempt().await
+    };
+    let outcome = copier.tool.caller.during(attempts).await;
+    let is_used =
+        |number| outcome.as_ref().is_ok_and(|(it, _)| it.parts.iter().any(|it| it.number == number));
+    for number in (0..copier.parts_begun.get()).filter(|&number| !is_used(number)) {
+        // No manifest names it, so one that stays only takes room.
+        _ = folder.remove(&Part::new(number).file()).await;
+    }
+    outcome
+}
+
+struct Copier<'a, D, F> {
+    tool: Tool<'a, D>,
+    folder: &'a F,
+    selection: Selection,
+    /// No two tries share a file, since a node that was given up may yet finish its own.
+    parts_begun: Cell<u32>,
+    /// Of the present moment.
+    copied_bytes: Cell<u64>,
+    /// When the rate allows the next step, of any node.
+    next_step_at: Cell<Duration>,
+}
+
+/// The cells, by the node that is first to work on each.
+struct Shares(BTreeMap<NodeId, Vec<Holders>>);
+
+impl Shares {
+    fn new(cells: Vec<Holders>) -> Shares {
+        let mut shares = BTreeMap::<NodeId, Vec<Holders>>::new();
+        for mut holders in cells {
+            let node = holders.prefer(|node| shares.get(&node).map_or(0, Vec::len));
+            shares.entry(node).or_default().push(holders);
+        }
+        Shares(shares)
     }
 
-    /// False if it cannot be finished.
-    async fn scan(&self, cell: CellId, from: (NodeId, Era, u64), mut file: Writer<'_>) -> Result<bool> {
-        let (cluster, reach, (mut source, era, since)) = (&self.cluster, self.cluster.reach, from);
-        let (mut after, mut served_at) = (None, reach.now());
-        // With no checkpoint, all that the cell has is in its log.
-        if since == 0 {
-            return Ok(true);
-        }
-        loop {
-            let query = Query::Scan { era, since, after: after.clone() };
-            let (mut chunk, mut is_gone) = (None, false);
-            let mut nodes = cluster.replicas(cell);
-            nodes.sort_by_key(|&node| node != source);
-            for node in nodes {
-                match cluster.ask(node, cell, &query).await {
-                    Some(Reply::Objects(objects)) => {
-                        (chunk, source) = (Some(objects), node);
-                        break;
-                    }
-                    reply => is_gone |= matches!(reply, Some(Reply::Gone)),
-                }
+    async fn each<T>(
+        &mut self,
+        work: impl AsyncFn(&mut Holders) -> Result<T>,
+    ) -> Result<BTreeMap<CellId, T>> {
+        let share = async |cells: &mut Vec<Holders>| {
+            let mut outcomes = Vec::new();
+            for holders in cells {
+                outcomes.push((holders.moment.cell, work(holders).await?));
             }
-            let Some(objects) = chunk else {
-                if !cluster.has(cell) || is_gone && reach.now() >= served_at + AWAIT_SOURCE {
-                    return Ok(false);
+            anyhow::Ok(outcomes)
+        };
+        Ok(try_join_all(self.0.values_mut().map(share)).await?.into_iter().flatten().collect())
+    }
+}
+
+impl<D: Dispatch, F: Folder> Copier<'_, D, F> {
+    async fn attempt(&self) -> Result<(Manifest, u64)> {
+        let (tool, plan) = (&self.tool, self.tool.plan);
+        self.copied_bytes.set(0);
+        let (cut, holders) = make_cut(tool).await?;
+        let (mut shares, mut audit) = (Shares::new(holders), Audit::new(plan, &cut));
+
+        let settled = shares.each(async |holders| {
+            match holders
+                .prepare(tool, Step::Settle { moment: holders.moment, salvage: plan.salvage })
+                .await?
+            {
+                Answer::Settled { dealings, on_record } => Ok((dealings, on_record)),
+                _ => bail!(OTHER_BUILD),
+            }
+        });
+        let (dealings, on_record): (Vec<Dealings>, Vec<Vec<Key>>) = settled.await?.into_values().unzip();
+        audit.check_dealings(&dealings)?;
+        let travellers = audit.note_travellers(on_record.into_iter().flatten());
+
+        let received = shares.each(async |holders| {
+            let moment = holders.moment;
+            let mail = dealings.iter().filter_map(|theirs| theirs.left_for(moment.cell)).collect();
+            match holders
+                .prepare(tool, Step::Receive { moment, mail, travellers: travellers.clone() })
+                .await?
+            {
+                Answer::Received { doubts, homes, owned } => Ok((doubts, homes, owned)),
+                _ => bail!(OTHER_BUILD),
+            }
+        });
+        let taken = audit.check_owners(received.await?)?;
+        tool.cluster.reach.tell(&format!(
+            "the moment is taken, and {} nodes copy its {} cells",
+            shares.0.len(),
+            cut.cells.len()
+        ));
+
+        let even_bytes =
+            (plan.bytes_per_s / STEPS_PER_S / shares.0.len().max(1) as u64).max(LEAST_STEP_BYTES);
+        let (step_bytes, audit) = (even_bytes.min(plan.step_bytes as u64) as usize, RefCell::new(audit));
+        let copied = shares.each(async |holders| {
+            let selection =
+                Selection { except: taken[&holders.moment.cell].clone(), ..self.selection.clone() };
+            let last = loop {
+                holders.catch_up(tool).await?;
+                if let Some(last) = self.try_part(holders, selection.clone(), step_bytes).await? {
+                    break last;
                 }
-                cluster.wait_for(cell, served_at).await?;
-                continue;
             };
-            let Some((last, _)) = objects.last() else { return Ok(true) };
-            let before = file.bytes;
-            after = Some(last.clone());
-            file.write(&objects)?;
-            self.next_chunk.update(|at| at.max(reach.now()) + self.plan.time_for(file.bytes - before));
-            reach.sleep(self.next_chunk.get().saturating_sub(reach.now())).await;
-            served_at = reach.now();
-        }
+            last.doubts.into_iter().try_for_each(|doubt| audit.borrow_mut().doubt(doubt))?;
+            tool.cluster.reach.tell(&format!("cell {}: copied", holders.moment.cell));
+            holders.release(tool).await;
+            Ok((last.part, last.matches))
+        });
+        let (parts, matches): (Vec<Part>, Vec<u64>) = copied.await?.into_values().unzip();
+        Ok((audit.into_inner().into_manifest(parts), matches.iter().sum()))
     }
 
-    /// Returns when the entries that come next are gone. It asks the replicas by turns, so that each keeps them.
-    async fn tail(&self, cell: CellId, progress: &Cell<Progress>, mut file: Writer<'_>) -> Result<()> {
-        let (cluster, reach) = (&self.cluster, self.cluster.reach);
-        let mut served_at = reach.now();
-        for turn in (0..).take_while(|_| cluster.has(cell)) {
-            let Progress { era, tailed, .. } = progress.get();
-            let query = Query::Tail { era, reader: self.plan.origin.id, after: tailed };
-            let (mut chunk, mut is_gone) = (None, false);
-            let nodes = cluster.replicas(cell);
-            for &node in nodes.iter().cycle().skip(turn % nodes.len().max(1)).take(nodes.len()) {
-                match cluster.ask(node, cell, &query).await {
-                    // If another replica has dropped what comes next, one that has no more is merely behind.
-                    Some(Reply::Entries(entries)) if !entries.is_empty() || !is_gone => {
-                        chunk = Some(entries);
-                        break;
-                    }
-                    reply => is_gone |= matches!(reply, Some(Reply::Gone)),
-                }
-            }
-            match chunk {
-                None if is_gone => break,
-                None => cluster.wait_for(cell, served_at).await?,
-                Some(entries) => {
-                    let before = file.bytes;
-                    if !entries.is_empty() {
-                        file.write(&entries)?;
-                    }
-                    progress.update(|it| Progress { tailed: tailed + entries.len() as u64, ..it });
-                    let bytes = file.bytes - before;
-                    // The more cells there are, the less often each is asked.
-                    let poll = self.plan.poll * (1 + cluster.layout().cells.len() as u32 / 100);
-                    // A full answer of small entries has few bytes.
-                    let counted = bytes + (entries.len() * ENTRY_OVERHEAD_BYTES) as u64;
-                    let is_behind = counted >= self.plan.large_tail_bytes;
-                    reach.sleep(if is_behind { self.plan.time_for(bytes / TAIL_PACE) } else { poll }).await;
-                    served_at = reach.now();
-                }
-            }
+    /// Counts a step's bytes, and waits until the rate allows for them.
+    async fn pace(&self, bytes: u64) -> Result<()> {
+        let (reach, plan) = (self.tool.cluster.reach, self.tool.plan);
+        self.copied_bytes.update(|sum| sum + bytes);
+        ensure!(
+            self.copied_bytes.get() <= plan.max_bytes,
+            "these objects have more than {} MiB: give a longer prefix, or use the `export` command",
+            plan.max_bytes >> 20
+        );
+        // The step itself took some of this time, so a little of the past may be used.
+        let earliest = reach.now().saturating_sub(Duration::from_secs(1) / STEPS_PER_S as u32);
+        self.next_step_at
+            .update(|at| at.max(earliest) + Duration::from_secs_f64(bytes as f64 / plan.bytes_per_s as f64));
+        if let Some(early) = self.next_step_at.get().checked_sub(reach.now()) {
+            reach.sleep(early).await;
         }
         Ok(())
     }
-}
 
-/// One of the few places among the scans, for as long as it is kept.
-struct Turn<'a>(&'a Cell<usize>);
-
-impl<'a> Turn<'a> {
-    fn take(scanning: &'a Cell<usize>) -> Turn<'a> {
-        scanning.update(|count| count + 1);
-        Turn(scanning)
-    }
-}
-
-impl Drop for Turn<'_> {
-    fn drop(&mut self) {
-        self.0.update(|count| count - 1);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use bytes::Bytes;
-    use futures_util::FutureExt;
-    use unzoned_cell::{Config, Layout};
-
-    use super::*;
-    use crate::{InMemory, Origin};
-
-    const ENTRIES_PER_S: u64 = 60_000;
-    const LASTS: Duration = Duration::from_secs(3);
-
-    /// One replica, whose log grows steadily and is gone after `LASTS`. Time passes only in sleeps.
-    struct Busy {
-        entry: Bytes,
-        now: Cell<Duration>,
-    }
-
-    impl Reach for Busy {
-        async fn layout(&self) -> Option<Layout> {
-            Some(Layout::founded(vec![NodeId(1)], vec![vec![NodeId(1)]], true))
+    /// Has the first holder make the cell's part. Returns its last answer, with the doubts of all. `None` if it drops out.
+    async fn try_part(
+        &self,
+        holders: &mut Holders,
+        selection: Selection,
+        bytes: usize,
+    ) -> Result<Option<Copied>> {
+        let (tool, plan) = (&self.tool, self.tool.plan);
+        let part = self.parts_begun.replace(self.parts_begun.get() + 1);
+        let begin = Step::Begin { moment: holders.moment, part, selection, shared: plan.shared.clone() };
+        if holders.ask_first(tool, begin).await?.is_none() {
+            return Ok(None);
         }
-
-        async fn ask(&self, _: NodeId, _: CellId, query: &Query) -> Option<Reply> {
-            let Query::Tail { after, .. } = query else { return None };
-            let committed = ENTRIES_PER_S * self.now().as_millis() as u64 / 1000;
-            let room = Config::default().snapshot_chunk_bytes as u64 / 2;
-            let fitting = room / (self.entry.len() + ENTRY_OVERHEAD_BYTES) as u64 + 1;
-            let entries = vec![self.entry.clone(); fitting.min(committed - after) as usize];
-            Some(if self.now() < LASTS { Reply::Entries(entries) } else { Reply::Gone })
-        }
-
-        async fn sleep(&self, time: Duration) {
-            self.now.update(|now| now + time);
-        }
-
-        fn now(&self) -> Duration {
-            self.now.get()
-        }
-
-        fn name(&self, node: NodeId) -> String {
-            node.to_string()
-        }
-
-        fn tell(&self, _: &str) {}
-    }
-
-    #[test]
-    fn a_copy_keeps_up_with_a_busy_log_however_small_its_entries_are() {
-        for size in [200, 30, 5, 0] {
-            let busy = Busy { entry: vec![0; size].into(), now: Cell::default() };
-            let (folder, plan) = (InMemory::default(), Plan::new(Origin::default()));
-            let progress = Cell::<Progress>::default();
-            let follow = async {
-                let copier = Copier::new(Cluster::find(&busy, plan.patience).await?, &folder, &plan);
-                copier.tail(CellId(0), &progress, Writer::create(&folder, "log".into())?).await
+        let name = Part::new(part).file();
+        let cannot = || format!("cannot write {name}");
+        let mut file = match plan.shared {
+            None => Some(self.folder.create(&name).await.with_context(cannot)?),
+            Some(_) => None,
+        };
+        let (mut step, mut written, mut doubts) = (0, 0, Vec::new());
+        loop {
+            let mut copied = match holders.ask_first(tool, Step::Copy { part, step, bytes }).await? {
+                Some(Answer::Copied(copied)) => copied,
+                Some(_) => bail!(OTHER_BUILD),
+                None => return Ok(None),
             };
-            follow.now_or_never().expect("nothing waits").unwrap();
-            let behind = ENTRIES_PER_S * LASTS.as_secs() - progress.get().tailed;
-            assert!(behind <= ENTRIES_PER_S / 5, "it is {behind} entries of {size} bytes behind");
+            doubts.append(&mut copied.doubts);
+            if let Some(file) = &mut file {
+                file.append(std::mem::take(&mut copied.frames)).await.with_context(cannot)?;
+            }
+            self.pace(copied.part.bytes - written).await?;
+            (step, written) = (step + 1, copied.part.bytes);
+            if copied.is_last {
+                if let Some(file) = file {
+                    file.finish().await.with_context(cannot)?;
+                }
+                let size = self.folder.size(&name).await.with_context(|| format!("cannot find {name}"))?;
+                ensure!(size == written, "{name} has {size} bytes, though {written} were written");
+                return Ok(Some(Copied { doubts, ..copied }));
+            }
         }
     }
 }

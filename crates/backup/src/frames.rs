@@ -1,104 +1,113 @@
-//! A file as a run of frames. Each has its length and a checksum before it, and is checked before it is decoded.
-
-use std::io::Read;
+//! A file as a run of frames of objects. Each has its length and a checksum before it, and is checked before it is decoded.
+//!
+//! Each checksum builds on the last, so frames cannot be dropped or swapped, and the last stands for the file.
 
 use anyhow::{Context, Result, ensure};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use bytes::{Buf, Bytes};
+use serde::{Deserialize, Serialize};
+use unzoned_api::Key;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Folder;
 
-/// A frame of objects is closed once it is this large.
-const FULL_FRAME_BYTES: usize = 512 << 10;
+/// A frame is closed once it is this large.
+pub(crate) const FULL_FRAME_BYTES: usize = 512 << 10;
 const HEADER_BYTES: usize = 16;
+/// A bucket takes tens of milliseconds for each read, however small.
+const READ_AHEAD_BYTES: u64 = 4 << 20;
 
-/// Each checksum builds on the last, so frames cannot be dropped or swapped, and the last stands for the file.
-pub(crate) struct Writer<'a> {
-    folder: &'a dyn Folder,
-    name: String,
-    pub checksum: u64,
+pub(crate) type Objects = Vec<(Key, Bytes)>;
+
+/// One file of an archive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    #[serde(rename = "cell")]
+    pub number: u32,
+    pub objects: u64,
     pub bytes: u64,
+    pub checksum: u64,
 }
 
-impl<'a> Writer<'a> {
-    /// Replaces any file of that name.
-    pub fn create(folder: &'a dyn Folder, name: String) -> Result<Writer<'a>> {
-        let created = folder.remove(&name).and_then(|()| folder.append(&name, &[]));
-        created.with_context(|| format!("cannot write {name}"))?;
-        Ok(Writer { folder, name, checksum: 0, bytes: 0 })
+impl Part {
+    pub fn new(number: u32) -> Part {
+        Part { number, objects: 0, bytes: 0, checksum: 0 }
     }
 
-    pub fn write(&mut self, contents: &impl Serialize) -> Result<()> {
-        let mut frame = postcard::to_io(contents, vec![0; HEADER_BYTES])?;
-        let (header, body) = frame.split_at_mut(HEADER_BYTES);
+    pub fn file(&self) -> String {
+        format!("{}.objects", self.number)
+    }
+
+    /// Adds the file's next frame to `frames`.
+    pub fn frame(&mut self, objects: &[(Key, Bytes)], frames: &mut Vec<u8>) {
+        let start = frames.len();
+        frames.extend([0; HEADER_BYTES]);
+        postcard::to_io(objects, &mut *frames).expect("objects are plain data");
+        let (header, body) = frames[start..].split_at_mut(HEADER_BYTES);
         self.checksum = xxh3_64_with_seed(body, self.checksum);
         header.copy_from_slice([body.len() as u64, self.checksum].map(u64::to_le_bytes).as_flattened());
-        self.bytes += frame.len() as u64;
-        self.folder.append(&self.name, &frame).with_context(|| format!("cannot write {}", self.name))
+        self.bytes += (frames.len() - start) as u64;
+        self.objects += objects.len() as u64;
     }
 }
 
-/// Gathers small things into frames.
-pub(crate) struct Packer<'a, T> {
-    writer: Writer<'a>,
-    items: Vec<T>,
-    bytes: usize,
+/// A place between two frames.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Cursor {
+    pub offset: u64,
+    checksum: u64,
 }
 
-impl<'a, T: Serialize> Packer<'a, T> {
-    pub fn create(folder: &'a dyn Folder, name: String) -> Result<Packer<'a, T>> {
-        Ok(Packer { writer: Writer::create(folder, name)?, items: Vec::new(), bytes: 0 })
+pub(crate) struct Reader<'a, F> {
+    folder: &'a F,
+    part: Part,
+    size: u64,
+    pub at: Cursor,
+    /// What has been fetched of the file from the cursor on.
+    ahead: Bytes,
+}
+
+impl<'a, F: Folder> Reader<'a, F> {
+    pub async fn open(folder: &'a F, part: Part, at: Cursor) -> Result<Reader<'a, F>> {
+        let size = folder.size(&part.file()).await.with_context(|| format!("cannot read {}", part.file()));
+        Ok(Reader { folder, part, size: size.context(DAMAGED)?, at, ahead: Bytes::new() })
     }
 
-    pub fn push(&mut self, item: T, bytes: usize) -> Result<()> {
-        self.items.push(item);
-        self.bytes += bytes;
-        if self.bytes >= FULL_FRAME_BYTES {
-            self.bytes = 0;
-            self.writer.write(&std::mem::take(&mut self.items))?;
+    /// `None` at the end of the file, if it is the whole of the part.
+    pub async fn read(&mut self) -> Result<Option<Objects>> {
+        self.next().await.context(DAMAGED)
+    }
+
+    async fn next(&mut self) -> Result<Option<Objects>> {
+        let name = self.part.file();
+        if self.at.offset == self.size {
+            ensure!(
+                self.at.checksum == self.part.checksum,
+                "{name} is cut short, or belongs to another backup"
+            );
+            return Ok(None);
         }
-        Ok(())
+        let mut header = self.take(HEADER_BYTES as u64).await?;
+        let (length, checksum) = (header.get_u64_le(), header.get_u64_le());
+        // A damaged length should not fill the memory.
+        ensure!(length < 1 << 28, "{name} fails its checksum");
+        let body = self.take(length).await?;
+        self.at.checksum = xxh3_64_with_seed(&body, self.at.checksum);
+        ensure!(self.at.checksum == checksum, "{name} fails its checksum");
+        postcard::from_bytes(&body).map(Some).with_context(|| format!("{name} makes no sense"))
     }
 
-    pub fn finish(mut self) -> Result<Writer<'a>> {
-        self.writer.write(&self.items)?;
-        Ok(self.writer)
-    }
-}
-
-pub(crate) struct Reader {
-    file: Box<dyn Read>,
-    name: String,
-    pub checksum: u64,
-}
-
-impl Reader {
-    pub fn open(folder: &dyn Folder, name: &str) -> Result<Reader> {
-        let file = folder.open(name).with_context(|| format!("cannot read {name}"))?;
-        Ok(Reader { file, name: name.into(), checksum: 0 })
-    }
-
-    /// `None` at the end of the file.
-    pub fn read<T: DeserializeOwned>(&mut self) -> Result<Option<T>> {
-        let header = self.take(HEADER_BYTES as u64)?;
-        let (length, checksum) = match header.as_chunks() {
-            ([], []) => return Ok(None),
-            (&[length, checksum], _) => (u64::from_le_bytes(length), u64::from_le_bytes(checksum)),
-            _ => anyhow::bail!("{} is cut short", self.name),
-        };
-        // No cell's books are this large, and a damaged length should not fill the memory.
-        ensure!(length < 1 << 31, "{} fails its checksum", self.name);
-        let body = self.take(length)?;
-        ensure!(body.len() as u64 == length, "{} is cut short", self.name);
-        self.checksum = xxh3_64_with_seed(&body, self.checksum);
-        ensure!(self.checksum == checksum, "{} fails its checksum", self.name);
-        postcard::from_bytes(&body).map(Some).with_context(|| format!("{} makes no sense", self.name))
-    }
-
-    fn take(&mut self, limit: u64) -> Result<Vec<u8>> {
-        let mut bytes = Vec::new();
-        let read = self.file.by_ref().take(limit).read_to_end(&mut bytes);
-        read.map(|_| bytes).with_context(|| format!("cannot read {}", self.name))
+    async fn take(&mut self, bytes: u64) -> Result<Bytes> {
+        let (name, start) = (self.part.file(), self.at.offset);
+        ensure!(start.saturating_add(bytes) <= self.size, "{name} is cut short");
+        if (self.ahead.len() as u64) < bytes {
+            let range = start + self.ahead.len() as u64..self.size.min(start + bytes + READ_AHEAD_BYTES);
+            let more = self.folder.read(&name, range).await.with_context(|| format!("cannot read {name}"))?;
+            self.ahead = [&self.ahead[..], &more].concat().into();
+            ensure!(self.ahead.len() as u64 >= bytes, "{name} is cut short");
+        }
+        self.at.offset += bytes;
+        Ok(self.ahead.split_to(bytes as usize))
     }
 }
+
+const DAMAGED: &str = "it is damaged or partial";

@@ -1,28 +1,44 @@
-//! What an operator does about disasters: [`back_up`], [`restore`] and [`recover`].
+//! What an operator does about disasters: [`back_up`], [`restore`] and [`recover`]. [`export`] and [`list`] read
+//! a part of the world as a backup reads all of it.
 //!
-//! Each is a procedure that questions replicas through a [`Reach`] and keeps its files in a [`Folder`]. There are
-//! no sockets, threads or clocks here, so the simulator runs the same code as the command line.
-//! `docs/backup.md` is the guide.
+//! Each is a procedure that an operator's *tool* runs. It questions replicas through a [`Reach`], and has the nodes do
+//! the heavy work as [`Job`]s. There are no sockets, files, threads or clocks here, so the simulator runs the same code as the
+//! command line and the nodes. `docs/backup.md` is the guide.
 //!
 //! ```text
-//! cluster ── copy ──> checkpoint, scan and log ── flatten ──> archive: one value for each key ── restore ──> cluster
-//!                     of each cell, up to the cut
+//! the tool              cut ─────────────> audit ─────────────> copy ──────────────> archive ──> restore
+//!                        │ holders           │                    │
+//! a job for a replica   hold: a snapshot,   replay, and settle   part: one value
+//!                       and the log to       the loans           for each key
+//!                       the cut
 //! ```
 
 mod archive;
+mod audit;
+mod call;
 mod copy;
 mod cut;
-mod flatten;
 mod folder;
 mod frames;
+mod hold;
+mod holders;
+mod job;
+mod load;
+mod part;
+mod plan;
 mod reach;
 mod recover;
 mod restore;
+mod site;
 mod tears;
 
 pub use archive::{Archive, Manifest, Origin};
-pub use cut::{Plan, back_up};
-pub use folder::{Folder, InMemory, OnDisk};
+pub use call::{Answer, Call, Dispatch};
+pub use copy::{Listing, back_up, export, list};
+pub use folder::{Bucket, Folder, InMemory, NewFile, Place};
+pub use job::{Job, Jobs};
+pub use plan::Plan;
 pub use reach::Reach;
 pub use recover::{Verdict, Wreck, recover, survey};
-pub use restore::{Restored, restore};
+pub use restore::{Restored, Source, restore};
+pub use site::{Site, Snapshot};

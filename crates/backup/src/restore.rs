@@ -4,24 +4,40 @@
 //! rings an alarm until the world has begun, and that is one write in one cell, after every cell is sealed.
 //! Every step may be taken twice, so the cure for a crash anywhere is to run the restore again.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use bytes::Bytes;
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use unzoned_api::Key;
-use unzoned_cell::CellId;
+use unzoned_cell::NodeId;
 use unzoned_cell::query::{Order, Restore, Step};
 
+use crate::call::{self, Answer, Caller, Load};
+use crate::frames::{Cursor, Part};
+use crate::load::read_stretch;
 use crate::reach::Cluster;
-use crate::{Archive, Reach};
+use crate::{Archive, Dispatch, Folder, Manifest, Place};
 
-/// A load is sent once it is this large. Each cell has one in the making.
-const FULL_LOAD_BYTES: usize = 256 << 10;
-const LOADS_AT_ONCE: usize = 32;
+const PARTS_AT_ONCE_HERE: usize = 8;
+const PARTS_AT_ONCE_ON_A_NODE: usize = 2;
 
-type Objects = Vec<(Key, Bytes)>;
+/// Who reads the backup.
+pub enum Source<'a, F> {
+    /// The tool does.
+    Here(&'a Archive<F>),
+    /// The nodes do, side by side. `run` must differ each time.
+    Shared { manifest: &'a Manifest, place: &'a Place, run: u64 },
+}
+
+impl<F> Source<'_, F> {
+    pub fn manifest(&self) -> &Manifest {
+        match self {
+            Source::Here(archive) => &archive.manifest,
+            Source::Shared { manifest, .. } => manifest,
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Restored {
@@ -31,8 +47,12 @@ pub enum Restored {
 }
 
 /// Returns when the world has begun. `patience` is how long a cell may stay out of reach.
-pub async fn restore(reach: &impl Reach, archive: &Archive<'_>, patience: Duration) -> Result<Restored> {
-    let (cluster, backup) = (Cluster::find(reach, patience).await?, archive.manifest.origin.id);
+pub async fn restore(
+    reach: &impl Dispatch,
+    source: &Source<'_, impl Folder>,
+    patience: Duration,
+) -> Result<Restored> {
+    let (cluster, backup) = (Cluster::find(reach, patience).await?, source.manifest().origin.id);
     ensure!(
         cluster.layout().restored,
         "this cluster holds a live world, and a restore never writes over one. Start new nodes, with empty \
@@ -40,7 +60,7 @@ pub async fn restore(reach: &impl Reach, archive: &Archive<'_>, patience: Durati
     );
     // No slot moves until the world has begun, so cells that are born meanwhile have no part in this.
     let cells = Vec::from_iter(BTreeSet::from_iter(cluster.layout().homes.runs().map(|run| run.holder)));
-    let slot_version = archive.manifest.slot_version;
+    let slot_version = source.manifest().slot_version;
     let advance = async |cells, step| {
         cluster.order_all(cells, Order::Restore(Restore { backup, slot_version, step })).await
     };
@@ -53,13 +73,24 @@ pub async fn restore(reach: &impl Reach, archive: &Archive<'_>, patience: Durati
         );
         return Ok(Restored::Earlier);
     }
+    let loader = match *source {
+        Source::Here(archive) => Loader::Tool(archive),
+        Source::Shared { manifest, place, run } => {
+            let caller = Caller::new(reach, run, patience);
+            let nodes = Readers { cluster: &cluster, caller, manifest, place, records: RefCell::default() };
+            nodes.read_all(None).await.with_context(|| format!("the backup in {place} is refused"))?;
+            Loader::Nodes(nodes)
+        }
+    };
     // Of two restores at once, the one that has the first cell has them all.
     advance(&cells[..1], Step::Loading).await?;
     let summaries = advance(&cells, Step::Loading).await?;
     if summaries.values().all(|summary| summary.restore.is_some_and(|it| it.step == Step::Loading)) {
-        let loads =
-            stream::iter(loads(&cluster, archive)).map(async |load| send(&cluster, backup, load?).await);
-        loads.buffer_unordered(LOADS_AT_ONCE).try_collect::<()>().await?;
+        let loaded = match loader {
+            Loader::Tool(archive) => load_here(&cluster, archive).await,
+            Loader::Nodes(nodes) => nodes.read_all(Some(Load { backup, patience })).await,
+        };
+        loaded.context("cannot go on with the backup")?;
         reach.tell("all objects are loaded");
     }
     advance(&cells, Step::Sealed).await?;
@@ -71,43 +102,78 @@ pub async fn restore(reach: &impl Reach, archive: &Archive<'_>, patience: Durati
     Ok(Restored::Now)
 }
 
-/// The archive's objects, sorted into batches that have one home.
-fn loads<R: Reach>(cluster: &Cluster<'_, R>, archive: &Archive<'_>) -> impl Iterator<Item = Result<Objects>> {
-    let mut batches = archive.batches().fuse();
-    let (mut filling, mut full) = (BTreeMap::<CellId, (Objects, usize)>::new(), Vec::new());
-    std::iter::from_fn(move || {
-        while full.is_empty() {
-            let objects = match batches.next() {
-                Some(Ok(objects)) => objects,
-                Some(Err(error)) => return Some(Err(error.context("cannot go on with the backup"))),
-                None => return filling.pop_first().map(|(_, (objects, _))| Ok(objects)),
-            };
-            let layout = cluster.layout();
-            for (key, bytes) in objects {
-                let home = layout.home(&key);
-                let (load, size) = filling.entry(home).or_default();
-                *size += key.as_str().len() + bytes.len();
-                load.push((key, bytes));
-                if *size >= FULL_LOAD_BYTES {
-                    full.extend(filling.remove(&home).map(|(objects, _)| objects));
+enum Loader<'a, D, F> {
+    Tool(&'a Archive<F>),
+    Nodes(Readers<'a, D>),
+}
+
+async fn load_here<D: Dispatch>(cluster: &Cluster<'_, D>, archive: &Archive<impl Folder>) -> Result<()> {
+    let load = async |part: &Part| {
+        let mut next = Some(Cursor::default());
+        while let Some(from) = next {
+            next = read_stretch(&archive.folder, *part, from, Some((cluster, archive.manifest.origin.id)))
+                .await?;
+        }
+        Ok(())
+    };
+    stream::iter(&archive.manifest.parts).map(load).buffer_unordered(PARTS_AT_ONCE_HERE).try_collect().await
+}
+
+/// The nodes, as readers of a backup that they all can see.
+struct Readers<'a, D> {
+    cluster: &'a Cluster<'a, D>,
+    caller: Caller<'a, D>,
+    manifest: &'a Manifest,
+    place: &'a Place,
+    records: RefCell<BTreeMap<NodeId, Record>>,
+}
+
+/// The least is asked next.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Record {
+    /// Unless it has answered since.
+    silent_at: Option<Duration>,
+    stretches_under_way: usize,
+}
+
+impl<D: Dispatch> Readers<'_, D> {
+    async fn read_all(&self, load: Option<Load>) -> Result<()> {
+        let at_once = PARTS_AT_ONCE_ON_A_NODE * self.cluster.layout().nodes.len().max(1);
+        let reads = stream::iter(&self.manifest.parts).map(|&part| self.read(part, load));
+        self.caller.during(reads.buffer_unordered(at_once).try_collect()).await
+    }
+
+    async fn read(&self, part: Part, load: Option<Load>) -> Result<()> {
+        let reach = self.cluster.reach;
+        let (mut next, mut answered_at) = (Some(Cursor::default()), reach.now());
+        while let Some(from) = next {
+            let record = |node: &NodeId| self.records.borrow().get(node).copied().unwrap_or_default();
+            let node = self
+                .cluster
+                .layout()
+                .nodes
+                .iter()
+                .copied()
+                .min_by_key(record)
+                .context("the cluster has no nodes")?;
+            self.records.borrow_mut().entry(node).or_default().stretches_under_way += 1;
+            let step = call::Step::Read { place: self.place.clone(), part, from, load };
+            let answer = self.caller.step(node, part.number, step).await;
+            let silent_at = answer.is_none().then(|| reach.now());
+            let stretches_under_way = record(&node).stretches_under_way - 1;
+            self.records.borrow_mut().insert(node, Record { silent_at, stretches_under_way });
+            match answer {
+                Some(Answer::Read(cursor)) => (next, answered_at) = (cursor, reach.now()),
+                Some(Answer::Failed(why)) => bail!("as {} reads it, {why}", reach.name(node)),
+                _ => {
+                    ensure!(
+                        reach.now() < answered_at + self.cluster.patience,
+                        "no node answers: see `status`"
+                    );
+                    self.cluster.back_off().await;
                 }
             }
         }
-        full.pop().map(Ok)
-    })
-}
-
-async fn send<R: Reach>(cluster: &Cluster<'_, R>, backup: u64, mut objects: Objects) -> Result<()> {
-    let began = cluster.reach.now();
-    while let Some((first, _)) = objects.first() {
-        let layout = cluster.layout();
-        let home = layout.home(first);
-        let (load, rest): (Objects, Objects) =
-            objects.iter().cloned().partition(|(key, _)| layout.home(key) == home);
-        match cluster.order(home, Order::Load { backup, objects: load }).await? {
-            Some(_) => objects = rest,
-            None => cluster.wait_for(home, began).await?,
-        }
+        Ok(())
     }
-    Ok(())
 }

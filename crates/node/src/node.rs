@@ -146,6 +146,7 @@ async fn serve(
         build: profile.build.clone(),
         certificate: certificate.clone(),
         observer: Observer::new(&config)?,
+        backups: Default::default(),
     });
     observe::keep_history(&admin);
     let guarded = AdminPort::new(&config, certificate.clone(), admin.board.clone())?;

@@ -12,14 +12,15 @@ use tokio::sync::oneshot;
 use unzoned_api::host::SaltedMap;
 use unzoned_cell::query::{Query, Reply};
 use unzoned_cell::{CellId, NodeId, Now, Replica};
-use unzoned_control::{ClusterId, ClusterMap};
+use unzoned_control::{ClusterId, ClusterMap, Control};
+use unzoned_store::Store;
 
 use crate::admin::Admin;
 
 /// A load of a restore, with the largest object at its end, fits several times.
 const MAX_QUERY_BYTES: usize = 8 << 20;
 
-type Refusal = (StatusCode, &'static str);
+pub type Refusal = (StatusCode, &'static str);
 
 const NOT_JOINED: Refusal = (StatusCode::SERVICE_UNAVAILABLE, "This node has not joined its cluster yet.\n");
 
@@ -49,29 +50,38 @@ async fn version(State(admin): State<Arc<Admin>>) -> Result<Json<(ClusterId, u64
 }
 
 /// The path names the node, since the address of one that is dead may have gone to another.
+pub fn check_addressee(admin: &Admin, cluster: u64, node: u16) -> Result<&(Control, Arc<Store>), Refusal> {
+    let joined @ (control, _) = admin.joined.get().ok_or(NOT_JOINED)?;
+    let is_ours = (control.map().cluster.0, control.id()) == (cluster, NodeId(node));
+    is_ours
+        .then_some(joined)
+        .ok_or((StatusCode::NOT_FOUND, "This is another node, or one of another cluster.\n"))
+}
+
+/// `bytes` is the query's size.
+pub async fn ask_here(admin: &Admin, cell: CellId, query: Query, bytes: usize) -> Reply {
+    let (asker, reply) = oneshot::channel();
+    let inbox = admin.router.get().and_then(|router| router.replicas.read().get(&cell).cloned());
+    inbox.into_iter().zip([Asked(query, asker)]).for_each(|(inbox, asked)| inbox.push_query(asked, bytes));
+    reply.await.unwrap_or(Reply::Later { leader: None })
+}
+
 async fn query(
     State(admin): State<Arc<Admin>>,
     Path((cluster, node, cell)): Path<(u64, u16, u32)>,
     body: Bytes,
 ) -> Result<Vec<u8>, Refusal> {
-    let ((control, store), router) = admin.joined.get().zip(admin.router.get()).ok_or(NOT_JOINED)?;
-    if (control.map().cluster.0, control.id()) != (cluster, NodeId(node)) {
-        return Err((StatusCode::NOT_FOUND, "This is another node, or one of another cluster.\n"));
-    }
+    let ((_, store), router) =
+        (check_addressee(&admin, cluster, node)?, admin.router.get().ok_or(NOT_JOINED)?);
     let query = Query::decode(&body)
         .ok_or((StatusCode::BAD_REQUEST, "That is no query: use the same build as the nodes.\n"))?;
-    let (asker, reply) = oneshot::channel();
-    let inbox = router.replicas.read().get(&CellId(cell)).cloned();
+    let is_running = router.replicas.read().contains_key(&CellId(cell));
     let will_start =
         || store.cells().contains(&CellId(cell)) && !router.board.dormant.lock().contains(&CellId(cell));
-    if matches!(query, Query::Look) && inbox.is_none() && !will_start() {
+    if matches!(query, Query::Look) && !is_running && !will_start() {
         return Ok(Reply::Gone.encode());
     }
-    inbox
-        .into_iter()
-        .zip([Asked(query, asker)])
-        .for_each(|(inbox, asked)| inbox.push_query(asked, body.len()));
-    let reply = reply.await.unwrap_or(Reply::Later { leader: None });
+    let reply = ask_here(&admin, CellId(cell), query, body.len()).await;
     let encoded = tokio::task::spawn_blocking(move || reply.encode()).await;
     encoded.map_err(|_| (StatusCode::SERVICE_UNAVAILABLE, "The node is stopping.\n"))
 }

@@ -17,7 +17,7 @@ use crate::engines::Engines;
 use crate::folder::Folder;
 use crate::lineage::{ALL_CELLS, bit};
 use crate::workers::{self, Queues, Thread};
-use crate::{DEFAULT_PROOF_DIR, Disk, Doubt, Fault, Identity, OpenError, PRESERVED, preserved};
+use crate::{DEFAULT_PROOF_DIR, Disk, Doubt, Fault, Identity, OpenError, PRESERVED, Snapshot, preserved};
 
 /// Where a store is, and how much it may use. The sizes are for all of its cells together.
 #[derive(Clone, Debug)]
@@ -186,6 +186,11 @@ impl Store {
     /// The cells that have data here, in order.
     pub fn cells(&self) -> Vec<CellId> {
         self.engines.cells()
+    }
+
+    /// The cell's objects and checkpoint as they are now. It costs nothing to take.
+    pub fn snapshot(&self, cell: CellId) -> Snapshot {
+        Snapshot::new(&self.engines.objects, cell, self.alarm.clone())
     }
 
     /// The last state that was written to the cell's log.

@@ -56,6 +56,25 @@ fn a_preserved_replica_is_a_store_of_its_own_that_outlasts_the_original() {
     assert!(Node::open(&dir.path().join("preserved/cell-1-x")).contents().unwrap() == before);
 }
 
+#[test]
+fn a_snapshot_stays_as_it_was_through_later_checkpoints_and_the_replicas_erasure() {
+    let dir = tempdir().unwrap();
+    let node = Node::open(dir.path());
+    let replica = node.replica(1).unwrap();
+    replica.ask(checkpoint(1, &["a", "b"], &[1; 600_000])).unwrap();
+    let (snapshot, before) = (node.store.snapshot(CellId(1)), replica.objects().unwrap());
+    for index in 2..20 {
+        replica.ask(checkpoint(index, &["a", "b", "c"], &[index as u8; 600_000])).unwrap();
+    }
+    node.store.erase(CellId(1)).unwrap();
+
+    assert_eq!(snapshot.checkpoint().unwrap().unwrap().index, 1);
+    let mut found = snapshot.scan(None, usize::MAX, &|key| key.as_str() == "a").unwrap();
+    found.sort_by(|one, other| one.0.cmp(&other.0));
+    assert!(found == [("a".into(), before.get(&"a".into()).cloned()), ("b".into(), None)]);
+    assert!(snapshot.load(&"b".into()).unwrap().as_ref() == before.get(&"b".into()));
+}
+
 /// A cell whose checkpoint waits for long stops taking tasks.
 #[test]
 fn a_copy_does_not_hold_up_the_checkpoints_of_other_cells() {

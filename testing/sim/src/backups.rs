@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use serde::Deserialize;
 use tracing::info;
 use unzoned_api::Ref;
-use unzoned_backup::{Archive, InMemory, Origin, Plan, Reach, back_up, restore};
+use unzoned_backup::{Archive, InMemory, Origin, Plan, Reach, Source, back_up, restore};
 use unzoned_cell::CellId;
 use unzoned_check::cut::Cut;
 use unzoned_check::{Answer, History, Key, Mark, Task};
@@ -21,6 +22,8 @@ use crate::{Fault, Setup, World};
 /// No fault lasts this long, so a tool that gives up has failed.
 pub const ENDLESS: Duration = Duration::from_secs(3600);
 
+const CRAWL_BYTES_PER_S: u64 = 100_000;
+
 /// What an operator does in one run.
 #[derive(Clone, Debug)]
 pub struct Chores {
@@ -28,7 +31,7 @@ pub struct Chores {
     backups: Vec<Micros>,
     poll: Micros,
     bytes_per_s: u64,
-    memory_bytes: usize,
+    step_bytes: usize,
     /// Whether the run goes on to lose a majority for good.
     pub disaster: bool,
 }
@@ -42,7 +45,7 @@ impl Chores {
             backups: (0..dice.within(1..=6)).map(|_| dice.within(0..=setup.storm)).collect(),
             poll: dice.scale(5 * MS..=100 * MS),
             bytes_per_s: dice.scale(200_000..=20_000_000),
-            memory_bytes: dice.scale(2000..=1 << 22) as usize,
+            step_bytes: dice.scale(2000..=1 << 22) as usize,
             disaster: dice.chance(0.4),
         }
     }
@@ -71,7 +74,7 @@ impl World {
 
     /// With `salvage`, the cells that are left out.
     pub(crate) fn back_up(&mut self, salvage: Option<Vec<CellId>>) -> Run<anyhow::Result<InMemory>> {
-        let Chores { poll, bytes_per_s, memory_bytes, .. } =
+        let Chores { poll, bytes_per_s, step_bytes, .. } =
             self.cluster.setup.chores.clone().expect("it has chores");
         let plan = Plan {
             salvage: salvage.is_some(),
@@ -80,31 +83,68 @@ impl World {
             patience: ENDLESS,
             max_restarts: u32::MAX,
             poll: Duration::from_micros(poll),
-            large_tail_bytes: self.cluster.setup.cell.snapshot_chunk_bytes as u64 / 32,
-            memory_bytes,
+            step_bytes,
             ..Plan::new(Origin { id: self.cluster.env.dice.seed(), ..Origin::default() })
         };
         self.start_tool(async move |terminal| {
             let folder = InMemory::default();
+            // Some crawl, so that faults come in the middle of their parts.
+            let plan = match plan.origin.id % 3 {
+                0 => Plan { bytes_per_s: bytes_per_s.min(CRAWL_BYTES_PER_S), step_bytes: 2000, ..plan },
+                _ => plan,
+            };
+            let plan =
+                Plan { shared: plan.origin.id.is_multiple_of(2).then(|| terminal.share(&folder)), ..plan };
             back_up(&terminal, &folder, &plan).await.map(|_| folder)
         })
     }
 
     /// Takes a backup with the usual settings, and throws it away.
     pub fn try_backup(&mut self) -> anyhow::Result<()> {
-        let plan = Plan::new(Origin::default());
-        let run =
-            self.start_tool(async move |terminal| back_up(&terminal, &InMemory::default(), &plan).await);
+        let run = self.start_usual_backup();
         self.outcome_of("backup", run).map(drop)
     }
 
     fn take_backup(&mut self) -> InMemory {
-        let plan = Plan::new(Origin::default());
-        let run = self.start_tool(async move |terminal| {
-            let folder = InMemory::default();
-            back_up(&terminal, &folder, &plan).await.map(|_| folder)
-        });
+        let run = self.start_usual_backup();
         self.await_tool("backup", run)
+    }
+
+    fn start_usual_backup(&mut self) -> Run<anyhow::Result<InMemory>> {
+        self.start_backup_at(u64::MAX)
+    }
+
+    fn start_backup_at(&mut self, bytes_per_s: u64) -> Run<anyhow::Result<InMemory>> {
+        self.start_tool(async move |terminal| {
+            let (folder, origin) =
+                (InMemory::default(), Origin { id: terminal.new_run(), ..Origin::default() });
+            let plan = Plan {
+                shared: Some(terminal.share(&folder)),
+                bytes_per_s,
+                step_bytes: 4000,
+                ..Plan::new(origin)
+            };
+            back_up(&terminal, &folder, &plan).await.map(|_| folder)
+        })
+    }
+
+    /// Starts a backup, for [`World::finish_backup`].
+    pub fn begin_backup(&mut self, bytes_per_s: u64) {
+        let backup = (self.start_backup_at(bytes_per_s), self.now());
+        self.backups.push(backup);
+    }
+
+    pub fn is_backing_up(&self) -> bool {
+        self.backups.iter().any(|(run, _)| !run.is_over())
+    }
+
+    /// Checks that the backup is a moment of the history, and returns that.
+    pub fn finish_backup(&mut self) -> Cut {
+        let (run, began) = self.backups.pop().expect("a backup was begun");
+        let (folder, history) = (self.await_tool("backup", run), self.history());
+        let cut = Cut { began, ..lists_in(&folder, &history) };
+        unzoned_check::cut::check(&history, &cut).unwrap_or_else(|anomaly| panic!("{anomaly}"));
+        cut
     }
 
     /// Another world, from a backup of this one.
@@ -115,10 +155,8 @@ impl World {
 
     /// Takes a backup with the usual settings, and checks that it is a moment of the history.
     pub fn check_backup(&mut self) {
-        let began = self.now();
-        let (folder, history) = (self.take_backup(), self.history());
-        let cut = Cut { began, ..lists_in(&folder, &history) };
-        unzoned_check::cut::check(&history, &cut).unwrap_or_else(|anomaly| panic!("{anomaly}"));
+        self.begin_backup(u64::MAX);
+        self.finish_backup();
     }
 
     pub(crate) fn count_backups_in_storm(&mut self) {
@@ -165,7 +203,10 @@ impl World {
             let folder = folder.clone();
             world.start_tool(async move |terminal| {
                 terminal.sleep(Duration::from_micros(delay)).await;
-                restore(&terminal, &Archive::open(&folder)?, ENDLESS).await
+                let (place, archive) = (&terminal.share(&folder), Archive::open(folder).await?);
+                let shared = Source::Shared { manifest: &archive.manifest, place, run: terminal.new_run() };
+                restore(&terminal, &if delay % 2 == 0 { shared } else { Source::Here(&archive) }, ENDLESS)
+                    .await
             })
         };
         let delay = dice.within(0..=500 * MS);
@@ -240,8 +281,14 @@ fn lists_in(folder: &InMemory, history: &History) -> Cut {
     let used = tasks.flat_map(|task| task.intends.iter().chain(task.reads().iter().map(|read| &read.key)));
     let lists = used.filter(|key| !key.starts_with('~')).map(|key| (key.clone(), Vec::new())).collect();
     let (mut cut, mut keys, mut children) = (Cut { began: 0, lists }, BTreeSet::new(), Vec::new());
-    let archive = Archive::open(folder).expect("a finished backup is whole");
-    for (key, bytes) in archive.batches().flat_map(|batch| batch.expect("it has been checked")) {
+    let mut objects = Vec::new();
+    let gather = |key, bytes| {
+        objects.push((key, bytes));
+        Ok(())
+    };
+    let read = async { Archive::open(folder.clone()).await?.for_each(gather).await };
+    read.now_or_never().expect("memory never waits").expect("a finished backup is whole");
+    for (key, bytes) in objects {
         assert!(keys.insert(key.clone()), "the backup has {key} twice");
         if key.kind() == "list" {
             let list: List = rmp_serde::from_slice(unzoned_api::host::Stored::of(&bytes).body)

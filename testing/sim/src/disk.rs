@@ -33,6 +33,8 @@ pub struct Disk {
 pub struct Volume {
     /// The most entries that one write to the log has had.
     pub longest_append: usize,
+    /// No object reflects the log past this entry.
+    pub last_checkpoint_begun: u64,
     log: Log,
     checkpoint: Option<Checkpoint>,
     objects: BTreeMap<Key, Stored>,
@@ -217,6 +219,7 @@ impl Volume {
                 DiskReply::Listed { ticket, slots, keys }
             }
             DiskRequest::Checkpoint(work) => {
+                self.last_checkpoint_begun = self.last_checkpoint_begun.max(work.index());
                 let left = work.keys().count() - job.merged;
                 if left > 0 {
                     let batch = 1 + dice.below(left);
@@ -245,6 +248,7 @@ impl Volume {
                 DiskReply::Staged
             }
             DiskRequest::Install(checkpoint) => {
+                self.last_checkpoint_begun = checkpoint.index;
                 self.objects = std::mem::take(&mut self.staged);
                 (self.checkpoint, self.storing) = (Some(checkpoint), false);
                 DiskReply::Installed
@@ -289,6 +293,10 @@ impl Volume {
                 break;
             }
         }
+    }
+
+    pub fn contents(&self) -> (Option<Checkpoint>, BTreeMap<Key, Stored>) {
+        (self.checkpoint.clone(), self.objects.clone())
     }
 
     fn scan(&self, after: Option<Key>, max_bytes: usize) -> Vec<(Key, Stored)> {

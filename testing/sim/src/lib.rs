@@ -22,6 +22,7 @@ mod faults;
 mod forks;
 mod game;
 mod hooks;
+mod jobs;
 mod lines;
 mod moving;
 mod nemesis;

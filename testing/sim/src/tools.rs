@@ -1,7 +1,7 @@
 //! An operator's tools, as the simulator runs them: the production procedures, over a network that loses
 //! and delays their queries as it does packets.
 
-use std::cell::RefCell;
+use std::cell::{RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 use futures_executor::LocalPool;
-use futures_util::future::{AbortHandle, abortable};
+use futures_util::future::{AbortHandle, LocalBoxFuture, abortable};
 use futures_util::task::LocalSpawnExt;
 use tracing::info;
 use unzoned_backup::Reach;
@@ -17,12 +17,13 @@ use unzoned_cell::query::{Query, Reply};
 use unzoned_cell::{CellId, Layout, NodeId};
 use unzoned_control::ClusterMap;
 
-use crate::env::{Env, Happening, MS, Micros, SECOND};
+use crate::env::{Env, Happening, Life, MS, Micros, SECOND};
+use crate::jobs::Workshops;
 use crate::network::Weather;
 use crate::process::Input;
 use crate::{Cluster, World};
 
-const TIMEOUT: Micros = SECOND;
+pub const TIMEOUT: Micros = SECOND;
 
 #[derive(Default)]
 pub struct Tools {
@@ -43,7 +44,12 @@ struct Wires {
     last_ticket: u64,
     waiting: BTreeMap<u64, oneshot::Sender<Option<Reply>>>,
     wishes: Vec<Wish>,
+    visits: Vec<Visit>,
+    spawned: Vec<LocalBoxFuture<'static, ()>>,
+    workshops: Workshops,
 }
+
+type Visit = Box<dyn FnOnce(&mut Cluster)>;
 
 /// To be woken after some time, unless a query is answered first.
 struct Wish {
@@ -71,6 +77,42 @@ impl<T> Drop for Run<T> {
 }
 
 impl Terminal {
+    /// Looks at the cluster, and takes no time.
+    pub async fn visit<T: 'static>(&self, look: impl FnOnce(&mut Cluster) -> T + 'static) -> T {
+        let (tell, told) = oneshot::channel();
+        self.0.borrow_mut().visits.push(Box::new(|cluster| _ = tell.send(look(cluster))));
+        told.await.expect("every visit is made")
+    }
+
+    /// The task outlives the tool.
+    pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
+        self.0.borrow_mut().spawned.push(Box::pin(task));
+    }
+
+    pub fn workshops(&self) -> RefMut<'_, Workshops> {
+        RefMut::map(self.0.borrow_mut(), |wires| &mut wires.workshops)
+    }
+
+    /// A number that no other run of a tool has.
+    pub fn new_run(&self) -> u64 {
+        let wires = &mut *self.0.borrow_mut();
+        wires.last_ticket += 1;
+        wires.last_ticket
+    }
+
+    /// Asks from within the node's process.
+    pub async fn ask_locally(
+        &self,
+        (node, life): (NodeId, Life),
+        cell: CellId,
+        query: Query,
+    ) -> Option<Reply> {
+        let ticket = self.0.borrow().last_ticket + 1;
+        let arrival = Happening::Input(node, life, Input::Query { cell, ticket, query });
+        self.0.borrow_mut().visits.push(Box::new(|cluster| cluster.env.after(0, arrival)));
+        self.wait(TIMEOUT, None).await
+    }
+
     async fn wait(&self, time: Micros, query: Option<(NodeId, CellId, Query)>) -> Option<Reply> {
         let (wake, woken) = oneshot::channel();
         {
@@ -128,7 +170,18 @@ impl Tools {
             wires.map = maps.chain(wires.map.take()).max_by_key(|map| map.version);
             wires.now = cluster.env.now;
         }
-        self.pool.run_until_stalled();
+        loop {
+            self.pool.run_until_stalled();
+            let visits = std::mem::take(&mut self.terminal.0.borrow_mut().visits);
+            let spawned = std::mem::take(&mut self.terminal.0.borrow_mut().spawned);
+            if visits.is_empty() && spawned.is_empty() {
+                break;
+            }
+            visits.into_iter().for_each(|visit| visit(cluster));
+            spawned
+                .into_iter()
+                .for_each(|task| self.pool.spawner().spawn_local(task).expect("the pool lasts"));
+        }
         for Wish { ticket, time, query } in std::mem::take(&mut self.terminal.0.borrow_mut().wishes) {
             cluster.env.after(time, Happening::Tool(ticket, None));
             if let Some((node, cell, query)) = query {
@@ -142,11 +195,18 @@ impl Tools {
 
 /// Takes a query or a reply on its way.
 pub fn carry(env: &mut Env, weather: Weather, arrival: Happening) {
-    let late = if env.dice.chance(weather.late) { env.dice.scale(10 * MS..=20 * SECOND) } else { 0 };
-    let delay = weather.delay + env.dice.within(0..=weather.jitter) + late;
-    if !env.dice.chance(weather.loss) {
+    // Only a job in the same process asks for these.
+    let is_local = matches!(arrival, Happening::Tool(_, Some(Reply::Reached { .. } | Reply::Entries(_))));
+    if let Some(delay) = if is_local { Some(0) } else { journey(env, weather) } {
         env.after(delay, arrival);
     }
+}
+
+/// How long something takes between a tool and a node. `None` if it is lost.
+pub fn journey(env: &mut Env, weather: Weather) -> Option<Micros> {
+    let late = if env.dice.chance(weather.late) { env.dice.scale(10 * MS..=20 * SECOND) } else { 0 };
+    let delay = weather.delay + env.dice.within(0..=weather.jitter) + late;
+    (!env.dice.chance(weather.loss)).then_some(delay)
 }
 
 impl World {

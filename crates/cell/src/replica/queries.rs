@@ -1,10 +1,6 @@
-//! How a replica answers an operator's tool. It hands out what it has in memory already, and leaves the reading
-//! of objects to the disk's threads, so no query holds up the cell.
-
-use std::collections::BTreeSet;
+//! How a replica answers an operator's tool. It hands out what it has in memory already, so no query holds up the cell.
 
 use super::Replica;
-use crate::disk::DiskRequest;
 use crate::leader::Leader;
 use crate::leader::operate::orders;
 use crate::query::{Order, Query, Reply, Summary, Tallies};
@@ -18,8 +14,6 @@ const MAX_UNDER_WAY: usize = 16;
 /// The queries that could not be answered at once.
 #[derive(Debug, Default)]
 pub(super) struct Queries {
-    /// A snapshot's scans have random tickets, so those do not meet ours.
-    pub scanning: BTreeSet<u64>,
     committing: Vec<Committing>,
 }
 
@@ -34,7 +28,7 @@ impl Replica {
     /// The reply comes with a later poll. `ticket` must differ from that of every query that is unanswered.
     pub fn handle_query(&mut self, now: Now, ticket: u64, query: Query) {
         self.cx.now = now;
-        let is_crowded = self.queries.scanning.len() + self.queries.committing.len() >= MAX_UNDER_WAY;
+        let is_crowded = self.queries.committing.len() >= MAX_UNDER_WAY;
         let reply = if is_crowded { Some(self.later()) } else { self.answer(ticket, query) };
         self.cx.output.replies.extend(reply.map(|reply| (ticket, reply)));
     }
@@ -52,20 +46,17 @@ impl Replica {
                 self.replication.handle_decree(setting!(self), decree);
                 Some(Reply::Looks(self.replication.looks(setting!(self))))
             }
-            Query::Scan { era, .. } | Query::Tail { era, .. } if era < here => Some(Reply::Gone),
-            Query::Scan { era, .. } | Query::Tail { era, .. } if era > here => None,
-            Query::Checkpoint { reader } => self.replication.read_checkpoint(setting!(self), reader),
+            Query::Bookmark { era, .. } | Query::Tail { era, .. } if era < here => Some(Reply::Gone),
+            Query::Bookmark { era, .. } | Query::Tail { era, .. } if era > here => None,
+            Query::Bookmark { reader, after, .. } => {
+                let index = self.replay.entered(self.replication.applied().index);
+                let cut = self.cx.committed_books.notes().cut;
+                let checkpoint = self.replication.set_bookmark(setting!(self), reader, after);
+                checkpoint.map(|checkpoint| Reply::Reached { checkpoint, index, cut })
+            }
             Query::Tail { reader, after, .. } => {
                 self.replication.read_log(setting!(self), reader, after, max_bytes)
             }
-            Query::Scan { since, after, .. } => match self.replication.stored_index() {
-                Some(stored) if stored >= since => {
-                    self.queries.scanning.insert(ticket);
-                    self.cx.output.disk.push(DiskRequest::Scan { ticket, after, max_bytes });
-                    return None;
-                }
-                stored => stored.map(|_| Reply::Gone),
-            },
             Query::Order(order) => match self.propose(order) {
                 Ok(index) => {
                     self.queries.committing.push(Committing { ticket, term: self.replication.term(), index });

@@ -8,7 +8,7 @@ use raft::eraftpb::EntryType;
 use super::log::size_of;
 use super::{Replication, Setting};
 use crate::query::Reply;
-use crate::{Era, Role, Time};
+use crate::{Position, Role, Time};
 
 /// In election timeouts: how long the log is kept for a reader that has stopped asking.
 const BOOKMARK_LASTS: u32 = 40;
@@ -32,11 +32,15 @@ impl Bookmarks {
 }
 
 impl Replication {
-    /// `None` from a replica that is still catching up, whose checkpoint may be older than anybody's log.
-    pub fn read_checkpoint(&mut self, setting: &Setting, reader: u64) -> Option<Reply> {
+    /// Returns the place of the last checkpoint. `None` from a replica that is still catching up, whose checkpoint may be
+    /// older than anybody's log.
+    pub fn set_bookmark(&mut self, setting: &Setting, reader: u64, after: Option<u64>) -> Option<Position> {
+        match after {
+            Some(index) => self.bookmarks.place(setting, reader, index),
+            None => drop(self.bookmarks.0.remove(&reader)),
+        }
         let index = self.stored_index().filter(|_| matches!(self.role(), Role::Follower | Role::Leader))?;
-        self.bookmarks.place(setting, reader, index);
-        Some(Reply::Checkpoint { era: Era::of(self.term()), checkpoint: self.group.log().checkpoint.clone() })
+        Some(Position { index, term: self.group.log().checkpoint.as_ref().map_or(0, |it| it.term) })
     }
 
     /// `None` if this replica has not come that far.

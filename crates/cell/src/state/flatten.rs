@@ -1,32 +1,30 @@
-//! Works out one cell's objects at a backup's cut, away from the cluster, so that each key has one value.
+//! Works out one cell's objects at a backup's cut, off the replica's thread, so that each key has one value.
 //!
 //! A [`Rerun`] replays the cell's log from a checkpoint to the cut. What is then under way between cells is settled
 //! as the cells themselves would: each returns what it has borrowed, and takes the letters that are left.
-//! That needs the other cells' [`Dealings`], so each cell is replayed twice, and only one is in memory at a time.
+//! That needs the other cells' [`Dealings`].
 
 use std::collections::BTreeMap;
 
 use indexmap::IndexMap;
+use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 use unzoned_api::host::Salted;
 
-use crate::disk::{Changes, Checkpoint, Damaged, Stored};
+use crate::disk::{Changes, Checkpoint, Damaged};
 use crate::planted::{self, Bug};
 use crate::query::Tallies;
 use crate::state::books::{Books, Effect, Letter, LetterNo, Note, Op, Tenure};
-use crate::{CellId, Layout, SlotMap};
-
-/// About what a change takes in memory, beyond its bytes.
-const OVERHEAD_BYTES: usize = 128;
+use crate::{CellId, SlotMap};
 
 pub struct Rerun {
     books: Books,
     index: u64,
     changes: IndexMap<Key, Changes, Salted>,
-    changed_bytes: usize,
 }
 
 /// What one cell has under way at the cut.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Dealings {
     pub cell: CellId,
     pub tallies: Tallies,
@@ -34,13 +32,24 @@ pub struct Dealings {
     letters: BTreeMap<CellId, Vec<(Option<LetterNo>, Letter)>>,
 }
 
+impl Dealings {
+    /// Only what [`Rerun::receive`] needs in that cell, if it needs anything.
+    pub fn left_for(&self, cell: CellId) -> Option<Dealings> {
+        let letters = self.letters.get(&cell).filter(|letters| !letters.is_empty())?;
+        Some(Dealings {
+            cell: self.cell,
+            tallies: Tallies::default(),
+            letters: [(cell, letters.clone())].into(),
+        })
+    }
+}
+
 impl Rerun {
-    pub fn new(cell: CellId, layout: &Layout, checkpoint: Option<&Checkpoint>) -> Result<Rerun, Damaged> {
+    pub fn new(cell: CellId, founders: u32, checkpoint: Option<&Checkpoint>) -> Result<Rerun, Damaged> {
         Ok(Rerun {
-            books: checkpoint.map_or(Ok(Books::new(cell, layout.founders)), |it| Books::decode(&it.books))?,
+            books: checkpoint.map_or(Ok(Books::new(cell, founders)), |it| Books::decode(&it.books))?,
             index: checkpoint.map_or(0, |it| it.index),
             changes: IndexMap::default(),
-            changed_bytes: 0,
         })
     }
 
@@ -80,15 +89,14 @@ impl Rerun {
         let letters = dealings.letters.get(&self.books.here()).into_iter().flatten();
         self.index += 1;
         for (_, letter) in letters.filter(|(number, _)| number.is_none_or(|number| number > taken)) {
-            // The other letters change neither a value nor its owner.
-            let matters = matches!(
-                letter,
-                Letter::Return { .. }
-                    | Letter::Kept { .. }
-                    | Letter::Titles(_)
-                    | Letter::DropTitles
-                    | Letter::Slots(_)
-            );
+            let matters = match letter {
+                Letter::Return { .. } | Letter::Kept { .. } => true,
+                Letter::Titles(_) | Letter::DropTitles | Letter::Slots(_) => true,
+                // These change neither a value nor its owner.
+                Letter::Loan { .. } | Letter::Copy { .. } | Letter::Revoke { .. } => false,
+                Letter::Moved { .. } | Letter::Alarms(_) | Letter::Farewell => false,
+                Letter::Retired9(never) | Letter::Retired10(never) => match *never {},
+            };
             if matters && self.books.expects(from, letter) {
                 self.apply(Op::Take { from, letter: letter.clone() }, |_, _| {});
             } else if let Letter::Return { key, changes, .. } = letter {
@@ -99,23 +107,13 @@ impl Rerun {
         puzzles
     }
 
-    /// The memory that the changes take which have not been folded into their objects.
-    pub fn changed_bytes(&self) -> usize {
-        self.changed_bytes
+    pub fn has_changed(&self, key: &Key) -> bool {
+        self.changes.contains_key(key)
     }
 
-    /// Brings an object up to date. Give it each of the cell's objects, and then call [`Rerun::take_rest`].
-    pub fn fold(&mut self, key: &Key, stored: Stored) -> Result<Option<Stored>, Damaged> {
-        match self.changes.swap_remove(key) {
-            Some(changes) => changes.merge(Some(stored)),
-            None => Ok(Some(stored)),
-        }
-    }
-
-    /// The objects that have changed and were not folded, which are the new ones.
-    pub fn take_rest(&mut self) -> impl Iterator<Item = (Key, Result<Option<Stored>, Damaged>)> + use<> {
-        self.changed_bytes = 0;
-        std::mem::take(&mut self.changes).into_iter().map(|(key, changes)| (key, changes.merge(None)))
+    /// The objects that have changed since the checkpoint, by their positions from 0.
+    pub fn changed(&self, position: usize) -> Option<(&Key, &Changes)> {
+        self.changes.get_index(position)
     }
 
     /// The keys that the books have a record of. The others rest at home.
@@ -134,10 +132,7 @@ impl Rerun {
 
     fn apply(&mut self, op: Op, mut post: impl FnMut(CellId, &Letter)) {
         self.books.replay(op, &mut |effect| match effect {
-            Effect::Changed(key, change) => {
-                self.changed_bytes += change.len() + OVERHEAD_BYTES;
-                self.changes.entry(key).or_default().push(self.index, change);
-            }
+            Effect::Changed(key, change) => self.changes.entry(key).or_default().push(self.index, change),
             Effect::Posted(to, _, letter) => post(to, letter),
             _ => {}
         });

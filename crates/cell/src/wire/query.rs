@@ -8,7 +8,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 
-use crate::disk::{Checkpoint, Stored};
 use crate::state::books::Books;
 use crate::{CellId, Era, NodeId, Origin, Position, SlotMap, Stuck};
 
@@ -19,11 +18,9 @@ pub const ENTRY_OVERHEAD_BYTES: usize = 128;
 pub enum Query {
     /// Answered by `Looks`.
     Look,
-    /// The last checkpoint. The log after it is then kept for a while, for this reader.
-    Checkpoint { reader: u64 },
-    /// The next objects, from a store that reflects the log at least up to `since`.
-    Scan { era: Era, since: u64, after: Option<Key> },
-    /// The next committed entries. They too are kept for a while, in case another replica is asked next.
+    /// Keeps the log after this entry for a while, for this reader, or with `None` no longer. Answered by `Reached`.
+    Bookmark { era: Era, reader: u64, after: Option<u64> },
+    /// The next committed entries. The reader's bookmark moves here.
     Tail { era: Era, reader: u64, after: u64 },
     /// For the leader. Answered by `Done` once it has committed.
     Order(Order),
@@ -78,13 +75,12 @@ pub enum Step {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
     Looks(Looks),
-    /// `None` if the log goes back to the cell's birth.
-    Checkpoint {
-        era: Era,
-        checkpoint: Option<Checkpoint>,
+    /// The store reflects the log up to `checkpoint`. Up to `index`, which is no earlier, the log's highest cut is `cut`.
+    Reached {
+        checkpoint: Position,
+        index: u64,
+        cut: u64,
     },
-    /// Empty when there are no more.
-    Objects(Vec<(Key, Stored)>),
     /// Consecutive. Empty when there are no more yet.
     Entries(Vec<Bytes>),
     Done(Box<Summary>),

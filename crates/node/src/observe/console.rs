@@ -24,6 +24,7 @@ const FILES: &[(&str, &str)] = files![
     "dom.js",
     "format.js",
     "inspector.js",
+    "objects.js",
     "stuck.js",
     "table.js",
     "tiles.js",

@@ -36,11 +36,12 @@ use self::history::History;
 pub use self::inspection::{Inspection, Stored, Whereabouts};
 pub use self::migrations::Migration;
 pub use self::overview::{CellRow, NodeRow, Overview, Point, shortfall};
+pub use self::values::json_line;
 use crate::admin::Admin;
 use crate::{NodeConfig, clock, process};
 
 /// A status, and a sentence for the operator.
-type Refusal = (StatusCode, String);
+pub type Refusal = (StatusCode, String);
 
 pub struct Observer {
     pub config: NodeConfig,
@@ -78,7 +79,7 @@ pub fn routes() -> axum::Router<Arc<Admin>> {
         .route("/api/finding", get(inspection::serve_finding))
 }
 
-fn not_joined() -> Refusal {
+pub fn not_joined() -> Refusal {
     (
         StatusCode::SERVICE_UNAVAILABLE,
         "This node has not joined its cluster yet. Ask again, or ask another.\n".into(),

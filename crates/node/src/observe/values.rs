@@ -1,8 +1,6 @@
 //! Stored objects as JSON, for people to read. It needs none of the game's types, and never fails: what JSON has no
 //! way to say is shown as `{"$hex": "..."}`.
 
-use std::fmt::Write;
-
 use bytes::Bytes;
 use rmpv::Value;
 use serde::{Serialize, Serializer};
@@ -24,6 +22,12 @@ pub fn to_json(key: &Key, bytes: &Bytes) -> (u16, Box<RawValue>) {
         None => unstamp(bytes),
     };
     (version, to_raw_value(&Readable(&value)).expect("every key has been made a string"))
+}
+
+/// An object as `export` prints it.
+pub fn json_line(key: &Key, bytes: &Bytes) -> String {
+    let (version, value) = to_json(key, bytes);
+    format!(r#"{{"key":{},"version":{version},"value":{value}}}"#, serde_json::Value::from(key.as_str()))
 }
 
 fn decode(mut bytes: &[u8]) -> Value {
@@ -110,10 +114,10 @@ impl Serialize for Readable<'_> {
 }
 
 fn hex(bytes: &[u8]) -> String {
-    bytes.iter().fold(String::new(), |mut text, byte| {
-        write!(text, "{byte:02x}").expect("writing to a string cannot fail");
-        text
-    })
+    let digits = bytes
+        .iter()
+        .flat_map(|byte| [byte >> 4, byte & 15].map(|half| b"0123456789abcdef"[usize::from(half)]));
+    String::from_utf8(digits.collect()).expect("digits are text")
 }
 
 #[cfg(test)]

@@ -104,8 +104,11 @@ impl Caller {
         let verdict = self.port.guard.judge(method, path, request.headers(), lacks_tls);
         if verdict == Verdict::Welcome {
             self.known.set();
-            // A recorder asks ten times a second, and its route logs the first.
-            if !method.is_safe() && (method.as_str(), path) != ("POST", "/record") {
+            // A recorder or a backup asks many times a second, and its route logs the first.
+            if !method.is_safe()
+                && (method.as_str(), path) != ("POST", "/record")
+                && !path.starts_with("/job/")
+            {
                 info!("the admin port was asked by {} to {method} {path:.100}", self.address);
             }
         }

@@ -10,7 +10,7 @@ pub mod files;
 mod guard;
 mod lobby;
 mod renewed;
-mod tls;
+pub mod tls;
 mod verifiers;
 
 pub use admin_client::{AdminAccess, AdminClient, AdminError};

@@ -114,12 +114,24 @@ impl Shelf {
 
     /// See [`DiskRequest::Scan`](unzoned_cell::disk::DiskRequest::Scan).
     pub(super) fn scan(&self, after: Option<&Key>, max_bytes: usize) -> Result<Vec<(Key, Stored)>> {
+        let objects = self.scan_where(after, max_bytes, &|_| true)?;
+        Ok(objects.into_iter().filter_map(|(key, stored)| Some((key, stored?))).collect())
+    }
+
+    /// The same, but an object that is not wanted is only named.
+    pub(super) fn scan_where(
+        &self,
+        after: Option<&Key>,
+        max_bytes: usize,
+        is_wanted: &dyn Fn(&Key) -> bool,
+    ) -> Result<Vec<(Key, Option<Stored>)>> {
         let from = after.map_or(Vec::new(), |key| [sortable(key), vec![0]].concat());
         let (mut objects, mut bytes, mut bulks) = (Vec::new(), 0, self.bulks());
         for object in self.existing(&from)? {
             let (key, head) = object?;
-            let stored = Head::decode(&key, &head)?.assemble(&key, &mut bulks)?;
-            bytes += key.as_str().len() + stored.bytes.len();
+            let read = || Head::decode(&key, &head)?.assemble(&key, &mut bulks);
+            let stored = is_wanted(&key).then(read).transpose()?;
+            bytes += key.as_str().len() + stored.as_ref().map_or(0, |it| it.bytes.len());
             objects.push((key, stored));
             if bytes > max_bytes {
                 break;

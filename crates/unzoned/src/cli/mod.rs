@@ -10,6 +10,7 @@ mod cluster;
 mod dev;
 mod disaster;
 mod drain;
+mod export;
 mod folder;
 mod found;
 mod inspect;
@@ -17,10 +18,10 @@ mod login;
 mod output;
 mod ports;
 mod record;
-mod remote;
 mod schemas;
 mod status;
 mod stuck;
+mod target;
 mod token;
 mod top;
 mod types;
@@ -64,6 +65,10 @@ enum Command {
     Top(top::Top),
     /// Show one object's committed value, and where it is
     Inspect(inspect::Inspect),
+    /// List the keys of a kind, or with a prefix
+    List(export::List),
+    /// Print the objects of a kind, or with a prefix, as lines of JSON
+    Export(export::Export),
     /// List the scheduled tasks and hooks that get nowhere
     Stuck(stuck::ListStuck),
     /// Delete timers, as an operator
@@ -116,6 +121,8 @@ fn run(command: Command, logic: Arc<Handlers>) -> anyhow::Result<()> {
         Command::Record(record) => record.run(),
         Command::Top(top) => top.run(),
         Command::Inspect(inspect) => inspect.run(),
+        Command::List(list) => list.run(),
+        Command::Export(export) => export.run(),
         Command::Stuck(stuck) => stuck.run(),
         Command::Cancel(cancel) => cancel.run(),
         Command::Backup(backup) => backup.run(),

@@ -24,9 +24,14 @@ pub(super) fn print(text: &str) {
 }
 
 /// Escapes as JSON does, so JSON stays JSON. Besides controls, there are marks that turn a line round.
-fn harmless(text: &str) -> String {
+pub(super) fn harmless(text: &str) -> String {
     let steers = |c: char| c.is_control() || matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
-    text.chars().map(|c| if steers(c) { format!("\\u{:04x}", c as u32) } else { c.into() }).collect()
+    let (mut safe, mut done) = (String::with_capacity(text.len()), 0);
+    for (at, c) in text.char_indices().filter(|&(_, c)| steers(c)) {
+        safe.extend([&text[done..at], &format!("\\u{:04x}", c as u32)]);
+        done = at + c.len_utf8();
+    }
+    safe + &text[done..]
 }
 
 #[cfg(test)]

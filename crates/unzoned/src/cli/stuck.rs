@@ -12,10 +12,9 @@ use unzoned_cell::query::{Query, Reply};
 use unzoned_cell::{CellId, NodeId, Stuck};
 use unzoned_control::local::Addresses;
 use unzoned_node::AdminAccess;
+use unzoned_node::Remote;
 
-use super::admin::Admin;
 use super::output;
-use super::remote::Remote;
 
 const CELLS_AT_ONCE: usize = 64;
 /// A little over the longest pause between two tries.
@@ -71,7 +70,7 @@ pub(super) fn row(Stuck { anchor, task, caller, due_ms, cell, why, .. }: &Stuck,
 
 impl Listing {
     pub fn gather(access: &AdminAccess, cluster: &Addresses) -> anyhow::Result<Listing> {
-        let remote = Remote::find(Admin::new(access, cluster)?, &cluster.admin)?;
+        let remote = Remote::find(access.client(cluster)?, &cluster.admin)?;
         let layout = remote.map().layout();
         let ask = async |cell| (cell, ask_leader(&remote, cell, layout.replicas(cell)).await);
         Ok(Listing::of_rounds(|| {

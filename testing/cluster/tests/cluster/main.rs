@@ -2,6 +2,7 @@
 
 mod backups;
 mod bad_input;
+mod buckets;
 mod changing_types;
 mod collections;
 mod commands;
@@ -11,6 +12,7 @@ mod damage;
 mod delays;
 mod dormant;
 mod etcd_copies;
+mod exporting;
 mod faults;
 mod load;
 mod moving;

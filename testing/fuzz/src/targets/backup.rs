@@ -1,6 +1,7 @@
 //! What `backup`, `restore` and `recover` exchange with the nodes, and the files of a backup.
 
-use unzoned_backup::{Archive, Folder, InMemory};
+use futures_util::FutureExt;
+use unzoned_backup::{Archive, InMemory};
 use unzoned_cell::query::{Query, Reply};
 
 use crate::parts;
@@ -9,7 +10,8 @@ use crate::parts;
 pub fn backup(input: &[u8]) -> bool {
     let (folder, files) = (InMemory::default(), parts(input).collect::<Vec<_>>());
     for file in files.chunks_exact(2) {
-        folder.append(&String::from_utf8_lossy(file[0]), file[1]).expect("memory takes anything");
+        folder.0.borrow_mut().entry(String::from_utf8_lossy(file[0]).into()).or_default().extend(file[1]);
     }
-    Query::decode(input).is_some() | Reply::decode(input).is_some() | Archive::open(&folder).is_ok()
+    let is_whole = Archive::open(folder).now_or_never().expect("memory never waits").is_ok();
+    Query::decode(input).is_some() | Reply::decode(input).is_some() | is_whole
 }

@@ -6,6 +6,7 @@ mod branches;
 mod broken_drafts;
 mod catching_up;
 mod collections;
+mod copying;
 mod disks;
 mod dormant;
 mod draining;

@@ -112,6 +112,11 @@ impl CheckpointJob {
         CheckpointJob { marks, ..self }
     }
 
+    /// The last entry that it covers.
+    pub fn index(&self) -> u64 {
+        self.index
+    }
+
     /// The objects that changed since the last checkpoint, in no particular order.
     pub fn keys(&self) -> impl Iterator<Item = &Key> {
         self.objects.keys()

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use anyhow::{bail, ensure};
 use clap::value_parser;
 use unzoned_api::host::Logic;
-use unzoned_backup::Archive;
 use unzoned_control::Policy;
 use unzoned_control::local::{ClusterFile, NodeEntry, SecretsFolder};
 
@@ -15,7 +14,7 @@ use super::commands::{self, Shape};
 use super::delays::Delays;
 use super::process::{Census, Service, Started};
 use crate::cli::admin::Admin;
-use crate::cli::disaster::Restoring;
+use crate::cli::disaster::{Restoring, Whole};
 use crate::cli::folder::Folder;
 use crate::cli::ports::Ports;
 
@@ -102,7 +101,7 @@ impl Up {
         file: &mut ClusterFile,
         folder: &Folder,
         is_new: bool,
-        backup: Option<&Archive<'_>>,
+        backup: Option<&Whole>,
         started: &mut Vec<Started>,
     ) -> anyhow::Result<()> {
         if is_new {

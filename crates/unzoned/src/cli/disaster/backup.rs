@@ -1,19 +1,17 @@
-//! `backup`: one moment of a running world, in a folder.
-
-use std::fs::{self, File};
-use std::path::{Path, PathBuf};
-use std::time::{SystemTime, UNIX_EPOCH};
+//! `backup`: one moment of a running world, in a folder or a bucket.
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::value_parser;
-use unzoned_backup::{Manifest, OnDisk, Origin, Plan, Reach, back_up};
+use unzoned_backup::{Manifest, Plan, Reach, back_up};
 use unzoned_cell::CellId;
+use unzoned_node::Storage;
 
-use crate::cli::remote::Target;
+use super::place::{S3, is_shared};
+use crate::cli::target::Target;
 
-/// Keeps two backups out of one folder.
-const CLAIM: &str = "unfinished";
+/// For each machine that writes.
+const DEFAULT_MIB_PER_S: u64 = 32;
 const DOUBTS_SHOWN: usize = 20;
 
 #[derive(clap::Args)]
@@ -21,12 +19,15 @@ pub(in crate::cli) struct Backup {
     /// The cluster's folder, or the admin addresses of some of its nodes, with commas between them
     #[arg(long)]
     cluster: String,
-    /// A new or empty folder for the backup
-    #[arg(long, value_name = "DIR")]
-    to: PathBuf,
-    /// How fast objects are read, from all nodes together
-    #[arg(long, default_value_t = 32, value_name = "N", value_parser = value_parser!(u32).range(1..))]
-    mib_per_s: u32,
+    /// A new or empty folder for the backup, or s3://BUCKET/FOLDER
+    #[arg(long, value_name = "DIR|URL")]
+    to: String,
+    /// Every node has that folder at the same path, and writes its own cells there
+    #[arg(long)]
+    shared: bool,
+    /// How fast all nodes together copy [default: 32, or 32 for each node if they write themselves]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    mib_per_s: Option<u32>,
     /// Only when `recover` says so: take what can be had of a world whose cells disagree
     #[arg(long)]
     salvage: bool,
@@ -34,48 +35,35 @@ pub(in crate::cli) struct Backup {
     #[arg(long, requires = "salvage", value_delimiter = ',', value_name = "CELL")]
     without: Vec<u32>,
     #[command(flatten)]
+    s3: S3,
+    #[command(flatten)]
     target: Target,
 }
 
 impl Backup {
     pub fn run(self) -> anyhow::Result<()> {
-        let remote = self.target.find(&self.cluster)?;
-        let origin = Origin {
-            id: rand::random(),
-            world: remote.map().cluster.to_string(),
-            game: remote.game(),
-            began_ms: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64,
-        };
+        let place = self.s3.place(&self.to)?;
+        let (folder, remote) = (Storage::open(&place)?, self.target.find(&self.cluster)?);
+        let shared = is_shared(&place, self.shared).then(|| place.clone());
+        let writers = if shared.is_some() { remote.map().nodes.len() as u64 } else { 1 };
         let plan = Plan {
+            shared,
             salvage: self.salvage,
             without: self.without.into_iter().map(CellId).collect(),
-            bytes_per_s: u64::from(self.mib_per_s) << 20,
+            bytes_per_s: self.mib_per_s.map_or(DEFAULT_MIB_PER_S * writers, u64::from) << 20,
             patience: self.target.patience(),
-            ..Plan::new(origin)
+            ..Plan::new(remote.origin())
         };
-        claim(&self.to)?;
-        let outcome = remote.run(back_up(&remote, &OnDisk(self.to.clone()), &plan));
-        // The folder was empty, so all that is in it is ours.
-        let files = fs::read_dir(&self.to).into_iter().flatten().flatten();
-        for file in files.filter(|file| outcome.is_err() || file.file_name() == CLAIM) {
-            _ = fs::remove_file(file.path());
-        }
-        let manifest = outcome.with_context(|| format!("no backup was made in {}", self.to.display()))?;
-        println!("Backed up {} to {} in {:.1?}", describe(&manifest), self.to.display(), remote.now());
+        ensure!(
+            remote.run(folder.prepare()).with_context(|| format!("cannot use {place} as a folder"))?,
+            "{place} is not empty, and a backup never writes over anything: choose another --to"
+        );
+        let outcome = remote.run(back_up(&remote, &folder, &plan));
+        let manifest = outcome.with_context(|| format!("no backup was made in {place}"))?;
+        println!("Backed up {} to {place} in {:.1?}", describe(&manifest), remote.now());
         warn_of_doubts(&manifest);
         Ok(())
     }
-}
-
-fn claim(dir: &Path) -> anyhow::Result<()> {
-    let cannot = || format!("cannot use {} as a folder: choose another --to", dir.display());
-    unzoned_node::create_folder(dir).with_context(cannot)?;
-    ensure!(
-        fs::read_dir(dir).with_context(cannot)?.next().is_none(),
-        "{} is not empty, and a backup never writes over anything: choose another --to",
-        dir.display()
-    );
-    File::create_new(dir.join(CLAIM)).map(drop).with_context(cannot)
 }
 
 pub(super) fn describe(manifest: &Manifest) -> String {

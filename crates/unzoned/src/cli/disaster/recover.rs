@@ -3,8 +3,9 @@
 use anyhow::{Context, bail, ensure};
 use unzoned_backup::{Reach, Verdict, Wreck, recover, survey};
 use unzoned_cell::NodeId;
+use unzoned_node::Remote;
 
-use crate::cli::remote::{Remote, Target};
+use crate::cli::target::Target;
 
 const TEARS_SHOWN: usize = 20;
 

@@ -6,55 +6,51 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow, bail, ensure};
+use bytes::Bytes;
 use futures_util::future::join_all;
-use unzoned_backup::Reach;
+use tokio::runtime::{Builder, Runtime};
+use unzoned_backup::{Answer, Call, Dispatch, Origin, Reach};
 use unzoned_cell::query::{Query, Reply};
 use unzoned_cell::{CellId, Layout, NodeId, Uptime};
-use unzoned_control::local::Addresses;
 use unzoned_control::{Build, ClusterId, ClusterMap};
-use unzoned_node::{AdminAccess, AdminError, WorldView};
 
-use super::admin::Admin;
+use crate::{AdminClient, AdminError, WorldView, process};
 
-/// Short, since a backup cannot follow a cell's log while it waits for a node that is paused.
+/// Short, since a tool should not wait long for a node that is paused.
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// For what may be large, or must wait for a disk.
 const LONG_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// The flags that say which cluster.
-#[derive(clap::Args)]
-pub(super) struct Target {
-    #[command(flatten)]
-    access: AdminAccess,
-    /// Give up when a cell has been out of reach for this long
-    #[arg(long, default_value_t = 60, value_name = "SECONDS")]
-    patience_s: u32,
-}
-
-impl Target {
-    pub fn patience(&self) -> Duration {
-        Duration::from_secs(self.patience_s.into())
-    }
-
-    pub fn find(&self, cluster: &str) -> anyhow::Result<Remote> {
-        let addresses: Addresses = cluster.parse()?;
-        Remote::find(Admin::new(&self.access, &addresses)?, &addresses.admin)
-    }
-}
-
-pub(super) struct Remote {
-    admin: Admin,
+pub struct Remote {
+    client: AdminClient,
+    runtime: Arc<Runtime>,
     /// The addresses that we were given. The other nodes are looked for where the map says.
     given: BTreeMap<NodeId, String>,
     map: RefCell<Arc<ClusterMap>>,
     started: Instant,
+    /// Whether progress is printed.
+    is_watched: bool,
 }
 
 impl Remote {
-    pub fn find(admin: Admin, addresses: &[String]) -> anyhow::Result<Remote> {
+    pub(crate) fn new(client: AdminClient, runtime: Arc<Runtime>, map: Arc<ClusterMap>) -> Remote {
+        Remote {
+            client,
+            runtime,
+            given: BTreeMap::new(),
+            map: map.into(),
+            started: Instant::now(),
+            is_watched: false,
+        }
+    }
+
+    /// For a command, which then needs a few open files for each node.
+    pub fn find(client: AdminClient, addresses: &[String]) -> anyhow::Result<Remote> {
+        process::raise_open_file_limit();
+        let runtime = Arc::new(Builder::new_current_thread().enable_all().build()?);
         ensure!(!addresses.is_empty(), "this needs a node's admin address, like http://host:7002");
-        let ask = |address| admin.client.fetch::<WorldView>(address, "world", TIMEOUT);
-        let views = admin.runtime.block_on(join_all(addresses.iter().map(|address| ask(address))));
+        let ask = |address| client.fetch::<WorldView>(address, "world", TIMEOUT);
+        let views = runtime.block_on(join_all(addresses.iter().map(|address| ask(address))));
         let (mut found, mut excuse) = (Vec::new(), String::new());
         for (address, view) in addresses.iter().zip(views) {
             match view {
@@ -73,7 +69,23 @@ impl Remote {
             .admit(&Build::default())
             .map_err(|why| anyhow!("this build cannot work on {here}: {why}"))?;
         let given = found.into_iter().map(|(address, view)| (view.node, address.clone())).collect();
-        Ok(Remote { admin, given, map: RefCell::new(map), started: Instant::now() })
+        Ok(Remote { given, is_watched: true, ..Remote::new(client, runtime, map) })
+    }
+
+    pub fn quiet(self) -> Remote {
+        Remote { is_watched: false, ..self }
+    }
+
+    /// For a backup that begins now.
+    pub fn origin(&self) -> Origin {
+        let began_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        Origin { id: rand::random(), world: self.map().cluster.to_string(), game: self.game(), began_ms }
+    }
+
+    pub(crate) fn learn(&self, map: Arc<ClusterMap>) {
+        if map.cluster == self.map().cluster && map.version > self.map().version {
+            self.map.replace(map);
+        }
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
@@ -88,17 +100,31 @@ impl Remote {
     }
 
     pub fn run<T>(&self, work: impl Future<Output = T>) -> T {
-        self.admin.runtime.block_on(work)
+        self.runtime.block_on(work)
     }
 
     fn address(&self, node: NodeId) -> Option<String> {
         self.given.get(&node).cloned().or_else(|| Some(self.map().member(node)?.profile.admin.clone()))
     }
+
+    async fn post(&self, node: NodeId, path: &str, body: Vec<u8>, is_quick: bool) -> Option<Bytes> {
+        let request = self.client.post(&self.address(node)?, path).body(body);
+        let response = self.client.send(request.timeout(if is_quick { TIMEOUT } else { LONG_TIMEOUT })).await;
+        response.ok()?.bytes().await.ok()
+    }
+}
+
+impl Dispatch for Remote {
+    async fn call(&self, node: NodeId, call: &Call) -> Option<Answer> {
+        let path = format!("job/{}/{node}", self.map().cluster.0);
+        let body = postcard::to_stdvec(call).ok()?;
+        postcard::from_bytes(&self.post(node, &path, body, call.is_small()).await?).ok()
+    }
 }
 
 impl Reach for Remote {
     async fn layout(&self) -> Option<Layout> {
-        let (client, known) = (&self.admin.client, self.map());
+        let (client, known) = (&self.client, self.map());
         let ask = async |node| {
             let address = self.address(node)?;
             let (cluster, version): (ClusterId, u64) =
@@ -109,19 +135,15 @@ impl Reach for Remote {
         let (version, address) = versions.into_iter().flatten().max()?;
         if version > known.version {
             let WorldView { map, .. } = client.fetch(&address, "world", LONG_TIMEOUT).await.ok()?;
-            if map.cluster == known.cluster && map.version > self.map().version {
-                self.map.replace(map);
-            }
+            self.learn(map);
         }
         Some(self.map().layout())
     }
 
     async fn ask(&self, node: NodeId, cell: CellId, query: &Query) -> Option<Reply> {
-        let (client, path) = (&self.admin.client, format!("query/{}/{node}/{cell}", self.map().cluster.0));
-        let is_quick = matches!(query, Query::Look | Query::Tail { .. } | Query::Refound(_) | Query::Stuck);
-        let request = client.post(&self.address(node)?, &path).body(query.encode());
-        let response = client.send(request.timeout(if is_quick { TIMEOUT } else { LONG_TIMEOUT })).await;
-        Reply::decode(&response.ok()?.bytes().await.ok()?)
+        let path = format!("query/{}/{node}/{cell}", self.map().cluster.0);
+        let is_quick = matches!(query, Query::Look | Query::Refound(_) | Query::Stuck);
+        Reply::decode(&self.post(node, &path, query.encode(), is_quick).await?)
     }
 
     async fn sleep(&self, time: Duration) {
@@ -149,6 +171,8 @@ impl Reach for Remote {
     }
 
     fn tell(&self, news: &str) {
-        eprintln!("{news}");
+        if self.is_watched {
+            eprintln!("{news}");
+        }
     }
 }

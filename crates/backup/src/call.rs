@@ -1,0 +1,195 @@
+//! What a tool asks of the jobs on a node. A call or its answer may be lost, late or repeated.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::{Either, join_all, select};
+use serde::{Deserialize, Serialize};
+use unzoned_api::Key;
+use unzoned_cell::flatten::Dealings;
+use unzoned_cell::{CellId, Era, NodeId, SlotMap};
+
+use crate::frames::{Cursor, Part};
+use crate::reach::RETRY;
+use crate::{Place, Reach};
+
+/// A job that has not heard from its tool for this long ends, and lets go of all that it holds.
+pub(crate) const LEASE: Duration = Duration::from_secs(30);
+const RENEW_EVERY: Duration = Duration::from_secs(5);
+
+/// A [`Reach`] that gets at jobs too.
+#[allow(async_fn_in_trait, reason = "a tool runs on one thread")]
+pub trait Dispatch: Reach {
+    /// `None` if the node is down or silent. One that needs more than a moment says [`Answer::Working`].
+    async fn call(&self, node: NodeId, call: &Call) -> Option<Answer>;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Call {
+    /// Names one run of a tool.
+    pub(crate) run: u64,
+    pub(crate) what: What,
+}
+
+impl Call {
+    /// Whether both it and its answer are, so that no link is too slow for them.
+    pub fn is_small(&self) -> bool {
+        match &self.what {
+            What::Step { step, .. } => matches!(**step, Step::Hold { .. } | Step::Read { .. }),
+            What::Renew | What::End(_) => true,
+        }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum What {
+    /// Starts the job if there is none. Numbers rise, and a step that is sent again has the same.
+    Step { job: u32, number: u64, step: Box<Step> },
+    /// Renews the leases of the run's jobs.
+    Renew,
+    /// Ends one job, or all of the run's.
+    End(Option<u32>),
+}
+
+/// One cell at one cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Moment {
+    pub cell: CellId,
+    pub era: Era,
+    pub cut: u64,
+    pub founders: u32,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Step {
+    /// Keep what the cell has at this moment, which is yet to come. Answered by `Done`.
+    Hold { moment: Moment, poll: Duration },
+    /// Replay the log, and return the loans. Answered by `Settled`.
+    Settle { moment: Moment, salvage: bool },
+    /// Take what the other cells have left for this one. Answered by `Received`.
+    Receive { moment: Moment, mail: Vec<Dealings>, travellers: Vec<Key> },
+    /// Begin a part. Answered by `Done`.
+    Begin { moment: Moment, part: u32, selection: Selection, shared: Option<Place> },
+    /// Go on with the part, for about this many bytes of the store. Its steps count from 0. Answered by `Copied`.
+    Copy { part: u32, step: u64, bytes: usize },
+    /// Check a stretch of a backup, and perhaps load it. Answered by `Read`.
+    Read { place: Place, part: Part, from: Cursor, load: Option<Load> },
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Load {
+    pub backup: u64,
+    pub patience: Duration,
+}
+
+/// Which objects go into a part.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Selection {
+    pub prefix: String,
+    /// In a salvage: keys that another cell has too.
+    pub except: BTreeSet<Key>,
+    pub page: Option<Page>,
+}
+
+/// Only so many keys, without their values: the least that come after this one.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Page {
+    pub after: Option<Key>,
+    pub limit: usize,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Answer {
+    /// Send the same call again.
+    Working,
+    /// The replica has not come that far.
+    Later,
+    /// The job does not have what the step builds on, and never will.
+    Lost,
+    /// In words for an operator.
+    Failed(String),
+    Done,
+    /// `on_record` is empty but in a salvage.
+    Settled {
+        dealings: Dealings,
+        on_record: Vec<Key>,
+    },
+    /// `owned` are those of the travellers that the cell owns.
+    Received {
+        doubts: Vec<String>,
+        homes: SlotMap,
+        owned: Vec<Key>,
+    },
+    Copied(Copied),
+    /// `None` at the end of the part.
+    Read(Option<Cursor>),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Copied {
+    /// So far.
+    pub(crate) part: Part,
+    /// How many objects have the prefix, so far.
+    pub(crate) matches: u64,
+    /// Empty if the node writes the file.
+    pub(crate) frames: Bytes,
+    pub(crate) doubts: Vec<String>,
+    pub(crate) is_last: bool,
+}
+
+/// The calls of one run of a tool.
+pub(crate) struct Caller<'a, D> {
+    reach: &'a D,
+    run: u64,
+    patience: Duration,
+    last_number: Cell<u64>,
+    /// The nodes that may have jobs of ours.
+    employed: RefCell<BTreeSet<NodeId>>,
+}
+
+impl<'a, D: Dispatch> Caller<'a, D> {
+    pub fn new(reach: &'a D, run: u64, patience: Duration) -> Caller<'a, D> {
+        Caller { reach, run, patience, last_number: Cell::new(0), employed: RefCell::default() }
+    }
+
+    /// The jobs last for as long as `work` does.
+    pub async fn during<T>(&self, work: impl Future<Output = T>) -> T {
+        let renew = async {
+            loop {
+                self.reach.sleep(RENEW_EVERY).await;
+                self.tell_all(What::Renew).await;
+            }
+        };
+        let (Either::Left((outcome, _)) | Either::Right((outcome, _))) =
+            select(pin!(work), pin!(renew)).await;
+        self.tell_all(What::End(None)).await;
+        outcome
+    }
+
+    /// Never `Working`. `None` if the node is silent.
+    pub async fn step(&self, node: NodeId, job: u32, step: Step) -> Option<Answer> {
+        self.last_number.update(|number| number + 1);
+        let what = What::Step { job, number: self.last_number.get(), step: Box::new(step) };
+        let (call, began) = (Call { run: self.run, what }, self.reach.now());
+        self.employed.borrow_mut().insert(node);
+        while self.reach.now() < began + self.patience {
+            match self.reach.call(node, &call).await {
+                Some(Answer::Working) => self.reach.sleep(RETRY).await,
+                answer => return answer,
+            }
+        }
+        Some(Answer::Failed(format!("it has got no further for {} s", self.patience.as_secs())))
+    }
+
+    pub async fn end(&self, node: NodeId, job: u32) {
+        self.reach.call(node, &Call { run: self.run, what: What::End(Some(job)) }).await;
+    }
+
+    async fn tell_all(&self, what: What) {
+        let (call, nodes) = (Call { run: self.run, what }, self.employed.borrow().clone());
+        join_all(nodes.into_iter().map(|node| self.reach.call(node, &call))).await;
+    }
+}

@@ -1,0 +1,106 @@
+//! Reads a stretch of a backup's part, and sends its objects to their homes. A tool does that, or a node for it.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use futures_util::{TryStreamExt, stream};
+use unzoned_cell::CellId;
+use unzoned_cell::query::Order;
+
+use crate::frames::{Cursor, Objects, Part, Reader};
+use crate::reach::Cluster;
+use crate::{Folder, Reach};
+
+/// If the node that reads a part fails, another does this much again.
+const STRETCH_BYTES: u64 = 32 << 20;
+/// A load is sent once it is this large.
+const FULL_LOAD_BYTES: usize = 256 << 10;
+/// Each cell has one in the making, and all are sent once they have this much together.
+const MAX_FILLING_BYTES: usize = 4 << 20;
+const LOADS_AT_ONCE: usize = 8;
+
+/// Checks the stretch. Given a cluster and the backup's id, it also loads it. Returns where the next one begins, if any does.
+pub(crate) async fn read_stretch<R: Reach>(
+    folder: &impl Folder,
+    part: Part,
+    from: Cursor,
+    into: Option<(&Cluster<'_, R>, u64)>,
+) -> Result<Option<Cursor>> {
+    let reader = Reader::open(folder, part, from).await?;
+    let mut stretch = Stretch { reader, end: from.offset.saturating_add(STRETCH_BYTES), next: Some(from) };
+    let Some((cluster, backup)) = into else {
+        while stretch.read().await?.is_some() {}
+        return Ok(stretch.next);
+    };
+    let batches = stream::try_unfold(Some((&mut stretch, Sorter::default())), async |state| {
+        let Some((stretch, mut sorter)) = state else { return anyhow::Ok(None) };
+        Ok(Some(match stretch.read().await? {
+            Some(objects) => (sorter.push(cluster, objects), Some((stretch, sorter))),
+            None => (sorter.take_all(), None),
+        }))
+    });
+    let loads = batches.map_ok(|loads| stream::iter(loads.into_iter().map(anyhow::Ok))).try_flatten();
+    loads.try_for_each_concurrent(LOADS_AT_ONCE, |load| send(cluster, backup, load)).await?;
+    Ok(stretch.next)
+}
+
+struct Stretch<'a, F> {
+    reader: Reader<'a, F>,
+    end: u64,
+    /// `None` once the part has ended.
+    next: Option<Cursor>,
+}
+
+impl<F: Folder> Stretch<'_, F> {
+    async fn read(&mut self) -> Result<Option<Objects>> {
+        if self.reader.at.offset >= self.end {
+            return Ok(None);
+        }
+        let objects = self.reader.read().await?;
+        self.next = objects.is_some().then_some(self.reader.at);
+        Ok(objects)
+    }
+}
+
+/// The loads in the making, by their home, with their sizes.
+#[derive(Default)]
+struct Sorter(BTreeMap<CellId, (Objects, usize)>);
+
+impl Sorter {
+    /// Returns the loads that are due.
+    fn push<R: Reach>(&mut self, cluster: &Cluster<'_, R>, objects: Objects) -> Vec<Objects> {
+        let (layout, mut due) = (cluster.layout(), Vec::new());
+        for (key, bytes) in objects {
+            let home = layout.home(&key);
+            let (load, size) = self.0.entry(home).or_default();
+            *size += key.as_str().len() + bytes.len();
+            load.push((key, bytes));
+            if *size >= FULL_LOAD_BYTES {
+                due.extend(self.0.remove(&home).map(|(objects, _)| objects));
+            }
+        }
+        if self.0.values().map(|(_, size)| size).sum::<usize>() >= MAX_FILLING_BYTES {
+            due.extend(self.take_all());
+        }
+        due
+    }
+
+    fn take_all(&mut self) -> Vec<Objects> {
+        std::mem::take(&mut self.0).into_values().map(|(objects, _)| objects).collect()
+    }
+}
+
+async fn send<R: Reach>(cluster: &Cluster<'_, R>, backup: u64, mut objects: Objects) -> Result<()> {
+    let began = cluster.reach.now();
+    while let Some((first, _)) = objects.first() {
+        let layout = cluster.layout();
+        let home = layout.home(first);
+        let (load, rest): (Objects, Objects) =
+            objects.iter().cloned().partition(|(key, _)| layout.home(key) == home);
+        match cluster.order(home, Order::Load { backup, objects: load }).await? {
+            Some(_) => objects = rest,
+            None => cluster.wait_for(home, began).await?,
+        }
+    }
+    Ok(())
+}

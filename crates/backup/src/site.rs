@@ -1,0 +1,37 @@
+//! What a job needs of the node that it runs on.
+
+use anyhow::Result;
+use unzoned_api::Key;
+use unzoned_cell::CellId;
+use unzoned_cell::disk::{Checkpoint, Stored};
+use unzoned_cell::query::{Query, Reply};
+
+use crate::{Folder, Place, Reach};
+
+/// Its [`Reach::layout`] is the node's own.
+#[allow(async_fn_in_trait, reason = "a job runs on one thread")]
+pub trait Site: Reach {
+    type Snapshot: Snapshot;
+    type Folder: Folder;
+
+    /// Asks this node's replica.
+    async fn ask_here(&self, cell: CellId, query: Query) -> Reply;
+    /// An empty one, if the node has nothing of the cell.
+    async fn snapshot(&self, cell: CellId) -> Self::Snapshot;
+    fn open(&self, place: &Place) -> Result<Self::Folder>;
+}
+
+/// A replica's store as it was at one time. It stays so, whatever becomes of the replica. Its methods may block.
+pub trait Snapshot {
+    /// `None` if all that the cell has is in its log.
+    fn checkpoint(&self) -> Result<Option<Checkpoint>>;
+    fn load(&self, key: &Key) -> Result<Option<Stored>>;
+    /// The next keys in an order of its own, each with its object if that is wanted, until they exceed `max_bytes`.
+    /// Empty when there are no more.
+    fn scan(
+        &self,
+        after: Option<&Key>,
+        max_bytes: usize,
+        is_wanted: &dyn Fn(&Key) -> bool,
+    ) -> Result<Vec<(Key, Option<Stored>)>>;
+}

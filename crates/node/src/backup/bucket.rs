@@ -1,0 +1,79 @@
+//! A backup's files in an S3-compatible store.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use object_store::aws::{AmazonS3Builder, AwsCredential};
+use object_store::buffered::BufWriter;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ClientOptions, ObjectStore, RetryConfig, StaticCredentialProvider};
+use reqwest::Url;
+use tokio::io::AsyncWriteExt;
+use unzoned_backup::Bucket;
+
+/// An upload has at most 10,000 pieces, so this allows 156 GiB for a cell.
+const PIECE_BYTES: usize = 16 << 20;
+const PIECES_AT_ONCE: usize = 2;
+/// Within a tool's patience, so that the operator hears the store's own words.
+const RETRY_FOR: Duration = Duration::from_secs(20);
+
+/// It talks to the bucket's endpoint, and to nothing else. Without credentials of ours, the library would go and ask the
+/// machine's metadata service for some, so there is no way to leave them out.
+pub fn open(bucket: &Bucket) -> anyhow::Result<Arc<dyn ObjectStore>> {
+    let Bucket { endpoint, region, name, prefix, key_id, secret, session_token } = bucket.clone();
+    // The library panics on what a header or an address cannot hold.
+    let is_word = |text: &String| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic());
+    ensure!(
+        [&key_id, &secret, &region].into_iter().chain(&session_token).all(is_word),
+        "the credentials or the region are empty, or have a space or a line end in them"
+    );
+    let is_name =
+        is_word(&name) && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
+    ensure!(is_name, "{name:?} is no bucket's name: write s3://BUCKET/FOLDER");
+    let url = Url::parse(&endpoint).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+    let url = url.with_context(|| format!("{endpoint:?} is no endpoint: write https://HOST[:PORT]"))?;
+    let prefix = Path::parse(&prefix).with_context(|| format!("{prefix:?} is no folder of a bucket"))?;
+
+    // It fails if there is one already, which is as good.
+    _ = Arc::unwrap_or_clone(crate::security::tls::provider()).install_default();
+    let credentials = AwsCredential { key_id, secret_key: secret, token: session_token };
+    let store = AmazonS3Builder::new()
+        .with_credentials(Arc::new(StaticCredentialProvider::new(credentials)))
+        .with_endpoint(url)
+        .with_region(region)
+        .with_bucket_name(name)
+        .with_client_options(ClientOptions::new().with_allow_http(true))
+        .with_retry(RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() });
+    Ok(Arc::new(PrefixStore::new(store.build()?, prefix)))
+}
+
+/// `None` once it is being finished.
+pub struct Upload(Option<Box<BufWriter>>);
+
+impl Upload {
+    pub fn new(store: Arc<dyn ObjectStore>, name: &str) -> Upload {
+        let writer = BufWriter::with_capacity(store, name.into(), PIECE_BYTES);
+        Upload(Some(Box::new(writer.with_max_concurrency(PIECES_AT_ONCE))))
+    }
+
+    pub async fn append(&mut self, bytes: Bytes) -> io::Result<()> {
+        Ok(self.0.as_mut().expect("it is not finished").put(bytes).await?)
+    }
+
+    pub async fn finish(mut self) -> io::Result<()> {
+        self.0.take().expect("it is not finished").shutdown().await
+    }
+}
+
+impl Drop for Upload {
+    /// The store would keep the pieces, and charge for them.
+    fn drop(&mut self) {
+        if let Some(mut writer) = self.0.take() {
+            tokio::spawn(async move { writer.abort().await });
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! A backup's files in a folder of this machine. All of it blocks.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+
+/// Left to itself, the system writes gigabytes at once, and a node that shares the disk waits behind them.
+const SYNC_EVERY_BYTES: usize = 2 << 20;
+
+pub struct Appender {
+    folder: PathBuf,
+    file: File,
+    unsynced_bytes: usize,
+}
+
+impl Appender {
+    pub fn create(folder: &Path, name: &str) -> io::Result<Appender> {
+        // The folder may be one that the operator made, and that others can read.
+        let file = File::options().write(true).create_new(true).mode(0o600).open(folder.join(name))?;
+        Ok(Appender { folder: folder.into(), file, unsynced_bytes: 0 })
+    }
+
+    pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all(bytes)?;
+        self.unsynced_bytes += bytes.len();
+        if self.unsynced_bytes >= SYNC_EVERY_BYTES {
+            self.unsynced_bytes = 0;
+            self.file.sync_data()?;
+        }
+        Ok(())
+    }
+
+    pub fn finish(self) -> io::Result<()> {
+        self.file.sync_all()?;
+        File::open(self.folder)?.sync_all()
+    }
+}
+
+pub fn read(path: &Path, range: Range<u64>) -> io::Result<Bytes> {
+    let mut bytes = vec![0; (range.end - range.start) as usize];
+    File::open(path)?.read_exact_at(&mut bytes, range.start).map(|()| bytes.into())
+}
