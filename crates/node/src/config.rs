@@ -414,7 +414,10 @@ impl NodeConfig {
 
     /// This node's share of the machine's cores.
     pub(crate) fn cores(&self) -> usize {
-        std::thread::available_parallelism().map_or(1, usize::from).div_ceil(self.nodes_per_machine)
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        cores
+            .min(crate::cgroups::Limits::of_process().cores.unwrap_or(cores))
+            .div_ceil(self.nodes_per_machine)
     }
 
     /// The fewer the cells, the fewer tasks need two of them, and the more share each entry and each packet.

@@ -10,6 +10,8 @@ use std::sync::LazyLock;
 
 use sysinfo::System;
 
+use crate::cgroups::Limits;
+
 /// A replica's share holds five parts of this size. Log and overlay each hold what is being checkpointed
 /// and what has come since, and the log also holds what is retained from before.
 const LOG_PARTS: u64 = 5;
@@ -43,12 +45,12 @@ pub(crate) struct LogShare {
 }
 
 impl Budget {
-    /// Half of the machine, or of the container, divided among the nodes on it.
+    /// Half of the machine, or of what a control group allows, divided among the nodes on it.
     pub fn of_machine(nodes: usize) -> Budget {
         static MACHINE_BYTES: LazyLock<u64> = LazyLock::new(|| {
             let mut system = System::new();
             system.refresh_memory();
-            system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory)
+            system.total_memory().min(Limits::of_process().memory_bytes.unwrap_or(u64::MAX))
         });
         Budget((*MACHINE_BYTES / 2 / nodes.max(1) as u64).max(LEAST_DEFAULT_BYTES))
     }
