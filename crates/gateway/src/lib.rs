@@ -22,6 +22,7 @@ mod listener;
 mod listeners;
 mod moves;
 mod names;
+mod operators;
 mod output;
 mod pace;
 mod paths;

@@ -68,6 +68,9 @@ impl Session {
                 if let Some(tape) = &mut context.tape {
                     self.record(now.time, account, &task, tape);
                 }
+                if self.pace.is_none() {
+                    crate::operators::log_task(id, account, &task);
+                }
                 self.line.admit(task, now.wall_us, now.time >= context.calm_from);
             }
         }
@@ -210,6 +213,9 @@ impl Session {
                     continue;
                 }
             };
+            if self.pace.is_none() {
+                crate::operators::log_answer(id, &entry.task, &message);
+            }
             context.counters.count(Event::TasksAnswered);
             context.latencies.record(Duration::from_micros(took_us));
             context.limiter.task_finished();

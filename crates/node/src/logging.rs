@@ -48,7 +48,7 @@ pub fn filter(setting: &str) -> anyhow::Result<EnvFilter> {
         let is_level = !level.is_empty() && level.parse::<LevelFilter>().is_ok();
         ensure!(is_level, "--log {setting:?} will not do, since `{level}` is not a level: {advice}");
     }
-    EnvFilter::try_new(format!("fjall=warn,lsm_tree=warn,raft_engine=warn,{setting}"))
+    EnvFilter::try_new(format!("operator=info,fjall=warn,lsm_tree=warn,raft_engine=warn,{setting}"))
         .map_err(|_| anyhow!("--log {setting:?} is not a filter: {advice}"))
 }
 

@@ -60,3 +60,21 @@ async fn a_player_whose_login_hook_fails_gets_a_reference() {
         assert_withheld(&world, &message).await;
     }
 }
+
+#[tokio::test]
+async fn an_operators_tasks_are_logged_with_their_answers_and_with_their_arguments_only_on_request() {
+    for (filter, shows_arguments) in [("info", false), ("warn", false), ("warn,operator=debug", true)] {
+        let world = World::start_with(1, |config| config.log = filter.into()).await;
+        let (node, operator) = (&world.nodes[0], open(&world, "dev-operator:ann").await.unwrap());
+        crate::world::count(&world.player().await).await;
+        blunder(&operator, "on purpose").await;
+        within(operator.call::<(), _>("hide", &json!({}))).await.unwrap();
+
+        assert!(node.logged("an operator's task has committed").await.contains(r#"task="hide""#));
+        assert!(node.logged("an operator's task was rejected").await.contains(r#"code="rejected""#));
+        let sent = node.logged("an operator has sent a task").await;
+        assert!(sent.contains(r#"ann" task="blunder""#), "{sent}");
+        assert_eq!(sent.contains("on purpose"), shows_arguments, "{sent}");
+        assert_eq!(node.log().matches("an operator has sent").count(), 2);
+    }
+}
