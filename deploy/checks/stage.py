@@ -82,7 +82,7 @@ class Stage:
             run("mount", "--bind", "--read-only", program, root / "usr/local/bin" / name)
         shutil.copy("/etc/hosts", root / "etc")
 
-        secrets = {volume["name"]: volume["secret"] for volume in spec["volumes"]}
+        secrets = {volume["name"]: volume.get("secret") for volume in spec["volumes"]}
         for mount in spec["containers"][0]["volumeMounts"]:
             path = root / mount["mountPath"].lstrip("/")
             path.mkdir(parents=True)
@@ -91,6 +91,8 @@ class Stage:
                     (path / name).write_bytes(base64.b64decode(data))
                     os.chown(path / name, 0, spec["securityContext"]["fsGroup"])
                     (path / name).chmod(secret["defaultMode"])
+            elif mount["name"] in secrets:
+                run("mount", "--types", "tmpfs", "--options", "mode=1777", "host-path", path)
             else:
                 (path / "lost+found").mkdir(mode=0o700)
                 os.chown(path, 0, spec["securityContext"]["fsGroup"])

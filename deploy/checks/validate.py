@@ -107,6 +107,19 @@ class Manifests(unittest.TestCase):
         given = [*pod.env, *specs.unit("n").env, *(f"UNZONED_{name.upper()}" for name in settings)]
         self.assertEqual({name for name in given if name.startswith("UNZONED_")} - known, set())
 
+    def test_players_are_sent_only_to_pods_that_serve(self):
+        objects = specs.manifests()
+        [container] = specs.find(objects, "StatefulSet", "node")["spec"]["template"]["spec"]["containers"]
+        self.assertEqual(container["readinessProbe"]["httpGet"]["path"], "/servingz")
+        self.assertFalse(specs.find(objects, "Service", "players")["spec"].get("publishNotReadyAddresses"))
+
+    def test_the_note_that_proves_a_disk_outlives_its_pod(self):
+        nodes = specs.find(specs.manifests(), "StatefulSet", "node")
+        spec, folder = nodes["spec"]["template"]["spec"], specs.pod(nodes, 0).env["UNZONED_PROOF_DIR"]
+        [mount] = [it for it in spec["containers"][0]["volumeMounts"] if it["mountPath"] == folder]
+        [volume] = [it for it in spec["volumes"] if it["name"] == mount["name"]]
+        self.assertRegex(volume["hostPath"]["path"], "^/run/")
+
     def test_no_standing_configuration_lets_a_node_make_a_world(self):
         for file in [DEPLOY / "Dockerfile", *DEPLOY.glob("kubernetes/*.yaml"), *DEPLOY.glob("systemd/*")]:
             self.assertIsNone(re.search("initial.nodes", file.read_text(), re.I), file.name)

@@ -48,6 +48,20 @@ spec:
           labelSelector:
             matchLabels:
               app.kubernetes.io/name: unzoned-node
+      # The kubelet makes the folder for root alone, and fsGroup does not apply to it.
+      initContainers:
+        - name: open-proof-folder
+          image: game
+          command: [chmod, "1777", /run/unzoned]
+          securityContext:
+            runAsNonRoot: false
+            runAsUser: 0
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities:
+              drop: [ALL]
+          volumeMounts:
+            - {name: proof, mountPath: /run/unzoned}
       containers:
         - name: node
           image: game
@@ -73,6 +87,8 @@ spec:
             - name: UNZONED_ETCD
               value: https://etcd-0.etcd:2379,https://etcd-1.etcd:2379,https://etcd-2.etcd:2379
 
+            - {name: UNZONED_PROOF_DIR, value: /run/unzoned}
+
             # These three go with the resources below.
             - {name: UNZONED_CELLS_PER_NODE, value: "4"}
             - {name: UNZONED_GATEWAYS, value: "2"}
@@ -92,10 +108,10 @@ spec:
             - {name: peer, containerPort: 7003}
           # These two pages need neither TLS nor a token.
           readinessProbe:
-            httpGet: {path: /readyz, port: admin}
+            httpGet: {path: /servingz, port: admin}
             periodSeconds: 2
             timeoutSeconds: 2
-          # Never /readyz: a node that is killed for being behind must begin to catch up again.
+          # Never /servingz: a node that is killed for being behind must begin to catch up again.
           livenessProbe:
             httpGet: {path: /healthz, port: admin}
             periodSeconds: 10
@@ -115,7 +131,11 @@ spec:
             - {name: data, mountPath: /var/lib/unzoned}
             - {name: cluster, mountPath: /etc/unzoned/cluster, readOnly: true}
             - {name: players, mountPath: /etc/unzoned/players, readOnly: true}
+            - {name: proof, mountPath: /run/unzoned}
       volumes:
+        # In the machine's memory, so the note that proves the disk outlives the pod, and not a reboot.
+        - name: proof
+          hostPath: {path: /run/unzoned-pods, type: DirectoryOrCreate}
         - name: cluster
           secret: {secretName: cluster, defaultMode: 0440}
         - name: players

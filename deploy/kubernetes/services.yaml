@@ -22,9 +22,6 @@ spec:
   type: LoadBalancer
   # Keeps the players' own addresses, which a node's limits go by.
   externalTrafficPolicy: Local
-  # Ready means that another node may be stopped. A node serves players also while it rebuilds a replica, and
-  # after one has died, all the others may be doing that.
-  publishNotReadyAddresses: true
   selector:
     app.kubernetes.io/name: unzoned-node
   ports:

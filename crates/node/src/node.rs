@@ -146,6 +146,7 @@ async fn serve(
         build: profile.build.clone(),
         certificate: certificate.clone(),
         observer: Observer::new(&config)?,
+        has_been_ready: false.into(),
         backups: Default::default(),
     });
     observe::keep_history(&admin);
@@ -248,6 +249,7 @@ async fn serve(
         while admin.waiting_for().is_some() {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
+        admin.has_been_ready.store(true, std::sync::atomic::Ordering::Relaxed);
         crate::folder::note_ready(&store_dir);
         info!("node {} is ready: players connect to {url}", profile.name);
     });

@@ -4,13 +4,31 @@ use std::collections::BTreeMap;
 
 use unzoned_cell::{CellId, Layout, NodeId, Stage, Status};
 
+/// What a node may be ready for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// The stop of another node.
+    AnotherStop,
+    /// A replica that it is only taking on or giving up is no obstacle: after one death in a small cluster, all the
+    /// other nodes have one.
+    Players,
+}
+
 /// `None` if every cell that the map has counting on this node does count its replica.
 ///
 /// It goes by the map, since an empty disk does not know which votes its node had.
-pub fn waiting_for(layout: &Layout, node: NodeId, replicas: &BTreeMap<CellId, Status>) -> Option<String> {
+pub fn waiting_for(
+    layout: &Layout,
+    node: NodeId,
+    replicas: &BTreeMap<CellId, Status>,
+    purpose: Purpose,
+) -> Option<String> {
     // A new cell begins when its first slots come, which may be much later.
     let serves = |it: &Status| it.is_counted && (it.begun || layout.stage(it.cell) < Some(Stage::Open));
-    let cell = layout.cells_that_need(node).find(|cell| !replicas.get(cell).is_some_and(serves))?;
+    let votes = |it: &Status| it.voters.contains(&node) && layout.stage(it.cell) == Some(Stage::Open);
+    let matters = |cell: &CellId| purpose == Purpose::AnotherStop || replicas.get(cell).is_some_and(votes);
+    let cell =
+        layout.cells_that_need(node).filter(matters).find(|cell| !replicas.get(cell).is_some_and(serves))?;
     if layout.restored && replicas.values().all(|status| !status.begun) {
         return Some("`restore` to fill the world".into());
     }
@@ -38,7 +56,13 @@ mod tests {
             "cell": 0, "role": "follower", "is_counted": is_counted, "term": 1, "voters": [HERE], "applied": 1,
             "begun": begun, "is_handing_over": false, "tasks_per_s": 0, "waiting": 0, "cached_bytes": 0,
         });
-        waiting_for(&layout, HERE, &[(CellId(0), serde_json::from_value(status).unwrap())].into()).is_none()
+        waiting_for(
+            &layout,
+            HERE,
+            &[(CellId(0), serde_json::from_value(status).unwrap())].into(),
+            Purpose::AnotherStop,
+        )
+        .is_none()
     }
 
     #[test]

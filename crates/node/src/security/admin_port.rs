@@ -1,6 +1,6 @@
 //! The admin port's connections: TLS if the node has a certificate, then the guard, then the routes.
 //!
-//! A port with TLS still answers the two probes in plain HTTP, so that whatever probes it needs no setting up.
+//! A port with TLS still answers the probes in plain HTTP, so that whatever probes it needs no setting up.
 
 use std::convert::Infallible;
 use std::net::SocketAddr;

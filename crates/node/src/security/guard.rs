@@ -19,7 +19,7 @@ use subtle::ConstantTimeEq;
 use super::{Renewed, Texts, files};
 use crate::NodeConfig;
 
-const PROBES: [&str; 2] = ["/healthz", "/readyz"];
+const PROBES: [&str; 3] = ["/healthz", "/readyz", "/servingz"];
 const PRIVATE_SUFFIXES: [&str; 4] = [".localhost", ".local", ".internal", ".svc"];
 const MAX_TOKENS: usize = 64;
 
@@ -179,6 +179,7 @@ mod tests {
     fn every_path_but_the_probes_needs_a_token() {
         for (request, verdict) in [
             ("GET /readyz", Probe),
+            ("GET /servingz", Probe),
             ("GET /readyz/../status", NeedsToken),
             ("GET /added-next-year", NeedsToken),
             ("GET /metrics | authorization: Bearer ", NeedsToken),

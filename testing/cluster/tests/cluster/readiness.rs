@@ -141,3 +141,34 @@ async fn a_replica_without_a_vote_does_not_go_on_naming_a_leader_that_has_died()
     let table = cluster.command(&["status", "--cluster", "DIR"]).succeeds().await;
     assert!(table.contains("0 of 3 cells seen have a leader"), "{table}");
 }
+
+async fn takes_players(cluster: &Cluster, node: usize) -> bool {
+    let admin = cluster.admin();
+    admin.send(admin.get(&cluster.node(node).admin, "servingz")).await.is_ok()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_takes_players_while_it_builds_a_new_replica_but_not_while_it_is_cut_off() {
+    let cluster = rebuilding().await;
+    let is_building = async || {
+        let status = page(&cluster, 0, "status").await;
+        status["replicas"].as_array().is_some_and(|all| all.len() == 4 && !all.iter().all(votes))
+    };
+    until("n1 to serve while it builds", async || {
+        is_building().await && takes_players(&cluster, 0).await && is_building().await
+    })
+    .await;
+    cluster.crash(&[1, 2], Crash::Kill).await;
+    until("n1 to turn players away", async || !takes_players(&cluster, 0).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_has_started_takes_no_players_before_all_of_its_replicas_vote() {
+    let cluster = slow_cluster("3", &[]).await;
+    fill(&cluster).await;
+    cluster.kill(2).await;
+    let _n3 = start_empty(&cluster, 2);
+    until("n3 to take players", async || takes_players(&cluster, 2).await).await;
+    let status = page(&cluster, 2, "status").await;
+    assert!((0..3).all(|cell| votes(replica(&status, cell))), "a rollout would have gone on at {status}");
+}
