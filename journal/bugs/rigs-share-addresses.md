@@ -17,4 +17,4 @@ A rig listens on an unused address of its range for as long as it lives, and dra
 
 ## Tests
 
-`two_rigs_that_draw_the_same_addresses_get_different_ones`, in `testing/chaos/src/rig/subnet.rs`.
+`two_rigs_that_draw_the_same_addresses_get_different_ones`, in `testing/rig/src/subnet.rs`.

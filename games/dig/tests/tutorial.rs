@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use unzoned_e2e::{Cluster, Program};
+use unzoned_rig::{Cluster, Program};
 
 const TUTORIAL: &str = include_str!("../../../docs/tutorial.md");
 const PROGRAM: &str = env!("CARGO_BIN_EXE_dig");

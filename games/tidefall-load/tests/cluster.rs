@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use libtest_mimic::{Arguments, Trial};
 use serde_json::Value;
-use unzoned_e2e::{Cluster, Program, until, within};
+use unzoned_rig::{Cluster, Program, until, within};
 
 fn main() -> ExitCode {
     if let Some("cluster" | "node" | "found" | "status" | "backup") = std::env::args().nth(1).as_deref() {

@@ -10,7 +10,7 @@ use libtest_mimic::{Arguments, Trial};
 use serde_json::Value;
 use tidefall_load::task::Task;
 use tidefall_load::traffic::trace::Reader;
-use unzoned_e2e::{Cluster, Program, Running, until, within};
+use unzoned_rig::{Cluster, Program, Running, until, within};
 
 const SCENARIO: &str = "--scenario peak --players 60 --seed 1 --warm-up 0";
 

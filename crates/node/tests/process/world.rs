@@ -1,100 +1,29 @@
 //! Starts and stops the processes of one test. Each world has a loopback address of its own.
 
-use std::fs::{self, File};
 use std::io::PipeWriter;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::process::{Child, Command, ExitStatus, Stdio};
-use std::time::Duration;
+use std::process::{Command, Stdio};
 
 use tempfile::TempDir;
 use unzoned_client::{Client, Options};
 use unzoned_node::{NodeConfig, NodeStatus};
-
-/// Only so that a test that is broken ends.
-const GIVE_UP: Duration = Duration::from_secs(90);
+pub use unzoned_rig::Daemon as Process;
+use unzoned_rig::{Subnet, etcd};
 
 pub async fn within<T>(work: impl Future<Output = T>) -> T {
-    tokio::time::timeout(GIVE_UP, work).await.expect("it never happened")
+    Process::PATIENCE.within("an answer", work).await.unwrap()
 }
 
-pub async fn until(mut condition: impl AsyncFnMut() -> bool) {
-    let mut ticks = tokio::time::interval(Duration::from_millis(20));
-    within(async {
-        while !condition().await {
-            ticks.tick().await;
-        }
-    })
-    .await;
-}
-
-/// Killed when dropped. Its log is shown if the test is failing.
-pub struct Process {
-    child: Child,
-    log: PathBuf,
-}
-
-impl Process {
-    fn start(command: &mut Command, log: PathBuf) -> Process {
-        let file = File::options().create(true).append(true).open(&log).unwrap();
-        let child = command.stdout(file.try_clone().unwrap()).stderr(file).spawn();
-        let program = command.get_program().display();
-        Process { child: child.unwrap_or_else(|error| panic!("cannot start {program}: {error}")), log }
-    }
-
-    pub fn log(&self) -> String {
-        fs::read_to_string(&self.log).unwrap_or_default()
-    }
-
-    /// Waits for a line with these words, since the log is written by a thread of its own.
-    pub async fn logged(&self, words: &str) -> String {
-        let find = || self.log().lines().find(|line| line.contains(words)).map(String::from);
-        until(async || find().is_some()).await;
-        find().unwrap()
-    }
-
-    pub fn open_files(&self) -> usize {
-        fs::read_dir(format!("/proc/{}/fd", self.child.id())).unwrap().count()
-    }
-
-    pub fn is_running(&mut self) -> bool {
-        self.child.try_wait().unwrap().is_none()
-    }
-
-    pub async fn ending(&mut self) -> ExitStatus {
-        until(async || !self.is_running()).await;
-        self.child.wait().unwrap()
-    }
-
-    /// Returns once none of its threads runs.
-    pub async fn pause(&self) {
-        self.signal("STOP");
-        let threads = || fs::read_dir(format!("/proc/{}/task", self.child.id())).unwrap().flatten();
-        let is_stopped =
-            |it: fs::DirEntry| fs::read_to_string(it.path().join("stat")).is_ok_and(|it| it.contains(") T "));
-        until(async || threads().all(is_stopped)).await;
-    }
-
-    pub fn signal(&self, name: &str) {
-        let kill = format!("kill -{name} {}", self.child.id());
-        assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
-    }
-}
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        drop(self.child.kill());
-        drop(self.child.wait());
-        if std::thread::panicking() {
-            eprintln!("--- {}\n{}", self.log.display(), self.log());
-        }
-    }
+pub async fn until(condition: impl AsyncFnMut() -> bool) {
+    Process::PATIENCE.until("a condition", condition).await.unwrap();
 }
 
 pub struct World {
     pub nodes: Vec<Process>,
     pub configs: Vec<NodeConfig>,
     _etcd: Option<Process>,
+    _subnet: Subnet,
     dir: TempDir,
 }
 
@@ -106,13 +35,12 @@ impl World {
 
     pub async fn start_with(nodes: u16, change: impl Fn(&mut NodeConfig)) -> World {
         let dir = tempfile::tempdir().unwrap();
-        let ip = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random());
+        let subnet = Subnet::any().unwrap();
+        let ip = subnet.address(1);
         let (client, peer) = (format!("http://{ip}:22379"), format!("http://{ip}:22380"));
         let etcd = (nodes > 1).then(|| {
-            let mut etcd = Command::new("etcd");
-            etcd.args(["--listen-client-urls", &client, "--advertise-client-urls", &client]);
-            etcd.args(["--listen-peer-urls", &peer, "--data-dir"]).arg(dir.path().join("etcd"));
-            Process::start(&mut etcd, dir.path().join("etcd.log"))
+            Process::start(&mut etcd(&client, &peer, &dir.path().join("etcd")), dir.path().join("etcd.log"))
+                .unwrap()
         });
         let config = |n: u16| NodeConfig {
             name: format!("n{n}"),
@@ -126,8 +54,13 @@ impl World {
             gateways: Some(1),
             ..NodeConfig::default()
         };
-        let mut world =
-            World { nodes: Vec::new(), configs: (1..=nodes).map(config).collect(), _etcd: etcd, dir };
+        let mut world = World {
+            nodes: Vec::new(),
+            configs: (1..=nodes).map(config).collect(),
+            _etcd: etcd,
+            _subnet: subnet,
+            dir,
+        };
         world.configs.iter_mut().for_each(change);
         if nodes > 1 {
             unzoned_control::order_world(&world.configs[0].data, usize::from(nodes).try_into().unwrap())
@@ -145,12 +78,11 @@ impl World {
     pub fn spawn_with(&self, config: &NodeConfig, environment: &[(&str, PathBuf)]) -> Process {
         let mut node = node_command(config);
         node.envs(environment.iter().cloned());
-        Process::start(&mut node, self.dir.path().join(format!("{}.log", config.name)))
+        Process::start(&mut node, self.dir.path().join(format!("{}.log", config.name))).unwrap()
     }
 
     pub fn spawn_logging_to(&self, config: &NodeConfig, log: PipeWriter) -> Process {
-        let child = node_command(config).stdout(Stdio::null()).stderr(log).spawn().unwrap();
-        Process { child, log: PathBuf::new() }
+        node_command(config).stdout(Stdio::null()).stderr(log).spawn().unwrap().into()
     }
 
     pub async fn ready(&self) {

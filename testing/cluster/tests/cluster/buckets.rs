@@ -1,11 +1,10 @@
 //! Backups that the nodes write and read themselves: in a shared folder, and in a bucket of a real MinIO.
 
 use std::fs;
-use std::net::TcpListener;
 
 use serde_json::json;
 use tempfile::TempDir;
-use unzoned_e2e::{Cluster, Program, Running, until, within};
+use unzoned_e2e::{Cluster, Program, Running, Subnet, until, within};
 
 use crate::{TESTBED, append, call, cluster, entries};
 
@@ -17,6 +16,7 @@ const URL: &str = "s3://backups/world one/monday";
 struct Minio {
     endpoint: String,
     _process: Running,
+    _subnet: Subnet,
     _folder: TempDir,
 }
 
@@ -25,9 +25,8 @@ impl Minio {
         let folder = tempfile::tempdir().unwrap();
         let [data, certs] = ["data", "certs"].map(|name| folder.path().join(name).display().to_string());
         fs::create_dir_all(format!("{data}/backups")).unwrap();
-        // No other test has this address, so the port stays free.
-        let host = format!("127.3.{}.{}", rand::random::<u8>(), rand::random_range(1..255));
-        let address = TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string();
+        let subnet = Subnet::any().unwrap();
+        let address = format!("{}:9000", subnet.address(1));
         let settings = [
             ("MINIO_ROOT_USER", KEY_ID),
             ("MINIO_ROOT_PASSWORD", SECRET),
@@ -47,7 +46,7 @@ impl Minio {
                 .is_ok_and(|it| it.status().is_success())
         })
         .await;
-        Minio { endpoint, _process: process, _folder: folder }
+        Minio { endpoint, _process: process, _subnet: subnet, _folder: folder }
     }
 
     fn admit(&self, program: Program) -> Program {

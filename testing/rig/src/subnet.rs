@@ -1,4 +1,4 @@
-//! Loopback addresses that no other rig on this machine has.
+//! Loopback addresses that no other test on this machine has.
 
 use std::net::{Ipv4Addr, TcpListener};
 
@@ -9,14 +9,18 @@ const CLAIM_HOST: u8 = 254;
 const CLAIM_PORT: u16 = 9700;
 
 /// `127.x.y.*`. A listener holds it, so it stays taken while its nodes are down.
-pub(super) struct Subnet {
+pub struct Subnet {
     prefix: [u8; 2],
     _claim: TcpListener,
 }
 
 impl Subnet {
+    pub fn any() -> Result<Subnet> {
+        Subnet::claim((0..100).map(|_| [rand::random_range(2..=254), rand::random()]))
+    }
+
     /// Takes the first that is free.
-    pub fn claim(prefixes: impl IntoIterator<Item = [u8; 2]>) -> Result<Subnet> {
+    fn claim(prefixes: impl IntoIterator<Item = [u8; 2]>) -> Result<Subnet> {
         let claim = |prefix @ [x, y]: [u8; 2]| {
             let listener = TcpListener::bind((Ipv4Addr::new(127, x, y, CLAIM_HOST), CLAIM_PORT)).ok()?;
             Some(Subnet { prefix, _claim: listener })

@@ -9,20 +9,11 @@ use serde_json::Value;
 use tempfile::TempDir;
 use unzoned_client::{Client, Options, Trust};
 use unzoned_control::local::{Addresses, ClusterFile, EtcdEntry, NodeEntry, SecretsFolder};
-use unzoned_node::{AdminAccess, AdminClient, NodeConfig, Signer, drop_proof};
+use unzoned_node::{AdminAccess, AdminClient, Signer};
 
-use crate::{PATIENCE, Program, Running, until};
+use crate::{Crash, PATIENCE, Program, Running, daemon, log, until};
 
 const LOG_LINES_SHOWN: usize = 40;
-
-/// How a node dies.
-#[derive(Clone, Copy, Debug)]
-pub enum Crash {
-    /// The process alone. Its machine can prove to the next one that the disk is current.
-    Kill,
-    /// The machine's memory goes too, and with it that proof. Writes that were not synced still survive.
-    PowerCut,
-}
 
 /// Stopped and removed when it is dropped. If the test failed, the ends of its logs are printed first.
 pub struct Cluster {
@@ -85,7 +76,7 @@ impl Cluster {
 
     /// Waits until the log of the process `name` has these words.
     pub async fn until_logged(&self, name: &str, words: &str) {
-        let has_them = async || std::fs::read_to_string(self.log(name)).is_ok_and(|log| log.contains(words));
+        let has_them = async || log::read(&self.log(name)).contains(words);
         until(&format!("{name} to log {words:?}"), has_them).await;
     }
 
@@ -103,7 +94,8 @@ impl Cluster {
 
     /// Sends a signal, such as `STOP`.
     pub async fn signal(&self, pid: u32, signal: &str) {
-        Program::new(["sh", "-c", &format!("kill -{signal} {pid}")]).succeeds().await;
+        let signal = signal.to_owned();
+        tokio::task::spawn_blocking(move || daemon::signal(pid, &signal)).await.unwrap();
     }
 
     /// `kill -9`, and returns when the node's ports have closed.
@@ -114,11 +106,7 @@ impl Cluster {
 
     pub async fn crash(&self, nodes: &[usize], crash: Crash) {
         futures_util::future::join_all(nodes.iter().map(|&node| self.kill(node))).await;
-        if let Crash::PowerCut = crash {
-            for &node in nodes {
-                drop_proof(&NodeConfig { data: self.node(node).data, ..NodeConfig::default() }).unwrap();
-            }
-        }
+        nodes.iter().for_each(|&node| crash.finish(&self.node(node).data).unwrap());
     }
 
     pub async fn kill_etcd(&self) {
@@ -177,10 +165,7 @@ impl Cluster {
         for path in
             paths.filter(|path| path.extension().is_some_and(|it| it == "log") && *path != self.log("etcd"))
         {
-            let text = std::fs::read_to_string(&path).unwrap_or_default();
-            let lines: Vec<&str> = text.lines().collect();
-            let end = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n");
-            eprintln!("--- the end of {}\n{end}", path.display());
+            eprintln!("{}", log::end(&path, LOG_LINES_SHOWN));
         }
         if let Ok(status) = Command::new(&self.program).args(["status", "--cluster"]).arg(self.dir()).output()
         {

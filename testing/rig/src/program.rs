@@ -1,7 +1,6 @@
 //! Runs a command line: to its end, or in the background.
 
 use std::ffi::OsStr;
-use std::fs::File;
 use std::path::Path;
 use std::process::{Output, Stdio};
 
@@ -60,8 +59,8 @@ impl Program {
     }
 
     pub fn start(mut self, log: &Path) -> Running {
-        let log = File::options().create(true).append(true).open(log).unwrap();
-        self.0.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap()
+        crate::log::attach(self.0.as_std_mut(), log).unwrap();
+        self.0.spawn().unwrap()
     }
 
     async fn finish(mut self) -> (Output, String) {

@@ -8,8 +8,7 @@ use unzoned_cell::Stage;
 use unzoned_control::ClusterMap;
 use unzoned_node::{AdminError, DrainOrder};
 
-use super::Rig;
-use crate::within;
+use super::{Rig, within};
 
 const CONFLICT: u16 = 409;
 

@@ -9,7 +9,6 @@ mod network;
 mod process;
 mod reshaping;
 mod shim;
-mod subnet;
 
 use std::convert::Infallible;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -24,15 +23,14 @@ pub use rustix::process::Signal;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use unzoned_control::local::{ClusterFile, NodeEntry};
-use unzoned_node::{NodeConfig, drop_proof};
 
 pub use self::health::{Health, Tally};
 pub use self::network::{Link, Network, Trouble};
 use self::process::Fate;
 pub use self::process::Process;
 pub use self::shim::{Dial, Shim};
-use self::subnet::Subnet;
-use crate::{say, until};
+pub use crate::Crash;
+use crate::{PATIENCE, Patience, Subnet, etcd, say};
 
 const PLAY_PORT: u16 = 9701;
 const ADMIN_PORT: u16 = 9702;
@@ -43,6 +41,19 @@ const ETCD_PEER_PORT: u16 = 9705;
 /// Small enough for checkpoints, snapshots, evictions and rebuilds to happen all the time.
 const CRAMPED: &str = "--checkpoint-after 256KiB --retained-log 128KiB --cell-cache 256KiB --memory 64MiB \
                        --drift-after-ms 4000 --replace-after-ms 10000 --gateways 2";
+
+/// At a steady pace, so that the next fault comes soon after the last is over.
+const STEADY: Patience = Patience { limit: PATIENCE, pause: |_| Duration::from_millis(50) };
+
+/// As [`crate::within`], but with an error in place of a panic.
+pub async fn within<T>(what: &str, future: impl Future<Output = T>) -> Result<T> {
+    STEADY.within(what, future).await
+}
+
+/// Likewise for [`crate::until`].
+pub async fn until(what: &str, holds: impl AsyncFnMut() -> bool) -> Result<()> {
+    STEADY.until(what, holds).await
+}
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Shape {
@@ -79,15 +90,6 @@ impl Shape {
     }
 }
 
-/// How a node dies.
-#[derive(Clone, Copy, Debug)]
-pub enum Crash {
-    /// The process alone. Its machine can prove to the next one that the disk is current.
-    Kill,
-    /// The machine's memory goes too, and with it that proof. Writes that were not synced still survive.
-    PowerCut,
-}
-
 /// Its processes are killed when it is dropped. Its folder is left.
 pub struct Rig {
     pub shape: Shape,
@@ -116,7 +118,7 @@ impl Rig {
             processes: Vec::new(),
             proxies: Mutex::default(),
             program: program.into(),
-            subnet: Subnet::claim((0..100).map(|_| [rand::random_range(2..=254), rand::random()]))?,
+            subnet: Subnet::any()?,
             etcd_proxy: String::new(),
             names_used: AtomicUsize::new(0),
             admin: unzoned_node::AdminClient::insecure(),
@@ -159,18 +161,14 @@ impl Rig {
     /// Sends all of these the signal at once, and returns when they have gone. They stay down.
     pub async fn stop(&self, nodes: &[usize], signal: Signal) -> Result<()> {
         let children: Vec<_> = nodes.iter().filter_map(|&node| self.process(node).stop(signal)).collect();
-        let wait = move || children.into_iter().try_for_each(|mut child| child.wait().map(drop));
+        let wait = move || children.into_iter().try_for_each(|mut it| it.child.wait().map(drop));
         Ok(tokio::task::spawn_blocking(wait).await??)
     }
 
     /// The same, with SIGKILL.
     pub async fn crash(&self, nodes: &[usize], crash: Crash) -> Result<()> {
         self.stop(nodes, Signal::KILL).await?;
-        let config = |node| NodeConfig { data: self.process(node).data.clone(), ..NodeConfig::default() };
-        match crash {
-            Crash::Kill => Ok(()),
-            Crash::PowerCut => nodes.iter().try_for_each(|&node| drop_proof(&config(node))),
-        }
+        nodes.iter().try_for_each(|&node| crash.finish(&self.process(node).data))
     }
 
     pub fn restart(&self, nodes: &[usize]) -> Result<()> {
@@ -299,13 +297,9 @@ impl Rig {
     fn new_etcd(&self) -> Process {
         let (ip, data) = (self.address(self.etcd()), self.dir.join("etcd"));
         let (client, peer) = (format!("http://{ip}:{ETCD_PORT}"), format!("http://{ip}:{ETCD_PEER_PORT}"));
-        let flags = format!(
-            "--logger zap --heartbeat-interval 50 --election-timeout 250 --auto-compaction-retention 5m \
-             --listen-client-urls {client} --advertise-client-urls {client} \
-             --listen-peer-urls {peer} --initial-advertise-peer-urls {peer} --initial-cluster default={peer}"
-        );
-        let mut command = Command::new(std::env::var_os("UNZONED_ETCD_BIN").unwrap_or("etcd".into()));
-        command.args(flags.split_whitespace()).arg("--data-dir").arg(&data);
+        let mut command = etcd(&client, &peer, &data);
+        command
+            .args("--heartbeat-interval 50 --election-timeout 250 --auto-compaction-retention 5m".split(' '));
         Process::new("etcd".into(), data, command)
     }
 
