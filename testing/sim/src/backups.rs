@@ -218,6 +218,7 @@ impl World {
         world.run_for(SECOND);
         world.outlast_faults();
         world.cluster.mend(world.latest_wall_us());
+        world.recover_if_asked();
         world.await_return();
         world.await_tool("restore", second);
         world.settle();

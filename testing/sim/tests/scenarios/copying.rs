@@ -6,8 +6,8 @@ use unzoned_sim::{Fault, MS, SECOND};
 use crate::stage::{A, D, Stage, play_with};
 
 const LISTS: usize = 40;
-/// With that many lists, a backup takes many seconds.
-const SLOW_BYTES_PER_S: u64 = 200;
+/// For each list, so that a backup takes many seconds.
+const SLOW_BYTES_PER_S: u64 = 5;
 
 /// A replica keeps only its last few entries.
 fn short_logs() -> Config {
@@ -19,7 +19,7 @@ fn short_logs() -> Config {
 fn entries_after(stage: &mut Stage, lists: Vec<String>, meanwhile: impl FnOnce(&mut Stage)) -> Vec<usize> {
     let player = stage.player_in(A);
     lists.iter().for_each(|list| stage.commit(player, &[], &[list]));
-    stage.begin_backup(SLOW_BYTES_PER_S);
+    stage.begin_backup(SLOW_BYTES_PER_S * lists.len() as u64);
     stage.run_for(SECOND);
     lists.iter().for_each(|list| stage.commit(player, &[], &[list]));
     assert!(stage.is_backing_up(), "the backup was over too soon");
