@@ -1,5 +1,7 @@
 # A backup is a cut, flattened when it is taken
 
+The cut, the archive and the restore through the log still stand. [The reading has been replaced](195-cut-first-and-copy-later.md).
+
 **The problem.** No cell knows the world. An object on loan is its owner's bytes plus its borrower's deltas, or plus a letter that is on its
 way. Copies of the cells' disks, taken at slightly different times, would hold such an object twice or not at all.
 

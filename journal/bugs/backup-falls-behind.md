@@ -1,6 +1,6 @@
 # backup-falls-behind: a backup could not keep up with a log of small entries
 
-Fixed. Nothing was lost, and no backup was wrong.
+Fixed. Nothing was lost, and no backup was wrong. Since then a backup [follows no log at all](../195-cut-first-and-copy-later.md), so the code and the test below are gone.
 
 ## How it showed
 
