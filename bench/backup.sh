@@ -31,7 +31,7 @@ trap clean_up EXIT
 export DURING='
     until grep -qs "connecting\|error:" "$WORLD/load.log"; do sleep 0.1; done
     sleep "${BACKUP_AT:-20}"
-    "$BIN/tidefall" backup --cluster "$WORLD" --to "$KEPT/backup" ${BACKUP_FLAGS:-} 2>&1 | grep -v "following its log"'
+    "$BIN/tidefall" backup --cluster "$WORLD" --to "$KEPT/backup" ${BACKUP_FLAGS:-} 2>&1 | grep -v ": copied"'
 bench/play.sh "$nodes" "$@"
 
 SECONDS=0

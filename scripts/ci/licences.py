@@ -8,6 +8,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 ALLOWED = {"0BSD", "Apache-2.0", "BSD-2-Clause", "BSD-3-Clause", "BSL-1.0", "ISC", "MIT", "Unicode-3.0", "Zlib"}
+# Of the list of root certificates. It asks only that its text go with the data.
+ALLOWED |= {"CDLA-Permissive-2.0"}
 
 
 def is_allowed(expression: str) -> bool:
