@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use crate::accounts::Accounts;
 use crate::hooks::Hooks;
 use crate::host::{
     CANCEL_TASK, Call, Effects, HookSet, Host, Logic, MAX_OBJECTS, Misfits, Origin, Patience, Rejection,
@@ -18,7 +19,7 @@ use crate::schema::{Dropped, dropping};
 use crate::shape::{Shape, Signature};
 use crate::watch::Views;
 use crate::{Handler, Key, Object, Ref, Result, Task, Tx};
-use crate::{channels, code, encoding, panics, reference, reject, timers};
+use crate::{builtin, channels, code, encoding, panics, reference, reject, timers};
 
 type NewWorld = dyn Fn(&mut Tx<'_>) -> Result<()> + Send + Sync;
 
@@ -35,6 +36,7 @@ pub struct Handlers {
     messages: Vec<Shape>,
     described: Vec<Shape>,
     pub(crate) hooks: Option<Hooks>,
+    pub(crate) accounts: Accounts,
     views: Views,
     pub(crate) keep_empty_channels: Option<Duration>,
     /// Of all that is not a task.
@@ -48,6 +50,7 @@ struct Registered {
     task: TypeId,
     attempt: fn(&Handlers, &Call<'_>, &mut dyn Host) -> Result<Effects>,
     decode: fn(&[u8]) -> Result<()>,
+    peek_references: fn(&[u8], &mut Vec<Key>) -> bool,
     signature: fn() -> Signature,
     stored: StoredType,
     overflow: fn(),
@@ -156,6 +159,13 @@ impl Handlers {
         self
     }
 
+    /// Lets each player watch what its own eye sees of the space. See [`space`](crate::space).
+    #[track_caller]
+    pub fn space<L>(mut self, space: crate::space::Space<L>) -> Handlers {
+        self.views.add_space(&space);
+        self
+    }
+
     /// Gives a view its type in clients' generated types. A view that is the whole object needs no such call.
     pub fn describe<V: schemars::JsonSchema>(mut self) -> Handlers {
         self.described.push(Shape::of::<V>());
@@ -215,15 +225,19 @@ impl Handlers {
             audience,
             task: TypeId::of::<T>(),
             attempt: |handlers, call, host| {
+                let id = if handlers.accounts.are_tracked { host.task_id() } else { None };
                 Tx::attempt(handlers, call, host, |tx| {
                     let task: T = match call.origin {
                         Origin::Timer => timers::decode(call.args, handlers.stamp)?,
                         _ => encoding::decode_arguments(call.args)?,
                     };
-                    task.run(tx)
+                    handlers.accounts.guard(tx, call)?;
+                    let reply = task.run(tx)?;
+                    id.map_or(Ok(()), |id| tx.track_id(call.caller, &id)).map(|()| reply)
                 })
             },
             decode: |args| encoding::decode_by_serde::<T>(Stored::of(args).body).map(drop),
+            peek_references: |args, keys| T::proof().is_some_and(|it| it.peek_references(args, keys)),
             signature: T::signature,
             stored: StoredType::task::<T>(),
             overflow: T::overflow,
@@ -256,13 +270,19 @@ impl Handlers {
         }
         if let Origin::Hook(hook) = call.origin {
             let session = str::from_utf8(call.args)?;
-            let run = |tx: &mut Tx<'_>| self.hooks.as_ref().map_or(Ok(()), |it| it.run(hook, tx, session));
+            let run = |tx: &mut Tx<'_>| {
+                self.hooks.as_ref().map_or(Ok(()), |it| it.run(hook, tx, session))?;
+                tx.track_session(hook, session)
+            };
             return Tx::attempt(self, call, host, run);
         }
         if let Origin::Watcher { .. } | Origin::View(_) = call.origin {
             return self.views.attempt(self, call, host);
         }
         let Some(registered) = self.tasks.get(name) else {
+            if let Some(outcome) = builtin::attempt(self, call, host) {
+                return outcome;
+            }
             return match call.origin {
                 Origin::Timer if name == channels::SWEEP => {
                     Tx::attempt(self, call, host, |tx| tx.sweep(str::from_utf8(call.args)?))
@@ -343,6 +363,10 @@ impl Logic for Handlers {
 
     fn hooks(&self) -> HookSet {
         self.hooks.as_ref().map(Hooks::set).unwrap_or_default()
+    }
+
+    fn peek_references(&self, name: &str, args: &[u8], keys: &mut Vec<Key>) -> bool {
+        self.tasks.get(name).is_some_and(|registered| (registered.peek_references)(args, keys))
     }
 
     fn references(&self, name: &str, args: &[u8]) -> Vec<Key> {

@@ -4,6 +4,7 @@
 //! `handle_*`, and collects what it wants sent and stored with [`Replica::poll`].
 
 mod config;
+mod encoding;
 mod era;
 #[doc(hidden)]
 pub mod fuzzing;
@@ -16,6 +17,7 @@ mod replica;
 mod replication;
 mod roll;
 mod state;
+mod warm;
 mod wire;
 
 pub use config::Config;
@@ -32,8 +34,10 @@ pub use replica::{Output, Replica};
 pub use replication::Position;
 pub use roll::{Objection, Petition, Roll};
 pub use state::format::{FORMAT, OLDEST_FORMAT};
+pub use state::overlay::Filing;
 pub use state::slots::{Run, SlotMap};
 pub use state::{disk, flatten};
+pub use warm::{Room, Warm};
 pub use wire::path::Path;
 pub use wire::postmark::Postmark;
 pub use wire::routes::Routes;

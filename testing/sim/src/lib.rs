@@ -25,6 +25,7 @@ mod hooks;
 mod jobs;
 mod lines;
 mod moving;
+mod near;
 mod nemesis;
 mod network;
 mod node;

@@ -111,8 +111,20 @@ impl World {
     /// and at the end.
     #[track_caller]
     pub fn advance(&self, by: Duration) {
-        let until_ms = self.now_ms().saturating_add(by.as_millis().try_into().unwrap_or(u64::MAX));
+        let until_ms = self.after(by);
         self.stage().advance(until_ms);
+    }
+
+    /// As [`advance`](World::advance), but the cluster is down meanwhile. So the timers that come due all fire at the end.
+    #[track_caller]
+    pub fn outage(&self, length: Duration) {
+        let until_ms = self.after(length);
+        self.stage().state.now_ms = until_ms;
+        self.settle();
+    }
+
+    fn after(&self, time: Duration) -> u64 {
+        self.now_ms().saturating_add(time.as_millis().try_into().unwrap_or(u64::MAX))
     }
 
     /// Runs the tasks that were scheduled without a delay, and those that they schedule so.
@@ -173,6 +185,17 @@ impl World {
         let from_first = stage.state.shelf.objects.range(Key::from(T::KIND)..).map(|(key, _)| key);
         let near = from_first.take_while(|key| key.as_str().starts_with(T::KIND));
         near.filter(|key| key.kind() == T::KIND).map(|key| Ref::named(key.name())).collect()
+    }
+
+    /// The keys of all objects that have this text in their names or their bytes, the runtime's own included. After
+    /// an [erasure](Tx::erase_account), it shows what a backup would still hold of the account.
+    pub fn traces_of(&self, text: &str) -> Vec<String> {
+        let has_it = |key: &Key, value: &Value| {
+            key.name().contains(text) || String::from_utf8_lossy(value.bytes()).contains(text)
+        };
+        let stage = self.stage();
+        let traces = stage.state.shelf.objects.iter().filter(|(key, value)| has_it(key, value));
+        traces.map(|(key, _)| key.to_string()).collect()
     }
 
     /// Runs a closure once, as a task without a caller. It can do all that a handler can, and may borrow
