@@ -421,7 +421,10 @@ impl NodeConfig {
 
     /// This node's share of the machine's cores.
     pub(crate) fn cores(&self) -> usize {
-        std::thread::available_parallelism().map_or(1, usize::from).div_ceil(self.nodes_per_machine)
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        cores
+            .min(crate::cgroups::Limits::of_process().cores.unwrap_or(cores))
+            .div_ceil(self.nodes_per_machine)
     }
 
     /// Of the whole machine, since in a packed world its other nodes have little to do.
