@@ -54,6 +54,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [162](162-giving-a-task-up.md) Giving a task up
 - [210](210-recovering-from-a-surge.md) Recovering from a surge
 - [211](211-undoing-a-release.md) Undoing a release
+- [212](212-a-new-game.md) A new game, and the time from an edit to its answer
 
 ## Storage
 
