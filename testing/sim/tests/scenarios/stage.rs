@@ -73,8 +73,13 @@ impl Stage {
         for _ in 0..50 {
             let player = self.add_player(Some(node));
             self.until("a session", |world| world.session_name(player).is_some());
-            if self.session_name(player).is_some_and(|name| layout.home(&Key::new("$s", name)) == cell) {
+            let home = layout.home(&Key::new("$s", self.session_name(player).unwrap()));
+            if home == cell {
                 return player;
+            }
+            // A resting cell passes new sessions on for as long as it has just heard from a working one.
+            if !layout.replicas(home).starts_with(&[node]) && self.cluster.setup.packs {
+                self.run_for(300 * MS);
             }
         }
         panic!("node {node} opens no sessions in cell {cell}");
