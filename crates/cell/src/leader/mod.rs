@@ -216,6 +216,7 @@ impl Leader {
             self.group_commit.sweep(self.placement.tasks_per_s(), cx.config.busy_tasks_per_s);
             self.peers.sweep(cx, &self.objects);
         }
+        self.jobs.pace_arrivals(cx, self.placement.tasks_per_s(), self.group_commit.next_period(cx.now));
         self.run(cx, sweeps);
         let has_work = self.jobs.has_work(&self.objects.draft);
         if self.group_commit.seal_if_due(cx.now, &mut self.objects.draft, has_work) {
@@ -288,7 +289,7 @@ impl Leader {
         let loans = self.broker.wake_at().map(|at| at.max(self.listens_from(cx.now)));
         let pass = self.publisher.wake_at(&self.objects).map(|at| at.max(self.listens_from(cx.now)));
         let moves = self.mover.wake_at(cx).map(|at| at.max(self.listens_from(cx.now)));
-        [alarm, jobs, loans, pass, moves, self.group_commit.wake_at(draft)]
+        [alarm, jobs, self.jobs.next_batch(), loans, pass, moves, self.group_commit.wake_at(draft)]
             .into_iter()
             .flatten()
             .fold(self.next_sweep, Time::min)

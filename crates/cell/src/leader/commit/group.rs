@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::Draft;
 use crate::{Now, Time};
 
-const PERIOD_US: u64 = 2000;
+pub(crate) const PERIOD: Duration = Duration::from_millis(2);
 
 #[derive(Debug, Default)]
 pub(crate) struct GroupCommit {
@@ -25,7 +25,7 @@ impl GroupCommit {
     /// A busy leader uses the full period. A less busy one uses a half, a quarter, and then none.
     pub fn sweep(&mut self, tasks_per_s: f32, busy_tasks_per_s: f32) {
         let share = [1, 2, 4].into_iter().find(|&share| tasks_per_s * share as f32 >= busy_tasks_per_s);
-        (self.period_us, self.flush_due) = (share.map_or(0, |share| PERIOD_US / share), true);
+        (self.period_us, self.flush_due) = (share.map_or(0, |share| PERIOD.as_micros() as u64 / share), true);
     }
 
     /// Returns whether it sealed an entry at the end of a period.

@@ -24,6 +24,8 @@ use unzoned_api::host::{Access, prefetch};
 
 use self::lane::{Ends, Lane, Run, Sample, Scene};
 use super::Dispatch;
+use crate::leader::Context;
+use crate::leader::commit::PERIOD;
 use crate::leader::objects::Place;
 use crate::observe::diary::{Heading, Story};
 use crate::planted::{self, Bug};
@@ -72,6 +74,13 @@ impl Parallel {
             self.task_seconds +=
                 (time.as_secs_f32() / tasks as f32 - self.task_seconds) * (tasks as f32 / 256.0).min(0.25);
         }
+    }
+
+    /// Whether a period's requests together would be enough for a few threads.
+    pub fn is_worth_waiting_for(&self, cx: &Context, tasks_per_s: f32) -> bool {
+        cx.workers.as_ref().is_some_and(|workers| workers.threads() > 1)
+            && !self.is_paused(cx.counters.get(Event::TasksCommitted))
+            && PERIOD.mul_f32((tasks_per_s * self.task_seconds).min(1.0)) >= 3 * cx.config.thread_work
     }
 
     pub fn is_paused(&self, committed: u64) -> bool {
