@@ -14,8 +14,8 @@ pub enum Event {
     TasksCommitted,
     /// It did so in a batch that ran on several threads.
     TasksInParallel,
-    /// A request of such a batch had a conflict, or was out of the ordinary, and went on by itself.
-    RequestsRunAgain,
+    /// A task of such a batch ran again, since an earlier one had written what it used.
+    TasksConflicted,
     /// A task was refused by its handler, failed, or was unknown, malformed or `unavailable`.
     TasksRejected,
     /// A finished task had waited for another cell, or travelled to one.

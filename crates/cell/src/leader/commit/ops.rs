@@ -148,3 +148,26 @@ impl Write<'_> {
         Some(ChangeRef::Put(new.bytes_in(scratch)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::leader::testing::{A, Bench, x};
+    use crate::state::overlay::Change;
+
+    #[test]
+    fn an_objects_later_writes_are_logged_as_one_and_before_a_cut() {
+        let mut bench = Bench::new(A);
+        ["a", "b", "c"].into_iter().for_each(|value| bench.write(value));
+        bench.objects.draft.record(Op::Note(Note::Cut(1)));
+        ["d", "e", "f"].into_iter().for_each(|value| bench.write(value));
+        bench.objects.draft.seal();
+        let (_, entry) = bench.objects.draft.poll_entry(bench.cx.now.time).unwrap();
+        let mut ops = Op::in_entry(&entry).unwrap();
+        let put = |value: &'static str| Op::Write { key: x(), change: Change::Put(value.into()) };
+        assert_eq!(
+            Vec::from_iter(std::iter::from_fn(|| Op::decode(&mut ops).ok())),
+            [put("a"), put("c"), Op::Note(Note::Cut(1)), put("d"), put("f")]
+        );
+    }
+}

@@ -59,10 +59,21 @@ impl OwnKinds {
         }
     }
 
-    /// Adds those of the session's player that the task will probably use.
+    /// Adds those of the session's player that these tasks will probably use.
     #[inline]
-    pub fn add_keys<'a>(&self, task: &str, session: impl FnOnce() -> Option<&'a Value>, keys: &mut Vec<Key>) {
-        if let Some(kinds) = self.by_task.get(task).filter(|it| !it.is_empty())
+    pub fn add_keys<'a, 'v>(
+        &self,
+        tasks: impl Iterator<Item = &'a str>,
+        session: impl FnOnce() -> Option<&'v Value>,
+        keys: &mut Vec<Key>,
+    ) {
+        let mut kinds = SmallVec::<[&SmolStr; 8]>::new();
+        for kind in tasks.filter_map(|task| self.by_task.get(task)).flatten() {
+            if !kinds.contains(&kind) {
+                kinds.push(kind);
+            }
+        }
+        if !kinds.is_empty()
             && let Some(identity) = session().and_then(Session::identity_in)
         {
             keys.extend(kinds.iter().map(|kind| Key::new(kind, &identity.account)));
@@ -187,9 +198,8 @@ impl Arrivals {
         objects.prefetch(cx, keys);
         keys.clear();
         for (session, tasks) in requests {
-            // The later tasks of a session mostly use the same.
             let session = || objects.cached(session)?.value()?.as_ref();
-            tasks.front().into_iter().for_each(|task| own.add_keys(&task.name, session, keys));
+            own.add_keys(tasks.iter().map(|task| &*task.name), session, keys);
         }
         objects.prefetch(cx, keys);
     }

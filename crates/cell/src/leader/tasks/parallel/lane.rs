@@ -143,11 +143,7 @@ impl Lane {
         self.keys.clear();
         for (session, _, tasks) in requests {
             let session = || objects.find(session, Access::Write)?.1.as_ref();
-            tasks
-                .clone()
-                .next()
-                .into_iter()
-                .for_each(|task| own_kinds.add_keys(task.name, session, &mut self.keys));
+            own_kinds.add_keys(tasks.clone().map(|task| task.name), session, &mut self.keys);
         }
         objects.prefetch(&self.keys);
         self.keys.clear();

@@ -13,6 +13,9 @@
 //! Whatever is out of the ordinary also becomes a job, so that only jobs need know how to wait, travel or fail.
 
 mod lane;
+mod sizing;
+#[cfg(test)]
+mod tests;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -20,10 +23,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::Rng;
 use smallvec::SmallVec;
-use unzoned_api::host::{Access, prefetch};
+use unzoned_api::host::Access;
 
 use self::lane::{Ends, Lane, Run, Sample, Scene};
-use super::Dispatch;
+use self::sizing::{Sizing, Tally};
+use super::{Dispatch, Scheduler};
 use crate::leader::Context;
 use crate::leader::commit::PERIOD;
 use crate::leader::objects::Place;
@@ -31,25 +35,14 @@ use crate::observe::diary::{Heading, Story};
 use crate::planted::{self, Bug};
 use crate::{Event, Time};
 
-/// About what a task takes in a gateway's buffer.
-const TASK_BYTES: usize = 64;
-/// A lane prefetches for all of its tasks at once, and the threads should finish together.
-const LANE_TASKS: usize = 32;
-const LANE_TIME: Duration = Duration::from_micros(150);
-/// For each thread. A larger batch has more conflicts, and keeps commits waiting.
-const MAX_LANES: usize = 6;
-/// Once fewer of a batch's requests than this have counted, so many tasks run one at a time, for each that did not.
-const WORTHWHILE: f32 = 0.4;
-const PAUSE_FACTOR: u64 = 32;
+/// A lane has one gateway's requests, so many gateways make many small lanes.
+const MAX_PARTS: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Parallel {
     lanes: Vec<Lane>,
     written: Written,
-    /// A moving average of what a task costs one thread.
-    task_seconds: f32,
-    /// The count of committed tasks from which it is tried again.
-    paused_until: u64,
+    pub sizing: Sizing,
 }
 
 /// Some requests of one of the buffers that have arrived.
@@ -67,24 +60,18 @@ struct Written {
 }
 
 impl Parallel {
-    /// So many tasks have taken this long.
-    #[inline]
-    pub fn note_time(&mut self, tasks: u64, time: Duration) {
-        if tasks > 0 {
-            self.task_seconds +=
-                (time.as_secs_f32() / tasks as f32 - self.task_seconds) * (tasks as f32 / 256.0).min(0.25);
-        }
+    /// How many threads requests could have now.
+    pub fn threads(&self, cx: &Context) -> usize {
+        let is_paused =
+            self.sizing.is_paused(cx.counters.get(Event::TasksCommitted)) && !cx.config.thread_work.is_zero();
+        cx.workers.as_ref().filter(|_| !is_paused).map_or(1, |workers| workers.threads())
     }
 
     /// Whether a period's requests together would be enough for a few threads.
     pub fn is_worth_waiting_for(&self, cx: &Context, tasks_per_s: f32) -> bool {
-        cx.workers.as_ref().is_some_and(|workers| workers.threads() > 1)
-            && !self.is_paused(cx.counters.get(Event::TasksCommitted))
-            && PERIOD.mul_f32((tasks_per_s * self.task_seconds).min(1.0)) >= 3 * cx.config.thread_work
-    }
-
-    pub fn is_paused(&self, committed: u64) -> bool {
-        committed < self.paused_until
+        self.threads(cx) > 1
+            && self.sizing.work_of(tasks_per_s * PERIOD.as_secs_f32())
+                >= 3.0 * cx.config.thread_work.as_secs_f32()
     }
 }
 
@@ -93,49 +80,46 @@ impl Dispatch<'_> {
     pub(super) fn run_in_parallel(&mut self) -> bool {
         let Some((threads, parts)) = self.plan_batch() else { return false };
         let began = (self.cx.work_clock)();
-        let mut lanes = std::mem::take(&mut self.jobs.parallel.lanes);
+        let (mut lanes, mut tally) = (std::mem::take(&mut self.jobs.parallel.lanes), Tally::default());
         lanes.resize_with(lanes.len().max(parts.len()), Lane::default);
-        self.run_lanes(threads, &parts, &mut lanes);
-        let (mut counted, mut left) = (0, 0);
-        for (part, lane) in parts.iter().zip(&mut lanes) {
-            let taken = self.take_lane(part.buffer, lane);
-            (counted, left) = (counted + taken, left + (lane.runs.len() - taken) as u64);
-        }
+        let spent = self.run_lanes(threads, &parts, &mut lanes);
+        parts.iter().zip(&mut lanes).for_each(|(part, lane)| self.take_lane(part.buffer, lane, &mut tally));
         let last = parts.last().expect("a batch has some requests");
         self.jobs.arrivals.skip_to(last.buffer, last.bytes.end);
-        let parallel = &mut self.jobs.parallel;
-        if (counted as f32) < WORTHWHILE * (counted as u64 + left) as f32 {
-            let tasks = lanes[..parts.len()].iter().map(|lane| lane.tasks.len() as u64).sum();
-            parallel.paused_until =
-                self.cx.counters.get(Event::TasksCommitted) + PAUSE_FACTOR * left.max(tasks);
-        }
+        let (parallel, bytes) = (&mut self.jobs.parallel, parts.iter().map(|part| part.bytes.len()).sum());
+        parallel.sizing.note_batch(tally, (bytes, spent), self.cx.counters.get(Event::TasksCommitted));
         parallel.written.clear();
         parallel.lanes = lanes;
-        self.cx.counters.add(Event::RequestsRunAgain, left);
+        self.cx.counters.add(Event::TasksCommitted, tally.counted as u64);
+        self.cx.counters.add(Event::TasksInParallel, tally.counted as u64);
+        self.cx.counters.add(Event::TasksConflicted, tally.conflicted as u64);
         self.placement.balance.meter.work.add(((self.cx.work_clock)() - began).as_secs_f32());
         true
     }
 
     fn plan_batch(&mut self) -> Option<(usize, Vec<Part>)> {
-        let (jobs, least) = (&mut *self.jobs, self.cx.config.thread_work.as_secs_f32());
-        let most = self.cx.workers.as_ref()?.threads();
-        let seconds = (jobs.arrivals.bytes() / TASK_BYTES) as f32 * jobs.parallel.task_seconds;
-        let threads = if least > 0.0 { most.min((seconds / least) as usize) } else { most };
-        if threads < 2 || jobs.parallel.is_paused(self.cx.counters.get(Event::TasksCommitted)) && least > 0.0
-        {
-            return None;
-        }
-        let lane_tasks = ((LANE_TIME.as_secs_f32() / jobs.parallel.task_seconds) as usize).min(LANE_TASKS);
-        let parts = jobs.arrivals.parts(lane_tasks * TASK_BYTES).take(threads * MAX_LANES);
-        let parts = Vec::from_iter(parts.map(|(buffer, bytes)| Part {
-            buffer,
-            bytes,
-            seed: jobs.runner.rng.random(),
-        }));
+        let (Scheduler { parallel, arrivals, runner, .. }, least) =
+            (&mut *self.jobs, self.cx.config.thread_work.as_secs_f32());
+        let useful = if least > 0.0 {
+            (parallel.sizing.work_in(arrivals.bytes()) / least) as usize
+        } else {
+            usize::MAX
+        };
+        let threads = Some(useful.min(parallel.threads(self.cx))).filter(|&threads| threads > 1)?;
+        let (mut room, parts) =
+            (parallel.sizing.batch_bytes(threads), arrivals.parts(parallel.sizing.lane_bytes()));
+        let parts = parts.take(MAX_PARTS).take_while(|(_, bytes)| {
+            let has_room = room > 0;
+            room = room.saturating_sub(bytes.len());
+            has_room
+        });
+        let parts =
+            Vec::from_iter(parts.map(|(buffer, bytes)| Part { buffer, bytes, seed: runner.rng.random() }));
         (!parts.is_empty()).then(|| (threads.min(parts.len()), parts))
     }
 
-    fn run_lanes(&mut self, threads: usize, parts: &[Part], lanes: &mut [Lane]) {
+    /// Returns what the threads have spent together.
+    fn run_lanes(&mut self, threads: usize, parts: &[Part], lanes: &mut [Lane]) -> Duration {
         let Dispatch { cx, objects, placement, jobs, .. } = self;
         // The lanes find changes from the values in the cache, so the log must have those.
         objects.draft.log_held();
@@ -159,19 +143,17 @@ impl Dispatch<'_> {
             }
             *spent.lock() += clock() - began;
         });
-        let tasks =
-            lanes[..parts.len()].iter().map(|lane| lane.tasks.len().max(lane.runs.len()) as u64).sum();
-        jobs.parallel.note_time(tasks, spent.into_inner());
+        spent.into_inner()
     }
 
-    /// Returns how many of its requests count.
-    fn take_lane(&mut self, buffer: usize, lane: &mut Lane) -> usize {
+    fn take_lane(&mut self, buffer: usize, lane: &mut Lane, tally: &mut Tally) {
         let (now, gateway) = (self.cx.now.time, self.jobs.arrivals.buffer(buffer).1.gateway);
         for written in lane.uses.iter().filter(|it| it.value.is_some()) {
             self.objects.snapshot().at(written.place).1.prefetch_for_write();
         }
-        lane.samples.iter().for_each(prefetch);
-        let (mut taken, mut from) = (0, Ends::default());
+        let sampled = lane.samples.iter().flat_map(|sample| &sample.touched).map(|need| need.key.clone());
+        self.objects.prefetch_heat(&SmallVec::<[_; 32]>::from_iter(sampled));
+        let mut from = Ends::default();
         let mut unsampled = SmallVec::<[u64; 16]>::from_elem(0, lane.names.len());
         for &Run { at, is_done, ends } in &lane.runs {
             let from = std::mem::replace(&mut from, ends);
@@ -179,6 +161,8 @@ impl Dispatch<'_> {
             let matters = |value: &Option<_>| value.is_some() || !planted::is(Bug::TrustStaleReads);
             let is_stale = uses.iter().any(|it| written.contains(it.place) && matters(&it.value));
             if !is_done || is_stale || self.objects.draft.is_too_far_ahead() {
+                tally.conflicted += ends.tasks - from.tasks;
+                tally.undone += usize::from(!is_done);
                 self.jobs.arrivals.leave(buffer, at);
                 continue;
             }
@@ -192,17 +176,13 @@ impl Dispatch<'_> {
             self.wake_behind(now, uses[0].place);
             for task in &lane.tasks[from.tasks..ends.tasks] {
                 unsampled[usize::from(task.name)] += u64::from(!task.is_sampled);
-                [Event::TasksCommitted, Event::TasksInParallel]
-                    .into_iter()
-                    .for_each(|it| self.cx.counters.count(it));
             }
             for sample in &lane.samples[from.samples..ends.samples] {
                 self.note_sample(&lane.names[usize::from(sample.name)], sample);
             }
-            taken += 1;
+            tally.counted += ends.tasks - from.tasks;
         }
         lane.names.iter().zip(unsampled).for_each(|(name, count)| self.cx.diary.count_committed(name, count));
-        taken
     }
 
     #[inline]

@@ -1,0 +1,116 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use unzoned_api::Key;
+use unzoned_api::host::{Access, Call, Effects, Host, Logic, Patience, Rejection, Value};
+
+use super::super::{Dispatch, Scheduler};
+use crate::leader::testing::{A, Bench};
+use crate::packet::Body;
+use crate::request::{Connection, Header, Identity, Outcome, Requests, TaskRef};
+use crate::state::session::Session;
+use crate::{Event, GatewayId, NodeId, Workers};
+
+const GATEWAY: GatewayId = GatewayId { node: NodeId(1), shard: 0 };
+
+fn counter(number: u8) -> Key {
+    Key::new("counter", &format!("~0.{number}"))
+}
+
+/// A task sets its second counter to one more than its first, and replies with that.
+struct Counters;
+
+impl Logic for Counters {
+    fn run(&self, call: &Call<'_>, host: &mut dyn Host) -> Result<Effects, Rejection> {
+        let [from, to] = [0, 1].map(|at| counter(call.args[at]));
+        let read = host.get(&from, Access::Read).unwrap().unwrap();
+        host.get(&to, Access::Write).unwrap();
+        let reply = bytes::Bytes::from(vec![read.bytes()[0].wrapping_add(1)]);
+        Ok(Effects { writes: vec![(to, Some(Value::new(reply.clone())))], reply, alarms: Vec::new() })
+    }
+
+    fn references(&self, _: &str, _: &[u8]) -> Vec<Key> {
+        Vec::new()
+    }
+
+    fn has_task(&self, _: &str) -> bool {
+        true
+    }
+
+    fn patience(&self) -> Option<Patience> {
+        None
+    }
+}
+
+impl Workers for Counters {
+    fn threads(&self) -> usize {
+        4
+    }
+
+    fn run(&self, threads: usize, work: &(dyn Fn(&dyn Logic) + Sync)) {
+        std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(|| work(self))));
+    }
+}
+
+/// Each task is its session, its number there, and its counters. Returns the replies by session and number, and how many
+/// tasks counted in a batch.
+fn play(tasks: &[(u64, u64, [u8; 2])]) -> (Vec<u8>, u64) {
+    let (mut bench, mut requests) = (Bench::new(A), Requests::new(GATEWAY));
+    let Bench { cx, objects, peers } = &mut bench;
+    (cx.workers, cx.config.thread_work) = (Some(Box::new(Counters)), Duration::ZERO);
+    for &(connection, seq, ref args) in tasks {
+        let (session, identity) =
+            (&format!("$s/~0.{connection}"), Identity { account: "7".into(), operator: false });
+        let value =
+            Session::new(identity, Connection { gateway: GATEWAY, number: connection }, 0, 1).to_value();
+        objects.write(cx.now.time, session[..].into(), Some(value));
+        args.iter().for_each(|&it| objects.write(cx.now.time, counter(it), Some(Value::new(vec![0].into()))));
+        let header = Header { connection, ticket: 1, born_us: seq, session, epoch: 1, ack: 0 };
+        requests.push_tasks(header, [TaskRef { seq, name: "count", args, id: None }]);
+    }
+    let jobs = &mut Scheduler::new(cx, &objects.draft, Arc::new(Counters), 1);
+    let (placement, broker) = (&mut Default::default(), &mut Default::default());
+    let mut dispatch = Dispatch { cx, objects, peers, placement, broker, jobs };
+    dispatch.handle_requests(requests);
+    while dispatch.jobs.has_work(&dispatch.objects.draft) {
+        dispatch.work();
+    }
+    bench.commit();
+    bench.peers.send(&mut bench.cx, Default::default(), Default::default());
+    let mut replies = Vec::new();
+    for packet in &bench.cx.output.packets {
+        let Body::Gateway { responses, .. } = &packet.body else { continue };
+        for response in responses.owned() {
+            let Outcome::Finished { seq, answer } = response.outcome else { panic!("{response:?}") };
+            replies.push((response.connection, seq, answer.unwrap()[0]));
+        }
+    }
+    replies.sort();
+    (replies.iter().map(|it| it.2).collect(), bench.cx.counters.get(Event::TasksInParallel))
+}
+
+#[test]
+fn requests_that_share_only_what_they_read_all_count() {
+    let tasks = Vec::from_iter((1..=200).map(|n| (n.into(), 1, [0, n])));
+    assert_eq!(play(&tasks), (vec![1; 200], 200));
+}
+
+#[test]
+fn no_write_to_one_object_is_lost() {
+    let (mut replies, _) = play(&Vec::from_iter((1..=200).map(|n| (n, 1, [0, 0]))));
+    replies.sort();
+    assert_eq!(replies, Vec::from_iter(1..=200));
+}
+
+#[test]
+fn a_request_runs_again_if_an_earlier_one_has_written_what_it_only_read() {
+    assert_eq!(play(&[(1, 1, [0, 1]), (2, 1, [1, 0])]), (vec![1, 2], 1));
+}
+
+#[test]
+fn a_sessions_requests_in_one_batch_run_once_each_and_in_order() {
+    assert_eq!(
+        play(&[(1, 2, [0, 0]), (1, 1, [0, 0]), (1, 1, [0, 0]), (1, 3, [0, 0])]),
+        (vec![1, 1, 2, 3], 1)
+    );
+}
