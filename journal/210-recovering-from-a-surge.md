@@ -41,3 +41,16 @@ Its cost is that a connection which has had `busy` takes n round trips to have n
 
 The other option gives a number to a second task, so one wrong `busy` would give a task another's answer. It committed 2 to 11% more than the chosen one in the same round, which is within this machine's noise, and recovered no sooner.
 It counts each task's copies up when it sends one and down at each `busy`, and takes back the last numbers whose count is zero. Measure it again if stand-ins come to cost as much as real tasks.
+
+## On the rewritten leader
+
+The same machine and 400 players, with 24,000 tasks a second offered.
+
+| run | commits a second in the surge | after the surge |
+|---|--:|---|
+| 1 | 9,835 | 100 20 0 0 0 0 0 0 0 0 |
+| 2 | 6,009 | 100 74 19 3 0 0 0 2 0 0 |
+| 3 | 14,268 | 69 0 0 0 0 0 0 0 0 0 |
+| giving nothing up | 6,667 | 100 throughout. The last answer came 54 s after the surge |
+
+In the second and the last, the load was spread more evenly over the nodes, which on one core gains nothing, and players moved 2,113 and 1,366 times. The capacity was not measured apart, so the share of it that commits is not known.
