@@ -22,6 +22,7 @@ mod faults;
 mod forks;
 mod game;
 mod hooks;
+mod jobs;
 mod lines;
 mod moving;
 mod near;
@@ -55,6 +56,7 @@ mod trap;
 mod trial;
 mod unruly;
 mod watching;
+mod workers;
 mod workload;
 mod world;
 

@@ -1,6 +1,6 @@
 //! The admin port's connections: TLS if the node has a certificate, then the guard, then the routes.
 //!
-//! A port with TLS still answers the two probes in plain HTTP, so that whatever probes it needs no setting up.
+//! A port with TLS still answers the probes in plain HTTP, so that whatever probes it needs no setting up.
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
@@ -104,8 +104,11 @@ impl Caller {
         let verdict = self.port.guard.judge(method, path, request.headers(), lacks_tls);
         if verdict == Verdict::Welcome {
             self.known.set();
-            // A recorder asks ten times a second, and its route logs the first.
-            if !method.is_safe() && (method.as_str(), path) != ("POST", "/record") {
+            // A recorder or a backup asks many times a second, and its route logs the first.
+            if !method.is_safe()
+                && (method.as_str(), path) != ("POST", "/record")
+                && !path.starts_with("/job/")
+            {
                 info!("the admin port was asked by {} to {method} {path:.100}", self.address);
             }
         }
