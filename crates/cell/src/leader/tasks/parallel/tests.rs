@@ -57,7 +57,8 @@ impl Workers for Counters {
 fn play(tasks: &[(u64, u64, [u8; 2])]) -> (Vec<u8>, u64) {
     let (mut bench, mut requests) = (Bench::new(A), Requests::new(GATEWAY));
     let Bench { cx, objects, peers } = &mut bench;
-    (cx.workers, cx.config.thread_work) = (Some(Box::new(Counters)), Duration::ZERO);
+    cx.workers = Some(Box::new(Counters));
+    cx.config.thread_work = Duration::ZERO;
     for &(connection, seq, ref args) in tasks {
         let (session, identity) =
             (&format!("$s/~0.{connection}"), Identity { account: "7".into(), operator: false });
