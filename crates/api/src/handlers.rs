@@ -365,6 +365,13 @@ impl Logic for Handlers {
         self.hooks.as_ref().map(Hooks::set).unwrap_or_default()
     }
 
+    fn kinds(&self) -> Vec<&'static str> {
+        let kinds = crate::schema::probe::StoredType::objects()
+            .map(|it| it.name)
+            .filter(|kind| !kind.starts_with('$'));
+        std::collections::BTreeSet::from_iter(kinds).into_iter().collect()
+    }
+
     fn peek_references(&self, name: &str, args: &[u8], keys: &mut Vec<Key>) -> bool {
         self.tasks.get(name).is_some_and(|registered| (registered.peek_references)(args, keys))
     }

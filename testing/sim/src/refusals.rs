@@ -47,6 +47,10 @@ impl Logic for Refusing {
         self.game.references(name, args)
     }
 
+    fn kinds(&self) -> Vec<&'static str> {
+        self.game.kinds()
+    }
+
     fn peek_references(&self, name: &str, args: &[u8], keys: &mut Vec<Key>) -> bool {
         self.game.peek_references(name, args, keys)
     }

@@ -101,7 +101,7 @@ impl Leader {
             group_commit: GroupCommit::default(),
             objects: Objects::new(cx, draft, seed),
             peers: Peers::new(cx, here, seed),
-            placement: Placement::new(cx),
+            placement: Placement::new(cx, logic.kinds()),
             broker: Broker::default(),
             upkeep: Upkeep::new(now),
             jobs,

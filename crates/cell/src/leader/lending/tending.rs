@@ -51,6 +51,13 @@ impl<D: Demands> Tending<'_, D> {
             self.tend(key);
             self.objects.draft.seal_if_full();
         }
+        for key in self.placement.newcomers.poll(now, self.objects, |key| self.broker.asked.contains_key(key))
+        {
+            if matches!(self.objects.tenure(&key), Tenure::Elsewhere { .. }) {
+                let (oldest, pull, access) = (Age::YOUNGEST, HEAVY, Access::Write);
+                self.ask(key, Some(Demand { oldest, pull, undecided: false, access, follows: true }));
+            }
+        }
     }
 
     /// Lends an object, and tells the borrower to keep it if it belongs there.

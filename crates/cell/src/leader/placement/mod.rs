@@ -7,6 +7,7 @@
 //! |--------------------------------------------|-------------------------------|
 //! | where is an object, and can it be reached? | [`locations`], [`reach`]      |
 //! | what will a task need?                     | [`prefetch`], [`trail`]       |
+//! | what will a new player need?               | [`newcomers`]                 |
 //! | should an object or a session move?        | [`migration`], [`household`]  |
 //! | what belongs together?                     | [`groups`]                    |
 //! | how many cells should work?                | [`packing`], [`forecast`]     |
@@ -20,6 +21,7 @@ mod household;
 mod load;
 mod locations;
 mod migration;
+mod newcomers;
 mod packing;
 mod panel;
 mod prefetch;
@@ -41,6 +43,7 @@ use self::groups::Used;
 use self::locations::Locations;
 pub(crate) use self::locations::MARGIN;
 pub(crate) use self::migration::Lending;
+use self::newcomers::Newcomers;
 pub(crate) use self::panel::FEW_CELLS;
 use self::prefetch::Prefetch;
 pub(crate) use self::prefetch::is_own;
@@ -75,6 +78,7 @@ pub(crate) struct Placement {
     pub locations: Locations,
     pub prefetch: Prefetch,
     pub balance: Balance,
+    pub newcomers: Newcomers,
     pub sampling: Sampling,
     hearsay: Hearsay,
     /// Our own objects that have been heavy of late.
@@ -92,8 +96,9 @@ pub(crate) struct Placement {
 }
 
 impl Placement {
-    pub fn new(cx: &Context) -> Placement {
+    pub fn new(cx: &Context, kinds: Vec<&'static str>) -> Placement {
         Placement {
+            newcomers: Newcomers::new(kinds),
             balance: Balance::new(cx),
             tallied_at: cx.now.time,
             portable_bytes: cx.config.portable_bytes,

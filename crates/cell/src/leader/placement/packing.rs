@@ -77,6 +77,10 @@ impl Packing {
         self.aim.is_some()
     }
 
+    pub fn works_alone(&self, cell: CellId) -> bool {
+        cell == self.first && self.crew().last <= cell
+    }
+
     pub fn works(&self, cell: CellId) -> bool {
         cell <= self.crew().last.max(self.first)
     }

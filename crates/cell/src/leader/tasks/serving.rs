@@ -120,6 +120,9 @@ impl Serving<'_> {
             return self.peers.refuse(request);
         }
         self.cx.counters.count(Event::SessionsOpened);
+        if !identity.operator && self.placement.balance.packing.works_alone(here) {
+            self.placement.newcomers.push(identity.account.clone());
+        }
         let has_hooks = self.runner.patience.is_some() && !identity.operator;
         let presence = if has_hooks { Presence::Arriving } else { Presence::Ignored };
         let ttl_ms = presence::allowance_ms(self.cx, self.runner.patience, &presence);

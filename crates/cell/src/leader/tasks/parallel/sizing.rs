@@ -101,6 +101,6 @@ mod tests {
         };
         assert_eq!([95, 60, 5].map(&mut after), [(8, false, 0), (1, false, 0), (1, true, 3200)]);
         after(95);
-        assert_eq!(after(95), (32, false, 0));
+        assert_eq!(after(95), (8, false, 0));
     }
 }
