@@ -56,6 +56,7 @@ mod trap;
 mod trial;
 mod unruly;
 mod watching;
+mod workers;
 mod workload;
 mod world;
 
