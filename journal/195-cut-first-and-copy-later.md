@@ -35,7 +35,7 @@ On two cores of a busy machine, three runs each, in turn with 4caf4877. That has
 | 290 MiB on three idle nodes, with no limit | 1.8 to 3.5 s | 0.6 to 1.4 s, or 1.1 to 1.3 through the command |
 | `cluster up --restore` of that, on three nodes | 10.1 to 17.4 s | 5.7 to 6.8 s |
 
-With `peak` on those cores, every run missed the tick now and then, before and after the backup too. So they say nothing of what players feel.
+With `peak` on those cores, every run missed the tick now and then, before and after the backup too. In one, players were refused just as it began. So what a backup costs players is **not measured**: run `BACKUP_FLAGS=--shared bench/backup.sh` on a quiet machine.
 
 ## Listing and export
 
@@ -52,3 +52,5 @@ Keys lie in the order of their hashes, so any prefix reads them all. An index wo
 
 1,500 new seeds passed. One of the standing seeds, `backups/41`, failed, since the backup now draws its random numbers differently. In the restored world, etcd held an election, one voter was wiped and another rebooted.
 The guarantees say that this needs `recover`. Every other storm ends with an operator who runs it if a cell has that cause, and the restore's storm had none. It has now.
+
+Once leaders filed their changes on another thread, `backups/10` found a restored world that read an object as absent. Loads go past the leader's cache, and the world had opened before they were filed. With that cured, 500 more seeds passed.
