@@ -12,13 +12,14 @@ const CONFLICTS: f32 = 0.1;
 /// While a smaller share than this of the smallest batches counts, only one task in so many is tried in a batch.
 const WORTHWHILE: f32 = 0.3;
 const TRIED_EVERY: u64 = 32;
+/// In tasks. A large batch fails when its objects have yet to come, which soon passes.
+const MAX_PAUSE: u64 = 4096;
 
 #[derive(Debug)]
 pub(crate) struct Sizing {
-    /// Moving averages: what a task costs one thread, what it takes in a gateway's buffer, and whether it counts.
+    /// Moving averages: what a task costs one thread, and what it takes in a gateway's buffer.
     task_seconds: f32,
     task_bytes: f32,
-    counted: f32,
     /// For each thread.
     lanes: f32,
     /// The count of committed tasks from which a batch is tried again.
@@ -35,7 +36,7 @@ pub(super) struct Tally {
 
 impl Default for Sizing {
     fn default() -> Sizing {
-        Sizing { task_seconds: 0.0, task_bytes: 64.0, counted: 1.0, lanes: 2.0, paused_until: 0 }
+        Sizing { task_seconds: 0.0, task_bytes: 64.0, lanes: 2.0, paused_until: 0 }
     }
 }
 
@@ -57,11 +58,12 @@ impl Sizing {
         let tasks = tally.counted + tally.conflicted + tally.undone;
         self.note_time(tasks, time);
         follow(&mut self.task_bytes, bytes as f32, tasks);
-        follow(&mut self.counted, tally.counted as f32, tasks);
         let factor = if tally.conflicted as f32 > CONFLICTS * tasks as f32 { 0.9 } else { 1.05 };
         self.lanes = (factor * self.lanes).clamp(1.0, MAX_LANES);
-        if self.counted < WORTHWHILE && (self.lanes == 1.0 || tally.undone > tally.conflicted) {
-            self.paused_until = committed + TRIED_EVERY * tasks as u64;
+        if (tally.counted as f32) < WORTHWHILE * tasks as f32
+            && (self.lanes == 1.0 || tally.undone > tally.conflicted)
+        {
+            self.paused_until = committed + (TRIED_EVERY * tasks as u64).min(MAX_PAUSE);
         }
     }
 
@@ -100,7 +102,6 @@ mod tests {
             (sizing.lanes as u32, sizing.is_paused(0), std::mem::take(&mut sizing.paused_until))
         };
         assert_eq!([95, 60, 5].map(&mut after), [(8, false, 0), (1, false, 0), (1, true, 3200)]);
-        after(95);
         assert_eq!(after(95), (8, false, 0));
     }
 }
