@@ -1,4 +1,4 @@
-//! A cell's leader: runs tasks one at a time against objects in memory, ahead of the commit.
+//! A cell's leader: runs tasks in one order against objects in memory, ahead of the commit.
 //!
 //! Nothing in here is replicated. When the replica is deposed the whole of it is dropped, and those who were
 //! waiting resend. It is built of rooms, and each may use only those above it in this list:
