@@ -2,6 +2,8 @@
 
 use std::cell::OnceCell;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
@@ -12,6 +14,9 @@ use unzoned_cell::{CellId, Workers};
 use super::Shared;
 use super::watched::Watched;
 use crate::runaway::{Guard, Probe};
+
+/// The others are about to finish, and a thread that sleeps takes longer than that to wake.
+const SPINS_FOR: Duration = Duration::from_micros(500);
 
 pub struct Pool {
     pub shared: Arc<Shared>,
@@ -51,11 +56,19 @@ impl Workers for Pool {
         let start =
             || self.start().inspect_err(|error| warn!("the cell makes do with one thread: {error:#}")).ok();
         let Some((pool, guards)) = self.started.get_or_init(start) else { return work(&*self.guard) };
+        let left = &AtomicUsize::new(threads - 1);
         pool.in_place_scope(|scope| {
             for _ in 1..threads {
-                scope.spawn(|_| work(&guards[pool.current_thread_index().expect("it is one of the pool's")]));
+                scope.spawn(|_| {
+                    work(&guards[pool.current_thread_index().expect("it is one of the pool's")]);
+                    left.fetch_sub(1, Relaxed);
+                });
             }
             work(&*self.guard);
+            let began = Instant::now();
+            while left.load(Relaxed) > 0 && began.elapsed() < SPINS_FOR {
+                std::thread::yield_now();
+            }
         });
     }
 }

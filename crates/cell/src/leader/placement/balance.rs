@@ -60,7 +60,7 @@ impl Balance {
     }
 
     pub fn handle_cold_loan(&mut self) {
-        self.meter.work.add(CROSSING.as_secs_f32() / 8.0);
+        self.meter.work.add(CROSSING.as_secs_f32() / 16.0);
     }
 
     /// Whether a session that lives here will probably leave after its next task, and so should fetch nothing for good.
@@ -180,7 +180,7 @@ impl Balance {
             largest_group_per_s: demand * self.groups.largest(),
             work: demand * meter.work.per_s,
             // What is spent on gathering is spent once.
-            strain: (meter.strain() - meter.keeps.per_s * CROSSING.as_secs_f32() / 2.0).max(meter.work.per_s),
+            strain: (meter.strain() - meter.keeps.per_s * CROSSING.as_secs_f32() / 4.0).max(meter.work.per_s),
             is_unsettled: demand > 1.01 || meter.keeps.per_s > (meter.tasks.per_s / 4.0).max(100.0),
             bulk: memory.min(1.0).max(2.0 * self.short_of_disk.per_s),
         }

@@ -7,10 +7,13 @@ use std::time::Duration;
 
 use crate::wire::mail::Report;
 
-/// What two leaders together spend on a task's loans. See journal/120-packing.md.
-pub(crate) const CROSSING: Duration = Duration::from_micros(100);
+/// What two leaders together spend on a task's loans. See journal/173-staying-in-one-cell.md.
+pub(crate) const CROSSING: Duration = Duration::from_micros(200);
+/// The least share of tasks that is taken to cross. Groups need seconds to show their ties, and a split is dear to undo.
+const LEAST_CROSSING: f32 = 0.15;
 /// Spreading must promise this many times the capacity of one cell. It also takes the other threads of every node.
-const WORTH_SPREADING: f32 = 1.3;
+const WORTH_SPREADING: f32 = 1.7;
+const WORTH_STAYING_SPREAD: f32 = 1.3;
 
 /// In threads.
 #[derive(Debug, Default)]
@@ -29,7 +32,8 @@ impl Forecast {
         let (mut sum, mut tasks_per_s) = (Forecast::default(), 0.0);
         for report in reports {
             sum.work += report.work;
-            sum.crossings += report.crossings_per_s * CROSSING.as_secs_f32();
+            sum.crossings +=
+                report.crossings_per_s.max(LEAST_CROSSING * report.tasks_per_s) * CROSSING.as_secs_f32();
             sum.largest = sum.largest.max(report.largest_group_per_s);
             sum.bulk += report.bulk;
             tasks_per_s += report.tasks_per_s;
@@ -54,7 +58,7 @@ impl Forecast {
     /// The fewest cells that stay within `aim`, but for the one with the largest group. Or one, if more are no better.
     pub fn cells_for(&self, aim: f32, most: usize) -> usize {
         let enough = (1..most).find(|&cells| self.mean_strain(cells) <= aim).unwrap_or(most).max(1);
-        if self.strain(enough) < self.strain(1) { enough } else { 1 }
+        if WORTH_STAYING_SPREAD * self.strain(enough) < self.strain(1) { enough } else { 1 }
     }
 
     pub fn is_worth_spreading_to(&self, cells: usize) -> bool {

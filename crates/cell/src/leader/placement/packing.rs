@@ -161,7 +161,8 @@ impl Judge {
         (cells, most): (usize, usize),
     ) -> Option<usize> {
         let expected = forecast.mean_strain(cells);
-        let is_full = expected.max(measured.mean) > FULL * aim;
+        // A thread that is full of other things than tasks, as of logins, will not stay so.
+        let is_full = expected.max(measured.mean) > FULL * aim && expected > aim / 2.0;
         let hidden = if measured.mean > SATURATED { HIDDEN_DEMAND } else { 1.0 };
         let error = if is_full { hidden * (measured.mean / expected).max(1.0) } else { 1.0 };
         let wanted = forecast.cells_for(aim / error, most);

@@ -6,6 +6,7 @@ use std::time::Duration;
 const LANE_TASKS: f32 = 24.0;
 const LANE_TIME: Duration = Duration::from_micros(150);
 /// For each thread. A batch keeps commits waiting.
+const MIN_LANES: f32 = 2.0;
 const MAX_LANES: f32 = 8.0;
 /// Batches shrink while a greater share of their tasks conflict.
 const CONFLICTS: f32 = 0.1;
@@ -36,7 +37,7 @@ pub(super) struct Tally {
 
 impl Default for Sizing {
     fn default() -> Sizing {
-        Sizing { task_seconds: 0.0, task_bytes: 64.0, lanes: 2.0, paused_until: 0 }
+        Sizing { task_seconds: 0.0, task_bytes: 64.0, lanes: MIN_LANES, paused_until: 0 }
     }
 }
 
@@ -59,9 +60,9 @@ impl Sizing {
         self.note_time(tasks, time);
         follow(&mut self.task_bytes, bytes as f32, tasks);
         let factor = if tally.conflicted as f32 > CONFLICTS * tasks as f32 { 0.9 } else { 1.05 };
-        self.lanes = (factor * self.lanes).clamp(1.0, MAX_LANES);
+        self.lanes = (factor * self.lanes).clamp(MIN_LANES, MAX_LANES);
         if (tally.counted as f32) < WORTHWHILE * tasks as f32
-            && (self.lanes == 1.0 || tally.undone > tally.conflicted)
+            && (self.lanes == MIN_LANES || tally.undone > tally.conflicted)
         {
             self.paused_until = committed + (TRIED_EVERY * tasks as u64).min(MAX_PAUSE);
         }
@@ -101,7 +102,7 @@ mod tests {
             (0..50).for_each(|_| sizing.note_batch(tally, (6400, Duration::from_micros(500)), 0));
             (sizing.lanes as u32, sizing.is_paused(0), std::mem::take(&mut sizing.paused_until))
         };
-        assert_eq!([95, 60, 5].map(&mut after), [(8, false, 0), (1, false, 0), (1, true, 3200)]);
+        assert_eq!([95, 60, 5].map(&mut after), [(8, false, 0), (2, false, 0), (2, true, 3200)]);
         assert_eq!(after(95), (8, false, 0));
     }
 }
