@@ -22,6 +22,7 @@ CLOCKLESS = [
     "unzoned-cell",
     "unzoned-check",
     "unzoned-gateway",
+    "unzoned-host",
     "unzoned-backup",
     "unzoned-protocol",
     "unzoned-recording",

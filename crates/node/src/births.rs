@@ -4,15 +4,13 @@
 //! the node's maps, which may be lost, nor on its reaching etcd. A node knows one birth for each number: it stops at
 //! a map that has another, and drops a packet that has.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use anyhow::ensure;
 use bytes::Bytes;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use unzoned_api::host::SaltedMap;
+use unzoned_cell::CellId;
 use unzoned_cell::disk::{Damaged, DiskRequest, Recovered};
 use unzoned_cell::packet::Packet;
-use unzoned_cell::{CellId, Era};
 use unzoned_control::{Birth, ClusterMap};
 use unzoned_store::Store;
 
@@ -20,8 +18,6 @@ use unzoned_store::Store;
 #[derive(Default)]
 pub struct Births {
     known: RwLock<SaltedMap<CellId, Birth>>,
-    abandoned: Mutex<BTreeSet<CellId>>,
-    eras: Mutex<BTreeMap<CellId, Era>>,
 }
 
 impl Births {
@@ -44,19 +40,7 @@ impl Births {
             );
             *ours = birth.max(*ours);
         }
-        self.abandoned.lock().extend(map.abandoned());
-        self.eras.lock().extend(map.recovered());
         Ok(())
-    }
-
-    /// Whether a map has given the cell up while it was being founded. That map may be old, and the cell have lived.
-    pub fn was_abandoned(&self, cell: CellId) -> bool {
-        self.abandoned.lock().contains(&cell)
-    }
-
-    /// Whether `recover` has taken the cell into another era than that of this term.
-    pub fn has_parted_from(&self, cell: CellId, term: u64) -> bool {
-        self.eras.lock().get(&cell).is_some_and(|&era| era != Era::of(term))
     }
 
     fn of(&self, cell: CellId) -> Option<Birth> {

@@ -1,6 +1,6 @@
 //! Where the node's threads post how they are doing, so that nobody need interrupt them to ask.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
@@ -28,8 +28,8 @@ pub struct Board {
     /// The last one that the replicas and gateways were given.
     pub layout: Mutex<Option<Arc<Layout>>>,
     pub replicas: Mutex<BTreeMap<CellId, Status>>,
-    /// The cells that have dismissed their replicas here, whose data is kept.
-    pub dormant: Mutex<BTreeSet<CellId>>,
+    /// Once the replicas are being started.
+    pub roster: std::sync::OnceLock<Arc<Mutex<unzoned_host::Roster>>>,
     pub gateways: Mutex<BTreeMap<u16, unzoned_gateway::Status>>,
     pub spool: Mutex<unzoned_recording::Spool>,
     pub task_latencies: Mutex<Latencies>,

@@ -54,7 +54,7 @@ async fn query(
     Path((cluster, node, cell)): Path<(u64, u16, u32)>,
     body: Bytes,
 ) -> Result<Vec<u8>, Refusal> {
-    let ((control, store), router) = admin.joined.get().zip(admin.router.get()).ok_or(NOT_JOINED)?;
+    let ((control, _), router) = admin.joined.get().zip(admin.router.get()).ok_or(NOT_JOINED)?;
     if (control.map().cluster.0, control.id()) != (cluster, NodeId(node)) {
         return Err((StatusCode::NOT_FOUND, "This is another node, or one of another cluster.\n"));
     }
@@ -62,9 +62,9 @@ async fn query(
         .ok_or((StatusCode::BAD_REQUEST, "That is no query: use the same build as the nodes.\n"))?;
     let (asker, reply) = oneshot::channel();
     let inbox = router.replicas.read().get(&CellId(cell)).cloned();
-    let will_start =
-        || store.cells().contains(&CellId(cell)) && !router.board.dormant.lock().contains(&CellId(cell));
-    if matches!(query, Query::Look) && inbox.is_none() && !will_start() {
+    if matches!(query, Query::Look)
+        && router.board.roster.get().is_some_and(|it| !it.lock().hosts(CellId(cell)))
+    {
         return Ok(Reply::Gone.encode());
     }
     inbox

@@ -12,6 +12,7 @@ use unzoned_cell::query::{Query, Reply};
 use unzoned_cell::{CellId, Event, GatewayId, Layout, NodeId, Now, Output, Replica, Role, Status};
 use unzoned_control::ClusterMap;
 use unzoned_gateway::{ConnectionId, DevTokens, Gateway, ToClient};
+use unzoned_host::{Ending, Fate, Roster, Surroundings};
 use unzoned_recording::Spool;
 
 use crate::clock::Clock;
@@ -100,12 +101,9 @@ pub struct Around<'a> {
 pub struct Process {
     pub map_version: u64,
     pub stopping: bool,
-    /// The cells that the map wants here.
-    wished: Vec<CellId>,
     replicas: BTreeMap<CellId, Hosted>,
-    /// They have been dismissed, and their data is kept.
-    dormant: BTreeSet<CellId>,
-    /// `None` until the node has a map.
+    /// `None` until the node has a map, as is the gateway.
+    roster: Option<(Roster, Arc<Layout>)>,
     gateway: Option<Gateway>,
     gateway_due: Due,
     lines: BTreeSet<LineId>,
@@ -164,6 +162,11 @@ impl Due {
 impl Around<'_> {
     fn now(&self) -> Now {
         coarsen(self.machine.clock.read(self.env.now), self.setup.strains.cell_grain)
+    }
+
+    fn surroundings(&self, is_stopping: bool) -> Surroundings {
+        let Machine { lineage, etcd_contact, .. } = *self.machine;
+        Surroundings { lineage, has_lost_writes: false, etcd_contact, is_stopping, is_stalled: false }
     }
 
     fn gateway_now(&self) -> Now {
@@ -241,7 +244,6 @@ impl Process {
             }
             Input::Stop => {
                 self.stopping = true;
-                self.replicas.values_mut().for_each(|hosted| hosted.replica.set_stopping());
                 self.gateway.iter_mut().for_each(|gateway| gateway.set_leaving(around.gateway_now(), true));
                 self.gateway_due.soon(around, Input::PollGateway);
             }
@@ -311,13 +313,7 @@ impl Process {
         for status in dismissed {
             debug!("the replica of cell {} is dismissed", status.cell);
             around.env.coverage.count("sim_replicas_dismissed");
-            if status.may_be_erased {
-                self.erase(around, status.cell);
-            } else {
-                around.env.coverage.count("sim_replicas_kept_in_doubt");
-                self.stop_replica(around, status.cell);
-                self.dormant.insert(status.cell);
-            }
+            self.end_replica(around, status.cell, Ok(status));
         }
         for hosted in self.replicas.values_mut() {
             around.env.diaries.merge(&hosted.replica.turn_page());
@@ -383,9 +379,11 @@ impl Process {
         if map.version <= self.map_version {
             return;
         }
-        let layout = Arc::new(map.layout());
+        let at_start = || Roster::new(around.machine.id, around.machine.disk.volumes.keys().copied());
+        let mut roster = self.roster.take().map_or_else(at_start, |(roster, _)| roster);
+        let layout = roster.handle_map(&map);
+        self.roster = Some((roster, layout.clone()));
         self.map_version = map.version;
-        self.wished = layout.cells_that_need(around.machine.id).collect();
         let is_draining = map.member(around.machine.id).is_none_or(|member| member.draining);
         let addresses = crate::moving::addresses(&map);
         around.machine.disk.map = Some(map);
@@ -406,27 +404,17 @@ impl Process {
     }
 
     fn start_replicas(&mut self, around: &mut Around<'_>) {
-        let Some(map) = around.machine.disk.map.clone() else { return };
-        for cell in self.dormant.extract_if(.., |cell| self.wished.contains(cell)) {
-            around.machine.disk.volumes.entry(cell).or_default().vacate();
-        }
-        let on_disk = around.machine.disk.volumes.keys().filter(|cell| !self.dormant.contains(cell));
-        let wanted: BTreeSet<_> = self.wished.iter().chain(on_disk).copied().collect();
-        let mut layout = None;
-        for cell in wanted {
-            if !self.replicas.contains_key(&cell) {
-                self.start_replica(
-                    around,
-                    cell,
-                    layout.get_or_insert_with(|| Arc::new(map.layout())).clone(),
-                );
-            }
+        let Some((roster, layout)) = &mut self.roster else { return };
+        let layout = layout.clone();
+        for cell in roster.poll_starts(around.now().time) {
+            self.start_replica(around, cell, layout.clone());
         }
     }
 
     fn start_replica(&mut self, around: &mut Around<'_>, cell: CellId, layout: Arc<Layout>) {
         trace::enter_cell(cell);
         let volume = around.machine.disk.volumes.entry(cell).or_default();
+        volume.vacate();
         let disk = volume.recovered(around.machine.lineage);
         let warm = volume.renew_warm(around.setup.cell.cache_bytes);
         let (node, run) = (around.machine.id, around.env.dice.seed());
@@ -450,21 +438,20 @@ impl Process {
 
     fn start_afresh(&mut self, around: &mut Around<'_>, cell: CellId, damaged: Damaged) {
         assert!(around.machine.corrupted, "a sound disk was called damaged: {damaged}");
-        debug!("{damaged}");
         around.env.coverage.count("sim_damage_noticed");
-        self.erase(around, cell);
-        self.start_replicas(around);
+        self.end_replica(around, cell, Err(damaged));
     }
 
-    fn erase(&mut self, around: &mut Around<'_>, cell: CellId) {
-        self.stop_replica(around, cell);
-        around.machine.disk.volumes.remove(&cell);
-    }
-
-    fn stop_replica(&mut self, around: &mut Around<'_>, cell: CellId) {
+    fn end_replica(&mut self, around: &mut Around<'_>, cell: CellId, ending: Ending) {
         if let Some(hosted) = self.replicas.remove(&cell) {
             around.env.coverage.add(hosted.replica.counters().iter());
         }
+        let (roster, layout) = self.roster.as_mut().expect("it has started the replica");
+        match roster.fate(cell, layout, ending).expect("no fault damages a cell's only copy") {
+            Fate::Erase => _ = around.machine.disk.volumes.remove(&cell),
+            Fate::Keep => around.env.coverage.count("sim_replicas_kept_in_doubt"),
+        }
+        roster.handle_ended(around.now().time, cell);
     }
 
     fn poll_replica(&mut self, around: &mut Around<'_>, cell: CellId) {
@@ -474,7 +461,7 @@ impl Process {
         }
         trace::enter_cell(cell);
         let (node, mut output) = (around.machine.id, Output::default());
-        hosted.replica.set_etcd_contact(around.machine.etcd_contact);
+        around.surroundings(self.stopping).tell(&mut hosted.replica);
         hosted.replica.set_congested(around.machine.congested);
         for (from, message) in hosted.unheard.drain(..) {
             hosted.replica.handle_message(around.now(), from, message);
@@ -486,7 +473,6 @@ impl Process {
             assert!(around.machine.has_gone_back, "a true proof was refuted");
             around.machine.draw_lineage();
         }
-        hosted.replica.set_lineage(around.machine.lineage);
         let next = hosted.replica.poll(around.now(), &mut output);
         if handovers(hosted) > before && around.env.dice.chance(around.setup.strains.fumbles) {
             hosted.fumbles_until = around.env.now + 400 * MS;

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::ensure;
-use tracing::{error, info, warn};
+use parking_lot::Mutex;
+use tracing::{info, warn};
 use unzoned_cell::disk::{Damaged, DiskReply};
 use unzoned_cell::{CellId, Layout, Output, Replica, Role, Status, Time};
+use unzoned_host::{Fate, Roster, Surroundings};
 use unzoned_store::{Disk, Progress};
 
 use super::Shared;
@@ -44,7 +45,7 @@ pub struct Driver {
 
 impl Driver {
     /// Returns once the replica is no longer needed, or with an error that must stop the node.
-    pub fn run(mut self) -> anyhow::Result<()> {
+    pub fn run(mut self, roster: &Mutex<Roster>) -> anyhow::Result<()> {
         let Driver { cell, probe, .. } = self;
         let shared = self.shared.clone();
         let (id, inbox) = (shared.router.id, self.inbox.clone());
@@ -66,36 +67,14 @@ impl Driver {
             self.drive(replica, &disk, label)
         });
         self.progress.rest();
-        let (is_gone, births) = (self.layout.is_gone(cell), &shared.router.links.births);
-        match ending {
-            // Unless the map is an old one, that is only a few entries.
-            Ok(_) if is_gone && births.was_abandoned(cell) => {
-                info!("the map has given the cell up before it opened, and its data here is kept");
-                return Ok(());
-            }
-            Ok(last) if is_gone && last.has_data && births.has_parted_from(cell, last.term) => {
-                warn!("`recover` went on without this replica, and the cell is gone: its data here is kept");
-                return Ok(());
-            }
-            Ok(last) if !last.may_be_erased => {
-                warn!(
-                    "the cell has moved on without this node, and nothing shows that it had all of this replica's \
-                     commits: its data here is kept. See \"Data that is kept in doubt\" in docs/operations.md"
-                );
-                shared.router.board.dormant.lock().insert(cell);
-                return Ok(());
-            }
-            Ok(_) => info!("the cell has moved on without this node, so its data here is erased"),
-            Err(damaged) => {
-                // A cell that is growing has seats whose nodes have nothing yet.
-                let is_alone = self.layout.cells.get(&cell).is_some_and(|it| it.holders.iter().eq([&id]));
-                let copied = !is_alone && self.layout.replicas(cell).iter().any(|&node| node != id);
-                ensure!(copied, "cell {cell} has no other replica, and {damaged}. Restore the data folder");
-                error!("{damaged}. Erasing it, to catch up from the other replicas. Check this node's disk");
-                shared.router.board.count("replicas_damaged");
-            }
+        if ending.is_err() {
+            shared.router.board.count("replicas_damaged");
         }
-        Ok(shared.store.erase(cell)?)
+        let fate = roster.lock().fate(cell, &self.layout, ending)?;
+        if fate == Fate::Erase {
+            shared.store.erase(cell)?;
+        }
+        Ok(())
     }
 
     /// Returns when the replica is dismissed.
@@ -121,9 +100,7 @@ impl Driver {
 
             let oldest = self.inbox.take(&mut batch).unwrap_or(now.time);
             replica.set_congested(congestion.observe(now.time, now.time - oldest));
-            replica.set_lineage(self.shared.store.lineage());
-            // In this order, so that no lineage is taken up without the loss that ended the last.
-            replica.set_lost_writes(self.shared.store.has_lost_writes(self.cell));
+            self.surroundings().tell(&mut replica);
             let has_turn = batch.iter().any(|input| matches!(input, Input::Disk(DiskReply::Appended)));
             for input in batch.drain(..) {
                 match input {
@@ -134,8 +111,6 @@ impl Driver {
                     Input::Inspect(key, asker) => questions.ask(&mut replica, key, asker),
                     Input::Query(asked) => askers.ask(now, &mut replica, asked),
                     Input::Layout(layout) => {
-                        // So that a grant is never taken to have come through an earlier contact.
-                        replica.set_etcd_contact(self.shared.control.contact());
                         self.layout = layout.clone();
                         replica.handle_layout(layout);
                     }
@@ -171,15 +146,10 @@ impl Driver {
                 tally.post(&self.shared.router.board, replica.counters().iter());
                 tally.post_latencies(&self.shared.router.board.commit_latencies, replica.commit_latencies());
                 self.progress.advance();
-                replica.set_stalled(self.shared.router.board.stalls.any());
                 let (leaders, share) = self.leaders_here();
                 replica.set_cache_bytes(self.shared.config.cell_cache_bytes(share));
                 replica.set_leaders_here(leaders);
                 self.shared.router.board.leaders.store(leaders, Relaxed);
-                replica.set_etcd_contact(self.shared.control.contact());
-                if self.shared.router.board.stopping.load(Relaxed) {
-                    replica.set_stopping();
-                }
                 let status = replica.status();
                 if status.role == Role::Dismissed {
                     return Ok(status);
@@ -189,6 +159,17 @@ impl Driver {
             }
             replica.note_awake(clock::time() - now.time);
             (wake_at, listens_from) = (poll_at.min(post_at), replica.listens_from(now));
+        }
+    }
+
+    fn surroundings(&self) -> Surroundings {
+        let Shared { store, control, router, .. } = &*self.shared;
+        Surroundings {
+            lineage: store.lineage(),
+            has_lost_writes: store.has_lost_writes(self.cell),
+            etcd_contact: control.contact(),
+            is_stopping: router.board.stopping.load(Relaxed),
+            is_stalled: router.board.stalls.any(),
         }
     }
 

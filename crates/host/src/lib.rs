@@ -1,0 +1,12 @@
+//! The rules by which a node hosts its replicas: which ones run, what they are told of their machine, and what
+//! becomes of their data when they end.
+//!
+//! There are no sockets, files, threads or clocks here, so the simulator runs the same rules as a real node.
+
+mod fate;
+mod roster;
+mod surroundings;
+
+pub use fate::{Ending, Fate, OnlyCopyDamaged};
+pub use roster::Roster;
+pub use surroundings::Surroundings;
