@@ -4,9 +4,11 @@
 //! There are no sockets, files, threads or clocks here, so the simulator runs the same rules as a real node.
 
 mod fate;
+mod hiccups;
 mod roster;
 mod surroundings;
 
 pub use fate::{Ending, Fate, OnlyCopyDamaged};
+pub use hiccups::Hiccups;
 pub use roster::Roster;
 pub use surroundings::Surroundings;

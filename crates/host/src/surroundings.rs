@@ -10,6 +10,7 @@ pub struct Surroundings {
     pub etcd_contact: Option<u64>,
     pub is_stopping: bool,
     pub is_stalled: bool,
+    pub hiccups: usize,
 }
 
 impl Surroundings {
@@ -20,6 +21,7 @@ impl Surroundings {
         replica.set_lost_writes(self.has_lost_writes);
         replica.set_etcd_contact(self.etcd_contact);
         replica.set_stalled(self.is_stalled);
+        replica.set_hiccups(self.hiccups);
         if self.is_stopping {
             replica.set_stopping();
         }

@@ -21,6 +21,8 @@ pub struct Board {
     /// The node has been told to stop, and is handing over first.
     pub stopping: AtomicBool,
     pub stalls: Stalls,
+    /// See [`unzoned_host::Hiccups`].
+    pub hiccups: AtomicUsize,
     /// How many cells the node leads.
     pub leaders: AtomicUsize,
     /// Totals since the process started.

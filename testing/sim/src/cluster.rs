@@ -309,7 +309,7 @@ impl Cluster {
             Fault::Stop(id) => self.deliver(id, Input::Stop),
             Fault::Resize(id, share) => self.resize(id, share),
             Fault::Drain(id, draining) => self.drain(id, draining),
-            Fault::Pause(id) => self.node_mut(id).vitals.pause(),
+            Fault::Pause(id) => self.on(id, Vitals::pause),
             Fault::Resume(id) => self.on(id, Vitals::resume),
             Fault::BackUp(id) => {
                 let node = &mut self.nodes[usize::from(id.0) - 1];

@@ -2,7 +2,7 @@
 
 use tracing::debug;
 use unzoned_cell::packet::{Body, Packet};
-use unzoned_cell::{CellId, NodeId, Role, Status};
+use unzoned_cell::{CellId, NodeId, Role, Status, Time};
 
 use crate::clock::Clock;
 use crate::disk::{Disk, Job, Latency};
@@ -38,6 +38,7 @@ pub struct Vitals {
     pub process: Option<Process>,
     /// While it is paused, what has come for it.
     backlog: Option<Vec<Input>>,
+    paused_at: Time,
 }
 
 impl Node {
@@ -145,9 +146,9 @@ impl Vitals {
         }
     }
 
-    pub fn pause(&mut self) {
-        if self.process.is_some() {
-            self.backlog.get_or_insert_default();
+    pub fn pause(&mut self, around: &mut Around<'_>) {
+        if self.is_running() {
+            (self.backlog, self.paused_at) = (Some(Vec::new()), around.now().time);
         }
     }
 
@@ -160,6 +161,7 @@ impl Vitals {
     pub fn resume(&mut self, around: &mut Around<'_>) {
         let Some(mut backlog) = self.backlog.take() else { return };
         debug!("{} inputs came during the pause", backlog.len());
+        self.process.iter_mut().for_each(|it| it.hiccups.note_wake(around.now().time, self.paused_at));
         // Threads wake in any order. At worst the replicas hear from players before they hear of an election.
         if around.env.dice.chance(0.5) {
             let (sooner, later): (Vec<_>, Vec<_>) =

@@ -12,7 +12,7 @@ use unzoned_cell::query::{Query, Reply};
 use unzoned_cell::{CellId, Event, GatewayId, Layout, NodeId, Now, Output, Replica, Role, Status};
 use unzoned_control::ClusterMap;
 use unzoned_gateway::{ConnectionId, DevTokens, Gateway, ToClient};
-use unzoned_host::{Ending, Fate, Roster, Surroundings};
+use unzoned_host::{Ending, Fate, Hiccups, Roster, Surroundings};
 use unzoned_recording::Spool;
 
 use crate::clock::Clock;
@@ -101,6 +101,7 @@ pub struct Around<'a> {
 pub struct Process {
     pub map_version: u64,
     pub stopping: bool,
+    pub hiccups: Hiccups,
     replicas: BTreeMap<CellId, Hosted>,
     /// `None` until the node has a map, as is the gateway.
     roster: Option<(Roster, Arc<Layout>)>,
@@ -160,13 +161,20 @@ impl Due {
 }
 
 impl Around<'_> {
-    fn now(&self) -> Now {
+    pub fn now(&self) -> Now {
         coarsen(self.machine.clock.read(self.env.now), self.setup.strains.cell_grain)
     }
 
-    fn surroundings(&self, is_stopping: bool) -> Surroundings {
+    fn surroundings(&self, is_stopping: bool, hiccups: usize) -> Surroundings {
         let Machine { lineage, etcd_contact, .. } = *self.machine;
-        Surroundings { lineage, has_lost_writes: false, etcd_contact, is_stopping, is_stalled: false }
+        Surroundings {
+            lineage,
+            has_lost_writes: false,
+            etcd_contact,
+            is_stopping,
+            is_stalled: false,
+            hiccups,
+        }
     }
 
     fn gateway_now(&self) -> Now {
@@ -309,6 +317,7 @@ impl Process {
 
     /// Stops the replicas that their cells have dismissed, starts those that are wanted, and shares out memory.
     pub fn tidy(&mut self, around: &mut Around<'_>) {
+        self.hiccups.note_wake(around.now().time, around.now().time);
         let dismissed: Vec<_> = self.statuses().filter(|status| status.role == Role::Dismissed).collect();
         for status in dismissed {
             debug!("the replica of cell {} is dismissed", status.cell);
@@ -461,7 +470,7 @@ impl Process {
         }
         trace::enter_cell(cell);
         let (node, mut output) = (around.machine.id, Output::default());
-        around.surroundings(self.stopping).tell(&mut hosted.replica);
+        around.surroundings(self.stopping, self.hiccups.count()).tell(&mut hosted.replica);
         hosted.replica.set_congested(around.machine.congested);
         for (from, message) in hosted.unheard.drain(..) {
             hosted.replica.handle_message(around.now(), from, message);

@@ -107,6 +107,8 @@ pub(crate) struct Condition {
     pub is_settled: bool,
     /// It has the objects that are in use in memory, as far as there is room.
     pub is_warm: bool,
+    /// See [`Replica::set_hiccups`](crate::Replica::set_hiccups).
+    pub hiccups: usize,
 }
 
 impl Message {

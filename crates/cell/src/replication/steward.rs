@@ -19,10 +19,15 @@ const ABSENT_AFTER: u32 = 10;
 pub(super) const GONE_AFTER: u32 = 30;
 /// In election timeouts: how long a replica must have been caught up before it is handed the lead.
 const STEADY_FOR: u32 = 5;
-/// In election timeouts. A new leader's cache is cold, so a node that returns takes its cells back one at a time.
+/// In election timeouts. A new leader is slow at first, so a node that returns takes its cells back one at a time.
 const TURN_LASTS: u32 = 4;
 /// A node with more cells than this moves several at a time.
 const TURNS: u32 = 8;
+/// A leader goes if it has had this many hiccups more than twice a follower's. So if the load itself causes them, each
+/// round of the replicas takes twice as long as the last.
+const HICCUPS_TO_GO: usize = 6;
+/// Likewise, a follower is not handed the lead.
+const HICCUPS_TO_BAR: usize = 3;
 
 /// Made afresh for each term of office.
 #[derive(Debug, Default)]
@@ -128,41 +133,44 @@ impl Steward {
         self.successor.is_some()
     }
 
-    /// The replica that the layout would rather see leading, once it has been fit for a while. If our own node
-    /// is `stopping`, any that is fit will do. Otherwise it must be warm. If ours is only `lagging`, any that is not.
+    /// The replica that the layout would rather see leading, once it has been fit for a while. If our own node is
+    /// `stopping`, any that is fit will do. Otherwise it must be warm, and not much less steady than ours. If ours is
+    /// `lagging`, or much less steady than another, it need not be the layout's first choice.
     ///
     /// A new leader would begin a snapshot again. So one that `is_uploading` goes only if it must.
     pub fn successor(&mut self, survey: &Survey, setting: &Setting, is_uploading: bool) -> Option<ReplicaId> {
-        let (Setting { turn, stopping, .. }, is_leaving) = (*setting, setting.stopping || setting.lagging);
+        let Setting { turn, stopping, lagging, hiccups, .. } = *setting;
         let Survey { now, group, wish: Wish { seats: wished, .. }, election_timeout } = *survey;
         self.stopping.retain(|_, at| now - *at < STEADY_FOR * election_timeout);
         // A leader that must go cannot wait for a better disk.
         let may_stay = !stopping && wished.contains(&group.id.node());
         self.lagging.retain(|_, at| may_stay && now - *at < STEADY_FOR * election_timeout);
-        let fit_on = |node: NodeId| {
+        let fit_on = |&node: &NodeId| {
             let voter = group.membership().voters.iter().rfind(|id| id.node() == node).copied();
             let is_staying = |&id: &ReplicaId| {
                 id != group.id && !self.stopping.contains_key(&node) && !self.lagging.contains_key(&node)
             };
-            let is_ready = |id: &ReplicaId| self.conditions.get(id).is_some_and(|it| it.is_warm);
-            voter.filter(is_staying).filter(|id| stopping || is_ready(id)).filter(|&id| {
-                match self.health(survey, id) {
-                    // Each lost packet stops the stream for a moment, and on a busy cell the wait would never end.
-                    Health::Behind if self.successor.is_some_and(|(chosen, _)| chosen == id) => {
-                        group.progress(id).is_some_and(|it| it.matched + NEARLY >= group.committed())
-                    }
-                    health => health == Health::CaughtUp,
+            voter.filter(is_staying).filter(|&id| match self.health(survey, id) {
+                // Each lost packet stops the stream for a moment, and on a busy cell the wait would never end.
+                Health::Behind if self.successor.is_some_and(|(chosen, _)| chosen == id) => {
+                    group.progress(id).is_some_and(|it| it.matched + NEARLY >= group.committed())
                 }
+                health => health == Health::CaughtUp,
             })
         };
-        let rivals = match may_stay && !is_leaving {
-            true if is_uploading => &[],
-            true => &wished[..1],
-            false => &wished[..],
+        let condition = |id| self.conditions.get(&id).copied().unwrap_or_default();
+        let exceeds =
+            |more: usize, fewer: usize, margin| more >= fewer.saturating_mul(2).saturating_add(margin);
+        let is_urgent = |id| stopping || lagging || exceeds(hiccups, condition(id).hiccups, HICCUPS_TO_GO);
+        let is_better = |&id: &ReplicaId| {
+            let is_first_choice = wished[0] == id.node() && !is_uploading;
+            let is_barred = exceeds(condition(id).hiccups, hiccups, HICCUPS_TO_BAR);
+            (stopping || condition(id).is_warm)
+                && (!may_stay || is_urgent(id) || is_first_choice && !is_barred)
         };
-        let best = rivals.iter().find_map(|&node| fit_on(node));
+        let best = wished.iter().filter_map(fit_on).find(is_better);
+        let wait = if best.is_some_and(is_urgent) { 1 } else { STEADY_FOR + TURN_LASTS * (turn % TURNS) };
         self.successor = best.map(|best| self.successor.filter(|(id, _)| *id == best).unwrap_or((best, now)));
-        let wait = if is_leaving { 1 } else { STEADY_FOR } + TURN_LASTS * (turn % TURNS);
         self.successor.take_if(|(_, since)| now - *since >= wait * election_timeout).map(|(id, _)| id)
     }
 

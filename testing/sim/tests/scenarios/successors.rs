@@ -1,9 +1,9 @@
 //! Who takes over a cell, and what it has in memory when it does.
 
-use unzoned_cell::{Config, NodeId};
-use unzoned_sim::{Fault, Hang, SECOND, World};
+use unzoned_cell::{Config, NodeId, Role};
+use unzoned_sim::{Fault, Hang, MS, SECOND, Setup, World};
 
-use crate::stage::{A, Stage, play_with};
+use crate::stage::{A, Stage, play_on, play_with};
 
 /// Checkpoints come often, so the objects are in the store and not in the overlay.
 fn play(scenario: impl Fn(&mut Stage, usize, &[String])) {
@@ -55,5 +55,50 @@ fn a_node_that_returns_gets_no_lead_until_it_has_read_what_is_in_use() {
         stage.run_for(20 * SECOND);
         assert_ne!(stage.leader(A), first);
         stage.until("the lead to go back", |world| leads(world, |node| node == first));
+    });
+}
+
+/// For 20 to 80 ms, three times a second.
+fn stall(stage: &mut Stage, nodes: &[NodeId], seconds: u64) {
+    for lasts in (0..3 * seconds).map(|n| (20 + n % 3 * 30) * MS) {
+        nodes.iter().for_each(|&node| stage.apply(Fault::Pause(node)));
+        stage.run_for(lasts);
+        nodes.iter().for_each(|&node| stage.apply(Fault::Resume(node)));
+        stage.run_for(SECOND / 3 - lasts);
+    }
+}
+
+fn leads_by_node(world: &World) -> Vec<usize> {
+    let led_by =
+        |node| world.cluster.statuses().filter(|(at, it)| *at == node && it.role == Role::Leader).count();
+    world.cluster.node_ids().into_iter().map(led_by).collect()
+}
+
+fn with_four_cells_each(scenario: impl Fn(&mut Stage)) {
+    let setup = |seed| Setup { shares: vec![4; 3], ..Setup::quiet(seed, 3, 3) };
+    play_on(setup, |stage| {
+        stage.until("the leads to be in place", |world| leads_by_node(world) == [4, 4, 4]);
+        scenario(stage)
+    });
+}
+
+#[test]
+fn a_machine_that_keeps_stalling_shares_out_its_leads_within_five_seconds_and_gets_them_back_once_it_is_steady()
+ {
+    with_four_cells_each(|stage| {
+        for _ in 0..12 {
+            stall(stage, &[NodeId(1)], 5);
+            assert_eq!(leads_by_node(stage), [0, 6, 6]);
+        }
+        stage.until("the leads to go back", |world| leads_by_node(world) == [4, 4, 4]);
+    });
+}
+
+#[test]
+fn no_lead_moves_while_all_machines_stall_alike() {
+    with_four_cells_each(|stage| {
+        let (nodes, leaders) = (stage.cluster.node_ids(), stage.coverage().times("leaders_started"));
+        stall(stage, &nodes, 20);
+        assert_eq!(stage.coverage().times("leaders_started"), leaders);
     });
 }
