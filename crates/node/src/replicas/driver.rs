@@ -158,7 +158,8 @@ impl Driver {
                 self.post(status);
             }
             replica.note_awake(clock::time() - now.time);
-            (wake_at, listens_from) = (poll_at.min(post_at), replica.listens_from(now));
+            // A post goes with the next wake-up, and seldom needs one of its own.
+            (wake_at, listens_from) = (poll_at.min(post_at + POST_INTERVAL), replica.listens_from(now));
         }
     }
 
