@@ -183,7 +183,10 @@ impl Write for Cursor {
         if *sync_each_write {
             self.file.sync()?;
         }
-        self.write_ahead()?;
+        // After a large write the zeros would serve too few others to pay.
+        if bytes.len() < ZEROS.len() / 2 {
+            self.write_ahead()?;
+        }
         Ok(bytes.len())
     }
 
