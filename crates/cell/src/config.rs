@@ -23,6 +23,9 @@ pub struct Config {
     pub snapshot_chunk_bytes: usize,
     /// The fastest that a replica pulls a snapshot.
     pub snapshot_bytes_per_s: u64,
+    /// That limit is lifted while the cell's log grows nearly as fast. Without this, a replica of a cell that logs faster never
+    /// catches up. A node turns it on, unless its operator has set the limit. See journal/188-limits-for-a-packed-cell.md.
+    pub snapshots_keep_pace: bool,
     /// The fastest that a leader sends objects after their slots, or out of a cell that is retiring.
     pub move_bytes_per_s: u64,
     /// Slots are handed over with about this many objects at a time, or more by a leader that has many in memory.
@@ -77,6 +80,7 @@ impl Default for Config {
             catch_up_bytes: 256 << 10,
             snapshot_chunk_bytes: 1 << 20,
             snapshot_bytes_per_s: 64 << 20,
+            snapshots_keep_pace: false,
             move_bytes_per_s: 4 << 20,
             handover_keys: 2048,
             entry_keys: 4096,

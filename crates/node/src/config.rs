@@ -473,6 +473,7 @@ impl NodeConfig {
             retained_log_bytes: size(self.retained_log, retained_bytes as usize),
             keeps_diary: !self.no_diary,
             snapshot_bytes_per_s: self.snapshot_rate.map_or(default.snapshot_bytes_per_s, |rate| rate.0),
+            snapshots_keep_pace: self.snapshot_rate.is_none(),
             move_bytes_per_s: self.move_rate.map_or(default.move_bytes_per_s, |rate| rate.0),
             ..default
         }

@@ -64,6 +64,8 @@ pub(crate) enum Message {
     Chunk {
         ticket: u64,
         objects: Vec<(Key, Stored)>,
+        /// The log is gaining on the snapshot, so the next chunk is to be pulled at once.
+        is_urgent: bool,
     },
     /// The last chunk is still on its way to the disk, or the rate limit holds the next one back.
     Staging,

@@ -49,6 +49,21 @@ fn a_snapshot_that_a_burst_has_made_useless_is_not_pulled_to_its_end() {
     });
 }
 
+#[test]
+fn a_snapshot_keeps_pace_with_a_log_that_grows_faster_than_the_usual_rate_of_snapshots() {
+    play_with(Config { snapshots_keep_pace: true, ..cramped() }, 3, 3, |stage| {
+        let (player, list, node) = fill(stage);
+        stage.apply(Fault::Damage(node, Damage::Empty));
+        stage.apply(Fault::Start(node));
+        for _ in 0..1000 {
+            stage.commit(player, &[&list], &[]);
+            stage.run_for(10 * MS);
+        }
+        assert!(is_counted(stage, node), "it has not caught up");
+        assert_eq!(stage.cluster.count(node, A, Event::SnapshotsStarted), 1);
+    });
+}
+
 /// It can take no snapshot while its checkpoint hangs, so the leader offers one again and again.
 #[test]
 fn a_replica_that_is_slower_than_the_log_is_not_counted_and_catches_up_once_it_is_not() {
