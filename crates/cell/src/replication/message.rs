@@ -6,15 +6,15 @@ use raft::eraftpb;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 
-use super::forks::Sample;
-use super::founding::Founding;
-use super::listing::Listing;
+use super::evidence::founding::Founding;
+use super::evidence::listing::Listing;
+use super::evidence::marks::Mark;
+use super::evidence::report::{Likeness, Report};
+use super::evidence::standing::Counted;
+use super::evidence::witness::Testimony;
 use super::log::Position;
-use super::marks::Mark;
 use super::membership::ReplicaId;
-use super::report::{Likeness, Report};
-use super::standing::Counted;
-use super::witness::Testimony;
+use super::restart::forks::Sample;
 use crate::disk::Stored;
 use crate::{Era, NodeId, Uptime};
 

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Setting;
+use super::evidence::listing::Listing;
+use super::evidence::standing::Counted;
 use super::group::{Group, Progress};
-use super::listing::Listing;
 use super::membership::{Health, Membership, ReplicaId};
 use super::message::Condition;
-use super::standing::Counted;
 use crate::{NodeId, Time, Wish};
 
 /// A replica this many entries behind the commit counts as caught up.

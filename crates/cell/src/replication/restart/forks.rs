@@ -1,4 +1,4 @@
-//! What a replica does when its [marks](super::marks) show that another's log has forked from its own.
+//! What a replica does when its [marks](crate::replication::evidence::marks) show that another's log has forked from its own.
 //!
 //! Only a term's leader can fork it, and what that leader has now is what it wrote after it had forgotten. So it gives way:
 //! it drops those entries, and its identity. If they have committed, another replica has them too. That is not so if a voter
@@ -19,21 +19,21 @@
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use super::group::Group;
-use super::marks::{Mark, Marks};
-use super::message::Annex;
 use super::muster::Caller;
 use super::recovery::is_leaderless;
-use super::report::Report;
-use super::{Message, Position, ReplicaId, Replication, Setting};
 use crate::query::Decree;
+use crate::replication::evidence::marks::{Mark, Marks};
+use crate::replication::evidence::report::Report;
+use crate::replication::group::Group;
+use crate::replication::message::Annex;
+use crate::replication::{Message, Position, ReplicaId, Replication, Setting};
 use crate::{Era, NodeId, Time};
 
 /// In election timeouts: how long a fork counts after it was last seen. Hellos and heartbeats show it several times in each.
 const LASTS: u32 = 2;
 
 #[derive(Debug)]
-pub(super) struct Fork {
+pub(crate) struct Fork {
     with: NodeId,
     index: u64,
     until: Time,
@@ -91,7 +91,7 @@ pub(crate) struct Sample {
 
 /// What becomes of the data of a replica that the cell has no more use for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Dismissal {
+pub(crate) enum Dismissal {
     Erase,
     Keep,
 }
@@ -110,12 +110,12 @@ impl Sample {
 
 impl Group {
     /// The commit of another branch that keeps this replica from taking a snapshot, if there is one.
-    pub(super) fn stranded_by(&self) -> Option<Mark> {
+    pub(crate) fn stranded_by(&self) -> Option<Mark> {
         self.log().state.stranded.filter(|it| it.last == self.marks.last()).map(|it| it.theirs)
     }
 
     /// Preserves the old data first, unless the snapshot has all that this replica knows to have committed, in whatever era.
-    pub(super) fn take_snapshot(&mut self, now: Time, offer: eraftpb::Message) {
+    pub(crate) fn take_snapshot(&mut self, now: Time, offer: eraftpb::Message) {
         let known = self.commit_in_log();
         let has_all = |mark: Mark| mark.at.index >= known && self.marks.at(mark.at.index) == Some(mark);
         let is_harmless = known == 0 || Marks::in_snapshot(offer.get_snapshot()).any(has_all);
@@ -127,7 +127,7 @@ impl Group {
     }
 
     /// The copy is named after the log's `last` mark, so a crash does not lead to a second one.
-    pub(super) fn preserve(&mut self, last: Mark) {
+    pub(crate) fn preserve(&mut self, last: Mark) {
         // A truncation has no answer. It is done when the write that follows it is.
         self.save_state();
         self.writer.preserve(format!("term-{}-entry-{}-{:016x}", last.at.term, last.at.index, last.digest));
@@ -141,7 +141,7 @@ impl Replication {
     }
 
     /// The leader sends a sample just before it dismisses a replica. If that is lost, the data stays.
-    pub(super) fn dismissal_by(&self, leader: NodeId) -> Dismissal {
+    pub(crate) fn dismissal_by(&self, leader: NodeId) -> Dismissal {
         match self.outgrown_by == Some((leader, self.group.marks.last())) {
             true => Dismissal::Erase,
             false => Dismissal::Keep,
@@ -158,19 +158,19 @@ impl Replication {
     }
 
     /// That node would have this replica's data replaced or erased.
-    pub(super) fn keeps_its_branch(&mut self, setting: &Setting, from: NodeId) -> bool {
+    pub(crate) fn keeps_its_branch(&mut self, setting: &Setting, from: NodeId) -> bool {
         self.group.stranded_by().inspect(|&theirs| self.handle_fork(setting, from, theirs)).is_some()
     }
 
     /// Any of the others may be the only one that still has the mark.
-    pub(super) fn show_log_before_it_is_replaced(&mut self, setting: &Setting) {
+    pub(crate) fn show_log_before_it_is_replaced(&mut self, setting: &Setting) {
         let (last, here) = (self.group.marks.last().at.index, self.group.id.node());
         for &node in setting.wish.roll.nodes.iter().filter(|&&node| node != here && last > 0) {
             self.send_sample(node, last, false);
         }
     }
 
-    pub(super) fn handle_forked_raft(&mut self, setting: &Setting, message: &eraftpb::Message, theirs: Mark) {
+    pub(crate) fn handle_forked_raft(&mut self, setting: &Setting, message: &eraftpb::Message, theirs: Mark) {
         self.handle_fork(setting, ReplicaId(message.from).node(), theirs);
         let has_committed = match message.get_msg_type() {
             MessageType::MsgHeartbeat | MessageType::MsgSnapshot => true,
@@ -183,7 +183,7 @@ impl Replication {
     }
 
     /// Its sender may have that mark nowhere else, and then answers no sample.
-    pub(super) fn handle_forked_snapshot(
+    pub(crate) fn handle_forked_snapshot(
         &mut self,
         setting: &Setting,
         offer: &eraftpb::Message,
@@ -197,7 +197,7 @@ impl Replication {
     }
 
     /// Says whether its sender is on another branch.
-    pub(super) fn compare_hello(&mut self, setting: &Setting, report: &Report) -> bool {
+    pub(crate) fn compare_hello(&mut self, setting: &Setting, report: &Report) -> bool {
         let from = report.id.node();
         self.fork.take_if(|fork| fork.with == from && report.is_blank());
         if self.group.marks.contradicts(report.mark) {
@@ -219,7 +219,7 @@ impl Replication {
         }
     }
 
-    pub(super) fn handle_sample(&mut self, setting: &Setting, from: NodeId, sample: Sample) {
+    pub(crate) fn handle_sample(&mut self, setting: &Setting, from: NodeId, sample: Sample) {
         let Sample { mark, leader, committed, commit, is_answer } = sample;
         if sample.outgrows(self.group.marks.last()).is_some() {
             self.outgrown_by = Some((from, self.group.marks.last()));
@@ -242,7 +242,7 @@ impl Replication {
         }
     }
 
-    pub(super) fn handle_fork(&mut self, setting: &Setting, from: NodeId, theirs: Mark) {
+    pub(crate) fn handle_fork(&mut self, setting: &Setting, from: NodeId, theirs: Mark) {
         if self.group.drop_own_branch(theirs.at, false) {
             return self.refute();
         }
@@ -268,7 +268,7 @@ impl Replication {
         }
     }
 
-    pub(super) fn send_sample(&mut self, to: NodeId, index: u64, is_answer: bool) {
+    pub(crate) fn send_sample(&mut self, to: NodeId, index: u64, is_answer: bool) {
         let Some(mark) = self.group.marks.recall_up_to(index) else { return };
         let (Position { term, index }, committed) = (mark.at, self.group.committed());
         let leader = self.group.log().leader_in(term).or(self.group.marks.leader_in(term));

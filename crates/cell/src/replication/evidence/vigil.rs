@@ -11,7 +11,7 @@ use crate::Time;
 const LONGEST_BLINK: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
-pub(super) struct Vigil {
+pub(crate) struct Vigil {
     /// Names the node's present spell of contact with etcd.
     contact: Option<u64>,
     /// The first tick of that spell.

@@ -4,12 +4,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Setting;
-use super::log::Position;
-use super::membership::{Membership, ReplicaId};
 use super::report::{Report, Reports, of_newest_era};
 use crate::planted::{self, Bug};
 use crate::query::Decree;
+use crate::replication::Setting;
+use crate::replication::log::Position;
+use crate::replication::membership::{Membership, ReplicaId};
 use crate::{Era, NodeId, Objection, Origin, Roll, Wish};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,7 +21,7 @@ pub(crate) struct Founding {
 
 impl Founding {
     /// Fails, with words for an operator, if these reports show that commits may have been lost.
-    pub(super) fn new(
+    pub(crate) fn new(
         &Setting { wish, world_opened, .. }: &Setting,
         reports: &Reports,
     ) -> Result<Founding, String> {
@@ -45,7 +45,7 @@ impl Founding {
     }
 
     /// On an operator's word that there are no other reports to be had.
-    pub(super) fn by_decree(
+    pub(crate) fn by_decree(
         wish: &Wish,
         reports: &Reports,
         Decree { survivors, origin }: &Decree,
@@ -142,7 +142,7 @@ fn choose_anchor(heard: &Reports, seats: usize) -> Option<ReplicaId> {
 /// While it is doubted, seats may have moved since it was written. A newcomer votes only once a majority has an entry
 /// that names it, so the best log leads to it. Until all have been heard, the best may be an old one, and name nodes
 /// that are long gone.
-pub(super) fn objection(wish: &Wish, reports: &Reports) -> Option<Objection> {
+pub(crate) fn objection(wish: &Wish, reports: &Reports) -> Option<Objection> {
     let is_doubted = wish.doubted && check_all_heard(&wish.roll, reports).is_ok();
     let reports = &of_newest_era(reports);
     let edition = reports.values().map(|report| report.newest.roll.edition).max()?;
@@ -152,7 +152,7 @@ pub(super) fn objection(wish: &Wish, reports: &Reports) -> Option<Objection> {
     (is_old && !is_trusted).then_some(Objection { against: wish.roll.edition, logged })
 }
 
-pub(super) fn check_all_heard(roll: &Roll, reports: &Reports) -> Result<(), String> {
+pub(crate) fn check_all_heard(roll: &Roll, reports: &Reports) -> Result<(), String> {
     let missing = Vec::from_iter(roll.nodes.iter().filter(|it| !reports.contains_key(it)).map(|it| it.0));
     let excused = if planted::is(Bug::VoteFromOldDisk) { roll.nodes.len().saturating_sub(1) / 2 } else { 0 };
     if missing.len() > excused {
@@ -168,7 +168,7 @@ pub(super) fn check_all_heard(roll: &Roll, reports: &Reports) -> Result<(), Stri
 ///
 /// The last commit was acknowledged by a majority of the seats, all of them on the roll. So one of the
 /// [trusted](Wish::trusted) has it, if the rest of the roll are a minority. Nor can those go on by themselves.
-pub(super) fn can_do_without_the_rest(wish: &Wish, reports: &Reports) -> bool {
+pub(crate) fn can_do_without_the_rest(wish: &Wish, reports: &Reports) -> bool {
     let (heard, seats) = (&of_newest_era(reports), wish.seats.len());
     let Some(best) = heard.values().max_by_key(|it| (it.last, it.membership.version)) else { return false };
     let is_sound = |node: &&NodeId| {
@@ -238,7 +238,7 @@ fn check_not_emptied(wish: &Wish, heard: &Reports, mustered: u64) -> Result<(), 
 }
 
 /// A commit may have been on only the disks that are known to have lost writes, or have been emptied.
-pub(super) fn check_losses_can_be_made_good(wish: &Wish, hellos: &Reports) -> Result<(), String> {
+pub(crate) fn check_losses_can_be_made_good(wish: &Wish, hellos: &Reports) -> Result<(), String> {
     let heard = &of_newest_era(hellos);
     let is_short = |node: NodeId| heard.get(&node).is_some_and(|it| it.has_lost_writes || it.is_blank());
     let is_short_voter = |id: ReplicaId| id != ReplicaId::absent(id.node()) && is_short(id.node());
@@ -259,7 +259,7 @@ pub(super) fn check_losses_can_be_made_good(wish: &Wish, hellos: &Reports) -> Re
 
 /// An earlier muster may have let a recovered cell grow, though its voters missed the outcome. This goes by the hellos,
 /// since the grant of the present muster would look like one.
-pub(super) fn check_no_growth_is_unseen(wish: &Wish, hellos: &Reports) -> Result<(), String> {
+pub(crate) fn check_no_growth_is_unseen(wish: &Wish, hellos: &Reports) -> Result<(), String> {
     check_not_emptied(wish, &of_newest_era(hellos), wish.mustered)
 }
 
@@ -281,7 +281,7 @@ fn check_roll_is_of_their_era(wish: &Wish, heard: &Reports) -> Result<(), String
 /// blank may have been erased for that very move, which is no fault. So a minority of old disks must be allowed for too.
 ///
 /// This goes by the hellos, since the muster itself ends the identities that are the proof.
-pub(super) fn check_no_move_is_forgotten(wish: &Wish, hellos: &Reports) -> Result<(), String> {
+pub(crate) fn check_no_move_is_forgotten(wish: &Wish, hellos: &Reports) -> Result<(), String> {
     let (heard, seats) = (&of_newest_era(hellos), wish.seats.len());
     let is_blank = |id: &ReplicaId| heard.get(&id.node()).is_some_and(Report::is_blank);
     let suspect = |it: &Membership| {

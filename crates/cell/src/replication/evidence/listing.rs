@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::membership::Membership;
+use crate::replication::membership::Membership;
 use crate::{Era, NodeId, Wish};
 
 /// That a map of at least this edition and era, which is not doubted, names the holder.
@@ -36,7 +36,7 @@ impl Listing {
 
 /// What other replicas' maps have shown. A restart forgets it.
 #[derive(Debug, Default)]
-pub(super) struct Listings(BTreeMap<NodeId, Listing>);
+pub(crate) struct Listings(BTreeMap<NodeId, Listing>);
 
 impl Listings {
     pub fn note(&mut self, listing: Listing, wanted: Listing) {

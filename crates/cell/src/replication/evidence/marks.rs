@@ -18,9 +18,9 @@ use raft::eraftpb::{Entry, Message, MessageType, Snapshot};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::log::{Log, Position, decode_snapshot, proposer};
 use crate::disk::Checkpoint;
 use crate::planted::{self, Bug};
+use crate::replication::log::{Log, Position, decode_snapshot, proposer};
 use crate::{Era, NodeId};
 
 /// So many marks are kept, of the entries that follow the last that an absent voter has acknowledged.
@@ -54,7 +54,7 @@ impl Mark {
         Mark { at: Position::of(entry), digest: self.digest.wrapping_add(hash) }
     }
 
-    pub(super) fn followed_by<'a>(
+    pub(crate) fn followed_by<'a>(
         self,
         entries: impl Iterator<Item = &'a Entry>,
     ) -> impl Iterator<Item = Mark> {
@@ -67,7 +67,7 @@ impl Mark {
 
 /// What the marks of a message show.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Verdict {
+pub(crate) enum Verdict {
     Sound,
     /// Its sender's log had moved on before it left. It counts as lost.
     Unmarked,
@@ -77,7 +77,7 @@ pub(super) enum Verdict {
 
 /// The marks of one log, from its base to its end, with what Raft has not handed out yet.
 #[derive(Debug, Default)]
-pub(super) struct Marks {
+pub(crate) struct Marks {
     log: VecDeque<Mark>,
     /// Some from before the base, in order. The log of a replica that returns late may end at one of them.
     kept: VecDeque<Mark>,

@@ -17,12 +17,12 @@ use raft::eraftpb::{Message, MessageType};
 use raft::{Raft, RaftLog};
 use serde::{Deserialize, Serialize};
 
-use super::ReplicaId;
-use super::log::Log;
 use crate::NodeId;
+use crate::replication::ReplicaId;
+use crate::replication::log::Log;
 
 #[derive(Debug, Default)]
-pub(super) struct Witness {
+pub(crate) struct Witness {
     /// By the voters' ids, from the heartbeats that it has sent or been sent.
     acknowledged: BTreeMap<u64, u64>,
     /// The same for the nodes that have lost their votes. They may yet return with another branch.
@@ -100,7 +100,7 @@ impl Witness {
 
 impl Testimony {
     /// Whether it shows that its receiver, which has got as far as `reach`, has lost what it had acknowledged.
-    pub(super) fn shows_loss(&self, raft: &Raft<Log>, reach: u64, message: &Message) -> bool {
+    pub(crate) fn shows_loss(&self, raft: &Raft<Log>, reach: u64, message: &Message) -> bool {
         self.receiver_reached > reach || self.is_commit_lacking(&raft.raft_log, raft.term, message)
     }
 

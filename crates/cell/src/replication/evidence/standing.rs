@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::membership::ReplicaId;
 use crate::Time;
+use crate::replication::membership::ReplicaId;
 
 /// In election timeouts: how long a word lasts. That outlasts an election, and ends before a silent node leaves the roll.
 const LASTS: u32 = 5;
@@ -21,7 +21,7 @@ pub(crate) enum Counted {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Standing(Option<Streak>);
+pub(crate) struct Standing(Option<Streak>);
 
 /// Words about one identity, each of which came before the last had lapsed.
 #[derive(Debug)]

@@ -4,17 +4,17 @@ use std::collections::BTreeSet;
 
 use rand::Rng;
 
-use super::founding::Founding;
-use super::group::Group;
-use super::log::Position;
-use super::membership::{Membership, ReplicaId};
 use super::muster::{Caller, NEEDS_ETCD, PATIENCE, is_granted};
-use super::report::{Likeness, Report};
-use super::{Message, Setting};
+use crate::replication::evidence::founding::Founding;
+use crate::replication::evidence::report::{Likeness, Report};
+use crate::replication::group::Group;
+use crate::replication::log::Position;
+use crate::replication::membership::{Membership, ReplicaId};
+use crate::replication::{Message, Setting};
 use crate::{Counters, Event, NodeId, Petition, Time};
 
 #[derive(Debug, Default)]
-pub(super) struct Recovery {
+pub(crate) struct Recovery {
     pub caller: Caller,
     pledge: Option<Pledge>,
     /// The last pledge that ran out of patience, and the identity that was made in its place.
@@ -32,7 +32,7 @@ struct Pledge {
     report: Report,
 }
 
-pub(super) fn is_leaderless(setting: &Setting, group: &Group) -> bool {
+pub(crate) fn is_leaderless(setting: &Setting, group: &Group) -> bool {
     !group.is_leader()
         && group.leader_heard_at.is_none_or(|at| setting.now - at > setting.config.election_timeout)
 }

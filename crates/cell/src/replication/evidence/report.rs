@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::Setting;
-use super::group::Group;
-use super::log::Position;
 use super::marks::Mark;
-use super::membership::{Membership, ReplicaId};
+use crate::replication::Setting;
+use crate::replication::group::Group;
+use crate::replication::log::Position;
+use crate::replication::membership::{Membership, ReplicaId};
 use crate::{Era, NodeId, Wish};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,10 +42,10 @@ pub(crate) struct Likeness {
     last: Position,
 }
 
-pub(super) type Reports = BTreeMap<NodeId, Report>;
+pub(crate) type Reports = BTreeMap<NodeId, Report>;
 
 impl Report {
-    pub(super) fn new(setting: &Setting, group: &Group) -> Report {
+    pub(crate) fn new(setting: &Setting, group: &Group) -> Report {
         let (log, membership) = (group.log(), group.membership().clone());
         let counted = membership.electors().filter(|&id| setting.counts(group, id)).collect();
         Report {
@@ -91,7 +91,7 @@ impl Report {
 
     /// Whether these replicas would elect it, given time. A voter that it has stopped counting, but that is still on
     /// etcd's roll, is counted again as soon as etcd hears from it. But not if that roll is doubted.
-    pub(super) fn could_win(&self, others: &Reports, wish: &Wish) -> bool {
+    pub(crate) fn could_win(&self, others: &Reports, wish: &Wish) -> bool {
         let counts = |id: ReplicaId| {
             self.counted.contains(&id)
                 || self.newest.roll.heeds(wish)
@@ -108,7 +108,7 @@ impl Report {
 }
 
 /// The reports without those that `recover` has left behind.
-pub(super) fn of_newest_era(reports: &Reports) -> Reports {
+pub(crate) fn of_newest_era(reports: &Reports) -> Reports {
     let era = Era::of(reports.values().map(|report| report.term).max().unwrap_or(0));
     reports.iter().filter(|(_, it)| !it.is_before(era)).map(|(&node, it)| (node, it.clone())).collect()
 }

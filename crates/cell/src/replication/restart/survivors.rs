@@ -17,11 +17,11 @@
 use std::collections::BTreeSet;
 
 use super::forks::{Dismissal, Sample};
-use super::marks::Mark;
 use super::recovery::is_leaderless;
-use super::{Message, Position, Replication, Setting};
 use crate::planted::{self, Bug};
 use crate::query::{Decree, Looks};
+use crate::replication::evidence::marks::Mark;
+use crate::replication::{Message, Position, Replication, Setting};
 use crate::{Era, NodeId, Uptime};
 
 /// In election timeouts. The operator's tool repeats its decree for as long as it means it.
@@ -73,7 +73,7 @@ impl Replication {
 
     /// An old map may have given this node's id to another, which the operator has named. etcd does not register the
     /// first owner under that id.
-    pub(super) fn handle_given_up(&mut self, era: Era) {
+    pub(crate) fn handle_given_up(&mut self, era: Era) {
         let is_meant = self.group.vigil.is_in_touch() || self.last_index() == 0;
         if self.rival.is_some() && Era::of(self.term()) == era && is_meant {
             tracing::warn!("an operator has let the cell go on without this replica");
@@ -81,7 +81,7 @@ impl Replication {
         }
     }
 
-    pub(super) fn handle_rivals_sample(&mut self, setting: &Setting, sample: Sample) {
+    pub(crate) fn handle_rivals_sample(&mut self, setting: &Setting, sample: Sample) {
         if sample.outgrows(self.group.marks.last()).is_some_and(|era| era > Era::of(self.term())) {
             tracing::info!("the cell has gone on in a later era, from all that this replica has");
             self.dismissal = Some(Dismissal::Erase);
@@ -110,7 +110,7 @@ impl Replication {
     }
 
     /// Two eras need share no member, and then Raft would never have them meet.
-    pub(super) fn proclaim(&mut self, &Setting { now, wish, config, released, .. }: &Setting) {
+    pub(crate) fn proclaim(&mut self, &Setting { now, wish, config, released, .. }: &Setting) {
         if now < self.next_proclamation {
             return;
         }
@@ -127,7 +127,7 @@ impl Replication {
         }
     }
 
-    pub(super) fn handle_rivalled(&mut self, era: Era, rival: NodeId) {
+    pub(crate) fn handle_rivalled(&mut self, era: Era, rival: NodeId) {
         // An empty disk is in the first era too, and may be wanted by the latest.
         if Era::of(self.term()) == era && era > Era(0) {
             self.rival.get_or_insert(rival);
@@ -135,7 +135,7 @@ impl Replication {
     }
 
     /// Repeated for as long as this replica has a rival.
-    pub(super) fn contest(&mut self, setting: &Setting, rival: NodeId) {
+    pub(crate) fn contest(&mut self, setting: &Setting, rival: NodeId) {
         if self.makes_way && self.group.writer.is_settled() {
             self.dismissal = Some(Dismissal::Erase);
             return;
@@ -149,7 +149,7 @@ impl Replication {
         }
     }
 
-    pub(super) fn handle_contest(
+    pub(crate) fn handle_contest(
         &mut self,
         setting: &Setting,
         from: NodeId,
@@ -173,7 +173,7 @@ impl Replication {
         }
     }
 
-    pub(super) fn rivalry(&self) -> Option<String> {
+    pub(crate) fn rivalry(&self) -> Option<String> {
         let rival = self.rival.filter(|_| self.dismissal.is_none())?;
         Some(format!(
             "`recover` has parted this replica from that of the node with id {rival}, and nothing shows which was the \
@@ -184,7 +184,7 @@ impl Replication {
     }
 
     /// A replica has spoken, in this term.
-    pub(super) fn note_term(&mut self, setting: &Setting, from: NodeId, term: u64) {
+    pub(crate) fn note_term(&mut self, setting: &Setting, from: NodeId, term: u64) {
         if Era::of(term) < setting.released {
             self.group.outbox.push((from, Message::Succeeded(setting.released)));
         }

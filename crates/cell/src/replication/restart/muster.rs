@@ -15,19 +15,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::founding::{self, Founding};
-use super::report::{Report, Reports, of_newest_era};
-use super::{Message, Setting};
 use crate::planted::{self, Bug};
 use crate::query::Decree;
+use crate::replication::evidence::founding::{self, Founding};
+use crate::replication::evidence::report::{Report, Reports, of_newest_era};
+use crate::replication::{Message, Setting};
 use crate::{NodeId, Objection, Petition, Time};
 
 /// In election timeouts: how long either side of a muster waits for the other.
-pub(super) const PATIENCE: u32 = 10;
+pub(crate) const PATIENCE: u32 = 10;
 
-pub(super) const NEEDS_ETCD: &str = "it has lost its majority, and needs etcd to found itself again";
+pub(crate) const NEEDS_ETCD: &str = "it has lost its majority, and needs etcd to found itself again";
 
-pub(super) fn is_granted(setting: &Setting, nonce: u64) -> bool {
+pub(crate) fn is_granted(setting: &Setting, nonce: u64) -> bool {
     setting.wish.granted == Some(nonce) || planted::is(Bug::TrustOldRoll)
 }
 
