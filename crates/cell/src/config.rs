@@ -23,7 +23,7 @@ pub struct Config {
     pub snapshot_chunk_bytes: usize,
     /// The fastest that a replica pulls a snapshot.
     pub snapshot_bytes_per_s: u64,
-    /// That limit is lifted while the cell's log grows nearly as fast. Without this, a replica of a cell that logs faster never
+    /// That limit is lifted while the cell's log grows nearly as fast. Without this, a replica of a large cell that logs faster never
     /// catches up. A node turns it on, unless its operator has set the limit. See journal/188-limits-for-a-packed-cell.md.
     pub snapshots_keep_pace: bool,
     /// The fastest that a leader sends objects after their slots, or out of a cell that is retiring.

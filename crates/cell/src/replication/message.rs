@@ -8,13 +8,13 @@ use unzoned_api::Key;
 
 use super::evidence::founding::Founding;
 use super::evidence::listing::Listing;
-use super::evidence::marks::Mark;
 use super::evidence::report::{Likeness, Report};
+use super::evidence::sample::Sample;
 use super::evidence::standing::Counted;
 use super::evidence::witness::Testimony;
-use super::log::Position;
 use super::membership::ReplicaId;
-use super::restart::forks::Sample;
+use super::position::Mark;
+use super::position::Position;
 use crate::disk::Stored;
 use crate::{Era, NodeId, Uptime};
 

@@ -12,7 +12,7 @@ const TICKS_TO_DOUBLE: usize = 16;
 const LONGEST_GAP_TICKS: usize = 8;
 
 #[derive(Debug, Default)]
-pub(super) struct Pace {
+pub(crate) struct Pace {
     /// For about how many ticks that has been going on.
     ticks: usize,
     /// Since anything was sent.

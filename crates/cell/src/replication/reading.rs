@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use raft::eraftpb::EntryType;
 
+use super::Replication;
 use super::log::size_of;
-use super::{Replication, Setting};
+use super::setting::Setting;
 use crate::query::Reply;
 use crate::{Era, Role, Time};
 

@@ -11,9 +11,9 @@ use bytes::Bytes;
 use raft::eraftpb;
 use unzoned_api::Key;
 
-use super::Message;
 use super::log::{decode_snapshot, encode_snapshot};
 use super::membership::ReplicaId;
+use super::message::Message;
 use crate::disk::{Checkpoint, DiskRequest, Stored};
 use crate::{NodeId, Time};
 

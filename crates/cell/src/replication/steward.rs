@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::Setting;
 use super::evidence::listing::Listing;
 use super::evidence::standing::Counted;
 use super::group::{Group, Progress};
 use super::membership::{Health, Membership, ReplicaId};
 use super::message::Condition;
+use super::setting::Setting;
 use crate::{NodeId, Time, Wish};
 
 /// A replica this many entries behind the commit counts as caught up.

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 
 use raft::eraftpb::Entry;
 
-use super::Message;
-use super::log::State;
+use super::log::{State, size_of};
+use super::message::Message;
 use crate::NodeId;
 use crate::disk::{Append, Checkpoint, DiskRequest};
 
@@ -40,7 +40,7 @@ pub(crate) struct Synced {
 impl Writer {
     pub fn append(&mut self, entries: Vec<Entry>) {
         let Some(first) = entries.first() else { return };
-        self.queued_bytes += entries.iter().map(super::size_of).sum::<usize>();
+        self.queued_bytes += entries.iter().map(size_of).sum::<usize>();
         let queued = &mut self.open_append().0.entries;
         queued.truncate(queued.partition_point(|entry| entry.index < first.index));
         queued.extend(entries);

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use super::report::{Report, Reports, of_newest_era};
 use crate::planted::{self, Bug};
 use crate::query::Decree;
-use crate::replication::Setting;
-use crate::replication::log::Position;
 use crate::replication::membership::{Membership, ReplicaId};
+use crate::replication::position::Position;
+use crate::replication::setting::Setting;
 use crate::{Era, NodeId, Objection, Origin, Roll, Wish};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -15,12 +15,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use raft::RaftLog;
 use raft::eraftpb::{Entry, Message, MessageType, Snapshot};
-use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::disk::Checkpoint;
 use crate::planted::{self, Bug};
-use crate::replication::log::{Log, Position, decode_snapshot, proposer};
+use crate::replication::log::{Log, decode_snapshot, proposer};
+use crate::replication::position::{Mark, Position};
 use crate::{Era, NodeId};
 
 /// So many marks are kept, of the entries that follow the last that an absent voter has acknowledged.
@@ -29,40 +28,10 @@ const KEPT_IN_ALL: usize = 1 << 16;
 /// Of those, so many are the first of the latest terms, which no others push out.
 const KEPT_TERMS: usize = 1 << 14;
 
-/// Names an entry, and all that came before it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Mark {
-    pub at: Position,
-    #[serde(with = "postcard::fixint::le")]
-    pub digest: u64,
-}
-
-impl Mark {
-    fn of(checkpoint: &Checkpoint) -> Mark {
-        Mark { at: Position { term: checkpoint.term, index: checkpoint.index }, digest: checkpoint.digest() }
-    }
-
-    fn saved_in(checkpoint: &Checkpoint) -> (VecDeque<Mark>, BTreeMap<u64, NodeId>) {
-        let (kept, rest) =
-            checkpoint.marks().and_then(|it| postcard::take_from_bytes(it).ok()).unwrap_or_default();
-        (kept, postcard::from_bytes(rest).unwrap_or_default())
-    }
-
-    fn then(self, entry: &Entry) -> Mark {
-        let place = xxh3_64_with_seed(&entry.term.to_le_bytes(), entry.index);
-        let hash = xxh3_64_with_seed(&entry.data, xxh3_64_with_seed(&entry.context, place));
-        Mark { at: Position::of(entry), digest: self.digest.wrapping_add(hash) }
-    }
-
-    pub(crate) fn followed_by<'a>(
-        self,
-        entries: impl Iterator<Item = &'a Entry>,
-    ) -> impl Iterator<Item = Mark> {
-        entries.scan(self, |mark, entry| {
-            *mark = mark.then(entry);
-            Some(*mark)
-        })
-    }
+fn saved_in(checkpoint: &Checkpoint) -> (VecDeque<Mark>, BTreeMap<u64, NodeId>) {
+    let (kept, rest) =
+        checkpoint.marks().and_then(|it| postcard::take_from_bytes(it).ok()).unwrap_or_default();
+    (kept, postcard::from_bytes(rest).unwrap_or_default())
 }
 
 /// What the marks of a message show.
@@ -184,7 +153,7 @@ impl Marks {
 
     /// The log goes on from this checkpoint. Nothing else is kept, so all marks are of the log's own past.
     pub fn inherit(&mut self, checkpoint: &Checkpoint) {
-        ((self.kept, self.leaders), self.inherited_at) = (Mark::saved_in(checkpoint), checkpoint.index);
+        ((self.kept, self.leaders), self.inherited_at) = (saved_in(checkpoint), checkpoint.index);
     }
 
     /// The last entry of a snapshot's past that is known to differ from this log's.
@@ -195,13 +164,13 @@ impl Marks {
     /// Those of its past that it brings along.
     pub fn in_snapshot(snapshot: &Snapshot) -> impl DoubleEndedIterator<Item = Mark> {
         let decoded = decode_snapshot(&snapshot.data).ok();
-        decoded.into_iter().flat_map(|(checkpoint, _)| Mark::saved_in(&checkpoint).0)
+        decoded.into_iter().flat_map(|(checkpoint, _)| saved_in(&checkpoint).0)
     }
 
     /// Who led that term, if the snapshot says.
     pub fn leader_named_in(snapshot: &Snapshot, term: u64) -> Option<NodeId> {
         let (checkpoint, _) = decode_snapshot(&snapshot.data).ok()?;
-        Mark::saved_in(&checkpoint).1.get(&term).copied()
+        saved_in(&checkpoint).1.get(&term).copied()
     }
 
     /// Unlike [`Marks::at`], it also looks before the base.

@@ -4,6 +4,7 @@ pub(super) mod founding;
 pub(super) mod listing;
 pub(super) mod marks;
 pub(super) mod report;
+pub(super) mod sample;
 pub(super) mod standing;
 pub(super) mod vigil;
 pub(super) mod witness;

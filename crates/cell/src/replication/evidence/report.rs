@@ -4,11 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::marks::Mark;
-use crate::replication::Setting;
-use crate::replication::group::Group;
-use crate::replication::log::Position;
 use crate::replication::membership::{Membership, ReplicaId};
+use crate::replication::position::Mark;
+use crate::replication::position::Position;
 use crate::{Era, NodeId, Wish};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,7 +19,7 @@ pub(crate) struct Report {
     /// The end of its log.
     pub last: Position,
     pub mark: Mark,
-    /// See [`Group::known_commit`].
+    /// See `Group::known_commit`.
     pub commit: Option<Mark>,
     pub floor: Position,
     pub membership: Membership,
@@ -45,25 +43,6 @@ pub(crate) struct Likeness {
 pub(crate) type Reports = BTreeMap<NodeId, Report>;
 
 impl Report {
-    pub(crate) fn new(setting: &Setting, group: &Group) -> Report {
-        let (log, membership) = (group.log(), group.membership().clone());
-        let counted = membership.electors().filter(|&id| setting.counts(group, id)).collect();
-        Report {
-            id: group.id,
-            lineage: group.lineage,
-            has_lost_writes: group.has_lost_writes,
-            term: log.state.term,
-            last: log.last(),
-            mark: group.marks.last(),
-            commit: group.known_commit(),
-            floor: group.floor(),
-            membership,
-            newest: log.newest_membership().clone(),
-            counted,
-            vouches_for_etcd: group.vigil.is_unbroken(),
-        }
-    }
-
     pub fn likeness(&self) -> Likeness {
         Likeness { id: self.id, term: self.term, last: self.last }
     }

@@ -18,8 +18,8 @@ use raft::{Raft, RaftLog};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
-use crate::replication::ReplicaId;
 use crate::replication::log::Log;
+use crate::replication::membership::ReplicaId;
 
 #[derive(Debug, Default)]
 pub(crate) struct Witness {

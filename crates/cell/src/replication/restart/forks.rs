@@ -17,105 +17,31 @@
 //! knows to have committed, the old data is *preserved*: copied to where only an operator deletes it.
 
 use raft::eraftpb::{self, MessageType};
-use serde::{Deserialize, Serialize};
 
-use super::muster::Caller;
+use super::defence::{Defence, Dismissal, Fork};
 use super::recovery::is_leaderless;
-use crate::query::Decree;
-use crate::replication::evidence::marks::{Mark, Marks};
+use crate::replication::evidence::marks::Marks;
 use crate::replication::evidence::report::Report;
+use crate::replication::evidence::sample::Sample;
 use crate::replication::group::Group;
-use crate::replication::message::Annex;
-use crate::replication::{Message, Position, ReplicaId, Replication, Setting};
-use crate::{Era, NodeId, Time};
+use crate::replication::log::Stranded;
+use crate::replication::membership::ReplicaId;
+use crate::replication::message::{Annex, Message};
+use crate::replication::position::{Mark, Position};
+use crate::replication::setting::Setting;
+use crate::{NodeId, Time};
 
 /// In election timeouts: how long a fork counts after it was last seen. Hellos and heartbeats show it several times in each.
 const LASTS: u32 = 2;
 
-#[derive(Debug)]
-pub(crate) struct Fork {
-    with: NodeId,
-    index: u64,
-    until: Time,
-}
-
-impl Fork {
-    /// After a restart, a request for a vote names too old a commit to show a fork across terms.
-    pub fn bars(&self, message: &eraftpb::Message) -> bool {
-        matches!(message.get_msg_type(), MessageType::MsgRequestVote | MessageType::MsgRequestPreVote)
-            && ReplicaId(message.from).node() == self.with
-    }
-
-    /// A decree chooses a branch only if it leaves the other out. In its era their commits would not be compared.
-    pub fn is_settled_by(&self, caller: &Caller) -> bool {
-        caller.decree.as_ref().is_some_and(|(decree, _)| !decree.survivors.contains(&self.with))
-    }
-
-    /// While a decree names both, silence does not end it: the other may be down, or have joined the muster.
-    pub fn has_lapsed(&self, now: Time, caller: &Caller) -> bool {
-        let is_awaited =
-            |(decree, until): &(Decree, Time)| now < *until && decree.survivors.contains(&self.with);
-        now >= self.until && !caller.decree.as_ref().is_some_and(is_awaited)
-    }
-
-    pub fn trouble(&self) -> String {
-        let Fork { with, index, .. } = self;
-        format!(
-            "its log and that of node {with} differ at entry {index}, since a machine has gone back in time. Either may have \
-             committed tasks, so both are kept: see \"Logs that have forked\" in docs/operations.md"
-        )
-    }
-}
-
-/// A leader has committed on another branch, so this log may be the last copy of its own. It is kept on disk, because the two
-/// cannot be compared once the leader has dropped that part of its log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Stranded {
-    theirs: Mark,
-    /// It holds while the log ends here. If that changes, a leader has built on this branch.
-    last: Mark,
-}
-
-/// A piece of its sender's branch.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Sample {
-    mark: Mark,
-    /// Who led that term, if the sender knows.
-    leader: Option<NodeId>,
-    committed: u64,
-    /// The last entry up to `mark` that the sender knows to have committed, and the sender's term.
-    commit: Option<(Mark, u64)>,
-    /// It gets none in its turn.
-    is_answer: bool,
-}
-
-/// What becomes of the data of a replica that the cell has no more use for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Dismissal {
-    Erase,
-    Keep,
-}
-
-impl Sample {
-    /// The era in which its sender has committed all of the log that ends at `last`, if it shows that.
-    pub fn outgrows(&self, last: Mark) -> Option<Era> {
-        self.commit.filter(|&(commit, _)| commit == last).map(|(_, term)| Era::of(term))
-    }
-
-    /// A commit of its sender's, if that is in a later era than this.
-    pub fn commit_after(&self, era: Era) -> Option<Mark> {
-        self.commit.filter(|&(_, term)| Era::of(term) > era).map(|(commit, _)| commit)
-    }
-}
-
 impl Group {
     /// The commit of another branch that keeps this replica from taking a snapshot, if there is one.
-    pub(crate) fn stranded_by(&self) -> Option<Mark> {
+    pub fn stranded_by(&self) -> Option<Mark> {
         self.log().state.stranded.filter(|it| it.last == self.marks.last()).map(|it| it.theirs)
     }
 
     /// Preserves the old data first, unless the snapshot has all that this replica knows to have committed, in whatever era.
-    pub(crate) fn take_snapshot(&mut self, now: Time, offer: eraftpb::Message) {
+    pub fn take_snapshot(&mut self, now: Time, offer: eraftpb::Message) {
         let known = self.commit_in_log();
         let has_all = |mark: Mark| mark.at.index >= known && self.marks.at(mark.at.index) == Some(mark);
         let is_harmless = known == 0 || Marks::in_snapshot(offer.get_snapshot()).any(has_all);
@@ -127,50 +53,36 @@ impl Group {
     }
 
     /// The copy is named after the log's `last` mark, so a crash does not lead to a second one.
-    pub(crate) fn preserve(&mut self, last: Mark) {
+    pub fn preserve(&mut self, last: Mark) {
         // A truncation has no answer. It is done when the write that follows it is.
         self.save_state();
         self.writer.preserve(format!("term-{}-entry-{}-{:016x}", last.at.term, last.at.index, last.digest));
     }
 }
 
-impl Replication {
-    /// Whether nothing would be lost with this replica's data, or an operator has given it up.
-    pub fn may_be_erased(&self) -> bool {
-        self.last_index() == 0 || self.dismissal == Some(Dismissal::Erase)
-    }
-
+impl Defence<'_> {
     /// The leader sends a sample just before it dismisses a replica. If that is lost, the data stays.
-    pub(crate) fn dismissal_by(&self, leader: NodeId) -> Dismissal {
-        match self.outgrown_by == Some((leader, self.group.marks.last())) {
+    pub fn dismissal_by(&self, leader: NodeId) -> Dismissal {
+        match self.restart.outgrown_by == Some((leader, self.group.marks.last())) {
             true => Dismissal::Erase,
             false => Dismissal::Keep,
         }
     }
 
-    /// Why this replica stays though its cell has been retired, if it does.
-    pub fn last_copy(&self) -> Option<String> {
-        let index = self.group.stranded_by()?.at.index;
-        Some(format!(
-            "its log and that of the retired cell differ at entry {index}. It may have the last copy of committed tasks, \
-             so it is kept: see \"Logs that have forked\" in docs/operations.md"
-        ))
-    }
-
     /// That node would have this replica's data replaced or erased.
-    pub(crate) fn keeps_its_branch(&mut self, setting: &Setting, from: NodeId) -> bool {
+    pub fn keeps_its_branch(&mut self, setting: &Setting, from: NodeId) -> bool {
         self.group.stranded_by().inspect(|&theirs| self.handle_fork(setting, from, theirs)).is_some()
     }
 
     /// Any of the others may be the only one that still has the mark.
-    pub(crate) fn show_log_before_it_is_replaced(&mut self, setting: &Setting) {
+    pub fn show_log_before_it_is_replaced(&mut self, setting: &Setting) {
         let (last, here) = (self.group.marks.last().at.index, self.group.id.node());
         for &node in setting.wish.roll.nodes.iter().filter(|&&node| node != here && last > 0) {
             self.send_sample(node, last, false);
         }
     }
 
-    pub(crate) fn handle_forked_raft(&mut self, setting: &Setting, message: &eraftpb::Message, theirs: Mark) {
+    pub fn handle_forked_raft(&mut self, setting: &Setting, message: &eraftpb::Message, theirs: Mark) {
         self.handle_fork(setting, ReplicaId(message.from).node(), theirs);
         let has_committed = match message.get_msg_type() {
             MessageType::MsgHeartbeat | MessageType::MsgSnapshot => true,
@@ -183,12 +95,7 @@ impl Replication {
     }
 
     /// Its sender may have that mark nowhere else, and then answers no sample.
-    pub(crate) fn handle_forked_snapshot(
-        &mut self,
-        setting: &Setting,
-        offer: &eraftpb::Message,
-        theirs: Mark,
-    ) {
+    pub fn handle_forked_snapshot(&mut self, setting: &Setting, offer: &eraftpb::Message, theirs: Mark) {
         let leader = Marks::leader_named_in(offer.get_snapshot(), theirs.at.term);
         if self.group.drop_own_branch(theirs.at, leader == Some(self.group.id.node())) {
             return self.refute();
@@ -197,9 +104,9 @@ impl Replication {
     }
 
     /// Says whether its sender is on another branch.
-    pub(crate) fn compare_hello(&mut self, setting: &Setting, report: &Report) -> bool {
+    pub fn compare_hello(&mut self, setting: &Setting, report: &Report) -> bool {
         let from = report.id.node();
-        self.fork.take_if(|fork| fork.with == from && report.is_blank());
+        self.restart.fork.take_if(|fork| fork.with == from && report.is_blank());
         if self.group.marks.contradicts(report.mark) {
             self.handle_fork(setting, from, report.mark);
             return true;
@@ -211,7 +118,7 @@ impl Replication {
     /// Both branches have committed. A replica that is being led hears from its leader's appends whether it is left behind.
     fn handle_other_commit(&mut self, setting: &Setting, from: NodeId, theirs: Mark, is_answer: bool) {
         self.note_fork(setting, from, theirs);
-        if is_leaderless(setting, &self.group) || self.download.is_active() {
+        if is_leaderless(setting, self.group) || self.download.is_active() {
             self.note_commit_of(theirs);
         }
         if !is_answer {
@@ -219,10 +126,10 @@ impl Replication {
         }
     }
 
-    pub(crate) fn handle_sample(&mut self, setting: &Setting, from: NodeId, sample: Sample) {
+    pub fn handle_sample(&mut self, setting: &Setting, from: NodeId, sample: Sample) {
         let Sample { mark, leader, committed, commit, is_answer } = sample;
         if sample.outgrows(self.group.marks.last()).is_some() {
-            self.outgrown_by = Some((from, self.group.marks.last()));
+            self.restart.outgrown_by = Some((from, self.group.marks.last()));
         }
         if !self.group.marks.contradicts(mark) {
             if let Some((theirs, _)) = commit.filter(|(it, term)| self.group.undoes_commit(*term)(it)) {
@@ -242,7 +149,7 @@ impl Replication {
         }
     }
 
-    pub(crate) fn handle_fork(&mut self, setting: &Setting, from: NodeId, theirs: Mark) {
+    pub fn handle_fork(&mut self, setting: &Setting, from: NodeId, theirs: Mark) {
         if self.group.drop_own_branch(theirs.at, false) {
             return self.refute();
         }
@@ -252,10 +159,11 @@ impl Replication {
 
     fn note_fork(&mut self, setting: &Setting, with: NodeId, theirs: Mark) {
         let until = setting.now + LASTS * setting.config.election_timeout;
-        let (fork, caller) = (Fork { with, index: theirs.at.index, until }, &self.recovery.caller);
+        let (fork, caller) = (Fork { with, index: theirs.at.index, until }, &self.restart.recovery.caller);
         // One with a node that a decree leaves out must not hide one with a survivor.
-        if !fork.is_settled_by(caller) || self.fork.as_ref().is_none_or(|it| it.is_settled_by(caller)) {
-            self.fork = Some(fork);
+        if !fork.is_settled_by(caller) || self.restart.fork.as_ref().is_none_or(|it| it.is_settled_by(caller))
+        {
+            self.restart.fork = Some(fork);
         }
     }
 
@@ -268,7 +176,7 @@ impl Replication {
         }
     }
 
-    pub(crate) fn send_sample(&mut self, to: NodeId, index: u64, is_answer: bool) {
+    pub fn send_sample(&mut self, to: NodeId, index: u64, is_answer: bool) {
         let Some(mark) = self.group.marks.recall_up_to(index) else { return };
         let (Position { term, index }, committed) = (mark.at, self.group.committed());
         let leader = self.group.log().leader_in(term).or(self.group.marks.leader_in(term));

@@ -19,7 +19,8 @@ use crate::planted::{self, Bug};
 use crate::query::Decree;
 use crate::replication::evidence::founding::{self, Founding};
 use crate::replication::evidence::report::{Report, Reports, of_newest_era};
-use crate::replication::{Message, Setting};
+use crate::replication::message::Message;
+use crate::replication::setting::Setting;
 use crate::{NodeId, Objection, Petition, Time};
 
 /// In election timeouts: how long either side of a muster waits for the other.

@@ -8,9 +8,10 @@ use super::muster::{Caller, NEEDS_ETCD, PATIENCE, is_granted};
 use crate::replication::evidence::founding::Founding;
 use crate::replication::evidence::report::{Likeness, Report};
 use crate::replication::group::Group;
-use crate::replication::log::Position;
 use crate::replication::membership::{Membership, ReplicaId};
-use crate::replication::{Message, Setting};
+use crate::replication::message::Message;
+use crate::replication::position::Position;
+use crate::replication::setting::Setting;
 use crate::{Counters, Event, NodeId, Petition, Time};
 
 #[derive(Debug, Default)]
@@ -63,7 +64,7 @@ impl Recovery {
             return;
         }
         self.next_hello = now + timeout / 4;
-        let own = (leaderless && !self.is_pledged()).then(|| Report::new(setting, group));
+        let own = (leaderless && !self.is_pledged()).then(|| setting.report(group));
         if let Some(own) = &own {
             // Without etcd, only those who have said hello may know where the cell has moved.
             let heard = self.caller.heard(now, timeout);
@@ -91,12 +92,12 @@ impl Recovery {
         // To answer a muster that etcd will never grant would only cost this replica its vote.
         if let Some((of, petition)) = summons
             && is_free
-            && of == Report::new(setting, group).likeness()
+            && of == setting.report(group).likeness()
             && !is_lost(setting, petition)
         {
             counters.count(Event::MustersJoined);
             group.reincarnate();
-            self.pledge = Some(Pledge { nonce, petition, expires, report: Report::new(setting, group) });
+            self.pledge = Some(Pledge { nonce, petition, expires, report: setting.report(group) });
         }
         if let Some(pledge) = self.pledge.as_mut().filter(|pledge| pledge.nonce == nonce) {
             pledge.expires = expires;

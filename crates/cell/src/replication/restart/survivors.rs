@@ -16,131 +16,109 @@
 
 use std::collections::BTreeSet;
 
-use super::forks::{Dismissal, Sample};
+use super::defence::{Defence, Dismissal};
 use super::recovery::is_leaderless;
 use crate::planted::{self, Bug};
-use crate::query::{Decree, Looks};
-use crate::replication::evidence::marks::Mark;
-use crate::replication::{Message, Position, Replication, Setting};
+use crate::query::Decree;
+use crate::replication::evidence::sample::Sample;
+use crate::replication::message::Message;
+use crate::replication::position::{Mark, Position};
+use crate::replication::setting::Setting;
 use crate::{Era, NodeId, Uptime};
 
 /// In election timeouts. The operator's tool repeats its decree for as long as it means it.
 const DECREE_LASTS: u32 = 20;
 
-impl Replication {
-    pub fn looks(&self, setting: &Setting) -> Looks {
-        let (group, log) = (&self.group, self.group.log());
-        let mut seats: Vec<NodeId> = [group.membership(), log.newest_membership()]
-            .iter()
-            .flat_map(|it| &it.voters)
-            .map(|id| id.node())
-            .collect();
-        seats.sort();
-        seats.dedup();
-        Looks { leader: self.leader_heard(setting), term: log.state.term, last: log.last(), seats }
-    }
-
+impl Defence<'_> {
     pub fn handle_decree(&mut self, setting: &Setting, decree: Decree) {
-        if is_leaderless(setting, &self.group) && decree.survivors.contains(&self.group.id.node()) {
+        if is_leaderless(setting, self.group) && decree.survivors.contains(&self.group.id.node()) {
             let until = setting.now + DECREE_LASTS * setting.config.election_timeout;
-            if self.recovery.caller.decree.is_none() {
+            if self.restart.recovery.caller.decree.is_none() {
                 tracing::warn!(survivors = ?decree.survivors, "an operator has given up the other replicas");
             }
-            self.recovery.caller.decree = Some((decree, until));
+            self.restart.recovery.caller.decree = Some((decree, until));
         }
-    }
-
-    /// This reaches the disk before any entry that is proposed after it.
-    pub fn note_released(&mut self, era: Era) {
-        if era > self.released() {
-            self.group.log_mut().state.released = era;
-            self.group.save_state();
-        }
-    }
-
-    pub fn released(&self) -> Era {
-        self.group.log().state.released
     }
 
     /// The cell has been released in this era, as that node knows.
     pub fn handle_successor(&mut self, node: NodeId, era: Era) {
-        let own = Era::of(self.term());
-        if own >= era || self.last_index() == 0 || planted::is(Bug::WelcomeTheLost) {
+        let own = Era::of(self.group.term());
+        if own >= era || self.group.last_index() == 0 || planted::is(Bug::WelcomeTheLost) {
             return;
         }
-        self.rival = Some(node);
+        self.restart.rival = Some(node);
     }
 
     /// An old map may have given this node's id to another, which the operator has named. etcd does not register the
     /// first owner under that id.
-    pub(crate) fn handle_given_up(&mut self, era: Era) {
-        let is_meant = self.group.vigil.is_in_touch() || self.last_index() == 0;
-        if self.rival.is_some() && Era::of(self.term()) == era && is_meant {
+    pub fn handle_given_up(&mut self, era: Era) {
+        let is_meant = self.group.vigil.is_in_touch() || self.group.last_index() == 0;
+        if self.restart.rival.is_some() && Era::of(self.group.term()) == era && is_meant {
             tracing::warn!("an operator has let the cell go on without this replica");
-            self.dismissal = Some(Dismissal::Erase);
+            self.restart.dismissal = Some(Dismissal::Erase);
         }
     }
 
-    pub(crate) fn handle_rivals_sample(&mut self, setting: &Setting, sample: Sample) {
-        if sample.outgrows(self.group.marks.last()).is_some_and(|era| era > Era::of(self.term())) {
+    pub fn handle_rivals_sample(&mut self, setting: &Setting, sample: Sample) {
+        if sample.outgrows(self.group.marks.last()).is_some_and(|era| era > Era::of(self.group.term())) {
             tracing::info!("the cell has gone on in a later era, from all that this replica has");
-            self.dismissal = Some(Dismissal::Erase);
+            self.restart.dismissal = Some(Dismissal::Erase);
         } else if let Some(own) = self.last_commit_if_in_the_way(setting)
-            && let Some(theirs) = sample.commit_after(Era::of(self.term()))
+            && let Some(theirs) = sample.commit_after(Era::of(self.group.term()))
             // It may be an earlier mark, if ours is gone there. The first of each term is kept.
             && theirs.at.term >= own.at.term
             && !self.group.marks.differs_from(theirs)
         {
             self.download.abandon();
             // If the store is busy, another sample will come.
-            let is_idle = self.is_store_free() && !self.download.is_active() && !self.group.has_work();
-            if is_idle && !self.makes_way {
+            let is_idle = self.is_store_free && !self.download.is_active() && !self.group.has_work();
+            if is_idle && !self.restart.makes_way {
                 self.group.preserve(self.group.marks.last());
-                self.makes_way = true;
+                self.restart.makes_way = true;
             }
         }
     }
 
     /// It is in the way if a later era has given its node a seat. One that has seen a fork is left to an operator.
     fn last_commit_if_in_the_way(&self, &Setting { wish, .. }: &Setting) -> Option<Mark> {
-        let has_seat = wish.era > Era::of(self.term()) && wish.seats.contains(&self.group.id.node());
+        let has_seat = wish.era > Era::of(self.group.term()) && wish.seats.contains(&self.group.id.node());
         // Entry 0 would pass for an empty log, which is erased.
         let commit = self.group.marks.at(self.group.commit_in_log().max(1));
         commit.filter(|_| has_seat && self.group.stranded_by().is_none())
     }
 
     /// Two eras need share no member, and then Raft would never have them meet.
-    pub(crate) fn proclaim(&mut self, &Setting { now, wish, config, released, .. }: &Setting) {
-        if now < self.next_proclamation {
+    pub fn proclaim(&mut self, &Setting { now, wish, config, released, .. }: &Setting) {
+        if now < self.restart.next_proclamation {
             return;
         }
-        self.next_proclamation = now + config.election_timeout;
-        if released == Era(0) && self.rival.is_none() {
+        self.restart.next_proclamation = now + config.election_timeout;
+        if released == Era(0) && self.restart.rival.is_none() {
             return;
         }
         let wished = wish.seats.iter().chain(&wish.roll.nodes).copied();
         let mut audience: BTreeSet<NodeId> = self.group.membership().nodes().chain(wished).collect();
         audience.remove(&self.group.id.node());
-        let rivalled = self.rival.map(|rival| Message::Rivalled(Era::of(self.term()), rival));
+        let rivalled = self.restart.rival.map(|rival| Message::Rivalled(Era::of(self.group.term()), rival));
         for message in [Message::Succeeded(released)].into_iter().chain(rivalled) {
             self.group.outbox.extend(audience.iter().map(|&node| (node, message.clone())));
         }
     }
 
-    pub(crate) fn handle_rivalled(&mut self, era: Era, rival: NodeId) {
+    pub fn handle_rivalled(&mut self, era: Era, rival: NodeId) {
         // An empty disk is in the first era too, and may be wanted by the latest.
-        if Era::of(self.term()) == era && era > Era(0) {
-            self.rival.get_or_insert(rival);
+        if Era::of(self.group.term()) == era && era > Era(0) {
+            self.restart.rival.get_or_insert(rival);
         }
     }
 
     /// Repeated for as long as this replica has a rival.
-    pub(crate) fn contest(&mut self, setting: &Setting, rival: NodeId) {
-        if self.makes_way && self.group.writer.is_settled() {
-            self.dismissal = Some(Dismissal::Erase);
+    pub fn contest(&mut self, setting: &Setting, rival: NodeId) {
+        if self.restart.makes_way && self.group.writer.is_settled() {
+            self.restart.dismissal = Some(Dismissal::Erase);
             return;
         }
-        let (era, origin) = (Era::of(self.term()), &self.group.membership().origin);
+        let (era, origin) = (Era::of(self.group.term()), &self.group.membership().origin);
         let at = origin.at.clone().filter(|_| origin.era == era);
         let last = self.group.stranded_by().is_none().then(|| self.group.log().last());
         self.group.outbox.push((rival, Message::Contest(era, at.clone(), last)));
@@ -149,7 +127,7 @@ impl Replication {
         }
     }
 
-    pub(crate) fn handle_contest(
+    pub fn handle_contest(
         &mut self,
         setting: &Setting,
         from: NodeId,
@@ -164,7 +142,7 @@ impl Replication {
         let may_go = origin.has_given_up(from) || last.is_some_and(|it| it.index == 0);
         let is_outlived = era < origin.era && setting.released >= origin.era;
         if era < origin.era && !origin.follows(era, at.as_ref()) {
-            self.rival.get_or_insert(from);
+            self.restart.rival.get_or_insert(from);
         } else if is_ours || is_outlived && may_go {
             self.group.outbox.push((from, Message::GivenUp(era)));
         } else if let Some(last) = last.filter(|&it| is_outlived && self.group.marks.had_reached(it)) {
@@ -173,27 +151,10 @@ impl Replication {
         }
     }
 
-    pub(crate) fn rivalry(&self) -> Option<String> {
-        let rival = self.rival.filter(|_| self.dismissal.is_none())?;
-        Some(format!(
-            "`recover` has parted this replica from that of the node with id {rival}, and nothing shows which was the \
-             later, or else the earlier was not named in --lost. Each may have tasks that the other lacks, so it has \
-             stopped, and keeps its data. If it was named, it joins afresh once its node reaches etcd. Otherwise stop all \
-             nodes, move the folders of one side away, and start them again"
-        ))
-    }
-
     /// A replica has spoken, in this term.
-    pub(crate) fn note_term(&mut self, setting: &Setting, from: NodeId, term: u64) {
+    pub fn note_term(&mut self, setting: &Setting, from: NodeId, term: u64) {
         if Era::of(term) < setting.released {
             self.group.outbox.push((from, Message::Succeeded(setting.released)));
         }
-    }
-
-    /// Where the log ended when this era did. Only for a held cell, which writes no checkpoints.
-    pub fn end_of(&self, era: Era) -> Position {
-        let log = self.group.log();
-        let mut positions = log.after(log.base().index).map(Position::of);
-        positions.rfind(|position| Era::of(position.term) <= era).unwrap_or(log.base())
     }
 }
