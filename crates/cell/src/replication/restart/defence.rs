@@ -99,7 +99,7 @@ impl Defence<'_> {
             "this replica lacks entries that it has acknowledged: its machine has gone back in time"
         );
         self.restart.refuted = Some(self.group.lineage);
-        self.restart.recovery.give_up_identity(&mut self.group);
+        self.restart.recovery.give_up_identity(self.group);
     }
 }
 

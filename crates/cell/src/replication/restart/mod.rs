@@ -158,7 +158,7 @@ impl Defence<'_> {
 
     pub fn set_lineage(&mut self, lineage: u64) {
         if std::mem::replace(&mut self.group.lineage, lineage) != lineage {
-            self.restart.recovery.give_up_identity(&mut self.group);
+            self.restart.recovery.give_up_identity(self.group);
         }
     }
 
