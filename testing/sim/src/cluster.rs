@@ -127,6 +127,10 @@ impl Cluster {
         self.node(node).machine.disk.volumes.get(&cell).is_some_and(|it| !it.is_blank())
     }
 
+    pub fn is_registered(&self, node: NodeId) -> bool {
+        self.etcd.reports.contains_key(&node)
+    }
+
     pub fn planner(&self) -> Option<NodeId> {
         self.etcd.planner()
     }

@@ -458,7 +458,11 @@ fn return_after_three_more_moves(gets_a_seat: bool) {
         move_four_seats(stage, second, leader);
         stage.apply(Fault::Start(second));
         stage.until("its replica", |world| status(world, second, A).is_some());
+        // Its map is on its way, and may be slower than the planner, which would give it a seat again.
+        stage.until("its report", |world| world.cluster.is_registered(second));
+        stage.apply(Fault::EtcdDown(true));
         stage.until("its dismissal", |world| status(world, second, A).is_none());
+        stage.apply(Fault::EtcdDown(false));
         assert!(stage.cluster.log_on_disk(second, A) == old_branch, "the branch has been erased");
         if gets_a_seat {
             stage.until("a seat", |world| world.cluster.map().cells[&A].needs(second));

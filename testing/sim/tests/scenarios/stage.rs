@@ -33,7 +33,6 @@ pub fn play_with(cell: unzoned_cell::Config, nodes: usize, replicas: usize, scen
 }
 
 pub fn play_on(setup: impl Fn(u64) -> Setup, scenario: impl Fn(&mut Stage)) {
-    std::env::var("RUST_LOG").iter().for_each(|filter| trace::print(filter));
     for seed in 0..4 {
         let mut stage = Stage::new(setup(seed));
         scenario(&mut stage);
@@ -43,6 +42,7 @@ pub fn play_on(setup: impl Fn(u64) -> Setup, scenario: impl Fn(&mut Stage)) {
 
 impl Stage {
     pub fn new(setup: Setup) -> Stage {
+        std::env::var("RUST_LOG").iter().for_each(|filter| trace::print(filter));
         let mut stage = Stage { world: World::new(setup), cuts: 0 };
         stage.settle();
         stage
