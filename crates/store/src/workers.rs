@@ -31,6 +31,9 @@ const GATHER: Duration = Duration::from_micros(200);
 const GROUP_BYTES: usize = 8 << 20;
 /// How often the objects are looked at, while they need no upkeep.
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(50);
+/// Warming rests for this many times as long as it has worked. Most of its time goes to touching fresh memory.
+const WARMING_RESTS: u32 = 5;
+const LONGEST_REST: Duration = Duration::from_millis(250);
 
 enum Read {
     Load { ticket: u64, key: Key },
@@ -273,8 +276,9 @@ impl Worker {
 
     fn warm(&self, warmings: &Receiver<(Caller, Warming)>) -> Result<(), Fault> {
         for (caller, Warming { keys, ends_lap }) in warmings {
-            self.alarm.guard(|| self.engines.objects.warm(caller.cell(), &keys, ends_lap))?;
+            let took = self.alarm.guard(|| self.engines.objects.warm(caller.cell(), &keys, ends_lap))?;
             self.reply(caller, DiskReply::Warmed)?;
+            thread::sleep((WARMING_RESTS * took).min(LONGEST_REST));
         }
         Ok(())
     }

@@ -141,7 +141,7 @@ fn a_warm_object_is_what_a_load_gives_after_any_checkpoints_upkeep_and_snapshots
                 bench.expected.lock().clear();
             }
             1..10 => _ = objects.keep_up(|| true).unwrap(),
-            10..20 => objects.warm(CELL, &keys, false).unwrap(),
+            10..20 => _ = objects.warm(CELL, &keys, false).unwrap(),
             _ => write_at_random(&bench, &mut random),
         }
         for (key, stored) in keys[..5].iter().filter_map(|key| Some((key, warm.take(key)?))) {

@@ -12,10 +12,17 @@ fn play(scenario: impl Fn(&mut Stage, usize, &[String])) {
         let elsewhere = stage.others(stage.leader(A))[0];
         stage.move_player(player, elsewhere);
         let lists = Vec::from_iter((0..100).map(|n| stage.list_in(A, &format!("list{n}"))));
-        lists.iter().for_each(|list| stage.commit(player, &[], &[list]));
-        stage.run_for(6 * SECOND);
+        keep_using(stage, player, &lists);
         scenario(stage, player, &lists);
     });
+}
+
+/// Twice, and for long enough that the followers do a lap after that.
+fn keep_using(stage: &mut Stage, player: usize, lists: &[String]) {
+    for _ in 0..2 {
+        lists.iter().for_each(|list| stage.commit(player, &[], &[list]));
+        stage.run_for(6 * SECOND);
+    }
 }
 
 /// Writes half of the lists, and only reads the rest. Returns how many objects had to come from disk.
@@ -38,9 +45,21 @@ fn a_new_leader_reads_nothing_from_disk_that_the_last_one_had_in_use() {
         stage.apply(Fault::Crash(first));
         stage.until("a new leader", |world| leads(world, |node| node != first));
         assert_eq!(use_all(stage, player, lists), 0, "after a failover");
+        keep_using(stage, player, lists);
         stage.apply(Fault::Start(first));
         stage.until("the lead to go back", |world| leads(world, |node| node == first));
         assert_eq!(use_all(stage, player, lists), 0, "after a handover");
+    });
+}
+
+#[test]
+fn followers_do_not_keep_what_was_used_only_once() {
+    play(|stage, player, lists| {
+        let once = Vec::from_iter((0..20).map(|n| stage.list_in(A, &format!("once{n}"))));
+        use_all(stage, player, &once);
+        keep_using(stage, player, lists);
+        stage.apply(Fault::Crash(stage.leader(A)));
+        assert_eq!(use_all(stage, player, &once), 20);
     });
 }
 
