@@ -54,6 +54,8 @@ pub(crate) enum Message {
         ticket: u64,
         piece: Bytes,
         is_last: bool,
+        /// The log is gaining on the snapshot, so the next piece is to be pulled at once.
+        is_urgent: bool,
     },
     /// Asks for the next of a snapshot's objects.
     Pull {
@@ -64,7 +66,6 @@ pub(crate) enum Message {
     Chunk {
         ticket: u64,
         objects: Vec<(Key, Stored)>,
-        /// The log is gaining on the snapshot, so the next chunk is to be pulled at once.
         is_urgent: bool,
     },
     /// The last chunk is still on its way to the disk, or the rate limit holds the next one back.

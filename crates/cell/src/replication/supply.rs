@@ -1,6 +1,5 @@
 //! What a leader does for replicas that are behind: it serves their snapshots, and keeps the log that they will need.
 
-use bytes::Bytes;
 use unzoned_api::Key;
 
 use super::group::Group;
@@ -33,15 +32,15 @@ impl Supply {
         self.uploads.note_offer(now, to);
     }
 
-    /// Of the checkpoint at `index`, and whether it is the last.
+    /// Of the checkpoint at `index`.
     pub fn piece_of_books(
         &mut self,
         setting: &Setting,
         group: &Group,
-        to: NodeId,
+        (to, ticket): (NodeId, u64),
         index: u64,
         offset: usize,
-    ) -> Option<(Bytes, bool)> {
+    ) -> Option<Message> {
         let books = self.uploads.books_for(setting.now, to, index, group.log().checkpoint.as_ref());
         let books = books.filter(|books| offset <= books.len())?;
         let end = books.len().min(offset + setting.config.snapshot_chunk_bytes.max(1));
@@ -49,7 +48,8 @@ impl Supply {
             self.retention.note_first_pull(setting.config, to);
         }
         self.retention.note_chunk(to, end - offset);
-        Some((books.slice(offset..end), end == books.len()))
+        let (piece, is_urgent) = (books.slice(offset..end), self.retention.is_urgent(setting.config, to));
+        Some(Message::Books { ticket, piece, is_last: end == books.len(), is_urgent })
     }
 
     pub fn handle_pull(
