@@ -10,20 +10,27 @@ use unzoned_cell::Time;
 /// A thread that only sleeps wakes sooner than this, even on a busy machine.
 const LATE: Duration = Duration::from_millis(15);
 const REMEMBERED_FOR: Duration = Duration::from_secs(30);
+/// A process that has only just started would look steady.
+const KNOWN_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
-pub struct Hiccups(VecDeque<Time>);
+pub struct Hiccups {
+    first_wake: Option<Time>,
+    is_known: bool,
+    times: VecDeque<Time>,
+}
 
 impl Hiccups {
     /// A thread that does little but sleep has woken.
     pub fn note_wake(&mut self, now: Time, was_due_at: Time) {
-        while self.0.pop_front_if(|at| now - *at >= REMEMBERED_FOR).is_some() {}
+        self.is_known = now - *self.first_wake.get_or_insert(now) >= KNOWN_AFTER;
+        while self.times.pop_front_if(|at| now - *at >= REMEMBERED_FOR).is_some() {}
         if now >= was_due_at + LATE {
-            self.0.push_back(now);
+            self.times.push_back(now);
         }
     }
 
-    pub fn count(&self) -> usize {
-        self.0.len()
+    pub fn count(&self) -> Option<usize> {
+        self.is_known.then_some(self.times.len())
     }
 }

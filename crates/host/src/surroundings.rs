@@ -10,7 +10,7 @@ pub struct Surroundings {
     pub etcd_contact: Option<u64>,
     pub is_stopping: bool,
     pub is_stalled: bool,
-    pub hiccups: usize,
+    pub hiccups: Option<usize>,
 }
 
 impl Surroundings {

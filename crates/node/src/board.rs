@@ -21,8 +21,7 @@ pub struct Board {
     /// The node has been told to stop, and is handing over first.
     pub stopping: AtomicBool,
     pub stalls: Stalls,
-    /// See [`unzoned_host::Hiccups`].
-    pub hiccups: AtomicUsize,
+    pub hiccups: Mutex<unzoned_host::Hiccups>,
     /// How many cells the node leads.
     pub leaders: AtomicUsize,
     /// Totals since the process started.

@@ -165,7 +165,7 @@ impl Around<'_> {
         coarsen(self.machine.clock.read(self.env.now), self.setup.strains.cell_grain)
     }
 
-    fn surroundings(&self, is_stopping: bool, hiccups: usize) -> Surroundings {
+    fn surroundings(&self, is_stopping: bool, hiccups: Option<usize>) -> Surroundings {
         let Machine { lineage, etcd_contact, .. } = *self.machine;
         Surroundings {
             lineage,

@@ -111,7 +111,7 @@ pub(crate) struct Condition {
     /// It has the objects that are in use in memory, as far as there is room.
     pub is_warm: bool,
     /// See [`Replica::set_hiccups`](crate::Replica::set_hiccups).
-    pub hiccups: usize,
+    pub hiccups: Option<usize>,
 }
 
 impl Message {

@@ -18,7 +18,7 @@ pub(crate) struct Setting<'a> {
     pub lagging: bool,
     /// See [`Condition::is_warm`].
     pub is_warm: bool,
-    pub hiccups: usize,
+    pub hiccups: Option<usize>,
     /// The latest era that the cell is known to have been released in.
     pub released: Era,
 }

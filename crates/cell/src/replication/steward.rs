@@ -23,8 +23,8 @@ const STEADY_FOR: u32 = 5;
 const TURN_LASTS: u32 = 4;
 /// A node with more cells than this moves several at a time.
 const TURNS: u32 = 8;
-/// A leader goes if it has had this many hiccups more than twice a follower's. So if the load itself causes them, each
-/// round of the replicas takes twice as long as the last.
+/// A leader goes if it has had this many hiccups more than four times a follower's. So machines that are all noisy keep
+/// their leads, and if the load itself causes the hiccups, the lead does not go round and round.
 const HICCUPS_TO_GO: usize = 6;
 /// Likewise, a follower is not handed the lead.
 const HICCUPS_TO_BAR: usize = 3;
@@ -159,8 +159,10 @@ impl Steward {
             })
         };
         let condition = |id| self.conditions.get(&id).copied().unwrap_or_default();
-        let exceeds =
-            |more: usize, fewer: usize, margin| more >= fewer.saturating_mul(2).saturating_add(margin);
+        let exceeds = |more: Option<usize>, fewer: Option<usize>, margin| {
+            more.zip(fewer)
+                .is_some_and(|(more, fewer)| more >= fewer.saturating_mul(4).saturating_add(margin))
+        };
         let is_urgent = |id| stopping || lagging || exceeds(hiccups, condition(id).hiccups, HICCUPS_TO_GO);
         let is_better = |&id: &ReplicaId| {
             let is_first_choice = wished[0] == id.node() && !is_uploading;

@@ -184,7 +184,7 @@ impl Driver {
             etcd_contact: control.contact(),
             is_stopping: router.board.stopping.load(Relaxed),
             is_stalled: router.board.stalls.any(),
-            hiccups: router.board.hiccups.load(Relaxed),
+            hiccups: router.board.hiccups.lock().count(),
         }
     }
 

@@ -97,6 +97,7 @@ fn with_four_cells_each(scenario: impl Fn(&mut Stage)) {
     let setup = |seed| Setup { shares: vec![4; 3], ..Setup::quiet(seed, 3, 3) };
     play_on(setup, |stage| {
         stage.until("the leads to be in place", |world| leads_by_node(world) == [4, 4, 4]);
+        stage.run_for(10 * SECOND);
         scenario(stage)
     });
 }
@@ -119,5 +120,18 @@ fn no_lead_moves_while_all_machines_stall_alike() {
         let (nodes, leaders) = (stage.cluster.node_ids(), stage.coverage().times("leaders_started"));
         stall(stage, &nodes, 20);
         assert_eq!(stage.coverage().times("leaders_started"), leaders);
+    });
+}
+
+#[test]
+fn a_node_that_has_just_restarted_does_not_pass_for_steadier_than_the_others() {
+    with_four_cells_each(|stage| {
+        let nodes = stage.cluster.node_ids();
+        stall(stage, &nodes, 30);
+        crate::forks::restart(stage, nodes[0]);
+        for _ in 0..30 {
+            stall(stage, &nodes, 1);
+            assert!(leads_by_node(stage)[0] <= 4);
+        }
     });
 }
