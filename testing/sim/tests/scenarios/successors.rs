@@ -135,3 +135,21 @@ fn a_node_that_has_just_restarted_does_not_pass_for_steadier_than_the_others() {
         }
     });
 }
+
+/// A real node whose disk hangs tells its replicas the same as one that is stopping.
+#[test]
+fn a_leader_whose_log_hangs_before_its_first_entry_gives_up_the_lead() {
+    play(|stage, player, lists| {
+        let first = stage.leader(A);
+        stage.apply(Fault::Crash(first));
+        stage.run_while(1, |world| world.cluster.leader(A).is_none().then(|| "no election".into()));
+        let hung = stage.leader(A);
+        stage.apply(Fault::DiskHang(hung, Hang::Log, 10 * SECOND));
+        stage.apply(Fault::Stop(hung));
+        stage.apply(Fault::Start(first));
+        stage.run_for(5 * SECOND);
+        assert_ne!(stage.leader(A), hung);
+        stage.move_player(player, first);
+        use_all(stage, player, lists);
+    });
+}
