@@ -49,6 +49,10 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [50](50-watching.md) Watching: feeds that are never repaired, and objects without versions
 - [51](51-what-watching-costs.md) What watching costs, and what the simulator found in it
 - [135](135-a-lean-gateway.md) A lean gateway
+- [180](180-tasks-in-one-buffer.md) Tasks in one buffer, and gateways that share threads
+- [181](181-moves-still-pay.md) Moving players still pays
+- [182](182-links.md) Links: no copies, no fixed second, and none kept in vain
+- [183](183-the-same-clients-for-all.md) The same clients for every system
 - [160](160-a-csharp-client.md) A C# client
 - [161](161-one-suite-for-three-clients.md) One suite for three clients
 - [162](162-giving-a-task-up.md) Giving a task up

@@ -23,6 +23,7 @@ mod listeners;
 mod moves;
 mod names;
 mod near;
+mod operators;
 mod output;
 mod pace;
 mod paths;

@@ -76,7 +76,7 @@ impl Overlay {
 
     /// The memory that the changes since the last checkpoint began take.
     pub fn recent_bytes(&self) -> usize {
-        self.recent.bytes()
+        self.recent.layer_bytes()
     }
 
     pub fn is_frozen(&self) -> bool {
@@ -135,6 +135,11 @@ impl CheckpointJob {
 
     pub(crate) fn with_marks(self, marks: Vec<u8>) -> CheckpointJob {
         CheckpointJob { marks, ..self }
+    }
+
+    /// The last entry that it covers.
+    pub fn index(&self) -> u64 {
+        self.index
     }
 
     /// The objects that changed since the last checkpoint, in no particular order.
