@@ -86,8 +86,7 @@ impl Replica {
     pub(super) fn answer_orders(&mut self) {
         let (entered, in_office) =
             (self.replay.entered(self.replication.applied().index), self.replication.term_in_office());
-        let filed = self.cx.overlay.filed(entered);
-        let is_over = |it: &Committing| Some(it.term) != in_office || it.index <= filed;
+        let is_over = |it: &Committing| Some(it.term) != in_office || it.index <= entered;
         while let Some(at) = self.queries.committing.iter().position(is_over) {
             let Committing { ticket, term, .. } = self.queries.committing.swap_remove(at);
             let reply = if Some(term) == in_office {
