@@ -22,6 +22,9 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [120](120-packing.md) The load is packed into as few cells as it needs
 - [121](121-reading-format-6.md) Deleting advances, and still reading format 6
 - [185](185-raft-and-its-upstream.md) `raft` 0.7 and its upstream
+- [186](186-warm-successors.md) Warm successors
+- [187](187-machines-that-stall.md) Leads leave a machine that keeps stalling
+- [188](188-limits-for-a-packed-cell.md) Limits for a packed cell, and the cost of an idle one
 
 ## Handlers
 

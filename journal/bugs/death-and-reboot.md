@@ -110,3 +110,9 @@ until the old voter has been removed, and then Raft itself keeps it out. The two
 
 **The wait for a voucher kept no learner from its vote.** An AI model that did not write it made 1,300 runs in the simulator, with 1 to 5 replicas: a death, a reboot, an empty disk, a drain or a `recover`, while the newcomer or every node
 lost etcd about once a second. All seats came to vote while that went on. The named tests of `testing/chaos` then passed on real processes, but for the two of three minutes, which were not run.
+
+## A death in the middle of a muster
+
+**Open.** No reboot is needed. Seed 28 of `no_cell_needs_an_operator_after_one_death` showed it, with four replicas. One was off the roll, one was paused, and the first was being swapped for a fifth node.
+etcd granted the other three a muster, and one of those crashed for good before it ended. The other two had given up their votes for it, so the cell waits for `recover`.
+`plain+talk/112101487` looks the same, on a doubted roll, and was not traced.
