@@ -378,7 +378,8 @@ mod tests {
 
     /// Moves the first slot, whose objects in the store are these. Returns the most titles that one entry has sent.
     fn move_slot(from: &mut Bench, to: &mut Bench, stored: Vec<Key>) -> usize {
-        let (mut mover, mut placement) = (Mover::new(from.cx.now.time, 0), Placement::new(&from.cx));
+        let (mut mover, mut placement) =
+            (Mover::new(from.cx.now.time, 0), Placement::new(&from.cx, Vec::new()));
         mover.listing = Some(Listing { to: to.objects.here(), unasked: None, answer: None });
         mover.handle_listed(0, 0..1, stored);
         let mut most = 0;
