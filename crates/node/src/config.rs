@@ -270,7 +270,7 @@ pub struct NodeConfig {
     /// The log that is kept from before a checkpoint, for replicas that are behind [default: from --memory]
     #[arg(long, env = "UNZONED_RETAINED_LOG", value_name = "SIZE", help_heading = TUNING)]
     pub retained_log: Option<ByteSize>,
-    /// The most that a replica pulls of a snapshot in a second [default: 64MiB]
+    /// The most that a replica pulls of a snapshot in a second [default: 64MiB, or twice what the cell logs]
     #[arg(long, env = "UNZONED_SNAPSHOT_RATE", value_name = "SIZE", help_heading = TUNING)]
     pub snapshot_rate: Option<ByteSize>,
     /// Note nothing about single tasks and objects, so that the console and the metrics show only totals
@@ -489,6 +489,7 @@ impl NodeConfig {
             retained_log_bytes: size(self.retained_log, retained_bytes as usize),
             keeps_diary: !self.no_diary,
             snapshot_bytes_per_s: self.snapshot_rate.map_or(default.snapshot_bytes_per_s, |rate| rate.0),
+            snapshots_keep_pace: self.snapshot_rate.is_none(),
             move_bytes_per_s: self.move_rate.map_or(default.move_bytes_per_s, |rate| rate.0),
             ..default
         }

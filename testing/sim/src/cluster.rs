@@ -127,6 +127,10 @@ impl Cluster {
         self.node(node).machine.disk.volumes.get(&cell).is_some_and(|it| !it.is_blank())
     }
 
+    pub fn is_registered(&self, node: NodeId) -> bool {
+        self.etcd.reports.contains_key(&node)
+    }
+
     pub fn planner(&self) -> Option<NodeId> {
         self.etcd.planner()
     }
@@ -309,7 +313,7 @@ impl Cluster {
             Fault::Stop(id) => self.deliver(id, Input::Stop),
             Fault::Resize(id, share) => self.resize(id, share),
             Fault::Drain(id, draining) => self.drain(id, draining),
-            Fault::Pause(id) => self.node_mut(id).vitals.pause(),
+            Fault::Pause(id) => self.on(id, Vitals::pause),
             Fault::Resume(id) => self.on(id, Vitals::resume),
             Fault::BackUp(id) => {
                 let node = &mut self.nodes[usize::from(id.0) - 1];
