@@ -193,7 +193,7 @@ impl Link {
 
     /// Hands the node a map. The first one lets [`Control::join`] return.
     pub fn publish(&mut self, memory: &Memory) {
-        let map = Arc::new(memory.map.clone());
+        let map = memory.map.clone();
         if let Some(maps) = &self.maps {
             maps.send_if_modified(|last| std::mem::replace(last, map) != *last);
         } else if let Some(admit) = self.admit.take() {

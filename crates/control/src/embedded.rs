@@ -14,7 +14,8 @@ pub(crate) async fn run(
     link: &mut Link,
 ) -> Result<Infallible, ControlError> {
     let mut planner = Planner::new(Policy { nodes: 1, replicas: 1, ..settings.policy.clone() });
-    let mut map = memory.map_or_else(|| ClusterMap::new(ClusterId(rand::random())), |memory| memory.map);
+    let mut map = memory
+        .map_or_else(|| ClusterMap::new(ClusterId(rand::random())), |memory| ClusterMap::clone(&memory.map));
     let id = map.register(settings.profile.clone());
     let mut saved_version = None;
     loop {
@@ -26,7 +27,7 @@ pub(crate) async fn run(
         // One file holds both the format and the word that it is saved.
         map.settle(id, settings.profile.build.formats.newest);
         if saved_version.replace(map.version) != Some(map.version) {
-            let memory = Memory::new(settings, id, map.clone());
+            let memory = Memory::new(settings, id, map.clone().into());
             memory.save(&settings.dir).await?;
             link.publish(&memory);
         }

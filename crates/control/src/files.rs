@@ -12,21 +12,28 @@ use crate::ControlError;
 
 /// `None` if there is no such file.
 pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, ControlError> {
+    let parsed = read_bytes(path)?.map(|bytes| serde_json::from_slice(&bytes));
+    parsed.transpose().map_err(|cause| ControlError::Damaged { path: path.into(), cause })
+}
+
+pub(crate) fn read_bytes(path: &Path) -> Result<Option<Vec<u8>>, ControlError> {
     match fs::read(path) {
-        Ok(bytes) => serde_json::from_slice(&bytes)
-            .map(Some)
-            .map_err(|source| ControlError::Damaged { path: path.into(), cause: source }),
+        Ok(bytes) => Ok(Some(bytes)),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(cause) => Err(ControlError::File { path: path.into(), cause }),
     }
 }
 
 pub(crate) fn write(path: &Path, value: &impl Serialize) -> Result<(), ControlError> {
-    write_each(&[path.into()], value)
+    write_each(
+        &[path.into()],
+        &serde_json::to_vec_pretty(value)
+            .map_err(|cause| ControlError::File { path: path.into(), cause: cause.into() })?,
+    )
 }
 
 /// In order, and with no other write between them.
-pub(crate) fn write_each(paths: &[PathBuf], value: &impl Serialize) -> Result<(), ControlError> {
+pub(crate) fn write_each(paths: &[PathBuf], bytes: &[u8]) -> Result<(), ControlError> {
     // A write goes on after its caller has given up, and the next one would use the same draft.
     static TURN: Mutex<()> = Mutex::new(());
     let _turn = TURN.lock();
@@ -35,7 +42,7 @@ pub(crate) fn write_each(paths: &[PathBuf], value: &impl Serialize) -> Result<()
         fs::create_dir_all(&folder)?;
         let draft = path.with_extension("new");
         let mut file = File::create(&draft)?;
-        file.write_all(&serde_json::to_vec_pretty(value)?)?;
+        file.write_all(bytes)?;
         file.sync_all()?;
         fs::rename(draft, path)?;
         File::open(folder)?.sync_all()

@@ -26,7 +26,9 @@ pub fn order_world(dir: &Path, nodes: NonZeroUsize) -> Result<(), ControlError> 
 pub(crate) async fn await_order(dir: &Path) -> Result<usize, ControlError> {
     loop {
         if let Some(nodes) = files::read::<NonZeroUsize>(&path(dir))? {
-            info!("told to make a new world, once {nodes} nodes have registered");
+            info!(
+                "told to make a new world, once {nodes} nodes have registered. Spares count only if the others are enough for a cell's replicas"
+            );
             return Ok(nodes.get());
         }
         tokio::time::sleep(PAUSE).await;

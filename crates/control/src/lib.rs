@@ -22,6 +22,7 @@ mod memory;
 mod placement;
 mod planner;
 mod report;
+mod turns;
 mod versions;
 
 pub use admission::{Credentials, Trust};
@@ -29,6 +30,8 @@ pub use control::{Backend, Control, Owner, Settings};
 pub use descent::{Ancestry, Birth};
 pub use error::{ControlError, DrainError};
 pub use etcd::login::EtcdLogin;
+#[doc(hidden)]
+pub use etcd::map_in_etcd;
 pub use etcd_term::EtcdTerm;
 pub use founding::order_world;
 pub use map::{ClusterId, ClusterMap, Member, Profile};

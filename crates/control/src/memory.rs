@@ -9,6 +9,7 @@
 //! A node of a cluster keeps a copy too. Without either, it could not tell an old map in etcd from a new one.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -17,7 +18,10 @@ use unzoned_cell::NodeId;
 
 use crate::{Backend, Build, ClusterMap, ControlError, Settings, Terms, files};
 
-const CHECKSUM: &str = "checksum";
+/// On the second line, of the lines after it.
+const CHECKSUM: &str = "crc32";
+/// Of the other fields, in order of their names.
+const CHECKSUM_OF_FORMAT_6: &str = "checksum";
 const ASIDE: &str = "damaged";
 const COPY: &str = "copy";
 
@@ -27,7 +31,7 @@ pub(crate) struct Memory {
     pub id: NodeId,
     pub embedded: bool,
     /// Always a founded one.
-    pub map: ClusterMap,
+    pub map: Arc<ClusterMap>,
 }
 
 impl Memory {
@@ -84,33 +88,33 @@ impl Memory {
             Ok(Some(it)) if it.name == self.name && it.map.cluster == self.map.cluster => Ok(()),
             Ok(_) | Err(ControlError::Damaged { .. }) => {
                 warn!("{} is missing, damaged or another node's, and is written again", copy.display());
-                files::write(&copy, &self.sealed())
+                files::write_each(&[copy], &self.sealed())
             }
             Err(error) => Err(error),
         };
         mended.unwrap_or_else(|error| warn!("the cluster map has no sound copy: {error}"));
     }
 
-    pub fn new(settings: &Settings, id: NodeId, map: ClusterMap) -> Memory {
+    pub fn new(settings: &Settings, id: NodeId, map: Arc<ClusterMap>) -> Memory {
         let embedded = settings.backend == Backend::Embedded;
         Memory { name: settings.profile.name.clone(), id, embedded, map }
     }
 
     /// Syncs on another thread, as the caller's may be serving players.
     pub async fn save(&self, dir: &Path) -> Result<(), ControlError> {
-        let (path, memory) = (path(dir), self.sealed());
+        let (path, memory) = (path(dir), self.clone());
         // The copy is first, so that it is never the older.
         let paths = if self.embedded { vec![path] } else { vec![path.with_extension(COPY), path] };
-        match tokio::task::spawn_blocking(move || files::write_each(&paths, &memory)).await {
+        match tokio::task::spawn_blocking(move || files::write_each(&paths, &memory.sealed())).await {
             Ok(result) => result,
             Err(stopped) => Err(ControlError::File { path: dir.into(), cause: stopped.into() }),
         }
     }
 
-    fn sealed(&self) -> Value {
-        let mut memory = serde_json::to_value(self).expect("it is plain data");
-        memory[CHECKSUM] = checksum(&mut memory);
-        memory
+    fn sealed(&self) -> Vec<u8> {
+        let json = serde_json::to_vec(self).expect("it is plain data");
+        let fields = &json[1..];
+        [format!("{{\n\"{CHECKSUM}\": {},\n", crc32fast::hash(fields)).as_bytes(), fields].concat()
     }
 }
 
@@ -120,24 +124,27 @@ pub fn has_joined(dir: &Path) -> bool {
 }
 
 fn read(path: &Path, build: &Build) -> Result<Option<Memory>, ControlError> {
-    let Some(mut memory) = files::read::<Value>(path)? else { return Ok(None) };
-    let parsed = match memory.as_object_mut().and_then(|fields| fields.remove(CHECKSUM)) {
-        Some(sum) if sum != checksum(&mut memory) => Err(serde::de::Error::custom("its checksum is wrong")),
-        _ => {
-            // First, since a map in another format may not parse, and must not be taken for a damaged one.
-            if let Ok(terms) = Terms::deserialize(&memory["map"]) {
-                let what = format!("the world in {}", path.parent().unwrap_or(path).display());
-                terms.admit(build).map_err(|why| ControlError::Incompatible { what, why })?;
-            }
-            serde_json::from_value(memory)
-        }
-    };
-    parsed.map(Some).map_err(|cause| ControlError::Damaged { path: path.into(), cause })
+    let Some(file) = files::read_bytes(path)? else { return Ok(None) };
+    let damaged = |cause| ControlError::Damaged { path: path.into(), cause };
+    let mut memory: Value = serde_json::from_slice(&file).map_err(damaged)?;
+    if !is_intact(&file, &mut memory) {
+        return Err(damaged(serde::de::Error::custom("its checksum is wrong")));
+    }
+    // First, since a map in another format may not parse, and must not be taken for a damaged one.
+    if let Ok(terms) = Terms::deserialize(&memory["map"]) {
+        let what = format!("the world in {}", path.parent().unwrap_or(path).display());
+        terms.admit(build).map_err(|why| ControlError::Incompatible { what, why })?;
+    }
+    serde_json::from_value(memory).map(Some).map_err(damaged)
 }
 
-fn checksum(memory: &mut Value) -> Value {
-    memory.sort_all_objects();
-    crc32fast::hash(memory.to_string().as_bytes()).into()
+fn is_intact(file: &[u8], memory: &mut Value) -> bool {
+    if let Some(sum) = memory.as_object_mut().and_then(|fields| fields.remove(CHECKSUM_OF_FORMAT_6)) {
+        memory.sort_all_objects();
+        return sum == crc32fast::hash(memory.to_string().as_bytes());
+    }
+    let fields = file.splitn(3, |&byte| byte == b'\n').nth(2).unwrap_or_default();
+    memory.get(CHECKSUM).is_none_or(|sum| *sum == crc32fast::hash(fields))
 }
 
 fn path(dir: &Path) -> PathBuf {
@@ -165,7 +172,7 @@ mod tests {
             policy: Policy::default(),
             credentials: None,
         };
-        Memory::new(&settings, id, map).save(dir).await.unwrap();
+        Memory::new(&settings, id, map.into()).save(dir).await.unwrap();
         settings
     }
 

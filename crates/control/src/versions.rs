@@ -166,20 +166,32 @@ impl ClusterMap {
 
     /// Takes the steps that are due, after the node `id` has registered or has saved a map in `saved_format`.
     pub(crate) fn settle(&mut self, id: NodeId, saved_format: u32) {
-        let is_founded = self.is_founded();
-        let readable = self.nodes.iter().map(|member| member.profile.build.formats.newest).min();
-        let Some(member) = self.nodes.iter_mut().find(|member| member.id == id) else { return };
-        let before = (self.terms.clone(), member.standing.saved_format);
-        member.standing.saved_format = saved_format.max(before.1);
-        if is_founded {
-            self.terms.format = self.terms.format.max(readable.unwrap_or(0));
-            if self.terms.game.is_empty() {
-                self.terms.game = member.profile.build.game.clone();
-            }
-        }
-        if before != (self.terms.clone(), member.standing.saved_format) {
+        if !self.is_settled(id, saved_format) {
+            self.terms = self.due_terms();
+            let standings = self.nodes.iter_mut().filter(|it| it.id == id).map(|it| &mut it.standing);
+            standings.for_each(|it| it.saved_format = saved_format.max(it.saved_format));
             self.version += 1;
         }
+    }
+
+    pub(crate) fn is_settled(&self, id: NodeId, saved_format: u32) -> bool {
+        self.member(id)
+            .is_none_or(|it| it.standing.saved_format >= saved_format && self.terms == self.due_terms())
+    }
+
+    /// Takes both steps for a world that is being founded. No folder has it yet, and no node starts before it has saved it.
+    pub(crate) fn settle_founders(&mut self) {
+        self.terms = self.due_terms();
+        self.nodes.iter_mut().for_each(|member| member.standing.saved_format = self.terms.format);
+    }
+
+    /// A world has the newest format that all its members read, and the first game that one of them names.
+    fn due_terms(&self) -> Terms {
+        let builds = || self.nodes.iter().map(|member| &member.profile.build).filter(|_| self.is_founded());
+        let readable = builds().map(|build| build.formats.newest).min().unwrap_or(0);
+        let mut games = [&self.terms.game].into_iter().chain(builds().map(|build| &build.game));
+        let game = games.find(|game| !game.is_empty()).cloned().unwrap_or_default();
+        Terms { format: self.terms.format.max(readable), game, ..self.terms.clone() }
     }
 }
 
@@ -243,6 +255,17 @@ mod tests {
         }
         start(&mut map, "newcomer", build(NOW + 1, NOW + 2));
         assert_eq!((map.terms.format, map.writable_format()), (NOW + 1, NOW + 1));
+    }
+
+    /// See journal/bugs/new-world-at-format-6.md.
+    #[test]
+    fn a_new_world_has_the_newest_format_and_its_game_so_no_founder_need_write_the_map_again() {
+        let mut map = ClusterMap::new(ClusterId(1));
+        let ids = ["a", "b", "c"].map(|name| start(&mut map, name, build(NOW, NOW + 1)));
+        let health = Health::from(ids.map(|id| (id, Report::default())));
+        let map = Planner::new(Policy::default()).plan(Default::default(), &map, &health).unwrap();
+        assert_eq!((map.writable_format(), &*map.terms.game), (NOW + 1, "chess"));
+        assert!(ids.iter().all(|&id| map.is_settled(id, NOW + 1)));
     }
 
     #[test]

@@ -221,6 +221,47 @@ fn the_world_opens_only_when_every_replica_of_every_cell_votes() {
     assert!(world.map.opened);
 }
 
+/// See journal/bugs/found-counts-no-spare.md.
+#[test]
+fn spares_count_towards_the_founding_but_not_in_place_of_the_replicas() {
+    for (sharers, nodes, cells) in [("abc", 4, 12), ("ab", 3, 0)] {
+        let mut world = World::registered(sharers, Policy { nodes, ..Policy::default() });
+        world.join('a', SPARE);
+        world.pass(AGES_S);
+        assert_eq!(world.map.cells.len(), cells);
+    }
+}
+
+/// Whether a world opens whose cell 0 is whole only when cell 1 has lost its leader, and has had this done to it.
+fn opens_in_two_halves(edit: impl FnOnce(&mut ClusterMap, &mut Health)) -> bool {
+    let mut world = World::registered("aaa", Policy::default());
+    world.pass(1);
+    world.catch_up();
+    let [first, mut second] = [0, 1].map(|leaderless| {
+        let mut health = world.health();
+        health.values_mut().for_each(|report| report.led.retain(|led| led.cell != CellId(leaderless)));
+        health
+    });
+    assert!(world.planner.plan(world.now, &world.map, &first).is_none_or(|map| !map.opened));
+    edit(&mut world.map, &mut second);
+    world.planner.plan(world.now, &world.map, &second).is_some_and(|map| map.opened)
+}
+
+#[test]
+fn the_world_opens_though_its_cells_are_never_all_whole_at_one_moment() {
+    assert!(opens_in_two_halves(|_, _| {}));
+}
+
+#[test]
+fn the_world_waits_again_for_a_cell_that_has_lost_a_disk_or_has_been_founded_afresh() {
+    assert!(!opens_in_two_halves(|map, _| map.cells.get_mut(&CellId(1)).unwrap().granted = Some(7)));
+    assert!(!opens_in_two_halves(|_, health| health
+        .get_mut(&NodeId(1))
+        .unwrap()
+        .voting
+        .retain(|it| it.0 != 1)));
+}
+
 #[test]
 fn nodes_share_leaders_and_replicas_evenly_and_have_few_peers() {
     for (zones, replicas) in
@@ -410,6 +451,72 @@ fn one_node_that_joins_a_hundred_gets_slots_though_no_cell_has_two_to_spare() {
     world.join('a', 4);
     world.reshape();
     world.assert_even();
+}
+
+#[test]
+fn a_join_takes_a_few_changes_of_the_map_in_a_world_of_any_size() {
+    for nodes in [3, 24, 99, 399] {
+        let mut world = World::opened(&"abc".repeat(nodes / 3), 3);
+        for zone in "abca".chars() {
+            world.join(zone, 4);
+            let mut rounds = 0;
+            for _ in 0..60 {
+                world.pass(1);
+                rounds += usize::from(!world.map.moves.is_empty());
+                world.catch_up();
+            }
+            assert!(rounds <= 3, "{nodes} nodes took {rounds} rounds of moves");
+            world.assert_even();
+        }
+    }
+}
+
+#[test]
+fn a_lost_zone_has_all_its_leads_back_within_a_minute_in_a_world_of_any_size() {
+    for (nodes, share) in [(12, 4), (99, 4), (99, 1), (399, 1)] {
+        let mut world = World::registered("", Policy { nodes, ..Policy::default() });
+        "abc".chars().cycle().take(nodes).for_each(|zone| world.join(zone, share));
+        world.reshape();
+        let zone = Vec::from_iter((1..=nodes as u16).step_by(3));
+        world.lose(&zone);
+        world.pass(60);
+        world.reshape();
+        assert_eq!(world.cells_of(NodeId(1)).count(), 0);
+        world.live.extend(zone.into_iter().map(NodeId));
+        for _ in 0..60 {
+            let before = Vec::from_iter(world.cells().map(|seats| seats[0]));
+            world.pass(1);
+            world.catch_up();
+            let moved = world.cells().zip(before).filter(|(seats, before)| seats[0] != *before);
+            let (to, from): (Vec<_>, BTreeSet<_>) = moved.map(|(seats, before)| (seats[0], before)).unzip();
+            assert_eq!(
+                [BTreeSet::from_iter(&to).len(), from.len()],
+                [to.len(); 2],
+                "a node moves two at once"
+            );
+        }
+        let uneven = world.burdens().iter().filter(|(led, _)| *led != usize::from(share)).count();
+        assert_eq!(uneven, 0, "of {nodes} nodes with {share} cells each");
+    }
+}
+
+#[test]
+fn a_rolling_restart_stops_a_zone_at_a_time_but_never_two_replicas_of_a_cell() {
+    let turns = |world: &World| {
+        let (mut waiting, mut turns) = (Vec::from_iter(&world.map.nodes), 0);
+        while !waiting.is_empty() {
+            let turn = world.map.next_turn(waiting.clone());
+            assert!(world.cells().all(|seats| turn.iter().filter(|it| seats.contains(&it.id)).count() <= 1));
+            waiting.retain(|member| !turn.contains(member));
+            turns += 1;
+        }
+        turns
+    };
+    let mut world = World::opened(&"abc".repeat(10), 3);
+    assert_eq!(turns(&world), 3);
+    assert!(turns(&World::opened(&"ab".repeat(15), 3)) > 2);
+    world.map.nodes.iter_mut().for_each(|member| member.profile.zone.clear());
+    assert_eq!(turns(&world), 30);
 }
 
 #[test]

@@ -1,14 +1,12 @@
 //! In a large cluster, a plan can take longer than the planner's lease lasts.
 #![cfg(target_os = "linux")]
 
-use std::io::BufReader;
 use std::net::TcpListener;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use flate2::read::GzDecoder;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 use unzoned_cell::Time;
@@ -35,13 +33,8 @@ impl Etcd {
         Etcd { server: etcd.spawn().expect("etcd is on the PATH"), url, http }
     }
 
-    /// `None` until a node has written it, and so gzipped it.
     async fn map(&self) -> Option<ClusterMap> {
-        let request = json!({"key": BASE64_STANDARD.encode("/map")});
-        let answer = self.http.post(format!("{}/v3/kv/range", self.url)).json(&request).send().await.ok()?;
-        let answer: Value = answer.json().await.ok()?;
-        let packed = BASE64_STANDARD.decode(answer["kvs"][0]["value"].as_str()?).ok()?;
-        serde_json::from_reader(BufReader::new(GzDecoder::new(&packed[..]))).ok()
+        unzoned_control::map_in_etcd(&self.url, "/").await
     }
 
     /// Tries until etcd is there.

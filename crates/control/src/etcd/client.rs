@@ -2,6 +2,7 @@
 //!
 //! The gRPC crates need `protoc` to build, and a game must build with cargo alone.
 
+use std::ops::Range;
 use std::str::FromStr;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -73,8 +74,6 @@ pub(crate) struct Entry<T> {
     pub value: T,
     pub changed: Revision,
     pub lease: Lease,
-    /// That of the reply which showed it. etcd fills in the header last, so it is no earlier than the value.
-    pub term: EtcdTerm,
 }
 
 /// What an etcd member says of itself.
@@ -87,10 +86,18 @@ pub(super) struct Status {
     pub alarm: Option<String>,
 }
 
-/// What must hold for a put to happen.
+/// A transaction's condition.
 pub(super) enum Guard<'a> {
     LastChanged(&'a str, Revision),
     HeldBy(&'a str, Lease),
+    Has(&'a str, Vec<u8>),
+}
+
+/// A transaction's step.
+pub(super) enum Op {
+    Read(Range<String>),
+    Put(String, Vec<u8>, Option<Lease>),
+    Delete(Range<String>),
 }
 
 /// Wherever a key is read or watched, one that ends in a slash stands for all the keys below it.
@@ -132,7 +139,7 @@ impl Client {
 
     /// The entries, and the revision at which they were read.
     pub async fn list<T: DeserializeOwned>(&self, key: &str) -> Result<(Vec<Entry<T>>, Revision), Hiccup> {
-        listing(&self.call("kv/range", range(key)).await?)
+        listing(&self.read("kv/range", range(key)).await?)
     }
 
     pub async fn get<T: DeserializeOwned>(&self, key: &str) -> Result<(Option<Entry<T>>, Revision), Hiccup> {
@@ -147,13 +154,13 @@ impl Client {
     ) -> Result<(Vec<Entry<T>>, usize, Revision), Hiccup> {
         let mut request = range(key);
         request["min_mod_revision"] = json!(seen.0 + 1);
-        let reply = self.call("kv/range", request).await?;
+        let reply = self.read("kv/range", request).await?;
         listing(&reply).map(|(entries, seen)| (entries, number(&reply["count"]), seen))
     }
 
     /// When a key last changed, the revision now, and the term. It does not fetch the value.
     pub async fn last_changed(&self, key: &str) -> Result<(Revision, Revision, EtcdTerm), Hiccup> {
-        let reply = self.call("kv/range", json!({"key": encode(key), "keys_only": true})).await?;
+        let reply = self.read("kv/range", json!({"key": encode(key), "keys_only": true})).await?;
         let (changed, seen) = (&reply["kvs"][0]["mod_revision"], &reply["header"]["revision"]);
         Ok((Revision(number(changed)), Revision(number(seen)), term(&reply)))
     }
@@ -166,14 +173,24 @@ impl Client {
         value: &impl Serialize,
         lease: Option<Lease>,
     ) -> Result<bool, Hiccup> {
-        let compare = guards.iter().map(|guard| match guard {
-            Guard::LastChanged(key, at) => json!({"key": encode(key), "target": "MOD", "mod_revision": at.0}),
-            Guard::HeldBy(key, lease) => json!({"key": encode(key), "target": "LEASE", "lease": lease.0}),
-        });
-        let value = BASE64_STANDARD.encode(packing::pack(value));
-        let put = json!({"key": encode(key), "value": value, "lease": lease.map_or(0, |it| it.0)});
-        let txn = json!({"compare": compare.collect::<Vec<_>>(), "success": [{"request_put": put}]});
-        Ok(self.call("kv/txn", txn).await?["succeeded"] == true)
+        self.write_if(guards, &[Op::Put(key.into(), packing::pack(value), lease)]).await
+    }
+
+    pub async fn write_if(&self, guards: &[Guard<'_>], ops: &[Op]) -> Result<bool, Hiccup> {
+        Ok(self.call("kv/txn", transaction(guards, ops, &[])).await?["succeeded"] == true)
+    }
+
+    /// Whether the guard held, what was read, and the term. etcd fills that in last, so it is no earlier than the values.
+    pub async fn read_if(
+        &self,
+        guard: Guard<'_>,
+        then: Range<String>,
+        otherwise: Range<String>,
+    ) -> Result<(bool, Vec<Entry<Vec<u8>>>, EtcdTerm), Hiccup> {
+        let reply =
+            self.read("kv/txn", transaction(&[guard], &[Op::Read(then)], &[Op::Read(otherwise)])).await?;
+        let entries = entries(&reply["responses"][0]["response_range"]).collect();
+        Ok((reply["succeeded"] == true, entries, term(&reply)))
     }
 
     pub async fn grant(&self, ttl: Duration) -> Result<Lease, Hiccup> {
@@ -203,7 +220,7 @@ impl Client {
 
     /// Whether etcd can still show what a key was at its very first revision. It cannot once it has been compacted.
     pub async fn has_all_history(&self, key: &str) -> bool {
-        self.call("kv/range", json!({"key": encode(key), "revision": 1})).await.is_ok()
+        self.read("kv/range", json!({"key": encode(key), "revision": 1})).await.is_ok()
     }
 
     pub async fn revoke(&self, lease: Lease) -> Result<(), Hiccup> {
@@ -235,11 +252,13 @@ impl Client {
     }
 
     async fn call(&self, method: &str, request: Value) -> Result<Value, Hiccup> {
+        Ok(self.ask(method, &request).await??)
+    }
+
+    async fn read(&self, method: &str, request: Value) -> Result<Value, Hiccup> {
         match self.ask(method, &request).await? {
-            // Or each node that was reading during an election would take a new lease, and fetch the map again.
-            Err(refusal) if method == "kv/range" && refusal.text.contains("leader changed") => {
-                Ok(self.ask(method, &request).await??)
-            }
+            // Or each node that was reading during an election would take a new lease.
+            Err(refusal) if refusal.text.contains("leader changed") => self.call(method, request).await,
             answer => Ok(answer?),
         }
     }
@@ -290,24 +309,47 @@ impl Client {
 fn range(key: &str) -> Value {
     match key.strip_suffix('/') {
         // '0' is the character after '/'.
-        Some(stem) => json!({"key": encode(key), "range_end": encode(&format!("{stem}0"))}),
+        Some(stem) => json!({"key": encode(key), "range_end": encode(format!("{stem}0"))}),
         None => json!({"key": encode(key)}),
     }
 }
 
+fn transaction(guards: &[Guard<'_>], then: &[Op], otherwise: &[Op]) -> Value {
+    let compare = Vec::from_iter(guards.iter().map(|guard| match guard {
+        Guard::LastChanged(key, at) => json!({"key": encode(key), "target": "MOD", "mod_revision": at.0}),
+        Guard::HeldBy(key, lease) => json!({"key": encode(key), "target": "LEASE", "lease": lease.0}),
+        Guard::Has(key, value) => json!({"key": encode(key), "target": "VALUE", "value": encode(value)}),
+    }));
+    let keys = |keys: &Range<String>| json!({"key": encode(&keys.start), "range_end": encode(&keys.end)});
+    let request = |op: &Op| match op {
+        Op::Read(range) => json!({"request_range": keys(range)}),
+        Op::Delete(range) => json!({"request_delete_range": keys(range)}),
+        Op::Put(key, value, lease) => {
+            json!({"request_put": {"key": encode(key), "value": encode(value), "lease": lease.map_or(0, |it| it.0)}})
+        }
+    };
+    let [success, failure] = [then, otherwise].map(|ops| Vec::from_iter(ops.iter().map(request)));
+    json!({"compare": compare, "success": success, "failure": failure})
+}
+
 pub(crate) fn listing<T: DeserializeOwned>(reply: &Value) -> Result<(Vec<Entry<T>>, Revision), Hiccup> {
-    let (kvs, term) = (reply["kvs"].as_array().into_iter().flatten(), term(reply));
-    let entries = kvs.map(|kv| entry(kv, term)).collect::<Result<_, _>>()?;
+    let unpack = |Entry { key, value, changed, lease }: Entry<Vec<u8>>| match packing::unpack(&value) {
+        Ok(value) => Ok(Entry { key, value, changed, lease }),
+        Err(error) => {
+            Err(Hiccup(format!("etcd's {key} was not written by this version of Unzoned: {error}")))
+        }
+    };
+    let entries = entries(reply).map(unpack).collect::<Result<_, _>>()?;
     Ok((entries, Revision(number(&reply["header"]["revision"]))))
 }
 
-fn entry<T: DeserializeOwned>(kv: &Value, term: EtcdTerm) -> Result<Entry<T>, Hiccup> {
-    let key = String::from_utf8_lossy(&decode(&kv["key"])).into_owned();
-    let value = packing::unpack(&decode(&kv["value"])).map_err(|error| {
-        Hiccup(format!("etcd's {key} was not written by this version of Unzoned: {error}"))
-    })?;
-    let (changed, lease) = (Revision(number(&kv["mod_revision"])), Lease(number(&kv["lease"])));
-    Ok(Entry { key, value, changed, lease, term })
+fn entries(reply: &Value) -> impl Iterator<Item = Entry<Vec<u8>>> {
+    reply["kvs"].as_array().into_iter().flatten().map(|kv| Entry {
+        key: String::from_utf8_lossy(&decode(&kv["key"])).into_owned(),
+        value: decode(&kv["value"]),
+        changed: Revision(number(&kv["mod_revision"])),
+        lease: Lease(number(&kv["lease"])),
+    })
 }
 
 fn term(reply: &Value) -> EtcdTerm {
@@ -317,8 +359,8 @@ fn term(reply: &Value) -> EtcdTerm {
     }
 }
 
-fn encode(text: &str) -> String {
-    BASE64_STANDARD.encode(text)
+fn encode(bytes: impl AsRef<[u8]>) -> String {
+    BASE64_STANDARD.encode(bytes)
 }
 
 fn decode(field: &Value) -> Vec<u8> {

@@ -1,6 +1,5 @@
 //! The checks that come before a node writes anything about itself to etcd.
 
-use serde::Deserialize;
 use serde_json::Value;
 use tokio::time::{Instant, timeout_at};
 
@@ -15,8 +14,9 @@ pub(super) fn profile(settings: &Settings) -> Result<Profile, ControlError> {
 }
 
 /// Looks at the format alone, since a map in another one may not even parse.
-pub(super) fn check_format(map: &Value, settings: &Settings) -> Result<(), ControlError> {
-    Terms::deserialize(map).map_or(Ok(()), |terms| check_terms(&Terms::new(terms.format), settings))
+pub(super) fn check_format(json: &[u8], settings: &Settings) -> Result<(), ControlError> {
+    serde_json::from_slice::<Terms>(json)
+        .map_or(Ok(()), |terms| check_terms(&Terms::new(terms.format), settings))
 }
 
 pub(super) fn check_terms(terms: &Terms, settings: &Settings) -> Result<(), ControlError> {

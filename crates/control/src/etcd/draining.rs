@@ -4,7 +4,7 @@ use std::convert::Infallible;
 
 use tokio::sync::mpsc;
 
-use super::client::{Guard, Hiccup};
+use super::client::Hiccup;
 use super::{Etcd, presence};
 use crate::control::Order;
 use crate::{ClusterMap, DrainError};
@@ -21,14 +21,13 @@ pub(super) async fn run(etcd: &Etcd, orders: &mut mpsc::Receiver<Order>) -> Resu
 
 async fn carry_out(etcd: &Etcd, names: &[String], draining: bool) -> Result<Result<(), DrainError>, Hiccup> {
     loop {
-        let (Some(stored), _) = etcd.client.get::<ClusterMap>(&etcd.map_key).await? else {
+        let Some(stored) = etcd.read_map().await? else {
             return Err(Hiccup("the map in etcd was removed".into()));
         };
-        let health = presence::health(etcd, &stored.value).await?;
-        let mut map = stored.value.clone();
+        let mut map = ClusterMap::clone(stored.map()?);
+        let health = presence::health(etcd, &map).await?;
         let result = map.set_draining(names, draining, &health);
-        let unchanged = Guard::LastChanged(&etcd.map_key, stored.changed);
-        if map == stored.value || etcd.put_map(&[unchanged], &map, map.births).await? {
+        if map == **stored.map()? || etcd.put_map(Some(&stored), None, &map, map.births).await? {
             return Ok(result);
         }
     }

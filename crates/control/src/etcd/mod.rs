@@ -1,7 +1,7 @@
 //! The control plane over etcd.
 //!
 //! ```text
-//! PREFIX/map        the cluster map, changed only by compare-and-swap
+//! PREFIX/map        the cluster map, changed only by compare-and-swap. Its changes are below it: see `stored`
 //! PREFIX/live/NAME  a node's presence and report, under its lease
 //! PREFIX/planner    the name of the node that plans, under the same lease
 //! PREFIX/disk/NAME  how far a node's disk had got. It outlives the lease
@@ -23,21 +23,23 @@ mod planning;
 pub(crate) mod presence;
 mod registry;
 mod restores;
+mod stored;
 #[cfg(test)]
 mod tests;
 
 use std::convert::Infallible;
 use std::time::Duration;
 
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Mutex, Notify, mpsc};
 use tracing::{error, info, warn};
 
 use crate::control::{Link, Order};
 use crate::memory::Memory;
 use crate::{ClusterMap, ControlError, Policy, Settings, founding};
-use client::{Client, Guard, Hiccup};
+use client::{Client, Hiccup};
 use presence::Presence;
 use registry::Registry;
+use stored::Stored;
 
 const RETRY_PAUSE_MS: std::ops::Range<u64> = 100..500;
 /// In pauses between two reads of the map, which are long only in a large cluster.
@@ -48,7 +50,9 @@ const ATTEMPTS_PER_COMPLAINT: u64 = 100;
 /// One cluster's corner of an etcd.
 struct Etcd {
     client: Client,
+    last_read: Mutex<Option<Stored>>,
     map_key: String,
+    digest_key: String,
     live_prefix: String,
     planner_key: String,
     milestone_prefix: String,
@@ -60,20 +64,21 @@ impl Etcd {
         let prefix = prefix.trim_end_matches('/');
         Etcd {
             client,
+            last_read: Mutex::default(),
             map_key: format!("{prefix}/map"),
+            digest_key: format!("{prefix}/map/digest"),
             live_prefix: format!("{prefix}/live/"),
             planner_key: format!("{prefix}/planner"),
             milestone_prefix: format!("{prefix}/disk/"),
             restore_key: format!("{prefix}/restored"),
         }
     }
+}
 
-    /// False if a guard did not hold. The cells from number `first_new` on are born by this write.
-    async fn put_map(&self, guards: &[Guard<'_>], map: &ClusterMap, first_new: u32) -> Result<bool, Hiccup> {
-        let mut map = map.clone();
-        map.mark(first_new, rand::random());
-        self.client.put_if(guards, &self.map_key, &map, None).await
-    }
+/// For tests: the map in an etcd that needs no credentials, if it has one and answers.
+pub async fn map_in_etcd(endpoint: &str, prefix: &str) -> Option<ClusterMap> {
+    let stored = Etcd::new(Client::new(&[endpoint.into()], None).ok()?, prefix).read_map().await.ok()??;
+    stored.map().ok().map(|map| ClusterMap::clone(map))
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -137,7 +142,7 @@ async fn stay(
             registry.fall_back(link);
         }
         if link.is_admitted() || failures >= endpoints.len() as u64 {
-            // Each attempt reads the map. If many nodes tried at once, they would keep etcd from answering any.
+            // If many nodes tried at once, they would keep etcd from answering any.
             let spread = rand::random_range(0.0..(2 * failures).min(LONGEST_SPREAD) as f32);
             tokio::time::sleep(registry.read_pause().mul_f32(spread)).await;
         }

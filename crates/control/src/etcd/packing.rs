@@ -9,6 +9,9 @@ use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use zstd::zstd_safe::{
+    CCtx, CParameter, DCtx, ErrorCode, compress_bound, get_error_name, get_frame_content_size,
+};
 
 /// A small cluster's map stays readable with `etcdctl`.
 const LONGEST_PLAIN: usize = 32 << 10;
@@ -16,7 +19,10 @@ const LONGEST_UNPACKED: u64 = 64 << 20;
 const GZIP: [u8; 2] = [0x1f, 0x8b];
 
 pub(super) fn pack(value: &impl Serialize) -> Vec<u8> {
-    let json = serde_json::to_vec(value).expect("the control plane's values are plain data");
+    pack_json(serde_json::to_vec(value).expect("the control plane's values are plain data"))
+}
+
+pub(super) fn pack_json(json: Vec<u8>) -> Vec<u8> {
     if json.len() <= LONGEST_PLAIN {
         return json;
     }
@@ -25,12 +31,35 @@ pub(super) fn pack(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub(super) fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    Ok(serde_json::from_slice(&unpack_json(bytes)?)?)
+}
+
+pub(super) fn unpack_json(bytes: &[u8]) -> io::Result<Vec<u8>> {
     if !bytes.starts_with(&GZIP) {
-        return Ok(serde_json::from_slice(bytes)?);
+        return Ok(bytes.into());
     }
     let mut json = Vec::new();
     GzDecoder::new(bytes).take(LONGEST_UNPACKED).read_to_end(&mut json)?;
-    Ok(serde_json::from_slice(&json)?)
+    Ok(json)
+}
+
+/// What `zstd --patch-from` makes. Its size goes by what differs between the two.
+pub(super) fn pack_change(old: &[u8], new: &[u8]) -> Vec<u8> {
+    let pack = || -> Result<Vec<u8>, ErrorCode> {
+        let (mut packer, mut change) = (CCtx::create(), Vec::with_capacity(compress_bound(new.len())));
+        packer.set_parameter(CParameter::EnableLongDistanceMatching(true))?;
+        packer.ref_prefix(old)?;
+        packer.compress2(&mut change, new).map(|_| change)
+    };
+    pack().expect("there is room for it")
+}
+
+/// With another `old` than it was made from, it may fail, or give anything.
+pub(super) fn unpack_change(old: &[u8], change: &[u8]) -> io::Result<Vec<u8>> {
+    let bytes = get_frame_content_size(change).ok().flatten().unwrap_or(0).min(LONGEST_UNPACKED);
+    let (mut unpacker, mut new) = (DCtx::create(), Vec::with_capacity(bytes as usize));
+    let unpacked = unpacker.ref_prefix(old).and_then(|_| unpacker.decompress(&mut new, change));
+    unpacked.map(|_| new).map_err(|code| io::Error::other(get_error_name(code)))
 }
 
 #[cfg(test)]
@@ -49,7 +78,7 @@ mod tests {
     }
 
     /// So many more cells have come and gone, `at_once` at a time.
-    fn packed_bytes_after(retired: u32, at_once: u32, nodes: u16, cells: usize) -> usize {
+    fn world(retired: u32, at_once: u32, nodes: u16, cells: usize) -> ClusterMap {
         let (mut map, mut rng) = (ClusterMap::new(ClusterId(1)), SmallRng::seed_from_u64(0));
         for number in 1..=nodes {
             let [play, admin, peer] =
@@ -76,6 +105,11 @@ mod tests {
             map.mark(map.births - at_once, rng.random());
         }
         map.cells = living;
+        map
+    }
+
+    fn packed_bytes_after(retired: u32, at_once: u32, nodes: u16, cells: usize) -> usize {
+        let map = world(retired, at_once, nodes, cells);
         let packed = pack(&map);
         assert_eq!(unpack::<ClusterMap>(&packed).unwrap(), map);
         println!("{nodes} nodes, {cells} cells, {retired} retired: {} KiB", packed.len() >> 10);
@@ -86,6 +120,19 @@ mod tests {
     fn the_map_of_the_largest_world_takes_half_of_what_etcd_allows() {
         assert!(packed_bytes(1024, MAX_CELLS) < 768 << 10);
         assert!(packed_bytes(MAX_CELLS as u16, MAX_CELLS) < 768 << 10);
+    }
+
+    #[test]
+    fn a_change_of_twelve_cells_takes_about_a_kilobyte_in_a_world_of_any_size() {
+        for (nodes, cells) in [(3, 12), (100, 400), (1000, 1000), (1000, 4000)] {
+            let mut map = world(0, 1, nodes, cells);
+            let old = serde_json::to_vec(&map).unwrap();
+            map.cells.values_mut().step_by(cells / 12).for_each(|wish| wish.doubt(0));
+            let new = serde_json::to_vec(&map).unwrap();
+            let change = pack_change(&old, &new);
+            println!("{nodes} nodes, {cells} cells: {} of {} bytes", change.len(), new.len());
+            assert!(unpack_change(&old, &change).unwrap() == new && change.len() < 1500);
+        }
     }
 
     /// No birth is forgotten.

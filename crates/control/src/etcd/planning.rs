@@ -9,7 +9,7 @@ use tracing::{info, warn};
 use unzoned_cell::{Move, Time};
 
 use super::client::{Guard, Hiccup, Lease, Revision};
-use super::mirror::{Mirror, Sight};
+use super::mirror::Mirror;
 use super::restores::Restores;
 use super::{Etcd, history};
 use crate::map::MAX_BIRTHS;
@@ -36,21 +36,22 @@ async fn plan(etcd: &Etcd, settings: &Settings, lease: Lease) -> Result<Infallib
     restores.doubt_the_map(etcd).await?;
     loop {
         tokio::time::sleep(SHORTEST_PAUSE).await;
-        let Some(Sight { map, map_seen, health, health_seen }) = mirror.look(etcd).await? else { continue };
-        let guards =
-            [Guard::LastChanged(&etcd.map_key, map.changed), Guard::HeldBy(&etcd.planner_key, lease)];
-        if let Some(renewed) = map.value.renewed_in(map.term, rand::random()) {
-            if etcd.put_map(&guards, &renewed, renewed.births).await? && renewed.is_founded() {
-                info!(
-                    term = map.term.raft_term,
-                    "etcd is in a new term, so each cell is to confirm its roll"
-                );
+        let stored = etcd.read_map().await?.ok_or_else(|| Hiccup("the map in etcd was removed".into()))?;
+        let (map, term) = (stored.map()?, stored.term);
+        if term.raft_term == 0 {
+            return Err(Hiccup("etcd's replies have no Raft term, so a restore would go unnoticed".into()));
+        }
+        let (health, health_seen) = mirror.look(etcd, map).await?;
+        let is_planner = Some(Guard::HeldBy(&etcd.planner_key, lease));
+        if let Some(renewed) = map.renewed_in(term, rand::random()) {
+            if etcd.put_map(Some(&stored), is_planner, &renewed, map.births).await? && map.is_founded() {
+                info!(term = term.raft_term, "etcd is in a new term, so each cell is to confirm its roll");
             }
             continue;
         }
         let now = Time::default() + started.elapsed();
         // In a large cluster a plan can take longer than the lease lasts, which this task must go on renewing.
-        let current = map.value.clone();
+        let current = map.clone();
         let planning = spawn_blocking(move || (planner.plan(now, &current, &health), planner));
         let next;
         (next, planner) = match planning.await {
@@ -61,13 +62,13 @@ async fn plan(etcd: &Etcd, settings: &Settings, lease: Lease) -> Result<Infallib
         if let Some(next) = next {
             // This node may have been paused while etcd was restored, and its lease may be in the snapshot.
             restores.doubt_the_map(etcd).await?;
-            if etcd.put_map(&guards, &next, map.value.births).await? {
-                log_change(&map.value, &next);
+            if etcd.put_map(Some(&stored), is_planner, &next, map.births).await? {
+                log_change(map, &next);
             }
             continue;
         }
         tokio::select! {
-            news = etcd.client.watch(&etcd.map_key, map_seen) => news?,
+            news = etcd.await_change(&stored) => news?,
             news = etcd.client.watch(&etcd.live_prefix, health_seen) => news?,
             () = tokio::time::sleep(LONGEST_PAUSE) => {}
         }
@@ -90,7 +91,7 @@ async fn get_elected(etcd: &Etcd, name: &str, lease: Lease) -> Result<(), Hiccup
 fn log_change(old: &ClusterMap, new: &ClusterMap) {
     if !old.is_founded() {
         info!(cluster = %new.cluster, cells = new.cells.len(), replicas = new.replicas, "founded the world");
-    } else if !old.opened {
+    } else if new.opened && !old.opened {
         info!("opened the world");
     }
     for (cell, wish) in new.cells.iter().filter(|_| old.is_founded()) {

@@ -6,8 +6,7 @@
 use tracing::warn;
 
 use super::Etcd;
-use super::client::{Guard, Hiccup, Revision, Status};
-use crate::ClusterMap;
+use super::client::{Hiccup, Revision, Status};
 
 /// The planner's, for as long as it holds its key.
 #[derive(Default)]
@@ -46,9 +45,9 @@ fn restored_at(&Status { revision: Revision(revision), raft_index, .. }: &Status
 }
 
 async fn put_back(etcd: &Etcd) -> Result<(), Hiccup> {
-    while let (Some(map), _) = etcd.client.get::<ClusterMap>(&etcd.map_key).await? {
-        let unchanged = Guard::LastChanged(&etcd.map_key, map.changed);
-        if etcd.put_map(&[unchanged], &map.value.put_back(None), map.value.births).await? {
+    while let Some(stored) = etcd.read_map().await? {
+        let map = stored.map()?.put_back(None);
+        if etcd.put_map(Some(&stored), None, &map, map.births).await? {
             break;
         }
     }

@@ -1,8 +1,8 @@
-//! Moves replicas and leaders that are well where they are, so that each node has its share and no more.
+//! Moves replicas that are well where they are, so that each node has its share and no more.
 
 use std::collections::BTreeMap;
 
-use unzoned_cell::{CellId, NodeId, Stage, Wish};
+use unzoned_cell::Stage;
 
 use super::Survey;
 use crate::placement::{Burdens, zone_mates};
@@ -70,28 +70,4 @@ fn has_roomier_zone(seated: &[&Member], seat: usize, zones: &BTreeMap<&str, usiz
     let held = |zone: &str| seated.iter().filter(|member| member.profile.zone == zone).count();
     let mates = held(&seated[seat].profile.zone) - 1;
     mates > 0 && zones.iter().any(|(zone, &nodes)| held(zone) < mates.min(nodes))
-}
-
-/// Has a follower lead one cell, if that evens out the nodes' leads. Returns whether it did.
-pub(super) fn move_leader(survey: &Survey, next: &mut ClusterMap) -> bool {
-    let map = survey.map;
-    let is_steady = |(cell, wish): (&CellId, &Wish)| wish.stage == Stage::Open && survey.is_whole(*cell);
-    if next != map || map.cells.len() != map.wanted_cells() || !map.cells.iter().all(is_steady) {
-        return false;
-    }
-    let burdens = Burdens::of(map);
-    let load = |id: NodeId, more: usize| {
-        let share = map.member(id).map_or(0, Member::share);
-        (1000 * (burdens.led(id) + more)).checked_div(share).unwrap_or(usize::MAX)
-    };
-    let options = map.cells.iter().flat_map(|(&cell, wish)| {
-        (1..wish.seats.len()).map(move |seat| (load(wish.seats[0], 0), load(wish.seats[seat], 1), cell, seat))
-    });
-    // A spare keeps what it has inherited, until a node is short of its share.
-    let best = options
-        .filter(|&(from, to, ..)| to < from && (from < usize::MAX || to <= 1000))
-        .max_by_key(|&(from, to, ..)| (from, from - to));
-    let Some((.., cell, seat)) = best else { return false };
-    next.cells.entry(cell).and_modify(|wish| wish.seats.swap(0, seat));
-    true
 }

@@ -1,17 +1,18 @@
 //! Decides every change to the map: founding the world, replacing lost replicas, and growing and shrinking.
 //!
 //! ```text
-//! registering ──enough nodes──> founded ──every cell whole──> opened
+//! registering ──enough nodes──> founded ──every cell has been whole──> opened
 //! ```
 //!
 //! From then on, a lost node's replicas come first ([`rebuilds`]). While no node is missing, cells get the
-//! [`replicas`] that were asked for, are born and retired ([`lives`]), [`slots`] follow, and replicas and leaders are
-//! evened out ([`balance`]). The cells' [`rolls`] are kept at all times.
+//! [`replicas`] that were asked for, are born and retired ([`lives`]), [`slots`] follow, and replicas ([`balance`]) and
+//! [`leads`] are evened out. The cells' [`rolls`] are kept at all times.
 //!
 //! It has no I/O, clock or randomness, and remembers nothing that matters: a new planner can take over
 //! at any moment, and is only slower to conclude that a node is lost.
 
 mod balance;
+mod leads;
 mod lives;
 mod rebuilds;
 mod replicas;
@@ -46,7 +47,7 @@ pub struct Policy {
     /// The most replicas that one node is given to rebuild at once, and the most that it is to send.
     pub rebuilds_per_node: usize,
     /// Nodes often come and go in groups, so the world is reshaped only this long after the last. It is also the
-    /// pause between two moves of a leader.
+    /// pause between two moves of one node's leads.
     pub reshape_after: Duration,
 }
 
@@ -73,6 +74,8 @@ pub struct Planner {
     /// The live nodes' shares, and since when they have been these.
     shares: (Vec<(NodeId, usize)>, Time),
     leader_moved_at: Time,
+    /// Until the world opens: the cells that have been whole, each with the muster that had last founded it.
+    once_whole: BTreeMap<CellId, Option<u64>>,
 }
 
 impl Planner {
@@ -83,6 +86,7 @@ impl Planner {
             last_called: Time(0),
             shares: Default::default(),
             leader_moved_at: Time(0),
+            once_whole: BTreeMap::new(),
         }
     }
 
@@ -95,8 +99,7 @@ impl Planner {
         if !map.is_founded() {
             self.found(&survey, &mut next);
         } else if !map.opened {
-            // Until a world opens, its cells may be founded on empty disks. So it opens only when none needs that.
-            next.opened = map.cells.keys().all(|&cell| survey.is_whole(cell));
+            next.opened = self.may_open(&survey);
         } else {
             self.tend(now, &survey, &mut next);
         }
@@ -120,6 +123,15 @@ impl Planner {
         Some(ClusterMap { version: map.version.saturating_add(1), ..next })
     }
 
+    /// Until a world opens, its cells may be founded on empty disks. So it opens only when none needs that. Among many
+    /// cells there is always an election somewhere, so they need not all be whole at one moment.
+    fn may_open(&mut self, survey: &Survey) -> bool {
+        let mut foundings = survey.map.cells.iter().map(|(&cell, wish)| (cell, wish.granted));
+        self.once_whole.extend(foundings.clone().filter(|&(cell, _)| survey.is_whole(cell)));
+        foundings
+            .all(|(cell, granted)| self.once_whole.get(&cell) == Some(&granted) && survey.has_all_data(cell))
+    }
+
     fn away_for(&self, now: Time, id: NodeId) -> Option<Duration> {
         self.away_since.get(&id).map(|&(since, before)| now - since + before)
     }
@@ -138,8 +150,11 @@ impl Planner {
             }
         }
         let is_rested = now - self.leader_moved_at >= self.policy.reshape_after;
-        if may_reshape && is_rested && balance::move_leader(survey, next) {
-            self.leader_moved_at = now;
+        if may_reshape && is_rested && next == survey.map {
+            leads::even_out(survey, next);
+            if next != survey.map {
+                self.leader_moved_at = now;
+            }
         }
     }
 
@@ -174,13 +189,16 @@ impl Planner {
     fn found(&self, survey: &Survey, next: &mut ClusterMap) {
         let founders = survey.sharers();
         let share = founders.iter().map(|member| member.share()).min();
-        let is_due = (1..=founders.len()).contains(&self.policy.nodes);
+        // Spares count, but must not stand in for nodes that the cells' replicas need.
+        let (nodes, asked) = (self.policy.nodes, replicas::asked(survey.map, self.policy.replicas));
+        let is_due = (1..=survey.takers().len()).contains(&nodes) && founders.len() >= nodes.min(asked);
         let Some(share) = share.filter(|_| is_due) else { return };
-        next.replicas = replicas::asked(survey.map, self.policy.replicas).clamp(1, founders.len());
+        next.replicas = asked.clamp(1, founders.len());
         let seats = placement::found(&founders, next.replicas, share.min(MAX_CELLS / founders.len()).max(1));
         let Layout { cells, founders, births, homes, .. } = Layout::founded(Vec::new(), seats, false);
         (next.cells, next.founders, next.births, next.homes) = (cells, founders, births, homes);
         next.restored = self.policy.restored;
+        next.settle_founders();
     }
 
     /// Gives the replicas of lost nodes to others.

@@ -1,13 +1,18 @@
-//! Every cell that stays should be the home of as many slots. Each gives or takes one run at a time.
+//! Every cell that stays should be the home of as many slots. A cell gives one run at a time, and takes several.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::iter;
 
 use unzoned_api::SLOTS;
 use unzoned_cell::{CellId, Move, Run, Stage};
 
 use super::Survey;
 use crate::ClusterMap;
+
+/// A new cell takes its slots from this many at once. Each gives at least that part of a share, though it may then be a
+/// little short itself. So a cell is filled in one round, in a world of any size.
+const GIVERS: u32 = 8;
 
 /// Takes in what the cells hold. A move is made in many steps, and the map changes only after the last.
 pub(super) fn learn(survey: &Survey, next: &mut ClusterMap) {
@@ -39,7 +44,6 @@ pub(super) fn plan(survey: &Survey, next: &mut ClusterMap) {
                 givers.push((false, count(cell) / 2, *cell))
             }
             Stage::Filling | Stage::Open if surplus.contains(cell) => {}
-            // In a large world, no cell may have more than one to spare.
             Stage::Open if count(cell) > fair => givers.push((false, count(cell) - fair, *cell)),
             Stage::Filling | Stage::Open if count(cell) <= fair => takers.push((count(cell), *cell)),
             _ => {}
@@ -47,23 +51,26 @@ pub(super) fn plan(survey: &Survey, next: &mut ClusterMap) {
     }
     givers.sort_by_key(|&giver| Reverse(giver));
     takers.sort();
-    let is_cramped = takers.is_empty() && next.moves.is_empty();
-    let mut pairs: Vec<_> = givers.iter().copied().zip(takers).collect();
     // Shares are rounded, and cells come and go, so there may be slots to place and nobody who is short of them.
-    if is_cramped && let Some(&giver @ (true, ..)) = givers.first() {
+    if takers.is_empty() && next.moves.is_empty() && matches!(givers.first(), Some((true, ..))) {
         let open = next.cells.iter().filter(|(_, wish)| wish.stage == Stage::Open);
-        pairs.extend(open.map(|(cell, _)| (count(cell), *cell)).min().map(|taker| (giver, taker)));
+        takers.extend(open.map(|(cell, _)| (count(cell), *cell)).min());
     }
-    for ((is_retiring, spare, from), (has, to)) in pairs {
+    // The takers have turns, until each has its share or has had all its turns.
+    let mut takers = VecDeque::from_iter(takers.into_iter().map(|(has, cell)| (has, cell, 1)));
+    for (is_retiring, spare, from) in givers {
         // Slots cost as much to move as their objects do, so a small difference is left alone.
+        let is_due = |has: u32| is_retiring || GIVERS * fair.saturating_sub(has) > fair || spare > fair / 2;
+        let Some((has, to, turn)) = iter::from_fn(|| takers.pop_front()).find(|it| is_due(it.0)) else {
+            return;
+        };
         let lacks = fair.saturating_sub(has);
-        if !is_retiring && 8 * lacks <= fair && spare <= fair / 2 {
-            continue;
-        }
         let run = held[&from].iter().max_by_key(|run| run.slots.len()).expect("a giver has slots");
         // A retiring cell's last slots do not each need a move of their own.
-        let wanted = if is_retiring { lacks + fair / 8 + 1 } else { lacks.max(1) };
-        let start = run.slots.end - wanted.min(spare).min(run.slots.len() as u32);
-        next.moves.push(Move { slots: start..run.slots.end, from, to });
+        let wanted = if is_retiring { lacks + fair / GIVERS + 1 } else { lacks.max(1) };
+        let spare = if count(&from) > fair { spare.max(fair / GIVERS) } else { spare };
+        let given = wanted.min(spare).min(run.slots.len() as u32);
+        next.moves.push(Move { slots: run.slots.end - given..run.slots.end, from, to });
+        takers.extend((given < lacks && turn < GIVERS).then_some((has + given, to, turn + 1)));
     }
 }

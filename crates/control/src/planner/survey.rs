@@ -56,6 +56,12 @@ impl<'a> Survey<'a> {
         })
     }
 
+    /// Whether no node with a seat in the cell says that it lacks the cell's data.
+    pub fn has_all_data(&self, cell: CellId) -> bool {
+        let mut reports = self.seats(cell).iter().filter_map(|id| self.health.get(id));
+        reports.all(|it| it.is_starting || it.voting.contains(&cell) || it.learning.contains(&cell))
+    }
+
     /// Whether the cell's leader has committed the roll that the map has.
     pub fn is_confirmed(&self, cell: CellId) -> bool {
         let logged = self.led.get(&cell).and_then(|led| led.roll.as_ref());

@@ -33,9 +33,7 @@ pub fn map_key() -> Value {
 }
 
 async fn map_in_etcd(cluster: &Cluster) -> Value {
-    let answer = ask_etcd(cluster, "kv/range", map_key()).await.unwrap();
-    let bytes = BASE64_STANDARD.decode(answer["kvs"][0]["value"].as_str().unwrap_or_default()).unwrap();
-    serde_json::from_slice(&bytes).unwrap_or_default()
+    json!(unzoned_control::map_in_etcd(&cluster.etcd().url, "/unzoned").await)
 }
 
 async fn put_in_etcd(cluster: &Cluster, map: &Value) {

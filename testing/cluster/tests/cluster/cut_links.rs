@@ -21,7 +21,7 @@ async fn tap(cluster: &Cluster, from: usize, to: usize, is_cut: watch::Receiver<
     let peer = &mut memory["map"]["nodes"][to]["profile"]["peer"];
     let target = peer.as_str().unwrap().to_string();
     *peer = listener.local_addr().unwrap().to_string().into();
-    memory.as_object_mut().unwrap().remove("checksum");
+    memory.as_object_mut().unwrap().remove("crc32");
     fs::write(path, memory.to_string()).unwrap();
     tokio::spawn(async move {
         while let Ok((caller, _)) = listener.accept().await {

@@ -1,5 +1,6 @@
 //! The control plane of nodes without cells, on a real etcd.
 
+mod changes;
 mod logins;
 mod proxy;
 mod restores;
@@ -40,6 +41,7 @@ async fn store_a_world(server: &Server, nodes: u16) -> ClusterMap {
     wish.roll.nodes.remove(&STRUCK);
     wish.away.insert(STRUCK);
     (map.cells, map.births, map.opened) = ([(CELL, wish)].into(), 1, true);
+    map.settle_founders();
     server.client.put_if(&[], MAP, &map, None).await.unwrap();
     map
 }

@@ -58,7 +58,7 @@ impl Server {
     }
 
     pub async fn map(&self) -> ClusterMap {
-        self.client.get(MAP).await.unwrap().0.unwrap().value
+        crate::map_in_etcd(self.url(), "/c").await.unwrap()
     }
 
     pub async fn call(&self, member: usize, method: &str, request: Value) -> Option<Value> {
