@@ -54,7 +54,7 @@ spec:
             - --advertise-client-urls=https://$(NAME).etcd:2379
             - --initial-advertise-peer-urls=https://$(NAME).etcd:2380
             - --initial-cluster=etcd-0=https://etcd-0.etcd:2380,etcd-1=https://etcd-1.etcd:2380,etcd-2=https://etcd-2.etcd:2380
-            # Every change writes the whole map. By default etcd keeps 100,000 writes in memory, and all on disk.
+            # By default etcd keeps 100,000 writes in memory, and all on disk.
             - --snapshot-count=100
             - --auto-compaction-retention=10m
             - --quota-backend-bytes=4294967296

@@ -27,6 +27,8 @@ const NEWBORN_SHOWS_IN: Duration = Duration::from_secs(2);
 const LEADERLESS_FOR: Duration = Duration::from_secs(6);
 /// How long the map gets to show a new era. If etcd is down, it never will.
 const MAP_FOLLOWS_IN: Duration = Duration::from_secs(3);
+/// Every node is asked about a cell that has no leader, and each question takes a socket.
+const LOOKS_AT_ONCE: usize = 4000;
 
 /// Has no effect. But only a leader with a majority can commit it, and one without may stay for two election timeouts.
 const PROOF: Order = Order::Fence(Vec::new());
@@ -93,7 +95,8 @@ pub async fn survey(reach: &impl Reach, lost: &[NodeId], patience: Duration) -> 
             }
         }
     };
-    stream::iter(&suspects).map(judge).buffered(AT_ONCE).try_filter_map(async |it| Ok(it)).try_collect().await
+    let at_once = (LOOKS_AT_ONCE / layout.nodes.len().max(1)).clamp(1, AT_ONCE);
+    stream::iter(&suspects).map(judge).buffered(at_once).try_filter_map(async |it| Ok(it)).try_collect().await
 }
 
 /// Those of these cells that show no leader for [`LEADERLESS_FOR`]. A leader must commit, or else step down.
@@ -184,16 +187,20 @@ fn judge(
     };
     let missing: Vec<NodeId> = seats.iter().copied().filter(|node| !survivors.contains_key(node)).collect();
     let is_awaited = |node: &&NodeId| !looked.contains_key(node) && !lost.contains(node);
+    // All of them, or after a power cut an operator would find them out one run at a time.
+    let silent = Vec::from_iter(layout.nodes.iter().filter(is_awaited).map(|&node| reach.name(node))).join(",");
     if let Some(node) = missing.iter().chain(wished).find(is_awaited) {
         bail!(
-            "cell {cell} could still recover: it waits for {}. Start that, or name it in --lost",
+            "cell {cell} could still recover: it waits for {}. Start that, or name it in --lost. \
+             All that neither answer nor are named: {silent}",
             reach.name(*node)
         );
     }
     let doubted = wish.filter(|it| it.doubted);
     if let Some(node) = layout.nodes.iter().find(is_awaited).filter(|_| doubted.is_some()) {
         bail!(
-            "etcd may have lost data, so a replica of cell {cell} may have moved to {}. Start that, or name it in --lost",
+            "etcd may have lost data, so a replica of cell {cell} may have moved to {}. Start that, or name it in --lost. \
+             All that neither answer nor are named: {silent}",
             reach.name(*node)
         );
     }

@@ -2,9 +2,10 @@
 //!
 //! [`objects`], [`slots`] and [`sessions`] run on [`cells`], which takes a cell's log for granted.
 //! [`restart`] looks inside one cell, and checks that its log deserves that trust. [`witnesses`] does so for a machine
-//! that goes back in time.
+//! that goes back in time. [`changes`] checks how the map is kept in etcd.
 
 pub mod cells;
+pub mod changes;
 pub mod explore;
 pub mod objects;
 pub mod restart;

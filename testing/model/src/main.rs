@@ -7,6 +7,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Parser, Subcommand, value_parser};
 use strum::VariantNames;
 use unzoned_model::cells::{self, Cells, Deposed, MAX_CELLS};
+use unzoned_model::changes::Changes;
 use unzoned_model::explore::{Story, check, shortest};
 use unzoned_model::objects::Objects;
 use unzoned_model::restart::{self, Restart};
@@ -63,6 +64,11 @@ enum Which {
         #[arg(long, default_value_t = 4, value_parser = value_parser!(u8).range(2..=16))]
         resumes: u8,
     },
+    /// The map's changes in an etcd that goes back.
+    Changes {
+        #[arg(long, default_value_t = 5, value_parser = value_parser!(u8).range(2..=16))]
+        writes: u8,
+    },
     /// A machine that goes back with its memory.
     Witnesses {
         #[command(flatten)]
@@ -113,6 +119,7 @@ fn main() -> ExitCode {
             let size = cells::Size { cells: 1, ahead, deposed: Deposed::Forever };
             run(Cells { protocol: Sessions { resumes }, size, rules }, threads)
         }
+        Which::Changes { writes } => run(Changes { writes, rules }, threads),
         Which::Witnesses { size } => run(Witnesses { size, rules }, threads),
         Which::Restart { size, extras, after } => {
             match Restart::new(size, rules).with(extras).after(&after) {

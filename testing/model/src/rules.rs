@@ -214,6 +214,11 @@ pub enum Rule {
     VotersVouch,
     /// One replica at least must vouch in such a muster.
     SomebodyVouches,
+
+    /// A write of the map takes effect only if etcd has the digest of the map that it was made from.
+    DigestGuardsWrites,
+    /// A node reads the whole map again if the changes do not lead to etcd's digest.
+    DigestChecksReads,
 }
 
 /// The rules that are in force.

@@ -22,6 +22,8 @@ pub(super) struct Admin {
 
 impl Admin {
     pub fn new(access: &AdminAccess, cluster: &Addresses) -> anyhow::Result<Admin> {
+        // It takes a socket for each node, or several.
+        unzoned_node::raise_open_file_limit();
         let runtime = Builder::new_current_thread().enable_all().build()?;
         Ok(Admin { runtime, client: access.client(cluster)? })
     }

@@ -24,6 +24,7 @@ mod status;
 mod stuck;
 mod token;
 mod top;
+mod turn;
 mod types;
 mod watch;
 
@@ -59,6 +60,8 @@ enum Command {
     Status(status::Status),
     /// Take nodes out of a cluster for good. Returns when they hold nothing
     Drain(drain::Drain),
+    /// Print the nodes that a rolling restart may stop next, once all others are ready
+    NextTurn(turn::NextTurn),
     /// Record what players send, as one trace from all nodes
     Record(record::Record),
     /// Show what the console shows: load, latency, migrations, and the objects and tasks that stand out
@@ -114,6 +117,7 @@ fn run(command: Command, logic: Handlers) -> anyhow::Result<()> {
         Command::Cluster(command) => command.run(&logic),
         Command::Status(status) => status.run(),
         Command::Drain(drain) => drain.run(),
+        Command::NextTurn(turn) => turn.run(),
         Command::Record(record) => record.run(),
         Command::Top(top) => top.run(),
         Command::Inspect(inspect) => inspect.run(),

@@ -33,6 +33,25 @@ async fn a_majority_that_restarted_goes_on_without_a_dead_machine_and_loses_noth
 }
 
 #[tokio::test]
+async fn after_a_power_cut_of_the_whole_site_one_recover_names_all_who_are_missing_and_one_brings_every_cell_back() {
+    let cluster = Cluster::new(crate::TESTBED);
+    cluster.up(&["--nodes", "6", "--zones", "3", "--cells-per-node", "1"]).await;
+    let load = Load::start(&cluster).await;
+    cluster.kill_etcd().await;
+    cluster.crash(&[0, 1, 2, 3, 4, 5], Crash::PowerCut).await;
+    let _etcd = crate::control_plane::start_etcd(&cluster).await;
+    let _survivors = [0, 1, 3, 4].map(|node| cluster.start_by_hand(node));
+    await_trouble(&cluster, 4).await;
+    cluster.command(&["recover", "--cluster", "DIR"]).fails_saying(&["nor are named: n3,n6"]).await;
+
+    let said = recover(&cluster, "n3,n6").args(&["--accept-data-loss"]).succeeds().await;
+    assert!(said.contains("6 of 6 cells have no leader: 6 with most of their replicas left"), "{said}");
+    load.goes_on().await;
+    cluster.up(&[]).await;
+    load.audit(&cluster).await;
+}
+
+#[tokio::test]
 async fn one_survivor_goes_on_and_the_old_majority_that_returns_is_erased() {
     let cluster = cluster(&[]).await;
     let client = cluster.client(0, 1).await;

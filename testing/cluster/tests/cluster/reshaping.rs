@@ -94,6 +94,17 @@ async fn a_restart_replaces_every_process_under_load() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_restart_goes_a_zone_at_a_time_under_load() {
+    let cluster = small_cluster(&["--nodes", "6", "--zones", "3"]).await;
+    let (load, before) = (Load::start(&cluster).await, cluster.file().nodes);
+    let turn = cluster.command(&["next-turn", "--cluster", "DIR", "n2", "n3", "n4", "n5"]).succeeds().await;
+    assert_eq!(Vec::from_iter(turn.lines()), ["n2", "n5"]);
+    on(&cluster, "restart", &[]).succeeds().await;
+    assert!(cluster.file().nodes.iter().zip(before).all(|(new, old)| new.pid != old.pid));
+    load.audit(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_world_that_began_on_one_node_warns_until_it_has_grown_and_then_outlives_that_nodes_folder() {
     let cluster = small_cluster(&["--nodes", "1"]).await;
     append(&cluster.client(0, 1).await, "l", 7).await;

@@ -4,6 +4,7 @@
 //! counts of states. Read the difference before you accept it.
 
 mod backups;
+mod changes;
 mod homes;
 mod objects;
 mod restart;

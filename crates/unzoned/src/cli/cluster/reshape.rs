@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use clap::value_parser;
 use unzoned_cell::Role;
 use unzoned_control::local::{Addresses, ClusterFile};
@@ -12,10 +12,12 @@ use super::process::{self, Service};
 use super::{commands, open_in_place, up};
 use crate::cli::admin::Admin;
 use crate::cli::drain::drain;
+use crate::cli::folder::Folder;
 use crate::cli::ports::Ports;
+use crate::cli::turn::await_turn;
 
 const TIMEOUT_S: u32 = 180;
-/// A restart goes on to the next node after this long, even if some cells are not led where they should be.
+/// A restart goes on to the next nodes after this long, even if some cells are not led where they should be.
 const LEADS_RETURN_WITHIN: Duration = Duration::from_secs(20);
 const READY_WITHIN: Duration = Duration::from_secs(5);
 
@@ -98,46 +100,37 @@ impl Restart {
         let (folder, mut file) = open_in_place(&self.dir)?;
         let (admin, mut upgraded) = (Admin::of_folder(&folder.path)?, file.clone());
         commands::set_programs(&mut upgraded, &self.node_flags)?;
-        for (at, node) in upgraded.nodes.into_iter().enumerate() {
-            let name = node.name.clone();
-            if let Some(other) = not_ready(&admin, &file, &name) {
-                bail!(
-                    "{other} is not ready, so stopping {name} could cost a cell its majority. Run `cluster up` first"
-                );
-            }
-            process::stop(&Service::all(&file)[1 + at..=1 + at])?;
-            let old = std::mem::replace(&mut file.nodes[at], node);
-            if let Err(error) = up::launch(&mut file, &folder, |it| it == name, TIMEOUT_S, &mut Vec::new()) {
-                process::stop(&Service::all(&file)[1 + at..=1 + at])?;
-                file.nodes[at] = old;
-                up::launch(&mut file, &folder, |it| it == name, TIMEOUT_S, &mut Vec::new())
-                    .with_context(|| format!("{name} did not start as it was either, after: {error:#}"))?;
-                return Err(
-                    error.context(format!("{name} runs as it did before, and the rest are untouched"))
-                );
+        let mut waiting = Vec::from_iter(file.nodes.iter().map(|node| node.name.clone()));
+        while !waiting.is_empty() {
+            let turn = await_turn(&admin, &Addresses::from(&file), &waiting, READY_WITHIN)?;
+            waiting.retain(|name| !turn.contains(name));
+            let (before, names) = (file.clone(), turn.join(", "));
+            if let Err(error) = restart(&mut file, &folder, &turn, &upgraded) {
+                restart(&mut file, &folder, &turn, &before)
+                    .with_context(|| format!("{names} did not start as it was either, after: {error:#}"))?;
+                return Err(error.context(format!("{names} runs as it did before, and the rest are untouched")));
             }
             let give_up = Instant::now() + LEADS_RETURN_WITHIN;
-            while !leads_its_own(&admin, &file, at) && Instant::now() < give_up {
-                std::thread::sleep(Duration::from_millis(100));
+            for (at, node) in file.nodes.iter().enumerate().filter(|(_, node)| turn.contains(&node.name)) {
+                while !leads_its_own(&admin, &file, at) && Instant::now() < give_up {
+                    std::thread::sleep(Duration::from_millis(100));
+                }
+                up::print(node);
             }
-            up::print(&file.nodes[at]);
         }
         println!("Every node has been restarted");
         Ok(())
     }
 }
 
-/// Another node than `name`, if one stays not ready for longer than an election explains.
-fn not_ready<'a>(admin: &Admin, file: &'a ClusterFile, name: &str) -> Option<&'a str> {
-    let (others, began) = (|| file.nodes.iter().filter(|node| node.name != name), Instant::now());
-    loop {
-        let ready = admin.readiness(others().map(|node| &node.admin));
-        let (late, _) = others().zip(ready).find(|(_, ready)| !ready)?;
-        if began.elapsed() > READY_WITHIN {
-            return Some(&late.name);
-        }
-        std::thread::sleep(Duration::from_millis(100));
+/// Stops these nodes, and starts them with the commands that they have in `like`.
+fn restart(file: &mut ClusterFile, folder: &Folder, names: &[String], like: &ClusterFile) -> anyhow::Result<()> {
+    let is_named = |name: &str| names.iter().any(|it| it == name);
+    process::stop(&Vec::from_iter(Service::all(file).into_iter().filter(|it| is_named(&it.name))))?;
+    for (node, like) in file.nodes.iter_mut().zip(&like.nodes).filter(|(node, _)| is_named(&node.name)) {
+        node.clone_from(like);
     }
+    up::launch(file, folder, is_named, TIMEOUT_S, &mut Vec::new())
 }
 
 fn leads_its_own(admin: &Admin, file: &ClusterFile, at: usize) -> bool {

@@ -33,6 +33,14 @@ impl Recover {
         let lost: Vec<NodeId> = self.lost.iter().map(id).collect::<Result<_, _>>()?;
         let wrecks = remote.run(survey(&remote, &lost, patience)).context("nothing was changed")?;
         wrecks.iter().for_each(|wreck| println!("{}", describe(&remote, wreck)));
+        let whole = wrecks.iter().filter(|wreck| wreck.is_whole).count();
+        let gone = wrecks.iter().filter(|wreck| wreck.survivors.is_empty()).count();
+        println!(
+            "{} of {} cells have no leader: {whole} with most of their replicas left, {} with fewer, and {gone} with none.",
+            wrecks.len(),
+            map.cells.len(),
+            wrecks.len() - whole - gone
+        );
         if !self.accept_data_loss {
             ensure!(
                 !wrecks.is_empty(),
