@@ -41,6 +41,12 @@ def total(metrics: str, name: str) -> float:
     return sum(float(value) for value in re.findall(rf"^{name}(?:{{.*}})? (\S+)$", metrics, re.M))
 
 
+def busy_s() -> float:
+    """Of the whole machine."""
+    user, nice, system, _, _, irq, soft_irq = map(int, Path("/proc/stat").read_text().split()[1:8])
+    return (user + nice + system + irq + soft_irq) / os.sysconf("SC_CLK_TCK")
+
+
 def address(node: int, port: int = 7002) -> str:
     return f"{NETWORK}.{node // 200}.{node % 200 + 1}:{port}"
 
@@ -114,6 +120,8 @@ class Cluster:
             "KiB from etcd": total(etcd, "etcd_network_client_grpc_sent_bytes_total") / 1024,
             "KiB to etcd": total(etcd, "etcd_network_client_grpc_received_bytes_total") / 1024,
             "leases": total(etcd, "etcd_debugging_lease_granted_total"),
+            "ms of etcd's CPU": total(etcd, "process_cpu_seconds_total") * 1000,
+            "ms of CPU": busy_s() * 1000,
         }
 
     @contextlib.contextmanager
