@@ -18,7 +18,7 @@ use super::{Etcd, packing};
 use crate::{ClusterMap, EtcdTerm};
 
 /// Builds of an earlier format read only the whole map.
-const FIRST_FORMAT_WITH_CHANGES: u32 = 7;
+pub(super) const FIRST_FORMAT_WITH_CHANGES: u32 = 7;
 /// What a key costs its reader beyond its value.
 const KEY_BYTES: usize = 128;
 
