@@ -188,7 +188,8 @@ fn judge(
     let missing: Vec<NodeId> = seats.iter().copied().filter(|node| !survivors.contains_key(node)).collect();
     let is_awaited = |node: &&NodeId| !looked.contains_key(node) && !lost.contains(node);
     // All of them, or after a power cut an operator would find them out one run at a time.
-    let silent = Vec::from_iter(layout.nodes.iter().filter(is_awaited).map(|&node| reach.name(node))).join(",");
+    let silent =
+        Vec::from_iter(layout.nodes.iter().filter(is_awaited).map(|&node| reach.name(node))).join(",");
     if let Some(node) = missing.iter().chain(wished).find(is_awaited) {
         bail!(
             "cell {cell} could still recover: it waits for {}. Start that, or name it in --lost. \

@@ -119,7 +119,8 @@ impl Model for Changes {
                 etcd.digest = *writes;
                 etcd.changes.push((nodes[node].map, *writes));
                 if is_whole {
-                    etcd.whole = (*writes, etcd.whole.1 + std::mem::take(&mut etcd.changes).len() as Revision);
+                    etcd.whole =
+                        (*writes, etcd.whole.1 + std::mem::take(&mut etcd.changes).len() as Revision);
                 }
             }
             Action::Copy => copy.clone_from(etcd),

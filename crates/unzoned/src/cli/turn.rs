@@ -27,7 +27,8 @@ pub(super) struct NextTurn {
 impl NextTurn {
     pub fn run(self) -> anyhow::Result<()> {
         let cluster: Addresses = self.cluster.parse()?;
-        let (admin, patience) = (Admin::new(&self.access, &cluster)?, Duration::from_secs(self.patience_s.into()));
+        let (admin, patience) =
+            (Admin::new(&self.access, &cluster)?, Duration::from_secs(self.patience_s.into()));
         await_turn(&admin, &cluster, &self.names, patience)?.iter().for_each(|name| println!("{name}"));
         Ok(())
     }

@@ -33,7 +33,8 @@ async fn a_majority_that_restarted_goes_on_without_a_dead_machine_and_loses_noth
 }
 
 #[tokio::test]
-async fn after_a_power_cut_of_the_whole_site_one_recover_names_all_who_are_missing_and_one_brings_every_cell_back() {
+async fn after_a_power_cut_of_the_whole_site_one_recover_names_all_who_are_missing_and_one_brings_every_cell_back()
+ {
     let cluster = Cluster::new(crate::TESTBED);
     cluster.up(&["--nodes", "6", "--zones", "3", "--cells-per-node", "1"]).await;
     let load = Load::start(&cluster).await;

@@ -108,7 +108,9 @@ impl Restart {
             if let Err(error) = restart(&mut file, &folder, &turn, &upgraded) {
                 restart(&mut file, &folder, &turn, &before)
                     .with_context(|| format!("{names} did not start as it was either, after: {error:#}"))?;
-                return Err(error.context(format!("{names} runs as it did before, and the rest are untouched")));
+                return Err(
+                    error.context(format!("{names} runs as it did before, and the rest are untouched"))
+                );
             }
             let give_up = Instant::now() + LEADS_RETURN_WITHIN;
             for (at, node) in file.nodes.iter().enumerate().filter(|(_, node)| turn.contains(&node.name)) {
@@ -124,7 +126,12 @@ impl Restart {
 }
 
 /// Stops these nodes, and starts them with the commands that they have in `like`.
-fn restart(file: &mut ClusterFile, folder: &Folder, names: &[String], like: &ClusterFile) -> anyhow::Result<()> {
+fn restart(
+    file: &mut ClusterFile,
+    folder: &Folder,
+    names: &[String],
+    like: &ClusterFile,
+) -> anyhow::Result<()> {
     let is_named = |name: &str| names.iter().any(|it| it == name);
     process::stop(&Vec::from_iter(Service::all(file).into_iter().filter(|it| is_named(&it.name))))?;
     for (node, like) in file.nodes.iter_mut().zip(&like.nodes).filter(|(node, _)| is_named(&node.name)) {
