@@ -17,6 +17,8 @@ pub enum Bug {
     ReceiptBeforeCommit,
     /// A checkpoint may begin while slots are listed, so that an object is found neither in memory nor on disk.
     CheckpointWhileListing,
+    /// A leader evicts an object whose changes have committed, and have yet to be filed.
+    EvictBeforeFiling,
     /// A replica counts an entry as durable before its disk has said so.
     ReplyBeforeSync,
     /// A leader lets out what it read without committing an entry first.
@@ -47,6 +49,8 @@ pub enum Bug {
     BelieveOldNews,
     /// A cell is cut for a backup only when it is told to, and not by the mail of one that has been.
     KeepCutToItself,
+    /// A cut is logged before the held writes of tasks that ran before it.
+    CutBeforeWrites,
     /// A backup lacks what was done to the objects that were on loan at its cut.
     ForgetLoans,
     /// A cell goes on from its survivors, whatever the other cells know that it did.
