@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::iter;
 
-use unzoned_api::SLOTS;
+use unzoned_api::{SLOTS, Slot};
 use unzoned_cell::{CellId, Move, Run, Stage};
 
 use super::Survey;
@@ -65,7 +65,9 @@ pub(super) fn plan(survey: &Survey, next: &mut ClusterMap) {
             return;
         };
         let lacks = fair.saturating_sub(has);
-        let run = held[&from].iter().max_by_key(|run| run.slots.len()).expect("a giver has slots");
+        // Each run of a retiring cell must go anyway, and best where it was cut off.
+        let rejoins = |run: &Run| is_retiring && next.homes.holder(Slot(run.slots.start.saturating_sub(1))) == to;
+        let run = held[&from].iter().max_by_key(|run| (rejoins(run), run.slots.len())).expect("a giver has slots");
         // A retiring cell's last slots do not each need a move of their own.
         let wanted = if is_retiring { lacks + fair / GIVERS + 1 } else { lacks.max(1) };
         let spare = if count(&from) > fair { spare.max(fair / GIVERS) } else { spare };
