@@ -66,8 +66,10 @@ pub(super) fn plan(survey: &Survey, next: &mut ClusterMap) {
         };
         let lacks = fair.saturating_sub(has);
         // Each run of a retiring cell must go anyway, and best where it was cut off.
-        let rejoins = |run: &Run| is_retiring && next.homes.holder(Slot(run.slots.start.saturating_sub(1))) == to;
-        let run = held[&from].iter().max_by_key(|run| (rejoins(run), run.slots.len())).expect("a giver has slots");
+        let rejoins =
+            |run: &Run| is_retiring && next.homes.holder(Slot(run.slots.start.saturating_sub(1))) == to;
+        let run =
+            held[&from].iter().max_by_key(|run| (rejoins(run), run.slots.len())).expect("a giver has slots");
         // A retiring cell's last slots do not each need a move of their own.
         let wanted = if is_retiring { lacks + fair / GIVERS + 1 } else { lacks.max(1) };
         let spare = if count(&from) > fair { spare.max(fair / GIVERS) } else { spare };
