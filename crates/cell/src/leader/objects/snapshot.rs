@@ -5,6 +5,7 @@ use unzoned_api::Key;
 use unzoned_api::host::{Access, Salted, Value};
 
 use super::{Entry, Objects, ReadCopy, cache, table};
+use crate::Time;
 use crate::leader::commit::Logged;
 use crate::state::books::{Books, Tenure};
 
@@ -50,8 +51,8 @@ impl Objects {
 
     /// Exchanges an object's value for one whose write is being logged.
     #[inline]
-    pub fn exchange(&mut self, Place(position): Place, value: &mut Option<Value>, logged: Logged) {
-        let key = self.cache.exchange(position, self.draft.index(), value, logged);
+    pub fn exchange(&mut self, now: Time, Place(position): Place, value: &mut Option<Value>, logged: Logged) {
+        let key = self.cache.exchange(now, position, self.draft.index(), value, logged);
         self.subjects.note_change(key);
     }
 }

@@ -168,7 +168,7 @@ impl Dispatch<'_> {
             }
             for it in uses.iter_mut().filter(|it| it.value.is_some()) {
                 written.insert(it.place);
-                self.objects.exchange(it.place, &mut it.value, it.logged);
+                self.objects.exchange(now, it.place, &mut it.value, it.logged);
             }
             let responses = (&lane.responses, from.responses..ends.responses);
             self.objects.draft.append(now, &lane.ops[from.ops..ends.ops], gateway, responses);
