@@ -4,7 +4,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::host::{Call, Effects, Host, MAX_OBJECT_BYTES, Origin};
+use crate::outside::calls;
 use crate::{Handlers, Result, TimerHandle, Tx, accounts, code, encoding, reject, timers};
+
+/// Those that sessions send.
+pub(crate) const SENT: &[&str] = &[calls::CLAIM, calls::REPORT];
 
 /// `None` if the call is not for one of them, or may not start it.
 pub(crate) fn attempt(handlers: &Handlers, call: &Call<'_>, host: &mut dyn Host) -> Option<Result<Effects>> {
@@ -14,6 +18,9 @@ pub(crate) fn attempt(handlers: &Handlers, call: &Call<'_>, host: &mut dyn Host)
         (Origin::Timer, accounts::END_SESSION) => builtin.run(|_, _: accounts::Ending| Ok(())),
         (Origin::Timer, accounts::ERASE) => builtin.run(accounts::erase).map_err(accounts::keep_pending),
         (Origin::Timer, accounts::EXPIRE_IDS) => builtin.run(accounts::expire_ids),
+        (Origin::Timer, calls::DUE) => builtin.run(calls::fall_due),
+        (Origin::Operator, calls::CLAIM) if call.caller == calls::CALLER => builtin.run(calls::claim),
+        (Origin::Operator, calls::REPORT) if call.caller == calls::CALLER => builtin.run(calls::report),
         _ => return None,
     })
 }

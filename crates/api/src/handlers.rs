@@ -12,6 +12,7 @@ use crate::hooks::Hooks;
 use crate::host::{
     CANCEL_TASK, Call, Effects, HookSet, Host, Logic, MAX_OBJECTS, Origin, Patience, Rejection, Stamp, Stored,
 };
+use crate::outside::{Services, calls};
 use crate::shape::{Shape, Signature};
 use crate::watch::Views;
 use crate::{Handler, Key, Object, Ref, Result, Task, Tx};
@@ -33,6 +34,7 @@ pub struct Handlers {
     described: Vec<Shape>,
     pub(crate) hooks: Option<Hooks>,
     pub(crate) accounts: Accounts,
+    pub(crate) services: Services,
     views: Views,
     pub(crate) keep_empty_channels: Option<Duration>,
     /// Of all that is not a task.
@@ -195,7 +197,7 @@ impl Handlers {
                 let id = if handlers.accounts.are_tracked { host.task_id() } else { None };
                 Tx::attempt(handlers, call, host, |tx| {
                     let task: T = match call.origin {
-                        Origin::Timer => timers::decode(call.args, handlers.stamp)?,
+                        Origin::Timer => timers::decode(calls::without_outcome(call.args), handlers.stamp)?,
                         _ => encoding::decode_arguments(call.args)?,
                     };
                     handlers.accounts.guard(tx, call)?;
@@ -297,11 +299,15 @@ impl Logic for Handlers {
     }
 
     fn has_task(&self, name: &str) -> bool {
-        self.tasks.contains_key(name) || name == CANCEL_TASK
+        self.tasks.contains_key(name) || name == CANCEL_TASK || builtin::SENT.contains(&name)
     }
 
     fn game(&self) -> &str {
         self.game
+    }
+
+    fn services(&self) -> Option<&Services> {
+        Some(&self.services).filter(|services| !services.by_name.is_empty())
     }
 
     fn patience(&self) -> Option<Patience> {

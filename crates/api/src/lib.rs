@@ -43,6 +43,7 @@ pub mod host;
 mod key;
 mod nesting;
 mod object;
+pub mod outside;
 mod overflow;
 mod panics;
 mod random;

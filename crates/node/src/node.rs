@@ -12,6 +12,7 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{error, info, warn};
 use unzoned_api::host::Logic;
+use unzoned_api::outside::calls;
 use unzoned_cell::GatewayId;
 use unzoned_control::{Backend, Control, ControlError, Owner, Policy, Profile, Settings, generation};
 use unzoned_gateway::Gateway;
@@ -24,7 +25,7 @@ use crate::logging::{self, LogFormat};
 use crate::login::{Checker, Login};
 use crate::observe::{self, Observer};
 use crate::peers::{self, Arrivals, Caller, Links, Lock};
-use crate::players::{self, Door, Mailbox, Shard};
+use crate::players::{self, Door, Inside, Mailbox, OwnTokens, Shard};
 use crate::process::{self, Fatal};
 use crate::rollout::{self, Rollout};
 use crate::router::Router;
@@ -165,7 +166,9 @@ async fn serve(
     runaway::catch_deaths();
 
     let shards = config.gateways.map_or(config.cores().div_ceil(4), usize::from);
-    let (gateways, polls) = (0..shards).map(|_| Mailbox::new()).collect::<Result<(Vec<_>, Vec<_>), _>>()?;
+    // The last is for the node's own sessions, if it needs any.
+    let mailboxes = 0..shards + usize::from(logic.services().is_some());
+    let (gateways, mut polls) = mailboxes.map(|_| Mailbox::new()).collect::<Result<(Vec<_>, Vec<_>), _>>()?;
     let caller = Caller {
         id: control.id(),
         build: profile.build.clone(),
@@ -184,6 +187,14 @@ async fn serve(
     let deaths = Arc::new(Deaths::open(&config.data, &profile.build.id, &bans)?);
     let rollout = Rollout::follow(&profile.build, control.maps());
 
+    if let Some(services) = logic.services() {
+        let id = GatewayId { node: control.id(), shard: shards as u16 };
+        let layout = Arc::new(control.map().layout());
+        let gateway = Gateway::new(id, Default::default(), layout, Box::new(OwnTokens), rand::random());
+        let (inside, work) = Inside::new(calls::CALLER, gateway, polls.remove(shards), router.clone());
+        spawn("inside".into(), &fatal, work)?;
+        crate::outside::start(services, inside, router.board.clone())?;
+    }
     let greeters = (0..shards).map(|number| process::reactor(&format!("greeter-{number}")));
     let greeters = greeters.collect::<Result<Vec<_>, _>>()?;
     let round = Duration::from_micros(config.gather_us);

@@ -71,6 +71,12 @@ impl Game {
         Game(self.0.describe::<V>())
     }
 
+    /// Lists an [outside service](crate::outside) that tasks may [call](Tx::call). No other host is ever called.
+    #[track_caller]
+    pub fn service(self, name: &'static str, service: unzoned_api::outside::Service) -> Game {
+        Game(self.0.service(name, service))
+    }
+
     /// Does what the command line says: `dev`, `node`, `cluster` and so on. Return the result from `main`.
     ///
     /// A release build needs `overflow-checks = true` under `[profile.release]`. Without it, this says so and fails.

@@ -94,9 +94,13 @@ impl Mailbox {
         let asleep = std::mem::take(&mut state.asleep);
         drop(state);
         if asleep {
-            self.waker.wake().expect("a waker outlives its users");
+            self.wake();
         }
         true
+    }
+
+    pub(super) fn wake(&self) {
+        self.waker.wake().expect("a waker outlives its users");
     }
 
     /// Whether the gateway may sleep. If so, the next mail wakes it.

@@ -4,6 +4,7 @@ mod buffers;
 mod conduct;
 mod connection;
 pub(crate) mod frames;
+mod inside;
 mod mailbox;
 mod pings;
 mod shard;
@@ -31,6 +32,7 @@ use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tracing::warn;
 use unzoned_protocol::Encoding;
 
+pub use self::inside::{Inside, OwnTokens};
 pub use self::mailbox::Mailbox;
 pub use self::shard::Shard;
 use self::strangers::{Place, Strangers};

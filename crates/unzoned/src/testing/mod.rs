@@ -41,6 +41,7 @@
 mod ear;
 mod player;
 mod rehearsal;
+mod services;
 mod sessions;
 mod shelf;
 mod stage;

@@ -1,10 +1,13 @@
 //! What a cell does for a game, less the cluster: runs tasks one at a time, remembers ids, and fires timers.
 
+use std::collections::BTreeMap;
+
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use unzoned_api::host::{self, Call, Effects, Ending, Hook, Logic, Origin, Rejection, Timer, Value};
 use unzoned_api::{Bytes, Handlers, Key, Leaving, Tx};
 
+use super::services::Server;
 use super::sessions::{Away, Session};
 use super::shelf::{Attempt, Scene, Shelf};
 use super::{Options, rehearsal};
@@ -18,6 +21,7 @@ pub(super) struct Stage {
     pub deploys: u32,
     pub state: State,
     pub sessions_opened: u64,
+    pub servers: BTreeMap<String, Server>,
     rehearse: bool,
 }
 
@@ -73,7 +77,7 @@ impl Stage {
             rng,
             improvised: 0,
         };
-        let mut stage = Stage { game, deploys: 0, state, sessions_opened: 0, rehearse };
+        let mut stage = Stage { game, deploys: 0, state, sessions_opened: 0, servers: BTreeMap::new(), rehearse };
         if let Err(rejection) = stage.run(Order { name: "", args: &[], caller: "", origin: Origin::NewWorld })
         {
             panic!("`on_new_world` was rejected, so nobody could ever log in: {rejection}");
@@ -226,6 +230,7 @@ impl Stage {
         if let Some(ending) = Ending::of(&timer) {
             Session::end_by_order(self, ending);
         }
+        self.try_call(&timer);
         let cancelled_itself = self.state.shelf.objects.remove(&key).is_none();
         let due_ms = timer.period_ms.and_then(|period_ms| timer.due_ms.checked_add(period_ms));
         if let Some(due_ms) = due_ms.filter(|_| !cancelled_itself) {

@@ -1,0 +1,97 @@
+//! One try at a call, over HTTP. Each request, the first or a redirected one, goes to a listed service's origin or nowhere.
+
+use std::collections::BTreeMap;
+
+use reqwest::header::{LOCATION, RETRY_AFTER};
+use reqwest::{Certificate, Client, Method, Url, redirect};
+use unzoned_api::outside::calls::{Failure, judge};
+use unzoned_api::outside::{MAX_RESPONSE_BYTES, Outcome, Request, Response, Service, Try};
+
+const MAX_REDIRECTS: usize = 5;
+
+pub struct Http {
+    client: Client,
+    services: BTreeMap<&'static str, Service>,
+}
+
+impl Http {
+    pub fn new(services: BTreeMap<&'static str, Service>) -> anyhow::Result<Http> {
+        let mut client = Client::builder().redirect(redirect::Policy::none()).no_proxy().user_agent("unzoned");
+        let mut parsed = tokio_rustls::rustls::RootCertStore::empty();
+        for authority in rustls_native_certs::load_native_certs().certs {
+            if parsed.add(authority.clone()).is_ok() {
+                client = client.add_root_certificate(Certificate::from_der(&authority)?);
+            }
+        }
+        Ok(Http { client: client.build()?, services })
+    }
+
+    pub async fn send(&self, tried: &Try) -> Result<Outcome, Failure> {
+        let name = &*tried.request.service;
+        let service = self.services.get(name).ok_or_else(|| format!("a node does not list `{name}`"))?;
+        let exchange = tokio::time::timeout(service.timeout, self.follow(service, tried)).await;
+        exchange.map_err(|_| format!("no answer within {:?}", service.timeout))?
+    }
+
+    async fn follow(&self, first: &Service, Try { request, idempotency_key, .. }: &Try) -> Result<Outcome, Failure> {
+        let (mut url, mut body) = (url_of(first, request), request.body.clone());
+        let mut method: Method = request.method.parse().map_err(|why| format!("{why}"))?;
+        for _ in 0..=MAX_REDIRECTS {
+            let origin = url.origin();
+            let Some(service) = [first].into_iter().chain(self.services.values()).find(|it| it.url.origin() == origin)
+            else {
+                let origin = origin.ascii_serialization();
+                return Ok(Outcome::Unknown(format!("it was redirected to {origin:.300}, which the game does not list")));
+            };
+            let mut next = self.client.request(method.clone(), url.clone());
+            for (name, value) in &request.headers {
+                next = next.header(name, value);
+            }
+            next = next.headers(service.headers.clone()).header("idempotency-key", idempotency_key);
+            // Some servers refuse a `POST` that does not give its length, even if that is zero.
+            if method != Method::GET || !body.is_empty() {
+                next = next.header("content-length", body.len()).body(body.clone());
+            }
+            let response = next.send().await.map_err(failure)?;
+            let location = response.headers().get(LOCATION).and_then(|it| url.join(it.to_str().ok()?).ok());
+            match (response.status().as_u16(), location) {
+                (303, Some(location)) => (url, method, body) = (location, Method::GET, Default::default()),
+                (301 | 302 | 307 | 308, Some(location)) => url = location,
+                _ => return read(response).await,
+            }
+        }
+        Ok(Outcome::Unknown(format!("it was redirected more than {MAX_REDIRECTS} times")))
+    }
+}
+
+fn url_of(service: &Service, request: &Request) -> Url {
+    let mut url = service.url.clone();
+    if !request.path.is_empty() {
+        url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(&request.path);
+    }
+    if !request.query.is_empty() {
+        url.query_pairs_mut().extend_pairs(&request.query);
+    }
+    url
+}
+
+async fn read(mut response: reqwest::Response) -> Result<Outcome, Failure> {
+    let retry_after_s = response.headers().get(RETRY_AFTER).and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
+    let (status, mut body) = (response.status().as_u16(), Vec::new());
+    while body.len() <= MAX_RESPONSE_BYTES
+        && let Some(chunk) = response.chunk().await.map_err(failure)?
+    {
+        body.extend_from_slice(&chunk);
+    }
+    let is_too_large = body.len() > MAX_RESPONSE_BYTES;
+    let outcome = judge(Response::new(status, body), retry_after_s.unwrap_or(0).saturating_mul(1000))?;
+    Ok(match is_too_large {
+        true => Outcome::Unknown(format!("the service answered {status}, with over {MAX_RESPONSE_BYTES} bytes")),
+        false => outcome,
+    })
+}
+
+/// Without the URL, which may hold a player's data.
+fn failure(error: reqwest::Error) -> Failure {
+    format!("{:#}", anyhow::Error::new(error.without_url())).into()
+}
