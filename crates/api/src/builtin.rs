@@ -5,10 +5,10 @@ use serde::de::DeserializeOwned;
 
 use crate::host::{Call, Effects, Host, MAX_OBJECT_BYTES, Origin};
 use crate::outside::calls;
-use crate::{Handlers, Result, TimerHandle, Tx, accounts, code, encoding, reject, timers};
+use crate::{Handlers, Result, TimerHandle, Tx, accounts, code, encoding, events, reject, timers};
 
 /// Those that sessions send.
-pub(crate) const SENT: &[&str] = &[calls::CLAIM, calls::REPORT];
+pub(crate) const SENT: &[&str] = &[calls::CLAIM, calls::REPORT, events::READ];
 
 /// `None` if the call is not for one of them, or may not start it.
 pub(crate) fn attempt(handlers: &Handlers, call: &Call<'_>, host: &mut dyn Host) -> Option<Result<Effects>> {
@@ -21,6 +21,11 @@ pub(crate) fn attempt(handlers: &Handlers, call: &Call<'_>, host: &mut dyn Host)
         (Origin::Timer, calls::DUE) => builtin.run(calls::fall_due),
         (Origin::Operator, calls::CLAIM) if call.caller == calls::CALLER => builtin.run(calls::claim),
         (Origin::Operator, calls::REPORT) if call.caller == calls::CALLER => builtin.run(calls::report),
+        (Origin::Timer, events::FORWARD) => builtin.run(events::forward),
+        (Origin::Operator, events::READ) => builtin.run(events::read),
+        (Origin::Player | Origin::Operator, name) if SENT.contains(&name) => {
+            Err(reject!(code = code::FORBIDDEN, "`{name}` is not open to this caller"))
+        }
         _ => return None,
     })
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use crate::accounts::Accounts;
+use crate::events::Topics;
 use crate::hooks::Hooks;
 use crate::host::{
     CANCEL_TASK, Call, Effects, HookSet, Host, Logic, MAX_OBJECTS, Origin, Patience, Rejection, Stamp, Stored,
@@ -35,6 +36,7 @@ pub struct Handlers {
     pub(crate) hooks: Option<Hooks>,
     pub(crate) accounts: Accounts,
     pub(crate) services: Services,
+    pub(crate) topics: Topics,
     views: Views,
     pub(crate) keep_empty_channels: Option<Duration>,
     /// Of all that is not a task.

@@ -37,6 +37,7 @@ pub mod collections;
 mod depth;
 mod encoding;
 mod error;
+pub mod events;
 mod handlers;
 mod hooks;
 pub mod host;
@@ -84,7 +85,7 @@ pub mod prelude {
     pub use serde::{Deserialize, Serialize};
     pub use unzoned_macros::{Codec, task};
 
-    pub use crate::collections::{Map, Page, Queue, SortedMap};
+    pub use crate::collections::{Map, Page, Queue, RankedMap, SortedMap};
     pub use crate::{Bytes, Leaving, Object, Ref, Result, Task as _, TimerHandle, Tx, reject, watch};
 }
 

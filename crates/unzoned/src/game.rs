@@ -77,6 +77,13 @@ impl Game {
         Game(self.0.service(name, service))
     }
 
+    /// Declares a topic that tasks may [emit](Tx::emit) events to, and names its readers. Each has its own cursor, and an
+    /// event is kept until all of them have had it.
+    #[track_caller]
+    pub fn topic(self, name: &'static str, readers: &'static [&'static str]) -> Game {
+        Game(self.0.topic(name, readers))
+    }
+
     /// Does what the command line says: `dev`, `node`, `cluster` and so on. Return the result from `main`.
     ///
     /// A release build needs `overflow-checks = true` under `[profile.release]`. Without it, this says so and fails.

@@ -35,11 +35,19 @@ impl Capacity {
 pub(super) struct Handle {
     pub key: Key,
     pub capacity: Capacity,
+    /// A tree that grows its first branch through this handle counts its entries.
+    pub is_counting: bool,
 }
 
 impl Handle {
     pub fn new(key: Key) -> Handle {
-        Handle { key, capacity: Capacity::USUAL }
+        Handle { key, capacity: Capacity::USUAL, is_counting: false }
+    }
+
+    /// Each change then copies its branches, so those are narrower.
+    pub fn counting(self) -> Handle {
+        let capacity = Capacity { children: self.capacity.children.min(64), ..self.capacity };
+        Handle { capacity, is_counting: true, ..self }
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D, kind: &str) -> Result<Handle, D::Error> {
@@ -150,6 +158,9 @@ pub(super) fn open<T: Object>(tx: &Tx, first: &Ref<T>) -> Result<Option<ReadGuar
 /// Everything that a collection has by being a handle. Derives would ask the same of its keys and values.
 macro_rules! impl_handle {
     ($collection:ident<$($parameter:ident),+>, $kind:expr) => {
+        impl_handle!($collection<$($parameter),+>, $kind, |handle| $collection { handle, contents: PhantomData });
+    };
+    ($collection:ident<$($parameter:ident),+>, $kind:expr, $at:expr) => {
         impl<$($parameter),+> $collection<$($parameter),+> {
             /// The one with this name: a string or an integer. It needs no creating, and starts empty.
             pub fn named(name: impl $crate::Name) -> Self {
@@ -159,11 +170,11 @@ macro_rules! impl_handle {
             /// Splits its objects at four entries, so that a small test reaches every path.
             #[doc(hidden)]
             pub fn with_tiny_objects(self) -> Self {
-                Self::at(Handle { capacity: super::handle::Capacity::TINY, ..self.handle })
+                Self::at(Handle { capacity: super::handle::Capacity::TINY, ..self.handle.clone() })
             }
 
             fn at(handle: Handle) -> Self {
-                $collection { handle, contents: PhantomData }
+                $at(handle)
             }
         }
 

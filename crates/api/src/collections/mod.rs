@@ -11,6 +11,7 @@ mod handle;
 mod map;
 mod node;
 mod queue;
+mod ranked_map;
 mod scan;
 mod sorted_map;
 mod tree;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::map::Map;
 pub use self::queue::Queue;
+pub use self::ranked_map::RankedMap;
 pub use self::sorted_map::{Range, SortedMap};
 pub(crate) use self::updating::Updating;
 

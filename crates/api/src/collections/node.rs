@@ -16,7 +16,7 @@ pub(super) trait Sortable: Ord + Clone + Serialize + DeserializeOwned + Send + S
 impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Sortable for K {}
 
 /// A leaf has a value for each key. A branch has one more child than keys, and each key is the least that
-/// the child after it may hold. There are no counts and no links between leaves: either would have to be
+/// the child after it may hold. There are no links between leaves, and counts only in a ranked map: either has to be
 /// written by tasks that otherwise have nothing in common.
 #[derive(Clone, Codec)]
 #[serde(bound = "K: Sortable")]
@@ -26,6 +26,9 @@ pub(super) struct Node<K> {
     pub keys: Vec<K>,
     pub values: Vec<Bytes>,
     pub children: Vec<Ref<Node<K>>>,
+    /// The entries below each child, or nothing. If a branch has counts, so have all below it, and every change keeps them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub counts: Vec<u64>,
 }
 
 /// A root has its collection's kind instead, so no handle can lead into the middle of a tree.
@@ -47,7 +50,7 @@ impl<K: Sortable> Object for Node<K> {
 
 impl<K: Sortable> Node<K> {
     pub fn empty() -> Node<K> {
-        Node { height: 0, keys: Vec::new(), values: Vec::new(), children: Vec::new() }
+        Node { height: 0, keys: Vec::new(), values: Vec::new(), children: Vec::new(), counts: Vec::new() }
     }
 
     pub fn is_leaf(&self) -> bool {
@@ -56,6 +59,22 @@ impl<K: Sortable> Node<K> {
 
     pub fn is_empty(&self) -> bool {
         self.values.is_empty() && self.children.is_empty()
+    }
+
+    /// The entries in it and below it, if they are counted.
+    pub fn len(&self) -> Option<u64> {
+        (self.counts.len() == self.children.len()).then(|| self.counts.iter().sum::<u64>() + self.values.len() as u64)
+    }
+
+    pub fn has_counts(&self) -> bool {
+        !self.counts.is_empty()
+    }
+
+    /// The child at `place` has been split or merged.
+    pub fn recount(&mut self, place: usize, child: &Node<K>) {
+        if self.has_counts() {
+            self.counts[place] = child.len().expect("all is counted below a count");
+        }
     }
 
     pub fn is_overfull(&self, capacity: Capacity) -> bool {
@@ -108,6 +127,7 @@ impl<K: Sortable> Node<K> {
         }
         let middle = self.children.len() / 2;
         (upper.keys, upper.children) = (self.keys.split_off(middle), self.children.split_off(middle));
+        upper.counts = self.counts.split_off(middle.min(self.counts.len()));
         (self.keys.pop().expect("a key lies between the halves"), upper)
     }
 
@@ -117,17 +137,27 @@ impl<K: Sortable> Node<K> {
         self.keys.extend_from_slice(&upper.keys);
         self.values.extend_from_slice(&upper.values);
         self.children.extend_from_slice(&upper.children);
+        self.counts.extend_from_slice(&upper.counts);
+        if self.counts.len() < self.children.len() {
+            self.counts.clear();
+        }
     }
 
-    /// Adds a child after the one at `place`.
+    /// Adds a child after the one at `place`. Both must then be [recounted](Node::recount).
     pub fn link_after(&mut self, place: usize, bound: K, child: Ref<Node<K>>) {
         self.keys.insert(place, bound);
         self.children.insert(place + 1, child);
+        if self.has_counts() {
+            self.counts.insert(place + 1, 0);
+        }
     }
 
     /// Removes a child, and leaves its share of the keys to a neighbour.
     pub fn unlink(&mut self, place: usize) {
         self.children.remove(place);
+        if self.has_counts() {
+            self.counts.remove(place);
+        }
         if !self.keys.is_empty() {
             self.keys.remove(place.saturating_sub(1));
         }

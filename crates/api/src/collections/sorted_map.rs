@@ -12,7 +12,7 @@ use super::scan::{self, Span};
 use super::tree::Tree;
 use crate::{Result, Storable, Tx};
 
-const KIND: &str = "@sorted";
+pub(super) const KIND: &str = "@sorted";
 
 /// A map of any size, in the order of its keys. Tasks conflict only if their keys are close together.
 ///
@@ -38,11 +38,17 @@ const KIND: &str = "@sorted";
 /// }
 /// ```
 pub struct SortedMap<K, V> {
-    handle: Handle,
+    pub(super) handle: Handle,
     contents: PhantomData<fn() -> (K, V)>,
 }
 
 impl_handle!(SortedMap<K, V>, KIND);
+
+impl<K, V> SortedMap<K, V> {
+    pub(super) fn with_handle(handle: Handle) -> Self {
+        Self::at(handle)
+    }
+}
 
 impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: Storable> SortedMap<K, V> {
     /// Makes an empty one, with a name that has never been used. Store it, or it cannot be found again.
@@ -63,7 +69,7 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
         Ok(self.tree_at(tx, key)?.get(key)?.is_some())
     }
 
-    /// Whether it has no entries. Nothing counts them, since every change would have to write the count.
+    /// Whether it has no entries. Only a [`RankedMap`](super::RankedMap) counts them.
     pub fn is_empty(&self, tx: &Tx) -> Result<bool> {
         self.tree(tx, |_| true)?.is_empty()
     }
@@ -141,12 +147,13 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
         Self::at(Handle::new(crate::Key::new(kind, name)))
     }
 
-    pub(super) fn with_handle(handle: Handle) -> Self {
-        Self::at(handle)
+    pub(crate) fn last_key(&self, tx: &Tx) -> Result<Option<K>> {
+        let span = Span { from: Bound::Unbounded, to: Bound::Unbounded, is_reversed: true };
+        Ok(scan::page(&self.tree(tx, |_| true)?, span, 1)?.entries.pop().map(|(key, _)| key))
     }
 
     /// The tree, for work on the entries whose keys are needed. Fails if one of those is being updated.
-    fn tree<'t, 'a>(&self, tx: &'t Tx<'a>, is_needed: impl Fn(&K) -> bool) -> Result<Tree<'t, 'a, K>> {
+    pub(super) fn tree<'t, 'a>(&self, tx: &'t Tx<'a>, is_needed: impl Fn(&K) -> bool) -> Result<Tree<'t, 'a, K>> {
         tx.updating.check(&self.handle.key, is_needed).map(|()| Tree::new(tx, &self.handle))
     }
 

@@ -1,7 +1,8 @@
 //! The B+ tree behind both maps. It is wide, since each level that is elsewhere costs a task a round trip.
 //!
 //! A change reads the branches and writes one leaf. A branch is written only when a child splits or merges,
-//! so cells keep copies of the branches, and the leaf is all that a task has to fetch.
+//! so cells keep copies of the branches, and the leaf is all that a task has to fetch. But a branch that has
+//! counts is written whenever an entry below it comes or goes.
 
 use bytes::Bytes;
 
@@ -16,6 +17,7 @@ pub(super) struct Tree<'t, 'a, K> {
     pub tx: &'t Tx<'a>,
     pub root: Ref<Node<K>>,
     pub capacity: Capacity,
+    is_counting: bool,
 }
 
 /// The way down to a node.
@@ -27,7 +29,7 @@ struct Path<K> {
 
 impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
     pub fn new(tx: &'t Tx<'a>, handle: &Handle) -> Self {
-        Tree { tx, root: Ref::from_key(handle.key.clone()), capacity: handle.capacity }
+        Tree { tx, root: Ref::from_key(handle.key.clone()), capacity: handle.capacity, is_counting: handle.is_counting }
     }
 
     /// Makes a tree with a name that has never been used.
@@ -59,7 +61,10 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
             root.put(key, value);
             return if root.is_empty() { Ok(()) } else { self.tx.create(&self.root, root) };
         };
-        let has_shrunk = self.tx.write(&path.node)?.put(key, value);
+        let mut leaf = self.tx.write(&path.node)?;
+        let (before, has_shrunk) = (leaf.keys.len(), leaf.put(key, value));
+        self.count(&path.above, leaf.keys.len() as i64 - before as i64)?;
+        drop(leaf);
         self.mend(path, has_shrunk)
     }
 
@@ -88,6 +93,7 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
         let first = (last + 1).saturating_sub(LEAVES_PER_STEP);
         let leaves = self.tx.read(&branch)?.children[first..].to_vec();
         self.tx.prefetch(leaves.iter().chain([&branch]).map(Ref::for_write))?;
+        self.count(&path.above, -(self.tx.read(&branch)?.counts.iter().skip(first).sum::<u64>() as i64))?;
         for (place, leaf) in leaves.iter().enumerate().rev() {
             self.tx.delete(leaf)?;
             self.tx.write(&branch)?.unlink(first + place);
@@ -116,6 +122,23 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
             path.above.push((std::mem::replace(&mut path.node, branch.children[place].clone()), place));
         }
         Ok(Some(path))
+    }
+
+    /// Entries have come or gone at the end of a path.
+    fn count(&self, above: &[(Ref<Node<K>>, usize)], change: i64) -> Result<()> {
+        let mut counted = Vec::new();
+        for step @ (branch, _) in above.iter().rev() {
+            if change == 0 || !self.tx.read(branch)?.has_counts() {
+                break;
+            }
+            counted.push(step);
+        }
+        self.tx.prefetch(counted.iter().map(|(branch, _)| branch.for_write()))?;
+        for (branch, place) in counted {
+            let count = &mut self.tx.write(branch)?.counts[*place];
+            *count = count.strict_add_signed(change);
+        }
+        Ok(())
     }
 
     /// A handler may catch `too_large` and commit, so that error must come before anything has changed.
@@ -152,6 +175,10 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
         let mut parent = self.tx.write(parent)?;
         let (bound, upper) = self.tx.write(&parent.children[place])?.split();
         parent.link_after(place, bound, self.tx.insert(upper)?);
+        for place in [place, place + 1] {
+            let half = self.tx.read(&parent.children[place])?;
+            parent.recount(place, &half);
+        }
         Ok(())
     }
 
@@ -164,6 +191,7 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
         self.tx.delete(upper)?;
         joined.join(before.keys[place].clone(), &emptied);
         self.tx.write(parent)?.unlink(place + 1);
+        self.tx.write(parent)?.recount(place, &joined);
         let is_overfull = joined.is_overfull(self.capacity);
         drop(joined);
         if is_overfull { self.split(parent, place) } else { Ok(()) }
@@ -176,6 +204,9 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
             let mut lower = std::mem::replace(&mut *root, Node::empty());
             let (bound, upper) = lower.split();
             (root.height, root.keys) = (lower.height + 1, vec![bound]);
+            if let (true, Some(lower), Some(upper)) = (self.is_counting || lower.has_counts(), lower.len(), upper.len()) {
+                root.counts = vec![lower, upper];
+            }
             root.children = vec![self.tx.insert(lower)?, self.tx.insert(upper)?];
         }
         while let [only] = &root.children[..] {

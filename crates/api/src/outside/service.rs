@@ -68,8 +68,10 @@ pub(super) fn parse_header(name: &str, value: &str) -> Option<(HeaderName, Heade
 
 type OnDue = Box<dyn Fn(&str, &Key) + Send + Sync>;
 
+/// A game's services.
 #[derive(Default)]
 pub struct Services {
+    /// As listed.
     pub by_name: BTreeMap<&'static str, Service>,
     /// Set by whoever makes this process's calls. It is told a service and a call, from within an attempt that may never
     /// commit, so that is only a hint. It must not block.

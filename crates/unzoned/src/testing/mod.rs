@@ -39,6 +39,7 @@
 //! fails and says how. `docs/testing.md` has the details.
 
 mod ear;
+mod events;
 mod player;
 mod rehearsal;
 mod services;

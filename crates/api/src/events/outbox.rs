@@ -1,0 +1,66 @@
+//! Where a key's events wait to be forwarded. An outbox has one timer for as long as it has any.
+
+use bytes::Bytes;
+use serde::Serialize;
+
+use super::parts::{self, Record};
+use super::{MAX_EVENT_BYTES, MAX_KEY_BYTES};
+use crate::collections::SortedMap;
+use crate::host::Access;
+use crate::{Key, Name, Need, Result, Tx, code, encoding, reject};
+
+pub(crate) const FORWARD: &str = "$forward_events";
+const KIND: &str = "@outbox";
+/// A busy key's events share a task.
+const GATHER_MS: u64 = 100;
+const EVENTS_PER_STEP: usize = 256;
+
+/// Each with its topic.
+fn outbox(name: &str) -> SortedMap<u64, (String, Record)> {
+    SortedMap::of_kind(KIND, name)
+}
+
+/// Events. See [`events`](crate::events).
+impl Tx<'_> {
+    /// Adds anything that serde can write to a topic, if this task commits. Events with the same key are read in the order
+    /// of their tasks, and those tasks share an object. So take a key that they share anyway: the caller, or a market.
+    ///
+    /// Fails with `bad_name` if the game has not declared the topic, and with `too_large` above 16 KiB.
+    pub fn emit(&self, topic: &str, key: impl Name, event: &(impl Serialize + ?Sized)) -> Result<()> {
+        self.handlers.topics.readers(topic)?;
+        let (whole, body) = (key.key(KIND), encode(event)?);
+        let key = whole.name();
+        if key.len() > MAX_KEY_BYTES {
+            return Err(reject!(code = code::BAD_NAME, "an event's key may have at most {MAX_KEY_BYTES} bytes"));
+        }
+        // A minted name cannot be created. It does no harm if two keys share an outbox.
+        let name = key.trim_start_matches('~');
+        self.prefetch([Need { key: &Key::new(KIND, name), access: Access::Write }])?;
+        let last = outbox(name).last_key(self)?;
+        if last.is_none() {
+            self.schedule_builtin(FORWARD, &name, "", GATHER_MS)?;
+        }
+        let record = (key.into(), self.now_ms(), body);
+        outbox(name).insert(self, &last.map_or(0, |last| last + 1), (topic.into(), record)).map(drop)
+    }
+}
+
+/// It must also fit in a reader's reply, where it lies three levels down.
+fn encode(event: &(impl Serialize + ?Sized)) -> Result<Bytes> {
+    Ok(encoding::encode(&[[[event]]], "the event", MAX_EVENT_BYTES)?.slice(3..))
+}
+
+/// The handler of [`FORWARD`].
+pub(crate) fn forward(tx: &mut Tx<'_>, name: String) -> Result<()> {
+    let outbox = outbox(&name);
+    let entries = outbox.range(..).page(tx, EVENTS_PER_STEP)?.entries;
+    outbox.prefetch(tx, entries.iter().map(|(place, _)| place))?;
+    for (place, (topic, record)) in entries {
+        parts::append(tx, &topic, record)?;
+        outbox.discard(tx, &place)?;
+    }
+    if !outbox.is_empty(tx)? {
+        tx.schedule_builtin(FORWARD, &name, "", 0)?;
+    }
+    Ok(())
+}
