@@ -27,7 +27,7 @@ pub(super) struct Node<K> {
     pub values: Vec<Bytes>,
     pub children: Vec<Ref<Node<K>>>,
     /// The entries below each child, or nothing. If a branch has counts, so have all below it, and every change keeps them.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(default)]
     pub counts: Vec<u64>,
 }
 
