@@ -8,7 +8,7 @@ use crate::outside::calls;
 use crate::{Handlers, Result, TimerHandle, Tx, accounts, code, encoding, events, reject, timers};
 
 /// Those that sessions send.
-pub(crate) const SENT: &[&str] = &[calls::CLAIM, calls::REPORT, events::READ];
+pub(crate) const SENT: &[&str] = &[accounts::TRACK_IDS, calls::CLAIM, calls::REPORT, events::READ];
 
 /// `None` if the call is not for one of them, or may not start it.
 pub(crate) fn attempt(handlers: &Handlers, call: &Call<'_>, host: &mut dyn Host) -> Option<Result<Effects>> {
@@ -18,6 +18,7 @@ pub(crate) fn attempt(handlers: &Handlers, call: &Call<'_>, host: &mut dyn Host)
         (Origin::Timer, accounts::END_SESSION) => builtin.run(|_, _: accounts::Ending| Ok(())),
         (Origin::Timer, accounts::ERASE) => builtin.run(accounts::erase).map_err(accounts::keep_pending),
         (Origin::Timer, accounts::EXPIRE_IDS) => builtin.run(accounts::expire_ids),
+        (Origin::Operator, accounts::TRACK_IDS) => builtin.run(accounts::track_ids),
         (Origin::Timer, calls::DUE) => builtin.run(calls::fall_due),
         (Origin::Operator, calls::CLAIM) if call.caller == calls::CALLER => builtin.run(calls::claim),
         (Origin::Operator, calls::REPORT) if call.caller == calls::CALLER => builtin.run(calls::report),

@@ -7,7 +7,7 @@ use unzoned_api::prelude::*;
 
 #[derive(Object, Serialize, Deserialize, Clone, Default)]
 pub struct Customer {
-    pub gems: u64,
+    pub gems: i64,
     pub notes: u64,
 }
 

@@ -1,12 +1,15 @@
 //! An account's list of ids for tasks, and their expiry. The id itself is an object that holds the task's reply.
 
+use serde::Deserialize;
 use smol_str::SmolStr;
 
 use crate::collections::SortedMap;
 use crate::host::Access;
-use crate::{Key, Need, Ref, Result, Tx};
+use crate::{Key, Need, Ref, Result, Tx, code, reject};
 
 pub(crate) const EXPIRE_IDS: &str = "$expire_ids";
+/// The task by which an operator lists ids from before the game tracked accounts. It takes their objects' `keys`.
+pub const TRACK_IDS: &str = "$track_ids";
 /// Each has to be fetched from its home.
 const IDS_PER_STEP: usize = 128;
 /// An id outlives its period by this part of it at most, so that one task forgets many.
@@ -63,5 +66,26 @@ pub(crate) fn expire_ids(tx: &mut Tx<'_>, account: SmolStr) -> Result<()> {
             stored.id_expiry = Some(tx.schedule_builtin(EXPIRE_IDS, &account, "", delay_ms)?);
         }
         Ok(())
+    })
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Untracked {
+    keys: Vec<Key>,
+}
+
+/// The handler of [`TRACK_IDS`].
+pub(crate) fn track_ids(tx: &mut Tx<'_>, Untracked { keys }: Untracked) -> Result<()> {
+    tx.check_tracked(TRACK_IDS)?;
+    let owner_of = |key: &Key| {
+        let (length, rest) = key.name().split_once(':')?;
+        let (account, id) = rest.split_at_checked(length.parse().ok()?)?;
+        let is_its = key_of_id(account, key.kind() != "$id", id.get(1..)?) == *key;
+        is_its.then(|| SmolStr::new(account))
+    };
+    keys.iter().try_for_each(|key| {
+        let owner =
+            owner_of(key).ok_or_else(|| reject!(code = code::BAD_ARGUMENTS, "{key} is not a task's id"))?;
+        tx.track_id(&owner, key)
     })
 }

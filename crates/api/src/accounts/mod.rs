@@ -19,8 +19,8 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 pub(crate) use self::erasure::{ERASE, erase, keep_pending};
-pub use self::ids::key_of_id;
-pub(crate) use self::ids::{EXPIRE_IDS, expire_ids};
+pub(crate) use self::ids::{EXPIRE_IDS, expire_ids, track_ids};
+pub use self::ids::{TRACK_IDS, key_of_id};
 pub(crate) use self::sessions::END_SESSION;
 pub use self::sessions::Ending;
 use crate::host::{Call, Origin, is_player};
@@ -104,13 +104,18 @@ impl Accounts {
 
 impl Tx<'_> {
     /// For a method that a game has called.
-    fn tracked(&self, account: impl Name, method: &str) -> Result<Ref<Account>> {
+    fn check_tracked(&self, method: &str) -> Result<()> {
         if !self.handlers.accounts.are_tracked {
             return Err(reject!(
                 code = code::UNKNOWN_TASK,
-                "`{method}` cannot find an account's sessions in this game: add `.track_accounts()` to it"
+                "`{method}` needs a game that tracks accounts: add `.track_accounts()` to it"
             ));
         }
+        Ok(())
+    }
+
+    fn tracked(&self, account: impl Name, method: &str) -> Result<Ref<Account>> {
+        self.check_tracked(method)?;
         Some(Ref::<Account>::named(account)).filter(|it| is_player(it.name())).ok_or_else(|| {
             reject!(
                 code = code::BAD_NAME,

@@ -63,7 +63,8 @@ impl<K: Sortable> Node<K> {
 
     /// The entries in it and below it, if they are counted.
     pub fn len(&self) -> Option<u64> {
-        (self.counts.len() == self.children.len()).then(|| self.counts.iter().sum::<u64>() + self.values.len() as u64)
+        (self.counts.len() == self.children.len())
+            .then(|| self.counts.iter().sum::<u64>() + self.values.len() as u64)
     }
 
     pub fn has_counts(&self) -> bool {

@@ -77,11 +77,14 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
     #[must_use = "one call may not be enough: until it returns `true`, schedule another"]
     pub fn count_entries(&self, tx: &Tx) -> Result<bool> {
         let root = self.tree(tx, |_| true)?.root;
-        let Some(mut node) = handle::open(tx, &root)?.filter(|root| root.len().is_none()) else { return Ok(true) };
+        let Some(mut node) = handle::open(tx, &root)?.filter(|root| root.len().is_none()) else {
+            return Ok(true);
+        };
         let mut branch = root.clone();
         loop {
             tx.prefetch(node.children.iter().map(Ref::for_read))?;
-            let counts = node.children.iter().map(|child| Ok(tx.read(child)?.len())).collect::<Result<Vec<_>>>()?;
+            let counts =
+                node.children.iter().map(|child| Ok(tx.read(child)?.len())).collect::<Result<Vec<_>>>()?;
             let Some(uncounted) = counts.iter().position(Option::is_none) else {
                 tx.write(&branch)?.counts = counts.into_iter().flatten().collect();
                 return Ok(branch == root);

@@ -153,7 +153,11 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
     }
 
     /// The tree, for work on the entries whose keys are needed. Fails if one of those is being updated.
-    pub(super) fn tree<'t, 'a>(&self, tx: &'t Tx<'a>, is_needed: impl Fn(&K) -> bool) -> Result<Tree<'t, 'a, K>> {
+    pub(super) fn tree<'t, 'a>(
+        &self,
+        tx: &'t Tx<'a>,
+        is_needed: impl Fn(&K) -> bool,
+    ) -> Result<Tree<'t, 'a, K>> {
         tx.updating.check(&self.handle.key, is_needed).map(|()| Tree::new(tx, &self.handle))
     }
 

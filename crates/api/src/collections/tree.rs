@@ -29,7 +29,12 @@ struct Path<K> {
 
 impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
     pub fn new(tx: &'t Tx<'a>, handle: &Handle) -> Self {
-        Tree { tx, root: Ref::from_key(handle.key.clone()), capacity: handle.capacity, is_counting: handle.is_counting }
+        Tree {
+            tx,
+            root: Ref::from_key(handle.key.clone()),
+            capacity: handle.capacity,
+            is_counting: handle.is_counting,
+        }
     }
 
     /// Makes a tree with a name that has never been used.
@@ -204,7 +209,9 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
             let mut lower = std::mem::replace(&mut *root, Node::empty());
             let (bound, upper) = lower.split();
             (root.height, root.keys) = (lower.height + 1, vec![bound]);
-            if let (true, Some(lower), Some(upper)) = (self.is_counting || lower.has_counts(), lower.len(), upper.len()) {
+            if let (true, Some(lower), Some(upper)) =
+                (self.is_counting || lower.has_counts(), lower.len(), upper.len())
+            {
                 root.counts = vec![lower, upper];
             }
             root.children = vec![self.tx.insert(lower)?, self.tx.insert(upper)?];

@@ -73,7 +73,10 @@ pub(crate) struct Topics(BTreeMap<&'static str, &'static [&'static str]>);
 impl Topics {
     fn readers(&self, topic: &str) -> Result<&'static [&'static str]> {
         self.0.get(topic).copied().ok_or_else(|| {
-            reject!(code = code::BAD_NAME, "the game has no topic `{topic}`: it declares one with `.topic(name, readers)`")
+            reject!(
+                code = code::BAD_NAME,
+                "the game has no topic `{topic}`: it declares one with `.topic(name, readers)`"
+            )
         })
     }
 }
@@ -82,9 +85,18 @@ impl Handlers {
     /// Declares a topic of events, and the names of its readers.
     #[track_caller]
     pub fn topic(mut self, name: &'static str, readers: &'static [&'static str]) -> Handlers {
-        assert!((1..=MAX_KEY_BYTES).contains(&name.len()), "a topic's name must have 1 to {MAX_KEY_BYTES} bytes");
-        assert!(!readers.is_empty(), "the topic `{name}` needs a reader, or its events would be kept for ever");
-        assert!(self.topics.0.insert(name, readers).is_none(), "the topic `{name}` is declared twice: remove one");
+        assert!(
+            (1..=MAX_KEY_BYTES).contains(&name.len()),
+            "a topic's name must have 1 to {MAX_KEY_BYTES} bytes"
+        );
+        assert!(
+            !readers.is_empty(),
+            "the topic `{name}` needs a reader, or its events would be kept for ever"
+        );
+        assert!(
+            self.topics.0.insert(name, readers).is_none(),
+            "the topic `{name}` is declared twice: remove one"
+        );
         self
     }
 }

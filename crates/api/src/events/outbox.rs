@@ -31,7 +31,10 @@ impl Tx<'_> {
         let (whole, body) = (key.key(KIND), encode(event)?);
         let key = whole.name();
         if key.len() > MAX_KEY_BYTES {
-            return Err(reject!(code = code::BAD_NAME, "an event's key may have at most {MAX_KEY_BYTES} bytes"));
+            return Err(reject!(
+                code = code::BAD_NAME,
+                "an event's key may have at most {MAX_KEY_BYTES} bytes"
+            ));
         }
         // A minted name cannot be created. It does no harm if two keys share an outbox.
         let name = key.trim_start_matches('~');

@@ -116,8 +116,10 @@ impl Tx<'_> {
         }
         self.check_room(2)?;
         let tried = Try { request, idempotency_key: String::new(), number: 0 };
-        let (caller, (timer, hints, first_tried_ms, last_failure)) = (self.caller().into(), Default::default());
-        let call = self.insert(Pending { tried, then, timer, caller, hints, first_tried_ms, last_failure })?;
+        let (caller, (timer, hints, first_tried_ms, last_failure)) =
+            (self.caller().into(), Default::default());
+        let call =
+            self.insert(Pending { tried, then, timer, caller, hints, first_tried_ms, last_failure })?;
         let mut pending = self.write(&call)?;
         // The name is unique in this world, and the rest tells worlds apart.
         let unique = format!("{call} {} {}", self.call.now_ms, self.call.seed);
@@ -127,10 +129,12 @@ impl Tx<'_> {
 
     /// How the call has ended that this task answers. Fails with `forbidden` in any other task, so no client can forge it.
     pub fn outcome(&self) -> Result<Outcome> {
-        split(self.call.args).filter(|_| self.call.origin == Origin::Timer).map(|(outcome, _)| outcome).ok_or(reject!(
-            code = code::FORBIDDEN,
-            "this task answers no call: only one that was given to `tx.call` has an outcome"
-        ))
+        split(self.call.args).filter(|_| self.call.origin == Origin::Timer).map(|(outcome, _)| outcome).ok_or(
+            reject!(
+                code = code::FORBIDDEN,
+                "this task answers no call: only one that was given to `tx.call` has an outcome"
+            ),
+        )
     }
 }
 
@@ -155,7 +159,10 @@ impl Pending {
     fn service<'t>(&self, tx: &'t Tx<'_>) -> Result<&'t Service> {
         let name = &*self.tried.request.service;
         tx.handlers.services.by_name.get(name).ok_or_else(|| {
-            reject!(code = code::OUTDATED, "a call to `{name}` is pending, and this build does not list that service")
+            reject!(
+                code = code::OUTDATED,
+                "a call to `{name}` is pending, and this build does not list that service"
+            )
         })
     }
 

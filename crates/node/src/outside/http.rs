@@ -16,7 +16,8 @@ pub struct Http {
 
 impl Http {
     pub fn new(services: BTreeMap<&'static str, Service>) -> anyhow::Result<Http> {
-        let mut client = Client::builder().redirect(redirect::Policy::none()).no_proxy().user_agent("unzoned");
+        let mut client =
+            Client::builder().redirect(redirect::Policy::none()).no_proxy().user_agent("unzoned");
         let mut parsed = tokio_rustls::rustls::RootCertStore::empty();
         for authority in rustls_native_certs::load_native_certs().certs {
             if parsed.add(authority.clone()).is_ok() {
@@ -33,15 +34,22 @@ impl Http {
         exchange.map_err(|_| format!("no answer within {:?}", service.timeout))?
     }
 
-    async fn follow(&self, first: &Service, Try { request, idempotency_key, .. }: &Try) -> Result<Outcome, Failure> {
+    async fn follow(
+        &self,
+        first: &Service,
+        Try { request, idempotency_key, .. }: &Try,
+    ) -> Result<Outcome, Failure> {
         let (mut url, mut body) = (url_of(first, request), request.body.clone());
         let mut method: Method = request.method.parse().map_err(|why| format!("{why}"))?;
         for _ in 0..=MAX_REDIRECTS {
             let origin = url.origin();
-            let Some(service) = [first].into_iter().chain(self.services.values()).find(|it| it.url.origin() == origin)
+            let Some(service) =
+                [first].into_iter().chain(self.services.values()).find(|it| it.url.origin() == origin)
             else {
                 let origin = origin.ascii_serialization();
-                return Ok(Outcome::Unknown(format!("it was redirected to {origin:.300}, which the game does not list")));
+                return Ok(Outcome::Unknown(format!(
+                    "it was redirected to {origin:.300}, which the game does not list"
+                )));
             };
             let mut next = self.client.request(method.clone(), url.clone());
             for (name, value) in &request.headers {
@@ -76,7 +84,8 @@ fn url_of(service: &Service, request: &Request) -> Url {
 }
 
 async fn read(mut response: reqwest::Response) -> Result<Outcome, Failure> {
-    let retry_after_s = response.headers().get(RETRY_AFTER).and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
+    let retry_after_s =
+        response.headers().get(RETRY_AFTER).and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
     let (status, mut body) = (response.status().as_u16(), Vec::new());
     while body.len() <= MAX_RESPONSE_BYTES
         && let Some(chunk) = response.chunk().await.map_err(failure)?
@@ -86,7 +95,9 @@ async fn read(mut response: reqwest::Response) -> Result<Outcome, Failure> {
     let is_too_large = body.len() > MAX_RESPONSE_BYTES;
     let outcome = judge(Response::new(status, body), retry_after_s.unwrap_or(0).saturating_mul(1000))?;
     Ok(match is_too_large {
-        true => Outcome::Unknown(format!("the service answered {status}, with over {MAX_RESPONSE_BYTES} bytes")),
+        true => {
+            Outcome::Unknown(format!("the service answered {status}, with over {MAX_RESPONSE_BYTES} bytes"))
+        }
         false => outcome,
     })
 }

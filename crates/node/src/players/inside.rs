@@ -73,7 +73,13 @@ impl Inside {
 }
 
 impl Driver {
-    fn run(mut self, mut poll: Poll, mailbox: &Mailbox, jobs: &mpsc::Receiver<Job>, router: &Router) -> anyhow::Result<()> {
+    fn run(
+        mut self,
+        mut poll: Poll,
+        mailbox: &Mailbox,
+        jobs: &mpsc::Receiver<Job>,
+        router: &Router,
+    ) -> anyhow::Result<()> {
         let (mut events, mut mail, mut output) = (Events::with_capacity(1), Vec::new(), Output::default());
         loop {
             let now = clock::now();
@@ -91,7 +97,8 @@ impl Driver {
             let gateway_at = self.gateway.poll(now, &mut output).map(|at| Duration::from_micros(at.0));
             router.send(&mut output.packets, Sender::Gateway);
             if output.clients.is_empty() && mailbox.doze() {
-                let wake_at = self.lanes.values().filter_map(|lane| lane.session.wake_at()).chain(gateway_at).min();
+                let wake_at =
+                    self.lanes.values().filter_map(|lane| lane.session.wake_at()).chain(gateway_at).min();
                 match poll.poll(&mut events, wake_at.map(|at| at.saturating_sub(since_start(now)))) {
                     Err(error) if error.kind() == ErrorKind::Interrupted => {}
                     polled => polled?,
@@ -117,13 +124,19 @@ impl Driver {
                 match (action, lane.connection) {
                     (Action::Connect, _) => {
                         self.last_id += 1;
-                        self.gateway.handle_connected(now, *lane.connection.insert(ConnectionId(self.last_id)));
+                        self.gateway
+                            .handle_connected(now, *lane.connection.insert(ConnectionId(self.last_id)));
                         lane.session.handle_connected(since_start(now));
                     }
                     (Action::Send(message), Some(id)) => self.gateway.handle_message(now, id, message),
-                    (Action::Answer { answer, .. }, _) => _ = lane.waiting.pop_front().map(|it| it.send(answer)),
+                    (Action::Answer { answer, .. }, _) => {
+                        _ = lane.waiting.pop_front().map(|it| it.send(answer))
+                    }
                     (last @ (Action::Disconnect | Action::End(_)), _) => {
-                        lane.connection.take().into_iter().for_each(|id| self.gateway.handle_disconnected(now, id));
+                        lane.connection
+                            .take()
+                            .into_iter()
+                            .for_each(|id| self.gateway.handle_disconnected(now, id));
                         if last != Action::Disconnect {
                             return false;
                         }

@@ -10,6 +10,7 @@ mod cluster;
 mod dev;
 mod disaster;
 mod drain;
+mod events;
 mod folder;
 mod found;
 mod inspect;
@@ -80,6 +81,8 @@ enum Command {
     Call(call::Call),
     /// Watch an object as a player, and print it whenever it changes
     Watch(watch::Watch),
+    /// Print a topic's events as lines of JSON, from where a reader left off
+    Events(events::Events),
     /// Sign a token with the nodes' shared secret
     Token(token::Token),
     /// Make the certificates and tokens that a real cluster needs
@@ -124,6 +127,7 @@ fn run(command: Command, logic: Arc<Handlers>) -> anyhow::Result<()> {
         Command::Call(call) => call.run(&logic),
         Command::AcceptLoss(accept) => accept.run(),
         Command::Watch(watch) => watch.run(),
+        Command::Events(events) => events.run(),
         Command::Token(token) => token.run(),
         Command::Certs(command) => command.run(),
         Command::Types(types) => types.run(&logic),

@@ -77,7 +77,8 @@ impl Stage {
             rng,
             improvised: 0,
         };
-        let mut stage = Stage { game, deploys: 0, state, sessions_opened: 0, servers: BTreeMap::new(), rehearse };
+        let mut stage =
+            Stage { game, deploys: 0, state, sessions_opened: 0, servers: BTreeMap::new(), rehearse };
         if let Err(rejection) = stage.run(Order { name: "", args: &[], caller: "", origin: Origin::NewWorld })
         {
             panic!("`on_new_world` was rejected, so nobody could ever log in: {rejection}");

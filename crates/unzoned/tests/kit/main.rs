@@ -3,9 +3,12 @@
 mod accounts;
 mod clock;
 mod elsewhere;
+mod events;
 mod messages;
 mod objects;
+mod outside;
 mod players;
+mod ranks;
 mod rehearsal;
 mod stuck;
 mod watching;

@@ -1,0 +1,65 @@
+//! `events`: prints a topic's events from a reader's cursor on, and moves the cursor past what it has printed.
+
+use std::io::Write;
+use std::time::Duration;
+
+use anyhow::Context;
+use futures_util::future::try_join_all;
+use unzoned_api::events::{Batch, PARTS, READ, Read};
+use unzoned_client::{Client, Error};
+
+use super::login::Login;
+
+/// After a part had nothing new.
+const PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub(super) struct Events {
+    #[command(flatten)]
+    login: Login,
+    /// One of the readers that the game declares for the topic
+    #[arg(long)]
+    reader: String,
+    /// Stop when there are no more, and do not wait for new ones
+    #[arg(long)]
+    once: bool,
+    /// As the game declares it
+    topic: String,
+}
+
+impl Events {
+    pub fn run(self) -> anyhow::Result<()> {
+        let Events { login, reader, once, topic } = self;
+        login.of_operator().play(async |client: &Client| {
+            let reads =
+                (0..PARTS).map(|part| Read { topic: topic.clone(), reader: reader.clone(), part, done: 0 });
+            tokio::select! {
+                ended = try_join_all(reads.map(|read| follow(client, read, once))) => ended.map(drop),
+                _ = tokio::signal::ctrl_c() => Ok(()),
+            }
+        })
+    }
+}
+
+async fn follow(client: &Client, mut read: Read, once: bool) -> anyhow::Result<()> {
+    loop {
+        let events = match client.call::<Batch<rmpv::Value>, _>(READ, &read).await {
+            Ok(batch) if batch.events.is_empty() && once => return Ok(()),
+            Err(Error::Rejected(why)) if why.code == "unavailable" && !once => Vec::new(),
+            batch => batch?.events,
+        };
+        let mut lines = Vec::new();
+        for event in &events {
+            unzoned_protocol::write_json(&rmp_serde::to_vec_named(event)?, &mut lines);
+            lines.push(b'\n');
+        }
+        let mut out = std::io::stdout();
+        out.write_all(&lines)
+            .and_then(|()| out.flush())
+            .context("cannot print events, so they stay unread")?;
+        match events.last() {
+            Some(last) => read.done = last.number,
+            None => tokio::time::sleep(PAUSE).await,
+        }
+    }
+}

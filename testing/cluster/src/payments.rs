@@ -1,0 +1,43 @@
+//! A payment service on a port of this machine, for the game `shop`.
+
+use std::sync::{Arc, Mutex};
+
+use axum::extract::Request;
+use axum::response::Response;
+use tokio::net::TcpListener;
+
+/// One request, as it arrived.
+#[derive(Clone, Debug)]
+pub struct Charge {
+    pub path: String,
+    pub idempotency_key: String,
+    pub secret: String,
+}
+
+pub struct Payments {
+    pub url: String,
+    charges: Arc<Mutex<Vec<Charge>>>,
+}
+
+impl Payments {
+    /// If `answer` gives `None`, the connection stays silent.
+    pub async fn start(answer: impl Fn(&Charge) -> Option<Response> + Clone + Send + Sync + 'static) -> Payments {
+        let port = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let payments = Payments { url: format!("http://{}/v1", port.local_addr().unwrap()), charges: Arc::default() };
+        let charges = payments.charges.clone();
+        let serve = move |request: Request| async move {
+            let header = |name: &str| request.headers()[name].to_str().unwrap().to_owned();
+            let (idempotency_key, secret) = (header("idempotency-key"), header("x-secret"));
+            let charge = Charge { path: request.uri().to_string(), idempotency_key, secret };
+            charges.lock().unwrap().push(charge.clone());
+            let Some(response) = answer(&charge) else { return std::future::pending().await };
+            response
+        };
+        tokio::spawn(axum::serve(port, axum::Router::new().fallback(serve)).into_future());
+        payments
+    }
+
+    pub fn charges(&self) -> Vec<Charge> {
+        self.charges.lock().unwrap().clone()
+    }
+}

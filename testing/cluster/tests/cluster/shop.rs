@@ -1,0 +1,163 @@
+//! Bans, erasure, purchases at a real service, events and ranks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use axum::body::Body;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Redirect, Response};
+use futures_util::future::join_all;
+use serde_json::{Value, json};
+use unzoned_client::{Call, Client, Error};
+use unzoned_e2e::payments::{Charge, Payments};
+use unzoned_e2e::{Cluster, Socket, until, within};
+use unzoned_shop::purchases::Purchase;
+
+use crate::call;
+
+async fn shop(services: &[&Payments]) -> Cluster {
+    let cluster = Cluster::new(env!("CARGO_BIN_EXE_shop"));
+    let url = |place: usize| services.get(place).map(|service| &*service.url);
+    let up = cluster.up_command(&["--cells-per-node", "2"]);
+    up.env("SHOP_PAYMENTS", url(0)).env("SHOP_MIRROR", url(1)).succeeds().await;
+    cluster
+}
+
+async fn operator(cluster: &Cluster) -> Client {
+    Client::open(cluster.options(2, "dev-operator:op")).await.unwrap()
+}
+
+async fn settled(client: &Client, receipt: &str) -> Purchase {
+    let look = async || call::<Purchase>(client, "purchase", json!({"receipt": receipt})).await;
+    until("a purchase to settle", async || look().await != Purchase::Pending).await;
+    look().await
+}
+
+async fn note(client: &Client, id: u32, text: &str) -> (String, u64) {
+    let task = Call::new("note", &json!({"text": text})).unwrap().with_id(id);
+    within("a note", client.send(task)).await.unwrap().decode().unwrap()
+}
+
+#[tokio::test]
+async fn a_ban_ends_sessions_and_watches_at_every_node_and_holds_through_a_failover() {
+    let cluster = shop(&[]).await;
+    let (op, sessions) = (operator(&cluster).await, join_all((0..3).map(|node| cluster.client(node, "ann"))).await);
+    let mut watches = Vec::from_iter(sessions.iter().map(|client| client.watch("customer/ann").unwrap()));
+    for watch in &mut watches {
+        assert_eq!(within("a value", watch.changed()).await, Ok(Some(0)));
+    }
+    assert_eq!(call::<usize>(&op, "ban", json!({"account": "ann"})).await, 3);
+    let banned = Error::Refused("you are banned".into());
+    for watch in &mut watches {
+        assert_eq!(within("the watch's end", watch.changed::<u64>()).await, Err(banned.clone()));
+    }
+    cluster.kill(0).await;
+    for session in sessions.iter().map(Client::session) {
+        let exits = async || call::<Value>(&op, "exits", json!({"session": session})).await;
+        until("on_leave", async || exits().await == json!(["Ended"])).await;
+        assert_eq!(Socket::resume(&cluster.node(1).url, "dev:ann", session).await.1["code"], "unknown_session");
+    }
+    assert_eq!(Client::open(cluster.options(1, "dev:ann")).await.unwrap_err(), banned);
+}
+
+#[tokio::test]
+async fn an_erasure_goes_on_through_a_failover_and_a_later_backup_has_no_trace_of_the_account() {
+    let cluster = shop(&[]).await;
+    let (op, annabel, bob) = tokio::join!(operator(&cluster), cluster.client(0, "annabel"), cluster.client(1, "bob"));
+    join_all((0..300).map(|id| note(&annabel, id, "her secret"))).await;
+    for (client, other) in [(&bob, "annabel"), (&annabel, "bob")] {
+        call::<()>(client, "say", json!({"room": "inn", "text": "hello"})).await;
+        call::<()>(client, "whisper", json!({"to": other, "text": "her secret"})).await;
+    }
+    let is_in_backup = async |name: &str| {
+        let to = cluster.dir().join(name).display().to_string();
+        cluster.command(&["backup", "--cluster", "DIR", "--to", &to]).succeeds().await;
+        let text = backup_text(&to).await;
+        ["annabel", "her secret", "bob: hello"].map(|words| text.contains(words))
+    };
+    assert_eq!(is_in_backup("before").await, [true; 3]);
+
+    call::<()>(&op, "erase", json!({"account": "annabel"})).await;
+    cluster.kill(0).await;
+    until("the erasure", async || !call::<bool>(&op, "is_being_erased", json!({"account": "annabel"})).await).await;
+    assert_eq!(is_in_backup("after").await, [false, false, true]);
+    assert_eq!(note(&cluster.client(1, "annabel").await, 7, "new").await, ("new".into(), 1));
+}
+
+/// Has taken the request in each case.
+fn flaky(_: &Charge) -> Option<Response> {
+    let torn = futures_util::stream::iter([Ok("1"), Err(std::io::Error::other("torn"))]);
+    match rand::random_range(0..8) {
+        0 => None,
+        1 => Some(StatusCode::SERVICE_UNAVAILABLE.into_response()),
+        2 => Some((StatusCode::TOO_MANY_REQUESTS, [("retry-after", "1")]).into_response()),
+        3 => Some(Body::from_stream(torn).into_response()),
+        _ => Some("1".into_response()),
+    }
+}
+
+#[tokio::test]
+async fn purchases_at_a_flaky_service_are_each_delivered_reported_and_ranked_once_through_a_failover() {
+    let payments = Payments::start(flaky).await;
+    let cluster = shop(&[&payments]).await;
+    let buy_all = async |gems: i64| {
+        let client = cluster.client(gems as usize % 3, gems).await;
+        let receipts = Vec::from_iter((0..gems).map(|number| format!("{gems}-{number}")));
+        join_all(receipts.iter().map(|receipt| call::<()>(&client, "buy", json!({"receipt": receipt})))).await;
+        for receipt in &receipts {
+            assert_eq!(settled(&client, receipt).await, Purchase::Delivered);
+        }
+        (gems, client)
+    };
+    let kill = async {
+        until("calls to be under way", async || payments.charges().len() > 100).await;
+        cluster.kill(0).await;
+    };
+    let (buyers, ()) = tokio::join!(join_all((1..=20).map(buy_all)), kill);
+
+    let charges = BTreeSet::from_iter(payments.charges().into_iter().map(|it| (it.idempotency_key, it.path)));
+    assert_eq!((charges.len(), BTreeMap::from_iter(charges).len()), (210, 210), "one key for each receipt");
+    assert!(payments.charges().len() > 210);
+    let read = || cluster.command(&["events", "sales", "--cluster", "DIR", "--as", "op", "--once", "--reader"]);
+    let mut events = Vec::<Value>::new();
+    until("all events", async || {
+        let lines = read().args(&["warehouse"]).succeeds().await;
+        events.extend(lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()));
+        events.len() >= 210
+    })
+    .await;
+    for (gems, client) in buyers {
+        let key = gems.to_string();
+        assert!(events.iter().filter(|event| event["key"] == key).map(|event| &event["body"]).eq(1..=gems));
+        assert_eq!(call::<(i64, i64)>(&client, "standing", json!({})).await, (gems, 20 - gems));
+    }
+    read().args(&["nobody"]).fails_saying(&["no reader `nobody`"]).await;
+}
+
+#[tokio::test]
+async fn a_redirect_is_followed_only_to_a_listed_host_which_gets_only_its_own_secret() {
+    let paid = |_: &Charge| Some("1".into_response());
+    let (mirror, unlisted) = tokio::join!(Payments::start(paid), Payments::start(paid));
+    let urls = (mirror.url.clone(), unlisted.url.clone());
+    let payments = Payments::start(move |charge| {
+        Some(match &*charge.path {
+            "/v1/charge/listed" => Redirect::temporary(&urls.0).into_response(),
+            "/v1/charge/unlisted" => Redirect::temporary(&urls.1).into_response(),
+            "/v1/charge/loop" => Redirect::temporary("loop").into_response(),
+            "/v1/charge/large" => "1".repeat(200_000).into_response(),
+            "/v1/charge/..%2Fa%3Fb%23c" => StatusCode::PAYMENT_REQUIRED.into_response(),
+            _ => StatusCode::NOT_FOUND.into_response(),
+        })
+    });
+    let cluster = shop(&[&payments.await, &mirror]).await;
+    let client = cluster.client(0, "ann").await;
+    let buy = async |receipt: &str| {
+        call::<()>(&client, "buy", json!({"receipt": receipt})).await;
+        settled(&client, receipt).await
+    };
+    assert_eq!((buy("listed").await, &*mirror.charges()[0].secret), (Purchase::Delivered, "SHOP_MIRROR"));
+    assert_eq!(buy("purchase/../a?b#c").await, Purchase::Declined(402));
+    for (receipt, words) in [("unlisted", "does not list"), ("loop", "5 times"), ("large", "bytes")] {
+        assert!(matches!(buy(receipt).await, Purchase::Unknown(why) if why.contains(words)), "{receipt}");
+    }
+    assert!(unlisted.charges().is_empty());
+}

@@ -1,0 +1,74 @@
+//! Clients of another game than the simulator's own. A scenario drives them by hand, and checks their answers itself.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use unzoned_api::host::Logic;
+use unzoned_client::session::{Action, Session};
+use unzoned_client::{Answer, Error, Timeouts};
+
+use crate::lines::{Down, LineId, Up};
+use crate::{Cluster, Setup, World};
+
+pub struct Guest {
+    pub session: Session,
+    pub answers: VecDeque<Answer>,
+    pub ending: Option<Error>,
+    line: Option<LineId>,
+}
+
+impl Guest {
+    pub(crate) fn receive(&mut self, now: Duration, line: LineId, signal: Down) {
+        match signal {
+            _ if self.line != Some(line) => {}
+            Down::Connected => self.session.handle_connected(now),
+            Down::Message(message) => self.session.handle_message(now, message),
+            Down::Close => self.session.handle_disconnected(now),
+        }
+    }
+}
+
+impl World {
+    /// A world that only guests can play in.
+    pub fn of_game(setup: Setup, game: Arc<dyn Logic>) -> World {
+        let mut world = World::new(setup);
+        world.cluster.logic = game;
+        world
+    }
+
+    pub fn add_guest(&mut self, token: &str) -> usize {
+        let number = self.add_player(None);
+        self.players[number].vanish();
+        let session = Session::new(token.into(), Timeouts::default(), number as u64);
+        self.guests.insert(number, Guest { session, answers: VecDeque::new(), ending: None, line: None });
+        number
+    }
+
+    pub fn guest(&mut self, number: usize) -> &mut Guest {
+        self.guests.get_mut(&number).expect("it has been added")
+    }
+
+    /// Call this every millisecond or so.
+    pub fn poll_guests(&mut self) {
+        let nodes = self.cluster.node_ids();
+        let Cluster { lines, env, .. } = &mut self.cluster;
+        for (&number, guest) in &mut self.guests {
+            while let Some(action) = guest.session.poll(Duration::from_micros(env.now)) {
+                if let Some(line) = guest.line.take_if(|_| matches!(action, Action::Disconnect | Action::End(_))) {
+                    lines.send_up(env, line, Up::Close);
+                }
+                match (action, guest.line) {
+                    (Action::Connect, _) => {
+                        let node = env.dice.pick(&nodes);
+                        guest.line = Some(lines.dial(env, number, 0, node));
+                    }
+                    (Action::Send(message), Some(line)) => lines.send_up(env, line, Up::Message(message)),
+                    (Action::Answer { answer, .. }, _) => guest.answers.push_back(answer),
+                    (Action::End(error), _) => guest.ending = Some(error),
+                    _ => {}
+                }
+            }
+        }
+    }
+}
