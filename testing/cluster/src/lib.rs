@@ -4,6 +4,7 @@
 
 mod cluster;
 pub mod crowd;
+pub mod payments;
 mod program;
 mod socket;
 

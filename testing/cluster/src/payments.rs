@@ -21,9 +21,12 @@ pub struct Payments {
 
 impl Payments {
     /// If `answer` gives `None`, the connection stays silent.
-    pub async fn start(answer: impl Fn(&Charge) -> Option<Response> + Clone + Send + Sync + 'static) -> Payments {
+    pub async fn start(
+        answer: impl Fn(&Charge) -> Option<Response> + Clone + Send + Sync + 'static,
+    ) -> Payments {
         let port = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let payments = Payments { url: format!("http://{}/v1", port.local_addr().unwrap()), charges: Arc::default() };
+        let payments =
+            Payments { url: format!("http://{}/v1", port.local_addr().unwrap()), charges: Arc::default() };
         let charges = payments.charges.clone();
         let serve = move |request: Request| async move {
             let header = |name: &str| request.headers()[name].to_str().unwrap().to_owned();

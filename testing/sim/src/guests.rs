@@ -55,7 +55,9 @@ impl World {
         let Cluster { lines, env, .. } = &mut self.cluster;
         for (&number, guest) in &mut self.guests {
             while let Some(action) = guest.session.poll(Duration::from_micros(env.now)) {
-                if let Some(line) = guest.line.take_if(|_| matches!(action, Action::Disconnect | Action::End(_))) {
+                if let Some(line) =
+                    guest.line.take_if(|_| matches!(action, Action::Disconnect | Action::End(_)))
+                {
                     lines.send_up(env, line, Up::Close);
                 }
                 match (action, guest.line) {

@@ -40,7 +40,8 @@ async fn note(client: &Client, id: u32, text: &str) -> (String, u64) {
 #[tokio::test]
 async fn a_ban_ends_sessions_and_watches_at_every_node_and_holds_through_a_failover() {
     let cluster = shop(&[]).await;
-    let (op, sessions) = (operator(&cluster).await, join_all((0..3).map(|node| cluster.client(node, "ann"))).await);
+    let (op, sessions) =
+        (operator(&cluster).await, join_all((0..3).map(|node| cluster.client(node, "ann"))).await);
     let mut watches = Vec::from_iter(sessions.iter().map(|client| client.watch("customer/ann").unwrap()));
     for watch in &mut watches {
         assert_eq!(within("a value", watch.changed()).await, Ok(Some(0)));
@@ -54,7 +55,10 @@ async fn a_ban_ends_sessions_and_watches_at_every_node_and_holds_through_a_failo
     for session in sessions.iter().map(Client::session) {
         let exits = async || call::<Value>(&op, "exits", json!({"session": session})).await;
         until("on_leave", async || exits().await == json!(["Ended"])).await;
-        assert_eq!(Socket::resume(&cluster.node(1).url, "dev:ann", session).await.1["code"], "unknown_session");
+        assert_eq!(
+            Socket::resume(&cluster.node(1).url, "dev:ann", session).await.1["code"],
+            "unknown_session"
+        );
     }
     assert_eq!(Client::open(cluster.options(1, "dev:ann")).await.unwrap_err(), banned);
 }
@@ -62,7 +66,8 @@ async fn a_ban_ends_sessions_and_watches_at_every_node_and_holds_through_a_failo
 #[tokio::test]
 async fn an_erasure_goes_on_through_a_failover_and_a_later_backup_has_no_trace_of_the_account() {
     let cluster = shop(&[]).await;
-    let (op, annabel, bob) = tokio::join!(operator(&cluster), cluster.client(0, "annabel"), cluster.client(1, "bob"));
+    let (op, annabel, bob) =
+        tokio::join!(operator(&cluster), cluster.client(0, "annabel"), cluster.client(1, "bob"));
     join_all((0..300).map(|id| note(&annabel, id, "her secret"))).await;
     for (client, other) in [(&bob, "annabel"), (&annabel, "bob")] {
         call::<()>(client, "say", json!({"room": "inn", "text": "hello"})).await;
@@ -71,14 +76,17 @@ async fn an_erasure_goes_on_through_a_failover_and_a_later_backup_has_no_trace_o
     let is_in_backup = async |name: &str| {
         let to = cluster.dir().join(name).display().to_string();
         cluster.command(&["backup", "--cluster", "DIR", "--to", &to]).succeeds().await;
-        let text = backup_text(&to).await;
+        let files =
+            std::fs::read_dir(to).unwrap().flat_map(|file| std::fs::read(file.unwrap().path()).unwrap());
+        let text = String::from_utf8_lossy(&Vec::from_iter(files)).into_owned();
         ["annabel", "her secret", "bob: hello"].map(|words| text.contains(words))
     };
     assert_eq!(is_in_backup("before").await, [true; 3]);
 
     call::<()>(&op, "erase", json!({"account": "annabel"})).await;
     cluster.kill(0).await;
-    until("the erasure", async || !call::<bool>(&op, "is_being_erased", json!({"account": "annabel"})).await).await;
+    until("the erasure", async || !call::<bool>(&op, "is_being_erased", json!({"account": "annabel"})).await)
+        .await;
     assert_eq!(is_in_backup("after").await, [false, false, true]);
     assert_eq!(note(&cluster.client(1, "annabel").await, 7, "new").await, ("new".into(), 1));
 }
@@ -102,7 +110,8 @@ async fn purchases_at_a_flaky_service_are_each_delivered_reported_and_ranked_onc
     let buy_all = async |gems: i64| {
         let client = cluster.client(gems as usize % 3, gems).await;
         let receipts = Vec::from_iter((0..gems).map(|number| format!("{gems}-{number}")));
-        join_all(receipts.iter().map(|receipt| call::<()>(&client, "buy", json!({"receipt": receipt})))).await;
+        join_all(receipts.iter().map(|receipt| call::<()>(&client, "buy", json!({"receipt": receipt}))))
+            .await;
         for receipt in &receipts {
             assert_eq!(settled(&client, receipt).await, Purchase::Delivered);
         }
@@ -117,7 +126,8 @@ async fn purchases_at_a_flaky_service_are_each_delivered_reported_and_ranked_onc
     let charges = BTreeSet::from_iter(payments.charges().into_iter().map(|it| (it.idempotency_key, it.path)));
     assert_eq!((charges.len(), BTreeMap::from_iter(charges).len()), (210, 210), "one key for each receipt");
     assert!(payments.charges().len() > 210);
-    let read = || cluster.command(&["events", "sales", "--cluster", "DIR", "--as", "op", "--once", "--reader"]);
+    let read =
+        || cluster.command(&["events", "sales", "--cluster", "DIR", "--as", "op", "--once", "--reader"]);
     let mut events = Vec::<Value>::new();
     until("all events", async || {
         let lines = read().args(&["warehouse"]).succeeds().await;

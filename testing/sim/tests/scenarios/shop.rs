@@ -176,14 +176,20 @@ fn each_purchase_has_one_key_one_delivery_and_one_event_through_failovers() {
         let (total, mut keys, mut answered) = (unsent.len(), BTreeMap::new(), 0);
         while answered < total {
             shop.tick();
-            unsent.pop().into_iter().for_each(|buyer| shop.run(buyer, purchases::buy(Ref::named(unsent.len()))));
+            unsent
+                .pop()
+                .into_iter()
+                .for_each(|buyer| shop.run(buyer, purchases::buy(Ref::named(unsent.len()))));
             let Ok(call) = shop.hints.try_recv() else { continue };
             let claim = Call::new(CLAIM, &Claim { call: call.clone() }).unwrap();
-            let Some(Try { request, idempotency_key, number }) = shop.try_send(node, claim).unwrap() else { continue };
+            let Some(Try { request, idempotency_key, number }) = shop.try_send(node, claim).unwrap() else {
+                continue;
+            };
             assert_eq!(*keys.entry(request.path).or_insert(idempotency_key.clone()), idempotency_key);
             // With 0, the node dies before it reports.
             let status @ 1.. = [0, 503, 200][shop.rng.random_range(0..3)] else { continue };
-            let report = Call::new(REPORT, &Report { call, number, result: judge(Response::new(status, "1"), 0) });
+            let report =
+                Call::new(REPORT, &Report { call, number, result: judge(Response::new(status, "1"), 0) });
             (0..2).for_each(|_| shop.try_send(node, report.clone().unwrap()).unwrap());
             answered += usize::from(status == 200);
         }
