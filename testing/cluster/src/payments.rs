@@ -2,7 +2,8 @@
 
 use std::sync::{Arc, Mutex};
 
-use axum::extract::Request;
+use axum::body::Bytes;
+use axum::http::{HeaderMap, Uri};
 use axum::response::Response;
 use tokio::net::TcpListener;
 
@@ -28,10 +29,10 @@ impl Payments {
         let payments =
             Payments { url: format!("http://{}/v1", port.local_addr().unwrap()), charges: Arc::default() };
         let charges = payments.charges.clone();
-        let serve = move |request: Request| async move {
-            let header = |name: &str| request.headers()[name].to_str().unwrap().to_owned();
+        let serve = move |uri: Uri, headers: HeaderMap, _body: Bytes| async move {
+            let header = |name: &str| headers[name].to_str().unwrap().to_owned();
             let (idempotency_key, secret) = (header("idempotency-key"), header("x-secret"));
-            let charge = Charge { path: request.uri().to_string(), idempotency_key, secret };
+            let charge = Charge { path: uri.to_string(), idempotency_key, secret };
             charges.lock().unwrap().push(charge.clone());
             let Some(response) = answer(&charge) else { return std::future::pending().await };
             response

@@ -56,8 +56,8 @@ fn ranks_stay_right_as_a_map_grows_shrinks_and_is_cleared() {
     }
     churn(world, &plain(), model, rng, 0.5);
     while !world.run(|tx| ranked().clear(tx)).unwrap() {
-        let left = world.run(|tx| ranked().range(..).page(tx, 1000)).unwrap().entries;
-        check(world, &left.into_iter().map(|(key, ())| key).collect());
+        model.retain(|key| world.run(|tx| plain().contains_key(tx, key)).unwrap());
+        check(world, model);
     }
 }
 

@@ -56,7 +56,7 @@ async fn a_ban_ends_sessions_and_watches_at_every_node_and_holds_through_a_failo
         let exits = async || call::<Value>(&op, "exits", json!({"session": session})).await;
         until("on_leave", async || exits().await == json!(["Ended"])).await;
         assert_eq!(
-            Socket::resume(&cluster.node(1).url, "dev:ann", session).await.1["code"],
+            Socket::resume(&cluster.node(1).url, "dev:ann", &json!(session)).await.1["code"],
             "unknown_session"
         );
     }

@@ -52,6 +52,7 @@ struct Shop {
 
 /// `SHOP_SEEDS` asks for more seeds.
 fn play(has_faults: bool, scenario: impl Fn(&mut Shop)) {
+    std::env::var("RUST_LOG").iter().for_each(|filter| unzoned_sim::trace::print(filter));
     for seed in 0..std::env::var("SHOP_SEEDS").map_or(8, |seeds| seeds.parse().unwrap()) {
         println!("seed {seed}");
         let game = unzoned_shop::game(Service::at("https://payments.invalid"));

@@ -18,7 +18,7 @@ const LOAD: Duration = Duration::from_secs(3);
 pub async fn main() {
     let payments = Payments::start(|_| Some("1".into_response())).await;
     let cluster = Cluster::new(&std::env::current_exe().unwrap().display().to_string());
-    let up = cluster.up_command(&["--cells-per-node", "2", "--", "--task-rate", "0"]);
+    let up = cluster.up_command(&["--cells-per-node", "2"]);
     up.env("SHOP_PAYMENTS", Some(&payments.url)).succeeds().await;
     let op = Client::open(cluster.options(0, "dev-operator:op")).await.unwrap();
     let players = join_all((0..PLAYERS).map(|player| cluster.client(player % 3, player))).await;
