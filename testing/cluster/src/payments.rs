@@ -1,5 +1,6 @@
 //! A payment service on a port of this machine, for the game `shop`.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use axum::body::Bytes;
@@ -13,11 +14,13 @@ pub struct Charge {
     pub path: String,
     pub idempotency_key: String,
     pub secret: String,
+    /// How many have had its path before it.
+    pub earlier: usize,
 }
 
 pub struct Payments {
     pub url: String,
-    charges: Arc<Mutex<Vec<Charge>>>,
+    charges: Arc<Mutex<BTreeMap<String, Vec<Charge>>>>,
 }
 
 impl Payments {
@@ -32,8 +35,12 @@ impl Payments {
         let serve = move |uri: Uri, headers: HeaderMap, _body: Bytes| async move {
             let header = |name: &str| headers[name].to_str().unwrap().to_owned();
             let (idempotency_key, secret) = (header("idempotency-key"), header("x-secret"));
-            let charge = Charge { path: uri.to_string(), idempotency_key, secret };
-            charges.lock().unwrap().push(charge.clone());
+            let mut charge = Charge { path: uri.to_string(), idempotency_key, secret, earlier: 0 };
+            if let Ok(mut charges) = charges.lock() {
+                let same = charges.entry(charge.path.clone()).or_default();
+                charge.earlier = same.len();
+                same.push(charge.clone());
+            }
             let Some(response) = answer(&charge) else { return std::future::pending().await };
             response
         };
@@ -42,6 +49,6 @@ impl Payments {
     }
 
     pub fn charges(&self) -> Vec<Charge> {
-        self.charges.lock().unwrap().clone()
+        self.charges.lock().unwrap().values().flatten().cloned().collect()
     }
 }

@@ -1,6 +1,6 @@
 //! Clients of another game than the simulator's own. A scenario drives them by hand, and checks their answers itself.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ pub struct Guest {
     pub answers: VecDeque<Answer>,
     pub ending: Option<Error>,
     line: Option<LineId>,
+    /// Of the process that it dialled. A real client finds out by its pings when that has died.
+    life: u64,
 }
 
 impl Guest {
@@ -41,7 +43,8 @@ impl World {
         let number = self.add_player(None);
         self.players[number].vanish();
         let session = Session::new(token.into(), Timeouts::default(), number as u64);
-        self.guests.insert(number, Guest { session, answers: VecDeque::new(), ending: None, line: None });
+        self.guests
+            .insert(number, Guest { session, answers: VecDeque::new(), ending: None, line: None, life: 0 });
         number
     }
 
@@ -52,8 +55,13 @@ impl World {
     /// Call this every millisecond or so.
     pub fn poll_guests(&mut self) {
         let nodes = self.cluster.node_ids();
+        let lives =
+            BTreeMap::from_iter(nodes.iter().map(|&node| (node, self.cluster.node(node).machine.life)));
         let Cluster { lines, env, .. } = &mut self.cluster;
         for (&number, guest) in &mut self.guests {
+            if guest.line.take_if(|line| lives[&lines.get(*line).node] != guest.life).is_some() {
+                guest.session.handle_disconnected(Duration::from_micros(env.now));
+            }
             while let Some(action) = guest.session.poll(Duration::from_micros(env.now)) {
                 if let Some(line) =
                     guest.line.take_if(|_| matches!(action, Action::Disconnect | Action::End(_)))
@@ -63,7 +71,7 @@ impl World {
                 match (action, guest.line) {
                     (Action::Connect, _) => {
                         let node = env.dice.pick(&nodes);
-                        guest.line = Some(lines.dial(env, number, 0, node));
+                        (guest.line, guest.life) = (Some(lines.dial(env, number, 0, node)), lives[&node]);
                     }
                     (Action::Send(message), Some(line)) => lines.send_up(env, line, Up::Message(message)),
                     (Action::Answer { answer, .. }, _) => guest.answers.push_back(answer),

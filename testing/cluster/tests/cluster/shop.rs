@@ -91,15 +91,16 @@ async fn an_erasure_goes_on_through_a_failover_and_a_later_backup_has_no_trace_o
     assert_eq!(note(&cluster.client(1, "annabel").await, 7, "new").await, ("new".into(), 1));
 }
 
-/// Has taken the request in each case.
-fn flaky(_: &Charge) -> Option<Response> {
+/// Fails in each of four ways for every receipt, having taken the request.
+fn flaky(charge: &Charge) -> Option<Response> {
     let torn = futures_util::stream::iter([Ok("1"), Err(std::io::Error::other("torn"))]);
-    match rand::random_range(0..8) {
+    let first = charge.path.bytes().map(usize::from).sum::<usize>();
+    match (first + charge.earlier) % 4 {
+        _ if charge.earlier >= 4 => Some("1".into_response()),
         0 => None,
         1 => Some(StatusCode::SERVICE_UNAVAILABLE.into_response()),
         2 => Some((StatusCode::TOO_MANY_REQUESTS, [("retry-after", "1")]).into_response()),
-        3 => Some(Body::from_stream(torn).into_response()),
-        _ => Some("1".into_response()),
+        _ => Some(Body::from_stream(torn).into_response()),
     }
 }
 
@@ -125,7 +126,7 @@ async fn purchases_at_a_flaky_service_are_each_delivered_reported_and_ranked_onc
 
     let charges = BTreeSet::from_iter(payments.charges().into_iter().map(|it| (it.idempotency_key, it.path)));
     assert_eq!((charges.len(), BTreeMap::from_iter(charges).len()), (210, 210), "one key for each receipt");
-    assert!(payments.charges().len() > 210);
+    assert!(payments.charges().len() >= 5 * 210);
     let read =
         || cluster.command(&["events", "sales", "--cluster", "DIR", "--as", "op", "--once", "--reader"]);
     let mut events = Vec::<Value>::new();
