@@ -54,6 +54,7 @@ struct Registered {
     task: TypeId,
     attempt: fn(&Handlers, &Call<'_>, &mut dyn Host) -> Result<Effects>,
     decode: fn(&[u8]) -> Result<()>,
+    peek_references: fn(&[u8], &mut Vec<Key>) -> bool,
     signature: fn() -> Signature,
     stored: StoredType,
     overflow: fn(),
@@ -162,6 +163,13 @@ impl Handlers {
         self
     }
 
+    /// Lets each player watch what its own eye sees of the space. See [`space`](crate::space).
+    #[track_caller]
+    pub fn space<L>(mut self, space: crate::space::Space<L>) -> Handlers {
+        self.views.add_space(&space);
+        self
+    }
+
     /// Gives a view its type in clients' generated types. A view that is the whole object needs no such call.
     pub fn describe<V: schemars::JsonSchema>(mut self) -> Handlers {
         self.described.push(Shape::of::<V>());
@@ -233,6 +241,7 @@ impl Handlers {
                 })
             },
             decode: |args| encoding::decode_by_serde::<T>(Stored::of(args).body).map(drop),
+            peek_references: |args, keys| T::proof().is_some_and(|it| it.peek_references(args, keys)),
             signature: T::signature,
             stored: StoredType::task::<T>(),
             overflow: T::overflow,
@@ -362,6 +371,10 @@ impl Logic for Handlers {
 
     fn hooks(&self) -> HookSet {
         self.hooks.as_ref().map(Hooks::set).unwrap_or_default()
+    }
+
+    fn peek_references(&self, name: &str, args: &[u8], keys: &mut Vec<Key>) -> bool {
+        self.tasks.get(name).is_some_and(|registered| (registered.peek_references)(args, keys))
     }
 
     fn references(&self, name: &str, args: &[u8]) -> Vec<Key> {

@@ -47,10 +47,12 @@ mod object;
 pub mod outside;
 mod overflow;
 mod panics;
+mod prefetch;
 mod random;
 mod reference;
 mod schema;
 pub mod shape;
+pub mod space;
 mod storable;
 mod tables;
 mod task;
@@ -86,6 +88,7 @@ pub mod prelude {
     pub use unzoned_macros::{Codec, task};
 
     pub use crate::collections::{Map, Page, Queue, RankedMap, SortedMap};
+    pub use crate::space::{Eye, Looks, Space, Spot};
     pub use crate::{Bytes, Leaving, Object, Ref, Result, Task as _, TimerHandle, Tx, reject, watch};
 }
 

@@ -17,7 +17,7 @@ pub struct Guest {
     pub ending: Option<Error>,
     line: Option<LineId>,
     /// Of the process that it dialled. A real client finds out by its pings when that has died.
-    life: u64,
+    life: u32,
 }
 
 impl Guest {

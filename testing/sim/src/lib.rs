@@ -25,6 +25,7 @@ mod guests;
 mod hooks;
 mod lines;
 mod moving;
+mod near;
 mod nemesis;
 mod network;
 mod node;

@@ -10,5 +10,6 @@ mod outside;
 mod players;
 mod ranks;
 mod rehearsal;
+mod spaces;
 mod stuck;
 mod watching;
