@@ -1,7 +1,9 @@
 //! Meadow: shepherds walk among wandering sheep, and shear them. Each sees only what is near.
 
+pub mod fair;
 pub mod sheep;
 pub mod shepherds;
+pub mod wardens;
 
 use unzoned::prelude::*;
 
@@ -27,7 +29,7 @@ pub enum Look {
 }
 
 pub fn game() -> Game {
-    Game::new()
+    wardens::add_to(fair::add_to(Game::new()))
         .space(MEADOW)
         .describe::<Look>()
         .on_new_world(|tx| sheep::breed(100, -700, -700, 1400).run(tx))

@@ -49,9 +49,14 @@ pub fn hide(tx: &mut Tx, hiding: bool) -> Result<()> {
 /// Leaves the meadow, and the wool with it.
 #[task]
 pub fn depart(tx: &mut Tx) -> Result<()> {
-    MEADOW.leave(tx, &tx.read(me(tx))?.spot)?;
-    MEADOW.close_eye(tx, tx.caller())?;
-    tx.delete(me(tx))
+    remove(tx, tx.caller())
+}
+
+pub fn remove(tx: &Tx, account: &str) -> Result<()> {
+    let shepherd = Ref::<Shepherd>::named(account);
+    MEADOW.leave(tx, &tx.read(&shepherd)?.spot)?;
+    MEADOW.close_eye(tx, account)?;
+    tx.delete(shepherd)
 }
 
 fn look_around(tx: &Tx, spot: &Spot) -> Result<()> {

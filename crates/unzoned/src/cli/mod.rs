@@ -25,6 +25,7 @@ mod status;
 mod stuck;
 mod token;
 mod top;
+mod track_ids;
 mod types;
 mod watch;
 
@@ -84,6 +85,8 @@ enum Command {
     Watch(watch::Watch),
     /// Print a topic's events as lines of JSON, from where a reader left off
     Events(events::Events),
+    /// Let older ids expire and be erased. It reads what `export --kind '$id'` prints
+    TrackIds(track_ids::TrackIds),
     /// Sign a token with the nodes' shared secret
     Token(token::Token),
     /// Make the certificates and tokens that a real cluster needs
@@ -129,6 +132,7 @@ fn run(command: Command, logic: Handlers) -> anyhow::Result<()> {
         Command::AcceptLoss(accept) => accept.run(),
         Command::Watch(watch) => watch.run(),
         Command::Events(events) => events.run(),
+        Command::TrackIds(track) => track.run(),
         Command::Token(token) => token.run(),
         Command::Certs(command) => command.run(),
         Command::Types(types) => types.run(&logic),

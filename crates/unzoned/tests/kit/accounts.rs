@@ -144,3 +144,18 @@ fn an_id_holds_for_its_whole_period_and_is_gone_an_eighth_later() {
     world.advance(40 * SECOND);
     assert_eq!(notes("late"), 202);
 }
+
+#[test]
+fn ids_from_before_tracking_are_erased_once_an_operator_has_listed_them() {
+    let world = World::new(Game::new().task(say));
+    world.player("anna:bel").call_with_id("a:1", say("inn".into(), "".into())).unwrap();
+    world.deploy(add_to(Handlers::new()));
+    let track = |keys: Vec<String>| {
+        world.operator("op").call_by_name::<()>("$track_ids", &serde_json::json!({"keys": keys}))
+    };
+    assert_eq!(track(vec!["customer/1:a:b".into()]).unwrap_err().code, "bad_arguments");
+    track(world.traces_of("bel:a:1")).unwrap();
+    world.player("anna:bel").call(quit()).unwrap();
+    world.advance(SECOND);
+    assert_eq!(world.traces_of("bel:a:1"), [""; 0]);
+}
