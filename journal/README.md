@@ -32,6 +32,9 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [92](92-tasks-that-get-nowhere.md) Tasks that get nowhere: made-up names, and silent cells
 - [97](97-timers-on-disk-and-quotas.md) Timers on disk, and quotas
 - [17](17-runaway-handlers.md) Surviving a handler that loops, overflows its stack or aborts
+- [205](205-ending-and-erasing-accounts.md) Ending sessions and erasing accounts, from lists in ordinary objects
+- [206](206-calls-to-outside-services.md) A call to an outside service is an object with a timer
+- [207](207-events-and-ranks.md) Events go through an outbox, and only a ranked map counts
 - [59](59-the-test-kit-and-the-tutorial.md) A test kit that distrusts handlers, and a tutorial that cannot drift
 - [130](130-a-declared-revision.md) A declared revision, a stamp, and one comparison
 - [147](147-runaways-take-nothing-from-others.md) Runaways that leak nothing, and take nothing from other players

@@ -16,8 +16,27 @@ export type Game = {
       };
       reply: Int64;
     };
+    /** Has the payment service redeem a receipt. */
+    buy: {
+      args: {
+        receipt: Ref<"receipt">;
+      };
+      reply: null;
+    };
+    /** Gives a bale to whoever shows a receipt that is paid. Replies with how much wool the caller has. */
+    collect: {
+      args: {
+        receipt: Ref<"receipt">;
+      };
+      reply: Int64;
+    };
     /** Leaves the meadow, and the wool with it. */
     depart: {
+      args: Record<never, never>;
+      reply: null;
+    };
+    /** Erases the caller's account, which ends its session. */
+    forget_me: {
       args: Record<never, never>;
       reply: null;
     };
@@ -27,6 +46,11 @@ export type Game = {
         hiding: boolean;
       };
       reply: null;
+    };
+    /** Sells all of the caller's wool. Replies with its place, from 1, and how many have one. */
+    sell: {
+      args: Record<never, never>;
+      reply: [Int64, Int64];
     };
     /** Takes the wool of a sheep that is close by. Replies with how much the caller has. */
     shear: {
