@@ -1,5 +1,6 @@
 //! Postcard, written straight onto the end of a buffer.
 
+use bytes::Bytes;
 use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 use smallvec::{Array, SmallVec};
@@ -31,6 +32,35 @@ pub(crate) fn length(value: &impl Serialize) -> usize {
 #[inline]
 pub(crate) fn append(buffer: &mut impl Buffer, value: &impl Serialize) {
     postcard::serialize_with_flavor(value, Append(buffer)).expect("it is plain data");
+}
+
+/// Leaves out these parts of the value, which are in the order of their encoding. Returns each with its place in `buffer`.
+pub(crate) fn append_around(
+    buffer: &mut Vec<u8>,
+    value: &impl Serialize,
+    parts: &[&Bytes],
+) -> Vec<(usize, Bytes)> {
+    let mut around = Around { buffer, parts, left_out: Vec::new() };
+    append(&mut around, value);
+    around.left_out
+}
+
+struct Around<'a> {
+    buffer: &'a mut Vec<u8>,
+    parts: &'a [&'a Bytes],
+    left_out: Vec<(usize, Bytes)>,
+}
+
+impl Buffer for Around<'_> {
+    #[inline(always)]
+    fn put(&mut self, bytes: &[u8]) {
+        match self.parts.get(self.left_out.len()) {
+            Some(&part) if std::ptr::eq(&part[..], bytes) => {
+                self.left_out.push((self.buffer.len(), part.clone()))
+            }
+            _ => self.buffer.put(bytes),
+        }
+    }
 }
 
 /// Postcard's own flavours copy a long string byte by byte, or call `memcpy` for each number.

@@ -1,11 +1,12 @@
 //! A connection's open session: which tasks get in at the door, and what the client hears of them.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 use std::time::Duration;
 
 use smol_str::SmolStr;
 use unzoned_api::Key;
-use unzoned_cell::request::{Seq, Task, Work};
+use unzoned_cell::request::{Connection, Header, Request, Requests, Seq, Task, TaskRef, Work};
 use unzoned_cell::{CellId, Now, Time};
 use unzoned_protocol::{MAX_FRAME_BYTES, Numbers, ServerMessage, code};
 use unzoned_recording::{Sent, Tape};
@@ -19,6 +20,8 @@ use crate::{Config, ConnectionId, Event, Pace};
 const BYTES_FOR_A_TASK: usize = 1024;
 /// So does this much of unacknowledged answers, each time that a cell has to go through them.
 const SESSION_BYTES_FOR_A_TASK: usize = 64 << 10;
+/// A bystander may have this many tasks here, however low the limit on all of them has fallen.
+const BYSTANDER_TASKS: usize = 4;
 
 pub(crate) struct Session {
     pub key: Key,
@@ -31,6 +34,8 @@ pub(crate) struct Session {
     pub heartbeat: Option<Duration>,
     /// The client has sent `logout`, which goes once the line is empty.
     pub is_leaving: bool,
+    /// Its last task stood in no queue, so whatever overload there is, it has no part in it.
+    pub is_bystander: bool,
     /// `None` for an operator.
     pub pace: Option<Pace>,
 }
@@ -67,6 +72,9 @@ impl Session {
                 let task = Task { seq, name, args: args.into(), id: caller_id };
                 if let Some(tape) = &mut context.tape {
                     self.record(now.time, account, &task, tape);
+                }
+                if self.pace.is_none() {
+                    crate::operators::log_task(id, account, &task);
                 }
                 self.line.admit(task, now.wall_us, now.time >= context.calm_from);
             }
@@ -159,6 +167,8 @@ impl Session {
         let is_admitted = if is_stalled {
             // Its tasks do not count against others, so it may queue only in room that nobody else needs.
             !context.limiter.is_overloaded() && context.load.tasks + self.line.len() < context.limiter.limit()
+        } else if self.is_bystander && self.line.len() < BYSTANDER_TASKS {
+            context.load.moving_tasks < context.config.max_in_flight
         } else {
             context.limiter.admits(context.load.moving_tasks, self.line.len())
         };
@@ -175,17 +185,26 @@ impl Session {
         self.is_leaving && self.line.len() == 0
     }
 
-    /// With the unanswered tasks from this one on.
-    pub fn work(&self, from: Seq) -> Work {
+    /// Adds a request with the unanswered tasks from `from` on, and returns their numbers.
+    pub fn request(
+        &self,
+        from: Seq,
+        (connection, ticket, born_us): (Connection, u32, u64),
+        batch: &mut Requests,
+    ) -> Range<Seq> {
+        let (session, epoch, ack) = (self.key.as_str(), self.epoch, self.line.ack());
+        let mut numbers = None;
         if self.is_logging_out() {
-            return Work::Logout { session: self.key.clone(), epoch: self.epoch };
+            let work = Work::Logout { session: self.key.clone(), epoch };
+            batch.push(&Request { connection, ticket, born_us, work });
+        } else {
+            let note = |task: &TaskRef| numbers.get_or_insert(task.seq..0).end = task.seq + 1;
+            batch.push_tasks(
+                Header { connection: connection.number, ticket, born_us, session, epoch, ack },
+                self.line.unanswered(from).map(TaskRef::from).inspect(note),
+            );
         }
-        Work::Tasks {
-            session: self.key.clone(),
-            epoch: self.epoch,
-            ack: self.line.ack(),
-            tasks: self.line.unanswered(from),
-        }
+        numbers.unwrap_or_default()
     }
 
     /// Passes on the answers that no earlier task holds back.
@@ -210,9 +229,13 @@ impl Session {
                     continue;
                 }
             };
+            if self.pace.is_none() {
+                crate::operators::log_answer(id, &entry.task, &message);
+            }
             context.counters.count(Event::TasksAnswered);
             context.latencies.record(Duration::from_micros(took_us));
             context.limiter.task_finished();
+            self.is_bystander = Duration::from_micros(took_us) < context.config.target_latency / 2;
             std::iter::repeat_n(message, copies).for_each(|message| context.say(id, message));
         }
     }

@@ -23,6 +23,7 @@ mod forks;
 mod game;
 mod guests;
 mod hooks;
+mod jobs;
 mod lines;
 mod moving;
 mod near;
@@ -56,6 +57,7 @@ mod trap;
 mod trial;
 mod unruly;
 mod watching;
+mod workers;
 mod workload;
 mod world;
 

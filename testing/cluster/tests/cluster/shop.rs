@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use serde_json::{Value, json};
 use unzoned_client::{Call, Client, Error};
 use unzoned_e2e::payments::{Charge, Payments};
-use unzoned_e2e::{Cluster, Socket, until, within};
+use unzoned_e2e::{Cluster, Program, Socket, until, within};
 use unzoned_shop::purchases::Purchase;
 
 use crate::call;
@@ -171,4 +171,25 @@ async fn a_redirect_is_followed_only_to_a_listed_host_which_gets_only_its_own_se
         assert!(matches!(buy(receipt).await, Purchase::Unknown(why) if why.contains(words)), "{receipt}");
     }
     assert!(unlisted.charges().is_empty());
+}
+
+#[tokio::test]
+async fn a_world_that_begins_to_track_accounts_can_erase_its_older_sessions_and_ids() {
+    let cluster = Cluster::new(env!("CARGO_BIN_EXE_shop"));
+    cluster.up_command(&[]).env("SHOP_UNTRACKED", Some("1")).succeeds().await;
+    let ann = cluster.client(0, "ann").await;
+    within("a count", ann.send(Call::new("count", &()).unwrap().with_id(7))).await.unwrap();
+    cluster.down().await;
+    cluster.up(&[]).await;
+    assert_eq!(note(&ann, 8, "old").await, ("old".into(), 1));
+
+    let script = r#""$0" export --cluster "$1" --kind '$id' | "$0" track-ids --cluster "$1" --as op"#;
+    let pipe =
+        Program::new(["sh", "-c", script, env!("CARGO_BIN_EXE_shop"), cluster.dir().to_str().unwrap()]);
+    assert!(pipe.succeeds().await.contains("Tracked 2 ids"));
+    let (op, account) = (operator(&cluster).await, json!({"account": "ann"}));
+    call::<()>(&op, "erase", account.clone()).await;
+    until("the erasure", async || !call::<bool>(&op, "is_being_erased", account.clone()).await).await;
+    assert_eq!(call::<Value>(&op, "exits", json!({"session": ann.session()})).await, json!(["Ended"]));
+    assert_eq!(note(&cluster.client(1, "ann").await, 7, "new").await, ("new".into(), 1));
 }
