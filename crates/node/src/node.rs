@@ -168,10 +168,10 @@ async fn serve(
     process::stop_on_panic();
     runaway::catch_deaths();
 
+    let shards = config.gateways.map_or(config.cores().div_ceil(2), usize::from);
     // The last is for the node's own sessions, if it needs any.
     let mailboxes = 0..shards + usize::from(logic.services().is_some());
     let (gateways, mut polls) = mailboxes.map(|_| Mailbox::new()).collect::<Result<(Vec<_>, Vec<_>), _>>()?;
-    let shards = config.gateways.map_or(config.cores().div_ceil(2), usize::from);
     let caller = Caller {
         id: control.id(),
         build: profile.build.clone(),

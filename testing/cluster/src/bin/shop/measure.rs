@@ -27,8 +27,8 @@ pub async fn main() {
     load("a task with an id", &players, |_, id| task("count", json!({})).with_id(id)).await;
     if std::env::var_os("SHOP_UNTRACKED").is_none() {
         accounts(&cluster, &op).await;
-        purchases(&players).await;
         events(&op, &players).await;
+        purchases(&players).await;
         ranks(&op, &players).await;
     }
 }
