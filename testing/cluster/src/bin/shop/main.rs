@@ -21,5 +21,7 @@ fn main() -> ExitCode {
     };
     let shop =
         Game::from(unzoned_shop::game(service("SHOP_PAYMENTS"))).service("mirror", service("SHOP_MIRROR"));
-    loads::add_to(if std::env::var_os("SHOP_UNTRACKED").is_some() { Game::new() } else { shop }).main()
+    // A game is known by the crate of its first task.
+    let untracked = Game::new().task(unzoned_shop::accounts::note);
+    loads::add_to(if std::env::var_os("SHOP_UNTRACKED").is_some() { untracked } else { shop }).main()
 }
