@@ -29,3 +29,8 @@ A message keeps a hash of its sender, and the account lists where it has sent. L
 - A gateway kept its older version of a channel until there was a new message, so it would have served erased messages. It now compares the bytes that are kept too.
 - The notice to the gateway is not logged. A partition loses it, and the connection then lives until its next task or heartbeat, about 4 s. We accept that: a touch each second would cost 300,000 commits a second.
 - One simulated run never ended. The session had ended, but the test's client was never told that its node had died. The harness now tells it.
+
+## What it costs
+
+[The manual](../docs/accounts.md#what-it-costs) has the figures. On two shared cores, tracking and a guard together took a fifth to a third of the smallest task's throughput. We did not time them apart:
+a task without an id touches no list, so we expect that most of it is the guard's object. One run with ids had a p99 of 0.9 s, which the other two did not repeat, and we did not find out why.

@@ -23,3 +23,7 @@ in a test world calls that world's services, and no secret is stored. The answer
 
 The first flaky service in the tests failed each try with a chance of one half. One call in 210 failed eleven times, and its pauses passed the test's two minutes. That happens in about one run of ten. The service
 now fails every call four times, once in each way. The lesson holds for real services: one that fails half of the time makes a few players wait for minutes.
+
+## What it costs
+
+One purchase took 12 to 16 ms on two shared cores, and a burst ran at 1,100 to 2,300 a second. That is far below a provider's own latency, so we did not try to save the two commits.

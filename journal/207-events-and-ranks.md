@@ -17,3 +17,5 @@ Counting those ahead took 52 ms at rank 10,000, and failed at 50,000. A count fo
 could copy before. So counts are kept only by a type of its own, with branches of 64 children in place of 256, since each change now copies them.
 
 A branch has all of its counts or none, and one with counts has only counted branches below it. That rule lets an older map be counted from the bottom up, a branch in each task, while it is in use.
+
+A rank now takes 2 ms at any size up to a million. Changes to a million entries were 8%, 35% and 37% slower than in a plain map. We tried no other width than 64.
