@@ -21,6 +21,7 @@ mod farewells;
 mod faults;
 mod forks;
 mod game;
+mod guests;
 mod hooks;
 mod jobs;
 mod lines;

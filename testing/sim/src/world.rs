@@ -1,5 +1,8 @@
 //! The event loop: a cluster, its players and its nemesis, one happening at a time.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use unzoned_api::Ref;
 use unzoned_cell::NodeId;
 use unzoned_check::{Answer, History, Mark};
@@ -8,6 +11,7 @@ use crate::backups::Backup;
 use crate::cluster::Cluster;
 use crate::env::{Happening, Micros, SECOND};
 use crate::game::{self, Ending};
+use crate::guests::Guest;
 use crate::nemesis::Nemesis;
 use crate::player::{Player, Reach};
 use crate::process::Input;
@@ -27,6 +31,8 @@ const MAX_STEPS: u64 = 30_000_000;
 pub struct World {
     pub cluster: Cluster,
     pub(crate) players: Vec<Player>,
+    /// Each has the number of a player who has vanished.
+    pub(crate) guests: BTreeMap<usize, Guest>,
     pub(crate) record: Record,
     pub(crate) recording: Recording,
     pub(crate) nemesis: Nemesis,
@@ -44,6 +50,7 @@ impl World {
             recording: Recording::new(setup.seed),
             cluster: Cluster::new(setup),
             players: Vec::new(),
+            guests: BTreeMap::new(),
             record,
             nemesis: Nemesis::default(),
             tools: Tools::default(),
@@ -243,7 +250,10 @@ impl World {
             }
             Happening::ToPlayer(line, signal) => {
                 let player = cluster.lines.get(line).player;
-                self.with_player(player, |player, reach| player.receive(reach, line, signal));
+                match self.guests.get_mut(&player) {
+                    Some(guest) => guest.receive(Duration::from_micros(cluster.env.now), line, signal),
+                    None => self.with_player(player, |player, reach| player.receive(reach, line, signal)),
+                }
             }
             Happening::Play(player) => self.with_player(player, Player::play),
             Happening::Wake(player) => self.with_player(player, Player::poll),

@@ -39,8 +39,10 @@
 //! fails and says how. `docs/testing.md` has the details.
 
 mod ear;
+mod events;
 mod player;
 mod rehearsal;
+mod services;
 mod sessions;
 mod shelf;
 mod stage;

@@ -16,8 +16,12 @@ const WORTH_SPREADING: f32 = 1.7;
 const WORTH_STAYING_SPREAD: f32 = 1.3;
 
 /// In threads.
+const TRIFLING: f32 = 0.2;
+
+/// In threads.
 #[derive(Debug, Default)]
 pub(super) struct Forecast {
+    tasks_per_s: f32,
     work: f32,
     /// What loans would add, if no two groups shared a cell.
     crossings: f32,
@@ -38,7 +42,7 @@ impl Forecast {
             sum.bulk += report.bulk;
             tasks_per_s += report.tasks_per_s;
         }
-        Forecast { largest: (sum.largest / tasks_per_s.max(1.0)).min(1.0), ..sum }
+        Forecast { tasks_per_s, largest: (sum.largest / tasks_per_s.max(1.0)).min(1.0), ..sum }
     }
 
     /// The share of each cell's thread, memory or disk that would be in use, if the load could be shared evenly.
@@ -59,6 +63,11 @@ impl Forecast {
     pub fn cells_for(&self, aim: f32, most: usize) -> usize {
         let enough = (1..most).find(|&cells| self.mean_strain(cells) <= aim).unwrap_or(most).max(1);
         if WORTH_STAYING_SPREAD * self.strain(enough) < self.strain(1) { enough } else { 1 }
+    }
+
+    /// Whether so few tasks run that next to nothing would move, if the load were gathered.
+    pub fn is_trifling(&self) -> bool {
+        self.tasks_per_s * CROSSING.as_secs_f32() < TRIFLING && self.work < TRIFLING
     }
 
     pub fn is_worth_spreading_to(&self, cells: usize) -> bool {

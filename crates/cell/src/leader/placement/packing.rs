@@ -184,6 +184,9 @@ impl Judge {
             }
             // Load that is spread already, as in a cold start, is not moved until things are calm.
             wanted.max(measured.loaded)
+        } else if is_gain && forecast.is_trifling() {
+            // As after a bulk load. The players who come next would be spread for nothing.
+            wanted
         } else if gathers {
             self.gathered_at = Some(now);
             wanted

@@ -105,6 +105,7 @@ impl Lane {
         seed: u64,
     ) {
         self.clear();
+        let scene = Scene { stopwatch: &scene.stopwatch.started(), ..scene };
         let mut at = part.start;
         let requests =
             requests.iter_from(at).map(|(request, next)| (std::mem::replace(&mut at, next), request));

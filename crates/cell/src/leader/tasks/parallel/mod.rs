@@ -123,12 +123,11 @@ impl Dispatch<'_> {
         let Dispatch { cx, objects, placement, jobs, .. } = self;
         // The lanes find changes from the values in the cache, so the log must have those.
         objects.draft.log_held();
-        let stopwatch = &cx.stopwatch.started();
         let scene = Scene {
             objects: objects.snapshot(),
             waiting: &jobs.waiting,
             own_kinds: &jobs.runner.own_kinds,
-            stopwatch,
+            stopwatch: &cx.stopwatch,
             sampling: placement.sampling,
             now: cx.now,
             here: objects.here(),
