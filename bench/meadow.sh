@@ -5,7 +5,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 if [[ -z ${BINARIES:-} ]]; then
-    cargo build --release --locked -p meadow --bins --examples
+    scripts/tools.sh cargo build --release --locked -p meadow --bins --examples
     BINARIES=${CARGO_TARGET_DIR:-target}/release
 fi
-exec "$BINARIES/examples/crowd" "$BINARIES/meadow" "$@" -- --nodes 3 --round-trip-ms 4 --sync-ms 2
+exec scripts/tools.sh "$BINARIES/examples/crowd" "$BINARIES/meadow" "$@" -- --nodes 3 --round-trip-ms 4 --sync-ms 2

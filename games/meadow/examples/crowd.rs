@@ -81,7 +81,15 @@ async fn main() -> anyhow::Result<()> {
     let joining = stream::iter(0..options.shepherds).map(|n| join(&cluster, &options, n, tally.clone()));
     joining.buffered(32).try_collect::<()>().await?;
 
-    tokio::time::sleep(Duration::from_secs(options.warm_up)).await;
+    for second in 1..=options.warm_up {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        if second % 5 == 0 {
+            let nodes = cluster.node_statuses().await;
+            let [tasks, busy, late] = ["tasks_per_s", "busy_percent", "timers_late_ms"]
+                .map(|it| Vec::from_iter(of_cells(&nodes, it)));
+            eprintln!("{second} s: tasks/s {tasks:?}, busy % {busy:?}, late ms {late:?}");
+        }
+    }
     let (before, began, mut late_ms) = (cluster.node_statuses().await, Instant::now(), 0);
     tally.is_on.store(true, Relaxed);
     let mut after = Vec::new();
