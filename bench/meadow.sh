@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Times seeing what is near, and creatures that tick, on three nodes with a data centre's delays.
-# Usage: meadow.sh [--sheep N] [--shepherds N] [--group N] [--warm-up S] [--seconds S]
+# Usage: meadow.sh [--sheep N] [--density N] [--shepherds N] [--group N] [--warm-up S] [--seconds S]
 set -euo pipefail
 cd "$(dirname "$0")/.."
 

@@ -2,6 +2,7 @@
 //! shepherds walk at 10 Hz, in groups whose members all see each other. Run it through `bench/meadow.sh`.
 
 use std::collections::HashMap;
+use std::num::NonZeroUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
@@ -23,8 +24,8 @@ const STRIDE: i32 = 10;
 const LAP: u64 = 4 * SIDE_STEPS;
 /// Each square of this side gets so many sheep. About 100 are then in sight.
 const PASTURE: (i32, u32) = (500, 32);
-/// All shepherds count their bytes. So many also time every step that they see.
-const TIMEKEEPERS: usize = 12;
+/// All shepherds count their bytes. Some also time every step that they see, up to so many pairs of watcher and walker.
+const TIMED_PAIRS: usize = 4000;
 
 #[derive(Parser)]
 struct Options {
@@ -32,11 +33,14 @@ struct Options {
     program: String,
     #[arg(long, default_value_t = 0)]
     sheep: u32,
+    /// How many times as many sheep share a tile
+    #[arg(long, default_value = "1")]
+    density: NonZeroUsize,
     #[arg(long, default_value_t = 100)]
     shepherds: usize,
     /// How many shepherds walk together [default: all]
     #[arg(long)]
-    group: Option<usize>,
+    group: Option<NonZeroUsize>,
     #[arg(long, default_value_t = 10)]
     warm_up: u64,
     #[arg(long, default_value_t = 10)]
@@ -70,7 +74,7 @@ async fn main() -> anyhow::Result<()> {
     let pastures = options.sheep.div_ceil(PASTURE.1) as usize;
     let operator = Client::open(cluster.options(0, "dev-operator:breeder")).await?;
     let breeding = stream::iter(0..pastures).map(|n| {
-        let (x, y) = corner(n, pastures, PASTURE.0);
+        let (x, y) = corner(n / options.density, pastures.div_ceil(options.density.get()), PASTURE.0);
         operator.call::<(), _>("breed", &breed(PASTURE.1, x, y, PASTURE.0 as u16 - 1))
     });
     breeding.buffered(4).try_collect::<()>().await?;
@@ -147,15 +151,15 @@ async fn join(
     n: usize,
     tally: Arc<Tally>,
 ) -> Result<(), unzoned_client::Error> {
-    let group = options.group.unwrap_or(options.shepherds);
+    let group = options.group.map_or(options.shepherds, NonZeroUsize::get);
     // Each group walks round a point at which four tiles meet.
     let (x, y) = corner(n / group, options.shepherds.div_ceil(group), 1000);
     let start = (x + 360 + (n * 37 % 120) as i32, y + 360 + (n * 53 % 120) as i32);
+    // One more than a multiple of three, so that they are at every node.
+    let every = (options.shepherds * group / TIMED_PAIRS).next_multiple_of(3) + 1;
     let mut watcher = Watcher {
         tally: tally.clone(),
-        scene: n
-            .is_multiple_of(options.shepherds.div_ceil(TIMEKEEPERS).next_multiple_of(3) + 1)
-            .then(Scene::default),
+        scene: n.is_multiple_of(every).then(Scene::default),
         seen: HashMap::new(),
     };
     let login = cluster.options(n % cluster.file().nodes.len(), &format!("dev:s{n}"));

@@ -23,7 +23,7 @@ use crate::feeds::Feeds;
 use crate::sources::stored_after;
 use crate::{ConnectionId, Event};
 
-/// The least time between two messages of one watch. A step may already have waited a tick at its tile.
+/// The least time between two messages of one watch. A step may already have waited as long at its tile.
 const INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]

@@ -11,8 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use unzoned_api::Key;
 use unzoned_api::host::{Logic, SaltedMap, Value};
+use unzoned_api::space::tile::Tile;
+use unzoned_api::{Key, Object};
 
 use self::window::Window;
 use super::Context;
@@ -34,6 +35,8 @@ use crate::{CellId, Event, GatewayId, Time};
 
 /// The least time between two passes. It is well under a tick, so an object that seldom changes hardly waits.
 const PASS_INTERVAL: Duration = Duration::from_millis(10);
+/// A space's tiles change all the time, so every step in one waits for its next update. See journal/200.
+const TILE_TICK: Duration = Duration::from_millis(20);
 /// A pass ends at either of these, and leaves the rest for the next.
 const PASS_UPDATES: usize = 4096;
 const PASS_BYTES: usize = 1 << 20;
@@ -293,7 +296,8 @@ impl Publisher {
         }
         subject.stored =
             stored.filter(|_| subject.subscribers.iter().any(|it| it.lens == Lens::Stored)).cloned();
-        (subject.has_changed, subject.next_at) = (false, cx.now.time + TICK);
+        let tick = if key.kind() == Tile::KIND { TILE_TICK } else { TICK };
+        (subject.has_changed, subject.next_at) = (false, cx.now.time + tick);
     }
 
     fn add(&mut self, gateway: GatewayId, update: Update) -> &mut Feed {
