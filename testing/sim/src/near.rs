@@ -30,7 +30,7 @@ struct Beast {
 }
 
 pub fn add_to(game: Handlers) -> Handlers {
-    game.space(PLAIN).task(loose).task(open_eye).scheduled(prowl)
+    game.space(PLAIN).task(loose).task(open_eye).scheduled(prowl).task(hire_groom).scheduled(groom)
 }
 
 /// To and fro, across four tiles, and out of sight at the ends.
@@ -69,6 +69,19 @@ fn prowl(tx: &mut Tx, beast: i32) -> Result<()> {
         tx.cancel(timer)?;
     }
     PLAIN.show(tx, spot, looks(beast, *ticks))
+}
+
+/// It touches no object, so its timer starts in the session's cell.
+#[task]
+fn hire_groom(tx: &mut Tx, mark: Mark) -> Result<Reply> {
+    tx.tick_every(Duration::from_millis(50), groom())?;
+    Ok(Reply { mark, ..Reply::default() })
+}
+
+#[task]
+fn groom(tx: &mut Tx) -> Result<()> {
+    let beast = tx.write(Ref::<Beast>::named(0))?;
+    PLAIN.show(tx, &beast.spot, looks(0, beast.ticks))
 }
 
 /// What one player has seen, over all of its connections.
@@ -110,6 +123,11 @@ impl World {
             self.submit(player, |mark| Order::new(mark, loose(mark, beast), &[]));
         }
         self.await_answers();
+    }
+
+    /// Starts a timer that needs the first beast and its tile, 20 times a second.
+    pub fn hire_groom(&mut self, player: usize) {
+        self.submit(player, |mark| Order::new(mark, hire_groom(mark), &[]));
     }
 
     pub fn watch_beasts(&mut self, player: usize) {

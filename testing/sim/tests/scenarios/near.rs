@@ -2,7 +2,7 @@
 
 use unzoned_sim::{Fault, MS, SECOND, Setup};
 
-use crate::stage::{Stage, play_with};
+use crate::stage::{A, B, C, Stage, play_with};
 
 /// Placement is even, so that neighbouring tiles are often in different cells.
 fn spread_out() -> unzoned_cell::Config {
@@ -36,9 +36,10 @@ fn watchers_see_only_what_has_committed_and_is_for_them_and_end_on_the_latest_th
 #[test]
 fn a_periodic_timer_moves_to_what_it_writes() {
     let mut stage = Stage::new(Setup { cell: spread_out(), ..Setup::quiet(0, 5, 3) });
-    let player = stage.add_player(None);
-    stage.loose_beasts(player);
+    let players = [A, B, C].map(|cell| stage.player_in(cell));
+    stage.loose_beasts(players[0]);
+    players.into_iter().for_each(|player| stage.hire_groom(player));
     stage.run_for(14 * SECOND);
     let [loans, ticks] = ["loans_granted", "timers_fired"].map(|name| stage.coverage().times(name));
-    assert!(loans < ticks / 2, "{loans} loans for {ticks} ticks");
+    assert!(ticks > 4000 && loans < 200, "{loans} loans for {ticks} ticks");
 }
