@@ -69,7 +69,9 @@ impl Tx<'_> {
             && self.forget_ids(name, u64::MAX)?.is_none();
         if is_done {
             self.read(account)?.id_expiry.iter().try_for_each(|timer| self.cancel(timer).map(drop))?;
-            for kind in [Inbox::KIND, USAGE_KIND, Account::KIND] {
+            let eyes =
+                self.handlers.views().map(|it| it.0).filter(|kind| kind.starts_with(crate::space::Eye::KIND));
+            for kind in [Inbox::KIND, USAGE_KIND, Account::KIND].into_iter().chain(eyes) {
                 self.remove(&Key::new(kind, name))?;
             }
         }

@@ -82,3 +82,13 @@ fn what_is_beyond_a_limit_or_no_longer_there_is_refused_clearly() {
     let unknown = world.player("ann").near(Space::<u8>::new("moor", 1)).unwrap_err();
     assert!(unknown.message.contains("no space `moor`"), "{unknown}");
 }
+
+#[test]
+fn the_next_owner_of_an_erased_accounts_name_does_not_get_its_eye() {
+    let world = World::new(Game::new().space(FIELD).track_accounts());
+    world.run(|tx| FIELD.enter(tx, (0, 0), String::new())).unwrap();
+    world.run(|tx| FIELD.set_eye(tx, "ann", Eye::new((0, 0), 1))).unwrap();
+    world.run(|tx| tx.erase_account("ann")).unwrap();
+    world.settle();
+    assert_eq!(world.player("ann").near(FIELD), Ok(vec![]));
+}
