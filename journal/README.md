@@ -32,6 +32,9 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [92](92-tasks-that-get-nowhere.md) Tasks that get nowhere: made-up names, and silent cells
 - [97](97-timers-on-disk-and-quotas.md) Timers on disk, and quotas
 - [17](17-runaway-handlers.md) Surviving a handler that loops, overflows its stack or aborts
+- [205](205-ending-and-erasing-accounts.md) Ending sessions and erasing accounts, from lists in ordinary objects
+- [206](206-calls-to-outside-services.md) A call to an outside service is an object with a timer
+- [207](207-events-and-ranks.md) Events go through an outbox, and only a ranked map counts
 - [59](59-the-test-kit-and-the-tutorial.md) A test kit that distrusts handlers, and a tutorial that cannot drift
 - [130](130-a-declared-revision.md) A declared revision, a stamp, and one comparison
 - [147](147-runaways-take-nothing-from-others.md) Runaways that leak nothing, and take nothing from other players
@@ -49,6 +52,10 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [50](50-watching.md) Watching: feeds that are never repaired, and objects without versions
 - [51](51-what-watching-costs.md) What watching costs, and what the simulator found in it
 - [135](135-a-lean-gateway.md) A lean gateway
+- [180](180-tasks-in-one-buffer.md) Tasks in one buffer, and gateways that share threads
+- [181](181-moves-still-pay.md) Moving players still pays
+- [182](182-links.md) Links: no copies, no fixed second, and none kept in vain
+- [183](183-the-same-clients-for-all.md) The same clients for every system
 - [160](160-a-csharp-client.md) A C# client
 - [161](161-one-suite-for-three-clients.md) One suite for three clients
 - [162](162-giving-a-task-up.md) Giving a task up
@@ -82,6 +89,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [55](55-login.md) Strangers' arithmetic stays off the gateway's thread
 - [79](79-seats-that-move.md) A muster of seats that have moved
 - [72](72-a-backup-is-a-cut.md) A backup is a cut, flattened when it is taken
+- [195](195-cut-first-and-copy-later.md) A backup cuts first, and copies later
 - [73](73-going-on-from-survivors.md) Going on from survivors
 - [75](75-a-closed-door.md) A certificate names a cluster, and the map knows who signs
 - [76](76-versions.md) Versions for builds that do not exist yet

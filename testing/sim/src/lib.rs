@@ -21,7 +21,9 @@ mod farewells;
 mod faults;
 mod forks;
 mod game;
+mod guests;
 mod hooks;
+mod jobs;
 mod lines;
 mod moving;
 mod near;
@@ -55,6 +57,7 @@ mod trap;
 mod trial;
 mod unruly;
 mod watching;
+mod workers;
 mod workload;
 mod world;
 

@@ -12,6 +12,10 @@ use strum::{EnumCount, IntoEnumIterator};
 pub enum Event {
     /// A task ran to the end and succeeded. Counted when it runs, a moment before it commits.
     TasksCommitted,
+    /// It did so in a batch that ran on several threads.
+    TasksInParallel,
+    /// A task of such a batch ran again, since an earlier one had written what it used.
+    TasksConflicted,
     /// A task was refused by its handler, failed, or was unknown, malformed or `unavailable`.
     TasksRejected,
     /// A finished task had waited for another cell, or travelled to one.

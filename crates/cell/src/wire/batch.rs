@@ -5,6 +5,7 @@
 //! into its owned type. A record that cannot be decoded ends its batch, as if the rest had been lost.
 
 use std::fmt;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +79,7 @@ pub enum ResponseRef<'a> {
 /// A [`Response`] whose task has finished with a reply.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Committed<'a> {
+    /// It comes first, for [`Responses::connections`].
     #[serde(with = "postcard::fixint::le")]
     pub connection: u64,
     pub ticket: u32,
@@ -158,6 +160,19 @@ impl Requests {
         self.records.iter(at).map(|(record, tasks, next)| match record {
             Record::Usual(header) => (RequestRef::Tasks(header, Tasks(tasks)), next),
             Record::Other(request) => (RequestRef::Other(request), next),
+        })
+    }
+
+    /// From the request that starts at this byte: stretches of whole requests, each of at least so many bytes but the last.
+    pub(crate) fn parts(&self, mut at: usize, bytes: usize) -> impl Iterator<Item = Range<usize>> {
+        std::iter::from_fn(move || {
+            let start = at;
+            while at - start <= bytes
+                && let Some(length) = self.records.0[at..].first_chunk()
+            {
+                at = self.size().min(at + 4 + u32::from_le_bytes(*length) as usize);
+            }
+            (at > start).then_some(start..at)
         })
     }
 
@@ -268,6 +283,26 @@ impl Responses {
         })
     }
 
+    /// Adds those that another batch took while its [size](Responses::size) went through this range.
+    #[inline]
+    pub(crate) fn extend_from(&mut self, other: &Responses, sizes: Range<usize>) {
+        self.records.0.extend_from_slice(&other.records.0[sizes]);
+    }
+
+    /// Goes back to an earlier size.
+    pub(crate) fn truncate(&mut self, size: usize) {
+        self.records.0.truncate(size);
+    }
+
+    /// The connections that its replies are for, found without reading those.
+    #[inline]
+    pub fn connections(&self) -> impl Iterator<Item = u64> {
+        self.records.iter(0).filter_map(|(record, ..)| match record {
+            Record::Usual(connection) => Some(u64::from_le_bytes(connection)),
+            Record::Other(()) => None,
+        })
+    }
+
     /// Copies each response out of the buffer.
     pub fn owned(&self) -> impl Iterator<Item = Response> {
         self.iter().map(|response| match response {
@@ -364,6 +399,7 @@ mod tests {
         let response = |outcome| Response { connection: 1, ticket: 2, session_at: CellId(3), outcome, path };
         let mut batch = Responses::from(Vec::from(outcomes.clone().map(response)));
         batch.commit_us = 9;
+        assert_eq!(Vec::from_iter(batch.connections()), [1]);
         let read = Vec::from_iter(batch.owned().map(|it| (it.outcome, it.path.commit_us)));
         assert_eq!(read, Vec::from_iter(outcomes.into_iter().zip([9, 0, 9])));
     }

@@ -1,14 +1,16 @@
-//! Players' WebSockets. Each is upgraded here, at the door, and then belongs to one gateway's thread.
+//! Players' WebSockets. Each is upgraded here, at the door, and then belongs to one gateway.
 
 mod buffers;
 mod conduct;
 mod connection;
 pub(crate) mod frames;
+mod inside;
 mod mailbox;
 mod pings;
 mod shard;
 mod socket;
 mod strangers;
+pub mod workers;
 
 use std::io::Write;
 use std::net::IpAddr;
@@ -31,6 +33,7 @@ use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tracing::warn;
 use unzoned_protocol::Encoding;
 
+pub use self::inside::{Inside, OwnTokens};
 pub use self::mailbox::Mailbox;
 pub use self::shard::Shard;
 use self::strangers::{Place, Strangers};
@@ -52,7 +55,7 @@ const TLS_HANDSHAKE: u8 = 22;
 
 pub struct Door {
     pub gateways: Vec<Arc<Mailbox>>,
-    /// One for each gateway.
+    /// That of each gateway. Several may share one.
     pub greeters: Vec<Handle>,
     pub login: Arc<Login>,
     pub board: Arc<Board>,

@@ -10,6 +10,8 @@ mod cluster;
 mod dev;
 mod disaster;
 mod drain;
+mod events;
+mod export;
 mod folder;
 mod found;
 mod inspect;
@@ -18,12 +20,13 @@ mod output;
 mod ports;
 mod record;
 mod release;
-mod remote;
 mod schemas;
 mod status;
 mod stuck;
+mod target;
 mod token;
 mod top;
+mod track_ids;
 mod types;
 mod watch;
 
@@ -65,6 +68,10 @@ enum Command {
     Top(top::Top),
     /// Show one object's committed value, and where it is
     Inspect(inspect::Inspect),
+    /// List the keys of a kind, or with a prefix
+    List(export::List),
+    /// Print the objects of a kind, or with a prefix, as lines of JSON
+    Export(export::Export),
     /// List the scheduled tasks and hooks that get nowhere
     Stuck(stuck::ListStuck),
     /// Delete timers, as an operator
@@ -81,6 +88,10 @@ enum Command {
     Call(call::Call),
     /// Watch an object as a player, and print it whenever it changes
     Watch(watch::Watch),
+    /// Print a topic's events as lines of JSON, from where a reader left off
+    Events(events::Events),
+    /// Let older ids expire and be erased. It reads what `export --kind '$id'` prints
+    TrackIds(track_ids::TrackIds),
     /// Sign a token with the nodes' shared secret
     Token(token::Token),
     /// Make the certificates and tokens that a real cluster needs
@@ -117,6 +128,8 @@ fn run(command: Command, logic: Handlers) -> anyhow::Result<()> {
         Command::Record(record) => record.run(),
         Command::Top(top) => top.run(),
         Command::Inspect(inspect) => inspect.run(),
+        Command::List(list) => list.run(),
+        Command::Export(export) => export.run(),
         Command::Stuck(stuck) => stuck.run(),
         Command::Cancel(cancel) => cancel.run(),
         Command::Backup(backup) => backup.run(),
@@ -125,6 +138,8 @@ fn run(command: Command, logic: Handlers) -> anyhow::Result<()> {
         Command::Call(call) => call.run(&logic),
         Command::AcceptLoss(accept) => accept.run(),
         Command::Watch(watch) => watch.run(),
+        Command::Events(events) => events.run(),
+        Command::TrackIds(track) => track.run(),
         Command::Token(token) => token.run(),
         Command::Certs(command) => command.run(),
         Command::Types(types) => types.run(&logic),

@@ -7,6 +7,7 @@
 //! |--------------------------------------------|-------------------------------|
 //! | where is an object, and can it be reached? | [`locations`], [`reach`]      |
 //! | what will a task need?                     | [`prefetch`], [`trail`]       |
+//! | what will a new player need?               | [`newcomers`]                 |
 //! | should an object or a session move?        | [`migration`], [`household`]  |
 //! | what belongs together?                     | [`groups`]                    |
 //! | how many cells should work?                | [`packing`], [`forecast`]     |
@@ -20,6 +21,7 @@ mod household;
 mod load;
 mod locations;
 mod migration;
+mod newcomers;
 mod packing;
 mod panel;
 mod prefetch;
@@ -41,11 +43,12 @@ use self::groups::Used;
 use self::locations::Locations;
 pub(crate) use self::locations::MARGIN;
 pub(crate) use self::migration::Lending;
+use self::newcomers::Newcomers;
 pub(crate) use self::panel::FEW_CELLS;
 use self::prefetch::Prefetch;
 pub(crate) use self::prefetch::is_own;
 use self::reach::{Hearsay, Reach};
-use self::sampling::Sampling;
+pub(crate) use self::sampling::Sampling;
 use self::trail::{LINGERS, Trails};
 use super::Context;
 use super::objects::heat::{HEAVY, HOT};
@@ -75,6 +78,7 @@ pub(crate) struct Placement {
     pub locations: Locations,
     pub prefetch: Prefetch,
     pub balance: Balance,
+    pub newcomers: Newcomers,
     pub sampling: Sampling,
     hearsay: Hearsay,
     /// Our own objects that have been heavy of late.
@@ -92,8 +96,9 @@ pub(crate) struct Placement {
 }
 
 impl Placement {
-    pub fn new(cx: &Context) -> Placement {
+    pub fn new(cx: &Context, kinds: Vec<&'static str>) -> Placement {
         Placement {
+            newcomers: Newcomers::new(kinds),
             balance: Balance::new(cx),
             tallied_at: cx.now.time,
             portable_bytes: cx.config.portable_bytes,
@@ -151,6 +156,18 @@ impl Placement {
     /// The player's objects that should go along with the session.
     pub fn belongings(&self, now: Time, objects: &Objects, player: &str) -> Vec<Key> {
         household::belongings(now, objects, self.prefetch.own_kinds(), player, self.portable_bytes).collect()
+    }
+
+    /// Whether this cell works, and all that it lacks is in dormant ones. It is then fetched, however heavy.
+    pub fn draws_all(&self, now: Time, objects: &Objects, peers: &Peers, needs: &[Need]) -> bool {
+        let is_dormant =
+            |key| self.balance.loads(peers).is_dormant(self.locations.locate(now, objects, key).owner);
+        let is_here = |need: &Need| {
+            objects.tenure(&need.key) == Tenure::Owned || objects.get(&need.key, need.access).is_some()
+        };
+        self.balance.packing.leaves_some_at_rest()
+            && self.balance.packing.works(objects.here())
+            && needs.iter().all(|need| is_here(need) || is_dormant(&need.key))
     }
 
     pub fn handle_refusal(&mut self) {

@@ -22,7 +22,7 @@ use crate::wire::errand::{Age, Need, Needs};
 use crate::{CellId, Event, Path};
 
 /// After this many of one request's tasks, the others get a turn.
-const TASKS_AT_A_TIME: usize = 64;
+pub(super) const TASKS_AT_A_TIME: usize = 64;
 /// While a task is still finding its objects, its gateway hears of it this often.
 const WORD_EVERY: Duration = Duration::from_secs(1);
 
@@ -120,6 +120,9 @@ impl Serving<'_> {
             return self.peers.refuse(request);
         }
         self.cx.counters.count(Event::SessionsOpened);
+        if !identity.operator && self.placement.balance.packing.works_alone(here) {
+            self.placement.newcomers.push(identity.account.clone());
+        }
         let has_hooks = self.runner.patience.is_some() && !identity.operator;
         let presence = if has_hooks { Presence::Arriving } else { Presence::Ignored };
         let ttl_ms = presence::allowance_ms(self.cx, self.runner.patience, &presence);
@@ -286,7 +289,7 @@ impl Serving<'_> {
     }
 
     pub fn save(&mut self, key: Key, session: &mut Session) {
-        (session.used_ms, session.is_stuck) = (self.cx.now.wall_ms(), false);
+        session.note_use(self.cx.now);
         self.objects.note_use(self.cx.now.time, &key, Access::Write, 1);
         self.write(key, session);
     }

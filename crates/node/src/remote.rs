@@ -1,0 +1,178 @@
+//! A real cluster, reached through its nodes' admin ports.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use bytes::Bytes;
+use futures_util::future::join_all;
+use tokio::runtime::{Builder, Runtime};
+use unzoned_backup::{Answer, Call, Dispatch, Origin, Reach};
+use unzoned_cell::query::{Query, Reply};
+use unzoned_cell::{CellId, Layout, NodeId, Uptime};
+use unzoned_control::{Build, ClusterId, ClusterMap};
+
+use crate::{AdminClient, AdminError, WorldView, process};
+
+/// Short, since a tool should not wait long for a node that is paused.
+const TIMEOUT: Duration = Duration::from_secs(2);
+/// For what may be large, or must wait for a disk.
+const LONG_TIMEOUT: Duration = Duration::from_secs(15);
+
+pub struct Remote {
+    client: AdminClient,
+    runtime: Arc<Runtime>,
+    /// The addresses that we were given. The other nodes are looked for where the map says.
+    given: BTreeMap<NodeId, String>,
+    map: RefCell<Arc<ClusterMap>>,
+    started: Instant,
+    /// Whether progress is printed.
+    is_watched: bool,
+}
+
+impl Remote {
+    pub(crate) fn new(client: AdminClient, runtime: Arc<Runtime>, map: Arc<ClusterMap>) -> Remote {
+        Remote {
+            client,
+            runtime,
+            given: BTreeMap::new(),
+            map: map.into(),
+            started: Instant::now(),
+            is_watched: false,
+        }
+    }
+
+    /// For a command, which then needs a few open files for each node.
+    pub fn find(client: AdminClient, addresses: &[String]) -> anyhow::Result<Remote> {
+        process::raise_open_file_limit();
+        let runtime = Arc::new(Builder::new_current_thread().enable_all().build()?);
+        ensure!(!addresses.is_empty(), "this needs a node's admin address, like http://host:7002");
+        let ask = |address| client.fetch::<WorldView>(address, "world", TIMEOUT);
+        let views = runtime.block_on(join_all(addresses.iter().map(|address| ask(address))));
+        let (mut found, mut excuse) = (Vec::new(), String::new());
+        for (address, view) in addresses.iter().zip(views) {
+            match view {
+                Ok(view) => found.push((address, view)),
+                Err(AdminError::Refused(why)) => bail!("cannot ask {address}: {why}"),
+                Err(error) => excuse = format!("{address}: {error}"),
+            }
+        }
+        let newest = found.iter().max_by_key(|(_, view)| view.map.version);
+        let (here, WorldView { map, .. }) =
+            newest.cloned().with_context(|| format!("no node answers. Is the cluster running? {excuse}"))?;
+        if let Some((there, _)) = found.iter().find(|(_, view)| view.map.cluster != map.cluster) {
+            bail!("{here} and {there} are in different clusters: give the addresses of one");
+        }
+        map.terms
+            .admit(&Build::default())
+            .map_err(|why| anyhow!("this build cannot work on {here}: {why}"))?;
+        let given = found.into_iter().map(|(address, view)| (view.node, address.clone())).collect();
+        Ok(Remote { given, is_watched: true, ..Remote::new(client, runtime, map) })
+    }
+
+    pub fn quiet(self) -> Remote {
+        Remote { is_watched: false, ..self }
+    }
+
+    /// For a backup that begins now.
+    pub fn origin(&self) -> Origin {
+        let began_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        Origin { id: rand::random(), world: self.map().cluster.to_string(), game: self.game(), began_ms }
+    }
+
+    pub(crate) fn learn(&self, map: Arc<ClusterMap>) {
+        if map.cluster == self.map().cluster && map.version > self.map().version {
+            self.map.replace(map);
+        }
+    }
+
+    pub fn map(&self) -> Arc<ClusterMap> {
+        self.map.borrow().clone()
+    }
+
+    /// The world itself is told its game only a moment after it is founded.
+    pub fn game(&self) -> String {
+        let map = self.map();
+        let builds = map.nodes.iter().map(|member| &member.profile.build.game);
+        [&map.terms.game].into_iter().chain(builds).find(|game| !game.is_empty()).cloned().unwrap_or_default()
+    }
+
+    pub fn run<T>(&self, work: impl Future<Output = T>) -> T {
+        self.runtime.block_on(work)
+    }
+
+    fn address(&self, node: NodeId) -> Option<String> {
+        self.given.get(&node).cloned().or_else(|| Some(self.map().member(node)?.profile.admin.clone()))
+    }
+
+    async fn post(&self, node: NodeId, path: &str, body: Vec<u8>, is_quick: bool) -> Option<Bytes> {
+        let request = self.client.post(&self.address(node)?, path).body(body);
+        let response = self.client.send(request.timeout(if is_quick { TIMEOUT } else { LONG_TIMEOUT })).await;
+        response.ok()?.bytes().await.ok()
+    }
+}
+
+impl Dispatch for Remote {
+    async fn call(&self, node: NodeId, call: &Call) -> Option<Answer> {
+        let path = format!("job/{}/{node}", self.map().cluster.0);
+        let body = postcard::to_stdvec(call).ok()?;
+        postcard::from_bytes(&self.post(node, &path, body, call.is_small()).await?).ok()
+    }
+}
+
+impl Reach for Remote {
+    async fn layout(&self) -> Option<Layout> {
+        let (client, known) = (&self.client, self.map());
+        let ask = async |node| {
+            let address = self.address(node)?;
+            let (cluster, version): (ClusterId, u64) =
+                client.fetch(&address, "world/version", TIMEOUT).await.ok()?;
+            (cluster == known.cluster).then_some((version, address))
+        };
+        let versions = join_all(known.nodes.iter().map(|member| ask(member.id))).await;
+        let (version, address) = versions.into_iter().flatten().max()?;
+        if version > known.version {
+            let WorldView { map, .. } = client.fetch(&address, "world", LONG_TIMEOUT).await.ok()?;
+            self.learn(map);
+        }
+        Some(self.map().layout())
+    }
+
+    async fn ask(&self, node: NodeId, cell: CellId, query: &Query) -> Option<Reply> {
+        let path = format!("query/{}/{node}/{cell}", self.map().cluster.0);
+        let is_quick = matches!(query, Query::Look | Query::Refound(_) | Query::Stuck);
+        Reply::decode(&self.post(node, &path, query.encode(), is_quick).await?)
+    }
+
+    async fn sleep(&self, time: Duration) {
+        tokio::time::sleep(time).await;
+    }
+
+    fn unix_s(&self) -> u64 {
+        UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs())
+    }
+
+    fn uptime(&self) -> Option<Uptime> {
+        let read = |path| std::fs::read_to_string(path).ok();
+        let seconds: f64 = read("/proc/uptime")?.split(' ').next()?.parse().ok()?;
+        Some(Uptime { boot: read("/proc/sys/kernel/random/boot_id")?, ms: (seconds * 1000.0) as u64 })
+    }
+
+    fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    fn name(&self, node: NodeId) -> String {
+        self.map()
+            .member(node)
+            .map_or_else(|| format!("the node with id {node}"), |it| it.profile.name.clone())
+    }
+
+    fn tell(&self, news: &str) {
+        if self.is_watched {
+            eprintln!("{news}");
+        }
+    }
+}
