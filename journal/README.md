@@ -59,6 +59,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [160](160-a-csharp-client.md) A C# client
 - [161](161-one-suite-for-three-clients.md) One suite for three clients
 - [162](162-giving-a-task-up.md) Giving a task up
+- [200](200-seeing-what-is-near.md) Seeing what is near
+- [201](201-creatures-that-tick.md) Creatures that tick
 - [210](210-recovering-from-a-surge.md) Recovering from a surge
 - [211](211-undoing-a-release.md) Undoing a release
 - [212](212-a-new-game.md) A new game, and the time from an edit to its answer

@@ -26,3 +26,4 @@ Every ask becomes the oldest in time.
 ## Tests
 
 `the_oldest_watch_that_a_full_cell_has_refused_gets_the_next_free_place`, and the seed, which is in `failed-seeds.txt`.
+The fix shifts the seed's schedule, so it was also switched on only at 25 s, with the same faults as in the failure. Every watch then had its latest value by 58 s.
