@@ -13,4 +13,4 @@ With sixteen, the driver takes 1.5 µs, and has offered seven million a second. 
 | Aeron Cluster | 4,096 | 4,511 | 2.7 | 21.8 |
 
 So Aeron's 710,000 to 780,000 is the limit of its sockets, and its one thread can do six times that. A cell that takes microseconds for a transfer cannot match an array on those terms.
-The floor made only 1,939 there, because it wrote each answer by itself. It now writes a connection's answers together.
+The floor made only 1,939 there, because it wrote each answer by itself. It now writes a connection's answers together, and makes 7,653, 7,401 and 8,502 with 2,048 clients, at 1 µs.
