@@ -12,5 +12,14 @@ All were served after 7.2, 5.6 and 5.7 s. The nodes grew by 8.2 to 8.3 KiB for e
 
 So TLS costs the gateways a few microseconds, which the noise hides in the total. At 45 µs a task that would be about a tenth.
 
-**TLS at a heavy load is not shown.** With 24,000 players on six nodes of the quiet machine, all three runs with TLS were still in the overload of their cold start after 22 s. So was one plain run of three.
-The generator was late in them too, by 45 ms to 3 s at its 99th percentile. We did not find out whether the servers or the generator gave way first.
+**TLS in a spread world missed its target of 15%.** On the quiet machine, with 14,000 players spread evenly over six nodes, 5 s timed after 16:
+
+| | CPU for a task, µs | p99, ms | the generator's CPU, µs |
+|---|--:|--:|--:|
+| plain | 206, 173, 172 | 24, 15, 15 | 49, 43, 43 |
+| TLS | 213, 210, 208 | 22, 21, 20 | 104, 103, 102 |
+
+That is 21% at the median. With 24,000 players, all three runs with TLS were still in the overload of their cold start after 22 s, and one plain run of three.
+
+We had expected the records to be the cost. Much of it was the handshakes of 1,200 moves a second. `certs` made P-384 keys, its library's default, and `ring` has no fast code for that curve. It now makes P-256 keys, which match the exchange of keys.
+With 1,000 players on the crowded machine, two runs each, the greeters went from 24 and 19% of a core to 11 and 14%, and the generator from 131 and 99 µs a task to 63 and 74. **The table has not been measured again since.**

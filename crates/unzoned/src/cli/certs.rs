@@ -99,7 +99,7 @@ pub(super) fn init(dir: &Path, cluster_name: &str) -> anyhow::Result<()> {
         }
     }
     write(&dir.join(CLUSTER_NAME_FILE), &format!("{cluster_name}\n"))?;
-    let key = KeyPair::generate()?;
+    let key = new_key()?;
     let mut params =
         params(&format!("{cluster_name} authority {:08x}", rand::random::<u32>()), AUTHORITY_DAYS);
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
@@ -136,7 +136,7 @@ impl Leaf {
         let issuer = issuer(&read(&folder.authorities())?, key_in(&folder.key(AUTHORITY))?)?;
         // So a renewal replaces one file, and a node never sees half of it.
         if !folder.key(name).exists() {
-            write(&folder.key(name), &KeyPair::generate()?.serialize_pem())?;
+            write(&folder.key(name), &new_key()?.serialize_pem())?;
         }
         let hosts = cluster_host.into_iter().chain(self.hosts.iter().map(String::as_str)).chain(LOOPBACK);
         let mut params = params(name, self.days);
@@ -177,4 +177,9 @@ fn write(path: &Path, text: &str) -> anyhow::Result<()> {
     let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft);
     let written = file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()));
     written.and_then(|()| fs::rename(draft, path)).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// P-256 is as strong as the exchange of keys. With the library's default, P-384, a handshake takes milliseconds at each end.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
