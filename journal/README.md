@@ -32,6 +32,9 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [92](92-tasks-that-get-nowhere.md) Tasks that get nowhere: made-up names, and silent cells
 - [97](97-timers-on-disk-and-quotas.md) Timers on disk, and quotas
 - [17](17-runaway-handlers.md) Surviving a handler that loops, overflows its stack or aborts
+- [205](205-ending-and-erasing-accounts.md) Ending sessions and erasing accounts, from lists in ordinary objects
+- [206](206-calls-to-outside-services.md) A call to an outside service is an object with a timer
+- [207](207-events-and-ranks.md) Events go through an outbox, and only a ranked map counts
 - [59](59-the-test-kit-and-the-tutorial.md) A test kit that distrusts handlers, and a tutorial that cannot drift
 - [130](130-a-declared-revision.md) A declared revision, a stamp, and one comparison
 - [147](147-runaways-take-nothing-from-others.md) Runaways that leak nothing, and take nothing from other players
@@ -87,6 +90,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [55](55-login.md) Strangers' arithmetic stays off the gateway's thread
 - [79](79-seats-that-move.md) A muster of seats that have moved
 - [72](72-a-backup-is-a-cut.md) A backup is a cut, flattened when it is taken
+- [195](195-cut-first-and-copy-later.md) A backup cuts first, and copies later
 - [73](73-going-on-from-survivors.md) Going on from survivors
 - [75](75-a-closed-door.md) A certificate names a cluster, and the map knows who signs
 - [76](76-versions.md) Versions for builds that do not exist yet

@@ -85,6 +85,19 @@ impl Game {
         Game(self.0.describe::<V>())
     }
 
+    /// Lists an [outside service](crate::outside) that tasks may [call](Tx::call). No other host is ever called.
+    #[track_caller]
+    pub fn service(self, name: &'static str, service: unzoned_api::outside::Service) -> Game {
+        Game(self.0.service(name, service))
+    }
+
+    /// Declares a topic that tasks may [emit](Tx::emit) events to, and names its readers. Each has its own cursor, and an
+    /// event is kept until all of them have had it.
+    #[track_caller]
+    pub fn topic(self, name: &'static str, readers: &'static [&'static str]) -> Game {
+        Game(self.0.topic(name, readers))
+    }
+
     /// Does what the command line says: `dev`, `node`, `cluster` and so on. Return the result from `main`.
     ///
     /// A release build needs `overflow-checks = true` under `[profile.release]`. Without it, this says so and fails.

@@ -10,6 +10,7 @@ mod cluster;
 mod dev;
 mod disaster;
 mod drain;
+mod events;
 mod export;
 mod folder;
 mod found;
@@ -25,6 +26,7 @@ mod stuck;
 mod target;
 mod token;
 mod top;
+mod track_ids;
 mod types;
 mod watch;
 
@@ -86,6 +88,10 @@ enum Command {
     Call(call::Call),
     /// Watch an object as a player, and print it whenever it changes
     Watch(watch::Watch),
+    /// Print a topic's events as lines of JSON, from where a reader left off
+    Events(events::Events),
+    /// Let older ids expire and be erased. It reads what `export --kind '$id'` prints
+    TrackIds(track_ids::TrackIds),
     /// Sign a token with the nodes' shared secret
     Token(token::Token),
     /// Make the certificates and tokens that a real cluster needs
@@ -132,6 +138,8 @@ fn run(command: Command, logic: Handlers) -> anyhow::Result<()> {
         Command::Call(call) => call.run(&logic),
         Command::AcceptLoss(accept) => accept.run(),
         Command::Watch(watch) => watch.run(),
+        Command::Events(events) => events.run(),
+        Command::TrackIds(track) => track.run(),
         Command::Token(token) => token.run(),
         Command::Certs(command) => command.run(),
         Command::Types(types) => types.run(&logic),

@@ -27,6 +27,7 @@ mod recovery;
 mod reshaping;
 mod security;
 mod sessions;
+mod shop;
 mod timers;
 mod versions;
 mod watching;
