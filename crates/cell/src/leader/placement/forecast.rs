@@ -94,7 +94,7 @@ mod tests {
 
     #[test]
     fn a_world_takes_as_many_cells_as_its_load_needs() {
-        assert_eq!([5.0, 10.0, 20.0, 200.0].map(|cost_us| cells(cost_us, 0.02, 0.01)), [1, 2, 4, 12]);
+        assert_eq!([5.0, 10.0, 20.0, 200.0].map(|cost_us| cells(cost_us, 0.02, 0.01)), [1, 6, 8, 12]);
     }
 
     #[test]
@@ -103,8 +103,8 @@ mod tests {
     }
 
     #[test]
-    fn the_others_get_cells_enough_though_one_object_overloads_its_own() {
-        assert_eq!(cells(30.0, 0.4, 0.25), 12);
+    fn dear_tasks_get_cells_enough_though_one_object_overloads_its_own() {
+        assert_eq!([30.0, 60.0].map(|cost_us| cells(cost_us, 0.4, 0.25)), [1, 12]);
     }
 
     #[test]

@@ -240,8 +240,13 @@ mod tests {
     }
 
     #[test]
+    fn a_world_whose_load_has_ended_is_gathered_at_once() {
+        assert_eq!(cells_after([(10, 1.0), (1, 0.3), (1, 0.1)]), [2, 2, 1]);
+    }
+
+    #[test]
     fn a_load_that_comes_and_goes_is_soon_left_spread() {
-        let (high, low) = ((10, 1.0), (25, 0.1));
+        let (high, low) = ((10, 1.0), (25, 0.3));
         assert_eq!(cells_after([high, low, high, low, high, low]), [2, 1, 2, 1, 2, 2]);
     }
 }
