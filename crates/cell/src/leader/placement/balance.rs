@@ -76,7 +76,7 @@ impl Balance {
             peers.hint(to, Hint::HowBusy);
         }
         let share = NEWCOMERS_FOR.mul_f32(cx.layout.cells.len() as f32 / NEWCOMERS);
-        let has_room = peers.heard(to).is_some_and(|(_, load)| load.room > 0.0 && !load.congested);
+        let has_room = peers.heard(to).is_some_and(|(_, load)| load.room > 0.0);
         (has_room && peers.is_awake(now, to) && self.newcomers_until < now + NEWCOMERS_FOR).then(|| {
             self.newcomers_until = self.newcomers_until.max(now) + share;
             to
@@ -98,8 +98,8 @@ impl Balance {
     /// For every mail.
     pub fn load(&self, congested: bool, stuck: bool) -> Load {
         let (tasks_per_s, crew) = (self.meter.load() as u32, self.packing.crew());
-        let room =
-            self.packing.room(self.meter.strain().max(self.meter.awake_just_now)) / self.givers.max(1) as f32;
+        // What the thread spends on loans is no reason to take less, since it ends once the load has come.
+        let room = self.packing.room(self.meter.work.per_s) / self.givers.max(1) as f32;
         Load { tasks_per_s, congested, stuck, room, crew }
     }
 

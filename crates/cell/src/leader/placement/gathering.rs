@@ -64,12 +64,11 @@ impl Gathering {
     ) {
         let answer = |&(cell, at): &(CellId, Time)| Some((cell, peers.heard(cell).filter(|it| it.0 > at)?.1));
         let Some((to, load)) = self.asked.as_ref().and_then(answer) else { return };
-        let room = if load.stuck || load.congested { 0.0 } else { load.room };
+        let room = if load.stuck { 0.0 } else { load.room };
         self.departures = Some((room * ROUND.div_duration_f32(HOUSEHOLD)).ceil() as u32);
         self.asked = None;
-        // Until its users have followed, a group costs the taker as much as it costs here.
-        let cost = meter.strain() / groups.total().max(meter.tasks.per_s).max(1.0);
-        self.credit = (self.credit + STEP * room).min(meter.strain() + STEP * room);
+        let cost = meter.work.per_s / groups.total().max(meter.tasks.per_s).max(1.0);
+        self.credit = (self.credit + STEP * room).min(meter.work.per_s + STEP * room);
         let mut candidates = Vec::from_iter(groups.movable(now, true).filter(|_| room > 0.0));
         candidates.shuffle(rng);
         for (group, tasks_per_s) in candidates {
