@@ -176,7 +176,8 @@ pub(crate) fn decode_proved<T: Storable>(bytes: &Bytes) -> Option<T> {
 /// A task from a client's bytes. No bytes, or nil, mean no arguments.
 pub(crate) fn decode_arguments<T: Task>(bytes: &[u8]) -> Result<T> {
     // Each value takes a byte, so these are not too many.
-    let proved = T::proof().filter(|_| bytes.len() <= MAX_VALUES / 2).and_then(|it| it.decode(bytes, None));
+    let proved =
+        T::proof().filter(|_| bytes.len() <= MAX_VALUES / 2).and_then(|it| it.decode_arguments(bytes));
     proved.map_or_else(|| decode_by_serde(bytes), Ok)
 }
 

@@ -38,7 +38,7 @@ pub fn expand(options: TokenStream, mut handler: ItemFn) -> Result<TokenStream> 
     let fields = arguments.iter().map(|Argument { serde, name, ty }| quote!(#(#serde)* #name: #ty));
     let definition = quote!(struct __Arguments { #(#fields),* });
     let (codec, proof) =
-        (codec::implement(&syn::parse2(definition.clone())?), codec::proof(&api, quote!(Self)));
+        (codec::implement_for_arguments(&syn::parse2(definition.clone())?), codec::proof(&api, quote!(Self)));
     let reply = quote_spanned!(result.span()=> <#result as #api::__private::Outcome>::Reply);
     let parameters = arguments.iter().map(|it| shape::parameter(&api, &it.name, &it.ty, &it.serde));
     let (docs, reply_shape) = (shape::docs(&handler.attrs), shape::of(&api, &reply));

@@ -20,6 +20,18 @@ pub(super) fn value<T: Serialize + DeserializeOwned>(proof: &Proof<T>, value: &T
     }
 }
 
+/// Serde makes the same of what a client has `sent`.
+#[inline]
+pub(super) fn arguments<T: Serialize + DeserializeOwned>(proof: &Proof<T>, value: &T, sent: &[u8]) {
+    if IS_ON {
+        panics::in_runtime(|| {
+            let (by_serde, mut bytes) = (schema::decode::<T, false>(sent, &Default::default()), Vec::new());
+            (proof.encode)(&by_serde.expect("a codec has read arguments that serde refuses"), &mut bytes);
+            check_value(proof, value, Some(&bytes));
+        });
+    }
+}
+
 fn check_value<T: Serialize + DeserializeOwned>(proof: &Proof<T>, value: &T, stored: Option<&[u8]>) {
     let encode = |value: &T| {
         let mut bytes = Vec::new();

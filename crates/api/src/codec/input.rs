@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::sink::{Family, RAW, TEXT};
+use super::sink::{Family, MAP, RAW, TEXT};
 
 /// The bytes that are still to be decoded.
 pub struct Input<'a> {
@@ -90,6 +90,12 @@ impl<'a> Input<'a> {
             _ => return None,
         };
         (least..=self.rest.len()).contains(&length).then_some(length)
+    }
+
+    /// Starts on a map.
+    #[inline]
+    pub fn entries(&mut self) -> Option<usize> {
+        self.length(MAP)
     }
 
     #[inline]

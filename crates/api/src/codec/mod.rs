@@ -48,6 +48,18 @@ pub trait Codec: Sized {
     /// `None` unless the input starts with just what `encode` writes for some value.
     fn decode(input: &mut Input<'_>) -> Option<Self>;
 
+    /// As `decode`, but a task's arguments may come in any order, and without those that may be `absent`.
+    #[inline]
+    fn decode_arguments(_: &mut Input<'_>) -> Option<Self> {
+        None
+    }
+
+    /// What serde makes of a field of this type that is left out, if that is known.
+    #[inline]
+    fn absent() -> Option<Self> {
+        None
+    }
+
     /// Whether the two are encoded alike. So floats are compared by their bits.
     fn is_same(&self, other: &Self) -> bool;
 
@@ -87,6 +99,7 @@ pub struct Proof<T> {
     pub(crate) size: fn(&T) -> usize,
     pub(crate) encode: fn(&T, &mut Vec<u8>),
     decode: fn(&mut Input<'_>) -> Option<T>,
+    decode_arguments: fn(&mut Input<'_>) -> Option<T>,
     references: fn(&mut Input<'_>, &mut Vec<Key>) -> bool,
     pub(crate) compare: fn(&T, &T, &mut Changes),
 }
@@ -123,7 +136,16 @@ impl<T: Serialize + DeserializeOwned> Proof<T> {
         self.decode_unaudited(body, owner).inspect(|value| audit::value(self, value, Some(body)))
     }
 
-    /// Adds the keys of the references in an encoded value, unless it is long, or has keys that the game would have to order.
+    /// Reads a task's arguments as a client has sent them.
+    #[inline]
+    pub(crate) fn decode_arguments(&self, body: &[u8]) -> Option<T> {
+        let mut input = Input::new(body, None);
+        (self.decode_arguments)(&mut input)
+            .filter(|_| input.is_empty())
+            .inspect(|it| audit::arguments(self, it, body))
+    }
+
+    /// Adds the keys of the references in a task's arguments, unless they are long, or have keys that the game would have to order.
     #[inline]
     pub(crate) fn peek_references(&self, body: &[u8], keys: &mut Vec<Key>) -> bool {
         body.len() <= MAX_PEEKED_BYTES && (self.references)(&mut Input::unordered(body), keys)
@@ -146,8 +168,9 @@ impl<T: Codec> Prover<T> {
             size: size::<T>,
             encode: T::encode::<Vec<u8>>,
             decode: T::decode,
+            decode_arguments: T::decode_arguments,
             references: |input, keys| {
-                T::decode(input).inspect(|it| it.encode(&mut References(keys))).is_some()
+                T::decode_arguments(input).inspect(|it| it.encode(&mut References(keys))).is_some()
             },
             compare: T::compare,
         }),

@@ -143,6 +143,11 @@ impl<T: Codec> Codec for Option<T> {
     }
 
     #[inline]
+    fn absent() -> Option<Self> {
+        Some(None)
+    }
+
+    #[inline]
     fn is_same(&self, other: &Self) -> bool {
         match (self, other) {
             (Some(one), Some(other)) => T::is_same(one, other),

@@ -26,6 +26,39 @@ fn bad_arguments_are_rejected_with_the_name_of_the_one_at_fault() {
 }
 
 #[test]
+fn the_codec_reads_arguments_in_any_order_and_leaves_all_doubt_to_serde() {
+    fn seven() -> Option<u8> {
+        Some(7)
+    }
+    #[task]
+    fn hail(
+        _tx: &mut Tx,
+        to: Ref<Player>,
+        x: u8,
+        loud: Option<u8>,
+        #[serde(default = "seven")] n: Option<u8>,
+    ) -> Result<String> {
+        Ok(format!("{to} {x} {loud:?} {n:?}"))
+    }
+    let game = Handlers::new().task(hail);
+    let peek = |args: &[u8]| {
+        let mut keys = Vec::new();
+        game.peek_references("hail", args, &mut keys).then(|| keys[0].to_string())
+    };
+    for (args, is_quick, reply) in [
+        (json!({"loud": 1, "n": 2, "to": 3, "x": 4}), true, Some("player/3 4 Some(1) Some(2)")),
+        (json!({"n": null, "to": 3, "x": 4}), true, Some("player/3 4 None None")),
+        (json!({"to": 3, "x": 4}), false, Some("player/3 4 None Some(7)")),
+        (json!({"n": 2, "to": 3}), false, None),
+        (json!({"n": 2, "to": 3, "x": 4, "y": 5}), false, None),
+    ] {
+        assert_eq!(peek(&pack(&args)).as_deref(), is_quick.then_some("player/3"), "{args}");
+        assert_eq!(World::new().send(&game, "hail", args).ok(), reply.map(|it| json!(it)));
+    }
+    assert_eq!(peek(b"\x84\xa1n\x02\xa2to\x03\xa1x\x04\xa1x\x05"), None, "`x` is given twice");
+}
+
+#[test]
 fn optional_arguments_may_be_left_out_and_may_share_the_tasks_name() {
     #[task]
     fn quest(_tx: &mut Tx, quest: Option<u8>, #[serde(default)] mut r#type: u8) -> Result<u8> {

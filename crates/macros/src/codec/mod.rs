@@ -9,13 +9,13 @@ mod shadow;
 
 use proc_macro2::{Literal, TokenStream, TokenTree};
 use quote::{ToTokens, format_ident, quote};
-use syn::{DeriveInput, Ident, Result, parse_quote};
+use syn::{Data, DeriveInput, Ident, Result, parse_quote};
 
 use self::layout::Layout;
 pub use self::names::serde_options;
 
 pub fn expand(item: &DeriveInput) -> Result<TokenStream> {
-    let (serde, codec) = (shadow::implement(item)?, implement(item));
+    let (serde, codec) = (shadow::implement(item)?, implement(item, None));
     let (name, (generics, parameters, conditions)) = (&item.ident, item.generics.split_for_impl());
     Ok(quote! {
         #serde
@@ -40,8 +40,34 @@ pub fn proof(api: &syn::Path, ty: impl ToTokens) -> TokenStream {
     }}
 }
 
+/// The `impl Codec` of a struct of a task's arguments.
+pub fn implement_for_arguments(item: &DeriveInput) -> Option<TokenStream> {
+    let (Data::Struct(data), layout) = (&item.data, Layout::all(item)?.pop()?) else { return None };
+    let ((pattern, values), names, api) = (bind(&layout, "__new"), names(&layout), crate::api_path());
+    let (codec, option) = (quote!(#api::__private::codec), quote!(::core::option::Option));
+    // An attribute may give a default, which is the game's code.
+    let or_absent =
+        data.fields.iter().map(|it| it.attrs.is_empty().then(|| quote!(.or_else(#codec::Codec::absent))));
+    let decode = quote! {
+        #[inline]
+        fn decode_arguments(__input: &mut #codec::Input<'_>) -> #option<Self> {
+            #(let mut #values = #option::None;)*
+            for _ in 0..__input.entries()? {
+                #(if #values.is_none() && __input.expect(#names).is_some() {
+                    #values = #option::Some(#codec::Codec::decode(__input)?);
+                    continue;
+                })*
+                #option::None::<()>?;
+            }
+            #(let #values = #values #or_absent?;)*
+            #option::Some(#pattern)
+        }
+    };
+    implement(item, Some(decode))
+}
+
 /// The `impl Codec` of a type whose serde traits are known to be derived. Nothing, if it can have none.
-pub fn implement(item: &DeriveInput) -> Option<TokenStream> {
+fn implement(item: &DeriveInput, more: Option<TokenStream>) -> Option<TokenStream> {
     let layouts = Layout::all(item)?;
     let (api, name) = (crate::api_path(), &item.ident);
     let codec = quote!(#api::__private::codec);
@@ -75,6 +101,7 @@ pub fn implement(item: &DeriveInput) -> Option<TokenStream> {
         impl #generics #codec::Codec for #name #parameters #conditions {
             const NESTING: usize = #codec::deepest(&[#(#nestings),*]);
             #may_be_nil
+            #more
 
             #[inline]
             fn encode<__S: #codec::Sink>(&self, __sink: &mut __S) {
