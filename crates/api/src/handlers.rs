@@ -9,11 +9,13 @@ use std::time::Duration;
 use serde::Serialize;
 
 use crate::accounts::Accounts;
+use crate::events::Topics;
 use crate::hooks::Hooks;
 use crate::host::{
     CANCEL_TASK, Call, Effects, HookSet, Host, Logic, MAX_OBJECTS, Misfits, Origin, Patience, Rejection,
     Stamp, Stored, is_private,
 };
+use crate::outside::{Services, calls};
 use crate::schema::probe::StoredType;
 use crate::schema::{Dropped, dropping};
 use crate::shape::{Shape, Signature};
@@ -37,6 +39,8 @@ pub struct Handlers {
     described: Vec<Shape>,
     pub(crate) hooks: Option<Hooks>,
     pub(crate) accounts: Accounts,
+    pub(crate) services: Services,
+    pub(crate) topics: Topics,
     views: Views,
     pub(crate) keep_empty_channels: Option<Duration>,
     /// Of all that is not a task.
@@ -228,7 +232,7 @@ impl Handlers {
                 let id = if handlers.accounts.are_tracked { host.task_id() } else { None };
                 Tx::attempt(handlers, call, host, |tx| {
                     let task: T = match call.origin {
-                        Origin::Timer => timers::decode(call.args, handlers.stamp)?,
+                        Origin::Timer => timers::decode(calls::without_outcome(call.args), handlers.stamp)?,
                         _ => encoding::decode_arguments(call.args)?,
                     };
                     handlers.accounts.guard(tx, call)?;
@@ -350,11 +354,15 @@ impl Logic for Handlers {
     }
 
     fn has_task(&self, name: &str) -> bool {
-        self.tasks.contains_key(name) || name == CANCEL_TASK
+        self.tasks.contains_key(name) || name == CANCEL_TASK || builtin::SENT.contains(&name)
     }
 
     fn game(&self) -> &str {
         self.game
+    }
+
+    fn services(&self) -> Option<&Services> {
+        Some(&self.services).filter(|services| !services.by_name.is_empty())
     }
 
     fn patience(&self) -> Option<Patience> {
@@ -363,6 +371,13 @@ impl Logic for Handlers {
 
     fn hooks(&self) -> HookSet {
         self.hooks.as_ref().map(Hooks::set).unwrap_or_default()
+    }
+
+    fn kinds(&self) -> Vec<&'static str> {
+        let kinds = crate::schema::probe::StoredType::objects()
+            .map(|it| it.name)
+            .filter(|kind| !kind.starts_with('$'));
+        std::collections::BTreeSet::from_iter(kinds).into_iter().collect()
     }
 
     fn peek_references(&self, name: &str, args: &[u8], keys: &mut Vec<Key>) -> bool {

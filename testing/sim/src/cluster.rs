@@ -33,7 +33,7 @@ pub struct Cluster {
     pub(crate) network: Network,
     pub(crate) lines: Lines,
     pub(crate) etcd: Etcd,
-    logic: Arc<dyn Logic>,
+    pub(crate) logic: Arc<dyn Logic>,
     game: Arc<Refusing>,
     /// Who has been seen to lead each cell in each term.
     leaders: BTreeMap<(CellId, u64), NodeId>,
