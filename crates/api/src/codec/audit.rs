@@ -25,9 +25,9 @@ pub(super) fn value<T: Serialize + DeserializeOwned>(proof: &Proof<T>, value: &T
 pub(super) fn arguments<T: Serialize + DeserializeOwned>(proof: &Proof<T>, value: &T, sent: &[u8]) {
     if IS_ON {
         panics::in_runtime(|| {
-            let (by_serde, mut bytes) = (schema::decode::<T, false>(sent, &Default::default()), Vec::new());
-            (proof.encode)(&by_serde.expect("a codec has read arguments that serde refuses"), &mut bytes);
-            check_value(proof, value, Some(&bytes));
+            let by_serde = schema::decode::<T, false>(sent, &Default::default());
+            let agrees = by_serde.is_ok_and(|it| (proof.is_same)(&it, value));
+            assert!(agrees, "the codec of `{}` does not read what serde does", type_name::<T>());
         });
     }
 }

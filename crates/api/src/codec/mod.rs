@@ -101,6 +101,7 @@ pub struct Proof<T> {
     decode: fn(&mut Input<'_>) -> Option<T>,
     decode_arguments: fn(&mut Input<'_>) -> Option<T>,
     references: fn(&mut Input<'_>, &mut Vec<Key>) -> bool,
+    is_same: fn(&T, &T) -> bool,
     pub(crate) compare: fn(&T, &T, &mut Changes),
 }
 
@@ -172,6 +173,7 @@ impl<T: Codec> Prover<T> {
             references: |input, keys| {
                 T::decode_arguments(input).inspect(|it| it.encode(&mut References(keys))).is_some()
             },
+            is_same: T::is_same,
             compare: T::compare,
         }),
         _ => None,
