@@ -22,6 +22,9 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [120](120-packing.md) The load is packed into as few cells as it needs
 - [121](121-reading-format-6.md) Deleting advances, and still reading format 6
 - [185](185-raft-and-its-upstream.md) `raft` 0.7 and its upstream
+- [186](186-warm-successors.md) Warm successors
+- [187](187-machines-that-stall.md) Leads leave a machine that keeps stalling
+- [188](188-limits-for-a-packed-cell.md) Limits for a packed cell, and the cost of an idle one
 
 ## Handlers
 
@@ -60,6 +63,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [160](160-a-csharp-client.md) A C# client
 - [161](161-one-suite-for-three-clients.md) One suite for three clients
 - [162](162-giving-a-task-up.md) Giving a task up
+- [200](200-seeing-what-is-near.md) Seeing what is near
+- [201](201-creatures-that-tick.md) Creatures that tick
 - [210](210-recovering-from-a-surge.md) Recovering from a surge
 - [211](211-undoing-a-release.md) Undoing a release
 - [212](212-a-new-game.md) A new game, and the time from an edit to its answer
@@ -95,6 +100,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [75](75-a-closed-door.md) A certificate names a cluster, and the map knows who signs
 - [76](76-versions.md) Versions for builds that do not exist yet
 - [140](140-a-map-is-believed-for-one-term.md) A map is believed only in the etcd term that wrote it
+- [190](190-the-map-as-changes.md) The map is kept in etcd as changes
+- [191](191-planning-in-few-rounds.md) Joins, leads and restarts in a few rounds
 - [145](145-growing-replicas.md) Growing a cell from one replica to three
 - [146](146-the-generation-counter.md) A machine that is resumed with its memory
 - [141](141-etcd-with-users.md) An etcd with users, and later versions of etcd

@@ -71,14 +71,13 @@ async fn query(
     Path((cluster, node, cell)): Path<(u64, u16, u32)>,
     body: Bytes,
 ) -> Result<Vec<u8>, Refusal> {
-    let ((_, store), router) =
-        (check_addressee(&admin, cluster, node)?, admin.router.get().ok_or(NOT_JOINED)?);
+    check_addressee(&admin, cluster, node)?;
+    let router = admin.router.get().ok_or(NOT_JOINED)?;
     let query = Query::decode(&body)
         .ok_or((StatusCode::BAD_REQUEST, "That is no query: use the same build as the nodes.\n"))?;
-    let is_running = router.replicas.read().contains_key(&CellId(cell));
-    let will_start =
-        || store.cells().contains(&CellId(cell)) && !router.board.dormant.lock().contains(&CellId(cell));
-    if matches!(query, Query::Look) && !is_running && !will_start() {
+    if matches!(query, Query::Look)
+        && router.board.roster.get().is_some_and(|it| !it.lock().hosts(CellId(cell)))
+    {
         return Ok(Reply::Gone.encode());
     }
     let reply = ask_here(&admin, CellId(cell), query, body.len()).await;

@@ -60,7 +60,7 @@ impl Balance {
     }
 
     pub fn handle_cold_loan(&mut self) {
-        self.meter.work.add(CROSSING.as_secs_f32() / 8.0);
+        self.meter.work.add(CROSSING.as_secs_f32() / 16.0);
     }
 
     /// Whether a session that lives here will probably leave after its next task, and so should fetch nothing for good.
@@ -170,7 +170,7 @@ impl Balance {
     }
 
     fn report(&self, cx: &Context, objects: &Objects) -> Report {
-        let (meter, demand) = (&self.meter, self.meter.demand());
+        let (meter, demand) = (&self.meter, self.meter.demand() * self.meter.share_left());
         // A resting cell has only a small cache.
         let in_use = if self.gathering.is_some() { 0 } else { objects.bytes_in_use(cx.now.time) };
         let memory = in_use as f32 / cx.config.cache_bytes.max(1) as f32;
@@ -180,8 +180,8 @@ impl Balance {
             largest_group_per_s: demand * self.groups.largest(),
             work: demand * meter.work.per_s,
             // What is spent on gathering is spent once.
-            strain: (meter.strain() - meter.keeps.per_s * CROSSING.as_secs_f32() / 2.0).max(meter.work.per_s),
-            is_unsettled: demand > 1.01 || meter.keeps.per_s > (meter.tasks.per_s / 4.0).max(100.0),
+            strain: (meter.strain() - meter.keeps.per_s * CROSSING.as_secs_f32() / 4.0).max(meter.work.per_s),
+            is_unsettled: meter.demand() > 1.01 || meter.keeps.per_s > (meter.tasks.per_s / 4.0).max(100.0),
             bulk: memory.min(1.0).max(2.0 * self.short_of_disk.per_s),
         }
     }

@@ -123,12 +123,11 @@ impl Dispatch<'_> {
         let Dispatch { cx, objects, placement, jobs, .. } = self;
         // The lanes find changes from the values in the cache, so the log must have those.
         objects.draft.log_held();
-        let stopwatch = &cx.stopwatch.started();
         let scene = Scene {
             objects: objects.snapshot(),
             waiting: &jobs.waiting,
             own_kinds: &jobs.runner.own_kinds,
-            stopwatch,
+            stopwatch: &cx.stopwatch,
             sampling: placement.sampling,
             now: cx.now,
             here: objects.here(),
@@ -168,7 +167,7 @@ impl Dispatch<'_> {
             }
             for it in uses.iter_mut().filter(|it| it.value.is_some()) {
                 written.insert(it.place);
-                self.objects.exchange(it.place, &mut it.value, it.logged);
+                self.objects.exchange(now, it.place, &mut it.value, it.logged);
             }
             let responses = (&lane.responses, from.responses..ends.responses);
             self.objects.draft.append(now, &lane.ops[from.ops..ends.ops], gateway, responses);
