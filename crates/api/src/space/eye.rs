@@ -25,6 +25,7 @@ pub struct Eye {
     reach: u32,
 }
 
+#[diagnostic::do_not_recommend]
 impl Object for Eye {
     const KIND: &'static str = "@eye";
 
