@@ -20,6 +20,18 @@ pub(super) fn value<T: Serialize + DeserializeOwned>(proof: &Proof<T>, value: &T
     }
 }
 
+/// Serde makes the same of what a client has `sent`.
+#[inline]
+pub(super) fn arguments<T: Serialize + DeserializeOwned>(proof: &Proof<T>, value: &T, sent: &[u8]) {
+    if IS_ON {
+        panics::in_runtime(|| {
+            let by_serde = schema::decode::<T, false>(sent, &Default::default());
+            let agrees = by_serde.is_ok_and(|it| (proof.is_same)(&it, value));
+            assert!(agrees, "the codec of `{}` does not read what serde does", type_name::<T>());
+        });
+    }
+}
+
 fn check_value<T: Serialize + DeserializeOwned>(proof: &Proof<T>, value: &T, stored: Option<&[u8]>) {
     let encode = |value: &T| {
         let mut bytes = Vec::new();
