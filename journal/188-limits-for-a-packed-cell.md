@@ -8,7 +8,7 @@ We went through them by arithmetic. No run logged that fast.
 
 | limit | at 180 MB a second | changed |
 |---|---|---|
-| Snapshots at 64 MiB a second | The log outgrows what may be kept for the snapshot, so a large cell's replica [never catches up](bugs/snapshot-slower-than-the-log.md) | While a snapshot is less than twice as fast as the log, it has no limit, and chunks of four times the size |
+| Snapshots at 64 MiB a second | The log outgrows what may be kept for the snapshot, so a large cell's replica [never catches up](bugs/snapshot-slower-than-the-log.md) | While the cell logs at over half that rate, a snapshot has no limit, and chunks of four times the size |
 | 96 MiB of log retained | A node that is away for a second needs a snapshot | No. Ten seconds would take 1.8 GB |
 | A checkpoint after 96 MiB, and as much backlog | Two checkpoints a second, and half a second of slack | No |
 | 32 appends in flight, of up to 1 MiB | Entries wait once a round trip and a sync take 32 ms | No |

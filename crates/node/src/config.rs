@@ -270,7 +270,7 @@ pub struct NodeConfig {
     /// The log that is kept from before a checkpoint, for replicas that are behind [default: from --memory]
     #[arg(long, env = "UNZONED_RETAINED_LOG", value_name = "SIZE", help_heading = TUNING)]
     pub retained_log: Option<ByteSize>,
-    /// The most that a replica pulls of a snapshot in a second [default: 64MiB, or twice what the cell logs]
+    /// The most that a replica pulls of a snapshot in a second [default: 64MiB, or no limit while the cell logs over half that]
     #[arg(long, env = "UNZONED_SNAPSHOT_RATE", value_name = "SIZE", help_heading = TUNING)]
     pub snapshot_rate: Option<ByteSize>,
     /// Note nothing about single tasks and objects, so that the console and the metrics show only totals

@@ -28,8 +28,6 @@ struct Laggard {
     /// The log that has been dropped since this one began, in spite of it.
     dropped_bytes: usize,
     sent_bytes: usize,
-    /// What the cell has logged since this one began.
-    logged_bytes: usize,
     /// It was pulled to its end, or cut short.
     is_over: bool,
 }
@@ -55,16 +53,6 @@ impl Retention {
             false => (laggard.extra_bytes, laggard.earlier_bytes),
         };
         *laggard = Laggard { extra_bytes, earlier_bytes, ..Laggard::default() };
-    }
-
-    pub fn note_logged(&mut self, bytes: usize) {
-        self.laggards.values_mut().for_each(|laggard| laggard.logged_bytes += bytes);
-    }
-
-    /// Whether the snapshot has gone less than twice as fast as the log.
-    pub fn is_urgent(&self, config: &Config, node: NodeId) -> bool {
-        let is_behind = |it: &Laggard| it.sent_bytes < 2 * it.logged_bytes;
-        config.snapshots_keep_pace && self.laggards.get(&node).is_some_and(is_behind)
     }
 
     pub fn note_dropped(&mut self, bytes: usize) {

@@ -1,5 +1,7 @@
 //! What a leader does for replicas that are behind: it serves their snapshots, and keeps the log that they will need.
 
+use std::time::Duration;
+
 use unzoned_api::Key;
 
 use super::group::Group;
@@ -21,11 +23,19 @@ const URGENT_CHUNK: usize = 4;
 pub(super) struct Supply {
     uploads: Uploads,
     retention: Retention,
+    /// What this replica has proposed in the last second, and in this one.
+    logged_bytes: [u64; 2],
+    second_ends_at: Time,
 }
 
 impl Supply {
     pub fn note_logged(&mut self, bytes: usize) {
-        self.retention.note_logged(bytes);
+        self.logged_bytes[1] += bytes as u64;
+    }
+
+    /// Whether the log grows at over half the usual rate of snapshots.
+    fn is_urgent(&self, config: &Config) -> bool {
+        config.snapshots_keep_pace && self.logged_bytes.iter().any(|&it| it > config.snapshot_bytes_per_s / 2)
     }
 
     pub fn note_offer(&mut self, now: Time, to: NodeId) {
@@ -48,7 +58,7 @@ impl Supply {
             self.retention.note_first_pull(setting.config, to);
         }
         self.retention.note_chunk(to, end - offset);
-        let (piece, is_urgent) = (books.slice(offset..end), self.retention.is_urgent(setting.config, to));
+        let (piece, is_urgent) = (books.slice(offset..end), self.is_urgent(setting.config));
         Some(Message::Books { ticket, piece, is_last: end == books.len(), is_urgent })
     }
 
@@ -59,7 +69,7 @@ impl Supply {
         ticket: u64,
         after: Option<Key>,
     ) -> Option<DiskRequest> {
-        let times = if self.retention.is_urgent(setting.config, from) { URGENT_CHUNK } else { 1 };
+        let times = if self.is_urgent(setting.config) { URGENT_CHUNK } else { 1 };
         let max_bytes = times * setting.config.snapshot_chunk_bytes;
         self.uploads.handle_pull(setting.now, from, ticket).then_some(DiskRequest::Scan {
             ticket,
@@ -81,10 +91,14 @@ impl Supply {
         let node = self.uploads.handle_scanned(ticket)?;
         let sizes = objects.iter().map(|(key, stored)| key.as_str().len() + stored.bytes.len());
         self.retention.note_chunk(node, sizes.sum());
-        Some((node, Message::Chunk { ticket, objects, is_urgent: self.retention.is_urgent(config, node) }))
+        Some((node, Message::Chunk { ticket, objects, is_urgent: self.is_urgent(config) }))
     }
 
     pub fn sweep(&mut self, setting: &Setting) {
+        if setting.now >= self.second_ends_at {
+            self.second_ends_at = setting.now + Duration::from_secs(1);
+            self.logged_bytes = [self.logged_bytes[1], 0];
+        }
         self.uploads.sweep(setting.now, GONE_AFTER * setting.config.election_timeout);
     }
 

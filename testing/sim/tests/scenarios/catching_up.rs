@@ -57,7 +57,7 @@ fn a_snapshot_keeps_pace_with_a_log_that_grows_faster_than_the_usual_rate_of_sna
         stage.apply(Fault::Start(node));
         for _ in 0..1000 {
             stage.commit(player, &[&list], &[]);
-            stage.run_for(25 * MS);
+            stage.run_for(10 * MS);
         }
         assert!(is_counted(stage, node), "it has not caught up");
         assert_eq!(stage.cluster.count(node, A, Event::SnapshotsStarted), 1);
