@@ -367,6 +367,26 @@ fn no_cell_needs_an_operator_after_one_death() {
     assert!(seeds.is_empty(), "seeds {seeds:?} fail. The first: {}", words[0]);
 }
 
+/// The second node dies after the first and the spare have given up their votes. See journal/bugs/death-and-reboot.md.
+#[test]
+#[should_panic(expected = "the cell waits for the node that died in its muster")]
+fn known_bug_a_cell_outlives_a_death_in_the_middle_of_a_muster() {
+    let (spare, mut setup) = (NodeId(5), Setup { nodes: 5, ..Setup::quiet(0, 4, 4) });
+    setup.policy.replace_after = with_a_spare(0).policy.replace_after;
+    let stage = &mut Stage::new(setup);
+    all(stage, [Fault::Start(spare), Fault::Crash(N4)]);
+    stage.until("a stand-in", |world| status(world, spare, A).is_some_and(|it| it.vouches_for_etcd));
+    stage.apply(Fault::Pause(N3));
+    let granted = stage.cluster.map().cells[&A].granted;
+    stage
+        .run_while(1, |world| (world.cluster.map().cells[&A].granted == granted).then(|| "no muster".into()));
+    stage.apply(Fault::PowerCut(N2));
+    stage.run_for(12 * SECOND);
+    all(stage, [Fault::Resume(N3), Fault::Start(N4)]);
+    stage.run_for(60 * SECOND);
+    assert!(stage.cluster.leader(A).is_some(), "the cell waits for the node that died in its muster");
+}
+
 /// A node reboots while it is off the roll. Crashes, pauses, cuts and outages of etcd come before and after another's
 /// death, which is at any moment that the simulator calls fair. If that is before the first votes again, the cell may wait only
 /// if a survivor cannot vouch for etcd, and one of the faults gives it cause. It then returns whether the cell went on without
