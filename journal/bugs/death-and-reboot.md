@@ -116,4 +116,4 @@ lost etcd about once a second. All seats came to vote while that went on. The na
 **Open.** No reboot is needed. Seed 28 of `no_cell_needs_an_operator_after_one_death` showed it, with four replicas. One was off the roll, one was paused, and the first was being swapped for a fifth node.
 etcd granted the other three a muster, and one of those crashed for good before it ended. The other two had given up their votes for it, so the cell waits for `recover`.
 `plain+talk/112101487` looks the same, on a doubted roll, and was not traced.
-`known_bug_a_cell_outlives_a_death_in_the_middle_of_a_muster` stages it. The random test is unchanged, and fails whenever one of its seeds meets this.
+`known_bug_a_cell_outlives_a_death_in_the_middle_of_a_muster` stages it. The random test keeps its seeds and its demands, and is marked as a known bug: it expects seed 28 to fail, and no other.
