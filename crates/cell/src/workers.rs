@@ -7,6 +7,6 @@ pub trait Workers: Send {
     fn threads(&self) -> usize;
 
     /// Calls `work` on so many threads at once, each with the game as that thread must run it, and returns when all have.
-    /// Any one call does all that the others leave, so a single call is as good. If `more_follows` at once, the threads had better not sleep.
-    fn run(&self, threads: usize, more_follows: bool, work: &(dyn Fn(&dyn Logic) + Sync));
+    /// Any one call does all that the others leave, so a single call is as good.
+    fn run(&self, threads: usize, work: &(dyn Fn(&dyn Logic) + Sync));
 }

@@ -12,7 +12,7 @@ impl Workers for InTurn {
         2
     }
 
-    fn run(&self, _: usize, _: bool, work: &(dyn Fn(&dyn Logic) + Sync)) {
+    fn run(&self, _: usize, work: &(dyn Fn(&dyn Logic) + Sync)) {
         work(&*self.0);
     }
 }

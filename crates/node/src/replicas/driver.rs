@@ -71,7 +71,6 @@ impl Driver {
                 guard,
                 threads,
                 watched,
-                awake_until: Default::default(),
                 started: Default::default(),
             }));
             self.drive(replica, &disk, label)

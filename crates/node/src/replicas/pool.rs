@@ -1,26 +1,22 @@
 //! The threads on which a busy leader runs handlers beside its own. They start when it first wants them.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::OnceCell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
 use tracing::warn;
 use unzoned_api::host::Logic;
-use unzoned_cell::{CellId, Time, Workers};
+use unzoned_cell::{CellId, Workers};
 
 use super::Shared;
 use super::watched::Watched;
-use crate::clock;
 use crate::runaway::{Guard, Probe};
 
 /// The others are about to finish, and a thread that sleeps takes longer than that to wake.
 const SPINS_FOR: Duration = Duration::from_micros(500);
-
-/// The longest that the threads wait awake for a batch that is about to follow.
-const AWAKE_FOR: Duration = Duration::from_millis(2);
 
 pub struct Pool {
     pub shared: Arc<Shared>,
@@ -30,8 +26,6 @@ pub struct Pool {
     pub threads: usize,
     /// The supervisor's. If one of these is parked, the replica waits for it for good, and is replaced.
     pub watched: Arc<Mutex<Vec<Watched>>>,
-    /// Until when the threads stay awake, as a [`Time`].
-    pub awake_until: Arc<AtomicU64>,
     pub started: OnceCell<Option<(ThreadPool, Vec<Guard>)>>,
 }
 
@@ -58,15 +52,10 @@ impl Workers for Pool {
         if let Some(None) = self.started.get() { 1 } else { self.threads }
     }
 
-    fn run(&self, threads: usize, more_follows: bool, work: &(dyn Fn(&dyn Logic) + Sync)) {
+    fn run(&self, threads: usize, work: &(dyn Fn(&dyn Logic) + Sync)) {
         let start =
             || self.start().inspect_err(|error| warn!("the cell makes do with one thread: {error:#}")).ok();
         let Some((pool, guards)) = self.started.get_or_init(start) else { return work(&*self.guard) };
-        let until = if more_follows { clock::time() + AWAKE_FOR } else { Time(0) };
-        if more_follows && Time(self.awake_until.swap(until.0, Relaxed)) <= clock::time() {
-            let until = self.awake_until.clone();
-            pool.spawn_broadcast(move |_| stay_awake(&until));
-        }
         let left = &AtomicUsize::new(threads - 1);
         pool.in_place_scope(|scope| {
             for _ in 1..threads {
@@ -76,24 +65,10 @@ impl Workers for Pool {
                 });
             }
             work(&*self.guard);
-            self.awake_until.store(until.0, Relaxed);
             let began = Instant::now();
             while left.load(Relaxed) > 0 && began.elapsed() < SPINS_FOR {
                 std::thread::yield_now();
             }
         });
     }
-}
-
-fn stay_awake(until: &AtomicU64) {
-    thread_local!(static IS_AWAKE: Cell<bool> = const { Cell::new(false) });
-    if IS_AWAKE.replace(true) {
-        return;
-    }
-    while clock::time() < Time(until.load(Relaxed)) {
-        if rayon_core::yield_now() != Some(rayon_core::Yield::Executed) {
-            std::thread::yield_now();
-        }
-    }
-    IS_AWAKE.set(false);
 }

@@ -134,9 +134,8 @@ impl Dispatch<'_> {
             is_packed: placement.balance.is_packed(),
         };
         let (arrivals, clock) = (&jobs.arrivals, cx.work_clock);
-        let more_follows = arrivals.bytes() > 2 * parts.iter().map(|part| part.bytes.len()).sum::<usize>();
         let (work, spent) = (Mutex::new(parts.iter().zip(&mut *lanes)), Mutex::new(Duration::ZERO));
-        cx.workers.as_ref().expect("the batch was planned for them").run(threads, more_follows, &|logic| {
+        cx.workers.as_ref().expect("the batch was planned for them").run(threads, &|logic| {
             let began = clock();
             for (part, lane) in std::iter::from_fn(|| work.lock().next()) {
                 lane.run(scene, logic, arrivals.buffer(part.buffer), part.bytes.clone(), part.seed);
