@@ -160,6 +160,11 @@ impl Judge {
         measured: Measured,
         (cells, most): (usize, usize),
     ) -> Option<usize> {
+        // As after a bulk load, whose objects still fill the caches. The players who come next would be spread for nothing.
+        if forecast.is_trifling() {
+            (self.full_since, self.roomy_since) = (None, None);
+            return (cells > 1).then_some(1);
+        }
         let expected = forecast.mean_strain(cells);
         // A thread that is full of other things than tasks, as of logins, will not stay so.
         let is_full = expected.max(measured.mean) > FULL * aim && expected > aim / 2.0;
@@ -184,9 +189,6 @@ impl Judge {
             }
             // Load that is spread already, as in a cold start, is not moved until things are calm.
             wanted.max(measured.loaded)
-        } else if is_gain && forecast.is_trifling() {
-            // As after a bulk load. The players who come next would be spread for nothing.
-            wanted
         } else if gathers {
             self.gathered_at = Some(now);
             wanted
