@@ -25,6 +25,7 @@ mod readiness;
 mod recording;
 mod recovery;
 mod reshaping;
+mod runaways;
 mod security;
 mod sessions;
 mod timers;

@@ -1,6 +1,7 @@
 //! The game that the tests play. Its tasks leave traces from which a loss, a repeat or a reordering shows.
 
 mod names;
+mod runaways;
 
 use std::process::ExitCode;
 use std::time::Duration;
@@ -143,7 +144,7 @@ fn found(tx: &mut Tx) -> Result<()> {
 }
 
 fn main() -> ExitCode {
-    names::add_to(Game::new())
+    runaways::add_to(names::add_to(Game::new()))
         .task(pay)
         .task(gold)
         .task(append)
