@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import json
 import os
 import pathlib
 import shutil
@@ -81,7 +82,7 @@ class Node(Process):
         flags = (
             f"node --name {name} --data {self.data} --etcd http://{HUB}:2379 --insecure --gateways 1 "
             f"--listen {self.ip}:7001 --admin-listen {self.ip}:7002 --peer-listen {self.ip}:7003 "
-            f"--replicas {options.replicas} --cells-per-node 2 --memory 256MiB "
+            f"--replicas {options.replicas} --cells-per-node {1 if options.one_cell else 2} --memory 256MiB "
             "--checkpoint-after 256KiB --retained-log 512KiB --drift-after-ms 4000 "
             f"--proof-dir {self.memory} "
             f"--replace-after-ms {4000 if options.lose_node or options.rebuild else 60000}"
@@ -146,12 +147,15 @@ class Cluster:
             os.environ["UNZONED_PLACEMENT"] = options.placement
         if options.pack_to_percent:
             os.environ["UNZONED_PACK_TO_PERCENT"] = str(options.pack_to_percent)
+        if options.batches:
+            os.environ.update(INDEPENDENT_TOIL_US="150", UNZONED_HANDLER_THREADS="4", UNZONED_UNLIMITED_FROM=f"{HUB}/32")
         if options.features:
             os.environ["INDEPENDENT_GRACE"] = str(options.grace)
             with open(f"{data}/secret", "w") as file:
                 file.write(SECRET + "\n")
         self.nodes = [Node(i + 1, options, data) for i in range(options.nodes)]
         self.binary, self.needs_order = options.binary, True  # A release of format 6 founds a world without `found`.
+        self.one_cell = options.one_cell
         # A place for a second process of some node.
         self.spare = Node(100, options, data) if "deaf_twin" in (options.faults or []) else None
         urls = f"--listen-client-urls http://{HUB}:2379 --advertise-client-urls http://{HUB}:2379"
@@ -170,6 +174,19 @@ class Cluster:
             node.start()
         if self.needs_order:
             await shell(f"{self.binary} found --nodes {len(founders)} --data {founders[0].data} >/dev/null")
+        if self.one_cell:
+            await self.shrink_to_one_cell()
+
+    async def shrink_to_one_cell(self):
+        """Spares cannot found a world, so the others become spares afterwards."""
+        for node in self.nodes[1:]:
+            await self.ready(60)
+            await node.stop(signal.SIGTERM)
+            node.command[node.command.index("--cells-per-node") + 1] = "0"
+            node.start()
+        async with asyncio.timeout(40):
+            while [len(it["voters"]) for it in json.loads((await self.nodes[0].page("/status"))[1] or "{}").get("replicas", [])] != [3]:
+                await asyncio.sleep(0.2)
 
     async def ready(self, seconds):
         """Waits until all running nodes are ready together. Returns what those that are not say."""

@@ -11,6 +11,9 @@ import judge_chores
 import judge_features
 from history import LOOKS, History, load, mix
 
+# The least that the nodes must count in a run with `--batches`.
+BATCHES = {"tasks_in_parallel": 1000, "tasks_conflicted": 100}
+
 
 def durable(h):
     """Promise 1: each acknowledged append is in the final list, where its reply said."""
@@ -299,6 +302,12 @@ def counted(h, name):
     return total
 
 
+def missed_batches(h):
+    """A run with `--batches` that has not reached them shows nothing, so it does not pass. Restored and recovered worlds are too brief to ask."""
+    if any(options.get("batches") for *_, options in h.events["options"]) and not h.events["origin"]:
+        yield from ((0, f"too few {name}", counted(h, name)) for name, least in BATCHES.items() if counted(h, name) < least)
+
+
 def describe(h):
     count, tasks = collections.Counter, h.tasks.values()
     print("answers:", dict(count(task.answer.get("code", task.answer.get("type")) for task in tasks)))
@@ -319,7 +328,7 @@ def describe(h):
     print("most:", {key: max((g[key] for *_, g in h.events["gauge"]), default=0) for key in ("MiB", "load")})
     if peaks := sorted((name, n) for *_, counters in h.events["counters"] for name, n in counters.items()):
         print("the highest that a node counted:", dict(peaks))
-        print("all nodes counted:", {name: counted(h, name) for name in ("remote_reads", "remote_reads_declined", "objects_asked_ahead", "spreads", "gatherings")})
+        print("all nodes counted:", {name: counted(h, name) for name in ("remote_reads", "remote_reads_declined", "objects_asked_ahead", "spreads", "gatherings", *BATCHES)})
     if looks := [task for task in h.by_tag.values() if task.message["name"] in LOOKS and task.seen]:
         kinds = (f"{task.message['name']} {'refused' if not task.ran else 'wrote' if task.writes else 'read'}" for task in looks)
         print("looks:", dict(count(kinds)))
@@ -350,6 +359,7 @@ def report(path):
     h, wrong = History(load(path)), False
     excuse_rot(h, pathlib.Path(path).parent)
     h.events["stall"] += [(0, "too slow", what) for what in judge_chores.slowness(h)]
+    h.events["stall"] += missed_batches(h)
     describe(h)
     for check in CHECKS:
         if found := list(check(h)):

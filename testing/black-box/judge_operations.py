@@ -264,6 +264,7 @@ def report(folder, past=None):
     wrong = stalled = False
     for name, h in worlds(folder, past):
         print("==", name)
+        h.events["stall"] += judge.missed_batches(h)
         describe(h)
         for check in checks_for(h):
             if found := list(check(h)):

@@ -17,6 +17,7 @@ import tempfile
 import time
 
 import judge_operations
+from batches import crew
 from chores import Chores
 from client import Record
 from features import Features
@@ -96,11 +97,11 @@ class World:
             await (await self.features.start())
 
         async def everybody():
-            players = [self.workload.player(f"p{i % ACCOUNTS}") for i in range(2 * ACCOUNTS)]
-            await asyncio.gather(*players, features(), *more, *lookers(self.workload, self.options))
+            players = [self.workload.player(f"p{i % ACCOUNTS}") for i in range(8 if self.options.batches else 2 * ACCOUNTS)]
+            await asyncio.gather(*players, features(), *more, *lookers(self.workload, self.options), *crew(self.workload, self.options))
 
         self.players = self.spawn(everybody())
-        if self.options.looks and not self.options.secure:
+        if (self.options.looks or self.options.batches) and not self.options.secure:
             self.spawn(keep_count(Strains(self.fleet, self.workload, self.record, self.options)))
 
     async def audit(self, timers=0):

@@ -16,6 +16,7 @@ import tempfile
 import time
 
 import judge
+from batches import crew
 from chores import CHORES, QUOTAS, Chores
 from client import Record
 from cluster import Cluster
@@ -32,6 +33,8 @@ ROOT = pathlib.Path(__file__).resolve().parents[2]
 def add_placement(parser):
     parser.add_argument("--placement", choices=["even", "default"], default="even", help="even makes the most loans; the nodes' default packs")
     parser.add_argument("--pack-to-percent", type=int, help="with --placement default; 5 or so makes cells split under a light load")
+    parser.add_argument("--batches", action="store_true", help="slow handlers and more players, so that leaders run tasks in parallel")
+    parser.add_argument("--one-cell", action="store_true", help="the world has no other, so that even a slow machine cannot spread the load")
 
 
 def make_parser(description=__doc__):
@@ -110,12 +113,12 @@ async def exercise(cluster, record, options):
     workload = Workload(record, cluster.nodes, options.seed)
     faults = Losses(cluster, workload, record, options)
     supervisor = asyncio.gather(supervise(cluster, record), keep_count(faults))
-    players = asyncio.gather(*(workload.player(f"p{i % ACCOUNTS}") for i in range(2 * ACCOUNTS)))
+    players = asyncio.gather(*(workload.player(f"p{i % ACCOUNTS}") for i in range(8 if options.batches else 2 * ACCOUNTS)))
     features = Features(workload, options)
     if options.features:
         players = asyncio.gather(players, await features.start())
     chores = Chores(workload, options)
-    players = asyncio.gather(players, chores.start(), *lookers(workload, options))
+    players = asyncio.gather(players, chores.start(), *lookers(workload, options), *crew(workload, options))
     await asyncio.sleep(3)
     end = time.monotonic() + options.seconds
     await faults.run(lambda: time.monotonic() > end - options.lose_node * options.seconds / 2)

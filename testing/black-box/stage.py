@@ -12,6 +12,7 @@ import sys
 
 import judge
 import run
+from batches import crew
 from chores import Chores
 from features import Features
 from fleet import amended
@@ -50,7 +51,7 @@ async def exercise(cluster, record, options):
     features, chores = Features(workload, options), Chores(workload, options)
     if options.features:
         players = asyncio.gather(players, await features.start())
-    players = asyncio.gather(players, chores.start(), *lookers(workload, options))
+    players = asyncio.gather(players, chores.start(), *lookers(workload, options), *crew(workload, options))
     with stage.watching("without faults"):
         await asyncio.sleep(4)
     if not await run.finishes(getattr(stage, options.stage)(options.how), 500):

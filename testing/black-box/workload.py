@@ -65,18 +65,18 @@ class Workload:
             return self.step(plan, id=rng.choice([name, str(name)]))
         return self.step(plan)
 
-    async def player(self, me):
+    async def player(self, me, choose=None, depths=(1, 1, 4, 12)):
         while self.playing:
             with self.session(me) as session:
-                await self.play(session, me)
+                await self.play(session, me, choose or self.choose, self.rng.choice(depths))
 
-    async def play(self, session, me):
-        rng, move_at, depth = self.rng, 0, self.rng.choice([1, 1, 4, 12])
+    async def play(self, session, me, choose, depth):
+        rng, move_at = self.rng, 0
         while self.playing or session.waiting():
             if time.monotonic() > move_at:
                 room, move_at = f"room{rng.randrange(ROOMS)}", time.monotonic() + rng.uniform(2, 10)
             while self.playing and session.waiting() < depth:
-                session.submit(self.choose(me, room))
+                session.submit(choose(me, room))
             await session.turn()
             dice = rng.random()
             if session.refused and dice < 0.1:
@@ -85,16 +85,16 @@ class Workload:
                 continue
             if dice < 0.02 and session.sent:
                 session.send(rng.randint(max(1, session.sent - 12), session.sent))
-            elif dice < 0.035 and await self.race(session, me, room):
+            elif dice < 0.035 and await self.race(session, me, room, choose):
                 return
 
-    async def race(self, session, me, room):
+    async def race(self, session, me, room, choose):
         """Resumes while the old connection goes on sending. True if the session is then given up."""
         old = session.link
         resume = asyncio.create_task(session.connect())
         for _ in range(3):
             await asyncio.sleep(self.rng.uniform(0, 0.004))
-            session.submit(self.choose(me, room))
+            session.submit(choose(me, room))
             for seq in range(session.ack + 1, session.last + 1):
                 session.send(seq, old)
         if not await resume or self.rng.random() < 0.6:

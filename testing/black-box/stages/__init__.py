@@ -10,6 +10,7 @@ from stages.defaults import Defaults
 from stages.disks import Disks
 from stages.dismissals import Dismissals
 from stages.drains import Drains
+from stages.endings import Endings
 from stages.handlers import Handlers
 from stages.maps import Maps
 from stages.memory import Memory
@@ -22,7 +23,7 @@ from stages.waits import Waits
 
 STAGES = {
     name: kind
-    for kind in (Accounts, Beginnings, Clocks, Deaths, Defaults, Disks, Dismissals, Drains, Handlers, Maps, Memory, Protocol, Readiness, Recoveries, Releases, Sizes, Waits)
+    for kind in (Accounts, Beginnings, Clocks, Deaths, Defaults, Disks, Dismissals, Drains, Endings, Handlers, Maps, Memory, Protocol, Readiness, Recoveries, Releases, Sizes, Waits)
     for name, method in vars(kind).items()
     if inspect.isfunction(method) and list(inspect.signature(method).parameters) == ["self", "how"] and not name.startswith("before_")
 }

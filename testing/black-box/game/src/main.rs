@@ -1,6 +1,7 @@
 //! The game that `testing/black-box` plays. Its world is append-only lists of tags, and each task says
 //! how long the lists that it used were, so that the order of all tasks can be worked out from outside.
 
+mod bans;
 mod bulk;
 mod chores;
 mod corners;
@@ -8,7 +9,8 @@ mod features;
 mod releases;
 
 use std::hint::black_box;
-use std::time::{Duration, UNIX_EPOCH};
+use std::sync::LazyLock;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 use unzoned::prelude::*;
 
 const PAGE: usize = 32;
@@ -133,6 +135,16 @@ fn append(tx: &mut Tx, name: &str, tag: u64) -> Result<Seen> {
     Ok(seen)
 }
 
+/// Computes for `INDEPENDENT_TOIL_US`, so that a light load is worth several threads.
+fn toil() {
+    static MICROS: LazyLock<u64> =
+        LazyLock::new(|| std::env::var("INDEPENDENT_TOIL_US").map_or(0, |it| it.parse().expect("a number")));
+    let end = Instant::now() + Duration::from_micros(*MICROS);
+    while Instant::now() < end {
+        std::hint::spin_loop();
+    }
+}
+
 /// Carries out a plan. `hints` are only there to be fetched ahead. Tags are even, and a timer's is the next.
 #[task]
 fn step(tx: &mut Tx, tag: u64, plan: Plan, hints: Vec<Ref<List>>) -> Result<(u64, Vec<Seen>, Vec<u64>)> {
@@ -183,6 +195,7 @@ fn step(tx: &mut Tx, tag: u64, plan: Plan, hints: Vec<Ref<List>>) -> Result<(u64
     for chore in &plan.chores {
         found.push(chores::carry_out(tx, chore, tag)?);
     }
+    toil();
     // An overload that costs the machine nothing.
     std::thread::sleep(Duration::from_millis(plan.sleep_ms));
     if plan.refuse {
@@ -226,6 +239,7 @@ fn survey(tx: &mut Tx, tag: u64, plan: &Plan) -> Result<(u64, Vec<Seen>, Vec<u64
     for name in &plan.writes {
         seen.push(append(tx, name, tag)?);
     }
+    toil();
     if plan.refuse {
         return Err(reject!(code = "refused", "{:?}", seen));
     }
@@ -355,6 +369,6 @@ fn main() -> std::process::ExitCode {
     let game =
         Game::new().task(step).task(audit).task(pulse).task(run_away).task(set_hunger).scheduled(gorge);
     let game = corners::add_to(releases::add_to(game.task(look).task(peek).task(glance)));
-    let game = chores::add_to(features::add_to(bulk::add_to(game)));
+    let game = chores::add_to(features::add_to(bulk::add_to(bans::add_to(game))));
     game.scheduled(fire).scheduled(beat).on_new_world(begin).main()
 }
