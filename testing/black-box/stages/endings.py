@@ -76,7 +76,8 @@ class Endings(Stage):
 
         async def victim(me, erase, lasts):
             with self.stranger(me) as session, self.stranger("warden") as warden:
-                await self.insist(session, "pulse")
+                while not await session.connect():
+                    pass
                 playing = asyncio.create_task(self.keep_appending(session, lambda: True))
                 await asyncio.sleep(lasts)
                 length = (await self.insist(warden, "ban", account=me, erase=erase))["reply"]
