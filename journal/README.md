@@ -22,6 +22,9 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [120](120-packing.md) The load is packed into as few cells as it needs
 - [121](121-reading-format-6.md) Deleting advances, and still reading format 6
 - [185](185-raft-and-its-upstream.md) `raft` 0.7 and its upstream
+- [186](186-warm-successors.md) Warm successors
+- [187](187-machines-that-stall.md) Leads leave a machine that keeps stalling
+- [188](188-limits-for-a-packed-cell.md) Limits for a packed cell, and the cost of an idle one
 
 ## Handlers
 
@@ -32,6 +35,9 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [92](92-tasks-that-get-nowhere.md) Tasks that get nowhere: made-up names, and silent cells
 - [97](97-timers-on-disk-and-quotas.md) Timers on disk, and quotas
 - [17](17-runaway-handlers.md) Surviving a handler that loops, overflows its stack or aborts
+- [205](205-ending-and-erasing-accounts.md) Ending sessions and erasing accounts, from lists in ordinary objects
+- [206](206-calls-to-outside-services.md) A call to an outside service is an object with a timer
+- [207](207-events-and-ranks.md) Events go through an outbox, and only a ranked map counts
 - [59](59-the-test-kit-and-the-tutorial.md) A test kit that distrusts handlers, and a tutorial that cannot drift
 - [130](130-a-declared-revision.md) A declared revision, a stamp, and one comparison
 - [147](147-runaways-take-nothing-from-others.md) Runaways that leak nothing, and take nothing from other players
@@ -53,9 +59,12 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [181](181-moves-still-pay.md) Moving players still pays
 - [182](182-links.md) Links: no copies, no fixed second, and none kept in vain
 - [183](183-the-same-clients-for-all.md) The same clients for every system
+- [184](184-logins-and-tls.md) 300,000 logins, and what TLS costs
 - [160](160-a-csharp-client.md) A C# client
 - [161](161-one-suite-for-three-clients.md) One suite for three clients
 - [162](162-giving-a-task-up.md) Giving a task up
+- [200](200-seeing-what-is-near.md) Seeing what is near
+- [201](201-creatures-that-tick.md) Creatures that tick
 - [210](210-recovering-from-a-surge.md) Recovering from a surge
 - [211](211-undoing-a-release.md) Undoing a release
 - [212](212-a-new-game.md) A new game, and the time from an edit to its answer
@@ -91,6 +100,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [75](75-a-closed-door.md) A certificate names a cluster, and the map knows who signs
 - [76](76-versions.md) Versions for builds that do not exist yet
 - [140](140-a-map-is-believed-for-one-term.md) A map is believed only in the etcd term that wrote it
+- [190](190-the-map-as-changes.md) The map is kept in etcd as changes
+- [191](191-planning-in-few-rounds.md) Joins, leads and restarts in a few rounds
 - [145](145-growing-replicas.md) Growing a cell from one replica to three
 - [146](146-the-generation-counter.md) A machine that is resumed with its memory
 - [141](141-etcd-with-users.md) An etcd with users, and later versions of etcd

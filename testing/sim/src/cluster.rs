@@ -33,7 +33,7 @@ pub struct Cluster {
     pub(crate) network: Network,
     pub(crate) lines: Lines,
     pub(crate) etcd: Etcd,
-    logic: Arc<dyn Logic>,
+    pub(crate) logic: Arc<dyn Logic>,
     game: Arc<Refusing>,
     /// Who has been seen to lead each cell in each term.
     leaders: BTreeMap<(CellId, u64), NodeId>,
@@ -125,6 +125,10 @@ impl Cluster {
 
     pub fn has_data(&self, node: NodeId, cell: CellId) -> bool {
         self.node(node).machine.disk.volumes.get(&cell).is_some_and(|it| !it.is_blank())
+    }
+
+    pub fn is_registered(&self, node: NodeId) -> bool {
+        self.etcd.reports.contains_key(&node)
     }
 
     pub fn planner(&self) -> Option<NodeId> {
@@ -309,7 +313,7 @@ impl Cluster {
             Fault::Stop(id) => self.deliver(id, Input::Stop),
             Fault::Resize(id, share) => self.resize(id, share),
             Fault::Drain(id, draining) => self.drain(id, draining),
-            Fault::Pause(id) => self.node_mut(id).vitals.pause(),
+            Fault::Pause(id) => self.on(id, Vitals::pause),
             Fault::Resume(id) => self.on(id, Vitals::resume),
             Fault::BackUp(id) => {
                 let node = &mut self.nodes[usize::from(id.0) - 1];

@@ -6,15 +6,15 @@ use raft::eraftpb;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 
-use super::forks::Sample;
-use super::founding::Founding;
-use super::listing::Listing;
-use super::log::Position;
-use super::marks::Mark;
+use super::evidence::founding::Founding;
+use super::evidence::listing::Listing;
+use super::evidence::report::{Likeness, Report};
+use super::evidence::sample::Sample;
+use super::evidence::standing::Counted;
+use super::evidence::witness::Testimony;
 use super::membership::ReplicaId;
-use super::report::{Likeness, Report};
-use super::standing::Counted;
-use super::witness::Testimony;
+use super::position::Mark;
+use super::position::Position;
 use crate::disk::Stored;
 use crate::{Era, NodeId, Uptime};
 
@@ -54,6 +54,8 @@ pub(crate) enum Message {
         ticket: u64,
         piece: Bytes,
         is_last: bool,
+        /// The log is gaining on the snapshot, so the next piece is to be pulled at once.
+        is_urgent: bool,
     },
     /// Asks for the next of a snapshot's objects.
     Pull {
@@ -64,6 +66,7 @@ pub(crate) enum Message {
     Chunk {
         ticket: u64,
         objects: Vec<(Key, Stored)>,
+        is_urgent: bool,
     },
     /// The last chunk is still on its way to the disk, or the rate limit holds the next one back.
     Staging,
@@ -107,6 +110,8 @@ pub(crate) struct Condition {
     pub is_settled: bool,
     /// It has the objects that are in use in memory, as far as there is room.
     pub is_warm: bool,
+    /// See [`Replica::set_hiccups`](crate::Replica::set_hiccups).
+    pub hiccups: Option<usize>,
 }
 
 impl Message {

@@ -10,6 +10,7 @@ mod cluster;
 mod dev;
 mod disaster;
 mod drain;
+mod events;
 mod export;
 mod folder;
 mod found;
@@ -25,6 +26,8 @@ mod stuck;
 mod target;
 mod token;
 mod top;
+mod track_ids;
+mod turn;
 mod types;
 mod watch;
 
@@ -60,6 +63,8 @@ enum Command {
     Status(status::Status),
     /// Take nodes out of a cluster for good. Returns when they hold nothing
     Drain(drain::Drain),
+    /// Print the nodes that a rolling restart may stop next, once all others are ready
+    NextTurn(turn::NextTurn),
     /// Record what players send, as one trace from all nodes
     Record(record::Record),
     /// Show what the console shows: load, latency, migrations, and the objects and tasks that stand out
@@ -86,6 +91,10 @@ enum Command {
     Call(call::Call),
     /// Watch an object as a player, and print it whenever it changes
     Watch(watch::Watch),
+    /// Print a topic's events as lines of JSON, from where a reader left off
+    Events(events::Events),
+    /// Let older ids expire and be erased. It reads what `export --kind '$id'` prints
+    TrackIds(track_ids::TrackIds),
     /// Sign a token with the nodes' shared secret
     Token(token::Token),
     /// Make the certificates and tokens that a real cluster needs
@@ -119,6 +128,7 @@ fn run(command: Command, logic: Handlers) -> anyhow::Result<()> {
         Command::Cluster(command) => command.run(&logic),
         Command::Status(status) => status.run(),
         Command::Drain(drain) => drain.run(),
+        Command::NextTurn(turn) => turn.run(),
         Command::Record(record) => record.run(),
         Command::Top(top) => top.run(),
         Command::Inspect(inspect) => inspect.run(),
@@ -132,6 +142,8 @@ fn run(command: Command, logic: Handlers) -> anyhow::Result<()> {
         Command::Call(call) => call.run(&logic),
         Command::AcceptLoss(accept) => accept.run(),
         Command::Watch(watch) => watch.run(),
+        Command::Events(events) => events.run(),
+        Command::TrackIds(track) => track.run(),
         Command::Token(token) => token.run(),
         Command::Certs(command) => command.run(),
         Command::Types(types) => types.run(&logic),

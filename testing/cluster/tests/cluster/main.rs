@@ -28,6 +28,7 @@ mod reshaping;
 mod runaways;
 mod security;
 mod sessions;
+mod shop;
 mod timers;
 mod versions;
 mod watching;

@@ -33,6 +33,7 @@ mod restarts;
 mod resumes;
 mod retries;
 mod rollbacks;
+mod shop;
 mod single_rules;
 mod slots;
 mod stage;

@@ -7,14 +7,21 @@ use std::time::Duration;
 
 use crate::wire::mail::Report;
 
-/// What two leaders together spend on a task's loans. See journal/120-packing.md.
-pub(crate) const CROSSING: Duration = Duration::from_micros(100);
+/// What two leaders together spend on a task's loans. See journal/173-staying-in-one-cell.md.
+pub(crate) const CROSSING: Duration = Duration::from_micros(200);
+/// The least share of tasks that is taken to cross. Groups need seconds to show their ties, and a split is dear to undo.
+const LEAST_CROSSING: f32 = 0.15;
 /// Spreading must promise this many times the capacity of one cell. It also takes the other threads of every node.
-const WORTH_SPREADING: f32 = 1.3;
+const WORTH_SPREADING: f32 = 1.7;
+const WORTH_STAYING_SPREAD: f32 = 1.3;
+
+/// In threads.
+const TRIFLING: f32 = 0.2;
 
 /// In threads.
 #[derive(Debug, Default)]
 pub(super) struct Forecast {
+    tasks_per_s: f32,
     work: f32,
     /// What loans would add, if no two groups shared a cell.
     crossings: f32,
@@ -29,12 +36,13 @@ impl Forecast {
         let (mut sum, mut tasks_per_s) = (Forecast::default(), 0.0);
         for report in reports {
             sum.work += report.work;
-            sum.crossings += report.crossings_per_s * CROSSING.as_secs_f32();
+            sum.crossings +=
+                report.crossings_per_s.max(LEAST_CROSSING * report.tasks_per_s) * CROSSING.as_secs_f32();
             sum.largest = sum.largest.max(report.largest_group_per_s);
             sum.bulk += report.bulk;
             tasks_per_s += report.tasks_per_s;
         }
-        Forecast { largest: (sum.largest / tasks_per_s.max(1.0)).min(1.0), ..sum }
+        Forecast { tasks_per_s, largest: (sum.largest / tasks_per_s.max(1.0)).min(1.0), ..sum }
     }
 
     /// The share of each cell's thread, memory or disk that would be in use, if the load could be shared evenly.
@@ -54,7 +62,12 @@ impl Forecast {
     /// The fewest cells that stay within `aim`, but for the one with the largest group. Or one, if more are no better.
     pub fn cells_for(&self, aim: f32, most: usize) -> usize {
         let enough = (1..most).find(|&cells| self.mean_strain(cells) <= aim).unwrap_or(most).max(1);
-        if self.strain(enough) < self.strain(1) { enough } else { 1 }
+        if WORTH_STAYING_SPREAD * self.strain(enough) < self.strain(1) { enough } else { 1 }
+    }
+
+    /// Whether so few tasks run that next to nothing would move, if the load were gathered.
+    pub fn is_trifling(&self) -> bool {
+        self.tasks_per_s * CROSSING.as_secs_f32() < TRIFLING && self.work < TRIFLING
     }
 
     pub fn is_worth_spreading_to(&self, cells: usize) -> bool {
@@ -81,7 +94,7 @@ mod tests {
 
     #[test]
     fn a_world_takes_as_many_cells_as_its_load_needs() {
-        assert_eq!([5.0, 10.0, 20.0, 200.0].map(|cost_us| cells(cost_us, 0.02, 0.01)), [1, 2, 4, 12]);
+        assert_eq!([5.0, 10.0, 20.0, 200.0].map(|cost_us| cells(cost_us, 0.02, 0.01)), [1, 6, 8, 12]);
     }
 
     #[test]
@@ -90,8 +103,8 @@ mod tests {
     }
 
     #[test]
-    fn the_others_get_cells_enough_though_one_object_overloads_its_own() {
-        assert_eq!(cells(30.0, 0.4, 0.25), 12);
+    fn dear_tasks_get_cells_enough_though_one_object_overloads_its_own() {
+        assert_eq!([30.0, 60.0].map(|cost_us| cells(cost_us, 0.4, 0.25)), [1, 12]);
     }
 
     #[test]

@@ -13,7 +13,7 @@ use crate::wire::mail::Hint;
 use crate::{CellId, Time};
 
 /// What a session that has just begun costs the cell that takes it, while its objects are fetched.
-const HOUSEHOLD: Duration = Duration::from_millis(1);
+const HOUSEHOLD: Duration = Duration::from_micros(200);
 /// The share of a cell's room that is filled in a round. Its meter takes a few rounds to show that.
 const STEP: f32 = 0.25;
 

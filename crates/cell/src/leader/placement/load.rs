@@ -59,6 +59,11 @@ impl LoadMeter {
         1.0 + (self.refusals.per_s / self.tasks.per_s).min(0.5)
     }
 
+    /// How much is left of the load that the rates show, if it has suddenly fallen.
+    pub fn share_left(&self) -> f32 {
+        if self.awake.per_s > 0.0 { (2.0 * self.awake_just_now / self.awake.per_s).min(1.0) } else { 1.0 }
+    }
+
     /// How many ordinary tasks each of this cell's counts as.
     pub fn dearness(&self) -> f32 {
         (self.work.per_s / self.tasks.per_s.max(1.0) / ORDINARY_TASK.as_secs_f32()).max(1.0)

@@ -161,7 +161,8 @@ impl Judge {
         (cells, most): (usize, usize),
     ) -> Option<usize> {
         let expected = forecast.mean_strain(cells);
-        let is_full = expected.max(measured.mean) > FULL * aim;
+        // A thread that is full of other things than tasks, as of logins, will not stay so.
+        let is_full = expected.max(measured.mean) > FULL * aim && expected > aim / 2.0;
         let hidden = if measured.mean > SATURATED { HIDDEN_DEMAND } else { 1.0 };
         let error = if is_full { hidden * (measured.mean / expected).max(1.0) } else { 1.0 };
         let wanted = forecast.cells_for(aim / error, most);
@@ -183,6 +184,9 @@ impl Judge {
             }
             // Load that is spread already, as in a cold start, is not moved until things are calm.
             wanted.max(measured.loaded)
+        } else if is_gain && forecast.is_trifling() {
+            // As after a bulk load. The players who come next would be spread for nothing.
+            wanted
         } else if gathers {
             self.gathered_at = Some(now);
             wanted
@@ -236,8 +240,13 @@ mod tests {
     }
 
     #[test]
+    fn a_world_whose_load_has_ended_is_gathered_at_once() {
+        assert_eq!(cells_after([(10, 1.0), (1, 0.3), (1, 0.1)]), [2, 2, 1]);
+    }
+
+    #[test]
     fn a_load_that_comes_and_goes_is_soon_left_spread() {
-        let (high, low) = ((10, 1.0), (25, 0.1));
+        let (high, low) = ((10, 1.0), (25, 0.3));
         assert_eq!(cells_after([high, low, high, low, high, low]), [2, 1, 2, 1, 2, 2]);
     }
 }

@@ -1,0 +1,27 @@
+//! The game of `unzoned-shop`. `SHOP_PAYMENTS` and `SHOP_MIRROR` are the URLs of the services that it lists.
+//! With `SHOP_UNTRACKED` it has only the tasks to be timed, and tracks no accounts.
+
+mod loads;
+mod measure;
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use unzoned::Game;
+use unzoned::outside::Service;
+
+fn main() -> ExitCode {
+    if std::env::args().nth(1).is_some_and(|command| command == "measure") {
+        measure::main();
+        return ExitCode::SUCCESS;
+    }
+    let service = |variable: &str| {
+        let url = std::env::var(variable).unwrap_or("http://unset.invalid".into());
+        Service::at(url).header("x-secret", variable).timeout(Duration::from_secs(1))
+    };
+    let shop =
+        Game::from(unzoned_shop::game(service("SHOP_PAYMENTS"))).service("mirror", service("SHOP_MIRROR"));
+    // A game is known by the crate of its first task.
+    let untracked = Game::new().task(unzoned_shop::accounts::note);
+    loads::add_to(if std::env::var_os("SHOP_UNTRACKED").is_some() { untracked } else { shop }).main()
+}
