@@ -366,6 +366,10 @@ fn known_bug_no_cell_needs_an_operator_after_one_death() {
     let stuck =
         (0..100).filter_map(|seed| Some((seed, unzoned_sim::trace::catch(|| die_at_random(seed)).err()?)));
     let (seeds, words): (Vec<u64>, Vec<String>) = stuck.unzip();
+    assert!(
+        words.iter().all(|it| it.contains("no progress: waiting for a leader for each cell")),
+        "{words:?}"
+    );
     assert!(seeds.is_empty(), "seeds {seeds:?} fail. The first: {}", words[0]);
 }
 

@@ -50,6 +50,11 @@ impl Forecast {
         self.threads(cells).max(self.bulk) / cells as f32
     }
 
+    /// The same of memory and disk alone.
+    pub fn bulk_strain(&self, cells: usize) -> f32 {
+        self.bulk / cells as f32
+    }
+
     /// That of the busiest cell.
     pub fn strain(&self, cells: usize) -> f32 {
         self.mean_strain(cells).max(self.largest * self.threads(cells))

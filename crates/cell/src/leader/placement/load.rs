@@ -23,6 +23,7 @@ pub(crate) struct LoadMeter {
     pub awake: Rate,
     /// The same over the last few sweeps, for whoever must not overshoot.
     pub awake_just_now: f32,
+    work_just_now: f32,
     since: Time,
 }
 
@@ -61,7 +62,7 @@ impl LoadMeter {
 
     /// How much is left of the load that the rates show, if it has suddenly fallen.
     pub fn share_left(&self) -> f32 {
-        if self.awake.per_s > 0.0 { (2.0 * self.awake_just_now / self.awake.per_s).min(1.0) } else { 1.0 }
+        if self.work.per_s > 0.0 { (2.0 * self.work_just_now / self.work.per_s).min(1.0) } else { 1.0 }
     }
 
     /// How many ordinary tasks each of this cell's counts as.
@@ -87,8 +88,20 @@ impl LoadMeter {
     pub fn update(&mut self, now: Time) {
         let seconds = (now - self.since).as_secs_f32();
         if seconds > 0.0 {
-            let LoadMeter { tasks, refusals, crossings, keeps, work, awake, awake_just_now, since } = self;
-            *awake_just_now += (1.0 - (-10.0 * seconds).exp()) * (awake.count / seconds - *awake_just_now);
+            let LoadMeter {
+                tasks,
+                refusals,
+                crossings,
+                keeps,
+                work,
+                awake,
+                awake_just_now,
+                work_just_now,
+                since,
+            } = self;
+            for (just_now, rate) in [(awake_just_now, &*awake), (work_just_now, &*work)] {
+                *just_now += (1.0 - (-10.0 * seconds).exp()) * (rate.count / seconds - *just_now);
+            }
             [tasks, refusals, crossings, keeps, work, awake]
                 .into_iter()
                 .for_each(|rate| rate.update(seconds));

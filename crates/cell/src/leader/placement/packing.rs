@@ -167,7 +167,7 @@ impl Judge {
         }
         let expected = forecast.mean_strain(cells);
         // A thread that is full of other things than tasks, as of logins, will not stay so.
-        let is_full = expected.max(measured.mean) > FULL * aim && expected > aim / 2.0;
+        let is_full = forecast.bulk_strain(cells).max(measured.mean) > FULL * aim && expected > aim / 2.0;
         let hidden = if measured.mean > SATURATED { HIDDEN_DEMAND } else { 1.0 };
         let error = if is_full { hidden * (measured.mean / expected).max(1.0) } else { 1.0 };
         let wanted = forecast.cells_for(aim / error, most);
@@ -222,7 +222,11 @@ mod tests {
                         now,
                         0.6,
                         &forecast,
-                        Measured { is_calm: true, ..Measured::default() },
+                        Measured {
+                            is_calm: true,
+                            mean: (work / cells as f32).min(0.9),
+                            ..Measured::default()
+                        },
                         (cells, 12),
                     )
                     .unwrap_or(cells);

@@ -29,7 +29,14 @@ struct Member {
 
 impl Server {
     pub async fn start(members: usize) -> Server {
-        let ports = Vec::from_iter((0..2 * members).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()));
+        // On an address that others use, a port could be taken while etcd is not holding it.
+        let own = std::net::Ipv4Addr::new(
+            127,
+            rand::random_range(1..255),
+            rand::random(),
+            rand::random_range(1..255),
+        );
+        let ports = Vec::from_iter((0..2 * members).map(|_| TcpListener::bind((own, 0)).unwrap()));
         let url = |at: usize| format!("http://{}", ports[at].local_addr().unwrap());
         let member = |at| Member {
             name: format!("e{at}"),
