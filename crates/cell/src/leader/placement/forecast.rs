@@ -75,6 +75,11 @@ impl Forecast {
         self.tasks_per_s * CROSSING.as_secs_f32() < TRIFLING && self.work < TRIFLING
     }
 
+    /// Whether so many do that a lull is more likely a stall than their end.
+    pub fn is_crowd(&self) -> bool {
+        self.tasks_per_s * CROSSING.as_secs_f32() >= 10.0 * TRIFLING
+    }
+
     pub fn is_worth_spreading_to(&self, cells: usize) -> bool {
         WORTH_SPREADING * self.strain(cells) < self.strain(1)
     }

@@ -50,6 +50,8 @@ struct Judge {
     roomy_since: Option<Time>,
     gathered_at: Option<Time>,
     doublings: u32,
+    /// Not while reports have yet to come, nor soon after a crowd.
+    believes_lulls_from: Option<Time>,
 }
 
 /// What the reports show beside the forecast.
@@ -160,8 +162,12 @@ impl Judge {
         measured: Measured,
         (cells, most): (usize, usize),
     ) -> Option<usize> {
+        let believes_from = self.believes_lulls_from.get_or_insert(now + GATHER_AFTER.0);
+        if forecast.is_crowd() {
+            *believes_from = now + SOON;
+        }
         // As after a bulk load, whose objects still fill the caches. The players who come next would be spread for nothing.
-        if forecast.is_trifling() {
+        if forecast.is_trifling() && now >= *believes_from {
             (self.full_since, self.roomy_since) = (None, None);
             return (cells > 1).then_some(1);
         }
@@ -248,6 +254,20 @@ mod tests {
     #[test]
     fn a_world_whose_load_has_ended_is_gathered_at_once() {
         assert_eq!(cells_after([(10, 1.0), (1, 0.3), (1, 0.1)]), [2, 2, 1]);
+    }
+
+    #[test]
+    fn a_crowd_is_not_gathered_for_a_stall_or_because_a_new_leader_has_no_reports_yet() {
+        let mut judge = Judge::default();
+        let mut review = |seconds: u64, tasks_per_s: f32| {
+            let forecast =
+                Forecast::of([Report { tasks_per_s, work: tasks_per_s / 1e4, ..Report::default() }].iter());
+            judge.review(Time(seconds * 1_000_000), 0.6, &forecast, Measured::default(), (12, 12))
+        };
+        assert_eq!(
+            [review(0, 0.0), review(5, 1e5), review(6, 0.0), review(40, 0.0)],
+            [None, None, None, Some(1)]
+        );
     }
 
     #[test]
