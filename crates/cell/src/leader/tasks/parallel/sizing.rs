@@ -6,7 +6,7 @@ use std::time::Duration;
 const LANE_TASKS: f32 = 24.0;
 const LANE_TIME: Duration = Duration::from_micros(150);
 /// For each thread. A batch keeps commits waiting.
-const MIN_LANES: f32 = 2.0;
+const MIN_LANES: f32 = 4.0;
 const MAX_LANES: f32 = 8.0;
 /// Batches shrink while a greater share of their tasks conflict.
 const CONFLICTS: f32 = 0.1;
@@ -102,7 +102,7 @@ mod tests {
             (0..50).for_each(|_| sizing.note_batch(tally, (6400, Duration::from_micros(500)), 0));
             (sizing.lanes as u32, sizing.is_paused(0), std::mem::take(&mut sizing.paused_until))
         };
-        assert_eq!([95, 60, 5].map(&mut after), [(8, false, 0), (2, false, 0), (2, true, 3200)]);
+        assert_eq!([95, 60, 5].map(&mut after), [(8, false, 0), (4, false, 0), (4, true, 3200)]);
         assert_eq!(after(95), (8, false, 0));
     }
 }
