@@ -124,6 +124,9 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [167](167-runs-of-the-independent-check.md) Runs of the independent check
 - [168](168-runs-of-faults-fuzzers-and-overload.md) Runs of the fault tests, the fuzzers and the overload tool
 - [170](170-the-check-after-the-cures.md) The independent check, after the cures, the new store and packing
+- [171](171-a-leader-that-waits-less-for-memory.md) A leader that waits less for memory
+- [172](172-handlers-on-several-threads.md) Handlers on several threads
+- [173](173-staying-in-one-cell.md) Staying in one cell
 - [215](215-the-check-of-batches.md) The independent check of parallel batches
 
 ## Speed
