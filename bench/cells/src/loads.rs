@@ -22,6 +22,8 @@ use crate::world::{STEP, World};
 pub type Load = Box<dyn FnMut(&mut World)>;
 
 const ACCOUNTS: u32 = 100_000;
+/// The one gateway stands for so many.
+const GATEWAYS: usize = 12;
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Bank {
@@ -56,13 +58,13 @@ pub fn bank(args: &Args, bank: Bank) -> anyhow::Result<(World, Load)> {
     let mut accounts = Vec::from_iter((0..=ACCOUNTS).map(Ref::<Account>::named));
     accounts.sort_by_key(|account| account.key().slot());
     let seeds = accounts.chunks(100).map(|accounts| open(accounts.to_vec()));
-    let world = seeded(args, Game::new().task(transfer).operator(open), seeds)?;
+    let (world, first) = seeded(args, Game::new().task(transfer).operator(open), seeds)?;
     let (mut rng, zipf) = (SmallRng::seed_from_u64(args.seed), Zipf::new(f64::from(ACCOUNTS), 1.0)?);
     let (players, burst) = (args.players as usize, args.burst);
     let bursts = (f64::from(args.rate) * STEP.as_secs_f64()) as usize / burst;
     let load = move |world: &mut World| {
         for _ in 0..bursts {
-            let player = rng.random_range(0..players);
+            let player = first + rng.random_range(0..players);
             for _ in 0..burst {
                 let [from, to] = [(); 2].map(|()| match bank {
                     Bank::Zipf => rng.sample(zipf) as u32,
@@ -70,7 +72,12 @@ pub fn bank(args: &Args, bank: Bank) -> anyhow::Result<(World, Load)> {
                 });
                 let to = if to == from { from % ACCOUNTS + 1 } else { to };
                 let args = Transfer { from, to, gold: 5, fee: (bank == Bank::Hot).into() };
-                world.send(player, "transfer", rmp_serde::to_vec_named(&args).expect("it is plain data"));
+                world.send(
+                    player,
+                    "transfer",
+                    rmp_serde::to_vec_named(&args).expect("it is plain data"),
+                    false,
+                );
             }
         }
     };
@@ -88,7 +95,8 @@ struct Transfer {
 pub fn tidefall(args: &Args, scenario: Scenario) -> anyhow::Result<(World, Load)> {
     let size = Size::new(args.players, Some(2 * args.players)).map_err(anyhow::Error::msg)?;
     let groups = batches::lanes(size, &Vec::from_iter(Kind::iter())).into_iter().flatten();
-    let world = seeded(args, tidefall::game(), groups.map(|it| tidefall::operator::seed(size, it.batch())))?;
+    let (world, first) =
+        seeded(args, tidefall::game(), groups.map(|it| tidefall::operator::seed(size, it.batch())))?;
     let timed_us = args.warm_up * SECOND_US..(args.warm_up + args.seconds + 1) * SECOND_US;
     let (seed, storm_per_s, closed_lots) = (args.seed, args.rate, Default::default());
     let mut arrivals =
@@ -96,18 +104,33 @@ pub fn tidefall(args: &Args, scenario: Scenario) -> anyhow::Result<(World, Load)
     let began = world.now.time;
     let load = move |world: &mut World| {
         while let Some(arrival) = arrivals.next_if(|it| it.due_us <= world.now.time.0 - began.0) {
-            world.send(arrival.player as usize, arrival.task.name(), arrival.task.args());
+            world.send(
+                first + arrival.player as usize,
+                arrival.task.name(),
+                arrival.task.args(),
+                arrival.storm,
+            );
         }
     };
     Ok((world, Box::new(load)))
 }
 
-fn seeded<T: Task>(args: &Args, game: Game, seeds: impl Iterator<Item = T>) -> anyhow::Result<World> {
-    // No task is sent twice here, so none may be refused.
-    let (max_waiting, gathering) = (1 << 20, 1 << 14);
-    let config = Config { pack_to: None, cache_bytes: 16 << 30, max_waiting, gathering, ..Config::default() };
-    let mut world = World::new(args.cells, &config, Arc::new(Handlers::from(game)));
-    (0..args.players).for_each(|player| _ = world.log_in(format!("dev:{player}")));
+/// With the players logged in, and the number of the first.
+fn seeded<T: Task>(
+    args: &Args,
+    game: Game,
+    seeds: impl Iterator<Item = T>,
+) -> anyhow::Result<(World, usize)> {
+    let (mut config, mut door) = (Config::default(), unzoned_gateway::Config::default());
+    (config.pack_to, config.cache_bytes) = (config.pack_to.filter(|_| args.packed), 16 << 30);
+    if args.waits {
+        (door.min_in_flight, door.max_in_flight) =
+            (GATEWAYS * door.min_in_flight, GATEWAYS * door.max_in_flight);
+    } else {
+        (config.max_waiting, config.gathering) = (1 << 20, 1 << 14);
+        (door.min_in_flight, door.max_in_flight) = (1 << 20, 1 << 20);
+    }
+    let mut world = World::new(args.cells, &config, door, Arc::new(Handlers::from(game)));
     let mut operator = 0;
     for (number, seed) in seeds.enumerate() {
         // A session draws what it makes after it, so each makes little.
@@ -115,12 +138,20 @@ fn seeded<T: Task>(args: &Args, game: Game, seeds: impl Iterator<Item = T>) -> a
             operator = world.log_in(format!("dev-operator:{number}"));
             world.run(Duration::from_millis(20));
         }
-        world.send(operator, T::NAME, rmp_serde::to_vec_named(&seed)?);
+        world.send(operator, T::NAME, rmp_serde::to_vec_named(&seed)?, false);
         let deadline = world.now.time + Duration::from_secs(10);
-        while world.pending > 0 {
+        while world.players.pending > 0 {
             anyhow::ensure!(world.now.time < deadline, "the world could not be seeded");
             world.step();
         }
     }
-    Ok(world)
+    if args.waits {
+        world.add_delays();
+    }
+    world.run(Duration::from_secs(3));
+    let began = world.now.time;
+    let numbers = Vec::from_iter((0..args.players).map(|player| world.log_in(format!("dev:{player}"))));
+    world.await_logins(numbers[0] + numbers.len());
+    eprintln!("the logins took {:.1?}", world.now.time - began);
+    Ok((world, numbers[0]))
 }

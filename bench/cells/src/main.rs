@@ -1,6 +1,10 @@
 //! Times the one thread that a cell cannot spread its work over. A cell's most tasks a second is one over that.
 
+mod cell;
+mod clock;
 mod loads;
+mod players;
+mod waits;
 mod world;
 
 use std::collections::BTreeMap;
@@ -41,6 +45,12 @@ struct Args {
     /// Also print the cells' counters, for each task
     #[arg(long)]
     counters: bool,
+    /// Let the cells' work, packets and commits take virtual time, and print how long the players wait
+    #[arg(long)]
+    waits: bool,
+    /// Pack the load into as few cells as it needs
+    #[arg(long, requires = "waits")]
+    packed: bool,
 }
 
 fn main() -> anyhow::Result<()> {
@@ -56,7 +66,10 @@ fn main() -> anyhow::Result<()> {
             world.step();
         }
     };
+    let began = world.now.time;
+    world.players.waits = args.waits.then(Vec::new);
     play(&mut world, args.warm_up);
+    let timed = world.now.time..world.now.time + Duration::from_secs(args.seconds);
     let before = counts(&world);
     world.cells.iter_mut().for_each(|cell| cell.spent = Duration::ZERO);
     eprintln!("timing");
@@ -73,18 +86,29 @@ fn main() -> anyhow::Result<()> {
         counted["log_bytes"] as f64 / tasks,
         100.0 * spent().fold(0.0, f64::max) / args.seconds as f64,
         100.0 * counted["tasks_waited"] as f64 / tasks,
-        world.pending,
+        world.players.pending,
     );
     for (name, count) in counted.iter().filter(|(_, count)| args.counters && **count as f64 >= tasks / 2000.0)
     {
         println!("{name} {:.3}", *count as f64 / tasks);
+    }
+    if args.waits {
+        world.run(Duration::from_millis(500));
+        let mut all = world.players.waits.take().unwrap_or_default();
+        all.extend(world.players.unanswered());
+        waits::print(&all, began, timed);
     }
     Ok(())
 }
 
 fn counts(world: &World) -> BTreeMap<&'static str, u64> {
     let mut sums = BTreeMap::new();
-    for (name, count) in world.cells.iter().flat_map(|cell| cell.replica.counters().iter()) {
+    for (name, count) in world
+        .cells
+        .iter()
+        .flat_map(|cell| cell.replica.counters().iter())
+        .chain(world.gateway.counters().iter())
+    {
         *sums.entry(name).or_default() += count;
     }
     sums
