@@ -20,6 +20,8 @@ CLOCKLESS = [
     "unzoned-model",
     "unzoned-api",
     "unzoned-cell",
+    "unzoned-replica",
+    "unzoned-wire",
     "unzoned-check",
     "unzoned-gateway",
     "unzoned-host",

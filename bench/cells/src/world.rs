@@ -131,7 +131,7 @@ impl World {
             }
         }
         self.gateway.poll(now, &mut door);
-        self.packets = door.packets;
+        self.packets = door.packets.into_iter().map(Packet::from).collect();
         for (ConnectionId(number), said) in door.clients {
             if let ToClient::Message(
                 ServerMessage::Committed { seq, .. } | ServerMessage::Rejected { seq, .. },

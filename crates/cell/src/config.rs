@@ -73,6 +73,20 @@ pub struct Config {
     pub keeps_diary: bool,
 }
 
+impl Config {
+    pub(crate) fn replication(&self) -> unzoned_replica::Config {
+        unzoned_replica::Config {
+            election_timeout: self.election_timeout,
+            checkpoint_bytes: self.checkpoint_bytes,
+            retained_log_bytes: self.retained_log_bytes,
+            catch_up_bytes: self.catch_up_bytes,
+            snapshot_chunk_bytes: self.snapshot_chunk_bytes,
+            snapshot_bytes_per_s: self.snapshot_bytes_per_s,
+            snapshots_keep_pace: self.snapshots_keep_pace,
+        }
+    }
+}
+
 impl Default for Config {
     fn default() -> Config {
         Config {

@@ -4,43 +4,27 @@
 //! `handle_*`, and collects what it wants sent and stored with [`Replica::poll`].
 
 mod config;
-mod encoding;
-mod era;
 #[doc(hidden)]
 pub mod fuzzing;
-mod ids;
-mod layout;
 mod leader;
 mod observe;
-pub mod planted;
 mod replica;
-mod replication;
-mod roll;
 mod state;
-mod warm;
 mod wire;
 mod workers;
 
 pub use config::Config;
-pub use era::{Era, Origin, Uptime};
-pub use ids::{CellId, GatewayId, NodeId, Now, Time};
-pub use layout::{Layout, Move, Stage, Wish};
-pub use observe::census::Census;
-pub use observe::latencies::Latencies;
-pub use observe::stats::{Counters, Counts, Event};
-pub use observe::status::{Estate, Role, Status};
-pub use observe::stuck::Stuck;
 pub use observe::{finding, page};
 pub use replica::{Output, Replica};
-pub use replication::Position;
-pub use roll::{Objection, Petition, Roll};
-pub use state::format::{FORMAT, OLDEST_FORMAT};
+pub use state::flatten;
+pub use state::format::check_readable;
 pub use state::overlay::Filing;
-pub use state::slots::{Run, SlotMap};
-pub use state::{disk, flatten};
-pub use warm::{Room, Warm};
-pub use wire::path::Path;
-pub use wire::postmark::Postmark;
-pub use wire::routes::Routes;
-pub use wire::{feed, packet, query, request};
+use unzoned_replica as replication;
+use unzoned_wire::encoding;
+pub use unzoned_wire::{
+    CellId, Census, Counters, Counts, Era, Estate, Event, FORMAT, GatewayId, Latencies, Layout, Move, NodeId,
+    Now, OLDEST_FORMAT, Objection, Origin, Path, Petition, Position, Postmark, Role, Roll, Room, Routes, Run,
+    SlotMap, Stage, Status, Stuck, Time, Uptime, Warm, Wish, disk, feed, planted, query, request,
+};
+pub use wire::packet;
 pub use workers::Workers;

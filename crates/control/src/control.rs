@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use unzoned_cell::NodeId;
-use unzoned_cell::disk::Milestone;
+use unzoned_wire::NodeId;
+use unzoned_wire::disk::Milestone;
 
 use crate::etcd::milestones::Milestones;
 use crate::memory::Memory;

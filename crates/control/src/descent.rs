@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use unzoned_cell::{CellId, Era, Stage};
+use unzoned_wire::{CellId, Era, Stage};
 
 use crate::{ClusterMap, EtcdTerm, Member, Unknown};
 
@@ -263,7 +263,7 @@ impl ClusterMap {
 
 #[cfg(test)]
 mod tests {
-    use unzoned_cell::{NodeId, Time, Wish};
+    use unzoned_wire::{NodeId, Time, Wish};
 
     use super::*;
     use crate::{ClusterId, Health, LedCell, Planner, Policy, Profile, Report};

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 
-use unzoned_cell::Time;
+use unzoned_wire::Time;
 
 use crate::control::Link;
 use crate::memory::Memory;

@@ -46,7 +46,7 @@ impl ClusterMap {
 
 #[cfg(test)]
 mod tests {
-    use unzoned_cell::{CellId, NodeId, Stage, Wish};
+    use unzoned_wire::{CellId, NodeId, Stage, Wish};
 
     use super::*;
     use crate::ClusterId;

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tracing::warn;
-use unzoned_cell::NodeId;
+use unzoned_wire::NodeId;
 
 use crate::{Backend, Build, ClusterMap, ControlError, Settings, Terms, files};
 

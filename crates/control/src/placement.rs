@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use unzoned_cell::{NodeId, Stage};
+use unzoned_wire::{NodeId, Stage};
 
 use crate::{ClusterMap, Member};
 

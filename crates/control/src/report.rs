@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use unzoned_cell::{CellId, Estate, NodeId, Objection, Petition, Role, Roll, Status};
+use unzoned_wire::{CellId, Estate, NodeId, Objection, Petition, Role, Roll, Status};
 
 /// The latest report of each node that is alive. A node that is missing here is away.
 pub type Health = BTreeMap<NodeId, Report>;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use unzoned_cell::{CellId, NodeId};
+use unzoned_wire::{CellId, NodeId};
 
 use crate::{ClusterMap, Member};
 

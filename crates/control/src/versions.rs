@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use unzoned_cell::{FORMAT, NodeId, OLDEST_FORMAT};
+use unzoned_wire::{FORMAT, NodeId, OLDEST_FORMAT};
 
 use crate::ClusterMap;
 

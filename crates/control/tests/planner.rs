@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use unzoned_api::SLOTS;
-use unzoned_cell::{CellId, Estate, Move, NodeId, Roll, Run, SlotMap, Stage, Time};
 use unzoned_control::{ClusterId, ClusterMap, DrainError, Health, LedCell, Planner, Policy, Profile, Report};
+use unzoned_wire::{CellId, Estate, Move, NodeId, Roll, Run, SlotMap, Stage, Time};
 
 /// Long enough for the planner to give up on a node, and to act.
 const AGES_S: u64 = 200;
@@ -696,7 +696,7 @@ fn a_muster_is_granted_only_for_the_present_edition_of_the_roll_and_only_once() 
     let (mut world, cell) = (World::opened("aaa", 3), CellId(0));
     let mut ask = |nonce, edition| {
         let mut health = world.health();
-        health.values_mut().next().unwrap().petitions.push((cell, unzoned_cell::Petition { nonce, edition }));
+        health.values_mut().next().unwrap().petitions.push((cell, unzoned_wire::Petition { nonce, edition }));
         world.map = world.planner.plan(world.now, &world.map, &health).unwrap_or(world.map.clone());
         let wish = &world.map.cells[&cell];
         (wish.granted, wish.roll.edition)

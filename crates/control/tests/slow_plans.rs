@@ -9,10 +9,10 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
-use unzoned_cell::Time;
 use unzoned_control::{
     Backend, ClusterId, ClusterMap, Control, Health, LedCell, Planner, Policy, Profile, Report, Settings,
 };
+use unzoned_wire::Time;
 
 const NODES: usize = 1500;
 

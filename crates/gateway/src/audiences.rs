@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use smol_str::SmolStr;
 use unzoned_api::host::{SaltedMap, SaltedSet, ViewId};
 use unzoned_api::{Bytes, Key};
-use unzoned_cell::Time;
-use unzoned_cell::feed::{Lens, Round, SubscriptionId, TICK};
 use unzoned_protocol::ServerMessage;
+use unzoned_wire::Time;
+use unzoned_wire::feed::{Lens, Round, SubscriptionId, TICK};
 
 use crate::context::Context;
 use crate::feeds::Feeds;

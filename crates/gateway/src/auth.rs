@@ -1,7 +1,7 @@
 //! Who a token belongs to.
 
 use unzoned_api::host::operator_account;
-use unzoned_cell::request::Identity;
+use unzoned_wire::request::Identity;
 
 use crate::ConnectionId;
 

@@ -7,9 +7,8 @@ use std::time::Duration;
 
 use unzoned_api::Key;
 use unzoned_api::host::SaltedMap;
-use unzoned_cell::packet::{Body, CellMessage, LeaderNews, Packet};
-use unzoned_cell::request::{Request, Requests};
-use unzoned_cell::{CellId, GatewayId, Layout, NodeId, Routes, Time};
+use unzoned_wire::request::{Request, Requests};
+use unzoned_wire::{CellId, GatewayId, Layout, LeaderNews, NodeId, Routes, Time, ToCell};
 
 /// Fewer timeouts than this may be lost packets.
 const SILENT_TIMEOUTS: u32 = 3;
@@ -196,12 +195,11 @@ impl Cells {
             .collect()
     }
 
-    pub fn flush(&mut self, packets: &mut Vec<Packet>) {
+    pub fn flush(&mut self, packets: &mut Vec<ToCell>) {
         while let Some((cell, batches)) = self.batches.pop_first() {
             for requests in batches {
                 let Some((to, postmark)) = self.routes.address(cell) else { break };
-                let message = CellMessage::requests(postmark, requests);
-                packets.push(Packet { from: self.node, to, body: Body::Cell { cell, message } });
+                packets.push(ToCell { from: self.node, to, cell, postmark, requests });
             }
         }
     }

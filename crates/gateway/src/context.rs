@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use unzoned_cell::Latencies;
 use unzoned_protocol::{Seq, ServerMessage, code};
 use unzoned_recording::Tape;
+use unzoned_wire::Latencies;
 
 use crate::cells::Cells;
 use crate::limiter::Limiter;
@@ -20,7 +20,7 @@ pub(crate) struct Context {
     /// Of all connections together.
     pub load: Load,
     /// No task is sent early before this. Behind one that is refused, it would only wait in vain and take up room.
-    pub calm_from: unzoned_cell::Time,
+    pub calm_from: unzoned_wire::Time,
     pub counters: Counters,
     pub latencies: Latencies,
     /// Since the driver last took them.

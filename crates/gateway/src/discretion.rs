@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use unzoned_api::host::{SaltedSet, is_private};
-use unzoned_cell::Time;
 use unzoned_protocol::ServerMessage;
+use unzoned_wire::Time;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Each reference is logged once in this time, so that a player cannot flood the log.

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use unzoned_api::Key;
 use unzoned_api::host::SaltedMap;
-use unzoned_cell::request::{Connection, Outcome, Request, Work};
-use unzoned_cell::{CellId, Now, Time};
+use unzoned_wire::request::{Connection, Outcome, Request, Work};
+use unzoned_wire::{CellId, Now, Time};
 
 use crate::ConnectionId;
 use crate::cells::Cells;

@@ -1,4 +1,4 @@
-//! The gateway's end of its [feeds](unzoned_cell::feed). It keeps each subscription with the cell that owns
+//! The gateway's end of its [feeds](unzoned_wire::feed). It keeps each subscription with the cell that owns
 //! its object, through moves, lost packets and changes of leader, and passes on updates that never go backwards.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use unzoned_api::Key;
 use unzoned_api::host::SaltedMap;
-use unzoned_cell::feed::{
+use unzoned_wire::feed::{
     Content, LEASE, Lens, NODE_WINDOW_BYTES, Order, Orders, Push, Round, SubscriptionId, Update,
 };
-use unzoned_cell::request::{Connection, Request, Work};
-use unzoned_cell::{CellId, GatewayId, Layout, Now, Time};
+use unzoned_wire::request::{Connection, Request, Work};
+use unzoned_wire::{CellId, GatewayId, Layout, Now, Time};
 
 use crate::Event;
 use crate::context::Context;

@@ -7,8 +7,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use unzoned_cell::request::Seq;
-use unzoned_cell::{CellId, Time};
+use unzoned_wire::request::Seq;
+use unzoned_wire::{CellId, Time};
 
 /// A request this old may have travelled to any cell, so any change of leader may have dropped it.
 const TRAVEL_TIME: Duration = Duration::from_millis(20);

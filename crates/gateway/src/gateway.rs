@@ -8,11 +8,11 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use unzoned_api::host::SaltedMap;
-use unzoned_cell::packet::LeaderNews;
-use unzoned_cell::request::{self, Outcome, Responses};
-use unzoned_cell::{CellId, GatewayId, Latencies, Layout, Now, Time};
 use unzoned_protocol::{ClientMessage, Malformed, Numbers, code};
 use unzoned_recording::Tape;
+use unzoned_wire::LeaderNews;
+use unzoned_wire::request::{self, Outcome, Responses};
+use unzoned_wire::{CellId, GatewayId, Latencies, Layout, Now, Time};
 
 use crate::cells::Cells;
 use crate::connection::Connection;

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use unzoned_cell::Time;
+use unzoned_wire::Time;
 
 pub(crate) const WORDS: &str = "this node is leaving; resume at another";
 /// How long it takes to send everybody away.

@@ -11,9 +11,9 @@ use std::collections::VecDeque;
 use std::collections::vec_deque::Iter;
 use std::ops::Range;
 
-use unzoned_cell::Path;
-use unzoned_cell::planted::{self, Bug};
-use unzoned_cell::request::{Answer, Seq, Task};
+use unzoned_wire::Path;
+use unzoned_wire::planted::{self, Bug};
+use unzoned_wire::request::{Answer, Seq, Task};
 
 use crate::Config;
 

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use smol_str::SmolStr;
 use unzoned_api::Bytes;
 use unzoned_api::channels::{Membership, Notice, Window};
-use unzoned_cell::planted::{self, Bug};
 use unzoned_protocol::{Cursors, Delivery};
+use unzoned_wire::planted::{self, Bug};
 
 use crate::{ChannelView, InboxView};
 

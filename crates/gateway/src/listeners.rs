@@ -10,9 +10,9 @@ use smol_str::SmolStr;
 use unzoned_api::channels::{Channel, Inbox};
 use unzoned_api::host::SaltedMap;
 use unzoned_api::{Key, Object};
-use unzoned_cell::Time;
-use unzoned_cell::feed::{Round, SubscriptionId, TICK, Update};
 use unzoned_protocol::{Cursors, Delivery, ServerMessage, code};
+use unzoned_wire::Time;
+use unzoned_wire::feed::{Round, SubscriptionId, TICK, Update};
 
 use crate::context::Context;
 use crate::feeds::Feeds;

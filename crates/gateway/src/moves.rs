@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use smol_str::SmolStr;
 use unzoned_api::host::SaltedMap;
-use unzoned_cell::{CellId, NodeId, Time};
 use unzoned_protocol::ServerMessage;
+use unzoned_wire::{CellId, NodeId, Time};
 
 use crate::context::Context;
 use crate::{ConnectionId, Event, Pace, Rate};

@@ -4,7 +4,7 @@
 //! enough: a machine that is resumed from a snapshot counts the same stretch again, and its dice repeat themselves too.
 //! What does not repeat is the very microsecond at which a player comes.
 
-use unzoned_cell::Now;
+use unzoned_wire::Now;
 
 use crate::ConnectionId;
 

@@ -6,8 +6,8 @@ use smol_str::SmolStr;
 use tracing::{Level, enabled, info};
 use unzoned_api::events::READ;
 use unzoned_api::outside::calls::{CLAIM, REPORT};
-use unzoned_cell::request::Task;
 use unzoned_protocol::ServerMessage;
+use unzoned_wire::request::Task;
 
 use crate::ConnectionId;
 

@@ -1,7 +1,7 @@
 //! What a gateway asks its driver to do.
 
-use unzoned_cell::packet::Packet;
 use unzoned_protocol::ServerMessage;
+use unzoned_wire::ToCell;
 
 /// The driver's name for a connection. It must not repeat in one gateway's life, nor reach 2^40: use a counter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -10,7 +10,7 @@ pub struct ConnectionId(pub u64);
 /// [`Gateway::poll`](crate::Gateway::poll) appends to this, and the driver drains it.
 #[derive(Debug, Default)]
 pub struct Output {
-    pub packets: Vec<Packet>,
+    pub packets: Vec<ToCell>,
     /// To be carried out in order, and without gaps: a driver that cannot deliver a message must close
     /// the connection.
     pub clients: Vec<(ConnectionId, ToClient)>,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use unzoned_cell::Time;
+use unzoned_wire::Time;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Rate {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use unzoned_cell::Time;
+use unzoned_wire::Time;
 
 use crate::{ConnectionId, Event};
 

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use unzoned_api::host::SaltedMap;
-use unzoned_cell::Time;
+use unzoned_wire::Time;
 
 use crate::ConnectionId;
 

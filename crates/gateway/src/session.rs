@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use smol_str::SmolStr;
 use unzoned_api::Key;
-use unzoned_cell::request::{Connection, Header, Request, Requests, Seq, Task, TaskRef, Work};
-use unzoned_cell::{CellId, Now, Time};
 use unzoned_protocol::{MAX_FRAME_BYTES, Numbers, ServerMessage, code};
 use unzoned_recording::{Sent, Tape};
+use unzoned_wire::request::{Connection, Header, Request, Requests, Seq, Task, TaskRef, Work};
+use unzoned_wire::{CellId, Now, Time};
 
 use crate::context::Context;
 use crate::line::{Entry, Fate, Line, Standing};

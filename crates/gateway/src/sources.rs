@@ -6,7 +6,7 @@ use smol_str::SmolStr;
 use unzoned_api::channels::{Channel, Inbox, Membership, Notice, Roster, Window};
 use unzoned_api::host::SaltedMap;
 use unzoned_api::{Bytes, Key, Object};
-use unzoned_cell::feed::{Content, Lens, Round, SubscriptionId, Update};
+use unzoned_wire::feed::{Content, Lens, Round, SubscriptionId, Update};
 
 use crate::context::Context;
 use crate::feeds::Feeds;

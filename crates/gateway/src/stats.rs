@@ -1,7 +1,7 @@
 //! Counts of what a gateway has done, and how it stands. They feed the metrics and the simulator.
 
 use strum::EnumCount;
-use unzoned_cell::Counts;
+use unzoned_wire::Counts;
 
 /// Something worth counting. Its name in metrics is its name here, in snake case, and its comment is its help text.
 #[derive(

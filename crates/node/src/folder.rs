@@ -39,7 +39,7 @@ impl Contents {
     /// Changes nothing that any build would notice.
     pub fn of(config: &NodeConfig) -> anyhow::Result<Contents> {
         let store = config.store_dir();
-        unzoned_store::check_upgrade(&store)?;
+        unzoned_store::check_upgrade(&store, unzoned_cell::check_readable)?;
         let is_replicated = !config.etcd.is_empty();
         match Identity::read(&store) {
             Ok(None) => Ok(Contents::Nothing),

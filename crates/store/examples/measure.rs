@@ -10,9 +10,9 @@ use bytes::Bytes;
 use crossbeam_channel::unbounded;
 use rand::Rng;
 use unzoned_api::Key;
-use unzoned_cell::CellId;
-use unzoned_cell::disk::{Append, CheckpointJob, DiskRequest, Entry};
 use unzoned_store::{Identity, Options, Store};
+use unzoned_wire::CellId;
+use unzoned_wire::disk::{Append, CheckpointJob, DiskRequest, Entry};
 
 const PHASE: Duration = Duration::from_secs(8);
 const OBJECTS: u32 = 200_000;

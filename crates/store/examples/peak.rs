@@ -17,9 +17,9 @@ use crossbeam_channel::{Receiver, unbounded};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use unzoned_api::Key;
-use unzoned_cell::CellId;
-use unzoned_cell::disk::{Append, CheckpointJob, Delta, DiskReply, DiskRequest, Entry};
 use unzoned_store::{Disk, Identity, Options, Store};
+use unzoned_wire::CellId;
+use unzoned_wire::disk::{Append, CheckpointJob, Delta, DiskReply, DiskRequest, Entry};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;

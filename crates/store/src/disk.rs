@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use crossbeam_channel::{Receiver, Sender, bounded};
 use parking_lot::RwLock;
-use unzoned_cell::disk::{DiskReply, DiskRequest};
-use unzoned_cell::{CellId, Warm};
+use unzoned_wire::disk::{DiskReply, DiskRequest};
+use unzoned_wire::{CellId, Warm};
 
 use crate::workers::Queues;
 

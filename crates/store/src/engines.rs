@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use unzoned_cell::CellId;
+use unzoned_wire::CellId;
 
 use crate::Options;
 use crate::error::{Result, Trouble, contain};
@@ -176,7 +176,7 @@ fn check_pair(log: Pairing, objects: Pairing) -> Result<()> {
 mod tests {
     use std::fs;
 
-    use unzoned_cell::disk::CheckpointJob;
+    use unzoned_wire::disk::CheckpointJob;
 
     use super::*;
     use crate::Identity;

@@ -1,6 +1,6 @@
 //! The private decoders, for the fuzz targets. They add the checksums, which a fuzzer could never guess.
 
-use unzoned_cell::disk::{Checkpoint, Stored};
+use unzoned_wire::disk::{Checkpoint, Stored};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::lineage::Note;

@@ -12,8 +12,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::OpenError;
 use crate::record::{UNFINISHED, if_present, replace_file};
 
-const FORMAT: u32 = unzoned_cell::FORMAT as u32;
-const OLDEST_FORMAT: u32 = unzoned_cell::OLDEST_FORMAT as u32;
+const FORMAT: u32 = unzoned_wire::FORMAT as u32;
+const OLDEST_FORMAT: u32 = unzoned_wire::OLDEST_FORMAT as u32;
 const FILES: [&str; 2] = ["identity", "identity.copy"];
 
 /// Whose folder this is.

@@ -1,6 +1,6 @@
 //! One node's disk: the log that its cells share, and their objects.
 //!
-//! A [`Store`] serves [`unzoned_cell::disk::DiskRequest`]s for any number of cells, on a fixed handful of
+//! A [`Store`] serves [`unzoned_wire::disk::DiskRequest`]s for any number of cells, on a fixed handful of
 //! threads. The log is kept by `raft-engine` and the objects in files of our own.
 //!
 //! ```text

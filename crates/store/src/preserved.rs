@@ -7,8 +7,8 @@ use std::{fs, io};
 
 use crossbeam_channel::unbounded;
 use tracing::warn;
-use unzoned_cell::CellId;
-use unzoned_cell::disk::{Append, DiskRequest};
+use unzoned_wire::CellId;
+use unzoned_wire::disk::{Append, DiskRequest};
 
 use crate::engines::Engines;
 use crate::error::{Result, Trouble};

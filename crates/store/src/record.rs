@@ -66,7 +66,7 @@ pub(crate) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 pub(crate) mod tests {
     use proptest::prelude::*;
     use proptest::sample::Index;
-    use unzoned_cell::disk::{Checkpoint, Stored};
+    use unzoned_wire::disk::{Checkpoint, Stored};
 
     use super::*;
 

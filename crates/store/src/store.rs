@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use unzoned_cell::disk::{DiskReply, Milestone, Recovered};
-use unzoned_cell::{CellId, Latencies};
+use unzoned_wire::disk::{DiskReply, Milestone, Recovered};
+use unzoned_wire::{CellId, Latencies};
 
 use crate::alarm::Alarm;
 use crate::disk::Tenant;
@@ -39,7 +39,7 @@ pub struct Options {
     /// How far the log grows before its files are reused. Entries that are still needed by then are
     /// written a second time, so it should exceed the log that the cells keep.
     pub log_bytes: u64,
-    /// The memory for objects that followers keep [warm](unzoned_cell::Warm).
+    /// The memory for objects that followers keep [warm](unzoned_wire::Warm).
     pub warm_bytes: u64,
     /// How many threads load objects.
     pub readers: usize,

@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use unzoned_cell::CellId;
+use unzoned_wire::CellId;
 
 /// A replica that is busy holds up the others by this part of a sync at most,
 const PATIENCE_DIVISOR: u32 = 5;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use unzoned_cell::disk::Recovered;
+use unzoned_wire::disk::{Damaged, Recovered};
 
 use crate::engines::Start;
 use crate::error::{Result, Trouble, contain};
@@ -11,10 +11,13 @@ use crate::log::Log;
 use crate::objects::format6;
 use crate::{Identity, OpenError, Options};
 
-/// Fails if the store in `dir` is of format 6, and has entries or books that this build cannot read. It must not be open.
-pub fn check_upgrade(dir: &Path) -> Result<(), OpenError> {
+/// Decodes all that one cell has stored, which the store cannot do itself.
+type Read = fn(&Recovered) -> Result<(), Damaged>;
+
+/// Fails if the store in `dir` is of format 6, and has entries or books that `read` refuses. It must not be open.
+pub fn check_upgrade(dir: &Path, read: Read) -> Result<(), OpenError> {
     let Ok(Some(identity)) = Identity::read(dir) else { return Ok(()) };
-    match contain(|| first_unreadable(&Options::new(dir, identity))) {
+    match contain(|| first_unreadable(&Options::new(dir, identity), read)) {
         Ok(Some(cause)) => Err(OpenError::Unreadable { dir: dir.into(), cause }),
         Err(Trouble::Io(cause)) => Err(OpenError::io(dir, cause)),
         // Damage is for the start to deal with, as in any format.
@@ -22,7 +25,7 @@ pub fn check_upgrade(dir: &Path) -> Result<(), OpenError> {
     }
 }
 
-fn first_unreadable(options: &Options) -> Result<Option<String>> {
+fn first_unreadable(options: &Options, read: Read) -> Result<Option<String>> {
     let (log, objects) = (options.dir.join("data/log"), options.dir.join("data/objects"));
     if !format6::is_in(&objects)? {
         return Ok(None);
@@ -31,7 +34,7 @@ fn first_unreadable(options: &Options) -> Result<Option<String>> {
     let mut checkpoints = format6::checkpoints(&objects, log.pairing().id)?;
     for cell in BTreeSet::from_iter(log.cells().into_iter().chain(checkpoints.keys().copied())) {
         let (checkpoint, (state, entries)) = (checkpoints.remove(&cell), log.read(cell)?);
-        if let Err(error) = (Recovered { lineage: 0, checkpoint, state, entries }).check_readable() {
+        if let Err(error) = read(&Recovered { lineage: 0, checkpoint, state, entries }) {
             return Ok(Some(format!("cell {cell}: {}", error.0)));
         }
     }

@@ -12,8 +12,8 @@ use std::{io, iter};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, select_biased, unbounded};
 use unzoned_api::Key;
-use unzoned_cell::CellId;
-use unzoned_cell::disk::{Checkpoint, CheckpointJob, DiskReply, DiskRequest, Garbage, Stored};
+use unzoned_wire::CellId;
+use unzoned_wire::disk::{Checkpoint, CheckpointJob, DiskReply, DiskRequest, Garbage, Stored};
 
 use crate::alarm::Alarm;
 use crate::disk::Caller;

@@ -15,8 +15,8 @@ use support::image::Image;
 use support::workload::Workload;
 use support::{Node, World, append, checkpoint, options};
 use tempfile::tempdir;
-use unzoned_cell::disk::{Append, DiskRequest, Entry};
 use unzoned_store::{Fault, Options};
+use unzoned_wire::disk::{Append, DiskRequest, Entry};
 
 const LOG: &str = "data/log/0000000000000001.raftlog";
 const MANIFEST: &str = "data/objects/manifest";

@@ -18,8 +18,8 @@ use support::power::{self, Trial};
 use support::workload::Workload;
 use support::{Node, append, checkpoint, entries, options};
 use tempfile::tempdir;
-use unzoned_cell::disk::DiskRequest;
 use unzoned_store::{Fault, OpenError, Options};
+use unzoned_wire::disk::DiskRequest;
 
 /// For an instant a new child shares every file lock of its parent, so these tests take turns.
 static TURN: Mutex<()> = Mutex::new(());

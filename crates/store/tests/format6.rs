@@ -9,8 +9,8 @@ use std::sync::LazyLock;
 use support::image::Image;
 use support::{Node, World, format6};
 use tempfile::tempdir;
-use unzoned_cell::disk::{Append, DiskRequest, Entry};
 use unzoned_store::{OpenError, check_upgrade};
+use unzoned_wire::disk::{Append, DiskRequest, Entry};
 
 const JOURNAL: &str = "data/objects/0.jnl";
 const TABLE: &str = "data/objects/keyspaces/1/tables/3";
@@ -27,14 +27,14 @@ fn batch_ends() -> Vec<usize> {
 #[track_caller]
 fn assert_comes_forward(image: &Image) {
     let dir = image.restore();
-    check_upgrade(dir.path()).unwrap();
+    check_upgrade(dir.path(), unzoned_cell::check_readable).unwrap();
     assert!(Node::unproved(dir.path()).contents().unwrap() == *WORLD);
 }
 
 #[track_caller]
 fn assert_set_aside_with_its_journal(image: &Image) {
     let dir = image.restore();
-    check_upgrade(dir.path()).unwrap();
+    check_upgrade(dir.path(), unzoned_cell::check_readable).unwrap();
     assert!(Node::unproved(dir.path()).store.cells().is_empty());
     let aside = fs::read(dir.path().join("damaged/objects/0.jnl")).unwrap();
     assert!(aside == image.0[Path::new(JOURNAL)], "the journal was changed");
@@ -65,7 +65,7 @@ fn a_log_that_this_build_cannot_read_is_refused_and_the_folder_stays_in_format_6
     image.take_from(&Image::of(dir.path()), "data/log");
 
     let dir = image.restore();
-    let error = check_upgrade(dir.path()).unwrap_err();
+    let error = check_upgrade(dir.path(), unzoned_cell::check_readable).unwrap_err();
     assert!(matches!(error, OpenError::Unreadable { .. }) && error.to_string().contains("cell 9"), "{error}");
     let after = Image::of(dir.path());
     for file in ["identity", "identity.copy", JOURNAL, TABLE].map(Path::new) {

@@ -13,9 +13,9 @@ use rand::{Rng, SeedableRng};
 use support::image::Image;
 use support::{Node, append, checkpoint, options};
 use tempfile::{TempDir, tempdir, tempdir_in};
-use unzoned_cell::CellId;
-use unzoned_cell::disk::Milestone;
 use unzoned_store::{DEFAULT_PROOF_DIR, Doubt, Options, drop_proof};
+use unzoned_wire::CellId;
+use unzoned_wire::disk::Milestone;
 
 const LOG: &str = "data/log/0000000000000001.raftlog";
 const MANIFEST: &str = "data/objects/manifest";

@@ -8,8 +8,8 @@ use std::os::unix::fs::PermissionsExt;
 use support::image::Image;
 use support::{Node, append, options};
 use tempfile::tempdir;
-use unzoned_cell::CellId;
 use unzoned_store::{Identity, OpenError, Options};
+use unzoned_wire::CellId;
 
 fn refusal(options: Options) -> OpenError {
     let dir = options.dir.clone();

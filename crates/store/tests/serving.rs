@@ -12,9 +12,9 @@ use support::image::Image;
 use support::workload::Workload;
 use support::{Node, append, checkpoint, entries, options};
 use tempfile::{tempdir, tempdir_in};
-use unzoned_cell::CellId;
-use unzoned_cell::disk::{Append, Checkpoint, CheckpointJob, Delta, DiskReply, DiskRequest, Stored};
 use unzoned_store::{DEFAULT_PROOF_DIR, Options};
+use unzoned_wire::CellId;
+use unzoned_wire::disk::{Append, Checkpoint, CheckpointJob, Delta, DiskReply, DiskRequest, Stored};
 
 fn stage(first: bool, keys: impl IntoIterator<Item = String>, stamp: u64) -> DiskRequest {
     let objects = keys.into_iter().map(|key| (key.as_str().into(), Stored { stamp, bytes: "staged".into() }));

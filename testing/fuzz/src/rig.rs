@@ -116,7 +116,8 @@ impl Rig {
         let (now, mut door) = (self.now, unzoned_gateway::Output::default());
         let mut wake_at = self.gateway.poll(now, &mut door).unwrap_or(Time(u64::MAX));
         self.said.append(&mut door.clients);
-        let mut output = Output { packets: door.packets, ..Output::default() };
+        let mut output =
+            Output { packets: door.packets.into_iter().map(Into::into).collect(), ..Output::default() };
         for (replica, disk) in self.replicas.values_mut().zip(self.disks.values_mut()) {
             wake_at = wake_at.min(replica.poll(now, &mut output));
             for reply in output.disk.drain(..).filter_map(|request| disk.serve(request)) {

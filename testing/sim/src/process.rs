@@ -539,7 +539,7 @@ impl Process {
             self.gateway_due.by(around, next, Input::PollGateway);
         }
         for packet in output.packets {
-            around.send(packet);
+            around.send(packet.into());
         }
         for (ConnectionId(line), what) in output.clients {
             let signal = match what {

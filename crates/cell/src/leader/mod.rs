@@ -49,7 +49,6 @@ use self::peers::Peers;
 use self::placement::Placement;
 use self::reshape::{Mover, parting};
 pub(crate) use self::stopwatch::Stopwatch;
-pub(crate) use self::tasks::SHEET_KIND;
 use self::tasks::{Dispatch, Scheduler};
 use self::watch::Publisher;
 use crate::disk::{Damaged, Stored};

@@ -2,13 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use unzoned_api::Key;
+use unzoned_wire::observe::stuck::{LOSS, SHEET_KIND, Stuck, UNLISTED};
 
-use crate::leader::SHEET_KIND;
+use crate::Now;
 use crate::state::books::{Alarm, Books, Ring};
-use crate::{CellId, Now};
 
 /// How many one replica remembers. Beyond that it has as many places again, one for each account, so that one
 /// account's timers cannot hide all others.
@@ -19,51 +18,6 @@ const LAPSES_MS: u64 = 60_000;
 const REFILL_MS: u64 = 33_000;
 /// A list that is passed on must fit in a packet.
 const MAX_WHY_BYTES: usize = 1024;
-/// The anchor of an untried entry which says that a list may have been lost. What was on it rings by its `due_ms`.
-const LOSS: &str = "$loss";
-/// The `why` of an untried entry that counts only beside a [`LOSS`]. Earlier builds give none, and theirs always count.
-const UNLISTED: &str = "it is not listed here";
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stuck {
-    /// Its timer, or the session whose hook it is.
-    pub anchor: Key,
-    pub task: SmolStr,
-    pub caller: SmolStr,
-    pub due_ms: u64,
-    /// Where and when it was last tried.
-    pub cell: CellId,
-    pub tried_ms: u64,
-    /// In words for an operator.
-    pub why: String,
-}
-
-impl Stuck {
-    /// Whether this is no stuck task, but only serves [`Stuck::count_missing`].
-    pub fn is_untried(&self) -> bool {
-        self.tried_ms == 0
-    }
-
-    /// Whether this says that a list may lately have been lost.
-    pub fn is_loss(&self) -> bool {
-        self.is_untried() && self.anchor == Key::from(LOSS)
-    }
-
-    /// From the answers of all leaders: how many tasks, or sheets of them, may be stuck though none lists them.
-    ///
-    /// A task is listed where it is tried, and its alarm may be in another cell. So only the answers together can tell.
-    pub fn count_missing(all: &[Stuck]) -> usize {
-        let refilled_ms = all.iter().filter(|it| it.is_loss()).map(|it| it.due_ms).max();
-        let may_be_lost = |it: &Stuck| {
-            it.why != UNLISTED
-                || refilled_ms.is_some_and(|ms| it.anchor.kind() != SHEET_KIND || it.due_ms < ms)
-        };
-        let doubted = all.iter().filter(|it| it.is_untried() && !it.is_loss() && may_be_lost(it));
-        let mut missing = BTreeSet::from_iter(doubted.map(|it| &it.anchor));
-        all.iter().filter(|it| !it.is_untried()).for_each(|it| _ = missing.remove(&it.anchor));
-        missing.len()
-    }
-}
 
 #[derive(Debug, Default)]
 pub(crate) struct StuckTasks {
@@ -162,6 +116,7 @@ impl StuckTasks {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::CellId;
     use crate::state::books::Op;
 
     fn note(tasks: &mut StuckTasks, timer: usize, caller: &str) {

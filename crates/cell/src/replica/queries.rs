@@ -3,7 +3,7 @@
 use super::Replica;
 use crate::leader::Leader;
 use crate::leader::operate::orders;
-use crate::query::{Order, Query, Reply, Summary, Tallies};
+use crate::query::{Order, Query, Reply, Summary};
 use crate::replication::Setting;
 use crate::state::books::Op;
 use crate::{Era, Now, Stage};
@@ -118,7 +118,7 @@ impl Replica {
             begun: books.begun(),
             restore: books.notes().restore,
             held_at: self.is_held().then(|| self.replication.end_of(books.notes().released)),
-            tallies: Tallies::of(books),
+            tallies: books.tallies(),
             homes: books.homes().clone(),
             elders: books.notes().elders.clone(),
         }

@@ -71,7 +71,7 @@ impl Rerun {
         let outboxes = self.books.channels().map(|(to, channel)| {
             (to, channel.unacknowledged().map(|(number, letter)| (Some(number), letter.clone())).collect())
         });
-        let (mut letters, tallies): (BTreeMap<_, Vec<_>>, _) = (outboxes.collect(), Tallies::of(&self.books));
+        let (mut letters, tallies): (BTreeMap<_, Vec<_>>, _) = (outboxes.collect(), self.books.tallies());
         for key in
             self.books.borrowed().filter(|_| !planted::is(Bug::ForgetLoans)).cloned().collect::<Vec<_>>()
         {

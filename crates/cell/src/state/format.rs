@@ -8,15 +8,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
+pub(crate) use unzoned_wire::{FORMAT, OLDEST_FORMAT};
 
 use crate::disk::{Damaged, Recovered};
 use crate::state::books::{Books, Op};
-
-/// Of all that is stored: a cell's entries, books and sessions, the store, and the cluster map. Any change to
-/// those needs a new one, by the steps in `docs/upgrading.md`.
-pub const FORMAT: u8 = 7;
-/// Folders from this format on come forward when a node starts on them.
-pub const OLDEST_FORMAT: u8 = 6;
 
 /// Another format can only be damage: a node is refused long before, if its world has moved on to one.
 pub(crate) fn strip<'a>(what: &str, bytes: &'a [u8]) -> Result<&'a [u8], Damaged> {
@@ -59,29 +54,26 @@ impl TryFrom<Advances> for NoAdvances {
     }
 }
 
-impl Recovered {
-    /// Fails unless this build can read the checkpoint and every entry. For a folder of an earlier format, while
-    /// the build that wrote it can still open it.
-    pub fn check_readable(&self) -> Result<(), Damaged> {
-        if let Some(checkpoint) = &self.checkpoint {
-            Books::decode(&checkpoint.books)?;
-        }
-        for entry in
-            self.entries.iter().filter(|it| it.get_entry_type() == raft::eraftpb::EntryType::EntryNormal)
-        {
-            let mut ops = Op::in_entry(&entry.data)?;
-            while !ops.is_empty() {
-                Op::decode(&mut ops)?;
-            }
-        }
-        Ok(())
+/// Fails unless this build can read the checkpoint and every entry. For a folder of an earlier format, while
+/// the build that wrote it can still open it.
+pub fn check_readable(disk: &Recovered) -> Result<(), Damaged> {
+    if let Some(checkpoint) = &disk.checkpoint {
+        Books::decode(&checkpoint.books)?;
     }
+    for entry in disk.entries.iter().filter(|it| it.get_entry_type() == raft::eraftpb::EntryType::EntryNormal)
+    {
+        let mut ops = Op::in_entry(&entry.data)?;
+        while !ops.is_empty() {
+            Op::decode(&mut ops)?;
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::disk::Entry;
+    use crate::disk::{Checkpoint, Entry};
 
     fn log_of(entry: &[u8]) -> Recovered {
         Recovered {
@@ -94,14 +86,23 @@ mod tests {
     fn an_entry_of_format_6_is_read_unless_it_has_advances() {
         let (begun, hail, call_off) = ([11].as_slice(), [18, 1, 5].as_slice(), [21].as_slice());
         assert_eq!(Op::decode(&mut { call_off }).unwrap(), Op::CallOffDeparture);
-        assert!(log_of(&[&[6], begun, call_off].concat()).check_readable().is_ok());
-        assert!(log_of(&[&[6], begun, hail].concat()).check_readable().is_err());
-        assert!(log_of(&[&[5], begun].concat()).check_readable().is_err());
+        assert!(check_readable(&log_of(&[&[6], begun, call_off].concat())).is_ok());
+        assert!(check_readable(&log_of(&[&[6], begun, hail].concat())).is_err());
+        assert!(check_readable(&log_of(&[&[5], begun].concat())).is_err());
     }
 
     #[test]
     fn a_channel_of_format_6_is_read_once_its_advances_are_settled() {
         let decodes = |bytes: [u8; 3]| postcard::from_bytes::<NoAdvances>(&bytes).is_ok();
         assert_eq!([[0, 0, 0], [0, 9, 0], [1, 9, 0]].map(decodes), [true, true, false]);
+    }
+
+    #[test]
+    fn marks_change_neither_the_books_nor_the_digest_and_none_are_found_where_there_are_none() {
+        let books = Books::default();
+        let [without, with] = [&b""[..], b"marks"].map(|it| Checkpoint::new(9, 1, books.encode(), it, 7));
+        assert_eq!(without.books, [&books.encode()[..], &7u64.to_le_bytes()].concat());
+        assert_eq!((without.marks(), with.marks()), (None, Some(&b"marks"[..])));
+        assert_eq!((Books::decode(&with.books).unwrap(), with.digest()), (books, 7));
     }
 }

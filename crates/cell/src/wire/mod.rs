@@ -1,13 +1,7 @@
-//! What crosses the network: between gateways and cells, between cells, and from operators' tools.
+//! What cells send each other, and the packet that carries any message. The gateways' messages are in `unzoned-wire`.
 
-mod args;
-mod batch;
 pub(crate) mod errand;
-pub mod feed;
 pub(crate) mod mail;
 pub mod packet;
-pub(crate) mod path;
-pub(crate) mod postmark;
-pub mod query;
-pub mod request;
-pub(crate) mod routes;
+
+pub(crate) use unzoned_wire::messages::{path, postmark};

@@ -5,6 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
+pub use unzoned_wire::LeaderNews;
+use unzoned_wire::ToCell;
 
 use crate::encoding::{append, append_around};
 use crate::request::{Requests, Responses};
@@ -32,14 +34,6 @@ pub enum Body {
     Gateway { shard: u16, responses: Responses },
     /// For every replica and gateway on the node.
     News(LeaderNews),
-}
-
-/// A cell has a leader that is ready for work.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LeaderNews {
-    pub cell: CellId,
-    pub leader: NodeId,
-    pub term: u64,
 }
 
 /// Opaque to drivers.
@@ -110,6 +104,12 @@ impl CellMessage {
     /// driver that must drop or delay something should pick the others.
     pub fn is_replication(&self) -> bool {
         matches!(self.0, Message::Replication(_))
+    }
+}
+
+impl From<ToCell> for Packet {
+    fn from(ToCell { from, to, cell, postmark, requests }: ToCell) -> Packet {
+        Packet { from, to, body: Body::Cell { cell, message: CellMessage::requests(postmark, requests) } }
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
-use unzoned_cell::disk::Milestone;
+use unzoned_wire::disk::Milestone;
 
 use super::Etcd;
 use super::client::{Guard, Hiccup, Revision};

@@ -66,7 +66,7 @@ pub(super) fn unpack_change(old: &[u8], change: &[u8]) -> io::Result<Vec<u8>> {
 mod tests {
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
-    use unzoned_cell::{CellId, Layout, NodeId, Stage, Wish};
+    use unzoned_wire::{CellId, Layout, NodeId, Stage, Wish};
 
     use super::*;
     use crate::map::{MAX_BIRTHS, MAX_CELLS};

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use tokio::task::spawn_blocking;
 use tracing::{info, warn};
-use unzoned_cell::{Move, Time};
+use unzoned_wire::{Move, Time};
 
 use super::client::{Guard, Hiccup, Lease, Revision};
 use super::mirror::Mirror;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use unzoned_cell::Stage;
+use unzoned_wire::Stage;
 
 use super::Survey;
 use crate::placement::{Burdens, zone_mates};

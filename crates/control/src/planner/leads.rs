@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use unzoned_cell::{CellId, NodeId, Stage};
+use unzoned_wire::{CellId, NodeId, Stage};
 
 use super::Survey;
 use crate::placement::Burdens;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use unzoned_cell::{CellId, NodeId, Stage, Wish};
+use unzoned_wire::{CellId, NodeId, Stage, Wish};
 
 use super::Survey;
 use crate::ClusterMap;

@@ -23,7 +23,7 @@ mod survey;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use unzoned_cell::{CellId, Era, Layout, NodeId, Stage, Time, Wish};
+use unzoned_wire::{CellId, Era, Layout, NodeId, Stage, Time, Wish};
 
 use self::survey::Survey;
 use crate::map::MAX_CELLS;

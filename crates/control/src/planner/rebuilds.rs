@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use unzoned_cell::NodeId;
+use unzoned_wire::NodeId;
 
 use super::Survey;
 use crate::placement::{Burdens, zone_mates};

@@ -4,7 +4,7 @@
 //! So **a cell gains one seat at a time, and only while all its seats vote.** From an odd number to an even one, no
 //! more nodes may be missing than before. From an even number to an odd one, a majority is as many as before.
 
-use unzoned_cell::{CellId, Stage, Wish};
+use unzoned_wire::{CellId, Stage, Wish};
 
 use super::Survey;
 use crate::placement::Burdens;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::iter;
 
 use unzoned_api::{SLOTS, Slot};
-use unzoned_cell::{CellId, Move, Run, Stage};
+use unzoned_wire::{CellId, Move, Run, Stage};
 
 use super::Survey;
 use crate::ClusterMap;

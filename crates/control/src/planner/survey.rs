@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use unzoned_cell::{CellId, NodeId, Stage};
+use unzoned_wire::{CellId, NodeId, Stage};
 
 use crate::report::led_cells;
 use crate::{ClusterMap, Health, LedCell, Member};

@@ -1,8 +1,8 @@
 //! What a connection makes of the cells' responses.
 
-use unzoned_cell::request::{Outcome, Response, Seq};
-use unzoned_cell::{Now, Time};
 use unzoned_protocol::{ServerMessage, code};
+use unzoned_wire::request::{Outcome, Response, Seq};
+use unzoned_wire::{Now, Time};
 
 use super::{Connection, Phase};
 use crate::context::Context;

@@ -11,10 +11,10 @@ use smol_str::SmolStr;
 use unzoned_api::host::SaltedMap;
 use unzoned_api::space::{Eye, tile};
 use unzoned_api::{Bytes, Key};
-use unzoned_cell::Time;
-use unzoned_cell::feed::{Lens, Round, SubscriptionId, Update};
 use unzoned_protocol::ServerMessage;
 use unzoned_protocol::near::{Member, Told};
+use unzoned_wire::Time;
+use unzoned_wire::feed::{Lens, Round, SubscriptionId, Update};
 
 use self::tiles::Tiles;
 use crate::config::{LEASE, RENEW_AFTER};

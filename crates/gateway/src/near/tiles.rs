@@ -10,7 +10,7 @@ use smol_str::SmolStr;
 use unzoned_api::Bytes;
 use unzoned_api::host::SaltedMap;
 use unzoned_api::space::tile::{self, Crossings, Figure, Square};
-use unzoned_cell::feed::{Lens, Round, SubscriptionId, Update};
+use unzoned_wire::feed::{Lens, Round, SubscriptionId, Update};
 
 use crate::context::Context;
 use crate::feeds::Feeds;

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use unzoned_api::host::{Access, Call, Host, Missing, Origin, Value, ViewId};
 use unzoned_api::{Handlers, Key, Result, Tx};
-use unzoned_cell::CellId;
-use unzoned_cell::feed::{Content, Order, Push, Round, SubscriptionId, Update, Verdict};
-use unzoned_cell::request::{Outcome, Request, Response, SESSION_KIND, Work};
 use unzoned_protocol::{ClientMessage, Cursors, Delivery, ServerMessage};
+use unzoned_wire::CellId;
+use unzoned_wire::feed::{Content, Order, Push, Round, SubscriptionId, Update, Verdict};
+use unzoned_wire::request::{Outcome, Request, Response, SESSION_KIND, Work};
 
 use super::{at_ms, gateway};
 use crate::{Config, ConnectionId, Gateway, Held, Output, ToClient};

@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use unzoned_api::Key;
-use unzoned_cell::CellId;
-use unzoned_cell::request::{Outcome, Response, Work};
 use unzoned_protocol::{ClientMessage, ServerMessage};
+use unzoned_wire::CellId;
+use unzoned_wire::request::{Outcome, Response, Work};
 
 use super::{at_ms, gateway, task};
 use crate::{Config, ConnectionId, Output, ToClient};

@@ -1,9 +1,9 @@
 //! What counts against a player's rate of tasks, and what is kept of them.
 
 use unzoned_api::{Bytes, Key};
-use unzoned_cell::request::{Outcome, Response, SESSION_KIND, Work};
-use unzoned_cell::{CellId, Path};
 use unzoned_protocol::{ClientMessage, Seq, ServerMessage, Task};
+use unzoned_wire::request::{Outcome, Response, SESSION_KIND, Work};
+use unzoned_wire::{CellId, Path};
 
 use super::{at_ms, gateway};
 use crate::{Config, ConnectionId, Gateway, Output, Rate, ToClient};

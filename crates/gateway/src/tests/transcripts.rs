@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use unzoned_api::Key;
-use unzoned_cell::packet::LeaderNews;
-use unzoned_cell::request::{Outcome, Response, SESSION_KIND, Work};
-use unzoned_cell::{CellId, NodeId};
 use unzoned_protocol::{ClientMessage, Numbers, ServerMessage};
+use unzoned_wire::LeaderNews;
+use unzoned_wire::request::{Outcome, Response, SESSION_KIND, Work};
+use unzoned_wire::{CellId, NodeId};
 
 use super::{at_ms, gateway, layout, task};
 use crate::{Config, ConnectionId, Gateway, Output, Status, ToClient};

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use unzoned_api::host::ViewId;
 use unzoned_api::{Bytes, Key};
-use unzoned_cell::CellId;
-use unzoned_cell::feed::{Content, Order, Push, Round, SubscriptionId, Update, Verdict};
-use unzoned_cell::request::{Outcome, Request, Response, SESSION_KIND, Work};
 use unzoned_protocol::{ClientMessage, ServerMessage};
+use unzoned_wire::CellId;
+use unzoned_wire::feed::{Content, Order, Push, Round, SubscriptionId, Update, Verdict};
+use unzoned_wire::request::{Outcome, Request, Response, SESSION_KIND, Work};
 
 use super::{at_ms, gateway};
 use crate::{Config, ConnectionId, Gateway, Output, Rate, ToClient};

@@ -136,7 +136,7 @@ impl Shard {
         self.handle_events(now);
         self.read(now);
         self.poll_at = self.gateway.poll(now, &mut self.output);
-        packets.append(&mut self.output.packets);
+        packets.extend(self.output.packets.drain(..).map(Packet::from));
         Ok(())
     }
 

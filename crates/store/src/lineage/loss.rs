@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use unzoned_cell::CellId;
+use unzoned_wire::CellId;
 
 use crate::record::{if_present, sync_dir};
 

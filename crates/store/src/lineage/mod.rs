@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use postcard::fixint;
 use serde::{Deserialize, Serialize};
 use tracing::{error, info, warn};
-use unzoned_cell::disk::Milestone;
+use unzoned_wire::disk::Milestone;
 
 pub use self::folder::{DEFAULT_PROOF_DIR, drop_proof};
 pub use self::loss::accept_loss;

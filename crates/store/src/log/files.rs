@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
-use unzoned_cell::Latencies;
+use unzoned_wire::Latencies;
 
 use super::cuts::Cuts;
 use crate::Stats;

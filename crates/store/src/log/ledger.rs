@@ -12,8 +12,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use raft_engine::{Command, LogBatch, MessageExt};
 use serde::{Deserialize, Serialize};
-use unzoned_cell::CellId;
-use unzoned_cell::disk::{Append, Entry};
+use unzoned_wire::CellId;
+use unzoned_wire::disk::{Append, Entry};
 
 use super::outline::Outline;
 use super::{Change, Engine};

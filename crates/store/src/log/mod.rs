@@ -17,8 +17,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use raft_engine::internals::LogQueue;
 use raft_engine::{LogBatch, ReadableSize};
-use unzoned_cell::CellId;
-use unzoned_cell::disk::{Append, Entry};
+use unzoned_wire::CellId;
+use unzoned_wire::disk::{Append, Entry};
 
 use self::files::{Files, Meter};
 use self::ledger::Ledger;

@@ -3,8 +3,8 @@
 //! In Raft an index and a term identify an entry, so two logs with the same outline are the same log.
 
 use bytes::Bytes;
-use unzoned_cell::CellId;
-use unzoned_cell::disk::Entry;
+use unzoned_wire::CellId;
+use unzoned_wire::disk::Entry;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 #[derive(Clone, Debug, PartialEq, Eq)]

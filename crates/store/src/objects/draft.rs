@@ -5,8 +5,8 @@
 use std::collections::BTreeSet;
 
 use unzoned_api::Key;
-use unzoned_cell::Warm;
-use unzoned_cell::disk::{Changes, Delta, Patched, Stored};
+use unzoned_wire::Warm;
+use unzoned_wire::disk::{Changes, Delta, Patched, Stored};
 
 use super::files::{Kind, Reader, Span, Writer};
 use super::head::{BULKY_BYTES, Head, misfit, sortable};

@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
-use unzoned_cell::disk::{Damaged, Patched, Stored};
+use unzoned_wire::disk::{Damaged, Patched, Stored};
 
 use super::files::{Reader, Span};
 use crate::error::{Result, Trouble};

@@ -6,7 +6,7 @@ use std::fs;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use unzoned_cell::CellId;
+use unzoned_wire::CellId;
 
 use super::files::Files;
 use super::shelf::{Listing, Shelf};

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
-use unzoned_cell::Warm;
-use unzoned_cell::disk::{Checkpoint, Patched, Stored};
+use unzoned_wire::Warm;
+use unzoned_wire::disk::{Checkpoint, Patched, Stored};
 
 use super::files::{DataFile, Files, Kind, Listed, Reader, Writer};
 use super::head::{Head, key_of, slot_start, sortable};
@@ -131,7 +131,7 @@ impl Shelf {
         Ok(())
     }
 
-    /// See [`DiskRequest::Scan`](unzoned_cell::disk::DiskRequest::Scan).
+    /// See [`DiskRequest::Scan`](unzoned_wire::disk::DiskRequest::Scan).
     pub(super) fn scan(&self, after: Option<&Key>, max_bytes: usize) -> Result<Vec<(Key, Stored)>> {
         let objects = self.scan_where(after, max_bytes, &|_| true)?;
         Ok(objects.into_iter().filter_map(|(key, stored)| Some((key, stored?))).collect())
@@ -159,7 +159,7 @@ impl Shelf {
         Ok(objects)
     }
 
-    /// See [`DiskRequest::List`](unzoned_cell::disk::DiskRequest::List).
+    /// See [`DiskRequest::List`](unzoned_wire::disk::DiskRequest::List).
     pub(super) fn list(&self, slots: Range<u32>, enough: usize) -> Result<(Range<u32>, Vec<Key>)> {
         let mut keys: Vec<Key> = Vec::new();
         for object in self.existing(&slot_start(slots.start))? {

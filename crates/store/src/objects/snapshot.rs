@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use unzoned_api::Key;
-use unzoned_cell::CellId;
-use unzoned_cell::disk::{Checkpoint, Stored};
+use unzoned_wire::CellId;
+use unzoned_wire::disk::{Checkpoint, Stored};
 
 use super::Objects;
 use super::shelf::Shelf;
@@ -31,7 +31,7 @@ impl Snapshot {
         self.alarm.guard(|| self.shelf.load(key))
     }
 
-    /// As [`DiskRequest::Scan`](unzoned_cell::disk::DiskRequest::Scan), but an object that is not wanted is only named.
+    /// As [`DiskRequest::Scan`](unzoned_wire::disk::DiskRequest::Scan), but an object that is not wanted is only named.
     pub fn scan(
         &self,
         after: Option<&Key>,

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
-use unzoned_cell::disk::Delta;
+use unzoned_wire::disk::Delta;
 
 use super::*;
 use crate::Identity;

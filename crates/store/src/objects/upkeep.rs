@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use unzoned_api::Key;
-use unzoned_cell::Warm;
+use unzoned_wire::Warm;
 
 use super::draft::{Draft, in_order};
 use super::run::{Heads, Run, RunWriter};

@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tempfile::TempDir;
 use unzoned_api::{Key, SLOTS, Slot};
-use unzoned_cell::CellId;
-use unzoned_cell::disk::{CheckpointJob, DiskRequest};
 use unzoned_store::Options;
+use unzoned_wire::CellId;
+use unzoned_wire::disk::{CheckpointJob, DiskRequest};
 
 use super::{Node, Replica, options};
 

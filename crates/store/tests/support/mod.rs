@@ -14,11 +14,11 @@ use std::path::Path;
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, select, unbounded};
 use unzoned_api::Key;
-use unzoned_cell::CellId;
-use unzoned_cell::disk::{
+use unzoned_store::{Disk, Fault, Identity, OpenError, Options, Store};
+use unzoned_wire::CellId;
+use unzoned_wire::disk::{
     Append, Checkpoint, CheckpointJob, DiskReply, DiskRequest, Entry, Recovered, Stored,
 };
-use unzoned_store::{Disk, Fault, Identity, OpenError, Options, Store};
 
 /// Tiny sizes, so that a short test rotates, purges, merges and collects garbage.
 pub fn options(dir: &Path) -> Options {

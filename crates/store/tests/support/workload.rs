@@ -6,9 +6,9 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use unzoned_api::Key;
-use unzoned_cell::CellId;
-use unzoned_cell::disk::{Append, Checkpoint, CheckpointJob, Delta, DiskRequest, Stored};
 use unzoned_store::Fault;
+use unzoned_wire::CellId;
+use unzoned_wire::disk::{Append, Checkpoint, CheckpointJob, Delta, DiskRequest, Stored};
 
 use super::{Contents, Node, World, entries};
 

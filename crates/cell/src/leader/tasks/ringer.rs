@@ -9,6 +9,7 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use unzoned_api::host::{Salted, Value};
+pub(crate) use unzoned_wire::observe::stuck::SHEET_KIND;
 
 use super::attempt::Mint;
 use crate::leader::Context;
@@ -17,7 +18,6 @@ use crate::leader::objects::Objects;
 use crate::state::books::{Alarm, Op, Ring};
 use crate::{Config, Event, Now, Time};
 
-pub(crate) const SHEET_KIND: &str = "$alarms";
 /// How many sheets would hold all that the books may.
 const SHEETS: usize = 64;
 /// How many alarms may be under way. More would make players queue behind them.

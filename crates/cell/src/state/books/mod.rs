@@ -9,6 +9,7 @@ mod directory;
 mod homes;
 mod notes;
 mod op;
+mod reports;
 mod table;
 #[cfg(test)]
 mod tests;

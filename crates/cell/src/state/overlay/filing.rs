@@ -10,9 +10,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use unzoned_api::Key;
+use unzoned_wire::storage::layer::Layer;
 
 use super::Change;
-use super::layer::Layer;
 use crate::state::books::Op;
 
 /// How much is filed before a reader of the layer gets its turn.

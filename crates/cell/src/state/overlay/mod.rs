@@ -3,24 +3,20 @@
 //! A replica does not apply a delta when it commits. It files it under its key, and the checkpoint merges
 //! it into the store later, on another thread. So no task makes a follower read an object.
 
-mod changes;
 mod filing;
-mod layer;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use unzoned_api::Key;
+pub(crate) use unzoned_wire::storage::changes::{Change, ChangeRef, Changes};
+use unzoned_wire::storage::layer::Layer;
 
-pub(crate) use self::changes::{Change, ChangeRef};
-pub use self::changes::{Changes, Patched};
 pub use self::filing::Filing;
 pub(crate) use self::filing::{STEP_BYTES, Unfiled};
-use self::layer::Layer;
-use crate::disk::{Checkpoint, Garbage};
+use crate::disk::{CheckpointJob, Encode, Garbage};
 use crate::planted::{self, Bug};
 use crate::state::books::Books;
-use crate::state::delta::Delta;
 
 /// With this much waiting to be filed by another thread, the replica does it itself.
 const MAX_UNFILED_BYTES: usize = 8 << 20;
@@ -46,6 +42,7 @@ impl Overlay {
         self.recent.run();
     }
 
+    #[cfg(test)]
     pub fn file(&mut self, key: Key, index: u64, change: Change) {
         self.push(&mut vec![(index, Unfiled::One(key, change))], usize::MAX);
     }
@@ -92,7 +89,7 @@ impl Overlay {
         let objects = Arc::new(std::mem::replace(&mut *recent, fresh));
         self.recent.note_size(&recent);
         self.frozen = Some(objects.clone());
-        CheckpointJob { index, term, digest, marks: Vec::new(), books: Box::new(books), objects }
+        CheckpointJob::new(index, term, digest, Box::new(books), objects)
     }
 
     /// The checkpoint is in the store.
@@ -101,72 +98,16 @@ impl Overlay {
     }
 }
 
-/// The work of one checkpoint, to be done off the cell's thread.
-#[derive(Debug)]
-pub struct CheckpointJob {
-    index: u64,
-    term: u64,
-    digest: u64,
-    marks: Vec<u8>,
-    books: Box<Books>,
-    objects: Arc<Layer>,
-}
-
-impl CheckpointJob {
-    /// A job that puts or deletes whole objects, for testing a store.
-    pub fn for_tests(index: u64, term: u64, objects: Vec<(Key, Option<Bytes>)>) -> CheckpointJob {
-        CheckpointJob::with_deltas_for_tests(index, term, objects, [])
-    }
-
-    /// The same, with deltas after the whole objects.
-    pub fn with_deltas_for_tests(
-        index: u64,
-        term: u64,
-        objects: Vec<(Key, Option<Bytes>)>,
-        deltas: impl IntoIterator<Item = (Key, Delta)>,
-    ) -> CheckpointJob {
-        let mut overlay = Overlay::default();
-        for (key, bytes) in objects {
-            overlay.file(key, index, bytes.map_or(Change::Delete, Change::Put));
-        }
-        deltas.into_iter().for_each(|(key, delta)| overlay.file(key, index, Change::Patch(delta)));
-        overlay.freeze(index, term, 0, Books::default())
-    }
-
-    pub(crate) fn with_marks(self, marks: Vec<u8>) -> CheckpointJob {
-        CheckpointJob { marks, ..self }
-    }
-
-    /// The last entry that it covers.
-    pub fn index(&self) -> u64 {
-        self.index
-    }
-
-    /// The objects that changed since the last checkpoint, in no particular order.
-    pub fn keys(&self) -> impl Iterator<Item = &Key> {
-        self.objects.keys()
-    }
-
-    /// Makes [`CheckpointJob::changes`] quicker for these keys, if they are few.
-    pub fn prefetch(&self, keys: &[&Key]) {
-        self.objects.prefetch(keys);
-    }
-
-    pub fn changes(&self, key: &Key) -> Changes {
-        let mut changes = Changes::default();
-        self.objects.read(key, &mut changes);
-        changes
-    }
-
-    /// Encodes the checkpoint.
-    pub fn checkpoint(&self) -> Checkpoint {
-        Checkpoint::new(self.index, self.term, self.books.encode(), &self.marks, self.digest)
+impl Encode for Books {
+    fn encode(&self) -> Bytes {
+        Books::encode(self)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::disk::Delta;
 
     #[test]
     fn a_read_during_a_checkpoint_sees_the_frozen_changes_too() {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use tokio::sync::watch;
-use unzoned_cell::{CellId, NodeId, Stage, Wish};
+use unzoned_wire::{CellId, NodeId, Stage, Wish};
 
 use self::server::{MAP, Server};
 use super::history::{self, Limits};

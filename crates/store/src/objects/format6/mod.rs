@@ -13,8 +13,8 @@ use std::sync::Arc;
 use fjall::{Database, Keyspace, Slice};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use unzoned_cell::CellId;
-use unzoned_cell::disk::{Checkpoint, Patched, Stored};
+use unzoned_wire::CellId;
+use unzoned_wire::disk::{Checkpoint, Patched, Stored};
 
 use super::draft::Draft;
 use super::files::Files;

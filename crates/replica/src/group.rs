@@ -1,0 +1,684 @@
+//! One incarnation's part in the Raft group: the library, its log, and the queue in front of the disk.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use raft::eraftpb::{
+    self, ConfChange, ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, Entry,
+    MessageType,
+};
+use raft::{ProgressState, RawNode, SnapshotStatus, StateRole};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::evidence::listing::Listings;
+use super::evidence::marks::{Marks, Verdict};
+use super::evidence::vigil::Vigil;
+use super::evidence::witness::Witness;
+use super::log::{self, Identity, Log};
+use super::membership::{Membership, ReplicaId};
+use super::message::{Annex, Message};
+use super::position::{Mark, Position};
+use super::writer::Writer;
+use crate::disk::{Checkpoint, Damaged};
+use crate::planted::{self, Bug};
+use crate::{Era, NodeId, Time};
+
+/// Raft counts time in ticks. This many make the shortest election timeout.
+pub(super) const ELECTION_TICKS: usize = 12;
+const HEARTBEAT_TICKS: usize = 2;
+/// A follower sleeps through so many after it has heard its leader. The next heartbeat usually wakes it first.
+const DOZE_TICKS: usize = HEARTBEAT_TICKS + 1;
+
+/// What has been committed, in order.
+#[derive(Debug)]
+pub enum Committed {
+    /// Everything up to here, in place of all that the replica had.
+    Snapshot(Checkpoint),
+    Entry(Entry),
+}
+
+/// What a leader knows of how far another replica has come.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    pub matched: u64,
+    pub streaming: bool,
+    pub snapshot: Option<u64>,
+    /// The next entry to send it.
+    pub next: u64,
+    /// The latest commit that it has said that it knows of.
+    pub committed: u64,
+}
+
+pub struct Group {
+    pub id: ReplicaId,
+    raft: RawNode<Log>,
+    pub writer: Writer,
+    pub rng: SmallRng,
+    pub lineage: u64,
+    /// See `Replica::set_lost_writes`.
+    pub has_lost_writes: bool,
+    witness: Witness,
+    pub marks: Marks,
+    /// Until then the cell may be founded again from nothing, so its entries do not tell of commits.
+    pub is_founded_for_good: bool,
+    /// It came to its last muster as a holder that etcd cannot have dropped. A restart forgets that.
+    pub was_sure_holder: bool,
+    pub listings: Listings,
+    /// The last term in which this identity has proposed anything, since the process started.
+    proposed_in: Option<u64>,
+    /// The leader's commit, as of its last heartbeat.
+    leaders_commit: Option<u64>,
+    has_caught_up: bool,
+    /// Raft would draw this from the system's randomness, and no run could be replayed.
+    timeout_ticks: usize,
+    heard: BTreeMap<ReplicaId, Time>,
+    pub leader_heard_at: Option<Time>,
+    pub vigil: Vigil,
+    pub outbox: Vec<(NodeId, Message)>,
+}
+
+fn start_raft(id: ReplicaId, log: Log) -> Result<RawNode<Log>, Damaged> {
+    let config = raft::Config {
+        id: id.0,
+        applied: log.applied.index,
+        election_tick: ELECTION_TICKS,
+        heartbeat_tick: HEARTBEAT_TICKS,
+        pre_vote: true,
+        check_quorum: true,
+        // Followers learn of a commit with the next entry or heartbeat. Nobody waits for them.
+        skip_bcast_commit: true,
+        max_size_per_msg: 1 << 20,
+        max_inflight_msgs: 32,
+        max_committed_size_per_ready: 1 << 20,
+        ..raft::Config::default()
+    };
+    RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
+        .map_err(|error| Damaged(format!("the membership: {error}")))
+}
+
+impl Group {
+    /// Takes up the identity on the disk if it is of this `lineage`, and makes a new one otherwise.
+    pub fn new(node: NodeId, seed: u64, mut log: Log, lineage: u64) -> Result<Group, Damaged> {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let is_proved = |it: &Identity| it.lineage == lineage || planted::is(Bug::TrustAnyDisk);
+        let kept = log.state.identity.filter(|it| it.id.node() == node && is_proved(it));
+        let mut identity =
+            kept.unwrap_or_else(|| Identity::new(ReplicaId::fresh(node, lineage, &mut rng), lineage));
+        if planted::is(Bug::ForgetVote) {
+            identity.vote = raft::INVALID_ID;
+        }
+        log.state.identity = Some(identity);
+        let mut marks = Marks::default();
+        log.checkpoint.iter().for_each(|it| marks.inherit(it));
+        let raft = start_raft(identity.id, log)?;
+        marks.follow(&raft.raft.raft_log);
+        Ok(Group {
+            id: identity.id,
+            raft,
+            marks,
+            is_founded_for_good: false,
+            was_sure_holder: false,
+            listings: Listings::default(),
+            writer: Writer::default(),
+            rng,
+            lineage,
+            has_lost_writes: false,
+            witness: Witness::default(),
+            proposed_in: None,
+            leaders_commit: None,
+            has_caught_up: false,
+            timeout_ticks: ELECTION_TICKS,
+            heard: BTreeMap::new(),
+            leader_heard_at: None,
+            vigil: Vigil::default(),
+            outbox: Vec::new(),
+        })
+    }
+
+    /// Ends this identity for good. The new one is not saved, and must not be used, until [`Group::begin`].
+    pub fn reincarnate(&mut self) {
+        self.id = ReplicaId::fresh(self.id.node(), self.lineage, &mut self.rng);
+        (self.leader_heard_at, self.leaders_commit, self.has_caught_up) = (None, None, false);
+        // After `recover` the cell may have to do without that commit.
+        (self.proposed_in, self.marks.hearsay) = (None, Mark::default());
+        self.log_mut().state.identity = None;
+        self.restart();
+    }
+
+    /// A leader that has gone back in time may have forked its log. An honest one loses nothing by this: no commit has
+    /// counted on these entries. The identity must be given up next.
+    pub fn drop_own_proposals(&mut self) {
+        if self.proposed_in == Some(self.log().last().term) {
+            self.drop_last_term();
+        }
+    }
+
+    /// Another log has forked from this one by `at`. Says whether that is this replica's doing, and can still be undone. If
+    /// so, the identity must be given up next.
+    ///
+    /// After a restart it does not know which of its entries it has acknowledged, so the other must have said that the
+    /// term `has_one_leader`.
+    pub fn drop_own_branch(&mut self, at: Position, has_one_leader: bool) -> bool {
+        let is_own = self.log().state.led_in == Some(at.term) && self.marks.last().at.term == at.term;
+        let knows_its_commit = self.is_leader() || self.proposed_in == Some(at.term);
+        let gives_way = is_own && at.index > self.commit_in_log() && (knows_its_commit || has_one_leader);
+        if gives_way {
+            self.drop_last_term();
+        }
+        gives_way
+    }
+
+    /// But for what is known to have committed.
+    fn drop_last_term(&mut self) {
+        let (committed, log) = (self.commit_in_log(), self.raft.mut_store());
+        let Some(term) = log.state.led_in.take() else { return };
+        let first = log.after(committed.max(log.base().index)).map(Position::of).find(|it| it.term == term);
+        if let Some(first) = first {
+            log.drop_after(first.index - 1);
+            self.writer.reset_log();
+            self.writer
+                .append(log.after(log.checkpoint.as_ref().map_or(0, |it| it.index)).cloned().collect());
+        }
+    }
+
+    /// Has a new identity take part, with the membership and term that the log's state now has.
+    pub fn begin(&mut self, floor: Position) {
+        self.log_mut().state.identity = Some(Identity { floor, ..Identity::new(self.id, self.lineage) });
+        self.restart();
+    }
+
+    fn restart(&mut self) {
+        self.save_state();
+        let log = std::mem::take(self.raft.mut_store());
+        self.raft = start_raft(self.id, log).expect("Raft has run with this membership, or a muster made it");
+        self.writer.forget_readies();
+        self.marks.follow(&self.raft.raft.raft_log);
+    }
+
+    pub fn floor(&self) -> Position {
+        self.log().state.identity.map(|identity| identity.floor).unwrap_or_default()
+    }
+
+    /// Whether, since it started, it has once had all that its leader had committed.
+    pub fn has_caught_up(&self) -> bool {
+        self.has_caught_up
+    }
+
+    pub fn log(&self) -> &Log {
+        self.raft.store()
+    }
+
+    pub fn log_mut(&mut self) -> &mut Log {
+        self.raft.mut_store()
+    }
+
+    pub fn membership(&self) -> &Membership {
+        &self.log().state.membership
+    }
+
+    pub fn save_state(&mut self) {
+        self.writer.save(&self.raft.store().state);
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raft.raft.term
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.raft.raft.state == StateRole::Leader
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        (self.raft.raft.leader_id != raft::INVALID_ID).then(|| ReplicaId(self.raft.raft.leader_id).node())
+    }
+
+    pub fn committed(&self) -> u64 {
+        self.raft.raft.raft_log.committed
+    }
+
+    /// The last entry that is known to have committed, unless that was in an earlier era, which `recover` may have given up.
+    /// After a restart Raft knows less. An entry for which this replica has been stranded counts too.
+    pub fn known_commit(&self) -> Option<Mark> {
+        let index = self.commit_in_log().max(self.stranded_by().map_or(0, |it| it.at.index));
+        self.marks.at(index).filter(|it| Era::of(it.at.term) == Era::of(self.term()))
+    }
+
+    /// After a restart, the entries tell of more than Raft knows.
+    pub fn commit_in_log(&self) -> u64 {
+        let told = self.log().commit_told_after(self.committed());
+        let told = told.filter(|&at| self.marks.at(at.index).is_some_and(|it| it.at == at));
+        told.map_or(0, |at| at.index).max(self.committed())
+    }
+
+    /// Says of another replica's marks whether they would replace a commit of this one's, whatever their terms. That replica
+    /// is in `term`. It is no fork unless it has committed them, or leads in our term or a later one.
+    pub fn undoes_commit(&self, term: u64) -> impl Fn(&Mark) -> bool {
+        let known = self.known_commit().filter(|_| !planted::is(Bug::TrustTermAndIndex));
+        move |mark| {
+            known.is_some_and(|it| {
+                mark.at.index <= it.at.index && [term, mark.at.term].map(Era::of) == [Era::of(it.at.term); 2]
+            }) && self.marks.differs_from(*mark)
+        }
+    }
+
+    pub fn last_index(&self) -> u64 {
+        self.raft.raft.raft_log.last_index()
+    }
+
+    pub fn has_data(&self) -> bool {
+        self.raft.raft.raft_log.persisted > 0
+    }
+
+    /// Whether this replica leads, has applied an entry of its own term, and may propose.
+    pub fn is_in_office(&self) -> bool {
+        self.is_leader() && self.log().applied.term == self.term() && self.raft.raft.lead_transferee.is_none()
+    }
+
+    pub fn is_changing_membership(&self) -> bool {
+        self.raft.raft.has_pending_conf()
+    }
+
+    pub fn progress(&self, id: ReplicaId) -> Option<Progress> {
+        self.raft.raft.prs().get(id.0).map(|progress| Progress {
+            matched: progress.matched,
+            streaming: progress.state == ProgressState::Replicate,
+            snapshot: (progress.state == ProgressState::Snapshot).then_some(progress.pending_snapshot),
+            next: progress.next_idx,
+            committed: progress.committed_index,
+        })
+    }
+
+    pub fn silent_for(&self, now: Time, id: ReplicaId) -> Duration {
+        self.heard.get(&id).map_or(Duration::MAX, |&at| now - at)
+    }
+
+    /// Whether Raft would take this snapshot in place of its log.
+    pub fn needs(&self, offer: &eraftpb::Message) -> bool {
+        let (log, snapshot) = (&self.raft.raft.raft_log, offer.get_snapshot().get_metadata());
+        offer.term >= self.term()
+            && snapshot.index >= log.committed
+            && !log.match_term(snapshot.index, snapshot.term)
+    }
+
+    /// Whether the message shows that this identity has lost what it had acknowledged.
+    pub fn has_forgotten(&self, message: &eraftpb::Message, annex: &Annex) -> bool {
+        annex.testimony.shows_loss(&self.raft.raft, self.reach(), message)
+    }
+
+    /// What a leader has acknowledged in its own term it knows to have committed. Its log may have grown again.
+    fn reach(&self) -> u64 {
+        if self.proposed_in == Some(self.term()) { self.committed() } else { self.last_index() }
+    }
+
+    pub fn judge(&mut self, message: &eraftpb::Message, annex: &Annex) -> Verdict {
+        let (marks, leads_in) = (&annex.marks, self.is_leader().then(|| self.term()));
+        use MessageType::*;
+        let verdict = self.marks.judge(message, marks, annex.leaders_commit, leads_in);
+        let is_from_leader = matches!(message.get_msg_type(), MsgAppend | MsgHeartbeat | MsgSnapshot);
+        if verdict != Verdict::Sound || !is_from_leader || message.term < self.term() {
+            return verdict;
+        }
+        let known = self.known_commit().map_or(0, |it| it.at.index);
+        let shared = message.entries.iter().take_while(|it| it.index <= known);
+        let brought = marks.first().into_iter().flat_map(|it| it.followed_by(shared.clone()));
+        marks
+            .iter()
+            .copied()
+            .chain(brought)
+            .find(self.undoes_commit(message.term))
+            .map_or(verdict, Verdict::Forked)
+    }
+
+    /// Whether this asks for a vote for a log that is worse than a muster has found.
+    pub fn is_below_floor(&self, message: &eraftpb::Message) -> bool {
+        matches!(message.get_msg_type(), MessageType::MsgRequestVote | MessageType::MsgRequestPreVote)
+            && Position { term: message.log_term, index: message.index } < self.floor()
+    }
+
+    /// Whether this would help to elect a log that lacks a commit, of which this replica has only heard.
+    fn is_below_hearsay(&self, message: &eraftpb::Message) -> bool {
+        use MessageType::*;
+        let candidate = match message.get_msg_type() {
+            MsgRequestVote | MsgRequestPreVote => Position { term: message.log_term, index: message.index },
+            MsgRequestVoteResponse | MsgRequestPreVoteResponse if !message.reject => self.marks.last().at,
+            _ => return false,
+        };
+        // Raft refuses a worse log than its own, and learns of commits as it does.
+        (self.marks.last().at..self.marks.hearsay.at).contains(&candidate)
+            && !planted::is(Bug::TrustTermAndIndex)
+    }
+
+    /// Its sender has since acknowledged that entry. `raft` 0.7 would go back and send it all again, or a snapshot.
+    fn is_stale_rejection(&self, message: &eraftpb::Message) -> bool {
+        message.get_msg_type() == MessageType::MsgAppendResponse
+            && message.reject
+            && self.progress(ReplicaId(message.from)).is_some_and(|it| message.index <= it.matched)
+            && message.term == self.term()
+    }
+
+    pub fn step(&mut self, now: Time, message: eraftpb::Message, annex: &Annex) {
+        use MessageType::*;
+        let kind = message.get_msg_type();
+        if message.to != self.id.0
+            || self.is_below_floor(&message)
+            || self.is_below_hearsay(&message)
+            || self.witness.refutes(&message, &annex.testimony)
+            || kind == MsgTimeoutNow && self.is_installing()
+        {
+            return;
+        }
+        match kind {
+            MsgAppend | MsgHeartbeat | MsgSnapshot if message.term >= self.term() => {
+                self.leader_heard_at = Some(now);
+                if kind == MsgHeartbeat {
+                    self.leaders_commit = annex.leaders_commit;
+                    self.witness.handle_heartbeat(&annex.testimony);
+                }
+            }
+            MsgAppendResponse | MsgHeartbeatResponse => drop(self.heard.insert(ReplicaId(message.from), now)),
+            _ => {}
+        }
+        if self.is_stale_rejection(&message) {
+            return;
+        }
+        // Raft refuses messages from incarnations that are no longer members, which is as it should be.
+        let _ = self.raft.step(message);
+        self.marks.follow(&self.raft.raft.raft_log);
+    }
+
+    /// `rank` is this node's place in the layout's wish. The earlier ones stand for election sooner.
+    pub fn tick(&mut self, now: Time, period: Duration, rank: usize) {
+        if self.is_installing() {
+            return;
+        }
+        if self.raft.raft.election_elapsed == 0 {
+            self.timeout_ticks = ELECTION_TICKS + 3 * rank.min(2) + self.rng.random_range(0..3);
+        }
+        if self.dozes_until(period).is_some_and(|until| now >= until) {
+            self.raft.raft.election_elapsed = DOZE_TICKS - 1;
+        }
+        self.raft.raft.set_randomized_election_timeout(self.timeout_ticks);
+        self.raft.tick();
+        if self.is_leader() {
+            self.leader_heard_at = Some(now);
+        }
+    }
+
+    /// Until when a follower needs no tick, if it has just heard its leader. The next one makes up for those.
+    pub fn dozes_until(&self, period: Duration) -> Option<Time> {
+        let is_led = self.leader().is_some() && !self.is_leader() && self.raft.raft.election_elapsed <= 1;
+        self.leader_heard_at.filter(|_| is_led).map(|at| at + DOZE_TICKS as u32 * period)
+    }
+
+    /// Whether a snapshot is on its way to disk. Raft cannot stand for election meanwhile: it would look
+    /// for the entries that the snapshot has replaced.
+    fn is_installing(&self) -> bool {
+        let log = &self.raft.raft.raft_log;
+        log.applied + 1 < log.first_index()
+    }
+
+    /// Stands for election after a few ticks, unless a leader is heard from first.
+    pub fn hasten_election(&mut self, rank: usize) {
+        self.timeout_ticks = 2 * ELECTION_TICKS - 1;
+        self.raft.raft.election_elapsed = self.timeout_ticks - 2 - 2 * rank.min(4);
+    }
+
+    /// Call it when the log's base has moved.
+    pub fn keep_marks(&mut self) {
+        self.marks.keep(self.raft.store().base().index, &self.reached());
+    }
+
+    pub fn marks_to_save(&self) -> Vec<u8> {
+        self.marks.save(self.log().applied.index, &self.reached())
+    }
+
+    /// How far the others have got. Only a leader knows that of a learner, or of a replica that is pulling a snapshot. If that
+    /// one needs another, these marks spare it a copy of the first.
+    fn reached(&self) -> Vec<u64> {
+        let progress = self.membership().members().filter_map(|id| self.progress(id));
+        let led =
+            progress.map(|it| it.snapshot.unwrap_or(it.matched)).filter(|&it| it > 0 && self.is_leader());
+        self.witness.acknowledged().into_iter().chain(led).collect()
+    }
+
+    /// Returns the entry's index.
+    pub fn propose(&mut self, data: Vec<u8>) -> u64 {
+        self.proposed_in = Some(self.term());
+        let pending = self.is_founded_for_good.then(|| self.last_index() - self.committed());
+        let signature = log::signature(self.id.node(), pending);
+        self.raft.propose(signature, data).expect("a leader in office may propose");
+        self.last_index()
+    }
+
+    /// The entry carries the whole membership, so that it means the same whatever a replica had before.
+    pub fn propose_membership(&mut self, membership: &Membership) {
+        let context = postcard::to_stdvec(membership).expect("a membership is plain data");
+        self.proposed_in = Some(self.term());
+        // While its voters are joint, Raft takes only a change that it reads as leaving that state.
+        match self.membership().outgoing.is_empty() {
+            true => self.raft.propose_conf_change(context, ConfChange::default()),
+            false => self.raft.propose_conf_change(context, ConfChangeV2::default()),
+        }
+        .expect("a leader in office may propose");
+    }
+
+    pub fn transfer_leadership(&mut self, to: ReplicaId) {
+        self.raft.transfer_leader(to.0);
+    }
+
+    /// If it has been elected and has not taken office. It never will while its log hangs.
+    pub fn pass_on_unused_lead(&mut self, now: Time) {
+        let has_all = |&id: &ReplicaId| {
+            id != self.id && self.progress(id).is_some_and(|it| it.matched == self.last_index())
+        };
+        let voters = self.membership().voters.iter().copied();
+        if self.is_leader()
+            && self.log().applied.term < self.term()
+            && let Some(heir) = voters.filter(has_all).min_by_key(|&id| self.silent_for(now, id))
+        {
+            self.transfer_leadership(heir);
+        }
+    }
+
+    pub fn snapshot_failed(&mut self, to: ReplicaId) {
+        self.raft.report_snapshot(to.0, SnapshotStatus::Failure);
+    }
+
+    /// Whether Raft has accepted a snapshot that the disk has not been told of.
+    pub fn has_snapshot_to_take(&self) -> bool {
+        self.raft.snap().is_some()
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.raft.has_ready()
+    }
+
+    /// Takes one round of Raft's output: queues its writes, sends what may be sent, and hands over what
+    /// has been committed.
+    pub fn advance(&mut self, committed: &mut Vec<Committed>) -> Result<(), Damaged> {
+        self.release_synced();
+        if !self.raft.has_ready() {
+            self.tell_raft_of_applied();
+            return Ok(());
+        }
+        self.marks.follow(&self.raft.raft.raft_log);
+        let mut ready = self.raft.ready();
+        for message in ready.take_messages() {
+            let signed = self.sign(message);
+            self.outbox.push(signed);
+        }
+        self.save_term_and_vote();
+        let mut memberships = Vec::new();
+        if !ready.snapshot().is_empty() {
+            let (checkpoint, membership) = log::decode_snapshot(&ready.snapshot().data)?;
+            // The membership goes to disk first: the entries that made it will not be in the log.
+            self.adopt(membership.clone());
+            memberships.push(membership);
+            self.log_mut().restore(checkpoint.clone());
+            self.marks.inherit(&checkpoint);
+            self.writer.install(checkpoint.clone());
+            committed.push(Committed::Snapshot(checkpoint));
+        }
+        for entry in ready.take_committed_entries() {
+            self.log_mut().applied = Position::of(&entry);
+            self.marks.note_applied(&entry);
+            self.log_mut().pace.note_committed(log::size_of(&entry));
+            match log::membership_in(&entry)? {
+                Some(membership) => memberships.push(membership),
+                None => committed.push(Committed::Entry(entry)),
+            }
+        }
+        self.log_mut().append(ready.entries());
+        self.writer.append(ready.take_entries());
+        for message in ready.take_persisted_messages() {
+            let (kind, signed) = (message.get_msg_type(), self.sign(message));
+            // A heartbeat's answer vouches for nothing on disk, and a slow disk should not look like a dead one.
+            match kind {
+                MessageType::MsgHeartbeatResponse => self.outbox.push(signed),
+                _ => self.writer.after_sync().messages.push(signed),
+            }
+        }
+        self.writer.after_sync().ready = Some(ready.number());
+        self.raft.advance_append_async(ready);
+        self.release_synced();
+
+        if let Some(membership) = memberships.into_iter().max_by_key(|membership| membership.version) {
+            self.adopt(membership);
+            self.tell_raft_of_membership();
+        }
+        self.tell_raft_of_applied();
+        Ok(())
+    }
+
+    fn sign(&mut self, message: eraftpb::Message) -> (NodeId, Message) {
+        let (reach, committed) = (self.reach(), self.committed());
+        let annex = Annex {
+            marks: self.marks.of(&message, self.term(), committed),
+            testimony: self.witness.testify(&self.raft.raft, reach, &message),
+            leaders_commit: (message.get_msg_type() == MessageType::MsgHeartbeat).then_some(committed),
+            ..Annex::default()
+        };
+        (ReplicaId(message.to).node(), Message::Raft(Box::new(message), annex))
+    }
+
+    fn save_term_and_vote(&mut self) {
+        let (term, vote) = (self.term(), self.raft.raft.vote);
+        let led_in = self.is_leader().then_some(term).or(self.log().state.led_in);
+        let state = &mut self.log_mut().state;
+        let identity = state.identity.map(|identity| Identity { vote, ..identity });
+        if (state.term, state.identity, state.led_in) != (term, identity, led_in) {
+            (state.term, state.identity, state.led_in) = (term, identity, led_in);
+            self.save_state();
+        }
+    }
+
+    /// A snapshot counts as applied only once it is on disk.
+    fn tell_raft_of_applied(&mut self) {
+        self.has_caught_up |=
+            self.is_leader() || self.leaders_commit.is_some_and(|it| self.log().applied.index >= it);
+        let applied = self.log().applied.index.min(self.raft.raft.raft_log.persisted);
+        if applied > self.raft.raft.raft_log.applied {
+            self.raft.advance_apply_to(applied);
+        }
+    }
+
+    fn release_synced(&mut self) {
+        if planted::is(Bug::ReplyBeforeSync) {
+            self.writer.pretend_synced();
+        }
+        let mut synced = self.writer.poll_synced();
+        self.outbox.append(&mut synced.messages);
+        if let Some(number) = synced.ready {
+            self.raft.on_persist_ready(number);
+        }
+    }
+
+    /// Records a membership, unless a later one is known. That happens when the log is replayed.
+    pub fn adopt(&mut self, membership: Membership) {
+        if membership.version > self.membership().version {
+            self.heard.retain(|&id, _| membership.contains(id));
+            self.log_mut().state.membership = membership;
+            self.save_state();
+        }
+    }
+
+    /// A muster's membership is in no log, so a voter that it did without hears of it in a hello. One that still
+    /// leads would count the new voters in its old term.
+    pub fn hear_of(&mut self, membership: &Membership) {
+        let is_from_muster = membership.version.index == 0;
+        if is_from_muster
+            && !self.is_leader()
+            && membership.version > self.membership().version
+            && membership.voters.contains(&self.id)
+        {
+            self.adopt(membership.clone());
+            self.tell_raft_of_membership();
+        }
+    }
+
+    fn tell_raft_of_membership(&mut self) {
+        use ConfChangeType::*;
+        let has = self.membership().clone();
+        if self.is_leader() && !has.voters.contains(&self.id) {
+            self.raft.raft.become_follower(self.term(), raft::INVALID_ID);
+        }
+        let had = self.raft.raft.prs().conf().to_conf_state();
+        if !had.voters_outgoing.is_empty() {
+            let is_same = |had: &[u64], has: &[ReplicaId]| {
+                had.len() == has.len() && has.iter().all(|id| had.contains(&id.0))
+            };
+            if is_same(&had.voters, &has.voters) && is_same(&had.voters_outgoing, &has.outgoing) {
+                return;
+            }
+            self.raft.apply_conf_change(&ConfChangeV2::default()).expect("its voters are joint");
+        }
+        // Raft becomes joint only from the outgoing voters.
+        let had = self.raft.raft.prs().conf().to_conf_state();
+        let first = if has.outgoing.is_empty() { &has.voters } else { &has.outgoing };
+        let voters = first.iter().filter(|id| !had.voters.contains(&id.0));
+        let learners = has.learners.iter().filter(|id| !had.learners.contains(&id.0));
+        let gone = had.voters.iter().chain(&had.learners).filter(|&&id| !has.contains(ReplicaId(id)));
+        let changes = (voters.map(|id| (AddNode, id.0)))
+            .chain(learners.map(|id| (AddLearnerNode, id.0)))
+            .chain(gone.map(|&id| (RemoveNode, id)));
+        for (change_type, node_id) in changes {
+            let change = ConfChange { change_type, node_id, ..ConfChange::default() };
+            self.raft.apply_conf_change(&change).expect("a voter always remains");
+        }
+        if !has.outgoing.is_empty() {
+            let change = |id: ReplicaId| ConfChangeSingle {
+                change_type: if has.voters.contains(&id) { AddNode } else { RemoveNode },
+                node_id: id.0,
+                ..Default::default()
+            };
+            let (transition, changes) =
+                (ConfChangeTransition::Explicit, has.electors().map(change).collect());
+            let joint = ConfChangeV2 { transition, changes, ..Default::default() };
+            self.raft.apply_conf_change(&joint).expect("a voter always remains");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_rejection_does_not_send_a_leader_back_behind_what_was_acknowledged() {
+        let (leader, learner, mut log) = (ReplicaId(1), ReplicaId(2), Log::default());
+        (log.state.membership.voters, log.state.membership.learners) = (vec![leader], vec![learner]);
+        log.state.identity = Some(Identity::new(leader, 0));
+        let mut group = Group::new(leader.node(), 0, log, 0).unwrap();
+        group.raft.campaign().unwrap();
+        (0..9).for_each(|_| _ = group.propose(vec![0]));
+        // The second answer has the leader probe from entry 5. The third was sent before the first.
+        for (index, reject) in [(5, false), (8, true), (5, true)] {
+            let (from, to, term) = (learner.0, leader.0, group.term());
+            let msg_type = MessageType::MsgAppendResponse;
+            let answer = eraftpb::Message { msg_type, from, to, term, index, reject, ..Default::default() };
+            group.step(Time(0), answer, &Annex::default());
+        }
+        assert_eq!(group.progress(learner).map(|it| (it.matched, it.next)), Some((5, 6)));
+    }
+}

@@ -1,0 +1,146 @@
+//! What the replicas of one cell say to each other.
+
+use bytes::Bytes;
+use protobuf::Message as _;
+use raft::eraftpb;
+use serde::{Deserialize, Serialize};
+use unzoned_api::Key;
+
+use super::evidence::founding::Founding;
+use super::evidence::listing::Listing;
+use super::evidence::report::{Likeness, Report};
+use super::evidence::sample::Sample;
+use super::evidence::standing::Counted;
+use super::evidence::witness::Testimony;
+use super::membership::ReplicaId;
+use super::position::Mark;
+use super::position::Position;
+use crate::disk::Stored;
+use crate::{Era, NodeId, Uptime};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    Raft(#[serde(with = "as_protobuf")] Box<eraftpb::Message>, Annex),
+    /// The sender has no leader. One that hears this takes it in; the others may hold a muster.
+    Hello(Box<Report>),
+    /// The cell has no more use for this replica.
+    Dismissed {
+        id: ReplicaId,
+        as_of: Position,
+    },
+    /// Without `of`, it only keeps those who have reported waiting.
+    Muster {
+        nonce: u64,
+        of: Option<Likeness>,
+        /// That of the roll which is called, unless an operator has overruled it.
+        edition: Option<u64>,
+    },
+    Report {
+        nonce: u64,
+        report: Box<Report>,
+    },
+    Found {
+        nonce: u64,
+        founding: Box<Founding>,
+    },
+    /// Asks for the next piece of the books of the checkpoint at `index`.
+    PullBooks {
+        of: ReplicaId,
+        ticket: u64,
+        index: u64,
+        offset: usize,
+    },
+    Books {
+        ticket: u64,
+        piece: Bytes,
+        is_last: bool,
+        /// The log is gaining on the snapshot, so the next piece is to be pulled at once.
+        is_urgent: bool,
+    },
+    /// Asks for the next of a snapshot's objects.
+    Pull {
+        of: ReplicaId,
+        ticket: u64,
+        after: Option<Key>,
+    },
+    Chunk {
+        ticket: u64,
+        objects: Vec<(Key, Stored)>,
+        is_urgent: bool,
+    },
+    /// The last chunk is still on its way to the disk, or the rate limit holds the next one back.
+    Staging,
+    /// The sender's node is about to stop, so it must not be handed the lead.
+    Stopping,
+    /// The cell has gone on from its survivors, in this era.
+    Succeeded(Era),
+    /// The receiver is to see whether its log has forked from the sender's.
+    Compare(Sample),
+    /// The sender's disk is often behind, so it is handed the lead only by a leader that must go.
+    Lagging,
+    /// The sender is of this earlier era, and asks whether it was given up. Its log ends there, unless it has forked.
+    Contest(Era, Option<Uptime>, Option<Position>),
+    /// It was.
+    GivenUp(Era),
+    /// The sender has stopped for this rival, and so must the other replicas of its era.
+    Rivalled(Era, NodeId),
+    /// Asks whether the receiver's map shows this.
+    AskListing(Listing),
+    /// It does.
+    Listed(Listing),
+}
+
+/// What we send along with one of Raft's messages.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Annex {
+    pub marks: Vec<Mark>,
+    pub testimony: Testimony,
+    /// With a heartbeat, whose own commit is capped at what its receiver has.
+    pub leaders_commit: Option<u64>,
+    /// With a heartbeat.
+    pub counted: Option<Counted>,
+    /// With its answer.
+    pub condition: Option<Condition>,
+}
+
+/// What a follower tells its leader about itself.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Condition {
+    /// It vouches for etcd, or else lacks more than a leader's word.
+    pub is_settled: bool,
+    /// It has the objects that are in use in memory, as far as there is room.
+    pub is_warm: bool,
+    /// See `Replica::set_hiccups`.
+    pub hiccups: Option<usize>,
+}
+
+impl Message {
+    pub fn brings_entries(&self) -> bool {
+        matches!(self, Message::Raft(it, _) if it.get_msg_type() == eraftpb::MessageType::MsgAppend && !it.entries.is_empty())
+    }
+}
+
+mod as_protobuf {
+    use serde::{Deserializer, Serializer, de, ser};
+
+    use super::*;
+
+    /// The entries' data goes beside the message, so that `Packet::encode_around` need not copy it.
+    pub fn serialize<S: Serializer>(message: &eraftpb::Message, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut message = message.clone();
+        let data = Vec::from_iter(message.entries.iter_mut().map(eraftpb::Entry::take_data));
+        (Bytes::from(message.write_to_bytes().map_err(ser::Error::custom)?), data).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Box<eraftpb::Message>, D::Error> {
+        let (bytes, data) = <(Bytes, Vec<Bytes>)>::deserialize(deserializer)?;
+        let mut message = eraftpb::Message::parse_from_carllerche_bytes(&bytes).map_err(de::Error::custom)?;
+        if message.entries.len() != data.len() {
+            return Err(de::Error::custom("entries and their data differ in number"));
+        }
+        message.entries.iter_mut().zip(data).for_each(|(entry, data)| entry.data = data);
+        Ok(Box::new(message))
+    }
+}

@@ -1,0 +1,24 @@
+//! What replication is told with each call.
+
+use crate::{Config, Era, Time, Wish};
+
+/// The circumstances of one call.
+#[derive(Clone, Copy)]
+pub struct Setting<'a> {
+    pub now: Time,
+    pub config: &'a Config,
+    /// This node's copy, which may be of any age.
+    pub wish: &'a Wish,
+    /// This cell's place among those that the layout wants led by the same node.
+    pub turn: u32,
+    pub world_opened: bool,
+    /// The node is about to stop.
+    pub stopping: bool,
+    /// Its disk is often behind.
+    pub lagging: bool,
+    /// See [`Condition::is_warm`].
+    pub is_warm: bool,
+    pub hiccups: Option<usize>,
+    /// The latest era that the cell is known to have been released in.
+    pub released: Era,
+}
