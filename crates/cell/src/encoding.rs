@@ -12,7 +12,7 @@ pub(crate) trait Buffer {
 impl Buffer for Vec<u8> {
     #[inline(always)]
     fn put(&mut self, bytes: &[u8]) {
-        self.extend_from_slice(bytes);
+        if let [one] = *bytes { self.push(one) } else { self.extend_from_slice(bytes) }
     }
 }
 

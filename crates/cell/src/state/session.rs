@@ -209,9 +209,15 @@ impl Session {
                 answer.map_or(Outcome::Forgotten { seq }, |answer| Outcome::Finished { seq, answer }),
             );
         }
-        let full = self.answers.count >= MAX_UNACKNOWLEDGED as u64
-            || self.unacknowledged_bytes() >= MAX_UNACKNOWLEDGED_BYTES;
-        (seq > self.next && !planted::is(Bug::TaskOutOfTurn) || full).then_some(Outcome::Busy { seq })
+        let is_early = seq > self.next && !planted::is(Bug::TaskOutOfTurn);
+        (is_early || !self.has_room_after(0, 0)).then_some(Outcome::Busy { seq })
+    }
+
+    /// Whether it could run another task, after so many more answers of this size in all.
+    #[inline]
+    pub fn has_room_after(&self, answers: usize, bytes: usize) -> bool {
+        self.answers.count + (answers as u64) < MAX_UNACKNOWLEDGED as u64
+            && self.unacknowledged_bytes() + bytes < MAX_UNACKNOWLEDGED_BYTES
     }
 
     #[inline]

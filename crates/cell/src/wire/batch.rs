@@ -163,17 +163,14 @@ impl Requests {
         })
     }
 
-    /// From the request that starts at this byte: stretches of whole requests, each of at least so many bytes but the last.
-    pub(crate) fn parts(&self, mut at: usize, bytes: usize) -> impl Iterator<Item = Range<usize>> {
-        std::iter::from_fn(move || {
-            let start = at;
-            while at - start <= bytes
-                && let Some(length) = self.records.0[at..].first_chunk()
-            {
-                at = self.size().min(at + 4 + u32::from_le_bytes(*length) as usize);
-            }
-            (at > start).then_some(start..at)
-        })
+    /// Where whole requests end that start at this byte, and have at least so many bytes, if there are enough.
+    pub(crate) fn end_of_part(&self, start: usize, bytes: usize) -> usize {
+        let mut at = if self.size() - start <= bytes { self.size() } else { start };
+        while at - start < bytes && at < self.size() {
+            let length = self.records.0[at..].first_chunk().map_or(0, |it| u32::from_le_bytes(*it));
+            at = self.size().min(at + 4 + length as usize);
+        }
+        at
     }
 
     /// The requests that are not for tasks. It passes over the others without decoding them.

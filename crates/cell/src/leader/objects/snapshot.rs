@@ -1,8 +1,10 @@
 //! The objects as several threads may read them at once, and the way in for what their tasks have written.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use indexmap::IndexMap;
 use unzoned_api::Key;
-use unzoned_api::host::{Access, Salted, Value};
+use unzoned_api::host::{Access, Salted, Value, prefetch};
 
 use super::{Entry, Objects, ReadCopy, cache, table};
 use crate::Time;
@@ -37,6 +39,33 @@ impl<'a> Snapshot<'a> {
     #[inline]
     pub fn at(&self, Place(position): Place) -> (&'a Key, &'a Entry) {
         self.entries.get_index(position).expect("nothing has left the cache since")
+    }
+
+    #[inline]
+    pub fn allows(&self, key: &Key, access: Access) -> bool {
+        self.books.allows(key, access)
+    }
+
+    /// Of the object's value.
+    #[inline]
+    pub fn len(&self, place: Place) -> u32 {
+        self.at(place).1.logged.len
+    }
+
+    /// The number that a batch has given the object's last write. The batch's threads take turns with these.
+    #[inline]
+    pub fn last_write(&self, place: Place) -> u64 {
+        self.at(place).1.last_write.load(Relaxed)
+    }
+
+    #[inline]
+    pub fn set_last_write(&self, place: Place, number: u64) {
+        self.at(place).1.last_write.store(number, Relaxed);
+    }
+
+    #[inline]
+    pub fn prefetch_last_write(&self, place: Place) {
+        prefetch(&self.at(place).1.last_write);
     }
 
     pub fn prefetch(&self, keys: &[Key]) {

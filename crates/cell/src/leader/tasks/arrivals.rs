@@ -15,12 +15,12 @@ use smol_str::SmolStr;
 use unzoned_api::Key;
 use unzoned_api::host::{Logic, SaltedMap, Value};
 
-use crate::Time;
 use crate::leader::Context;
 use crate::leader::objects::Objects;
-use crate::request::{Request, Requests, Work};
+use crate::request::{Request, RequestRef, Requests, Work};
 use crate::state::session::Session;
 use crate::wire::errand::Need;
+use crate::{GatewayId, Time};
 
 /// Enough for the waits to overlap, and few enough that their objects stay in the processor's cache.
 const TASKS_AT_A_TIME: usize = 32;
@@ -39,6 +39,13 @@ pub(super) struct Arrivals {
     left: VecDeque<(Time, Request)>,
     ready: VecDeque<(Time, Request)>,
     keys: Vec<Key>,
+}
+
+/// Where a request starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Arrival {
+    buffer: usize,
+    at: usize,
 }
 
 /// By task name: the kinds of its caller's own objects that it has used.
@@ -137,19 +144,43 @@ impl Arrivals {
         !self.ready.is_empty() || !self.left.is_empty()
     }
 
-    pub fn buffer(&self, nth: usize) -> &(Time, Requests) {
-        &self.buffers[nth]
+    /// When it came, and from where.
+    #[inline]
+    pub fn origin(&self, Arrival { buffer, .. }: Arrival) -> (Time, GatewayId) {
+        (self.buffers[buffer].0, self.buffers[buffer].1.gateway)
     }
 
-    /// What has not been decoded, in stretches of about so many bytes, each with the number of its buffer.
-    pub fn parts(&self, bytes: usize) -> impl Iterator<Item = (usize, Range<usize>)> {
-        self.buffers.iter().enumerate().flat_map(move |(nth, (_, requests))| {
-            requests.parts(if nth == 0 { self.read } else { 0 }, bytes).map(move |part| (nth, part))
+    /// What has not been decoded, in shares of about so many bytes. Each stretch of a share has the number of its buffer.
+    pub fn shares(&self, bytes: usize) -> impl Iterator<Item = SmallVec<[(usize, Range<usize>); 4]>> {
+        let (mut nth, mut at) = (0, self.read);
+        std::iter::from_fn(move || {
+            let (mut share, mut room) = (SmallVec::new(), bytes.max(1));
+            while let Some((_, requests)) = self.buffers.get(nth).filter(|_| room > 0) {
+                let end = requests.end_of_part(at, room);
+                share.push((nth, at..end));
+                room = room.saturating_sub(end - at);
+                (nth, at) = if end == requests.size() { (nth + 1, 0) } else { (nth, end) };
+            }
+            (!share.is_empty()).then_some(share)
         })
     }
 
-    /// The request that starts here is to become a job, though it is about to be skipped.
-    pub fn leave(&mut self, nth: usize, at: usize) {
+    /// The requests in one such stretch.
+    #[inline]
+    pub fn read(
+        &self,
+        buffer: usize,
+        bytes: Range<usize>,
+    ) -> impl Iterator<Item = (Arrival, RequestRef<'_>)> {
+        let (mut at, mut requests) = (bytes.start, self.buffers[buffer].1.iter_from(bytes.start));
+        std::iter::from_fn(move || {
+            let (request, next) = if at < bytes.end { requests.next()? } else { return None };
+            Some((Arrival { buffer, at: std::mem::replace(&mut at, next) }, request))
+        })
+    }
+
+    /// The request is to become a job, though it is about to be skipped.
+    pub fn leave(&mut self, Arrival { buffer: nth, at }: Arrival) {
         let (since, requests) = &self.buffers[nth];
         let request = requests.iter_from(at).next().map(|(request, _)| request.into_owned(requests.gateway));
         self.left.extend(request.filter(Request::is_job).map(|request| (*since, request)));

@@ -1,70 +1,87 @@
 //! A busy leader runs a batch of requests on several threads at once.
 //!
 //! ```text
-//!   arrivals ──> lanes, on any threads ──────────────> the leader's thread, in order of arrival
-//!                decode, run, compare, encode          unchanged since? ── yes: exchange the values, append ops and replies
-//!                (nothing changes meanwhile)                             └─ no: the request becomes an ordinary job
+//!               a lane, on any thread
+//!              ┌─────────────────────────────────────────────────────────────────────────┐
+//!   arrivals ──┤ run on the snapshot ──> take a turn, one lane at a time: ──> compare and ├──> the leader exchanges values,
+//!              │                         run again what has been overtaken    encode      │    and appends ops and replies
+//!              └─────────────────────────────────────────────────────────────────────────┘
 //! ```
 //!
-//! **A request counts only if nothing that it used has been written since the snapshot.** It has then done just what it
-//! would have done at its place in the order. Nothing else happens in the cell from the snapshot to the last request, so
-//! every right to an object stands too.
+//! **A request takes effect in its lane's turn.** If nothing that it used has been written since the snapshot, it has done
+//! just what it would have done then. Otherwise its handlers run again, on what the earlier ones have written. So only
+//! the handlers of tasks that share an object are serial. Nothing else happens in the cell from the snapshot to the last
+//! request, so every right to an object stands too, and the whole batch goes into one entry.
 //!
-//! Whatever is out of the ordinary also becomes a job, so that only jobs need know how to wait, travel or fail.
+//! Whatever is out of the ordinary becomes a job, so that only jobs need know how to wait, travel or fail.
 
 mod lane;
+mod order;
+mod results;
 mod sizing;
 #[cfg(test)]
 mod tests;
+mod trial;
 
-use std::ops::Range;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::Rng;
 use smallvec::SmallVec;
+use smol_str::SmolStr;
 use unzoned_api::host::Access;
 
-use self::lane::{Ends, Lane, Run, Sample, Scene};
-use self::sizing::{Sizing, Tally};
+use self::lane::{Lane, Part};
+use self::order::Order;
+use self::results::{FirstWrite, Results, Sample};
+use self::sizing::{Sizing, Spent, Tally};
+use super::arrivals::{Arrivals, OwnKinds};
+use super::waiting::Waiting;
 use super::{Dispatch, Scheduler};
 use crate::leader::Context;
 use crate::leader::commit::PERIOD;
-use crate::leader::objects::Place;
+use crate::leader::objects::Snapshot;
+use crate::leader::placement::Sampling;
+use crate::leader::stopwatch::Stopwatch;
 use crate::observe::diary::{Heading, Story};
-use crate::planted::{self, Bug};
-use crate::{Event, Time};
-
-/// A lane has one gateway's requests, so many gateways make many small lanes.
-const MAX_PARTS: usize = 256;
+use crate::{CellId, Event, Now, Time};
 
 #[derive(Default)]
 pub(super) struct Parallel {
     lanes: Vec<Lane>,
-    written: Written,
+    /// The last number that an [`Order`] has given out.
+    last_number: u64,
     pub sizing: Sizing,
 }
 
-/// Some requests of one of the buffers that have arrived.
-struct Part {
-    buffer: usize,
-    bytes: Range<usize>,
-    seed: u64,
+/// All that a lane may look at.
+#[derive(Clone, Copy)]
+struct Scene<'a> {
+    objects: Snapshot<'a>,
+    arrivals: &'a Arrivals,
+    waiting: &'a Waiting,
+    own_kinds: &'a OwnKinds,
+    /// The names of the tasks that nearly always conflict.
+    contended: &'a [SmolStr],
+    stopwatch: &'a Stopwatch,
+    clock: fn() -> Time,
+    sampling: Sampling,
+    now: Now,
+    here: CellId,
+    is_packed: bool,
 }
 
-/// The places that have been written since the snapshot.
-#[derive(Default)]
-struct Written {
-    bits: Vec<u64>,
-    words: Vec<usize>,
-}
+/// A lane's requests, and the seed of their dice.
+type Share = (SmallVec<[Part; 4]>, u64);
 
 impl Parallel {
-    /// How many threads requests could have now.
+    /// How many threads requests could use now.
     pub fn threads(&self, cx: &Context) -> usize {
-        let is_paused =
-            self.sizing.is_paused(cx.counters.get(Event::TasksCommitted)) && !cx.config.thread_work.is_zero();
-        cx.workers.as_ref().filter(|_| !is_paused).map_or(1, |workers| workers.threads())
+        let most = cx.workers.as_ref().map_or(1, |workers| workers.threads());
+        match cx.config.thread_work.is_zero() {
+            true => most,
+            false => most.min(self.sizing.useful_threads(cx.counters.get(Event::TasksCommitted))),
+        }
     }
 
     /// Whether a period's requests together would be enough for a few threads.
@@ -78,26 +95,32 @@ impl Parallel {
 impl Dispatch<'_> {
     /// Runs a batch of the requests that have arrived, if there are enough. Returns whether it has.
     pub(super) fn run_in_parallel(&mut self) -> bool {
-        let Some((threads, parts)) = self.plan_batch() else { return false };
+        let Some((threads, shares)) = self.plan_batch() else { return false };
         let began = (self.cx.work_clock)();
-        let (mut lanes, mut tally) = (std::mem::take(&mut self.jobs.parallel.lanes), Tally::default());
-        lanes.resize_with(lanes.len().max(parts.len()), Lane::default);
-        let spent = self.run_lanes(threads, &parts, &mut lanes);
-        parts.iter().zip(&mut lanes).for_each(|(part, lane)| self.take_lane(part.buffer, lane, &mut tally));
-        let last = parts.last().expect("a batch has some requests");
-        self.jobs.arrivals.skip_to(last.buffer, last.bytes.end);
-        let (parallel, bytes) = (&mut self.jobs.parallel, parts.iter().map(|part| part.bytes.len()).sum());
-        parallel.sizing.note_batch(tally, (bytes, spent), self.cx.counters.get(Event::TasksCommitted));
-        parallel.written.clear();
-        parallel.lanes = lanes;
-        self.cx.counters.add(Event::TasksCommitted, tally.counted as u64);
-        self.cx.counters.add(Event::TasksInParallel, tally.counted as u64);
+        let mut all_lanes = std::mem::take(&mut self.jobs.parallel.lanes);
+        all_lanes.resize_with(all_lanes.len().max(shares.len()), Lane::default);
+        let lanes = &mut all_lanes[..shares.len()];
+        let spent = self.run_lanes(threads, &shares, lanes);
+        lanes.iter_mut().for_each(|lane| self.take_first_writes(lane));
+        lanes.iter().for_each(|lane| self.take_last_writes(lane));
+        lanes.iter_mut().for_each(|lane| self.take_the_rest(&mut lane.results));
+
+        let parts = || shares.iter().flat_map(|(parts, _)| parts);
+        let (buffer, last) = parts().next_back().expect("a batch has some requests");
+        self.jobs.arrivals.skip_to(*buffer, last.end);
+        let tally: Tally = lanes.iter().map(|lane| lane.results.tally).sum();
+        let (parallel, bytes) = (&mut self.jobs.parallel, parts().map(|(_, bytes)| bytes.len()).sum());
+        parallel.sizing.note_batch(tally, bytes, spent, self.cx.counters.get(Event::TasksCommitted));
+        parallel.lanes = all_lanes;
+        self.cx.counters.add(Event::TasksCommitted, tally.committed as u64);
+        self.cx.counters.add(Event::TasksRejected, tally.rejected as u64);
+        self.cx.counters.add(Event::TasksInParallel, (tally.committed + tally.rejected) as u64);
         self.cx.counters.add(Event::TasksConflicted, tally.conflicted as u64);
         self.placement.balance.meter.work.add(((self.cx.work_clock)() - began).as_secs_f32());
         true
     }
 
-    fn plan_batch(&mut self) -> Option<(usize, Vec<Part>)> {
+    fn plan_batch(&mut self) -> Option<(usize, Vec<Share>)> {
         let (Scheduler { parallel, arrivals, runner, .. }, least) =
             (&mut *self.jobs, self.cx.config.thread_work.as_secs_f32());
         let useful = if least > 0.0 {
@@ -106,115 +129,94 @@ impl Dispatch<'_> {
             usize::MAX
         };
         let threads = Some(useful.min(parallel.threads(self.cx))).filter(|&threads| threads > 1)?;
-        let (mut room, parts) =
-            (parallel.sizing.batch_bytes(threads), arrivals.parts(parallel.sizing.lane_bytes()));
-        let parts = parts.take(MAX_PARTS).take_while(|(_, bytes)| {
-            let has_room = room > 0;
-            room = room.saturating_sub(bytes.len());
-            has_room
-        });
-        let parts =
-            Vec::from_iter(parts.map(|(buffer, bytes)| Part { buffer, bytes, seed: runner.rng.random() }));
-        (!parts.is_empty()).then(|| (threads.min(parts.len()), parts))
+        let shares = arrivals.shares(parallel.sizing.lane_bytes()).take(threads * sizing::LANES_PER_THREAD);
+        let shares = Vec::from_iter(shares.map(|parts| (parts, runner.rng.random())));
+        (!shares.is_empty()).then(|| (threads.min(shares.len()), shares))
     }
 
-    /// Returns what the threads have spent together.
-    fn run_lanes(&mut self, threads: usize, parts: &[Part], lanes: &mut [Lane]) -> Duration {
+    fn run_lanes(&mut self, threads: usize, shares: &[Share], lanes: &mut [Lane]) -> Spent {
         let Dispatch { cx, objects, placement, jobs, .. } = self;
         // The lanes find changes from the values in the cache, so the log must have those.
         objects.draft.log_held();
         let scene = Scene {
             objects: objects.snapshot(),
+            arrivals: &jobs.arrivals,
             waiting: &jobs.waiting,
             own_kinds: &jobs.runner.own_kinds,
+            contended: &jobs.parallel.sizing.contended(),
             stopwatch: &cx.stopwatch,
+            clock: cx.work_clock,
             sampling: placement.sampling,
             now: cx.now,
             here: objects.here(),
             is_packed: placement.balance.is_packed(),
         };
-        let (arrivals, clock) = (&jobs.arrivals, cx.work_clock);
-        let (work, spent) = (Mutex::new(parts.iter().zip(&mut *lanes)), Mutex::new(Duration::ZERO));
+        let order = Mutex::new(Order::after(jobs.parallel.last_number, scene.objects));
+        let (work, all) = (Mutex::new(shares.iter().zip(&mut *lanes)), Mutex::new(Duration::ZERO));
         cx.workers.as_ref().expect("the batch was planned for them").run(threads, &|logic| {
-            let began = clock();
-            for (part, lane) in std::iter::from_fn(|| work.lock().next()) {
-                lane.run(scene, logic, arrivals.buffer(part.buffer), part.bytes.clone(), part.seed);
+            let (began, mut waited) = ((scene.clock)(), Duration::ZERO);
+            for ((parts, seed), lane) in std::iter::from_fn(|| work.lock().next()) {
+                waited += lane.run(scene, logic, &order, (parts, *seed));
             }
-            *spent.lock() += clock() - began;
+            *all.lock() += ((scene.clock)() - began).saturating_sub(waited);
         });
-        spent.into_inner()
+        let order = order.into_inner();
+        jobs.parallel.last_number = order.last();
+        Spent { all: all.into_inner(), serial: order.serial }
     }
 
-    fn take_lane(&mut self, buffer: usize, lane: &mut Lane, tally: &mut Tally) {
-        let (now, gateway) = (self.cx.now.time, self.jobs.arrivals.buffer(buffer).1.gateway);
-        for written in lane.uses.iter().filter(|it| it.value.is_some()) {
-            self.objects.snapshot().at(written.place).1.prefetch_for_write();
+    fn take_first_writes(&mut self, Lane { uses, results, .. }: &mut Lane) {
+        let now = self.cx.now.time;
+        results
+            .first_writes
+            .iter()
+            .for_each(|it| self.objects.snapshot().at(it.place).1.prefetch_for_write());
+        self.objects.draft.append(&results.ops);
+        for (gateway, stretch) in &results.gateways {
+            self.objects.draft.answer_all(now, *gateway, &results.responses, stretch.clone());
         }
-        let sampled = lane.samples.iter().flat_map(|sample| &sample.touched).map(|need| need.key.clone());
-        self.objects.prefetch_heat(&SmallVec::<[_; 32]>::from_iter(sampled));
-        let mut from = Ends::default();
-        let mut unsampled = SmallVec::<[u64; 16]>::from_elem(0, lane.names.len());
-        for &Run { at, is_done, ends } in &lane.runs {
-            let from = std::mem::replace(&mut from, ends);
-            let (uses, written) = (&mut lane.uses[from.uses..ends.uses], &mut self.jobs.parallel.written);
-            let matters = |value: &Option<_>| value.is_some() || !planted::is(Bug::TrustStaleReads);
-            let is_stale = uses.iter().any(|it| written.contains(it.place) && matters(&it.value));
-            if !is_done || is_stale || self.objects.draft.is_too_far_ahead() {
-                tally.conflicted += ends.tasks - from.tasks;
-                tally.undone += usize::from(!is_done);
-                self.jobs.arrivals.leave(buffer, at);
-                continue;
-            }
-            for it in uses.iter_mut().filter(|it| it.value.is_some()) {
-                written.insert(it.place);
-                self.objects.exchange(now, it.place, &mut it.value, it.logged);
-            }
-            let responses = (&lane.responses, from.responses..ends.responses);
-            self.objects.draft.append(now, &lane.ops[from.ops..ends.ops], gateway, responses);
-            self.objects.draft.seal_if_full();
-            self.wake_behind(now, uses[0].place);
-            for task in &lane.tasks[from.tasks..ends.tasks] {
-                unsampled[usize::from(task.name)] += u64::from(!task.is_sampled);
-            }
-            for sample in &lane.samples[from.samples..ends.samples] {
-                self.note_sample(&lane.names[usize::from(sample.name)], sample);
-            }
-            tally.counted += ends.tasks - from.tasks;
+        for FirstWrite { at, place, logged, session } in &mut results.first_writes {
+            let value = if session.is_some() { session } else { &mut uses[*at].value };
+            self.objects.exchange(now, *place, value, *logged);
         }
-        lane.names.iter().zip(unsampled).for_each(|(name, count)| self.cx.diary.count_committed(name, count));
     }
 
-    #[inline]
-    fn wake_behind(&mut self, now: Time, session: Place) {
+    /// Logs the later writes to each object as one.
+    fn take_last_writes(&mut self, Lane { uses, results, .. }: &Lane) {
+        for &at in &results.later_writes {
+            let (objects, it) = (self.objects.snapshot(), &uses[at]);
+            if objects.last_write(it.place) == results.first_number + at as u64 {
+                self.objects.write(self.cx.now.time, objects.at(it.place).0.clone(), it.value.clone());
+            }
+        }
+    }
+
+    fn take_the_rest(&mut self, results: &mut Results) {
+        results.left.sort_unstable();
+        results.left.iter().for_each(|&arrival| self.jobs.arrivals.leave(arrival));
         if self.jobs.waiting.behind() > 0 {
-            self.jobs.waiting.wake_behind(now, self.objects.snapshot().at(session).0);
+            for FirstWrite { place, .. } in results.first_writes.iter().filter(|it| it.session.is_some()) {
+                self.jobs.waiting.wake_behind(self.cx.now.time, self.objects.snapshot().at(*place).0);
+            }
+        }
+        let sampled = results.samples.iter().flat_map(|sample| &sample.touched).map(|need| need.key.clone());
+        self.objects.prefetch_heat(&SmallVec::<[_; 32]>::from_iter(sampled));
+        results.samples.iter().for_each(|sample| self.note_sample(sample));
+        for (name, kind) in &results.kinds {
+            self.cx.diary.count_committed(name, kind.unsampled.into());
+            self.jobs.parallel.sizing.note_conflicts(name, kind.conflicted, kind.requests);
         }
     }
 
-    fn note_sample(&mut self, name: &str, Sample { count, caller, born_us, touched, .. }: &Sample) {
+    fn note_sample(&mut self, sample: &Sample) {
         let Dispatch { cx, objects, peers, placement, jobs, .. } = self;
-        let heading = Heading { name, is_made_up: false, caller, anchor: &touched[0].key, born_us: *born_us };
-        objects.note_use(cx.now.time, heading.anchor, Access::Write, *count);
-        cx.diary.note_task(cx.now, heading, &Story::default(), touched, None);
-        jobs.runner.own_kinds.learn(name, touched);
-        placement.handle_task(cx, objects.usage(), peers, caller, touched, *count);
-    }
-}
-
-impl Written {
-    #[inline]
-    fn contains(&self, Place(place): Place) -> bool {
-        self.bits.get(place / 64).is_some_and(|word| word >> (place % 64) & 1 == 1)
-    }
-
-    #[inline]
-    fn insert(&mut self, Place(place): Place) {
-        self.bits.resize(self.bits.len().max(place / 64 + 1), 0);
-        self.bits[place / 64] |= 1 << (place % 64);
-        self.words.push(place / 64);
-    }
-
-    fn clear(&mut self) {
-        self.words.drain(..).for_each(|word| self.bits[word] = 0);
+        let &Sample { ref name, is_made_up, count, ref caller, born_us, ref touched, ref rejection } = sample;
+        let heading = Heading { name, is_made_up, caller, anchor: &touched[0].key, born_us };
+        cx.diary.note_task(cx.now, heading, &Story::default(), touched, rejection.as_ref());
+        if count > 0 {
+            objects.note_use(cx.now.time, &touched[0].key, Access::Write, count);
+            jobs.runner.own_kinds.learn(name, touched);
+            placement.handle_task(cx, objects.usage(), peers, caller, touched, count);
+        }
     }
 }

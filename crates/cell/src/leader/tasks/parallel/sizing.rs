@@ -1,43 +1,75 @@
-//! How large a batch should be. A larger one wakes the threads less often, but more of its requests conflict.
+//! How large a batch should be, and how many threads it can use.
 
 use std::time::Duration;
+
+use smol_str::SmolStr;
 
 /// A lane prefetches for all of its tasks at once, and the threads should finish together.
 const LANE_TASKS: f32 = 24.0;
 const LANE_TIME: Duration = Duration::from_micros(150);
 /// For each thread. A batch keeps commits waiting.
-const MIN_LANES: f32 = 4.0;
-const MAX_LANES: f32 = 8.0;
-/// Batches shrink while a greater share of their tasks conflict.
-const CONFLICTS: f32 = 0.1;
-/// While a smaller share than this of the smallest batches counts, only one task in so many is tried in a batch.
+pub(super) const LANES_PER_THREAD: usize = 8;
+/// A batch has failed if a smaller share than this of its tasks finish, or if one thread alone would have been as quick.
 const WORTHWHILE: f32 = 0.3;
+/// After that, only one task in so many is tried in a batch.
 const TRIED_EVERY: u64 = 32;
 /// In tasks. A large batch fails when its objects have yet to come, which soon passes.
 const MAX_PAUSE: u64 = 4096;
 
+/// A task of which a greater share conflicts is not tried on the snapshot.
+const CONTENDED: f32 = 0.8;
+
 #[derive(Debug)]
 pub(crate) struct Sizing {
+    /// By the names of tasks that have committed, so that the game bounds it: the share that conflict.
+    conflicts: Vec<(SmolStr, f32)>,
     /// Moving averages: what a task costs one thread, and what it takes in a gateway's buffer.
     task_seconds: f32,
     task_bytes: f32,
-    /// For each thread.
-    lanes: f32,
+    /// What a task costs in its lane's turn, while no other thread can have one.
+    serial_seconds: f32,
     /// The count of committed tasks from which a batch is tried again.
     paused_until: u64,
 }
 
-/// What came of a batch's tasks. A request that was not done counts as one.
+/// What came of a batch's tasks.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Tally {
-    pub counted: usize,
+    pub committed: usize,
+    pub rejected: usize,
+    /// Those that had used what an earlier one wrote.
     pub conflicted: usize,
-    pub undone: usize,
+    /// In requests.
+    pub left: usize,
+}
+
+impl std::iter::Sum for Tally {
+    fn sum<I: Iterator<Item = Tally>>(all: I) -> Tally {
+        all.fold(Tally::default(), |sum, it| Tally {
+            committed: sum.committed + it.committed,
+            rejected: sum.rejected + it.rejected,
+            conflicted: sum.conflicted + it.conflicted,
+            left: sum.left + it.left,
+        })
+    }
+}
+
+/// By all threads together.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Spent {
+    pub all: Duration,
+    pub serial: Duration,
 }
 
 impl Default for Sizing {
     fn default() -> Sizing {
-        Sizing { task_seconds: 0.0, task_bytes: 64.0, lanes: MIN_LANES, paused_until: 0 }
+        Sizing {
+            conflicts: Vec::new(),
+            task_seconds: 0.0,
+            task_bytes: 64.0,
+            serial_seconds: 0.0,
+            paused_until: 0,
+        }
     }
 }
 
@@ -55,21 +87,37 @@ impl Sizing {
     }
 
     /// The cell has now `committed` so many tasks in all.
-    pub(super) fn note_batch(&mut self, tally: Tally, (bytes, time): (usize, Duration), committed: u64) {
-        let tasks = tally.counted + tally.conflicted + tally.undone;
-        self.note_time(tasks, time);
+    pub(super) fn note_batch(&mut self, tally: Tally, bytes: usize, spent: Spent, committed: u64) {
+        let (finished, tasks) =
+            (tally.committed + tally.rejected, tally.committed + tally.rejected + tally.left);
+        // One thread alone would run no handler twice.
+        self.note_time(tasks, spent.all.saturating_sub(spent.serial));
+        follow(&mut self.serial_seconds, spent.serial.as_secs_f32(), tasks);
         follow(&mut self.task_bytes, bytes as f32, tasks);
-        let factor = if tally.conflicted as f32 > CONFLICTS * tasks as f32 { 0.9 } else { 1.05 };
-        self.lanes = (factor * self.lanes).clamp(MIN_LANES, MAX_LANES);
-        if (tally.counted as f32) < WORTHWHILE * tasks as f32
-            && (self.lanes == MIN_LANES || tally.undone > tally.conflicted)
-        {
+        let is_serial = 2 * tally.conflicted > tasks && self.speed_up() < 1.0 + WORTHWHILE;
+        if (finished as f32) < WORTHWHILE * tasks as f32 || is_serial {
             self.paused_until = committed + (TRIED_EVERY * tasks as u64).min(MAX_PAUSE);
         }
     }
 
-    pub fn is_paused(&self, committed: u64) -> bool {
-        committed < self.paused_until
+    pub(super) fn note_conflicts(&mut self, task: &SmolStr, conflicted: u32, of: u32) {
+        match self.conflicts.iter_mut().find(|(name, _)| name == task) {
+            Some((_, share)) => follow(share, conflicted as f32, of as usize),
+            None => self.conflicts.push((task.clone(), 0.0)),
+        }
+    }
+
+    pub(super) fn contended(&self) -> Vec<SmolStr> {
+        self.conflicts.iter().filter(|(_, share)| *share > CONTENDED).map(|(name, _)| name.clone()).collect()
+    }
+
+    fn speed_up(&self) -> f32 {
+        self.task_seconds / self.serial_seconds.max(f32::MIN_POSITIVE)
+    }
+
+    /// More would only wait for their turns.
+    pub fn useful_threads(&self, committed: u64) -> usize {
+        if committed < self.paused_until { 1 } else { (self.speed_up() + 2.5) as usize }
     }
 
     /// In seconds of one thread.
@@ -83,26 +131,5 @@ impl Sizing {
 
     pub(super) fn lane_bytes(&self) -> usize {
         ((LANE_TIME.as_secs_f32() / self.task_seconds).min(LANE_TASKS).floor() * self.task_bytes) as usize
-    }
-
-    pub(super) fn batch_bytes(&self, threads: usize) -> usize {
-        (self.lanes * threads as f32 * self.task_bytes.max(self.lane_bytes() as f32)) as usize
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn conflicts_first_shrink_the_batches_and_then_pause_them_until_they_count_again() {
-        let mut sizing = Sizing::default();
-        let mut after = |counted| {
-            let tally = Tally { counted, conflicted: 100 - counted, undone: 0 };
-            (0..50).for_each(|_| sizing.note_batch(tally, (6400, Duration::from_micros(500)), 0));
-            (sizing.lanes as u32, sizing.is_paused(0), std::mem::take(&mut sizing.paused_until))
-        };
-        assert_eq!([95, 60, 5].map(&mut after), [(8, false, 0), (4, false, 0), (4, true, 3200)]);
-        assert_eq!(after(95), (8, false, 0));
     }
 }

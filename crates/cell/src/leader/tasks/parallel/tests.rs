@@ -53,7 +53,7 @@ impl Workers for Counters {
 }
 
 /// Each task is its session, its number there, and its counters. Returns the replies by session and number, and how many
-/// tasks counted in a batch.
+/// tasks finished in a batch.
 fn play(tasks: &[(u64, u64, [u8; 2])]) -> (Vec<u8>, u64) {
     let (mut bench, mut requests) = (Bench::new(A), Requests::new(GATEWAY));
     let Bench { cx, objects, peers } = &mut bench;
@@ -98,14 +98,14 @@ fn requests_that_share_only_what_they_read_all_count() {
 
 #[test]
 fn no_write_to_one_object_is_lost() {
-    let (mut replies, _) = play(&Vec::from_iter((1..=200).map(|n| (n, 1, [0, 0]))));
+    let (mut replies, in_batches) = play(&Vec::from_iter((1..=200).map(|n| (n, 1, [0, 0]))));
     replies.sort();
-    assert_eq!(replies, Vec::from_iter(1..=200));
+    assert_eq!((replies, in_batches), (Vec::from_iter(1..=200), 200));
 }
 
 #[test]
 fn a_request_runs_again_if_an_earlier_one_has_written_what_it_only_read() {
-    assert_eq!(play(&[(1, 1, [0, 1]), (2, 1, [1, 0])]), (vec![1, 2], 1));
+    assert_eq!(play(&[(1, 1, [0, 1]), (2, 1, [1, 0])]), (vec![1, 2], 2));
 }
 
 #[test]

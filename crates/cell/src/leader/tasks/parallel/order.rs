@@ -1,0 +1,91 @@
+//! The order in which a batch's requests take effect, and what they have written so far.
+//!
+//! One lane at a time has it. Every use of an object by a lane that has had its turn has a number, and the object's
+//! entry in the cache carries that of its last write. Numbers only grow, so a batch leaves nothing to be cleared.
+
+use std::time::Duration;
+
+use unzoned_api::host::Value;
+
+use super::trial::Use;
+use crate::leader::objects::{Place, Snapshot};
+
+/// A batch goes into one entry. Once its objects and replies come to this much, the rest of its requests are left.
+const MAX_BYTES: usize = 6 << 20;
+/// Once handlers have run again for this long, further requests that conflict are left.
+const MAX_SERIAL: Duration = Duration::from_millis(10);
+
+pub(super) struct Order<'a> {
+    objects: Snapshot<'a>,
+    /// The uses of the lanes that have had their turn, each with the number of its first.
+    lanes: Vec<(u64, &'a [Use])>,
+    first: u64,
+    /// The number of the first use of the lane whose turn it is.
+    next: u64,
+    bytes: usize,
+    /// How long the turns have taken.
+    pub serial: Duration,
+}
+
+impl<'a> Order<'a> {
+    /// No earlier batch has given out a number beyond `last`.
+    pub fn after(last: u64, objects: Snapshot<'a>) -> Order<'a> {
+        Order {
+            objects,
+            lanes: Vec::new(),
+            first: last + 1,
+            next: last + 1,
+            bytes: 0,
+            serial: Duration::ZERO,
+        }
+    }
+
+    pub fn last(&self) -> u64 {
+        self.next - 1
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes >= MAX_BYTES
+    }
+
+    pub fn has_time(&self) -> bool {
+        self.serial < MAX_SERIAL
+    }
+
+    #[inline]
+    pub fn is_written(&self, place: Place) -> bool {
+        self.objects.last_write(place) >= self.first
+    }
+
+    /// What was last written to the object in this batch. `ours` are the uses of the lane whose turn it is.
+    #[inline]
+    pub fn latest<'u>(&'u self, place: Place, ours: &'u [Use]) -> Option<&'u Option<Value>> {
+        let number = Some(self.objects.last_write(place)).filter(|&number| number >= self.first)?;
+        let (first, uses) = match number >= self.next {
+            true => (self.next, ours),
+            false => self.lanes[self.lanes.partition_point(|&(first, _)| first <= number) - 1],
+        };
+        Some(&uses[(number - first) as usize].value)
+    }
+
+    /// A request takes effect. Its uses, of which its session is the first, start at this place among its lane's.
+    #[inline]
+    pub fn append(&mut self, start: usize, uses: &mut [Use], reply_bytes: usize) {
+        self.bytes += reply_bytes;
+        for (nth, it) in uses.iter_mut().enumerate().filter(|(nth, it)| *nth == 0 || it.value.is_some()) {
+            it.is_first = !self.is_written(it.place);
+            // Later writes are logged as one, so they count only for what the object has grown by.
+            self.bytes +=
+                it.bytes.saturating_sub(if it.is_first { 0 } else { self.objects.len(it.place) }) as usize;
+            self.objects.set_last_write(it.place, self.next + (start + nth) as u64);
+        }
+    }
+
+    /// Ends a lane's turn, and returns the number of its first use.
+    pub fn end_turn(&mut self, uses: &'a [Use], took: Duration) -> u64 {
+        self.lanes.push((self.next, uses));
+        self.serial += took;
+        self.next += uses.len() as u64;
+        self.next - uses.len() as u64
+    }
+}

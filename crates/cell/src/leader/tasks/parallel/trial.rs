@@ -1,0 +1,188 @@
+//! One run of a request's handlers in a batch. It changes nothing, and only notes what they use and answer.
+
+use std::ops::Range;
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use unzoned_api::Key;
+use unzoned_api::host::{Access, Call, Host, Logic, MAX_OBJECT_BYTES, Missing, Origin, Value};
+
+use super::Scene;
+use super::order::Order;
+use crate::leader::objects::Place;
+use crate::leader::placement::is_own;
+use crate::request::{Answer, Header, TaskRef, answer_size};
+use crate::state::session::{Presence, Session};
+use crate::wire::errand::{Age, Need};
+
+/// A request that a lane may serve: the next tasks of a player who is present.
+pub(super) struct Ordinary<'r> {
+    pub header: Header<'r>,
+    pub tasks: &'r [TaskRef<'r>],
+    pub key: Key,
+    pub session: Session,
+    pub place: Place,
+    pub age: Age,
+}
+
+/// One of the cell's objects that a request has used.
+pub(super) struct Use {
+    pub place: Place,
+    /// What it has written. Once that is in the cache, this is the old value, for the lane's next thread to free.
+    pub value: Option<Value>,
+    /// A bound on that value.
+    pub bytes: u32,
+    /// No earlier request of the batch has written it.
+    pub is_first: bool,
+}
+
+pub(super) struct Finished {
+    pub answer: Answer,
+    /// How many tasks it stands for with placement. If any, or if it was rejected, it has `touched`.
+    pub count: u8,
+    pub touched: Vec<Need>,
+}
+
+/// What a lane's runs have left, each in a stretch of its own.
+pub(super) struct Traces<'a> {
+    pub uses: &'a mut Vec<Use>,
+    pub tasks: &'a mut Vec<Finished>,
+    pub rng: SmallRng,
+}
+
+/// Its session is its first use, and has no value there.
+pub(super) struct Run {
+    pub uses: Range<usize>,
+    pub tasks: Range<usize>,
+    pub reply_bytes: usize,
+    /// It has used what an earlier request of the batch wrote.
+    pub has_conflicted: bool,
+}
+
+impl Use {
+    fn of(place: Place) -> Use {
+        Use { place, value: None, bytes: 0, is_first: false }
+    }
+}
+
+impl<'r> Ordinary<'r> {
+    #[inline]
+    pub fn new(scene: Scene, key: Key, header: Header<'r>, tasks: &'r [TaskRef<'r>]) -> Option<Ordinary<'r>> {
+        let age = Age::of(header.born_us, scene.now, scene.here);
+        let (place, value) = scene.objects.find(&key, Access::Write).filter(|_| Session::is_key(&key))?;
+        let session = Session::from_value(value.as_ref()?)?;
+        let is_served = matches!(session.presence, Presence::Ignored | Presence::Present)
+            && session.epoch == header.epoch
+            && !session.identity.operator
+            && !tasks.is_empty()
+            && !scene.waiting.is_reserved(&key, Access::Write, age);
+        is_served.then_some(Ordinary { header, tasks, key, session, place, age })
+    }
+
+    /// Runs its tasks on the snapshot, or after all that is in `order`. `None` unless each is next in its session, and
+    /// only changes objects that are here.
+    #[inline]
+    pub fn run(
+        &self,
+        scene: Scene,
+        logic: &dyn Logic,
+        order: Option<&Order>,
+        traces: &mut Traces,
+    ) -> Option<Run> {
+        let (Traces { uses, tasks: finished, rng }, Ordinary { session, .. }) = (traces, self);
+        let (first, first_task) = (uses.len(), finished.len());
+        uses.push(Use { bytes: scene.objects.len(self.place), ..Use::of(self.place) });
+        let mut trial = Trial { scene, order, age: self.age, uses, first, touched: None, has_failed: false };
+        let (mut written_bytes, mut reply_bytes) = (0, 0);
+        for (nth, task) in self.tasks.iter().enumerate() {
+            let is_next = task.seq == session.next + nth as u64 && session.has_room_after(nth, reply_bytes);
+            if !is_next || task.id.is_some() || scene.stopwatch.is_long_up() {
+                return None;
+            }
+            let (count, caller) = (scene.sampling.draw(rng.random()), &session.identity.account);
+            let anchor = || Need::sure(&self.key, Access::Write);
+            trial.touched = (count > 0).then(|| vec![anchor()]);
+            let (now_ms, seed) = (scene.now.wall_ms(), rng.random());
+            let call =
+                Call { name: task.name, args: task.args, caller, origin: Origin::Player, now_ms, seed };
+            let mut result = Some(logic.run(&call, &mut trial)).filter(|_| !trial.has_failed)?;
+            for (key, value) in result.iter_mut().flat_map(|effects| effects.writes.drain(..)) {
+                // Timers are among the runtime's own objects.
+                written_bytes += trial.write(&key, value.filter(|_| !key.is_internal())?)?;
+            }
+            let answer = result.map(|effects| effects.reply);
+            reply_bytes += answer_size(&answer);
+            let touched = trial.touched.take();
+            let mut touched = touched.or_else(|| answer.is_err().then(|| vec![anchor()])).unwrap_or_default();
+            touched.iter_mut().skip(1).for_each(|need| need.own = is_own(&call, &need.key));
+            finished.push(Finished { answer, count, touched });
+            if written_bytes + reply_bytes > MAX_OBJECT_BYTES {
+                return None;
+            }
+        }
+        let has_conflicted =
+            order.is_some_and(|order| uses[first..].iter().any(|it| order.is_written(it.place)));
+        Some(Run { uses: first..uses.len(), tasks: first_task..finished.len(), reply_bytes, has_conflicted })
+    }
+}
+
+/// The cell as one request's handlers see it, with what its earlier tasks have written.
+struct Trial<'a> {
+    scene: Scene<'a>,
+    order: Option<&'a Order<'a>>,
+    age: Age,
+    uses: &'a mut Vec<Use>,
+    /// Where the request's uses begin.
+    first: usize,
+    touched: Option<Vec<Need>>,
+    has_failed: bool,
+}
+
+impl Trial<'_> {
+    #[inline]
+    fn look(&mut self, key: &Key, access: Access) -> Option<&Option<Value>> {
+        let Scene { objects, waiting, .. } = self.scene;
+        let Some((place, value)) = objects.find(key, access) else { return objects.copy(key, access) };
+        // A session's new value is made only after its lane's turn.
+        if waiting.is_reserved(key, access, self.age) || Session::is_key(key) {
+            return None;
+        }
+        match self.uses[self.first..].iter().position(|it| it.place == place).map(|at| self.first + at) {
+            Some(at) if self.uses[at].value.is_some() => return Some(&self.uses[at].value),
+            Some(_) => {}
+            None => self.uses.push(Use::of(place)),
+        }
+        self.order.and_then(|order| order.latest(place, self.uses)).or(Some(value))
+    }
+
+    /// Returns a bound on the value's bytes.
+    #[inline]
+    fn write(&mut self, key: &Key, value: Value) -> Option<usize> {
+        let (objects, bytes) = (self.scene.objects, value.max_len());
+        let used = self.uses[self.first..].iter_mut().rfind(|it| objects.at(it.place).0 == key)?;
+        (used.bytes, used.value) = (bytes as u32, Some(value));
+        objects.allows(key, Access::Write).then_some(bytes)
+    }
+}
+
+impl Host for Trial<'_> {
+    fn get(&mut self, key: &Key, access: Access) -> Result<Option<Value>, Missing> {
+        if let Some(touched) = &mut self.touched {
+            let new = Need::raise(touched, key, access);
+            touched.extend(new);
+        }
+        let value = self.look(key, access).cloned();
+        self.has_failed |= value.is_none();
+        value.ok_or(Missing)
+    }
+
+    fn mint(&mut self, kind: &str) -> Key {
+        self.has_failed = true;
+        Key::new(kind, "~0.")
+    }
+
+    fn pause(&mut self) -> Result<(), Missing> {
+        self.has_failed = true;
+        Err(Missing)
+    }
+}
