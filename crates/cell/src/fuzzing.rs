@@ -15,6 +15,9 @@ pub fn entry(entry: &[u8], object: &Bytes) -> Result<(), Damaged> {
         let changes = match Op::decode(&mut entry)? {
             Op::Write { change, .. } => vec![change],
             Op::Take { letter: Letter::Return { changes, .. }, .. } => changes,
+            Op::Take { letter: Letter::Returns { all, .. }, .. } => {
+                all.into_iter().flat_map(|it| it.change).collect()
+            }
             _ => continue,
         };
         changes.iter().for_each(|change| drop(change.apply(Some(object))));

@@ -21,6 +21,8 @@ pub enum Bug {
     EvictBeforeFiling,
     /// A request that ran beside others counts, though one before it has written what it read.
     TrustStaleReads,
+    /// What a visitor wrote to a loan that then stays is not logged.
+    ForgetVisitorsWrites,
     /// A replica counts an entry as durable before its disk has said so.
     ReplyBeforeSync,
     /// A leader lets out what it read without committing an entry first.

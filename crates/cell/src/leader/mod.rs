@@ -30,6 +30,7 @@ mod stopwatch;
 mod tasks;
 #[cfg(test)]
 mod testing;
+mod unread;
 mod watch;
 
 use std::ops::Range;
@@ -51,6 +52,7 @@ use self::reshape::{Mover, parting};
 pub(crate) use self::stopwatch::Stopwatch;
 pub(crate) use self::tasks::SHEET_KIND;
 use self::tasks::{Dispatch, Scheduler};
+use self::unread::{READS_MAIL_FOR, Unread};
 use self::watch::Publisher;
 use crate::disk::{Damaged, Stored};
 use crate::packet::{Body, Input, LeaderNews, Packet};
@@ -58,7 +60,7 @@ use crate::query::{Order, Reply};
 use crate::request::Work;
 use crate::state::books::Books;
 use crate::wire::errand::Errand;
-use crate::wire::mail::{Dateline, Hint, Unnumbered};
+use crate::wire::mail::{Dateline, Hint, Mail, Unnumbered};
 use crate::{CellId, Event, NodeId, Now, Time};
 
 /// How often timeouts are looked for, and ops that nobody waits for are committed.
@@ -75,6 +77,7 @@ pub(crate) struct Leader {
     broker: Broker,
     upkeep: Upkeep,
     jobs: Scheduler,
+    unread: Unread,
     publisher: Publisher,
     mover: Mover,
     inspector: Inspector,
@@ -105,6 +108,7 @@ impl Leader {
             broker: Broker::default(),
             upkeep: Upkeep::new(now),
             jobs,
+            unread: Unread::default(),
             publisher: Publisher::new(logic, seed),
             mover: Mover::new(now, seed),
             inspector: Inspector::default(),
@@ -143,13 +147,22 @@ impl Leader {
                 }
                 self.dispatch(cx).handle_requests(requests);
             }
-            // A leader that cannot commit must not run ahead without end. Letters are resent.
-            Input::Mail(..) if self.objects.draft.uncommitted_bytes() > 4 * MAX_UNCOMMITTED_BYTES => {}
             Input::Mail(_, mut mail) => {
                 let is_job = |it: &_| matches!(it, Unnumbered::Visit(_) | Unnumbered::Hint(Hint::Forward(_)));
                 mail.unnumbered.retain(|it| is_first || !is_job(it));
-                Inbox(self.dispatch(cx)).handle_mail(mail);
+                if self.unread.is_empty() && cx.stopwatch.since(cx.now.time) < READS_MAIL_FOR {
+                    self.read(cx, mail);
+                } else {
+                    self.unread.push(cx.now.time, mail);
+                }
             }
+        }
+    }
+
+    fn read(&mut self, cx: &mut Context, mail: Mail) {
+        // A leader that cannot commit must not run ahead without end. Letters are resent.
+        if self.objects.draft.uncommitted_bytes() <= 4 * MAX_UNCOMMITTED_BYTES {
+            Inbox(self.dispatch(cx)).handle_mail(mail);
         }
     }
 
@@ -233,6 +246,10 @@ impl Leader {
             self.dispatch(cx).ring(sweeps);
         }
         self.mover.work(cx, &mut self.objects, &self.peers, &mut self.placement);
+        let slice = cx.stopwatch.started();
+        while !self.unread.is_empty() && !slice.is_long_up() {
+            self.unread.pop().into_iter().for_each(|mail| self.read(cx, mail));
+        }
         self.dispatch(cx).work();
         let began = (cx.work_clock)();
         self.publisher.work(cx, &mut self.objects, &mut self.peers, &self.placement);
@@ -278,14 +295,15 @@ impl Leader {
         let stuck = self.objects.draft.stuck_for(cx.now.time) > patience;
         let draft = &self.objects.draft;
         let dateline = Dateline { cut: draft.books().notes().cut, committed };
-        let congested = self.jobs.is_congested(cx, draft) || self.jobs.has_crowd();
+        let congested =
+            self.jobs.is_congested(cx, draft) || self.jobs.has_crowd() || self.unread.is_overdue(cx.now.time);
         self.peers.send(cx, self.placement.balance.load(congested, stuck), dateline);
     }
 
     pub fn wake_at(&self, cx: &Context) -> Time {
         let draft = &self.objects.draft;
         let alarm = self.jobs.next_alarm(cx, draft).filter(|_| !orders::awaits_restore(cx, draft));
-        let jobs = self.jobs.has_work(draft).then_some(cx.now.time);
+        let jobs = (self.jobs.has_work(draft) || !self.unread.is_empty()).then_some(cx.now.time);
         let loans = self.broker.wake_at().map(|at| at.max(self.listens_from(cx.now)));
         let pass = self.publisher.wake_at(&self.objects).map(|at| at.max(self.listens_from(cx.now)));
         let moves = self.mover.wake_at(cx).map(|at| at.max(self.listens_from(cx.now)));

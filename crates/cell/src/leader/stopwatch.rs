@@ -33,6 +33,10 @@ impl Stopwatch {
         other
     }
 
+    pub fn since(&self, time: Time) -> Duration {
+        self.clock.map_or(Duration::ZERO, |clock| clock() - time)
+    }
+
     pub fn is_up(&self) -> bool {
         self.clock.is_some_and(|clock| clock() >= self.up_at)
     }

@@ -14,7 +14,7 @@ pub enum Event {
     TasksCommitted,
     /// It did so in a batch that ran on several threads.
     TasksInParallel,
-    /// A task of such a batch ran again, since an earlier one had written what it used.
+    /// A task of such a batch used what an earlier one had written, so its handler ran in turn.
     TasksConflicted,
     /// A task was refused by its handler, failed, or was unknown, malformed or `unavailable`.
     TasksRejected,
@@ -31,6 +31,8 @@ pub enum Event {
 
     /// A task went to a cell that held more of the weight that it needed.
     TasksTravelled,
+    /// Such a task finished while its letter was being taken.
+    VisitsServedAtOnce,
     /// A task that only read ran in another cell, with nothing lent.
     RemoteReads,
     /// That cell turned it down, so it gathered its objects after all.

@@ -88,13 +88,18 @@ impl Rerun {
         let taken = self.books.taken_from(from);
         let letters = dealings.letters.get(&self.books.here()).into_iter().flatten();
         self.index += 1;
+        let mut left = Vec::new();
         for (_, letter) in letters.filter(|(number, _)| number.is_none_or(|number| number > taken)) {
+            letter.clone().expand(|letter| left.push(letter));
+        }
+        for letter in &left {
             let matters = match letter {
                 Letter::Return { .. } | Letter::Kept { .. } => true,
                 Letter::Titles(_) | Letter::DropTitles | Letter::Slots(_) => true,
                 // These change neither a value nor its owner.
                 Letter::Loan { .. } | Letter::Copy { .. } | Letter::Revoke { .. } => false,
                 Letter::Moved { .. } | Letter::Alarms(_) | Letter::Farewell => false,
+                Letter::Loans(_) | Letter::Returns { .. } => unreachable!("it has been expanded"),
                 Letter::Retired9(never) | Letter::Retired10(never) => match *never {},
             };
             if matters && self.books.expects(from, letter) {

@@ -75,8 +75,8 @@ pub(crate) struct Report {
 pub(crate) struct Parcel {
     pub number: LetterNo,
     pub letter: Letter,
-    /// Goes with a loan or a copy, unless the sender no longer has it in memory. Neither side logs it.
-    pub cargo: Option<Cargo>,
+    /// One for each loan or copy, unless the sender no longer has them all in memory. Neither side logs them.
+    pub cargo: Vec<Cargo>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -211,6 +211,8 @@ pub(crate) struct Visit {
     pub retries: u8,
     /// The heaviest object that drew the job, with the weight that the sender believes it has.
     pub drawn_by: (Key, f32),
+    /// The letter with those of its loans that are expected back.
+    pub loans: Option<LoanId>,
 }
 
 impl Parcel {
@@ -218,13 +220,14 @@ impl Parcel {
         let size_of = |titles: &Titles| titles.iter().map(|(key, ..)| key.as_str().len() + 16).sum();
         let changes = match &self.letter {
             Letter::Return { changes, .. } => changes.iter().map(|change| change.len() + 4).sum(),
+            Letter::Returns { all, .. } => all.iter().flat_map(|it| &it.change).map(|it| it.len() + 4).sum(),
             Letter::Slots(handover) => size_of(&handover.titles),
             Letter::Titles(titles) => size_of(titles),
             Letter::Alarms(alarms) => 64 * alarms.len(),
             _ => 0,
         };
-        let value = self.cargo.as_ref().and_then(|cargo| cargo.value.as_ref());
-        self.letter.key().map_or(0, |key| key.as_str().len()) + 32 + changes + value.map_or(0, Bytes::len)
+        let values = self.cargo.iter().flat_map(|cargo| &cargo.value).map(Bytes::len);
+        32 + changes + self.letter.keys().map(|key| key.as_str().len()).chain(values).sum::<usize>()
     }
 }
 

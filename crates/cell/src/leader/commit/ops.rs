@@ -4,8 +4,9 @@
 //! later ones are *held*, and logged as one. So a hot object is compared and encoded twice for each entry, however many
 //! tasks write it.
 //!
-//! **No op overtakes a held write,** except those that set or clear an alarm. So a loan, a return or a backup's cut comes
-//! after all that ran before it, and the log means what it would if each write were an op.
+//! **No op overtakes a held write,** except those that concern no object that could have one: an alarm's, and a visitor's
+//! letter. So a loan, a return or a backup's cut comes after all that ran before it,
+//! and the log means what it would if each write were an op.
 
 use unzoned_api::Key;
 use unzoned_api::host::{MAX_OBJECT_BYTES, Value};
@@ -114,7 +115,7 @@ impl Ops {
 
 pub(super) fn may_overtake_writes(op: &Op) -> bool {
     match op {
-        Op::SetAlarm { .. } | Op::ClearAlarm(_) => true,
+        Op::SetAlarm { .. } | Op::ClearAlarm(_) | Op::Host { .. } => true,
         Op::Note(Note::Cut(_)) => planted::is(Bug::CutBeforeWrites),
         _ => false,
     }

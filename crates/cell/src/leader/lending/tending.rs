@@ -24,6 +24,9 @@ const OWNERS_USES_TO_KEEP: Duration = Duration::from_millis(5);
 /// An object that is asked away this often rests for [`REST`] between loans, though no want waits longer.
 const RESTLESS_PER_S: f32 = 10.0;
 const REST: Duration = Duration::from_millis(22);
+/// One letter lends no more than this.
+const MAX_TOGETHER: usize = 16;
+const MAX_TOGETHER_BYTES: usize = 256 << 10;
 
 /// The broker at work.
 pub(crate) struct Tending<'a, D> {
@@ -60,8 +63,26 @@ impl<D: Demands> Tending<'_, D> {
         }
     }
 
-    /// Lends an object, and tells the borrower to keep it if it belongs there.
-    pub fn lend(&mut self, key: &Key, to: CellId, why: Lending) {
+    /// Lends what a task takes along. Those that are expected back go last and in one letter, whose number it returns.
+    pub fn lend_along<'k>(
+        &mut self,
+        all: impl IntoIterator<Item = (&'k Key, Lending)>,
+        to: CellId,
+    ) -> Option<LoanId> {
+        let (mut together, mut bytes) = (Vec::with_capacity(4), 0);
+        for (key, why) in all {
+            let keep = self.note_loan(key, to, why);
+            bytes += self.objects.size(key).unwrap_or(0);
+            match !keep && together.len() < MAX_TOGETHER && bytes <= MAX_TOGETHER_BYTES {
+                true => together.push(key.clone()),
+                false => self.objects.lend(self.cx, key, to, keep),
+            }
+        }
+        (!together.is_empty()).then(|| self.objects.lend_together(self.cx, together, to))
+    }
+
+    /// An object is about to be lent. Returns whether the borrower should keep it.
+    fn note_loan(&mut self, key: &Key, to: CellId, why: Lending) -> bool {
         let (now, cx) = (self.cx.now, &mut *self.cx);
         let keep = self.placement.handle_loan(now.time, self.objects.usage(), self.peers, (key, to), why);
         tracing::trace!(target: "placement", kind = key.kind(), ?why, keep, "lent");
@@ -73,7 +94,7 @@ impl<D: Demands> Tending<'_, D> {
             self.placement.handle_sent_home(cx, self.objects.size(key).unwrap_or(0));
         }
         self.broker.handle_letter(key.clone());
-        self.objects.lend(cx, key, to, keep);
+        keep
     }
 
     /// Asks for what a job that is on its way to this object will probably need.
@@ -146,7 +167,8 @@ impl<D: Demands> Tending<'_, D> {
             let Queued { want, gift, .. } = wants.remove(0);
             self.cx.counters.add(Event::PinsBroken, demand.is_some().into());
             let why = if gift { Lending::Gift } else { Lending::Asked { follows: want.follows } };
-            self.lend(&key, want.by, why);
+            let keep = self.note_loan(&key, want.by, why);
+            self.objects.lend(self.cx, &key, want.by, keep);
         }
         if !wants.is_empty() {
             self.broker.wants.insert(key, wants);
@@ -217,6 +239,15 @@ impl<D: Demands> Tending<'_, D> {
                 self.broker.handle_letter(key);
             }
         }
+    }
+
+    /// Whether nothing here has any more use for what a visitor has brought.
+    pub fn is_spent(&mut self, key: &Key) -> bool {
+        let Some(loan) = self.objects.borrowed(key) else { return true };
+        loan.uses < USES_TO_KEEP
+            && !self.demands.is_pinned(key)
+            && self.placement.holds(self.cx.now.time, key).is_none()
+            && !(loan.uses > 0 && self.placement.handle_idle_loan(self.cx, self.objects, loan))
     }
 
     fn keep(&mut self, key: &Key) {

@@ -1,5 +1,6 @@
 //! A job's departure for another cell.
 
+use smallvec::SmallVec;
 use unzoned_api::Key;
 use unzoned_api::host::Access;
 
@@ -28,6 +29,7 @@ pub(super) fn travel(here: &mut Tending<impl Demands>, job: Job, to: CellId, dra
     if drawn_by.1 < HOT && job.errand.next_task().is_some_and(expects_more) {
         here.peers.hint(to, Hint::Announce { key: drawn_by.0.clone(), age: job.age });
     }
+    let mut luggage = SmallVec::<[_; 4]>::new();
     for Need { key, access, .. } in &job.needs {
         let is_free = here.objects.can_lend(key)
             && !here.broker.is_wanted(key)
@@ -38,12 +40,13 @@ pub(super) fn travel(here: &mut Tending<impl Demands>, job: Job, to: CellId, dra
         if is_light && (*access == Access::Write || !heat.is_read_mostly()) {
             heat.note_uses(now, *access, 1);
             let stays = belongings.extract_if(.., |own| own == key).count() > 0 || moves && key == anchor;
-            here.lend(key, to, if stays { Lending::Gift } else { Lending::Carried });
+            luggage.push((key, if stays { Lending::Gift } else { Lending::Carried }));
         }
     }
+    let loans = here.lend_along(luggage, to);
     here.placement.send_away(belongings, to);
     let Job { errand, age, needs, turn, path, .. } = job;
     let (travels, seed, retries) = (turn.travels + 1, turn.luck.seed, turn.story.retries);
-    let visit = Visit { errand, born_us: age.born_us, needs, travels, seed, retries, path, drawn_by };
+    let visit = Visit { errand, born_us: age.born_us, needs, travels, seed, retries, path, drawn_by, loans };
     here.objects.draft.send(to, Unnumbered::Visit(Box::new(visit)));
 }

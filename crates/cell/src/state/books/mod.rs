@@ -29,7 +29,7 @@ pub(crate) use self::claim::{CopyState, Holder, Tenure};
 pub(crate) use self::directory::{Directory, Title};
 pub(crate) use self::homes::{Departure, Handover, Stamp, Titles};
 pub(crate) use self::notes::{Note, Notes};
-pub(crate) use self::op::{Alarm, Letter, LetterNo, LoanId, Op, Ring};
+pub(crate) use self::op::{Alarm, Letter, LetterNo, LoanId, Loans, Op, Returned, Ring};
 use self::table::Table;
 use crate::disk::Damaged;
 use crate::planted::{self, Bug};
@@ -109,6 +109,13 @@ impl Books {
             None if self.is_home(key) => Tenure::Owned,
             None => Tenure::Elsewhere { owner: None },
         })
+    }
+
+    /// Whether the tenure is [`Tenure::Elsewhere`].
+    fn lacks(&self, key: &Key) -> bool {
+        self.tenure_by_loan(key).is_none()
+            && !self.guests.contains(key)
+            && (!self.is_home(key) || self.has_title(key))
     }
 
     /// The tenure of an object that is lent or borrowed.
@@ -199,11 +206,11 @@ impl Books {
     pub fn expects(&self, from: CellId, letter: &Letter) -> bool {
         match letter {
             Letter::Titles(_) | Letter::DropTitles => true,
-            Letter::Loan { key, .. } | Letter::Copy { key } => {
-                matches!(self.tenure(key), Tenure::Elsewhere { .. })
+            Letter::Loan { .. } | Letter::Loans(_) | Letter::Copy { .. } => {
+                letter.keys().all(|key| self.lacks(key))
             }
-            Letter::Return { key, loan, .. } | Letter::Kept { key, loan } => {
-                self.tenure(key) == Tenure::Lent { to: from, loan: *loan }
+            &Letter::Return { loan, .. } | &Letter::Returns { loan, .. } | &Letter::Kept { loan, .. } => {
+                letter.keys().all(|key| self.tenure_by_loan(key) == Some(Tenure::Lent { to: from, loan }))
             }
             Letter::Slots(handover) => {
                 let is_older = |run: Run| run.holder != self.here && run.version < handover.run.version;
@@ -242,10 +249,16 @@ impl Books {
             true => self.tenure(key) == Tenure::Owned,
             false => self.tenure_by_loan(key).is_none(),
         };
+        let check_loan = |key| {
+            assert!(is_owned(key) && self.holders(key).is_empty(), "lending {key} without the sole right")
+        };
         match &op {
             Op::Write { key, .. } => self.check_write(key),
-            Op::Lend { key, .. } => {
-                assert!(is_owned(key) && self.holders(key).is_empty(), "lending {key} without the sole right")
+            Op::Lend { key, .. } => check_loan(key),
+            Op::LendTogether { keys, .. } => keys.iter().for_each(check_loan),
+            Op::Host { staying, returned, .. } => {
+                let mut keys = staying.keys.iter().chain(returned.iter().map(|it| &it.key));
+                assert!(keys.all(|key| self.lacks(key)), "hosting what is here already: {op:?}")
             }
             Op::Copy { key, .. } => assert!(is_owned(key), "copying {key}, which is not ours"),
             Op::Take { from, letter } => {
@@ -278,11 +291,20 @@ impl Books {
                 changes.push(change);
             }
             Op::Lend { key, to } => {
-                let claim = self.claims.entry(key.clone()).or_default();
-                let keepable = claim.unsettled == 0 || planted::is(Bug::KeepUnsettled);
-                let stamp = Stamp(self.clock.0 + 1);
-                let id = post(&mut self.channels, to, Letter::Loan { key, keepable, stamp }, effects);
-                claim.loan = Some(Loan::Out { to, id, stamp, owes_news: false });
+                let (id, stamp) = self.next_loan(to);
+                let keepable = self.lend(&key, to, id, stamp);
+                post(&mut self.channels, to, Letter::Loan { key, keepable, stamp }, effects);
+            }
+            Op::LendTogether { keys, to } => {
+                let (id, stamp) = self.next_loan(to);
+                let keepable = keys.iter().fold(true, |all, key| self.lend(key, to, id, stamp) && all);
+                post(&mut self.channels, to, Letter::Loans(Loans { keys, keepable, stamp }), effects);
+            }
+            Op::Host { from, staying, returned } => {
+                let loan = self.take(from, Letter::Loans(staying), effects);
+                if !returned.is_empty() {
+                    post(&mut self.channels, from, Letter::Returns { loan, all: returned }, effects);
+                }
             }
             Op::Copy { key, to } => {
                 let claim = self.claims.entry(key.clone()).or_default();
@@ -302,7 +324,7 @@ impl Books {
                 post(&mut self.channels, from, Letter::Return { key, loan: id, changes, uses }, effects);
             }
             Op::Keep { key, value, home } => self.keep(key, value, home, effects),
-            Op::Take { from, letter } => self.take(from, letter, effects),
+            Op::Take { from, letter } => _ = self.take(from, letter, effects),
             Op::Acknowledged { by, through } => self.acknowledged(by, through, effects),
             Op::SetAlarm { alarm, delay_ms, tries } => {
                 let ring = Ring { at_ms: alarm.due_ms.saturating_add(delay_ms), tries };
@@ -332,6 +354,17 @@ impl Books {
         }
     }
 
+    fn next_loan(&self, to: CellId) -> (LoanId, Stamp) {
+        (self.channel(to).map_or(LetterNo(0), Channel::last_posted).next(), Stamp(self.clock.0 + 1))
+    }
+
+    /// Returns whether it may be kept.
+    fn lend(&mut self, key: &Key, to: CellId, id: LoanId, stamp: Stamp) -> bool {
+        let claim = self.claims.entry(key.clone()).or_default();
+        claim.loan = Some(Loan::Out { to, id, stamp, owes_news: false });
+        claim.unsettled == 0 || planted::is(Bug::KeepUnsettled)
+    }
+
     fn keep(&mut self, key: Key, value: Option<Bytes>, home: CellId, effects: &mut impl FnMut(Effect<'_>)) {
         let claim = self.claims.get_mut(&key).expect("only a borrowed object is kept");
         let Some(Loan::In { from, id, keepable: true, stamp, .. }) = claim.loan.take() else {
@@ -354,10 +387,16 @@ impl Books {
         effects(Effect::Changed(key, value.map_or(Change::Delete, Change::Put)));
     }
 
-    fn take(&mut self, from: CellId, letter: Letter, effects: &mut impl FnMut(Effect<'_>)) {
+    fn take(&mut self, from: CellId, letter: Letter, effects: &mut impl FnMut(Effect<'_>)) -> LetterNo {
         let channel = self.channels.entry(from).or_default();
         channel.taken = channel.taken.next();
         let number = channel.taken;
+        letter.expand(|letter| self.read(from, number, letter, effects));
+        number
+    }
+
+    fn read(&mut self, from: CellId, number: LetterNo, letter: Letter, effects: &mut impl FnMut(Effect<'_>)) {
+        let channel = self.channels.entry(from).or_default();
         let end_loan = |key: &Key, claim: &mut Claim, loan| match claim.loan.take() {
             Some(Loan::Out { to, id, stamp, owes_news }) if (to, id) == (from, loan) => (stamp, owes_news),
             other => panic!("cell {from} ends a loan of {key}, but the books have {other:?}"),
@@ -399,6 +438,7 @@ impl Books {
                 self.alarms.extend(alarms.iter().map(|it| (it.clone(), it.first_ring())))
             }
             Letter::Farewell => channel.closed_by_peer = true,
+            Letter::Loans(_) | Letter::Returns { .. } => unreachable!("it has been expanded"),
         }
     }
 
@@ -438,7 +478,7 @@ fn post(
     effects: &mut impl FnMut(Effect<'_>),
 ) -> LetterNo {
     let channel = channels.entry(to).or_default();
-    let ends_loan = matches!(letter, Letter::Return { .. } | Letter::Kept { .. });
+    let ends_loan = matches!(letter, Letter::Return { .. } | Letter::Returns { .. } | Letter::Kept { .. });
     assert!(!channel.closed || ends_loan, "posting {letter:?} to cell {to} after the farewell");
     effects(Effect::Posted(to, channel.last_posted().next(), &letter));
     channel.post(letter)

@@ -113,6 +113,18 @@ pub(crate) enum Op {
     CallOffDeparture,
     /// Drops a title that a handover has left behind.
     Untitle(Key),
+    /// A [`Op::Lend`] of each, in one letter.
+    LendTogether {
+        keys: Vec<Key>,
+        to: CellId,
+    },
+    /// Takes in the next letter from a cell, which is [`Letter::Loans`]. For those that are `returned` it is also an
+    /// [`Op::WriteBorrowed`] and an [`Op::Return`], and they go back in one letter.
+    Host {
+        from: CellId,
+        staying: Loans,
+        returned: Vec<Returned>,
+    },
 }
 
 /// A message that grants, ends or gives back a right. Letters are taken exactly once, in order.
@@ -157,9 +169,51 @@ pub(crate) enum Letter {
     Titles(Titles),
     /// The `Slots` that they were for will not come.
     DropTitles,
+    Loans(Loans),
+    /// A [`Letter::Return`] of each.
+    Returns {
+        loan: LoanId,
+        all: Vec<Returned>,
+    },
+}
+
+/// A [`Letter::Loan`] of each. They have the same number, and may still end one by one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Loans {
+    pub keys: Vec<Key>,
+    pub keepable: bool,
+    pub stamp: Stamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Returned {
+    pub key: Key,
+    pub change: Option<Change>,
+    pub uses: u32,
 }
 
 impl Letter {
+    /// All the objects that it grants, ends or tells of a right to.
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        let lent = if let Letter::Loans(loans) = self { &loans.keys[..] } else { &[] };
+        let returned = if let Letter::Returns { all, .. } = self { &all[..] } else { &[] };
+        self.key().into_iter().chain(lent).chain(returned.iter().map(|it| &it.key))
+    }
+
+    /// Calls `each` with the letters of one object that it stands for, or else with itself.
+    #[inline]
+    pub fn expand(self, mut each: impl FnMut(Letter)) {
+        match self {
+            Letter::Loans(Loans { keys, keepable, stamp }) => {
+                keys.into_iter().for_each(|key| each(Letter::Loan { key, keepable, stamp }))
+            }
+            Letter::Returns { loan, all } => all.into_iter().for_each(|Returned { key, change, uses }| {
+                each(Letter::Return { key, loan, changes: change.into_iter().collect(), uses })
+            }),
+            letter => each(letter),
+        }
+    }
+
     /// The one object that it is about.
     pub fn key(&self) -> Option<&Key> {
         match self {
@@ -173,6 +227,8 @@ impl Letter {
             | Letter::Titles(_)
             | Letter::DropTitles
             | Letter::Alarms(_)
+            | Letter::Loans(_)
+            | Letter::Returns { .. }
             | Letter::Farewell => None,
             Letter::Retired9(never) | Letter::Retired10(never) => match *never {},
         }
