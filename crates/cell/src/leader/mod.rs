@@ -50,7 +50,6 @@ use self::peers::Peers;
 use self::placement::Placement;
 use self::reshape::{Mover, parting};
 pub(crate) use self::stopwatch::Stopwatch;
-pub(crate) use self::tasks::SHEET_KIND;
 use self::tasks::{Dispatch, Scheduler};
 use self::unread::{READS_MAIL_FOR, Unread};
 use self::watch::Publisher;
