@@ -51,7 +51,7 @@ impl Cell {
         while self.busy_until < step.time + STEP && self.is_due(self.busy_until) {
             let now = Now { time: self.busy_until, wall_us: step.wall_us + self.busy_until.0 - step.time.0 };
             let waited = self.messages.front().map_or(Duration::ZERO, |(since, ..)| now.time - *since);
-            self.replica.set_congested(waited > Duration::from_millis(30));
+            self.replica.set_inbox_delay(waited);
             self.turn(now, true);
         }
     }

@@ -144,7 +144,9 @@ impl World {
             self.gateway.handle_message(now, ConnectionId(number as u64), ClientMessage::Task(task));
         });
         self.gateway.poll(now, &mut door);
-        self.packets.extend(door.packets.into_iter().map(Packet::from).map(|packet| (cell::encode(&packet).len(), packet)));
+        self.packets.extend(
+            door.packets.into_iter().map(Packet::from).map(|packet| (cell::encode(&packet).len(), packet)),
+        );
         for (ConnectionId(number), said) in door.clients {
             if let ToClient::Message(message) = said {
                 self.players.hear(now.time, number as usize, message);

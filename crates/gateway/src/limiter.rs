@@ -31,6 +31,28 @@ pub(crate) struct Limiter {
     window: Window,
 }
 
+/// Whether a player stands in a queue. A stall makes anybody's answers slow once, so it takes two round trips in a row.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Promptness {
+    Prompt,
+    /// The first slow answer came at this time of the wall clock.
+    SlowOnce(u64),
+    Queued,
+}
+
+impl Promptness {
+    pub fn note_answer(&mut self, born_us: u64, now_us: u64, config: &Config) {
+        *self = match *self {
+            _ if Duration::from_micros(now_us.saturating_sub(born_us)) < config.target_latency / 2 => {
+                Promptness::Prompt
+            }
+            Promptness::Prompt => Promptness::SlowOnce(now_us),
+            Promptness::SlowOnce(at_us) if born_us < at_us => *self,
+            _ => Promptness::Queued,
+        };
+    }
+}
+
 #[derive(Default)]
 struct Window {
     began: Time,

@@ -12,6 +12,7 @@ use unzoned_wire::request::{Connection, Header, Request, Requests, Seq, Task, Ta
 use unzoned_wire::{CellId, Now, Time};
 
 use crate::context::Context;
+use crate::limiter::Promptness;
 use crate::line::{Entry, Fate, Line, Standing};
 use crate::{Config, ConnectionId, Event, Pace};
 
@@ -34,8 +35,8 @@ pub(crate) struct Session {
     pub heartbeat: Option<Duration>,
     /// The client has sent `logout`, which goes once the line is empty.
     pub is_leaving: bool,
-    /// Its last task stood in no queue, so whatever overload there is, it has no part in it.
-    pub is_bystander: bool,
+    /// Unless it is queued, it is a bystander: whatever overload there is, it has no part in it.
+    pub promptness: Promptness,
     /// `None` for an operator.
     pub pace: Option<Pace>,
 }
@@ -167,7 +168,7 @@ impl Session {
         let is_admitted = if is_stalled {
             // Its tasks do not count against others, so it may queue only in room that nobody else needs.
             !context.limiter.is_overloaded() && context.load.tasks + self.line.len() < context.limiter.limit()
-        } else if self.is_bystander && self.line.len() < BYSTANDER_TASKS {
+        } else if self.promptness != Promptness::Queued && self.line.len() < BYSTANDER_TASKS {
             context.load.moving_tasks < context.config.max_in_flight
         } else {
             context.limiter.admits(context.load.moving_tasks, self.line.len())
@@ -235,7 +236,7 @@ impl Session {
             context.counters.count(Event::TasksAnswered);
             context.latencies.record(Duration::from_micros(took_us));
             context.limiter.task_finished();
-            self.is_bystander = Duration::from_micros(took_us) < context.config.target_latency / 2;
+            self.promptness.note_answer(entry.born_us, now.wall_us, &context.config);
             std::iter::repeat_n(message, copies).for_each(|message| context.say(id, message));
         }
     }

@@ -476,7 +476,8 @@ impl Process {
         trace::enter_cell(cell);
         let (node, mut output) = (around.machine.id, Output::default());
         around.surroundings(self.stopping, self.hiccups.count()).tell(&mut hosted.replica);
-        hosted.replica.set_congested(around.machine.congested);
+        let delay = if around.machine.congested { crate::SECOND } else { around.machine.lag };
+        hosted.replica.set_inbox_delay(std::time::Duration::from_micros(delay));
         for (from, message) in hosted.unheard.drain(..) {
             hosted.replica.handle_message(around.now(), from, message);
         }

@@ -50,7 +50,7 @@ use self::peers::Peers;
 use self::placement::Placement;
 use self::reshape::{Mover, parting};
 pub(crate) use self::stopwatch::Stopwatch;
-use self::tasks::{Dispatch, Scheduler};
+use self::tasks::{Dispatch, MAX_DELAY, Scheduler};
 use self::unread::{READS_MAIL_FOR, Unread};
 use self::watch::Publisher;
 use crate::disk::{Damaged, Stored};
@@ -294,9 +294,10 @@ impl Leader {
         let stuck = self.objects.draft.stuck_for(cx.now.time) > patience;
         let draft = &self.objects.draft;
         let dateline = Dateline { cut: draft.books().notes().cut, committed };
-        let congested =
-            self.jobs.is_congested(cx, draft) || self.jobs.has_crowd() || self.unread.is_overdue(cx.now.time);
-        self.peers.send(cx, self.placement.balance.load(congested, stuck), dateline);
+        let unread_for = self.unread.delay(cx.now.time);
+        let congested = self.jobs.is_congested(cx, draft) || self.jobs.is_overrun() || unread_for > MAX_DELAY;
+        let delay = self.jobs.delay(cx).max(cx.inbox_delay + unread_for);
+        self.peers.send(cx, self.placement.balance.load(delay, congested, stuck), dateline);
     }
 
     pub fn wake_at(&self, cx: &Context) -> Time {

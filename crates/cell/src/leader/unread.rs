@@ -10,8 +10,6 @@ use crate::wire::mail::{Mail, Parcel, Unnumbered};
 
 /// Mail is read as it comes until the replica has been at work for this long.
 pub(super) const READS_MAIL_FOR: Duration = Duration::from_millis(2);
-/// Once mail has waited for this long, other cells are asked to send no more tasks.
-const OVERDUE: Duration = Duration::from_millis(75);
 /// Mail beyond this is lost.
 const MAX_BYTES: usize = 128 << 20;
 
@@ -43,7 +41,8 @@ impl Unread {
         self.queue.is_empty()
     }
 
-    pub fn is_overdue(&self, now: Time) -> bool {
-        self.queue.front().is_some_and(|&(since, ..)| now - since >= OVERDUE)
+    /// How long the next has waited.
+    pub fn delay(&self, now: Time) -> Duration {
+        self.queue.front().map_or(Duration::ZERO, |&(since, ..)| now - since)
     }
 }

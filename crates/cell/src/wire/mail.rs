@@ -1,5 +1,7 @@
 //! What one cell's leader sends to another's.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -37,6 +39,8 @@ pub(crate) struct Dateline {
 pub(crate) struct Load {
     /// A dear task counts as several.
     pub tasks_per_s: u32,
+    /// How long work waits for its thread.
+    pub delay: Duration,
     /// It is refusing new work.
     pub congested: bool,
     /// It has a leader, but cannot commit, as when a follower that it needs has a disk that hangs.

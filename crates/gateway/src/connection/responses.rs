@@ -6,6 +6,7 @@ use unzoned_wire::{Now, Time};
 
 use super::{Connection, Phase};
 use crate::context::Context;
+use crate::limiter::Promptness;
 use crate::line::{Fate, Line};
 use crate::pause::RETRY_AFTER;
 use crate::session::Session;
@@ -42,7 +43,7 @@ impl Connection {
                     keep_alive_at,
                     heartbeat,
                     is_leaving: false,
-                    is_bystander: false,
+                    promptness: Promptness::Queued,
                     pace: None,
                 };
                 session.touch(now.time, &context.config);
@@ -139,7 +140,7 @@ impl Connection {
                 // If another request may yet run some of these tasks, `busy` could be a lie. The resends carry on.
                 context.counters.add(Event::BusyWithheld, (!is_whole).into());
                 for seq in session.line.take_back(from, was_early) {
-                    session.is_bystander = false;
+                    session.promptness = Promptness::Queued;
                     context.busy(self.id, seq, Event::BusyFromCell);
                 }
             }

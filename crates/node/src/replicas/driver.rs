@@ -12,7 +12,6 @@ use unzoned_host::{Fate, Roster, Surroundings};
 use unzoned_store::{Disk, Progress};
 
 use super::Shared;
-use super::congestion::Congestion;
 use super::inbox::{Inbox, Input};
 use super::pool::Pool;
 use super::questions::Questions;
@@ -89,7 +88,7 @@ impl Driver {
     /// Returns when the replica is dismissed.
     fn drive(&mut self, mut replica: Replica, disk: &Disk, mut label: Label) -> Result<Status, Damaged> {
         let (mut batch, mut output) = (Vec::new(), Output::default());
-        let (mut congestion, mut tally) = (Congestion::default(), Tally::default());
+        let mut tally = Tally::default();
         let mut complaint = Complaint::default();
         let (mut questions, mut turn_at) = (Questions::default(), clock::time());
         let mut askers = Askers::default();
@@ -112,7 +111,7 @@ impl Driver {
             }
 
             let oldest = self.inbox.take(&mut batch).unwrap_or(now.time);
-            replica.set_congested(congestion.observe(now.time, now.time - oldest));
+            replica.set_inbox_delay(now.time - oldest);
             self.surroundings().tell(&mut replica);
             let has_turn = batch.iter().any(|input| matches!(input, Input::Disk(DiskReply::Appended)));
             for input in batch.drain(..) {

@@ -53,6 +53,12 @@ pub enum Event {
     TasksReserving,
     /// So many tasks were gathering objects already that this one queued, without pins, for its turn.
     TasksDeferred,
+    /// Some of the requests that queued apart for a hot object had their turn.
+    CrowdTurns,
+    /// So many tasks were on their way to another cell's hot object that this one waited at home.
+    DeparturesDeferred,
+    /// A request was refused, having queued too long for a hot object.
+    CrowdsRefused,
     /// A task waited so long for an object that it dropped its pins.
     TasksStalled,
     /// A task was rejected, because an object stayed out of reach until its deadline.

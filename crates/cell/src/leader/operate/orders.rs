@@ -6,6 +6,7 @@ use unzoned_api::host::{TIMER_KIND, Timer, Value};
 
 use crate::leader::Context;
 use crate::leader::commit::{Draft, MAX_UNCOMMITTED_BYTES};
+use crate::leader::tasks::MAX_DELAY;
 use crate::leader::tasks::{SHEET_KIND, WORLD};
 use crate::query::{Order, Reply, Step};
 use crate::request::SESSION_KIND;
@@ -75,7 +76,8 @@ fn step_of(cx: &Context, draft: &Draft, backup: u64) -> Result<Option<Step>, Opt
 
 /// The objects go past the cache, which has none of them: nothing has run yet.
 fn load(cx: &Context, draft: &mut Draft, objects: Vec<(Key, Bytes)>) -> Result<(), Option<Reply>> {
-    if cx.congested || draft.uncommitted_bytes() > MAX_UNCOMMITTED_BYTES {
+    if cx.inbox_delay > MAX_DELAY || cx.is_ahead_of_disk || draft.uncommitted_bytes() > MAX_UNCOMMITTED_BYTES
+    {
         return Err(None);
     }
     // Writing the first is what begins the world. Alarms are set afresh, below.

@@ -96,11 +96,11 @@ impl Balance {
     }
 
     /// For every mail.
-    pub fn load(&self, congested: bool, stuck: bool) -> Load {
+    pub fn load(&self, delay: Duration, congested: bool, stuck: bool) -> Load {
         let (tasks_per_s, crew) = (self.meter.load() as u32, self.packing.crew());
         // What the thread spends on loans is no reason to take less, since it ends once the load has come.
         let room = self.packing.room(self.meter.work.per_s) / self.givers.max(1) as f32;
-        Load { tasks_per_s, congested, stuck, room, crew }
+        Load { tasks_per_s, delay, congested, stuck, room, crew }
     }
 
     pub(super) fn loads<'a>(&'a self, peers: &'a Peers) -> Loads<'a> {

@@ -1,7 +1,8 @@
 //! Fetches a player's own objects when the session is made, if they are sure to be wanted in this cell.
 //!
 //! To fetch one costs a third of what it does when a task has to wait for it. Which kinds are named after players is found
-//! by trying, so it is known before any task has run.
+//! by trying, so it is known before any task has run. Logins wait while the fetching is behind, or a rush of players would
+//! begin to play long before their objects had come.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,13 +10,17 @@ use std::time::Duration;
 use smol_str::SmolStr;
 use unzoned_api::Key;
 
-use crate::Time;
 use crate::leader::objects::Objects;
+use crate::{Now, Time};
 
 /// So many objects are on their way at once.
 const AT_A_TIME: usize = 256;
 /// One that has not come to stay by then does not exist, is large, or is in use elsewhere.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// A login waits while the next account has for this long, which is as long as its gateway takes to ask again.
+const BEHIND: Duration = Duration::from_millis(100);
+/// But no longer than this, which is half of what its gateway allows.
+const LOGINS_WAIT: Duration = Duration::from_secs(2);
 const MAX_ACCOUNTS: usize = 1 << 17;
 /// A kind gains one for each object that has stayed, and loses one for each other. With none it is seldom tried.
 const CREDIT: (u8, u8) = (4, 64);
@@ -24,7 +29,8 @@ const TRIED_EVERY: u32 = 256;
 #[derive(Debug, Default)]
 pub(crate) struct Newcomers {
     kinds: Vec<(&'static str, u8)>,
-    accounts: VecDeque<SmolStr>,
+    /// Each with when it logged in.
+    accounts: VecDeque<(Time, SmolStr)>,
     /// Each with the number of its kind.
     asked: Vec<(Time, usize, Key)>,
     count: u32,
@@ -35,10 +41,16 @@ impl Newcomers {
         Newcomers { kinds: kinds.into_iter().map(|kind| (kind, CREDIT.0)).collect(), ..Newcomers::default() }
     }
 
-    pub fn push(&mut self, account: SmolStr) {
+    pub fn push(&mut self, now: Time, account: SmolStr) {
         if self.accounts.len() < MAX_ACCOUNTS {
-            self.accounts.push_back(account);
+            self.accounts.push_back((now, account));
         }
+    }
+
+    /// Whether a login that began at `born_us` should be tried again later.
+    pub fn holds_back(&self, now: Now, born_us: u64) -> bool {
+        self.accounts.front().is_some_and(|(since, _)| now.time - *since > BEHIND)
+            && Duration::from_micros(now.wall_us.abs_diff(born_us)) < LOGINS_WAIT
     }
 
     /// What to ask for now. `is_awaited` tells whether a request has had no answer yet.
@@ -53,7 +65,7 @@ impl Newcomers {
             };
         }
         let before = self.asked.len();
-        while let Some(account) = self.accounts.pop_front_if(|_| self.asked.len() < AT_A_TIME) {
+        while let Some((_, account)) = self.accounts.pop_front_if(|_| self.asked.len() < AT_A_TIME) {
             self.count = self.count.wrapping_add(1);
             let kinds = self.kinds.iter().enumerate();
             let kinds =
@@ -77,7 +89,7 @@ mod tests {
         let asked = (0..6).map(|number| {
             let account = format!("~0.{number}");
             objects.write(Time(0), Key::new("pack", &account), Some(Value::new("full".into())));
-            newcomers.push(account.into());
+            newcomers.push(Time(0), account.into());
             newcomers.poll(Time(0), &objects, |_| false).len()
         });
         assert_eq!(Vec::from_iter(asked), [2, 2, 2, 2, 1, 1]);

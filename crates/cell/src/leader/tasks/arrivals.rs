@@ -91,7 +91,15 @@ impl OwnKinds {
 impl Arrivals {
     pub fn push(&mut self, now: Time, requests: Requests) {
         self.bytes += requests.size();
-        self.buffers.push_back((now, requests));
+        self.buffers.extend((requests.size() > 0).then_some((now, requests)));
+    }
+
+    /// Replaces each buffer that has not been begun by what `keep` leaves of it.
+    pub fn retain(&mut self, mut keep: impl FnMut(Time, Requests) -> Requests) {
+        for (since, requests) in self.buffers.split_off(usize::from(self.read > 0)) {
+            self.bytes -= requests.size();
+            self.push(since, keep(since, requests));
+        }
     }
 
     /// When the next request came.

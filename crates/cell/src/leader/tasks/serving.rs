@@ -116,12 +116,14 @@ impl Serving<'_> {
 
     fn open(&mut self, request: &Request, identity: Identity) {
         let here = self.objects.here();
-        if !self.objects.draft.books().begun() || !self.objects.draft.may_keep() {
+        let is_early =
+            !identity.operator && self.placement.newcomers.holds_back(self.cx.now, request.born_us);
+        if is_early || !self.objects.draft.books().begun() || !self.objects.draft.may_keep() {
             return self.peers.refuse(request);
         }
         self.cx.counters.count(Event::SessionsOpened);
         if !identity.operator && self.placement.balance.packing.works_alone(here) {
-            self.placement.newcomers.push(identity.account.clone());
+            self.placement.newcomers.push(self.cx.now.time, identity.account.clone());
         }
         let has_hooks = self.runner.patience.is_some() && !identity.operator;
         let presence = if has_hooks { Presence::Arriving } else { Presence::Ignored };

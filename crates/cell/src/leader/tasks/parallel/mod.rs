@@ -36,6 +36,7 @@ use self::order::Order;
 use self::results::{FirstWrite, Results, Sample};
 use self::sizing::{Sizing, Spent, Tally};
 use super::arrivals::{Arrivals, OwnKinds};
+use super::crowds::Measured;
 use super::waiting::Waiting;
 use super::{Dispatch, Scheduler};
 use crate::leader::Context;
@@ -210,12 +211,19 @@ impl Dispatch<'_> {
 
     fn note_sample(&mut self, sample: &Sample) {
         let Dispatch { cx, objects, peers, placement, jobs, .. } = self;
-        let &Sample { ref name, is_made_up, count, ref caller, born_us, ref touched, ref rejection } = sample;
+        let &Sample { ref name, is_made_up, count, ref caller, born_us, ref touched, took, ref rejection } =
+            sample;
         let heading = Heading { name, is_made_up, caller, anchor: &touched[0].key, born_us };
         cx.diary.note_task(cx.now, heading, &Story::default(), touched, rejection.as_ref());
         if count > 0 {
             objects.note_use(cx.now.time, &touched[0].key, Access::Write, count);
             jobs.runner.own_kinds.learn(name, touched);
+            jobs.runner.hot_spots.note(Measured {
+                name,
+                touched,
+                took: took + cx.config.task_overhead,
+                count,
+            });
             placement.handle_task(cx, objects.usage(), peers, caller, touched, count);
         }
     }

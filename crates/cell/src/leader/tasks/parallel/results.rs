@@ -1,6 +1,7 @@
 //! What a lane hands the leader: all that its requests add to the entry, encoded, and the values for the cache.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use smallvec::SmallVec;
 use smol_str::SmolStr;
@@ -64,6 +65,7 @@ pub(super) struct Sample {
     pub caller: SmolStr,
     pub born_us: u64,
     pub touched: Vec<Need>,
+    pub took: Duration,
     pub rejection: Option<Rejection>,
 }
 
@@ -118,7 +120,7 @@ impl Results {
         let Ordinary { header: Header { connection, ticket, ack, .. }, tasks, ref mut session, age, .. } =
             *request;
         session.acknowledge(ack);
-        for (task, Finished { answer, count, touched }) in tasks.iter().zip(finished) {
+        for (task, Finished { answer, count, touched, took }) in tasks.iter().zip(finished) {
             let (session_at, seq) = (scene.here, task.seq);
             path.is_of_known_task = answer.is_ok() || logic.has_task(task.name);
             if let Ok(reply) = answer {
@@ -139,6 +141,7 @@ impl Results {
                     caller: session.identity.account.clone(),
                     born_us: age.born_us,
                     touched: std::mem::take(touched),
+                    took: *took,
                     rejection: answer.as_ref().err().cloned(),
                 });
             } else {

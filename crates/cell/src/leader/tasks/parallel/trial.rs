@@ -1,6 +1,7 @@
 //! One run of a request's handlers in a batch. It changes nothing, and only notes what they use and answer.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -41,6 +42,7 @@ pub(super) struct Finished {
     /// How many tasks it stands for with placement. If any, or if it was rejected, it has `touched`.
     pub count: u8,
     pub touched: Vec<Need>,
+    pub took: Duration,
 }
 
 /// What a lane's runs have left, each in a stretch of its own.
@@ -105,7 +107,9 @@ impl<'r> Ordinary<'r> {
             let (now_ms, seed) = (scene.now.wall_ms(), rng.random());
             let call =
                 Call { name: task.name, args: task.args, caller, origin: Origin::Player, now_ms, seed };
+            let began = (count > 0).then(scene.clock);
             let mut result = Some(logic.run(&call, &mut trial)).filter(|_| !trial.has_failed)?;
+            let took = began.map_or(Duration::ZERO, |began| (scene.clock)() - began);
             for (key, value) in result.iter_mut().flat_map(|effects| effects.writes.drain(..)) {
                 // Timers are among the runtime's own objects.
                 written_bytes += trial.write(&key, value.filter(|_| !key.is_internal())?)?;
@@ -115,7 +119,7 @@ impl<'r> Ordinary<'r> {
             let touched = trial.touched.take();
             let mut touched = touched.or_else(|| answer.is_err().then(|| vec![anchor()])).unwrap_or_default();
             touched.iter_mut().skip(1).for_each(|need| need.own = is_own(&call, &need.key));
-            finished.push(Finished { answer, count, touched });
+            finished.push(Finished { answer, count, touched, took });
             if written_bytes + reply_bytes > MAX_OBJECT_BYTES {
                 return None;
             }
