@@ -31,6 +31,7 @@ impl Change {
     }
 
     #[inline]
+    #[expect(clippy::len_without_is_empty, reason = "it is a size, and this is no container")]
     pub fn len(&self) -> usize {
         match self {
             Change::Put(bytes) => bytes.len(),

@@ -106,6 +106,7 @@ impl Delta {
         Ok(new)
     }
 
+    #[expect(clippy::len_without_is_empty, reason = "it is a size, and this is no container")]
     pub fn len(&self) -> usize {
         self.0.len()
     }

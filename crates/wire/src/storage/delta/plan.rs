@@ -99,6 +99,7 @@ impl<'a> Plan<'a> {
     }
 
     /// The length of the last version.
+    #[expect(clippy::len_without_is_empty, reason = "it is a size, and this is no container")]
     pub fn len(&self) -> usize {
         self.0.last().map_or(0, |part| part.start + part.source.len())
     }
