@@ -4,7 +4,7 @@
 
 A player sends a task, and has its durable answer within one 50 ms tick.
 
-Our reference customer runs Tidefall ([rules and traffic](../docs/tidefall.md)): 300,000 players in one world,
+Our reference customer runs Tidefall ([rules and traffic](../games/tidefall-load/README.md)): 300,000 players in one world,
 40 million objects in 200 GB, and 1.5 million tasks a second, each touching 2 to 10 objects. Its developers want
 to write single-threaded handlers, and never to think of servers.
 

@@ -42,7 +42,7 @@ be the only intact holder of the last commit. Three drafts failed on paper:
   two rosters. Now each id is made for one muster, and the lowest seat calls it.
 
 The muster chooses no leader. It sets a floor, the end of the best log, below which nobody gets a vote, and an
-ordinary election follows. [The model](../docs/models.md) checks it, and finds each failure when a rule is taken out.
+ordinary election follows. [The model](../testing/model/README.md) checks it, and finds each failure when a rule is taken out.
 
 ## What it costs
 

@@ -48,7 +48,7 @@ Invariant 3 becomes: nothing *uncommitted* leaves early. An advance carries only
 
 ## What the model found
 
-Each of the 25 switches has a test with a shortest execution that goes wrong without it. docs/models.md lists them, and the sizes that were searched with all of them in.
+Each of the 25 switches has a test with a shortest execution that goes wrong without it. testing/model/README.md lists them, and the sizes that were searched with all of them in.
 Nothing broke at 27 sizes. Five larger ones did not finish. Among the 27:
 
 | what | states |
@@ -156,4 +156,4 @@ With the rule for lines, bystanders commit again. One of six machines was killed
 
 **Why it is off.** Since [tasks announce themselves](107-the-tail-of-a-bid.md), it gains less than the machines' noise: `bid`'s p99 was 65, 171 and 101 ms with it, and 115, 111 and 79 without. With it, a power cut after which one machine stays dead can freeze cells that have lost nothing.
 
-The model of advances, and the sizes at which it was checked, are in `docs/models.md` and `testing/model` as of 4caf4877. They were deleted with the last of the code.
+The model of advances, and the sizes at which it was checked, are in `testing/model/README.md` and `testing/model` as of 4caf4877. They were deleted with the last of the code.

@@ -29,4 +29,4 @@ In `peak`, on one machine with delays, 18 tasks in 1,000 became remote reads, an
   that showed a lost write. An AI model that read the change found that, and a scenario confirmed it. The session's cell now logs how far the owner had committed, as it does for an advance.
 - We expected random seeds to catch `read-remotely-without-confirming`. None of 1,500 does, though most of them make remote reads. It takes a deposed leader whose successor the reader has not heard of, so a scenario stages that.
 
-Remote reads are not in the [models](../docs/models.md). The simulator, the fault tests and the independent check judge them like any other task.
+Remote reads are not in the [models](../testing/model/README.md). The simulator, the fault tests and the independent check judge them like any other task.

@@ -39,7 +39,7 @@ An etcd that starts from a copy must hold an election, so its term is higher tha
 ## The model
 
 `--restores` lets etcd go back to any earlier record at an election. `--without believe-one-term` finds both losses, in seven steps and in six. With the rule, nothing is lost in 11,958,884 states with one restore, or in 5,975,893 and 5,439,195 with two.
-[models.md](../docs/models.md) has the arguments. A search with reboots and two musters was stopped after 200 s, and one with two elections and two musters after about 150 s. Neither gave a verdict.
+[testing/model/README.md](../testing/model/README.md) has the arguments. A search with reboots and two musters was stopped after 200 s, and one with two elections and two musters after about 150 s. Neither gave a verdict.
 
 A doubt moves the editions on by a random amount, and doubts are now common. So a restored etcd will often stay *below* the editions in the logs, which the model of a wipe had ruled out. The second restore may do that.
 

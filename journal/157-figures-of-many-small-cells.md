@@ -7,7 +7,7 @@ host's, a cold start limits the load, and one run that holds is weak evidence. T
 
 On six separate machines, 12,000 players commit 60,000 tasks a second. The median takes 13 to 18 ms, and the slowest 1% take 54 to 98. **That is not within the tick.** It is better than the earlier design, 994c586, in each of six pairs of runs, though barely in two.
 These machines lose a tenth of their time to other tenants, and the worst of them up to a third. In one shorter run on quieter ones, the slowest 1% took 28 ms, and every kind of task was within the tick.
-[Tidefall](../docs/tidefall.md#how-we-measure) defines the scenarios and the *tick*. Every run in the tables passed the check and the audit.
+[Tidefall](../games/tidefall-load/README.md#how-we-measure) defines the scenarios and the *tick*. Every run in the tables passed the check and the audit.
 
 ## On separate machines
 
@@ -267,7 +267,7 @@ So about 5% for players, and 8% in all. What a recording costs has not been meas
 
 ## Many machines
 
-These are first, single runs of `peak` on 1bc3007, with [the tools for many machines](../docs/full-size.md). Each server was a virtual machine of 8 cores, with a round trip of about 3 ms through tunnels that use its cores.
+These are first, single runs of `peak` on 1bc3007, with [the tools for many machines](../bench/fleet/README.md). Each server was a virtual machine of 8 cores, with a round trip of about 3 ms through tunnels that use its cores.
 There were twice as many accounts as players, 20 or 25 s of warm-up and 20 s timed. All passed the shrunken check and the audit. **None was within the tick.** [The reports](../bench/results/fleet) are raw, but for the servers' names.
 
 | servers | players | offered/s | committed/s | p50 | p99 | a commit, ms | CPU, µs | waited | busiest |

@@ -276,7 +276,7 @@ The evidence is thinner than usual. Sixteen ran at a time on about eight cores o
 | 21003 | The check resumed a session after its grace of 30 s. In 21008 it also got too few answers to judge one kind of login | It now allows for the expiry. The same seed passed |
 | 20186 | One timer had not rung 7 s after lost cells came back. It may pause for 30 s, so the record cannot say whether it was late or lost | The stage now waits. The same seed passed |
 | 20107, 20109 | The audit of 24,000 and 8,000 lists did not finish in 60 s. It was reading all the while | Not changed. Both lines had passed on `2d8dd92`, and the second did on `66b6614` |
-| 21034 | After `recover --accept-data-loss`, five tasks remained with another outcome than the lost nodes had answered, as [backup.md](../docs/backup.md#when-a-cell-has-lost-its-majority-for-good) allows. The check's cut took 5 s to make, and the judge allows it only of answers that came after that | Not changed. It is [explained above](#on-297e47e) |
+| 21034 | After `recover --accept-data-loss`, five tasks remained with another outcome than the lost nodes had answered, as [recovery.md](../docs/recovery.md#when-a-cell-has-lost-its-majority-for-good) allows. The check's cut took 5 s to make, and the judge allows it only of answers that came after that | Not changed. It is [explained above](#on-297e47e) |
 
 **On `66b6614`,** ten stages ran, with seeds from 23101, and all passed. On `4ef51e1`, a backup that `fc20509` had made under load was restored, and both worlds passed as one history (seed 11901).
 
@@ -454,7 +454,7 @@ These ran while `operate.py` was being written, the last two on `7a9fc74`. No no
 | `--seed 711`, as above | 155,623 | **status 2**, by a mistake in the check |
 
 In seed 708, three tasks reached the survivor just as it was cut off, and it did not answer them. They were sent again, and the majority committed them and was then lost. After
-`recover` each was there once, but at another place than its reply had said. So **a task that `recover` loses may remain with another outcome than its client was told**. [backup.md](../docs/backup.md#when-a-cell-has-lost-its-majority-for-good)
+`recover` each was there once, but at another place than its reply had said. So **a task that `recover` loses may remain with another outcome than its client was told**. [recovery.md](../docs/recovery.md#when-a-cell-has-lost-its-majority-for-good)
 sets promises 1 and 3 aside for such tasks, and now says this too. The judge had held the lost majority's answers against the survivors. With `--recover behind` it now takes an answer
 as unknown if it came after the cut, only from lost nodes, to a task that was sent more than once. That is 4 answers in this record, which passes. The run was not repeated.
 A second checker agreed that the old judge was wrong, and narrowed the rule to this from one that discarded 613.

@@ -1,6 +1,6 @@
 # Runs of the fault tests, the fuzzers and the overload tool
 
-All are from before 4caf4877. The methods are in [fault tests](../docs/fault-tests.md), [fuzzing](../docs/fuzzing.md) and [overload](../docs/overload.md).
+All are from before 4caf4877. The methods are in [fault tests](../testing/chaos/README.md), [fuzzing](../testing/fuzz/README.md) and [overload](../docs/overload.md).
 
 ## Fault tests
 
@@ -64,7 +64,7 @@ reordered, throttled disks, and a clock that was set wrong by 30 s or more.
 A later run, of 11a2f7b on three servers for 200 s, lost power four times on all and once on one, and had partitions and a pause. It passed, with 264,375 tasks
 on lists and 300,691 of Tidefall, but was not judged for commits on the minority's side of a split.
 
-**With bugs planted in the runtime.** In a scratch build, each of [the simulator's planted bugs](../docs/simulator.md) of that time was switched on in
+**With bugs planted in the runtime.** In a scratch build, each of [the simulator's planted bugs](../testing/sim/README.md) of that time was switched on in
 every node, for at most a minute of play under the faults that suit it.
 
 | bug | what failed |

@@ -1,7 +1,7 @@
 # The simulator, and what it found
 
 The cell, the gateway, the client and the planner do no I/O, so that whole clusters can run on one thread from a seed.
-`docs/simulator.md` says how to use that. This entry is about the choices in it.
+`testing/sim/README.md` says how to use that. This entry is about the choices in it.
 
 ## Lists that report only their end
 

@@ -2,7 +2,7 @@
 
 **The problem.** The design had been attacked only on paper, and each round of that had found an execution that lost an
 object or an answer. A simulator samples executions. For the loan protocol and the restart rule we wanted all of them, at
-some size. `docs/models.md` describes the result.
+some size. `testing/model/README.md` describes the result.
 
 **Choices.**
 

@@ -2,7 +2,7 @@
 
 The simulator runs the cell's logic through far more faults than real processes ever will. It does not run the store, the
 threads or the sockets, and we wrote both it and its checkers. These tests are for what that leaves out.
-[The guide](../docs/fault-tests.md) has the results.
+[The guide](../testing/chaos/README.md) has the results.
 
 ## Decisions
 

@@ -8,7 +8,7 @@ reservation that is never touched does not show in resident memory, and two of t
 
 We expected trouble in the players' frames, and found none. It was in the engines, in fields that they read before any
 checksum. The fixed mutations on stable found nothing. Coverage found three bugs within minutes, and missed two that we saw by
-reading: one needs two fields changed together, and the other hundreds of repeated zstd blocks. `docs/fuzzing.md` has the figures.
+reading: one needs two fields changed together, and the other hundreds of repeated zstd blocks. `testing/fuzz/README.md` has the figures.
 
 ## Overload
 

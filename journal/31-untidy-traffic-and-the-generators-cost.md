@@ -4,7 +4,7 @@
 
 **The problem.** In the frozen scenarios a hot object stays hot for the whole run, alone, and is always written. A
 runtime could be tuned to that by accident. Six more scenarios break each of those habits
-([docs/tidefall.md](../docs/tidefall.md#untidy-traffic)).
+([games/tidefall-load/README.md](../games/tidefall-load/README.md#untidy-traffic)).
 
 **A trap avoided.** The obvious way to keep a celebrity's pack stocked is to have it buy from its fans. But one session
 runs its tasks in order, and each such buy fetches from another cell, so that session could never keep up on any

@@ -45,7 +45,7 @@ Most of each is the election. The stall when a killed node returned is not expla
   which therefore won all the elections. First followers now take turns.
 
 **Who was affected** cannot be read from the waits, or the others would be within the tick by definition. It comes from a
-census of the objects just before the fault ([docs/tidefall.md](../docs/tidefall.md#time-to-recover)).
+census of the objects just before the fault ([games/tidefall-load/README.md](../games/tidefall-load/README.md#time-to-recover)).
 
 **Still slow.** A node that hears the others but is not heard learns of it only when its links time out, after about 2 s.
 One that is cut off from only some does not know, and answers pings. Its players move when the gateway gives up on their tasks, after 8 s, or when their patience ends.

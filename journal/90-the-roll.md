@@ -19,7 +19,7 @@ The same review found two ways to stop a cell for good with two healthy disks: k
 | A process restarts | It loses its vote until a majority takes it in again | It keeps its vote, if its machine [proves the disk current](91-proving-a-disk-is-current.md) |
 | One node is dead, and a second reboots | Waits for the dead one | Goes on, if the first has been dead for about six seconds |
 | All reboot while etcd is down | Goes on | **Waits for etcd** |
-| The five losses, in [the model](../docs/models.md#the-five-losses) | Each is found, under the guess of its day | None can follow from the same steps |
+| The five losses, in [the model](../testing/model/README.md#the-five-losses) | Each is found, under the guess of its day | None can follow from the same steps |
 
 ## What we considered
 

@@ -2,7 +2,7 @@
 
 One entry for each decision that mattered: the problem, what was tried, and why we chose as we did.
 [bugs.md](bugs.md) lists the open bugs, and the older ones with what found each. The newer ones have a page each in [bugs/](bugs).
-AI models did all of this work, the reviews and the attempts to break a fix included. None of it is human review. "The model" by itself is one of [the protocols' models](../docs/models.md).
+AI models did all of this work, the reviews and the attempts to break a fix included. None of it is human review. "The model" by itself is one of [the protocols' models](../testing/model/README.md).
 
 ## The goal
 

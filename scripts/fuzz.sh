@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: fuzz.sh [SECONDS] [JOBS] [TARGETS]
 #
-# Fuzzes each target for some seconds, so many at a time, and prints a line for each. See docs/fuzzing.md.
+# Fuzzes each target for some seconds, so many at a time, and prints a line for each. See testing/fuzz/README.md.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 

@@ -1,4 +1,4 @@
-# What the scripts here share. docs/full-size.md explains them. They take their settings from the environment:
+# What the scripts here share. bench/fleet/README.md explains them. They take their settings from the environment:
 #
 #   SERVERS            the servers' names or addresses, with spaces or commas between
 #   ETCD               the same, for etcd's machines [the first server]

@@ -8,7 +8,7 @@ From your own machine, over a remote shell. The builds and these scripts are cop
 With no remote shell, start the same command on every machine, with --index and its place in --hosts instead of --via.
 They keep in step by themselves, and the first has the table and the reports.
 
-It exits with 0 only if every run passed its check and its audit. docs/full-size.md has more.
+It exits with 0 only if every run passed its check and its audit. bench/fleet/README.md has more.
 """
 
 import argparse

@@ -80,7 +80,7 @@ We built the undoing of the fix, and kept the fix. An ordinary failover loses x 
 
 ## Attempts to break it
 
-The random test ran for 400 seeds, with crashes, pauses, cuts and outages of etcd before and after the death. In 284 the death came before the rebooted node had its vote. None failed. [The model](../../docs/models.md#sizes-that-have-been-checked) was checked to 120 million states.
+The random test ran for 400 seeds, with crashes, pauses, cuts and outages of etcd before and after the death. In 284 the death came before the rebooted node had its vote. None failed. [The model](../../testing/model/README.md#sizes-that-have-been-checked) was checked to 120 million states.
 It has one node with two machines. It does not have `recover`. The vigil came later, with `--vigil`.
 
 **A second attempt lost commits in five ways,** in the simulator. In each, one disk has forgotten a commit, and the nodes that have it are only down for a while. Each test failed with its rule missing.

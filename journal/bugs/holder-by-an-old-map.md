@@ -2,7 +2,7 @@
 
 ## How it showed
 
-It came up while etcd's [holders](two-empty-disks.md) were put into [the model](../../docs/models.md#the-restart-rule). That has four ways to it, and each was then staged in the simulator. None was staged on real processes.
+It came up while etcd's [holders](two-empty-disks.md) were put into [the model](../../testing/model/README.md#the-restart-rule). That has four ways to it, and each was then staged in the simulator. None was staged on real processes.
 
 In each, n4 gets a vote while it is cut off from etcd, and is not among the holders. It commits with the leader, and the third node does not know that it votes. Then both disks are emptied.
 The cell should refuse to start. It went on from the third disk, without the commit.

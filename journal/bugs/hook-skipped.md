@@ -37,4 +37,4 @@ The seed is in `failed-seeds.txt`. The seeds from 300,000,000,000 have clocks th
 ## Attempts to break it
 
 The other kinds of work were read for two requests that could still share an identity, and none was found to be harmed by it. New seeds with coarse clocks,
-hasty players and rash logouts all passed: see the long runs in `docs/simulator.md`.
+hasty players and rash logouts all passed: see the long runs in `testing/sim/README.md`.

@@ -56,6 +56,7 @@ def check_the_rest(runner: Runner) -> None:
     runner.run(Stage("tools", ["scripts/tools.sh", "--node", "--deploy", "--scripts", "true"]))
     runner.run(Stage("scripts", ["make", "--no-print-directory", "lint-scripts"]))
     runner.run(Stage("licences", [sys.executable, "scripts/ci/licences.py"]))
+    runner.run(Stage("links", [sys.executable, "scripts/ci/links.py"]))
 
 
 def run_tests(runner: Runner, found: list[Stage], suites: list[Stage], beside: ThreadPoolExecutor, after: list[Stage]) -> None:

@@ -7,6 +7,7 @@ import unittest
 from pathlib import Path
 
 from licences import is_allowed
+from links import broken_links
 from stages import Runner, Stage
 
 
@@ -25,3 +26,9 @@ class Checks(unittest.TestCase):
         self.assertIn("first FAILED: see", printed.getvalue())
         self.assertIn("gone FAILED: see", printed.getvalue())
         self.assertIn("its output", printed.getvalue())
+
+    def test_a_link_is_broken_if_its_file_or_its_heading_is_missing(self):
+        with tempfile.TemporaryDirectory() as folder:
+            page = Path(folder, "page.md")
+            page.write_text("\ufeff# A `cell`, lost\r\n[a](#a-cell-lost) [b](page.md#found) [c](gone.md) [d](https://x.y) `f[0](x)`")
+            self.assertEqual(list(broken_links(page)), ["page.md#found", "gone.md"])

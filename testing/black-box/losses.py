@@ -119,7 +119,7 @@ class Losses(Strains):
         self.record.add("stall" if status else "note", "a cell needed `recover`", [status, said[-500:]])
 
     async def settle(self):
-        """A wait is a stall, and fails the run. If it is that of waits-after-a-wipe, the operator then does as docs/operations.md says,
+        """A wait is a stall, and fails the run. If it is that of waits-after-a-wipe, the operator then does as docs/recovery.md says,
         so that the audit can still show whether anything was lost."""
         if await super().settle():
             return True

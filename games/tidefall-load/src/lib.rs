@@ -9,7 +9,7 @@
 //!
 //! [`fleet`] does the same from many machines, each of which keeps its own history.
 //!
-//! `docs/tidefall.md` explains the rules, the measurements and the commands.
+//! `games/tidefall-load/README.md` explains the rules, the measurements and the commands.
 
 pub mod anomaly;
 pub mod audit;

@@ -1,4 +1,4 @@
-//! Fault tests on real processes. `docs/fault-tests.md` is the guide.
+//! Fault tests on real processes. `testing/chaos/README.md` is the guide.
 //!
 //! ```text
 //! nemesis ──breaks──> rig <──plays── lists, talk, tidefall ──history──> judge

@@ -1,4 +1,4 @@
-//! A fuzz target for every decoder that faces the network or the disk. See `docs/fuzzing.md`.
+//! A fuzz target for every decoder that faces the network or the disk. See `testing/fuzz/README.md`.
 //!
 //! A target is a plain function of bytes, which fails by panicking. `libfuzzer/` runs the targets under libFuzzer,
 //! and this crate's tests run them on stable Rust, over `corpus/` and fixed mutations of it.

@@ -1,4 +1,4 @@
-//! Small models of the protocols, for the `stateright` checker. `docs/models.md` says what they leave out.
+//! Small models of the protocols, for the `stateright` checker. `testing/model/README.md` says what they leave out.
 //!
 //! [`objects`], [`slots`] and [`sessions`] run on [`cells`], which takes a cell's log for granted.
 //! [`restart`] looks inside one cell, and checks that its log deserves that trust. [`witnesses`] does so for a machine

@@ -1,4 +1,4 @@
-//! Checks one model at a size of your choice. `docs/models.md` lists the sizes that have been run.
+//! Checks one model at a size of your choice. `testing/model/README.md` lists the sizes that have been run.
 
 use std::process::ExitCode;
 use std::time::Instant;

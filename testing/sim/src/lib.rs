@@ -3,7 +3,7 @@
 //! The replicas, gateways, clients, planner and handlers are the production code. The network, disks, clocks
 //! and etcd are simulated, and every choice comes from the seed, so a run can be replayed exactly.
 //! [`run`] plays a whole seed. A [`World`] can also be driven by hand, to stage one particular execution.
-//! `docs/simulator.md` is the guide.
+//! `testing/sim/README.md` is the guide.
 
 mod backups;
 pub mod blast;

@@ -7,7 +7,7 @@
 //! - [`writes`] is a history as that check needs it, and [`survey`] a share of the world as the audit needs it.
 //! - [`run`] is one machine's share of a run.
 //!
-//! `docs/full-size.md` has the commands, and what the check can and cannot see.
+//! `bench/fleet/README.md` has the commands, and what the check can and cannot see.
 
 mod combine;
 pub mod run;

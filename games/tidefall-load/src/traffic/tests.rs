@@ -1,4 +1,4 @@
-//! The traffic has the shape that `docs/tidefall.md` gives it, and survives a trip through a trace.
+//! The traffic has the shape that `games/tidefall-load/README.md` gives it, and survives a trip through a trace.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -13,7 +13,7 @@ use unzoned_chaos::run::{self, Faults, Load};
 use unzoned_check::{History, Split};
 use unzoned_control::local::Addresses;
 
-/// Plays two games through faults, and judges what the players saw. See docs/fault-tests.md
+/// Plays two games through faults, and judges what the players saw. See testing/chaos/README.md
 #[derive(Parser)]
 enum Command {
     /// Start a cluster on this machine, and break it at random

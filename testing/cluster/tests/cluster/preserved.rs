@@ -110,7 +110,7 @@ async fn lists(client: &Client) -> Vec<Vec<u64>> {
     lists
 }
 
-/// As "Data that is preserved" in docs/operations.md says.
+/// As "Data that is preserved" in docs/recovery.md says.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_objects_in_a_copy_are_salvaged_into_a_world_of_their_own() {
     let cluster = cluster_with_copies().await;
