@@ -16,7 +16,7 @@ pub struct Setting<'a> {
     pub stopping: bool,
     /// Its disk is often behind.
     pub lagging: bool,
-    /// See [`Condition::is_warm`].
+    /// See `Condition::is_warm`.
     pub is_warm: bool,
     pub hiccups: Option<usize>,
     /// The latest era that the cell is known to have been released in.

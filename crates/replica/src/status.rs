@@ -33,7 +33,7 @@ impl Replication {
         self.group.leader().filter(|_| !is_leaderless(setting, &self.group) && !self.restart.has_rival())
     }
 
-    /// See [`standing`](super::evidence::standing).
+    /// See `evidence::standing`.
     pub fn counted_until(&self) -> Option<Time> {
         let votes = matches!(self.role(), Role::Leader | Role::Follower) && !self.download.is_active();
         self.standing.counted_until(self.group.id).filter(|_| votes)
