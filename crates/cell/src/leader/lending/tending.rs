@@ -54,9 +54,14 @@ impl<D: Demands> Tending<'_, D> {
             self.tend(key);
             self.objects.draft.seal_if_full();
         }
-        for key in self.placement.newcomers.poll(now, self.objects, |key| self.broker.asked.contains_key(key))
-        {
-            if matches!(self.objects.tenure(&key), Tenure::Elsewhere { .. }) {
+        let is_awaited = |key: &Key| {
+            self.broker.asked.contains_key(key)
+                || self.objects.cached(key).is_some_and(|it| it.value().is_none())
+        };
+        for key in self.placement.newcomers.poll(now, self.objects, is_awaited) {
+            if self.objects.tenure(&key) == Tenure::Owned {
+                self.objects.load(self.cx, &key);
+            } else if matches!(self.objects.tenure(&key), Tenure::Elsewhere { .. }) {
                 let (oldest, pull, access) = (Age::YOUNGEST, HEAVY, Access::Write);
                 self.ask(key, Some(Demand { oldest, pull, undecided: false, access, follows: true }));
             }

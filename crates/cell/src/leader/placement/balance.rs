@@ -69,7 +69,13 @@ impl Balance {
     }
 
     /// The cell in which a new session should be made, if that is another. Its player's objects then move only once.
-    pub fn take_newcomer(&mut self, cx: &Context, peers: &mut Peers, rng: &mut impl Rng) -> Option<CellId> {
+    pub fn take_newcomer(
+        &mut self,
+        cx: &Context,
+        peers: &mut Peers,
+        is_resent: bool,
+        rng: &mut impl Rng,
+    ) -> Option<CellId> {
         let (now, here) = (cx.now.time, peers.news().cell);
         let to = self.packing.working(&cx.layout).choose(rng).filter(|_| !self.packing.works(here))?;
         if peers.misses(now, to) {
@@ -78,7 +84,7 @@ impl Balance {
         let share = NEWCOMERS_FOR.mul_f32(cx.layout.cells.len() as f32 / NEWCOMERS);
         let has_room = peers.heard(to).is_some_and(|(_, load)| load.room > 0.0);
         (has_room && peers.is_awake(now, to) && self.newcomers_until < now + NEWCOMERS_FOR).then(|| {
-            self.newcomers_until = self.newcomers_until.max(now) + share;
+            self.newcomers_until = self.newcomers_until.max(now) + share * u32::from(!is_resent);
             to
         })
     }

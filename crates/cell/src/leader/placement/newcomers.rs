@@ -13,7 +13,7 @@ use crate::Time;
 use crate::leader::objects::Objects;
 
 /// So many objects are on their way at once.
-const AT_A_TIME: usize = 256;
+const AT_A_TIME: usize = 768;
 /// One that has not come to stay by then does not exist, is large, or is in use elsewhere.
 const PATIENCE: Duration = Duration::from_millis(250);
 const MAX_ACCOUNTS: usize = 1 << 17;
@@ -39,6 +39,11 @@ impl Newcomers {
         if self.accounts.len() < MAX_ACCOUNTS {
             self.accounts.push_back(account);
         }
+    }
+
+    /// Whether more logins should wait.
+    pub fn is_behind(&self) -> bool {
+        self.accounts.len() >= AT_A_TIME
     }
 
     /// What to ask for now. `is_awaited` tells whether a request has had no answer yet.

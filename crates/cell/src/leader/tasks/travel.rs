@@ -4,14 +4,40 @@ use smallvec::SmallVec;
 use unzoned_api::Key;
 use unzoned_api::host::Access;
 
+use super::Dispatch;
 use super::job::Job;
 use crate::leader::lending::{Demands, Tending};
 use crate::leader::objects::heat::{HEAVY, HOT};
 use crate::leader::placement::Lending;
 use crate::request::Task;
+use crate::state::session::Session;
 use crate::wire::errand::Need;
 use crate::wire::mail::{Hint, Unnumbered, Visit};
 use crate::{CellId, Event};
+
+impl Dispatch<'_> {
+    /// Gives a new job its needs without an attempt, if its [itinerary](super::itineraries) is known.
+    #[inline]
+    pub(super) fn knows_the_way(&mut self, Job { errand, needs, turn, .. }: &mut Job) -> bool {
+        let Dispatch { cx, objects, placement, jobs, .. } = self;
+        let (Some(task), Some(anchor)) = (errand.next_task(), errand.anchor()) else { return false };
+        let is_hot = |key: &Key| {
+            objects.get(key, Access::Read).is_none()
+                && placement.locations.locate(cx.now.time, objects, key).weight >= HOT
+        };
+        let caller = || {
+            let session = Session::from_value(objects.get(anchor, Access::Write)?.as_ref()?)?;
+            (session.next == task.seq && !session.identity.operator).then_some(session.identity.account)
+        };
+        let Some(guessed) = jobs.itineraries.guess(&*jobs.runner.logic, task, is_hot, caller) else {
+            return false;
+        };
+        *needs = guessed;
+        needs.insert(0, Need::sure(anchor, Access::Write));
+        turn.start(cx.now.time, task.seq);
+        true
+    }
+}
 
 /// Sends a job to another cell, with those of its objects that are light and free.
 pub(super) fn travel(here: &mut Tending<impl Demands>, job: Job, to: CellId, drawn_by: (Key, f32)) {
