@@ -76,6 +76,36 @@ fn a_returned_loan_changes_the_owners_store_and_leaves_no_record() {
 }
 
 #[test]
+fn a_visit_in_one_letter_does_what_its_single_loans_would_whichever_of_them_stay() {
+    let keys = ["x/~0.1", "x/~0.2", "x/~0.3"].map(Key::from);
+    let change = |key: &Key| Change::Put(key.to_string().into());
+    for staying in 0..=keys.len() {
+        let (stay, go) = keys.split_at(staying);
+        let (mut single, mut together) = (World::new(), World::new());
+        keys.iter().for_each(|key| drop(single.apply(A, Op::Lend { key: key.clone(), to: B })));
+        single.deliver(A, B);
+        for key in go {
+            single.apply(B, Op::WriteBorrowed { key: key.clone(), change: change(key) });
+            single.apply(B, Op::Return { key: key.clone(), uses: 1 });
+        }
+
+        together.apply(A, Op::LendTogether { keys: keys.to_vec(), to: B });
+        let staying = Loans { keys: stay.to_vec(), keepable: true, stamp: Stamp(1) };
+        let returned = go.iter().map(|key| Returned { key: key.clone(), change: Some(change(key)), uses: 1 });
+        together.apply(B, Op::Host { from: A, staying, returned: returned.collect() });
+
+        let [single, together] = [single, together].map(|mut world| {
+            stay.iter()
+                .for_each(|key| drop(world.apply(B, Op::Keep { key: key.clone(), value: None, home: A })));
+            let changes = world.deliver(B, A);
+            (changes, world.books.map(|books| keys.clone().map(|key| books.tenure(&key))))
+        });
+        assert_eq!(together, single);
+        assert_eq!(together.0.len(), keys.len());
+    }
+}
+
+#[test]
 fn an_object_cannot_move_again_until_the_lender_knows_of_its_last_move() {
     let mut world = World::new();
     world.lend(A, B);
