@@ -25,6 +25,8 @@ pub struct Cell {
     pub messages: VecDeque<(Time, usize, CellMessage)>,
     /// Each with when it arrives, and its size.
     pub sent: VecDeque<(Time, usize, Packet)>,
+    /// Nothing commits before this.
+    pub stalled_until: Time,
     replies: Vec<(Time, DiskReply)>,
     wake_at: Time,
     listens_from: Time,
@@ -35,7 +37,18 @@ pub struct Cell {
 impl Cell {
     pub fn new(replica: Replica) -> Cell {
         let (spent, messages, sent, replies, wake_at, listens_from, busy_until, objects) = Default::default();
-        Cell { replica, spent, messages, sent, replies, wake_at, listens_from, busy_until, objects }
+        Cell {
+            replica,
+            stalled_until: Time(0),
+            spent,
+            messages,
+            sent,
+            replies,
+            wake_at,
+            listens_from,
+            busy_until,
+            objects,
+        }
     }
 
     /// Does all that there is to do, in no virtual time.
@@ -72,7 +85,8 @@ impl Cell {
             let share = (clock::cpu_time() - cpu_time).div_duration_f64(began.elapsed()).min(1.0);
             self.busy_until = now.time + (clock::time() - now.time).mul_f64(share) + Duration::from_micros(1);
             self.replica.note_awake(self.busy_until - now.time);
-            (arrives_at, commits_at) = (self.busy_until + HOP, self.busy_until + COMMIT);
+            (arrives_at, commits_at) =
+                (self.busy_until + HOP, self.busy_until.max(self.stalled_until) + COMMIT);
         }
         for frame in frames {
             self.sent.push_back((

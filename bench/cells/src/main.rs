@@ -51,6 +51,9 @@ struct Args {
     /// Pack the load into as few cells as it needs
     #[arg(long, requires = "waits")]
     packed: bool,
+    /// Stall every commit for this long, in the middle of the timed part
+    #[arg(long, default_value_t = 0, requires = "waits")]
+    stall_ms: u32,
 }
 
 fn main() -> anyhow::Result<()> {
@@ -73,7 +76,10 @@ fn main() -> anyhow::Result<()> {
     let before = counts(&world);
     world.cells.iter_mut().for_each(|cell| cell.spent = Duration::ZERO);
     eprintln!("timing");
-    play(&mut world, args.seconds);
+    play(&mut world, args.seconds / 2);
+    let stalled_until = world.now.time + Duration::from_millis(args.stall_ms.into());
+    world.cells.iter_mut().for_each(|cell| cell.stalled_until = stalled_until);
+    play(&mut world, args.seconds.div_ceil(2));
     let counted =
         BTreeMap::from_iter(counts(&world).into_iter().map(|(name, count)| (name, count - before[name])));
     let tasks = counted["tasks_committed"] as f64;

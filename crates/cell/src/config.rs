@@ -57,7 +57,7 @@ pub struct Config {
     pub drift_after: Duration,
     /// Read copies are recalled after this long, so that the owner's list of holders stays short.
     pub copy_ttl: Duration,
-    /// The longest that an object is held for a hot object's next task. It should outlast a slow commit.
+    /// The longest that an object is held for a hot object's next task, beside twice the time that commits are taking.
     pub linger: Duration,
     /// From this many tasks a second a leader's beat has its full period. Below a quarter of it, there is no beat.
     pub busy_tasks_per_s: f32,

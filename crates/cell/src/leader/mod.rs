@@ -210,6 +210,7 @@ impl Leader {
         while let Some((mut released, proposed_at)) = self.objects.draft.release(committed) {
             cx.counters.add(Event::CommitMicros, (cx.now.time - proposed_at).as_micros() as u64);
             cx.commit_latencies.record(cx.now.time - proposed_at);
+            self.placement.note_commit_time(cx.now.time - proposed_at);
             cx.output.findings.extend(released.take_findings());
             self.peers.release(cx.now.time, released);
         }
@@ -221,6 +222,7 @@ impl Leader {
     }
 
     pub fn work(&mut self, cx: &mut Context) {
+        self.placement.note_commit_time(self.objects.draft.stuck_for(cx.now.time));
         let sweeps = cx.now.time >= self.next_sweep;
         if sweeps {
             self.next_sweep = cx.now.time + SWEEP_INTERVAL;

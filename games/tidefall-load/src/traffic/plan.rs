@@ -41,6 +41,10 @@ pub enum Scenario {
     Untidy,
     /// Peak, with --storm-rate more of it for the first two thirds of the timed part
     Surge,
+    /// Peak, while everybody raids offline accounts, a few of them far more than the rest
+    Plunder,
+    /// Peak, while the recipes that everybody crafts by are retuned, now seldom and now often
+    Decrees,
 }
 
 impl Scenario {
@@ -58,6 +62,8 @@ impl Scenario {
             Scenario::Roaming => &[Storm::Roaming],
             Scenario::Celebrities => &[Storm::Celebrities],
             Scenario::Fickle => &[Storm::Fickle],
+            Scenario::Plunder => &[Storm::Plunder],
+            Scenario::Decrees => &[Storm::Decrees],
             Scenario::Untidy => &[Storm::Roaming, Storm::Celebrities, Storm::Fickle],
             _ => &[],
         }

@@ -16,6 +16,7 @@ const SPOTS: usize = 4;
 /// A spot's crowd, and those who sail to and fro, are one player in this many.
 const PLAYERS_PER_FOLLOWER: usize = 5;
 const CELEBRITIES: usize = 8;
+const DECREED_RECIPES: u32 = 4;
 /// How long a spot or a mood lasts.
 const SPELL_US: Range<u64> = 2 * SECOND_US..5 * SECOND_US;
 
@@ -24,6 +25,8 @@ pub enum Storm {
     Roaming,
     Celebrities,
     Fickle,
+    Plunder,
+    Decrees,
 }
 
 pub struct Untidy {
@@ -63,10 +66,15 @@ struct Mood {
 
 impl Mood {
     fn is_on(&mut self, now_us: u64, rng: &mut impl Rng) -> bool {
+        self.spell(now_us, rng).is_multiple_of(2)
+    }
+
+    /// Its number, from 1.
+    fn spell(&mut self, now_us: u64, rng: &mut impl Rng) -> u32 {
         if now_us >= self.until_us {
             (self.spells, self.until_us) = (self.spells + 1, now_us + rng.random_range(SPELL_US));
         }
-        self.spells.is_multiple_of(2)
+        self.spells
     }
 }
 
@@ -88,6 +96,8 @@ impl Untidy {
             Storm::Roaming => self.roaming(now_us, rng),
             Storm::Celebrities => self.celebrities(sea, rng),
             Storm::Fickle => self.fickle(now_us, rng),
+            Storm::Plunder => self.plunder(now_us, rng),
+            Storm::Decrees => self.decrees(now_us, rng),
         }
     }
 
@@ -140,6 +150,31 @@ impl Untidy {
                 let sector = self.ports[usize::from(sea.sector_of(me) == self.ports[0])];
                 (me, Task::Sail { sector, x: rng.random_range(0..1000), y: rng.random_range(0..1000) })
             }
+        }
+    }
+
+    fn plunder(&mut self, now_us: u64, rng: &mut impl Rng) -> (u32, Task) {
+        let me = *self.players.choose(rng).expect("there are fans");
+        let (spell, victims) =
+            (self.striking.spell(now_us, rng), (self.size.accounts - self.size.players).max(1));
+        // By Zipf's law, from another account in each spell.
+        let rank = f64::from(victims).powf(rng.random()) as u32;
+        let target = self.size.accounts - 1 - rank.wrapping_add(spell.wrapping_mul(0x9e37_79b9)) % victims;
+        let task = match rng.random_range(0..10) {
+            0..6 => Task::Strike { target },
+            6..9 => Task::Inspect { target },
+            _ => Task::Buy { seller: target, price: rng.random_range(1..=100) },
+        };
+        (me, task)
+    }
+
+    fn decrees(&mut self, now_us: u64, rng: &mut impl Rng) -> (u32, Task) {
+        let me = *self.players.choose(rng).expect("there are fans");
+        let recipe = (self.recipe + rng.random_range(0..DECREED_RECIPES)) % Size::RECIPES;
+        let crafts_per_retuning = [10_000, 1_000, 100][self.retuning.spell(now_us, rng) as usize % 3];
+        match rng.random_ratio(1, crafts_per_retuning) {
+            true => (me, Task::Retune { recipe, xp: rng.random_range(1..=10) }),
+            false => (me, Task::Craft { recipe }),
         }
     }
 

@@ -100,6 +100,7 @@ impl Placement {
         Placement {
             newcomers: Newcomers::new(kinds),
             balance: Balance::new(cx),
+            trails: Trails::new(cx.config.linger),
             tallied_at: cx.now.time,
             portable_bytes: cx.config.portable_bytes,
             ..Placement::default()
@@ -125,9 +126,19 @@ impl Placement {
 
     /// A task is on its way to this object. Returns what it will probably need from elsewhere, which is held for it.
     pub fn handle_announcement(&mut self, cx: &Context, key: &Key) -> SmallVec<[Key; 2]> {
-        let expected = self.trails.expected(key);
-        self.trails.hold(cx.now.time + cx.config.linger, expected.iter().cloned());
+        let expected = SmallVec::from_iter(self.trails.expected(key).into_iter().map(|(key, _)| key));
+        self.trails.hold(expected.iter().map(|key: &Key| (key.clone(), cx.now.time)));
         expected
+    }
+
+    /// Whether each task on this object needs what the last one used, and one has run since this time.
+    pub fn has_trail_moved(&self, of: &Key, since: Time) -> bool {
+        self.trails.has_moved(of, since)
+    }
+
+    /// A commit has taken this long, or is taking it.
+    pub fn note_commit_time(&mut self, time: Duration) {
+        self.trails.note_commit_time(time);
     }
 
     /// The objects that were held and in somebody's way, and are free now.
@@ -300,13 +311,13 @@ impl Placement {
         self.trails.note(now, of, touched);
         let expected = self.trails.expected(of);
         // They will have gone back by the time that they are needed again.
-        for key in expected.iter().filter(|_| weight < HOT) {
+        for (key, _) in expected.iter().filter(|_| weight < HOT) {
             if matches!(objects.tenure(key), Tenure::Borrowed { .. }) {
                 self.locations.note(key.clone(), self.locations.locate(now, objects, key));
             }
         }
         if weight >= LINGERS {
-            self.trails.hold(now + cx.config.linger, expected);
+            self.trails.hold(expected);
         }
     }
 

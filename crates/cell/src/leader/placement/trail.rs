@@ -22,6 +22,9 @@ const MAX_KEYS: usize = 8;
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
 /// A trail is held while at least this share of the recent ones was followed.
 const WORTHWHILE: f32 = 0.4;
+/// A hold lasts this many times the slowest recent commit longer, since the next task's loans have to commit too.
+const COMMITS: u32 = 2;
+const MAX_COMMIT_TIME: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Default)]
 pub(crate) struct Trails {
@@ -29,64 +32,94 @@ pub(crate) struct Trails {
     held: SaltedMap<Key, Hold>,
     /// Keys that were in somebody's way, and are free now.
     pub released: Vec<Key>,
+    linger: Duration,
+    commit_time: Duration,
 }
 
 /// What one hot object's last task touched.
 #[derive(Debug, Default)]
 struct Trail {
     at: Time,
-    /// Each with whether it was new to that task. Only those are held, so nothing is held twice running.
-    keys: SmallVec<[(Key, bool); 4]>,
+    /// With the time since which it has been expected, if it was new to that task, or has been its caller's own since it was.
+    keys: SmallVec<[(Key, Option<Time>); 4]>,
     followed: f32,
 }
 
 #[derive(Debug)]
 struct Hold {
-    until: Time,
+    since: Time,
     was_in_the_way: bool,
 }
 
 impl Trails {
+    pub fn new(linger: Duration) -> Trails {
+        Trails { linger, ..Trails::default() }
+    }
+
+    /// A commit has taken this long, or is taking it.
+    pub fn note_commit_time(&mut self, time: Duration) {
+        self.commit_time = time.clamp(self.commit_time, MAX_COMMIT_TIME);
+    }
+
     /// A task has used the shared object `of`, among others.
     pub fn note(&mut self, now: Time, of: &Key, touched: &[Need]) {
         let trail = self.trails.entry(of.clone()).or_default();
         let last = std::mem::take(&mut trail.keys);
-        for (key, _) in last.iter().filter(|(_, was_new)| *was_new && trail.followed >= WORTHWHILE) {
+        for (key, _) in last.iter().filter(|(_, since)| since.is_some() && trail.followed >= WORTHWHILE) {
             self.released.extend(self.held.remove(key).filter(|it| it.was_in_the_way).map(|_| key.clone()));
         }
-        let mut is_followed = false;
+        let (mut is_followed, mut is_news) = (false, false);
         for Need { key, own, .. } in touched.iter().filter(|need| need.key != *of).take(MAX_KEYS) {
-            let before = last.iter().find(|(other, _)| other == key);
-            is_followed |= !own && before.is_some_and(|&(_, was_new)| was_new);
-            trail.keys.push((key.clone(), before.is_none()));
+            let before = last.iter().find(|(other, _)| other == key).map(|&(_, since)| since);
+            is_followed |= !own && before.flatten().is_some();
+            is_news |= before.is_none();
+            trail.keys.push((key.clone(), before.map_or(Some(now), |since| since.filter(|_| *own))));
         }
         trail.at = now;
-        trail.followed += (f32::from(is_followed) - trail.followed) / 8.0;
-    }
-
-    /// What the next task on this object is expected to need.
-    pub fn expected(&self, of: &Key) -> SmallVec<[Key; 2]> {
-        let trail = self.trails.get(of).filter(|trail| trail.followed >= WORTHWHILE);
-        let new = trail.into_iter().flat_map(|trail| &trail.keys).filter(|(_, is_new)| *is_new);
-        new.map(|(key, _)| key.clone()).collect()
-    }
-
-    pub fn hold(&mut self, until: Time, keys: impl IntoIterator<Item = Key>) {
-        for key in keys {
-            self.held.entry(key).or_insert(Hold { until, was_in_the_way: false });
+        // One player's tasks in a row say nothing of the next player's.
+        if is_followed || is_news {
+            trail.followed += (f32::from(is_followed) - trail.followed) / 8.0;
         }
     }
 
-    /// Until when the object must stay, at most. It shows up in `released` if it is free sooner.
+    /// What the next task on this object is expected to need, each with since when.
+    pub fn expected(&self, of: &Key) -> SmallVec<[(Key, Time); 2]> {
+        let keys = self.followed(of).into_iter().flat_map(|trail| &trail.keys);
+        keys.filter_map(|(key, since)| Some((key.clone(), (*since)?))).collect()
+    }
+
+    /// Whether its tasks follow a trail, and one has run since this time.
+    pub fn has_moved(&self, of: &Key, since: Time) -> bool {
+        self.followed(of).is_some_and(|trail| trail.at > since)
+    }
+
+    fn followed(&self, of: &Key) -> Option<&Trail> {
+        self.trails.get(of).filter(|trail| trail.followed >= WORTHWHILE)
+    }
+
+    pub fn hold(&mut self, keys: impl IntoIterator<Item = (Key, Time)>) {
+        for (key, since) in keys {
+            self.held.entry(key).or_insert(Hold { since, was_in_the_way: false });
+        }
+    }
+
+    /// Until when the object must stay, as things stand. It shows up in `released` if it is free sooner.
     pub fn holds(&mut self, now: Time, key: &Key) -> Option<Time> {
-        let hold = self.held.get_mut(key).filter(|hold| now < hold.until)?;
+        let length = self.hold_length();
+        let hold = self.held.get_mut(key).filter(|hold| now - hold.since < length)?;
         hold.was_in_the_way = true;
-        Some(hold.until)
+        Some(hold.since + length)
+    }
+
+    fn hold_length(&self) -> Duration {
+        self.linger + COMMITS * self.commit_time
     }
 
     pub fn sweep(&mut self, now: Time) {
+        let length = self.hold_length();
         self.trails.retain(|_, trail| now - trail.at < FORGOTTEN_AFTER);
-        self.held.retain(|_, hold| now < hold.until);
+        self.held.retain(|_, hold| now - hold.since < length);
+        self.commit_time = self.commit_time * 3 / 4;
     }
 }
 
@@ -104,12 +137,12 @@ mod tests {
 
     /// Tasks on one hot object, each by the first of its players.
     fn after(tasks: impl Iterator<Item = Vec<u32>>) -> Trails {
-        let mut trails = Trails::default();
+        let mut trails = Trails::new(HOLD);
         for players in tasks {
             let need =
                 |&number| Need { own: number == players[0], ..Need::sure(&player(number), Access::Write) };
             trails.note(Time(0), &"lot".into(), &Vec::from_iter(players.iter().map(need)));
-            trails.hold(Time(0) + HOLD, trails.expected(&"lot".into()));
+            trails.hold(trails.expected(&"lot".into()));
         }
         trails
     }
@@ -122,6 +155,20 @@ mod tests {
             [None, Some(Time(0) + HOLD)]
         );
         assert_eq!(trails.holds(Time(0) + HOLD, &player(20)), None);
+    }
+
+    #[test]
+    fn a_bidder_who_bids_many_times_in_a_row_is_held_as_one_who_bids_once_is() {
+        let bids = |bidder| [vec![bidder, bidder - 1]].into_iter().chain(vec![vec![bidder]; 9]);
+        assert_eq!(after((1..=20).flat_map(bids)).holds(Time(0), &player(20)), Some(Time(0) + HOLD));
+    }
+
+    #[test]
+    fn a_hold_outlasts_a_commit_that_stalls() {
+        let (mut trails, stall) = (after((1..=20).map(|bidder| vec![bidder, bidder - 1])), 8 * HOLD);
+        trails.note_commit_time(stall);
+        trails.sweep(Time(0) + stall);
+        assert!(trails.holds(Time(0) + stall + HOLD, &player(20)).is_some());
     }
 
     #[test]

@@ -55,8 +55,7 @@ impl Departures {
     }
 
     /// For one that may not.
-    pub(in crate::leader::tasks) fn push(&mut self, now: Time, key: &Key, mut job: Box<Job>) {
-        job.needs.clear();
+    pub(in crate::leader::tasks) fn push(&mut self, now: Time, key: &Key, job: Box<Job>) {
         self.windows.get_mut(key).expect("its window is full").queue.push_back((now, job));
         self.queued += 1;
     }

@@ -30,7 +30,7 @@ use crate::leader::Context;
 use crate::request::{Header, Request, RequestRef, Requests, Tasks};
 
 /// How long a crowd may keep everybody else waiting for a cell's thread.
-const TURN: Duration = Duration::from_millis(10);
+const TURN: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(super) struct Crowds {
@@ -68,7 +68,7 @@ impl Crowds {
         self.members.is_empty()
     }
 
-    /// Whether requests are being sorted. The first to wait for two turns starts that.
+    /// Whether requests are being sorted. The first to wait for four turns starts that.
     pub fn is_sorting(&self) -> bool {
         !self.all.is_empty()
     }
@@ -120,7 +120,7 @@ impl Crowds {
         logic: &dyn Logic,
     ) -> bool {
         let now = cx.now.time;
-        let is_behind = arrivals.since().is_some_and(|since| cx.inbox_delay + (now - since) > 2 * TURN);
+        let is_behind = arrivals.since().is_some_and(|since| cx.inbox_delay + (now - since) > 4 * TURN);
         if (is_behind || self.is_sorting()) && self.found(spots) && is_behind {
             arrivals.retain(|since, requests| self.sort(since, requests, spots, logic));
         }
