@@ -78,16 +78,18 @@ impl Cell {
         let (mut output, cpu_time, began) = (Output::default(), clock::cpu_time(), Instant::now());
         clock::set(now.time);
         let frames = self.work(now, has_delays, &mut output);
-        self.spent += began.elapsed();
+        let mut spent = began.elapsed();
         let (mut arrives_at, mut commits_at) = (now.time, now.time);
         if has_delays {
             // Other programs on this machine must not pass for stalls.
             let share = (clock::cpu_time() - cpu_time).div_duration_f64(began.elapsed()).min(1.0);
             self.busy_until = now.time + (clock::time() - now.time).mul_f64(share) + Duration::from_micros(1);
-            self.replica.note_awake(self.busy_until - now.time);
+            spent = self.busy_until - now.time;
+            self.replica.note_awake(spent);
             (arrives_at, commits_at) =
                 (self.busy_until + HOP, self.busy_until.max(self.stalled_until) + COMMIT);
         }
+        self.spent += spent;
         for frame in frames {
             self.sent.push_back((
                 arrives_at,
