@@ -308,7 +308,12 @@ impl Placement {
 
     fn note_trail(&mut self, cx: &Context, objects: &Objects, (of, weight): (&Key, f32), touched: &[Need]) {
         let now = cx.now.time;
-        self.trails.note(now, of, touched);
+        // Hot objects that are needed together would hold each other for ever, and keep the tasks of other cells waiting.
+        self.trails.note(
+            now,
+            of,
+            touched.iter().filter(|need| need.own || objects.weight(now, &need.key) < HOT),
+        );
         let expected = self.trails.expected(of);
         // They will have gone back by the time that they are needed again.
         for (key, _) in expected.iter().filter(|_| weight < HOT) {

@@ -62,14 +62,14 @@ impl Trails {
     }
 
     /// A task has used the shared object `of`, among others.
-    pub fn note(&mut self, now: Time, of: &Key, touched: &[Need]) {
+    pub fn note<'a>(&mut self, now: Time, of: &Key, touched: impl Iterator<Item = &'a Need>) {
         let trail = self.trails.entry(of.clone()).or_default();
         let last = std::mem::take(&mut trail.keys);
         for (key, _) in last.iter().filter(|(_, since)| since.is_some() && trail.followed >= WORTHWHILE) {
             self.released.extend(self.held.remove(key).filter(|it| it.was_in_the_way).map(|_| key.clone()));
         }
         let (mut is_followed, mut is_news) = (false, false);
-        for Need { key, own, .. } in touched.iter().filter(|need| need.key != *of).take(MAX_KEYS) {
+        for Need { key, own, .. } in touched.filter(|need| need.key != *of).take(MAX_KEYS) {
             let before = last.iter().find(|(other, _)| other == key).map(|&(_, since)| since);
             is_followed |= !own && before.flatten().is_some();
             is_news |= before.is_none();
@@ -141,7 +141,7 @@ mod tests {
         for players in tasks {
             let need =
                 |&number| Need { own: number == players[0], ..Need::sure(&player(number), Access::Write) };
-            trails.note(Time(0), &"lot".into(), &Vec::from_iter(players.iter().map(need)));
+            trails.note(Time(0), &"lot".into(), Vec::from_iter(players.iter().map(need)).iter());
             trails.hold(trails.expected(&"lot".into()));
         }
         trails

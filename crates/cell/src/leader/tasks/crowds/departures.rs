@@ -116,7 +116,8 @@ impl Window {
         let is_in_use = self.room() <= self.away.len();
         for (_, tenure) in self.away.extract_if(.., |(session, tenure)| objects.tenure(session) != *tenure) {
             if let (Tenure::Lent { to, .. }, true) = (tenure, is_in_use) {
-                let is_behind = peers.heard(to).is_some_and(|(_, load)| load.congested || load.delay > TURN);
+                let is_behind =
+                    peers.heard(to).is_some_and(|(_, load)| load.congested || load.delay > 2 * TURN);
                 self.size = (self.size + if is_behind { -STEP } else { STEP }).max(1.0);
             }
         }
