@@ -47,6 +47,7 @@ mod seed;
 mod setup;
 mod society;
 mod stand_ins;
+mod storms;
 mod strains;
 mod sweep;
 mod talk;

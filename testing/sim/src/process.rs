@@ -476,7 +476,9 @@ impl Process {
         trace::enter_cell(cell);
         let (node, mut output) = (around.machine.id, Output::default());
         around.surroundings(self.stopping, self.hiccups.count()).tell(&mut hosted.replica);
-        let delay = if around.machine.congested { crate::SECOND } else { around.machine.lag };
+        // It rises and falls, and draws no dice.
+        let usual = around.env.now / 8 % (around.setup.inbox_delay + 1);
+        let delay = if around.machine.congested { crate::SECOND } else { usual };
         hosted.replica.set_inbox_delay(std::time::Duration::from_micros(delay));
         for (from, message) in hosted.unheard.drain(..) {
             hosted.replica.handle_message(around.now(), from, message);

@@ -63,6 +63,8 @@ pub enum Mode {
     ResumedProcess,
     /// One node dies for good while another reboots
     StandIns,
+    /// A crowd on a few hot objects, in cells that are often behind
+    Storms,
 }
 
 impl Mode {
@@ -86,13 +88,14 @@ impl Mode {
             Mode::Rollbacks => 700..790,
             Mode::ResumedProcess => 790..791,
             Mode::StandIns => 791..792,
+            Mode::Storms => 450..451,
         }
     }
 
     /// The others draw their own, or have none.
     fn takes_extras(self) -> bool {
         self.takes_late_listings()
-            || matches!(self, Mode::CalmReshaping | Mode::Refusals | Mode::ResumedProcess)
+            || matches!(self, Mode::CalmReshaping | Mode::Refusals | Mode::Storms | Mode::ResumedProcess)
     }
 
     fn takes_late_listings(self) -> bool {

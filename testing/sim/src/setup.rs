@@ -61,6 +61,8 @@ pub struct Setup {
     pub hooks_set_timers: bool,
     /// How many tries at timers and hooks in a hundred the runtime refuses, until the calm.
     pub refusal_percent: u64,
+    /// A replica is told that its inputs have waited for up to this long.
+    pub inbox_delay: Micros,
     /// Whether players talk and listen.
     pub chatter: Option<Chatter>,
     /// Whether an operator takes backups.
@@ -106,6 +108,7 @@ impl Setup {
             hooks: None,
             hooks_set_timers: false,
             refusal_percent: 0,
+            inbox_delay: 0,
             chatter: None,
             chores: None,
             society: None,
@@ -137,6 +140,7 @@ impl Setup {
             Rollbacks => rollbacks::draw(seed),
             ResumedProcess => crate::resumption::draw(seed),
             StandIns => crate::stand_ins::draw(seed),
+            Storms => crate::storms::draw(seed),
         }
     }
 
@@ -233,7 +237,7 @@ impl Setup {
     }
 
     /// Enough load on heavy objects, for long enough, that cells hand them to each other.
-    fn add_crowd(&mut self, dice: &mut Dice) {
+    pub(crate) fn add_crowd(&mut self, dice: &mut Dice) {
         self.storm = 5 * SECOND;
         self.workload.mix = vec![(Kind::Few, 1), (Kind::Hot, 4)];
         let habits = Habits { pause: 40 * MS, burst: 16, window: 64, ..Habits::draw(dice, 1, 0.002) };
@@ -283,6 +287,7 @@ impl Setup {
             hooks: None,
             hooks_set_timers: false,
             refusal_percent: 0,
+            inbox_delay: 0,
             chatter: None,
             chores: None,
             society: None,

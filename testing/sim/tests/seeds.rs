@@ -26,16 +26,26 @@ fn the_first_seeds_pass() {
     all_pass(first(200, &["plain"]));
 }
 
-#[test]
-fn the_first_seeds_that_pack_pass_and_split_and_gather() {
+fn all_pass_and_reach(seeds: impl Iterator<Item = Seed> + Send, paths: &[&str]) {
     let mut coverage = unzoned_sim::Coverage::default();
-    let kinds = ["plain+packed", "hooks+talk+watchers+packed", "reshaping-backups+packed", "strains+packed"];
-    sweep(first(30, &kinds), threads(), None, |seed, outcome| {
+    sweep(seeds, threads(), None, |seed, outcome| {
         assert_eq!(outcome.failure, None, "seed {seed}");
         coverage.merge(&outcome.coverage);
         ControlFlow::Continue(())
     });
-    assert!(["spreads", "gatherings", "objects_shed"].iter().all(|it| coverage.times(it) >= 10));
+    paths.iter().for_each(|it| assert!(coverage.times(it) >= 10, "{it} was hardly reached"));
+}
+
+#[test]
+fn the_first_seeds_that_pack_pass_and_split_and_gather() {
+    let kinds = ["plain+packed", "hooks+talk+watchers+packed", "reshaping-backups+packed", "strains+packed"];
+    all_pass_and_reach(first(30, &kinds), &["spreads", "gatherings", "objects_shed"]);
+}
+
+#[test]
+fn the_first_seeds_of_storms_pass_and_queue_their_crowds_apart() {
+    let paths = ["crowd_turns", "departures_deferred", "crowds_refused"];
+    all_pass_and_reach(first(10, &["storms", "storms+packed"]), &paths);
 }
 
 #[test]

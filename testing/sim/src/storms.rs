@@ -1,0 +1,20 @@
+//! A crowd on a few hot objects, in cells that are often behind. So tasks queue apart, and wait at home for their turn to travel.
+
+use std::time::Duration;
+
+use crate::dice::Dice;
+use crate::workload::Kind;
+use crate::{MS, Mode, SECOND, Seed, Setup};
+
+pub(crate) fn draw(seed: Seed) -> Setup {
+    let dice = &mut Dice::new(seed.entropy().rotate_left(28));
+    let mut setup = Setup::draw(seed.base(dice.pick(&[Mode::Plain, Mode::Hooks]), seed.extras));
+    let trusts_busy = setup.players[0].trusts_busy;
+    let storm = setup.storm.min(3 * SECOND);
+    setup.add_crowd(dice);
+    setup.workload.mix.push((Kind::Auction, dice.scale(1..=16)));
+    setup.players.iter_mut().for_each(|habits| habits.trusts_busy = trusts_busy);
+    setup.cell.gathering = dice.scale(1..=32) as usize;
+    setup.cell.task_overhead = Duration::from_millis(1);
+    Setup { storm, inbox_delay: dice.pick(&[25 * MS, 100 * MS]), ..setup }
+}
