@@ -119,13 +119,9 @@ impl Broker {
             return turn_down(peers, want);
         }
         objects.load(cx, key).heat.note_uses(now, want.access, 1);
-        let location = placement.locations.locate(now, objects, key);
-        let gets_copy =
-            want.access == Access::Read && (location.read_mostly || !objects.holders(key).is_empty());
-        if location.weight > want.pull + MARGIN && !gets_copy && !key.is_internal() {
-            return peers.hint(want.by, Hint::Location { key: want.key, location });
+        if !outweighs(now, objects, peers, placement, &want) {
+            self.enqueue(Queued { want, at: now, gift: false });
         }
-        self.enqueue(Queued { want, at: now, gift: false });
     }
 
     /// Hands one of our objects to another cell for good, when nobody needs it. A cell that is retiring cannot wait
@@ -185,6 +181,18 @@ impl Broker {
     pub fn wake_at(&self) -> Option<Time> {
         self.later.peek().map(|Reverse((at, _))| *at)
     }
+}
+
+/// Whether our object is so heavy that the job should come to it instead. If so, its cell is told.
+fn outweighs(now: Time, objects: &Objects, peers: &mut Peers, placement: &Placement, want: &Want) -> bool {
+    let (key, location) = (&want.key, placement.locations.locate(now, objects, &want.key));
+    let gets_copy =
+        || want.access == Access::Read && (location.read_mostly || !objects.holders(key).is_empty());
+    let stays = location.weight > want.pull + MARGIN && !gets_copy() && !key.is_internal();
+    if stays {
+        peers.hint(want.by, Hint::Location { key: key.clone(), location });
+    }
+    stays
 }
 
 fn pass_on(now: Time, objects: &Objects, peers: &mut Peers, placement: &Placement, want: Want) {

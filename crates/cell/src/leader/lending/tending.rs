@@ -6,7 +6,7 @@ use std::time::Duration;
 use unzoned_api::Key;
 use unzoned_api::host::Access;
 
-use super::{ASK_AGAIN_AFTER, Asked, Broker, Demand, Demands, Queued, pass_on};
+use super::{ASK_AGAIN_AFTER, Asked, Broker, Demand, Demands, Queued, outweighs, pass_on};
 use crate::leader::Context;
 use crate::leader::objects::Objects;
 use crate::leader::objects::heat::HEAVY;
@@ -17,10 +17,8 @@ use crate::wire::errand::Age;
 use crate::wire::mail::{Hint, Unnumbered, Want};
 use crate::{CellId, Event, Stage};
 
-/// A loan that is used this often is kept.
+/// A loan is kept if it has this many more uses than its owner has in a [`REST`]. A busy place must not follow its visitors.
 const USES_TO_KEEP: u32 = 6;
-/// It must also match what its owner would have used it for in this long, or a busy place would follow its visitors.
-const OWNERS_USES_TO_KEEP: Duration = Duration::from_millis(5);
 /// An object that is asked away this often rests for [`REST`] between loans, though no want waits longer.
 const RESTLESS_PER_S: f32 = 10.0;
 const REST: Duration = Duration::from_millis(22);
@@ -140,6 +138,9 @@ impl<D: Demands> Tending<'_, D> {
         let now = self.cx.now.time;
         let mut wants = self.broker.wants.remove(&key).unwrap_or_default();
         wants.retain(|Queued { want, .. }| self.peers.may_lend_to(now, &self.objects.draft, want.by));
+        // It may have grown hot while they queued.
+        wants
+            .retain(|it| it.at == now || !outweighs(now, self.objects, self.peers, self.placement, &it.want));
         let mut accesses =
             wants.iter().map(|queued| queued.want.access).chain(demand.map(|demand| demand.access));
         let writer_waits = accesses.any(|access| access == Access::Write);
@@ -229,7 +230,7 @@ impl<D: Demands> Tending<'_, D> {
         let works = |cell| self.placement.balance.packing.works(cell);
         if keepable
             && works(self.objects.here()) >= works(loan.lender)
-            && loan.uses >= USES_TO_KEEP + (loan.uses_per_s * OWNERS_USES_TO_KEEP.as_secs_f32()) as u32
+            && loan.uses >= USES_TO_KEEP + (loan.uses_per_s * REST.as_secs_f32()) as u32
         {
             return self.keep(&key);
         }

@@ -111,6 +111,13 @@ impl Heat {
         }
     }
 
+    /// An object that is fought over is hardly used, and would stay light and go on being lent. So it weighs at least as
+    /// much as the number of jobs that wait with it.
+    pub fn note_waiters(&mut self, now: Time, waiters: usize) {
+        self.note_uses(now, Access::Read, 0);
+        self.uses_per_s = self.uses_per_s.max(USES_PER_WEIGHT * (waiters as f32 - HEAVY));
+    }
+
     /// Reads of a copy add no weight: they were not made here, and need not be.
     pub fn note_copied_reads(&mut self, count: u32) {
         self.reads = (self.reads + count as f32).min(MOST_READS);

@@ -8,6 +8,7 @@ use unzoned_api::host::{Access, SaltedMap};
 
 use super::SETTLING;
 use crate::leader::objects::Objects;
+use crate::leader::objects::heat::HOT;
 use crate::state::books::Tenure;
 use crate::wire::errand::Need;
 use crate::wire::mail::Location;
@@ -98,7 +99,8 @@ impl Locations {
             {
                 continue;
             }
-            if owner == here || at_hand && (has_travelled || !(*own || key.is_internal())) {
+            // A hot loan is soon recalled. If it drew its fellows after it, they would be passed round and round.
+            if owner == here || at_hand && weight < HOT && (has_travelled || !(*own || key.is_internal())) {
                 weight_here += weight;
             } else if let Some((_, sum, heaviest, most)) = others.iter_mut().find(|(cell, ..)| *cell == owner)
             {

@@ -149,6 +149,11 @@ impl Waiting {
         jobs.filter(|job| !matches!(job.turn.phase, Phase::Stalled | Phase::Behind))
     }
 
+    /// How many jobs need the key.
+    pub(super) fn pins_on(&self, key: &Key) -> usize {
+        self.pins.get(key).map_or(0, |pins| pins.queue.len())
+    }
+
     /// The copy of this errand that is waiting already.
     pub(super) fn copy_of(&mut self, errand: &Errand) -> Option<&mut Errand> {
         let id = self.by_errand.get(&errand.id())?;

@@ -99,7 +99,8 @@ impl Stage {
 
     fn send(&mut self, connection: u64, seq: u64, name: &str, key: &str) {
         let (mut requests, session) = (Requests::new(GATEWAY), &format!("$s/~0.{connection}"));
-        let header = Header { connection, ticket: 1, born_us: seq, session, epoch: 1, ack: 0 };
+        let born_us = self.bench.cx.now.wall_us - 1000 + seq;
+        let header = Header { connection, ticket: 1, born_us, session, epoch: 1, ack: 0 };
         requests.push_tasks(header, [TaskRef { seq, name, args: key.as_bytes(), id: None }]);
         self.with(|dispatch| dispatch.handle_requests(requests));
     }
