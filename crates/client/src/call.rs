@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use smol_str::{SmolStr, ToSmolStr};
-use unzoned_protocol::NO_ARGS;
+use unzoned_protocol::{ClientMessage, Encoding, NO_ARGS, Seq, Task};
 
 use crate::Error;
 
@@ -52,6 +52,17 @@ impl Call {
     pub fn in_slot(self, slot: &str) -> Call {
         Call { slot: Some(slot.into()), ..self }
     }
+
+    /// A task that no node will take must not be given a number: it would hold back all later ones.
+    pub(crate) fn check(&self, encoding: Encoding) -> Result<(), Error> {
+        let Call { name, args, id, .. } = self.clone();
+        check(encoding, &ClientMessage::Task(Task { seq: Seq::MAX, name, args, ack: Seq::MAX, id }))
+    }
+}
+
+/// Fails for a message that no node would take.
+pub(crate) fn check(encoding: Encoding, message: &ClientMessage) -> Result<(), Error> {
+    encoding.encode_client(message).map(drop).map_err(|error| Error::BadCall(error.message))
 }
 
 /// A task's final answer.

@@ -1,19 +1,24 @@
-//! The handle that a program holds. The work is done by the session's own tokio task, in `driver`.
+//! The handle that a program holds, and the session's own tokio task, which polls its `driver`.
 
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
 use futures_channel::mpsc;
+use futures_util::StreamExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use smol_str::SmolStr;
 use tokio::sync::oneshot;
-use unzoned_protocol::{ClientMessage, Task};
+use unzoned_protocol::ClientMessage;
 
-use crate::driver::{Driver, Shared, Waiter, Wish};
+use crate::call::check;
+use crate::driver::{Driver, IDLE, Waiter, Wish};
 use crate::watch::Interest;
-use crate::{Answer, Call, Delivery, Error, Options, Reply, Seq, Sight, Watch};
+use crate::{Answer, Call, Delivery, Encoding, Error, Options, Reply, Seq, Sight, Watch};
 
 /// One session. Clones share it. It ends once the last is dropped and nobody waits for an answer.
 #[derive(Clone, Debug)]
@@ -26,7 +31,29 @@ pub struct Client {
     shared: Arc<Shared>,
 }
 
-/// What the listener given to [`Client::open_with`] is told.
+/// What a session's task and its handles both see.
+#[derive(Debug)]
+struct Shared {
+    encoding: Encoding,
+    max_backlog: usize,
+    unanswered: Arc<AtomicUsize>,
+    ending: OnceLock<Error>,
+}
+
+impl Shared {
+    /// Why the task has stopped.
+    fn ending(&self) -> Error {
+        self.ending.get().cloned().unwrap_or_else(Error::shut_down)
+    }
+}
+
+/// The other ends of a client's channels.
+struct Orders {
+    calls: mpsc::UnboundedReceiver<(Call, Waiter)>,
+    wishes: mpsc::UnboundedReceiver<Wish>,
+}
+
+/// What the listener given to [`Client::open_with`] or [`Group::poll`](crate::Group::poll) is told.
 #[derive(Clone, Debug)]
 pub enum Event {
     /// A task given to [`Client::submit`] has its final answer. These come in the order of submission, except that
@@ -60,12 +87,16 @@ impl Client {
         listener: impl FnMut(Event) + Send + 'static,
     ) -> Result<Client, Error> {
         let (calls, submitted) = mpsc::unbounded();
-        let (opened, opening) = oneshot::channel();
         let (wishes, wished) = mpsc::unbounded();
-        let driver = Driver::new(options, submitted, wished, opened, Box::new(listener))?;
-        let shared = driver.shared();
-        tokio::spawn(driver.run());
-        let (session, opened_at) = opening.await.map_err(|_| shared.ending())?;
+        let (Options { encoding, max_backlog, .. }, (unanswered, ending)) = (&options, Default::default());
+        let shared = Arc::new(Shared { encoding: *encoding, max_backlog: *max_backlog, unanswered, ending });
+        let (driver, opening) = Driver::new(options, shared.unanswered.clone())?;
+        tokio::spawn(Orders { calls: submitted, wishes: wished }.serve(
+            driver.into(),
+            shared.clone(),
+            listener,
+        ));
+        let (session, opened_at) = opening.await?;
         Ok(Client { session, opened_at, calls, wishes, shared })
     }
 
@@ -122,8 +153,7 @@ impl Client {
     /// cannot be resumed.
     pub fn set_token(&self, token: impl Into<String>) -> Result<(), Error> {
         let token = token.into();
-        let open = ClientMessage::Open { token: token.clone(), moves: false };
-        self.shared.options.encoding.encode_client(&open).map_err(|error| Error::BadCall(error.message))?;
+        check(self.shared.encoding, &ClientMessage::Open { token: token.clone(), moves: false })?;
         self.wishes.unbounded_send(Wish::UseToken(token)).map_err(|_| self.shared.ending())
     }
 
@@ -148,12 +178,7 @@ impl Client {
     }
 
     pub(crate) fn wish(&self, key: &str, interest: Interest) -> Result<(), Error> {
-        let message = ClientMessage::Watch { key: key.into() };
-        self.shared
-            .options
-            .encoding
-            .encode_client(&message)
-            .map_err(|error| Error::BadCall(error.message))?;
+        check(self.shared.encoding, &ClientMessage::Watch { key: key.into() })?;
         self.wishes.unbounded_send(Wish::Watch(key.into(), interest)).map_err(|_| self.ending())
     }
 
@@ -167,21 +192,62 @@ impl Client {
     }
 
     fn queue(&self, call: Call, waiter: Waiter) -> Result<(), Error> {
-        // A task that no node will take must not be given a number: it would hold back all later ones.
-        let Call { name, args, id, .. } = call.clone();
-        let longest = ClientMessage::Task(Task { seq: Seq::MAX, name, args, ack: Seq::MAX, id });
-        self.shared
-            .options
-            .encoding
-            .encode_client(&longest)
-            .map_err(|error| Error::BadCall(error.message))?;
-
+        call.check(self.shared.encoding)?;
         let ahead = self.shared.unanswered.fetch_add(1, Ordering::Relaxed);
-        let queued = if ahead >= self.shared.options.max_backlog {
+        let queued = if ahead >= self.shared.max_backlog {
             Err(Error::Backlog(ahead))
         } else {
             self.calls.unbounded_send((call, waiter)).map_err(|_| self.shared.ending())
         };
         queued.inspect_err(|_| _ = self.shared.unanswered.fetch_sub(1, Ordering::Relaxed))
+    }
+}
+
+impl Orders {
+    async fn serve(mut self, mut driver: Box<Driver>, shared: Arc<Shared>, mut listener: impl FnMut(Event)) {
+        let mut alarm = pin!(tokio::time::sleep(IDLE));
+        let ending = poll_fn(|cx| {
+            let is_dropped = self.take(cx, &mut driver);
+            loop {
+                match driver.poll(cx, &mut listener) {
+                    Err(error) => return Poll::Ready(error),
+                    Ok(_) if is_dropped && !driver.is_awaited() => return Poll::Ready(Error::shut_down()),
+                    // The alarm may be early, so that it need not be moved for every task.
+                    Ok(at) if at < alarm.deadline() || alarm.is_elapsed() => alarm.as_mut().reset(at),
+                    Ok(_) => {}
+                }
+                ready!(alarm.as_mut().poll(cx));
+            }
+        });
+        let error = ending.await;
+        shared.ending.get_or_init(|| error.clone());
+        self.take_last_calls(&mut driver);
+        // One may have been accepted just before that, and not be in the queue yet.
+        while let Some((call, waiter)) = self.calls.next().await {
+            driver.submit(call, waiter);
+        }
+        driver.end(&error, &mut listener);
+    }
+
+    /// True once every handle has been dropped.
+    fn take(&mut self, cx: &mut Context<'_>, driver: &mut Driver) -> bool {
+        while let Poll::Ready(Some(wish)) = self.wishes.poll_next_unpin(cx) {
+            if let Wish::LogOut(_) = wish {
+                self.take_last_calls(driver);
+            }
+            driver.handle_wish(wish);
+        }
+        while let Poll::Ready(next) = self.calls.poll_next_unpin(cx) {
+            let Some((call, waiter)) = next else { return true };
+            driver.submit(call, waiter);
+        }
+        false
+    }
+
+    fn take_last_calls(&mut self, driver: &mut Driver) {
+        self.calls.close();
+        while let Ok((call, waiter)) = self.calls.try_recv() {
+            driver.submit(call, waiter);
+        }
     }
 }

@@ -1,19 +1,15 @@
-//! A session's tokio task. It gives the [`Session`] a socket and a clock, and hands out its answers.
+//! Gives a [`Session`] a socket and a clock, and hands out its answers. A client's own task polls it, or a group.
 
 use std::collections::VecDeque;
 use std::fmt::Display;
-use std::future::poll_fn;
-use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures_channel::mpsc;
-use futures_util::StreamExt;
 use smol_str::SmolStr;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::time::Instant;
 use unzoned_protocol::{ClientMessage, ServerMessage};
 
 use crate::link;
@@ -23,24 +19,10 @@ use crate::wire::{Input, Wire};
 use crate::{Answer, Call, Error, Event, Options, Seq};
 
 /// How often a session with nothing to do looks whether anybody still wants it.
-const IDLE: Duration = Duration::from_secs(60);
+pub(crate) const IDLE: Duration = Duration::from_secs(60);
 
-/// What a driver and its handles both see.
-#[derive(Debug)]
-pub(crate) struct Shared {
-    pub options: Options,
-    pub unanswered: AtomicUsize,
-    ending: OnceLock<Error>,
-}
-
-impl Shared {
-    /// Why the driver has stopped.
-    pub fn ending(&self) -> Error {
-        let closed =
-            || Error::SessionLost { code: "closed".into(), message: "the client was shut down".into() };
-        self.ending.get().cloned().unwrap_or_else(closed)
-    }
-}
+/// The session's name and the index of its first node, or why it was never opened.
+pub(crate) type Opened = Result<(Arc<str>, usize), Error>;
 
 /// Where a task's answer goes.
 #[derive(Debug)]
@@ -59,35 +41,31 @@ pub(crate) enum Wish {
 }
 
 pub(crate) struct Driver {
-    shared: Arc<Shared>,
+    pub options: Options,
     session: Session,
     started: Instant,
     wire: Option<Wire>,
     /// The connection that it is moving to, and that node's index among the destinations.
-    spare: Option<(Wire, usize)>,
+    spare: Option<(Box<Wire>, usize)>,
     /// The index of the URL in use, or of the last one before a move.
     node: usize,
     /// The destination that the present connection goes to, if it was made by a move.
     moved_to: Option<usize>,
     last_failure: String,
-    calls: mpsc::UnboundedReceiver<(Call, Waiter)>,
-    wishes: mpsc::UnboundedReceiver<Wish>,
     /// One for each of the session's unanswered tasks, in order.
     waiters: VecDeque<(Ticket, Waiter)>,
+    /// Whoever submits a task adds one. It is taken off just before the answer is handed out.
+    unanswered: Arc<AtomicUsize>,
     watchers: Watchers,
     logouts: Vec<oneshot::Sender<()>>,
-    opened: Option<oneshot::Sender<(Arc<str>, usize)>>,
-    listener: Box<dyn FnMut(Event) + Send>,
+    opened: Option<oneshot::Sender<Opened>>,
 }
 
 impl Driver {
     pub fn new(
         options: Options,
-        calls: mpsc::UnboundedReceiver<(Call, Waiter)>,
-        wishes: mpsc::UnboundedReceiver<Wish>,
-        opened: oneshot::Sender<(Arc<str>, usize)>,
-        listener: Box<dyn FnMut(Event) + Send>,
-    ) -> Result<Driver, Error> {
+        unanswered: Arc<AtomicUsize>,
+    ) -> Result<(Driver, impl Future<Output = Opened> + use<>), Error> {
         let last = options.urls.len().checked_sub(1);
         let node = last.ok_or_else(|| Error::CannotOpen("give the URL of at least one node".into()))?;
         for url in options.urls.iter().chain(options.destinations()) {
@@ -109,50 +87,64 @@ impl Driver {
                 .map_err(|error| Error::CannotOpen(error.message))?;
             session.listen(since.clone());
         }
-        Ok(Driver {
+        let (opened, opening) = oneshot::channel();
+        let driver = Driver {
+            options,
             session,
-            shared: Arc::new(Shared { options, unanswered: AtomicUsize::new(0), ending: OnceLock::new() }),
             started: Instant::now(),
             wire: None,
             spare: None,
             moved_to: None,
             node,
             last_failure: "no node has answered".into(),
-            calls,
-            wishes,
             waiters: VecDeque::new(),
+            unanswered,
             watchers: Watchers::default(),
             logouts: Vec::new(),
             opened: Some(opened),
-            listener,
-        })
+        };
+        Ok((driver, async { opening.await.unwrap_or_else(|_| Err(Error::shut_down())) }))
     }
 
-    pub fn shared(&self) -> Arc<Shared> {
-        self.shared.clone()
+    /// The call must have been [checked](Call::check).
+    pub fn submit(&mut self, call: Call, waiter: Waiter) {
+        self.waiters.push_back((self.session.submit(call), waiter));
     }
 
-    pub async fn run(mut self) {
-        let mut alarm = pin!(sleep(IDLE));
-        let error = poll_fn(|cx| self.poll(cx, alarm.as_mut())).await;
-        // Futures learn of this when their senders are dropped, with the rest of the driver.
-        self.shared.ending.get_or_init(|| error.clone());
-        self.calls.close();
-        while let Some((_, waiter)) = self.calls.next().await {
-            self.waiters.push_back((Ticket::MAX, waiter));
-        }
-        for (_, waiter) in self.waiters.drain(..) {
-            self.shared.unanswered.fetch_sub(1, Ordering::Relaxed);
-            if let Waiter::Listener { tag } = waiter {
-                (self.listener)(Event::Unanswered { tag, error: error.clone() });
+    pub fn handle_wish(&mut self, wish: Wish) {
+        match wish {
+            Wish::UseToken(token) => self.session.set_token(token),
+            Wish::Watch(key, interest) => self.watchers.handle_interest(key, interest, &mut self.session),
+            Wish::LogOut(until_the_end) => {
+                self.logouts.push(until_the_end);
+                self.session.log_out();
             }
         }
     }
 
-    /// Ready when the session has ended, with the reason.
-    fn poll(&mut self, cx: &mut Context<'_>, mut alarm: Pin<&mut Sleep>) -> Poll<Error> {
-        self.take_wishes(cx);
-        let is_dropped = self.take_calls(cx);
+    pub fn backlog(&self) -> usize {
+        self.waiters.len()
+    }
+
+    /// Whether it must go on though nobody has a handle any more.
+    pub fn is_awaited(&self) -> bool {
+        let awaits = |(_, waiter): &(_, _)| matches!(waiter, Waiter::Future(sender) if !sender.is_closed());
+        self.session.is_logging_out() || self.waiters.iter().any(awaits)
+    }
+
+    /// Futures learn of the end when their senders are dropped, with the rest of the driver.
+    pub fn end(self, error: &Error, listener: &mut impl FnMut(Event)) {
+        self.opened.into_iter().for_each(|opened| _ = opened.send(Err(error.clone())));
+        for (_, waiter) in self.waiters {
+            self.unanswered.fetch_sub(1, Ordering::Relaxed);
+            if let Waiter::Listener { tag } = waiter {
+                listener(Event::Unanswered { tag, error: error.clone() });
+            }
+        }
+    }
+
+    /// Returns when it must be polled again at the latest, or why the session has ended.
+    pub fn poll(&mut self, cx: &mut Context<'_>, listener: &mut impl FnMut(Event)) -> Result<Instant, Error> {
         loop {
             // Input comes before timeouts: after a pause of this process, the answers may be there already.
             let had_input = self.take_input(cx);
@@ -160,9 +152,7 @@ impl Driver {
             let mut has_acted = self.heed_lookout(now);
             while let Some(action) = self.session.poll(now) {
                 has_acted = true;
-                if let Err(error) = self.act(cx, now, action) {
-                    return Poll::Ready(error);
-                }
+                self.act(cx, now, action, listener)?;
             }
             if had_input || has_acted {
                 continue;
@@ -175,22 +165,12 @@ impl Driver {
                 let awaits_push = !self.watchers.is_empty() || self.session.listened().is_some();
                 visit.set_waiting(self.session.is_waiting() || awaits_push);
             }
-            let open_by = self.opened.as_ref().map(|_| self.shared.options.open_timeout);
+            let open_by = self.opened.as_ref().map(|_| self.options.open_timeout);
             if open_by.is_some_and(|deadline| now >= deadline) {
-                return Poll::Ready(Error::CannotOpen(self.last_failure.clone()));
+                return Err(Error::CannotOpen(self.last_failure.clone()));
             }
-            if is_dropped && !self.is_awaited() && !self.session.is_logging_out() {
-                return Poll::Ready(self.shared.ending());
-            }
-            // The alarm may be early, so that it need not be moved for every task.
-            let wake_at = self.started
-                + self.session.wake_at().into_iter().chain(open_by).fold(now + IDLE, Duration::min);
-            if wake_at < alarm.deadline() || alarm.is_elapsed() {
-                alarm.as_mut().reset(wake_at);
-            }
-            if alarm.as_mut().poll(cx).is_pending() {
-                return Poll::Pending;
-            }
+            let wake_at = self.session.wake_at().into_iter().chain(open_by).fold(now + IDLE, Duration::min);
+            return Ok(self.started + wake_at);
         }
     }
 
@@ -204,7 +184,7 @@ impl Driver {
         if self.session.may_be_uploading(now) {
             wire.visit.ignore_verdict();
         }
-        if wire.visit.is_lost() && (self.shared.options.urls.len() > 1 || self.moved_to.is_some()) {
+        if wire.visit.is_lost() && (self.options.urls.len() > 1 || self.moved_to.is_some()) {
             self.lose_wire(&"it has stopped answering");
             return pings_spare;
         }
@@ -215,7 +195,7 @@ impl Driver {
     }
 
     fn lose_wire(&mut self, failure: &dyn Display) {
-        let options = &self.shared.options;
+        let options = &self.options;
         let url = self.moved_to.map_or(&options.urls[self.node], |node| &options.destinations()[node]);
         tracing::debug!(url, %failure, "lost a connection");
         // A node that gave its reason before it closed has made the session leave already.
@@ -224,36 +204,6 @@ impl Driver {
         }
         self.wire = None;
         self.session.handle_disconnected(self.started.elapsed());
-    }
-
-    fn is_awaited(&self) -> bool {
-        self.waiters.iter().any(|(_, waiter)| matches!(waiter, Waiter::Future(sender) if !sender.is_closed()))
-    }
-
-    fn take_wishes(&mut self, cx: &mut Context<'_>) {
-        while let Poll::Ready(Some(wish)) = self.wishes.poll_next_unpin(cx) {
-            match wish {
-                Wish::UseToken(token) => self.session.set_token(token),
-                Wish::Watch(key, interest) => self.watchers.handle_interest(key, interest, &mut self.session),
-                Wish::LogOut(until_the_end) => {
-                    self.logouts.push(until_the_end);
-                    self.calls.close();
-                    while let Ok((call, waiter)) = self.calls.try_recv() {
-                        self.waiters.push_back((self.session.submit(call), waiter));
-                    }
-                    self.session.log_out();
-                }
-            }
-        }
-    }
-
-    /// True once every handle has been dropped.
-    fn take_calls(&mut self, cx: &mut Context<'_>) -> bool {
-        while let Poll::Ready(next) = self.calls.poll_next_unpin(cx) {
-            let Some((call, waiter)) = next else { return true };
-            self.waiters.push_back((self.session.submit(call), waiter));
-        }
-        false
     }
 
     /// Takes all that the wires have, so that what is sent in return goes out in one write.
@@ -285,7 +235,8 @@ impl Driver {
                 Ok(Input::Connected) => self.session.handle_spare_connected(now),
                 Ok(Input::Message(message)) => {
                     if self.session.handle_spare_message(now, message) {
-                        (self.wire, self.moved_to) = self.spare.take().unzip();
+                        (self.wire, self.moved_to) =
+                            self.spare.take().map(|(spare, node)| (*spare, node)).unzip();
                     }
                 }
                 Ok(Input::SignOfLife | Input::Progress) => {}
@@ -301,7 +252,7 @@ impl Driver {
     }
 
     fn connect(&mut self, cx: &Context<'_>) {
-        let options @ Options { urls, lookout, .. } = &self.shared.options;
+        let options @ Options { urls, lookout, .. } = &self.options;
         let left = self.moved_to.take().map_or(&urls[self.node], |node| &options.destinations()[node]);
         // From where it was before any move, so that the players of a lost node scatter as their lists say.
         let others = (1..=urls.len()).map(|step| (self.node + step) % urls.len());
@@ -310,54 +261,65 @@ impl Driver {
         self.wire = Some(Wire::connect(cx, &urls[self.node], options));
     }
 
-    fn answer(&mut self, now: Duration, waiter: usize, seq: Seq, answer: Answer) {
-        self.shared.unanswered.fetch_sub(1, Ordering::Relaxed);
-        match self.waiters.remove(waiter).expect("each task has a waiter").1 {
-            Waiter::Future(sender) => _ = sender.send(answer),
+    /// Returns what to tell the listener.
+    fn answer(&mut self, now: Duration, waiter: usize, seq: Seq, answer: Answer) -> Option<Event> {
+        self.unanswered.fetch_sub(1, Ordering::Relaxed);
+        let (_, waiter) = self.waiters.remove(waiter).expect("each task has a waiter");
+        crate::release_if_empty(&mut self.waiters);
+        match waiter {
+            Waiter::Future(sender) => {
+                _ = sender.send(answer);
+                None
+            }
             Waiter::Listener { tag } => {
-                let received_at = (self.started + now).into_std();
-                (self.listener)(Event::Answered { tag, seq, answer, received_at });
+                Some(Event::Answered { tag, seq, answer, received_at: (self.started + now).into_std() })
             }
         }
     }
 
-    fn act(&mut self, cx: &Context<'_>, now: Duration, action: Action) -> Result<(), Error> {
+    fn act(
+        &mut self,
+        cx: &Context<'_>,
+        now: Duration,
+        action: Action,
+        listener: &mut impl FnMut(Event),
+    ) -> Result<(), Error> {
         match action {
             Action::Connect => self.connect(cx),
             Action::Disconnect => self.wire = None,
             Action::Send(message) => self.wire.iter_mut().for_each(|wire| wire.send(&message)),
             Action::ConnectSpare { address } => {
-                let options = &self.shared.options;
+                let options = &self.options;
                 match options.destination(&address).map(|node| (&options.destinations()[node], node)) {
                     Some((url, node)) if !options.lookout.avoids(url) => {
-                        self.spare = Some((Wire::connect(cx, url, options), node))
+                        self.spare = Some((Wire::connect(cx, url, options).into(), node))
                     }
                     _ => self.session.handle_spare_lost(now),
                 }
             }
             Action::SendSpare(message) => self.spare.iter_mut().for_each(|(spare, _)| spare.send(&message)),
             Action::DisconnectSpare => self.spare = None,
-            Action::Moved => {
-                self.moved_to.into_iter().for_each(|node| (self.listener)(Event::Moved { node }))
-            }
+            Action::Moved => self.moved_to.into_iter().for_each(|node| listener(Event::Moved { node })),
             Action::Opened => match self.opened.take() {
-                Some(opened) => _ = opened.send((self.session.name().unwrap_or_default().into(), self.node)),
-                None => (self.listener)(Event::Resumed { node: self.node }),
+                Some(opened) => {
+                    _ = opened.send(Ok((self.session.name().unwrap_or_default().into(), self.node)))
+                }
+                None => listener(Event::Resumed { node: self.node }),
             },
-            Action::Answer { seq, answer } => self.answer(now, 0, seq, answer),
+            Action::Answer { seq, answer } => _ = self.answer(now, 0, seq, answer).map(listener),
             Action::Withdrawn { ticket, rejection } => {
                 let waiter = self.waiters.partition_point(|&(other, _)| other < ticket);
-                self.answer(now, waiter, 0, Err(rejection));
+                self.answer(now, waiter, 0, Err(rejection)).map(listener);
             }
             Action::Deliver(delivery) => {
-                (self.listener)(Event::Delivered { delivery, received_at: (self.started + now).into_std() });
+                listener(Event::Delivered { delivery, received_at: (self.started + now).into_std() });
             }
             Action::Changed { key, sight } => {
                 self.watchers
                     .handle_sight(key, sight, (self.started + now).into_std(), &mut self.session)
-                    .map(&mut self.listener);
+                    .map(listener);
             }
-            Action::Busy { seq } => (self.listener)(Event::Busy { seq }),
+            Action::Busy { seq } => listener(Event::Busy { seq }),
             Action::End(error) => return Err(error),
         }
         Ok(())

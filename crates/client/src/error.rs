@@ -49,3 +49,9 @@ impl From<Rejection> for Error {
         Error::Rejected(rejection)
     }
 }
+
+impl Error {
+    pub(crate) fn shut_down() -> Error {
+        Error::SessionLost { code: "closed".into(), message: "the client was shut down".into() }
+    }
+}

@@ -20,6 +20,9 @@ mod client;
 pub mod dial;
 mod driver;
 mod error;
+#[doc(hidden)]
+pub mod frames;
+mod group;
 mod link;
 mod listening;
 mod lookout;
@@ -35,6 +38,7 @@ mod wire;
 pub use call::{Answer, Call, Rejection, Reply};
 pub use client::{Client, Event};
 pub use error::Error;
+pub use group::{Group, Seat};
 pub use listening::{Since, decode_body};
 pub use lookout::Lookout;
 pub use near::{Change, Known, Near};
@@ -43,3 +47,11 @@ pub use trust::Trust;
 pub use unzoned_protocol::near::{Member, Scene};
 pub use unzoned_protocol::{Cursors, Delivery, Encoding, Seq};
 pub use watch::{Sight, Watch};
+
+/// Among thousands of sessions, a buffer that one keeps has left the processor's cache by its next task. One that is
+/// freed goes to the next session while it is still there.
+fn release_if_empty<T>(queue: &mut std::collections::VecDeque<T>) {
+    if queue.is_empty() {
+        *queue = Default::default();
+    }
+}

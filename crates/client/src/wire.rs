@@ -21,9 +21,13 @@ pub(crate) struct Wire {
     frame_since: Option<Instant>,
 }
 
+#[expect(
+    clippy::large_enum_variant,
+    reason = "it is nearly always up, and a box would be one more cache miss"
+)]
 enum State {
     Connecting { link: BoxFuture<'static, Result<Link, Failure>>, since: Instant },
-    Up(Box<Link>),
+    Up(Link),
 }
 
 pub(crate) enum Input {
@@ -62,7 +66,7 @@ impl Wire {
             State::Connecting { link, since } => {
                 let link = ready!(link.as_mut().poll(cx))?;
                 self.visit.connected(since.elapsed());
-                self.state = State::Up(Box::new(link));
+                self.state = State::Up(link);
                 Input::Connected
             }
             State::Up(link) => match (link.poll(cx)?, link.take_has_read()) {

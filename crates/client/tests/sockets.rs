@@ -1,6 +1,8 @@
 //! The client over real WebSockets, with the test playing the node's lines.
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
@@ -8,25 +10,27 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio_tungstenite::tungstenite::Message;
-use tokio_tungstenite::tungstenite::handshake::server::{Request, Response};
+use tokio_tungstenite::tungstenite::handshake::server::{ErrorResponse, Request, Response};
+use tokio_tungstenite::tungstenite::protocol::Role;
 use tokio_tungstenite::{WebSocketStream, accept_hdr_async};
-use unzoned_client::{Call, Client, Encoding, Error, Event, Options, Timeouts};
+use unzoned_client::{Call, Client, Encoding, Error, Event, Group, Options, Timeouts};
 use unzoned_protocol::{ClientMessage, ServerMessage};
 
 struct Peer(WebSocketStream<TcpStream>, Encoding);
+
+#[allow(clippy::result_large_err, reason = "the library chooses the callback's type")]
+fn agree(request: &Request, mut response: Response) -> Result<Response, ErrorResponse> {
+    let header = "Sec-WebSocket-Protocol";
+    response.headers_mut().insert(header, request.headers()[header].clone());
+    Ok(response)
+}
 
 impl Peer {
     async fn log_in(listener: &TcpListener, encoding: Encoding, next: u64) -> (Peer, ClientMessage) {
         Peer::greet(listener.accept().await.unwrap().0, encoding, next).await
     }
 
-    #[allow(clippy::result_large_err, reason = "the library chooses the callback's type")]
     async fn greet(stream: TcpStream, encoding: Encoding, next: u64) -> (Peer, ClientMessage) {
-        let agree = |request: &Request, mut response: Response| {
-            let header = "Sec-WebSocket-Protocol";
-            response.headers_mut().insert(header, request.headers()[header].clone());
-            Ok(response)
-        };
         let mut peer = Peer(accept_hdr_async(stream, agree).await.unwrap(), encoding);
         let login = peer.hear().await;
         peer.say(ServerMessage::Opened { session: "s".into(), next }).await;
@@ -205,4 +209,62 @@ async fn an_open_that_cannot_succeed_says_why() {
         let options = Options { open_timeout: Duration::from_millis(50), ..Options::new(urls, "dev:1") };
         assert!(matches!(Client::open(options).await, Err(Error::CannotOpen(why)) if why.contains(expected)));
     }
+}
+
+async fn serve<T>(
+    group: &mut Group,
+    events: &mpsc::UnboundedSender<(usize, Event)>,
+    until: impl Future<Output = T>,
+) -> T {
+    let mut until = pin!(until);
+    poll_fn(|cx| {
+        group.poll(cx, |place, event| events.send((place, event)).unwrap());
+        until.as_mut().poll(cx)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn in_a_group_one_session_leaves_a_silent_node_and_another_ends_without_harm_to_it() {
+    let ((first, first_url), (second, second_url)) = (listen().await, listen().await);
+    let mut options = Options { max_backlog: 1, ..Options::new([first_url, second_url], "dev:1") };
+    options.timeouts.silence = Duration::from_secs(600);
+    let (mut group, (events, mut heard), encoding) =
+        (Group::default(), mpsc::unbounded_channel(), options.encoding);
+    let mut peers = Vec::new();
+    for urls in [options.urls.clone(), options.urls[..1].into()] {
+        let opening = group.open(Options { urls, lookout: Default::default(), ..options.clone() }).unwrap();
+        peers.push(serve(&mut group, &events, Peer::log_in(&first, encoding, 1)).await.0);
+        assert_eq!(serve(&mut group, &events, opening).await, Ok(("s".into(), 0)));
+    }
+    let call = Call::new("echo", &()).unwrap();
+    (0..2).for_each(|place| group.submit(place, call.clone(), 7).unwrap());
+    assert_eq!((group.submit(0, call.clone(), 8), group.unanswered()), (Err(Error::Backlog(1)), 2));
+
+    peers[1].say(ServerMessage::error("unknown_session", "expired")).await;
+    let script = async {
+        assert!(matches!(heard.recv().await, Some((1, Event::Unanswered { tag: 7, .. }))));
+        let (mut peer, _) = Peer::log_in(&second, encoding, 1).await;
+        peer.echo().await;
+        assert!(matches!(heard.recv().await, Some((0, Event::Resumed { node: 1 }))));
+        assert!(matches!(heard.recv().await, Some((0, Event::Answered { tag: 7, seq: 1, .. }))));
+    };
+    serve(&mut group, &events, script).await;
+    assert_eq!((group.unanswered(), group.seats()[0].ending()), (0, None));
+    assert!(group.submit(1, call, 9).unwrap_err().to_string().contains("expired"));
+}
+
+#[tokio::test]
+async fn a_ping_that_comes_in_one_packet_with_the_handshakes_answer_gets_its_pong() {
+    let (listener, url) = listen().await;
+    let mut options = Options::new([url], "dev:1");
+    options.timeouts.silence = Duration::from_secs(600);
+    let _opening = tokio::spawn(Client::open(options));
+    let (mut stream, mut packet) = (listener.accept().await.unwrap().0, Vec::new());
+    let mut held = accept_hdr_async(tokio::io::join(&mut stream, &mut packet), agree).await.unwrap();
+    held.send(Message::Ping("there?".into())).await.unwrap();
+    stream.write_all(&packet).await.unwrap();
+    let mut socket = WebSocketStream::from_raw_socket(stream, Role::Server, None).await;
+    let frames = [socket.next().await, socket.next().await].map(|frame| frame.unwrap().unwrap());
+    assert!(frames.contains(&Message::Pong("there?".into())), "{frames:?}");
 }

@@ -52,7 +52,7 @@ async fn peer_frames(mut stream: &[u8]) -> anyhow::Result<()> {
 /// Reads `stream` as a player's request to upgrade, and as the WebSocket that follows one.
 pub async fn player_stream(stream: &[u8]) -> bool {
     let upgraded = players::shake_hands(&mut join(stream, sink())).await.is_some();
-    let (mut reader, mut messages) = (players::frames::Reader::default(), 0);
+    let (mut reader, mut messages) = (unzoned_client::frames::FromClient::default(), 0);
     _ = stream.to_vec().chunks_mut(100).try_for_each(|bytes| reader.read(bytes, |_, _| messages += 1));
     upgraded | (messages > 0)
 }

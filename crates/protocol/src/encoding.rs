@@ -136,9 +136,15 @@ impl Encoding {
 
     /// Fails for a message that a gateway would not take.
     pub fn encode_client(self, message: &ClientMessage) -> Result<Vec<u8>, Malformed> {
-        message.check()?;
         let mut bytes = Vec::with_capacity(128);
-        let frame = Frame::new(self, &mut bytes);
+        self.append_client(message, &mut bytes).map(|()| bytes)
+    }
+
+    /// As [`Encoding::encode_client`], at the end of `bytes`. After an error, those are of no use.
+    pub fn append_client(self, message: &ClientMessage, bytes: &mut Vec<u8>) -> Result<(), Malformed> {
+        message.check()?;
+        let start = bytes.len();
+        let frame = Frame::new(self, bytes);
         match message {
             ClientMessage::Open { token, moves } => {
                 frame.kind("open").field("token", token).optional("moves", moves.then_some(true))
@@ -162,6 +168,6 @@ impl Encoding {
             }
         }
         .finish();
-        if bytes.len() > MAX_FRAME_BYTES { Err(Malformed::too_large()) } else { Ok(bytes) }
+        if bytes.len() - start > MAX_FRAME_BYTES { Err(Malformed::too_large()) } else { Ok(()) }
     }
 }

@@ -45,7 +45,8 @@ impl Task {
 
     /// The arguments, as a MessagePack map.
     pub fn args(&self) -> Vec<u8> {
-        let mut encoded = rmp_serde::to_vec_named(self).expect("a task is plain data");
+        let mut encoded = Vec::with_capacity(64);
+        rmp_serde::encode::write_named(&mut encoded, self).expect("a task is plain data");
         // The whole task is `{name: args}`, and a short name takes one byte more than its letters.
         encoded.drain(..2 + self.name().len());
         encoded

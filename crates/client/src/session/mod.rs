@@ -325,6 +325,7 @@ impl Session {
             self.leave(now);
         }
         if let Some(action) = self.actions.pop_front() {
+            crate::release_if_empty(&mut self.actions);
             return Some(action);
         }
         if self.is_resuming_on_spare() {

@@ -106,6 +106,7 @@ impl Tasks {
     /// The oldest task, if it has its answer.
     pub fn pop_answered(&mut self) -> Option<(Seq, Answer)> {
         let entry = self.queue.pop_front_if(|entry| entry.answer.is_some())?;
+        crate::release_if_empty(&mut self.queue);
         self.ack += 1;
         self.forget(&entry);
         let is_stand_in = |why: &Rejection| entry.is_expired && why.code == "unknown_task";

@@ -14,11 +14,11 @@ use mio::event::Event;
 use smol_str::SmolStr;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 use unzoned_cell::Time;
+use unzoned_client::frames::{self, End, FromClient, Kind};
 use unzoned_gateway::Held;
 use unzoned_protocol::{Encoding, MAX_FRAME_BYTES, Malformed, ServerMessage, code};
 
 use super::conduct::Conduct;
-use super::frames::{self, End, Kind, Reader};
 use super::pings::{Finding, Pings, Silence};
 use super::socket::{Gone, Socket};
 use super::strangers::{self, Place};
@@ -44,7 +44,7 @@ pub enum Received<'a> {
 
 pub struct Connection {
     socket: Socket,
-    reader: Reader,
+    reader: FromClient,
     encoding: Encoding,
     unsent: Vec<u8>,
     /// Since when the client has taken nothing, and what it had taken by then.
@@ -72,7 +72,7 @@ impl Connection {
         Connection {
             socket,
             seats: (seat, None),
-            reader: Reader::default(),
+            reader: FromClient::default(),
             encoding,
             unsent: Vec::new(),
             stalled: None,
@@ -198,7 +198,7 @@ impl Connection {
 
     pub fn close(&mut self, now: Time) {
         if self.closing_since.is_none() {
-            (self.closing_since, self.reader) = (Some(now), Reader::default());
+            (self.closing_since, self.reader) = (Some(now), FromClient::default());
             let code = u16::from(self.close_code);
             frames::write(&mut self.unsent, Kind::Close, |bytes| bytes.extend(code.to_be_bytes()));
         }

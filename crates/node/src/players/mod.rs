@@ -3,7 +3,6 @@
 mod buffers;
 mod conduct;
 mod connection;
-pub(crate) mod frames;
 mod inside;
 mod mailbox;
 mod pings;

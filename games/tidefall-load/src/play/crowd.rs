@@ -2,16 +2,19 @@
 //! others has its own event loop, connections and ledger, so they never wait for one another.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard, mpsc as blocking};
+use std::task::Poll;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{mpsc, oneshot};
-use unzoned_client::{Client, Lookout, Options, Since};
+use unzoned_client::{Group, Lookout, Options, Since};
 
 use super::ledger::Ledger;
 use super::{Clock, Job, Played, Players, Pulse, Share};
@@ -22,7 +25,7 @@ use crate::traffic::{Arrival, Traffic};
 const SLICE_US: u64 = 10_000;
 const SLICES_AHEAD: usize = 100;
 /// A thread that is behind still lets its connections work after this many tasks.
-const BURST: usize = 64;
+const BURST: usize = 256;
 /// A thread with nothing to do sleeps until this long after its last such sleep, whatever arrives. Its players'
 /// waits include that, but a wake-up for each answer would cost more than the answer does.
 const ROUND: Duration = Duration::from_millis(1);
@@ -34,6 +37,7 @@ const OTHER_NODES: usize = 15;
 const WATCHES_WITHIN: Duration = Duration::from_secs(60);
 /// Watchers stay this long after their own last answer, to see the last of everybody's tasks.
 const LINGER: Duration = Duration::from_secs(2);
+const LOOK_EVERY: Duration = Duration::from_millis(10);
 const PULSE_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
@@ -72,15 +76,19 @@ impl Crowd {
             let (job, books, connected) = (Job { share, ..job.clone() }, ledger.clone(), connected.clone());
             let raiders = raiders.clone();
             let play = async move {
-                let clients = log_in(&job, raiders.as_deref(), &books).await;
-                let _ = connected.send(clients.is_ok());
+                let mut table = Table { group: Group::default(), ledger: books };
+                let logged_in = table.log_in(&job, raiders.as_deref()).await;
+                let _ = connected.send(logged_in.is_ok());
                 drop(connected);
-                let clients = clients?;
-                if let Ok(clock) = started.await {
-                    send_on_time(job.share, &clients, &books, slices, clock).await;
-                    drain(&books, clock.instant(job.script.timed_us().end + job.patience_us)).await;
+                logged_in?;
+                if let Ok(clock) = table.serve_until(started).await {
+                    table.send_on_time(job.share, slices, clock).await;
+                    let deadline = clock.instant(job.script.timed_us().end + job.patience_us);
+                    while table.group.unanswered() > 0 && Instant::now() < deadline {
+                        table.serve_for(LOOK_EVERY).await;
+                    }
                     if raiders.is_some() {
-                        tokio::time::sleep(LINGER).await;
+                        table.serve_for(LINGER).await;
                     }
                 }
                 Ok(())
@@ -171,45 +179,15 @@ fn deal(traffic: Traffic, share: Share, hands: &[mpsc::Sender<Vec<Arrival>>]) ->
     hand_out(&mut slices)
 }
 
-/// With `raiders`, all players watch and listen.
-async fn log_in(job: &Job, raiders: Option<&[u32]>, ledger: &SharedLedger) -> Result<Vec<Client>> {
-    let (lookout, everywhere) = (Lookout::default(), Arc::<[String]>::from(&job.urls[..]));
-    let logins = job.share.players(job.script.size()).enumerate().map(|(place, player)| {
-        let mut nodes: Vec<_> = (0..job.urls.len()).collect();
-        nodes.rotate_left(player as usize % job.urls.len());
-        // Players who lose their node scatter over the others, and do not all try the next.
-        let others = &mut nodes[1..];
-        others.rotate_left(player as usize / job.urls.len() % others.len().max(1));
-        let others = nodes[1..].iter().step_by(job.urls.len().saturating_sub(1).div_ceil(OTHER_NODES).max(1));
-        let nodes: Vec<_> = nodes[..1].iter().chain(others).copied().collect();
-        let urls = nodes.iter().map(|&node| &job.urls[node]);
-        let options = Options {
-            lookout: lookout.clone(),
-            moves_to: Some(everywhere.clone()),
-            bind: source(job, player),
-            listen: raiders.map(|_| Since::Now),
-            ..crate::credentials::options(urls, &player.to_string(), false)
-        };
-        async move {
-            let (books, order) = (ledger.clone(), nodes.clone());
-            let client =
-                Client::open_with(options, move |event| books.lock().hear(place, &order, event)).await;
-            let client = client.with_context(|| format!("player {player} cannot log in"))?;
-            ledger.lock().logged_in(place, player, client.session(), nodes[client.opened_at()]);
-            let boss = raiders.is_some_and(|raiders| raiders.contains(&player)).then_some(Kind::Boss.at(0));
-            for object in raiders.map(|_| Kind::Ship.at(player)).into_iter().chain(boss) {
-                ledger.lock().watch(place, player, &client, object)?;
-            }
-            anyhow::Ok(client)
-        }
-    });
-    let clients = stream::iter(logins).buffered(LOGINS_AT_ONCE).try_collect().await?;
-    let deadline = Instant::now() + WATCHES_WITHIN;
-    while !ledger.lock().is_watching() {
-        ensure!(Instant::now() < deadline, "some watches have shown nothing for {WATCHES_WITHIN:?}");
-        tokio::time::sleep(Duration::from_millis(10)).await;
-    }
-    Ok(clients)
+/// The nodes that a player knows, its own first.
+fn known_nodes(player: usize, all: usize) -> Vec<usize> {
+    let mut nodes: Vec<_> = (0..all).collect();
+    nodes.rotate_left(player % all);
+    // Players who lose their node scatter over the others, and do not all try the next.
+    let others = &mut nodes[1..];
+    others.rotate_left(player / all % others.len().max(1));
+    let others = nodes[1..].iter().step_by((all - 1).div_ceil(OTHER_NODES).max(1));
+    nodes[..1].iter().chain(others).copied().collect()
 }
 
 /// On Linux, `connect` takes a long time to find a port once one address has 14,000 connections to a node. If
@@ -219,30 +197,88 @@ fn source(job: &Job, player: u32) -> Option<IpAddr> {
     is_local.then(|| IpAddr::from([127, 0, 1, (player % 251) as u8]))
 }
 
-async fn send_on_time(
-    share: Share,
-    clients: &[Client],
-    ledger: &SharedLedger,
-    mut slices: mpsc::Receiver<Vec<Arrival>>,
-    clock: Clock,
-) {
-    while let Some(slice) = slices.recv().await {
-        for (nth, arrival) in slice.into_iter().enumerate() {
-            let due = clock.instant(arrival.due_us);
-            if due > Instant::now() {
-                tokio::time::sleep_until(due.into()).await;
-            } else if nth % BURST == 0 {
-                tokio::task::yield_now().await;
+/// One thread's players.
+struct Table {
+    group: Group,
+    ledger: SharedLedger,
+}
+
+impl Table {
+    /// With `raiders`, all players watch and listen.
+    async fn log_in(&mut self, job: &Job, raiders: Option<&[u32]>) -> Result<()> {
+        let (lookout, everywhere) = (Lookout::default(), Arc::<[String]>::from(&job.urls[..]));
+        let (mut players, mut logins) = (job.share.players(job.script.size()).enumerate(), VecDeque::new());
+        loop {
+            for (place, player) in players.by_ref().take(LOGINS_AT_ONCE - logins.len()) {
+                let nodes = known_nodes(player as usize, job.urls.len());
+                let urls = nodes.iter().map(|&node| &job.urls[node]);
+                let options = Options {
+                    lookout: lookout.clone(),
+                    moves_to: Some(everywhere.clone()),
+                    bind: source(job, player),
+                    listen: raiders.map(|_| Since::Now),
+                    ..crate::credentials::options(urls, &player.to_string(), false)
+                };
+                self.ledger.lock().enrol(place, player, nodes);
+                logins.push_back((place, player, self.group.open(options)?));
             }
-            let place = share.place(arrival.player).expect("a thread is dealt only its own players");
-            ledger.lock().send(place, &clients[place], arrival);
+            let Some((place, player, opening)) = logins.pop_front() else { break };
+            let opened = self.serve_until(opening).await;
+            let (name, node) = opened.with_context(|| format!("player {player} cannot log in"))?;
+            self.ledger.lock().logged_in(place, &name, node);
+            let boss = raiders.is_some_and(|raiders| raiders.contains(&player)).then_some(Kind::Boss.at(0));
+            for object in raiders.map(|_| Kind::Ship.at(player)).into_iter().chain(boss) {
+                self.ledger.lock().watch(place, player, &mut self.group, object)?;
+            }
         }
+        let deadline = Instant::now() + WATCHES_WITHIN;
+        while !self.ledger.lock().is_watching() {
+            ensure!(Instant::now() < deadline, "some watches have shown nothing for {WATCHES_WITHIN:?}");
+            self.serve_for(LOOK_EVERY).await;
+        }
+        Ok(())
+    }
+
+    async fn send_on_time(&mut self, share: Share, mut slices: mpsc::Receiver<Vec<Arrival>>, clock: Clock) {
+        let place = |it: &Arrival| share.place(it.player).expect("a thread is dealt only its own players");
+        let mut sent_in_a_row = 0;
+        while let Some(slice) = self.serve_until(slices.recv()).await {
+            let mut slice = slice.into_iter();
+            while let [next, ..] = slice.as_slice() {
+                let due = clock.instant(next.due_us);
+                if due > Instant::now() {
+                    sent_in_a_row = 0;
+                    self.serve_until(reach(due)).await;
+                } else if sent_in_a_row >= BURST {
+                    sent_in_a_row = 0;
+                    self.serve_until(tokio::task::yield_now()).await;
+                }
+                let (mut ledger, now_us) = (self.ledger.lock(), clock.now_us());
+                let due = slice.as_slice().iter().take(BURST).take_while(|it| it.due_us <= now_us);
+                let count = due.inspect(|it| ledger.prefetch(place(it), &self.group)).count();
+                slice.by_ref().take(count).for_each(|it| ledger.send(place(&it), &mut self.group, it));
+                sent_in_a_row += count;
+            }
+        }
+    }
+
+    async fn serve_for(&mut self, time: Duration) {
+        self.serve_until(tokio::time::sleep(time)).await;
+    }
+
+    async fn serve_until<T>(&mut self, end: impl Future<Output = T>) -> T {
+        let mut end = pin!(end);
+        poll_fn(|cx| {
+            let mut ledger = self.ledger.lock();
+            self.group.poll(cx, |place, event| ledger.hear(place, event));
+            end.as_mut().poll(cx)
+        })
+        .await
     }
 }
 
-async fn drain(ledger: &SharedLedger, deadline: Instant) {
-    let is_waiting = |Pulse { sent, finished, .. }| finished < sent;
-    while is_waiting(ledger.lock().pulse) && Instant::now() < deadline {
-        tokio::time::sleep(Duration::from_millis(10)).await;
-    }
+/// Tokio's timers ring up to a millisecond late, and the thread may well be awake before that.
+async fn reach(time: Instant) {
+    let mut timer = pin!(tokio::time::sleep_until(time.into()));
+    poll_fn(|cx| if Instant::now() >= time { Poll::Ready(()) } else { timer.as_mut().poll(cx) }).await;
 }

@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use unzoned_client::{Call, Client, Error, Event};
+use unzoned_api::host::prefetch;
+use unzoned_client::{Call, Error, Event, Group};
 
 use super::{Clock, Itinerary, Played, Pulse, Watch};
 use crate::history::{Fate, History, NEVER, Record};
@@ -29,6 +30,8 @@ pub struct Ledger {
 #[derive(Default)]
 struct Session {
     itinerary: Itinerary,
+    /// The place in the job of each of its own addresses.
+    nodes: Vec<usize>,
     submitted: u64,
     /// The client's number for its last answered task. It leaves out those that it gave up unsent.
     answered: u64,
@@ -46,15 +49,25 @@ impl Ledger {
         Ledger { sessions, played, give_up_after, ..Ledger::default() }
     }
 
-    pub fn logged_in(&mut self, place: usize, player: u32, name: &str, node: usize) {
-        let itinerary = &mut self.sessions[place].itinerary;
-        (itinerary.player, itinerary.name) = (player, name.into());
-        itinerary.nodes.insert(0, (0, node));
+    pub fn enrol(&mut self, place: usize, player: u32, nodes: Vec<usize>) {
+        (self.sessions[place].itinerary.player, self.sessions[place].nodes) = (player, nodes);
     }
 
-    pub fn watch(&mut self, place: usize, player: u32, client: &Client, object: Object) -> Result<(), Error> {
+    pub fn logged_in(&mut self, place: usize, name: &str, node: usize) {
+        let Session { itinerary, nodes, .. } = &mut self.sessions[place];
+        itinerary.name = name.into();
+        itinerary.nodes.insert(0, (0, nodes[node]));
+    }
+
+    pub fn watch(
+        &mut self,
+        place: usize,
+        player: u32,
+        group: &mut Group,
+        object: Object,
+    ) -> Result<(), Error> {
         let (key, watches) = (object.to_string(), &mut self.played.pushes.watches);
-        client.follow(&key)?;
+        group.follow(place, &key)?;
         self.sessions[place].watches.push((key, watches.len()));
         watches.push(Watch { player, object, sights: Vec::new() });
         Ok(())
@@ -66,7 +79,13 @@ impl Ledger {
         pushes.watches.iter().all(|watch| !watch.sights.is_empty()) || !pushes.complaints.is_empty()
     }
 
-    pub fn send(&mut self, place: usize, client: &Client, arrival: Arrival) {
+    /// This session is about to send.
+    pub fn prefetch(&self, place: usize, group: &Group) {
+        prefetch(&self.sessions[place]);
+        prefetch(&group.seats()[place]);
+    }
+
+    pub fn send(&mut self, place: usize, group: &mut Group, arrival: Arrival) {
         let Arrival { due_us, player, task, storm } = arrival;
         let session = &mut self.sessions[place];
         let args = if session.watches.is_empty() { task.args() } else { task.args_with_chat() };
@@ -80,7 +99,7 @@ impl Ledger {
         let record =
             Record { player, seq, task, storm, due_us, sent_us, answered_us: NEVER, refused: false, fate };
         self.pulse.sent += 1;
-        if client.submit(call, seq).is_ok() {
+        if group.submit(place, call, seq).is_ok() {
             session.submitted = seq;
             session.waiting.push_back(record);
         } else {
@@ -88,10 +107,16 @@ impl Ledger {
         }
     }
 
-    /// `nodes` gives the place in the job of each of the session's own addresses.
-    pub fn hear(&mut self, place: usize, nodes: &[usize], event: Event) {
+    pub fn hear(&mut self, place: usize, event: Event) {
         let Session { waiting, answered, .. } = &mut self.sessions[place];
-        let mut take = |tag| waiting.remove(waiting.binary_search_by_key(&tag, |record| record.seq).ok()?);
+        let mut take = |tag| {
+            let record = waiting.remove(waiting.binary_search_by_key(&tag, |record| record.seq).ok()?);
+            if waiting.is_empty() {
+                // The next to send gets this memory, while it is in the processor's cache.
+                *waiting = VecDeque::new();
+            }
+            record
+        };
         match event {
             Event::Answered { tag, seq, answer, received_at } => {
                 *answered = seq.max(*answered);
@@ -128,7 +153,8 @@ impl Ledger {
             }
             Event::Resumed { node } => {
                 let now_us = self.clock.map_or(0, |clock| clock.now_us());
-                self.sessions[place].itinerary.nodes.push((now_us, nodes[node]));
+                let Session { itinerary, nodes, .. } = &mut self.sessions[place];
+                itinerary.nodes.push((now_us, nodes[node]));
                 self.played.resumes += 1;
             }
             Event::Moved { node } => {

@@ -1,4 +1,4 @@
-//! Cuts a stream into a WebSocket's messages. `tungstenite` reads and writes each frame's header.
+//! Cuts a stream into a WebSocket's messages, at a client and at a node. `tungstenite` reads and writes each frame's header.
 //!
 //! Its own stream makes an owned message of each frame, in buffers that each connection keeps. Here a frame is
 //! read where it lies and written where it is sent from, and an idle connection has no buffer.
@@ -13,6 +13,8 @@ use unzoned_protocol::MAX_FRAME_BYTES;
 
 /// The longest payload of a control frame.
 const SHORT: usize = 125;
+/// Far more than a node sends in one message.
+const MAX_BYTES_FROM_NODE: usize = 64 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromRepr)]
 #[repr(u8)]
@@ -35,25 +37,36 @@ pub enum End {
     Broken(&'static str),
 }
 
-/// Appends a frame, whose payload `fill` appends.
+/// Appends a node's frame, whose payload `fill` appends.
 pub fn write(bytes: &mut Vec<u8>, kind: Kind, fill: impl FnOnce(&mut Vec<u8>)) {
+    write_masked(bytes, kind, None, fill);
+}
+
+/// The same with a mask, as a client's frames have.
+pub fn write_masked(bytes: &mut Vec<u8>, kind: Kind, mask: Option<[u8; 4]>, fill: impl FnOnce(&mut Vec<u8>)) {
     let (start, header) =
-        (bytes.len(), FrameHeader { opcode: (kind as u8).into(), ..FrameHeader::default() });
+        (bytes.len(), FrameHeader { opcode: (kind as u8).into(), mask, ..FrameHeader::default() });
     fill(bytes);
+    toggle_mask(&mut bytes[start..], mask);
     let length = (bytes.len() - start) as u64;
     header.format(length, bytes).expect("a vector takes anything");
     bytes[start..].rotate_right(header.len(length));
 }
 
+pub type FromClient = Reader<true>;
+pub type FromNode = Reader<false>;
+
 #[derive(Default)]
-pub struct Reader {
+pub struct Reader<const FROM_CLIENT: bool> {
     /// The start of a frame whose end has not come.
     partial: Vec<u8>,
     /// The same, of a message in several frames.
     fragments: Option<(Kind, Vec<u8>)>,
 }
 
-impl Reader {
+impl<const FROM_CLIENT: bool> Reader<FROM_CLIENT> {
+    const MAX_BYTES: usize = if FROM_CLIENT { MAX_FRAME_BYTES } else { MAX_BYTES_FROM_NODE };
+
     /// Takes the next bytes of the stream, and hands over each text, binary, ping or pong that they complete.
     pub fn read(&mut self, fresh: &mut [u8], mut receive: impl FnMut(Kind, &[u8])) -> Result<(), End> {
         let mut joined = take(&mut self.partial);
@@ -79,11 +92,11 @@ impl Reader {
         receive: &mut impl FnMut(Kind, &[u8]),
     ) -> Result<usize, End> {
         let mut used = 0;
-        while let Some(header) = Header::parse(&bytes[used..])? {
+        while let Some(header) = Header::parse(&bytes[used..], FROM_CLIENT, Self::MAX_BYTES)? {
             let start = used + header.bytes;
             let Some(payload) = bytes.get_mut(start..start + header.payload_bytes) else { break };
             used = start + payload.len();
-            unmask(payload, header.mask);
+            toggle_mask(payload, header.mask);
             self.assemble(&header, payload, receive)?;
         }
         Ok(used)
@@ -108,7 +121,7 @@ impl Reader {
             (Kind::Text | Kind::Binary, None) if header.is_final => deliver(header.kind, payload)?,
             (Kind::Text | Kind::Binary, None) => self.fragments = Some((header.kind, payload.into())),
             (Kind::Continuation, Some((kind, message))) => {
-                if message.len() + payload.len() > MAX_FRAME_BYTES {
+                if message.len() + payload.len() > Self::MAX_BYTES {
                     return Err(End::TooLarge);
                 }
                 message.extend_from_slice(payload);
@@ -132,14 +145,14 @@ fn echo(payload: &[u8]) -> CloseCode {
 struct Header {
     kind: Kind,
     is_final: bool,
-    mask: [u8; 4],
+    mask: Option<[u8; 4]>,
     bytes: usize,
     payload_bytes: usize,
 }
 
 impl Header {
     /// `None` until all of it has come.
-    fn parse(bytes: &[u8]) -> Result<Option<Header>, End> {
+    fn parse(bytes: &[u8], is_masked: bool, max_bytes: usize) -> Result<Option<Header>, End> {
         const UNKNOWN: End = End::Broken("a frame is of an unknown kind");
         let mut cursor = Cursor::new(bytes);
         let Some((header, length)) = FrameHeader::parse(&mut cursor).map_err(|_| UNKNOWN)? else {
@@ -149,8 +162,10 @@ impl Header {
             return Err(UNKNOWN);
         };
         let kind = Kind::from_repr(opcode.into()).ok_or(UNKNOWN)?;
-        let mask = mask.ok_or(End::Broken("a client must mask its frames"))?;
-        if length > MAX_FRAME_BYTES as u64 {
+        if mask.is_some() != is_masked {
+            return Err(End::Broken("a client must mask its frames, and a node must not"));
+        }
+        if length > max_bytes as u64 {
             return Err(End::TooLarge);
         }
         let payload_bytes = length as usize;
@@ -161,7 +176,8 @@ impl Header {
     }
 }
 
-fn unmask(payload: &mut [u8], mask: [u8; 4]) {
+fn toggle_mask(payload: &mut [u8], mask: Option<[u8; 4]>) {
+    let Some(mask) = mask else { return };
     let (words, rest) = payload.as_chunks_mut();
     for word in words {
         *word = (u32::from_ne_bytes(*word) ^ u32::from_ne_bytes(mask)).to_ne_bytes();
@@ -196,7 +212,7 @@ mod tests {
     #[track_caller]
     fn check(frames: &[Vec<u8>], expected: &[(Kind, &[u8])], end: Result<(), End>) {
         for piece in [1, 7, 100, usize::MAX] {
-            let (mut reader, mut expected) = (Reader::default(), expected.iter().copied());
+            let (mut reader, mut expected) = (FromClient::default(), expected.iter().copied());
             let mut receive = |kind, payload: &[u8]| assert!(expected.next() == Some((kind, payload)));
             let read = frames.concat().chunks_mut(piece).try_for_each(|it| reader.read(it, &mut receive));
             assert_eq!((read, expected.len()), (end, 0));
@@ -213,6 +229,19 @@ mod tests {
             let frames = [sent(Kind::Binary, true, &payload), sent(Kind::Text, true, b"next")];
             check(&frames, &[(Kind::Binary, &payload), (Kind::Text, b"next")], Ok(()));
         }
+    }
+
+    #[test]
+    fn a_client_masks_what_it_writes_and_reads_more_than_it_may_send() {
+        let (mut bytes, long) = (vec![7], letters(2 * MAX_FRAME_BYTES));
+        write_masked(&mut bytes, Kind::Text, Some([1, 2, 3, 4]), |bytes| bytes.extend(b"hello"));
+        assert_eq!(bytes[1..], sent(Kind::Text, true, b"hello"));
+        assert!(matches!(FromNode::default().read(&mut bytes[1..], |_, _| {}), Err(End::Broken(_))));
+        let mut read = Vec::new();
+        FromNode::default()
+            .read(&mut frame(Kind::Text, true, None, &long), |_, it| read = it.into())
+            .unwrap();
+        assert!(read == long);
     }
 
     #[test]
@@ -262,7 +291,7 @@ mod tests {
             ([sent(Kind::Text, false, b""), sent(Kind::Text, true, b"")].concat(), "fragments"),
         ];
         for (mut bytes, expected) in cases {
-            let read = Reader::default().read(&mut bytes, |_, _| panic!("nothing is whole"));
+            let read = FromClient::default().read(&mut bytes, |_, _| panic!("nothing is whole"));
             assert!(matches!(read, Err(End::Broken(why)) if why.contains(expected)), "{read:?}");
         }
     }
