@@ -7,20 +7,29 @@ const MAX_BYTES: usize = 8 * LINE_BYTES;
 /// Starts to bring what `place` refers to into the processor's cache, and does not wait for it.
 #[inline]
 pub fn prefetch<T: ?Sized>(place: &T) {
-    prefetch_bytes(std::ptr::from_ref(place).cast(), size_of_val(place));
+    prefetch_bytes(std::ptr::from_ref(place).cast(), size_of_val(place).min(MAX_BYTES));
+}
+
+/// The same for all of a large struct, whose fields are used in no order.
+#[inline]
+pub fn prefetch_whole<T>(place: &T) {
+    prefetch_bytes(std::ptr::from_ref(place).cast(), size_of::<T>());
 }
 
 /// The same for what is in an `Arc`, with the counts that lie before it.
 #[inline]
 pub(crate) fn prefetch_counted<T: ?Sized>(place: &T) {
     let counts = 2 * size_of::<usize>();
-    prefetch_bytes(std::ptr::from_ref(place).cast::<i8>().wrapping_sub(counts), counts + size_of_val(place));
+    prefetch_bytes(
+        std::ptr::from_ref(place).cast::<i8>().wrapping_sub(counts),
+        (counts + size_of_val(place)).min(MAX_BYTES),
+    );
 }
 
 #[inline]
 fn prefetch_bytes(start: *const i8, bytes: usize) {
     let skew = start.addr() % LINE_BYTES;
-    for line in 0..(skew + bytes.min(MAX_BYTES)).div_ceil(LINE_BYTES) {
+    for line in 0..(skew + bytes).div_ceil(LINE_BYTES) {
         prefetch_line(start.wrapping_sub(skew).wrapping_add(line * LINE_BYTES));
     }
 }

@@ -82,6 +82,12 @@ impl Group {
         &self.seats
     }
 
+    /// The places that the next poll will serve, so that the caller can have their memory fetched side by side.
+    pub fn due(&mut self) -> impl Iterator<Item = (usize, &Seat)> {
+        self.due.append(&mut lock(&self.woken.places));
+        self.due.iter().map(|&place| (place, &self.seats[place]))
+    }
+
     /// How many tasks of all the sessions are waiting for their answers.
     pub fn unanswered(&self) -> usize {
         self.unanswered.load(Ordering::Relaxed)

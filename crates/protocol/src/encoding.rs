@@ -72,7 +72,8 @@ impl Encoding {
     pub fn decode_server(self, frame: &[u8]) -> Result<ServerMessage, Malformed> {
         // No JSON starts like a MessagePack map.
         let encoding = if matches!(frame, [0x80..=0x8f, ..]) { Encoding::MessagePack } else { self };
-        Fields::read(encoding, frame, MAX_REPLY_DEPTH)?.into_server()
+        skim::usual_commit(frame)
+            .map_or_else(|| Fields::read(encoding, frame, MAX_REPLY_DEPTH)?.into_server(), Ok)
     }
 
     /// How a connection with this encoding is sent the message. What is [near](crate::near) always comes as MessagePack.

@@ -1,6 +1,7 @@
 //! Arguments and replies: any value at all, held as MessagePack. No tree of values is ever built.
 
 use bytes::Bytes;
+use rmp::Marker;
 use rmp_serde::decode::ReadReader;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Deserializer};
@@ -9,6 +10,9 @@ use crate::Malformed;
 
 /// Common JSON parsers stop at 128 levels, and the message takes one.
 const MAX_JSON_DEPTH: usize = 100;
+
+/// Less than any reader's limit.
+const USUAL_DEPTH: usize = 8;
 
 /// MessagePack's `nil`.
 pub(crate) const NIL: &[u8] = &[0xc0];
@@ -37,8 +41,32 @@ pub(crate) fn reader(bytes: &[u8], max_depth: usize) -> Reader<'_> {
 /// Steps over the next value, and returns its bytes.
 pub(crate) fn skip<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], rmp_serde::decode::Error> {
     let before = *reader.get_ref();
-    IgnoredAny::deserialize(&mut *reader)?;
+    match after_usual(before, USUAL_DEPTH) {
+        Some(rest) => *reader.get_mut() = rest,
+        None => _ = IgnoredAny::deserialize(&mut *reader)?,
+    }
     Ok(&before[..before.len() - reader.get_ref().len()])
+}
+
+/// What follows a value of small maps, lists and strings, and of numbers. The library copies and checks each string that
+/// it steps over. `None` says nothing.
+fn after_usual(bytes: &[u8], depth: usize) -> Option<&[u8]> {
+    let (&first, rest) = bytes.split_first()?;
+    let after = |values: u8| {
+        let depth = depth.checked_sub(1)?;
+        (0..values).try_fold(rest, |rest, _| after_usual(rest, depth))
+    };
+    match Marker::from_u8(first) {
+        Marker::FixPos(_) | Marker::FixNeg(_) | Marker::Null | Marker::True | Marker::False => Some(rest),
+        Marker::FixStr(length) => rest.get(length.into()..),
+        Marker::U8 | Marker::I8 => rest.get(1..),
+        Marker::U16 | Marker::I16 => rest.get(2..),
+        Marker::U32 | Marker::I32 | Marker::F32 => rest.get(4..),
+        Marker::U64 | Marker::I64 | Marker::F64 => rest.get(8..),
+        Marker::FixArray(length) => after(length),
+        Marker::FixMap(length) => after(2 * length),
+        _ => None,
+    }
 }
 
 /// Checks that `bytes` are one whole value, no deeper than `max_depth`.
@@ -61,5 +89,26 @@ pub fn write_json(value: &[u8], json: &mut Vec<u8>) {
     if serde_transcode::transcode(&mut from, &mut serde_json::Serializer::new(&mut *json)).is_err() {
         json.truncate(start);
         serde_json::to_writer(json, &serde_json::json!({ "$msgpack": value })).expect("bytes are plain data");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn the_quick_way_over_a_value_ends_where_the_librarys_does() {
+        let (mut rng, mut quick) = (rand::rngs::SmallRng::seed_from_u64(1), 0);
+        for _ in 0..100_000 {
+            let bytes: [u8; 48] = rng.random();
+            let Some(rest) = after_usual(&bytes, USUAL_DEPTH) else { continue };
+            let mut library = reader(&bytes, USUAL_DEPTH);
+            IgnoredAny::deserialize(&mut library).unwrap();
+            assert_eq!(rest, *library.get_ref());
+            quick += usize::from(matches!(bytes[0], 0x81..=0x9f));
+        }
+        assert!(quick > 1000, "{quick}");
     }
 }

@@ -1,11 +1,11 @@
 //! Reading a task without the general decoder. Its numbers are all that it takes to refuse it, and the usual task in
-//! MessagePack is read whole in the same pass.
+//! MessagePack is read whole in the same pass. So is the usual answer.
 
 use bytes::Bytes;
 use rmp::decode::{read_int, read_map_len, read_str_len};
 use serde::Deserialize;
 
-use crate::{Encoding, MAX_DEPTH, NO_ARGS, Seq, Task, payload};
+use crate::{Encoding, MAX_DEPTH, NO_ARGS, Seq, ServerMessage, Task, payload};
 
 /// The `seq` and `ack` of a task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +51,15 @@ pub(crate) fn usual_task(frame: &[u8]) -> Option<Task> {
         skim_msgpack(frame).filter(|it| it.is_whole)?;
     let args = if args == payload::NIL { NO_ARGS } else { Bytes::copy_from_slice(args) };
     Some(Task { seq, name: str::from_utf8(name?).ok()?.into(), args, ack, id: None })
+}
+
+/// A `committed` just as a node spells it. `None` says nothing.
+pub(crate) fn usual_commit(frame: &[u8]) -> Option<ServerMessage> {
+    let mut rest = frame.strip_prefix(b"\x83\xa4type\xa9committed\xa3seq")?;
+    let seq = read_int(&mut rest).ok()?;
+    let reply = rest.strip_prefix(b"\xa5reply")?;
+    payload::check(reply, MAX_DEPTH).ok()?;
+    Some(ServerMessage::Committed { seq, reply: Bytes::copy_from_slice(reply) })
 }
 
 fn skim_msgpack(mut frame: &[u8]) -> Option<Parts<'_>> {

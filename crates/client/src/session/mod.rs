@@ -379,8 +379,8 @@ impl Session {
     /// Nothing shows how far a task has got. So each connection that is lost over it gives the next twice as long, up to
     /// what its size could explain.
     fn uploading_until(&self) -> Option<Duration> {
-        let State::Open { sending } = &self.state else { return None };
-        let bytes = self.tasks.args_bytes(self.tasks.ack() + 1).filter(|_| self.failures > 0)?;
+        let (State::Open { sending }, 1..) = (&self.state, self.failures) else { return None };
+        let bytes = self.tasks.args_bytes(self.tasks.ack() + 1)?;
         let doubled = self.timeouts.silence.saturating_mul(1 << self.failures.min(16));
         Some(sending.owed_since? + doubled.min(SLOWEST_BYTE * bytes as u32))
     }

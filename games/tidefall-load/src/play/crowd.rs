@@ -255,7 +255,8 @@ impl Table {
                 }
                 let (mut ledger, now_us) = (self.ledger.lock(), clock.now_us());
                 let due = slice.as_slice().iter().take(BURST).take_while(|it| it.due_us <= now_us);
-                let count = due.inspect(|it| ledger.prefetch(place(it), &self.group)).count();
+                let count =
+                    due.inspect(|it| ledger.prefetch(place(it), &self.group.seats()[place(it)])).count();
                 slice.by_ref().take(count).for_each(|it| ledger.send(place(&it), &mut self.group, it));
                 sent_in_a_row += count;
             }
@@ -270,6 +271,7 @@ impl Table {
         let mut end = pin!(end);
         poll_fn(|cx| {
             let mut ledger = self.ledger.lock();
+            self.group.due().for_each(|(place, seat)| ledger.prefetch(place, seat));
             self.group.poll(cx, |place, event| ledger.hear(place, event));
             end.as_mut().poll(cx)
         })

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use unzoned_api::host::prefetch;
-use unzoned_client::{Call, Error, Event, Group};
+use unzoned_api::host::{prefetch, prefetch_whole};
+use unzoned_client::{Call, Error, Event, Group, Seat};
 
 use super::{Clock, Itinerary, Played, Pulse, Watch};
 use crate::history::{Fate, History, NEVER, Record};
@@ -79,10 +79,10 @@ impl Ledger {
         pushes.watches.iter().all(|watch| !watch.sights.is_empty()) || !pushes.complaints.is_empty()
     }
 
-    /// This session is about to send.
-    pub fn prefetch(&self, place: usize, group: &Group) {
+    /// This session is about to send, or to be answered.
+    pub fn prefetch(&self, place: usize, seat: &Seat) {
         prefetch(&self.sessions[place]);
-        prefetch(&group.seats()[place]);
+        prefetch_whole(seat);
     }
 
     pub fn send(&mut self, place: usize, group: &mut Group, arrival: Arrival) {
