@@ -1,13 +1,12 @@
 //! The gateway as its driver sees it. This file hands inputs to connections and wakes those that are due,
 //! without ever looking at the idle ones.
 
-use std::hint::black_box;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use unzoned_api::host::SaltedMap;
+use unzoned_api::host::{SaltedMap, prefetch};
 use unzoned_protocol::{ClientMessage, Malformed, Numbers, code};
 use unzoned_recording::Tape;
 use unzoned_wire::LeaderNews;
@@ -190,13 +189,12 @@ impl Gateway {
     /// Input for these connections is about to come. A player's state has left the processor's cache by its next task,
     /// and only in a short loop does the processor fetch that of many side by side.
     pub fn prefetch(&self, ids: impl Iterator<Item = ConnectionId>) {
-        let found = Vec::from_iter(ids.map(|id| self.connections.get(&id)));
-        for Scheduled { connection, place } in found.iter().flatten() {
-            black_box((connection.load(), connection.is_flying(), connection.is(0), place.clone()));
-        }
-        for Scheduled { connection, .. } in found.iter().flatten() {
-            black_box(connection.asker().map(|asker| asker.session.as_str().bytes().last()));
-        }
+        let found =
+            Vec::from_iter(ids.filter_map(|id| self.connections.get(&id)).inspect(|&it| prefetch(it)));
+        found
+            .iter()
+            .filter_map(|it| it.connection.asker())
+            .for_each(|asker| prefetch(asker.session.as_str()));
     }
 
     /// A connection that has been closed is a stranger again.

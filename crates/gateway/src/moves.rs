@@ -116,10 +116,11 @@ impl Moves {
     ) {
         let other = context.cells.leader(cell).filter(|&leader| leader != self.node);
         context.counters.count(if other.is_some() { Event::AnswersFromAfar } else { Event::AnswersBeside });
+        if is_packed {
+            return;
+        }
         let (Some(policy), Some(mover)) = (context.config.moves, self.movers.get_mut(&id)) else { return };
-        mover.away = other
-            .filter(|_| !is_packed)
-            .map(|other| mover.away.filter(|&(node, _)| node == other).unwrap_or((other, now)));
+        mover.away = other.map(|other| mover.away.filter(|&(node, _)| node == other).unwrap_or((other, now)));
         let Some((node, since)) = mover.away else { return };
         let is_due = now - since >= policy.after && now >= mover.not_before;
         if !is_due

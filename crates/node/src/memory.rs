@@ -31,7 +31,7 @@ const HUGE_PAGES_FROM_BYTES: u64 = 2 << 30;
 #[allow(unsafe_code)]
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static ALLOCATOR_OPTIONS: &u8 =
-    &c"thp:always,metadata_thp:auto,background_thread:true,dirty_decay_ms:120000,narenas:8"
+    &c"thp:always,metadata_thp:auto,background_thread:true,max_background_threads:1,dirty_decay_ms:120000,narenas:8"
         .to_bytes_with_nul()[0];
 
 /// A node's memory, in bytes.

@@ -30,6 +30,7 @@ pub enum Lane {
 pub struct Conduct {
     /// Since when its socket has not been empty.
     pub unread_since: Time,
+    pub answered_at: Time,
     paused_until: Time,
     refusals: u64,
     counted_until: Time,

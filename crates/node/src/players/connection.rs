@@ -95,6 +95,10 @@ impl Connection {
         self.socket.handle_event(event);
     }
 
+    pub fn prefetch_tls(&self) {
+        self.socket.prefetch_tls();
+    }
+
     pub fn is_readable(&self) -> bool {
         self.socket.is_readable()
     }

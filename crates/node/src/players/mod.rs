@@ -6,6 +6,7 @@ mod connection;
 mod inside;
 mod mailbox;
 mod pings;
+mod rounds;
 mod shard;
 mod socket;
 mod strangers;

@@ -1,7 +1,6 @@
 //! A gateway with its sockets. In each round every connection gets at most one turn to read, and one write.
 
 use std::collections::VecDeque;
-use std::hint::black_box;
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Registry, Token};
-use unzoned_api::host::{SaltedMap, SaltedSet};
+use unzoned_api::host::{SaltedMap, SaltedSet, prefetch};
 use unzoned_cell::packet::Packet;
 use unzoned_cell::{Now, Time};
 use unzoned_gateway::{ConnectionId, Gateway, Held, Output, Proof, ToClient};
@@ -21,6 +20,7 @@ use super::conduct::{Lane, Meter};
 use super::connection::{Connection, Received};
 use super::mailbox::{Mail, Mailbox};
 use super::pings::{Finding, Pings};
+use super::rounds::Eagerness;
 use super::socket::{Gone, Socket};
 use super::strangers::Place;
 use super::{Arrival, Greeted};
@@ -79,6 +79,7 @@ pub struct Shard {
     waiting: VecDeque<Arrival>,
     buffers: Buffers,
     pings: Pings,
+    eagerness: Eagerness,
     /// A stalled client has taken all that it was sent, so the gateway may have more for it.
     has_caught_up: bool,
 }
@@ -119,6 +120,7 @@ impl Shard {
             waiting: VecDeque::new(),
             buffers: Buffers::new(buffer_bytes),
             pings: Pings::new(drop_after),
+            eagerness: Eagerness::default(),
             has_caught_up: false,
         }
     }
@@ -185,6 +187,10 @@ impl Shard {
         self.connections.len()
     }
 
+    pub(super) fn has_eager_clients(&self) -> bool {
+        self.eagerness.is_high()
+    }
+
     pub(super) fn number(&self) -> usize {
         self.number.into()
     }
@@ -237,9 +243,9 @@ impl Shard {
 
     /// As [`Gateway::prefetch`].
     fn prefetch(&self, ids: impl Iterator<Item = ConnectionId>) {
-        for it in Vec::from_iter(ids.map(|id| self.connections.get(&id))).into_iter().flatten() {
-            black_box((it.held_bytes(), it.deadline(), it.is_metered(), it.conduct.unread_since, it.to_read));
-        }
+        let found =
+            Vec::from_iter(ids.filter_map(|id| self.connections.get(&id)).inspect(|&it| prefetch(it)));
+        found.into_iter().for_each(Connection::prefetch_tls);
     }
 
     fn read(&mut self, now: Now) {
@@ -279,6 +285,7 @@ impl Shard {
             return 0;
         }
         let is_late = now.time - connection.conduct.unread_since > LATE_AFTER;
+        self.eagerness.note_read(now.time - connection.conduct.answered_at);
         let skims = is_late || lane == Lane::Slow;
         let buffer = &mut self.buffer[..if skims { SKIMMED_TURN_BYTES } else { TURN_BYTES }];
         let (mut work, mut decoded_bytes) = (0, 0);
@@ -326,6 +333,9 @@ impl Shard {
                     rate.into_iter().for_each(|rate| meter.charge(now.time, bytes, rate.per_s))
                 };
                 match *message {
+                    ServerMessage::Committed { .. } | ServerMessage::Rejected { .. } => {
+                        connection.conduct.answered_at = now.time
+                    }
                     ServerMessage::Busy { retry_after_ms, .. } => {
                         connection.conduct.note_refusal(now.time, Duration::from_millis(retry_after_ms))
                     }

@@ -44,6 +44,10 @@ impl Socket {
         wire.writable |= event.is_writable() || event.is_write_closed() || event.is_error();
     }
 
+    pub fn prefetch_tls(&self) {
+        self.tls.iter().for_each(|tls| unzoned_api::host::prefetch_whole(&**tls));
+    }
+
     pub fn is_readable(&self) -> bool {
         self.wire.readable || self.tls.as_ref().is_some_and(|tls| !tls.wants_read())
     }
@@ -125,7 +129,9 @@ impl Write for Wire {
     }
 
     fn write_vectored(&mut self, records: &[IoSlice<'_>]) -> io::Result<usize> {
-        let result = self.stream.write_vectored(records);
+        // A vectored write takes the long way, through the layer for files.
+        let result =
+            if let [one] = records { self.stream.write(one) } else { self.stream.write_vectored(records) };
         self.wrote(result)
     }
 

@@ -16,19 +16,13 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
 use unzoned_cell::{Now, Time};
 
-use super::Shard;
+use super::{Shard, rounds};
 use crate::board::POST_INTERVAL;
 use crate::clock;
 use crate::peers::Sender;
 use crate::process::Fatal;
 use crate::router::Router;
 
-/// With fewer connections than this there is little to gather, so a round is not drawn out.
-const CROWD: usize = 64;
-/// With this many, a round is twice as long. Fewer may all be waiting for their answers, and would get less done.
-const THRONG: usize = 512;
-/// Time enough for a round's packets to reach their leaders.
-const HEAD_START_US: u64 = 600;
 /// A thread gives its gateways away once it has been awake for this share of so short a time.
 const FULL: (f32, Duration) = (0.85, Duration::from_millis(20));
 /// Two are joined if together they have been awake for less than this share of this time.
@@ -156,7 +150,8 @@ impl Worker {
             return Ok(());
         }
         let connections = self.shards.iter().map(Shard::connections).sum();
-        thread::sleep(round_end(began, self.pool.round, connections) - clock::time());
+        let are_eager = self.shards.iter().any(Shard::has_eager_clients);
+        thread::sleep(rounds::end(began, self.pool.round, connections, are_eager) - clock::time());
         let now = clock::time();
         if self.shards.iter().all(|shard| shard.doze(now)) {
             let timeout = self.shards.iter().filter_map(Shard::wake_at).fold(post_at, Time::min) - now;
@@ -174,19 +169,6 @@ impl Worker {
 /// The first of these threads that works, and has room for this much more.
 fn host_for(load: f32, threads: &[Slot]) -> Option<usize> {
     threads.iter().position(|thread| thread.load.is_some_and(|theirs| theirs + load < FITTING.0))
-}
-
-/// A throng's rounds keep time with the wall clock, as a leader's entries do, and end just before one is sealed.
-/// So each entry takes one packet from each gateway, and those arrive together.
-fn round_end(began: Now, round: Duration, connections: usize) -> Time {
-    let period_us = 2 * round.as_micros() as u64;
-    match connections {
-        THRONG.. if period_us > 0 => {
-            began.time + Duration::from_micros(period_us - (began.wall_us + HEAD_START_US) % period_us)
-        }
-        CROWD.. => began.time + round,
-        _ => began.time,
-    }
 }
 
 /// Finds for what share of its time a thread is awake.
