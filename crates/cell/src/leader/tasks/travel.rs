@@ -1,16 +1,43 @@
 //! A job's departure for another cell.
 
+use smallvec::SmallVec;
 use unzoned_api::Key;
 use unzoned_api::host::Access;
 
+use super::Dispatch;
 use super::job::Job;
 use crate::leader::lending::{Demands, Tending};
 use crate::leader::objects::heat::{HEAVY, HOT};
 use crate::leader::placement::Lending;
 use crate::request::Task;
+use crate::state::session::Session;
 use crate::wire::errand::Need;
 use crate::wire::mail::{Hint, Unnumbered, Visit};
 use crate::{CellId, Event};
+
+impl Dispatch<'_> {
+    /// Gives a new job its needs without an attempt, if its [itinerary](super::itineraries) is known.
+    #[inline]
+    pub(super) fn knows_the_way(&mut self, Job { errand, needs, turn, .. }: &mut Job) -> bool {
+        let Dispatch { cx, objects, placement, jobs, .. } = self;
+        let (Some(task), Some(anchor)) = (errand.next_task(), errand.anchor()) else { return false };
+        let is_hot = |key: &Key| {
+            objects.get(key, Access::Read).is_none()
+                && placement.locations.locate(cx.now.time, objects, key).weight >= HOT
+        };
+        let caller = || {
+            let session = Session::from_value(objects.get(anchor, Access::Write)?.as_ref()?)?;
+            (session.next == task.seq && !session.identity.operator).then_some(session.identity.account)
+        };
+        let Some(guessed) = jobs.itineraries.guess(&*jobs.runner.logic, task, is_hot, caller) else {
+            return false;
+        };
+        *needs = guessed;
+        needs.insert(0, Need::sure(anchor, Access::Write));
+        turn.start(cx.now.time, task.seq);
+        true
+    }
+}
 
 /// Sends a job to another cell, with those of its objects that are light and free.
 pub(super) fn travel(here: &mut Tending<impl Demands>, job: Job, to: CellId, drawn_by: (Key, f32)) {
@@ -28,6 +55,7 @@ pub(super) fn travel(here: &mut Tending<impl Demands>, job: Job, to: CellId, dra
     if drawn_by.1 < HOT && job.errand.next_task().is_some_and(expects_more) {
         here.peers.hint(to, Hint::Announce { key: drawn_by.0.clone(), age: job.age });
     }
+    let mut luggage = SmallVec::<[_; 4]>::new();
     for Need { key, access, .. } in &job.needs {
         let is_free = here.objects.can_lend(key)
             && !here.broker.is_wanted(key)
@@ -38,12 +66,13 @@ pub(super) fn travel(here: &mut Tending<impl Demands>, job: Job, to: CellId, dra
         if is_light && (*access == Access::Write || !heat.is_read_mostly()) {
             heat.note_uses(now, *access, 1);
             let stays = belongings.extract_if(.., |own| own == key).count() > 0 || moves && key == anchor;
-            here.lend(key, to, if stays { Lending::Gift } else { Lending::Carried });
+            luggage.push((key, if stays { Lending::Gift } else { Lending::Carried }));
         }
     }
+    let loans = here.lend_along(luggage, to);
     here.placement.send_away(belongings, to);
     let Job { errand, age, needs, turn, path, .. } = job;
     let (travels, seed, retries) = (turn.travels + 1, turn.luck.seed, turn.story.retries);
-    let visit = Visit { errand, born_us: age.born_us, needs, travels, seed, retries, path, drawn_by };
+    let visit = Visit { errand, born_us: age.born_us, needs, travels, seed, retries, path, drawn_by, loans };
     here.objects.draft.send(to, Unnumbered::Visit(Box::new(visit)));
 }
