@@ -25,7 +25,7 @@ use crate::logging::{self, LogFormat};
 use crate::login::{Checker, Login};
 use crate::observe::{self, Observer};
 use crate::peers::{self, Arrivals, Caller, Links, Lock};
-use crate::players::{self, Door, Inside, Mailbox, OwnTokens, Shard};
+use crate::players::{self, Door, Greeters, Inside, Mailbox, OwnTokens, Shard};
 use crate::process::{self, Fatal};
 use crate::rollout::{self, Rollout};
 use crate::router::Router;
@@ -198,13 +198,11 @@ async fn serve(
         spawn("inside".into(), &fatal, work)?;
         crate::outside::start(services, inside, router.board.clone())?;
     }
-    let greeters = (0..shards.div_ceil(2)).map(|number| process::reactor(&format!("greeter-{number}")));
-    let greeters = greeters.collect::<Result<Vec<_>, _>>()?;
-    let greeters = Vec::from_iter(greeters.into_iter().cycle().take(shards));
+    let greeters = Greeters::new(shards.div_ceil(2))?;
     let mut all = Vec::new();
     for (number, poll) in (0..).zip(polls) {
         let at = usize::from(number);
-        let tokens = Checker::new(login.clone(), greeters[at].clone(), router.gateways[at].clone());
+        let tokens = Checker::new(login.clone(), greeters.clone(), router.gateways[at].clone());
         all.push(Shard::new(
             number,
             gateway(&config, &control, tokens, number, shards),

@@ -14,7 +14,6 @@ use std::sync::Arc;
 
 use ipnet::IpNet;
 use smol_str::SmolStr;
-use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
@@ -26,7 +25,7 @@ pub use self::quota::{Excess, Seat};
 use self::sessions::SessionQuota;
 pub use self::tokens::Signer;
 pub(crate) use self::tokens::{Rules, Tokens};
-use crate::players::Mailbox;
+use crate::players::{Greeters, Mailbox};
 use crate::security::Renewed;
 use crate::{NodeConfig, clock};
 
@@ -113,14 +112,14 @@ impl Login {
 /// One gateway's authenticator.
 pub struct Checker {
     login: Arc<Login>,
-    greeter: Handle,
+    greeters: Greeters,
     gateway: Arc<Mailbox>,
     room: Arc<Semaphore>,
 }
 
 impl Checker {
-    pub fn new(login: Arc<Login>, greeter: Handle, gateway: Arc<Mailbox>) -> Checker {
-        Checker { login, greeter, gateway, room: Arc::new(Semaphore::new(MAX_UNCHECKED)) }
+    pub fn new(login: Arc<Login>, greeters: Greeters, gateway: Arc<Mailbox>) -> Checker {
+        Checker { login, greeters, gateway, room: Arc::new(Semaphore::new(MAX_UNCHECKED)) }
     }
 }
 
@@ -142,7 +141,7 @@ impl Authenticator for Checker {
             return Some(Err(Refusal::NotNow("too many are logging in at this node; try again".into())));
         };
         let (login, gateway, token) = (self.login.clone(), self.gateway.clone(), token.to_owned());
-        self.greeter.spawn(async move {
+        self.greeters.spawn(async move {
             let (verdict, seat) = login.judge(&tokens, &token);
             gateway.push_verdict(id, verdict, seat);
             drop(permit);

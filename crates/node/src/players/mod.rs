@@ -3,6 +3,7 @@
 mod buffers;
 mod conduct;
 mod connection;
+mod greeters;
 mod inside;
 mod mailbox;
 mod pings;
@@ -20,7 +21,6 @@ use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConnection;
@@ -33,6 +33,7 @@ use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tracing::warn;
 use unzoned_protocol::Encoding;
 
+pub use self::greeters::Greeters;
 pub use self::inside::{Inside, OwnTokens};
 pub use self::mailbox::Mailbox;
 pub use self::shard::Shard;
@@ -55,8 +56,7 @@ const TLS_HANDSHAKE: u8 = 22;
 
 pub struct Door {
     pub gateways: Vec<Arc<Mailbox>>,
-    /// That of each gateway. Several may share one.
-    pub greeters: Vec<Handle>,
+    pub greeters: Greeters,
     pub login: Arc<Login>,
     pub board: Arc<Board>,
     pub max_files: u64,
@@ -78,12 +78,12 @@ struct Greeted {
 
 /// Deals new connections to the gateways in turn, for ever.
 ///
-/// This thread only accepts, and each gateway has a greeter's thread for its handshakes. When a node dies
+/// This thread only accepts, and the greeters' threads do the handshakes. When a node dies
 /// its players all come at once, and one who finds the kernel's backlog full is not heard for a second.
 pub async fn serve(listener: TcpListener, door: Door) {
     let Door { gateways, greeters, login, board, max_files, max_strangers } = door;
     let mut strangers = Strangers::new(max_strangers);
-    for (gateway, greeter) in gateways.into_iter().zip(greeters).cycle() {
+    for gateway in gateways.into_iter().cycle() {
         let (stream, from) = process::accept(&listener).await;
         let Ok(mut stream) = stream.into_std() else { continue };
         // A new file gets the lowest free number, so all below this one are taken.
@@ -102,7 +102,7 @@ pub async fn serve(listener: TcpListener, door: Door) {
         // Meanwhile, further connections wait in the kernel's backlog.
         let mut place = strangers.enter().await;
         let (tls, board) = (login.tls(), board.clone());
-        greeter.spawn(async move {
+        greeters.spawn(async move {
             tokio::select! {
                 biased;
                 greeted = timeout(HANDSHAKE_TIMEOUT, greet(stream, tls)) => {
