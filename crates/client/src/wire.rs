@@ -21,10 +21,6 @@ pub(crate) struct Wire {
     frame_since: Option<Instant>,
 }
 
-#[expect(
-    clippy::large_enum_variant,
-    reason = "it is nearly always up, and a box would be one more cache miss"
-)]
 enum State {
     Connecting { link: BoxFuture<'static, Result<Link, Failure>>, since: Instant },
     Up(Link),
