@@ -1,4 +1,4 @@
-//! A leader's threads, as one. Lanes share nothing, so their order is all the same.
+//! A leader's threads, as one. Lanes run on the snapshot all the same, and take their turns in the order of arrival.
 
 use std::sync::Arc;
 

@@ -149,7 +149,7 @@ impl Leader {
             Input::Mail(_, mut mail) => {
                 let is_job = |it: &_| matches!(it, Unnumbered::Visit(_) | Unnumbered::Hint(Hint::Forward(_)));
                 mail.unnumbered.retain(|it| is_first || !is_job(it));
-                if self.unread.is_empty() && cx.stopwatch.since(cx.now.time) < READS_MAIL_FOR {
+                if self.unread.is_empty() && cx.stopwatch.at_work_for() < READS_MAIL_FOR {
                     self.read(cx, mail);
                 } else {
                     self.unread.push(cx.now.time, mail);
@@ -230,6 +230,7 @@ impl Leader {
         }
         self.jobs.pace_arrivals(cx, self.placement.tasks_per_s(), self.group_commit.next_period(cx.now));
         self.run(cx, sweeps);
+        cx.stopwatch.rest();
         let has_work = self.jobs.has_work(&self.objects.draft);
         if self.group_commit.seal_if_due(cx.now, &mut self.objects.draft, has_work) {
             cx.counters.count(Event::Beats);

@@ -15,11 +15,12 @@ const SLICE: Duration = Duration::from_micros(700);
 pub(crate) struct Stopwatch {
     clock: Option<fn() -> Time>,
     up_at: Time,
+    at_work_since: Option<Time>,
 }
 
 impl Stopwatch {
     pub fn new(clock: fn() -> Time) -> Stopwatch {
-        Stopwatch { clock: Some(clock), up_at: Time(0) }
+        Stopwatch { clock: Some(clock), ..Stopwatch::default() }
     }
 
     pub fn start(&mut self) {
@@ -33,8 +34,15 @@ impl Stopwatch {
         other
     }
 
-    pub fn since(&self, time: Time) -> Duration {
-        self.clock.map_or(Duration::ZERO, |clock| clock() - time)
+    /// The time since the first such call after the last [`Stopwatch::rest`].
+    pub fn at_work_for(&mut self) -> Duration {
+        self.clock
+            .map(|clock| clock())
+            .map_or(Duration::ZERO, |now| now - *self.at_work_since.get_or_insert(now))
+    }
+
+    pub fn rest(&mut self) {
+        self.at_work_since = None;
     }
 
     pub fn is_up(&self) -> bool {

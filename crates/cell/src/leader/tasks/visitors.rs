@@ -28,7 +28,7 @@ impl Dispatch<'_> {
         self.cx.counters.add(Event::LoansWithoutValue, loans.keys.len().saturating_sub(cargo.len()) as u64);
         self.objects.begin_hosting(from, loans, cargo);
         if let Some(job) = visit.and_then(|visit| self.welcome(from, *visit)) {
-            let has_time = self.cx.stopwatch.since(self.cx.now.time) < RUNS_AT_ONCE_FOR;
+            let has_time = self.cx.stopwatch.at_work_for() < RUNS_AT_ONCE_FOR;
             self.cx.stopwatch.start();
             match has_time && !self.objects.draft.is_too_far_ahead() && self.is_ready(&job) {
                 true => self.attempt(job),
