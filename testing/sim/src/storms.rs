@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::dice::Dice;
+use crate::player::Habits;
 use crate::workload::Kind;
 use crate::{MS, Mode, SECOND, Seed, Setup};
 
@@ -13,8 +14,8 @@ pub(crate) fn draw(seed: Seed) -> Setup {
     let storm = setup.storm.min(3 * SECOND);
     setup.add_crowd(dice);
     setup.workload.mix.push((Kind::Auction, dice.scale(1..=16)));
-    setup.players.iter_mut().for_each(|habits| habits.trusts_busy = trusts_busy);
-    setup.cell.gathering = dice.scale(1..=32) as usize;
+    setup.players = vec![Habits { pause: 80 * MS, burst: 3, trusts_busy, ..setup.players[0].clone() }; 60];
+    setup.cell.gathering = dice.scale(1..=12) as usize;
     setup.cell.task_overhead = Duration::from_millis(1);
     Setup { storm, inbox_delay: dice.pick(&[25 * MS, 100 * MS]), ..setup }
 }
