@@ -7,7 +7,7 @@
 #     boss auction thrash      30,000 tasks a second of the storm, over 20,000 players
 #     big-boss big-auction     150,000 hits and 100,000 bids a second on one object
 #     excess                   EXCESS (450,000) hits a second: set it to three times what the boss can take
-#     untidy roaming celebrities fickle friends bursts uniform crowd
+#     untidy roaming celebrities fickle friends bursts plunder decrees uniform crowd
 #     surge                    for 20 s, SURGE (800,000) more tasks a second of ordinary play
 #     sync                     in an auction, every sync stalls for 150 ms. It needs a C compiler
 #     kill pause cut           the busiest node, at 150,000 tasks a second
@@ -19,7 +19,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 (($#)) || set -- boss auction thrash big-boss big-auction excess untidy roaming celebrities fickle friends bursts uniform crowd \
-    surge sync kill pause cut kill-boss pause-boss cut-boss stutter
+    plunder decrees surge sync kill pause cut kill-boss pause-boss cut-boss stutter
 players=${PLAYERS:-20000} work=$(mktemp -d) flags=${UP_FLAGS:-} failed=0
 trap 'rm -rf "$work"' EXIT
 

@@ -138,3 +138,18 @@ impl Limiter {
         self.limit = limit.clamp(self.min, self.max);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_player_is_still_a_bystander_after_one_stall_but_not_after_two_slow_round_trips() {
+        let mut promptness = Promptness::Queued;
+        let is_queued = [(0, 5), (100, 300), (200, 300), (310, 500), (510, 515)].map(|(born_ms, now_ms)| {
+            promptness.note_answer(born_ms * 1000, now_ms * 1000, &Config::default());
+            promptness == Promptness::Queued
+        });
+        assert_eq!(is_queued, [false, false, false, true, false]);
+    }
+}

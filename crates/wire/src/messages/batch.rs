@@ -137,6 +137,12 @@ impl Requests {
         });
     }
 
+    /// Adds the requests that lie in these bytes of another batch.
+    #[inline]
+    pub fn extend_from(&mut self, other: &Requests, bytes: Range<usize>) {
+        self.records.0.extend_from_slice(&other.records.0[bytes]);
+    }
+
     pub fn push(&mut self, request: &Request) {
         let &Request { connection: Connection { gateway, number }, ticket, born_us, ref work } = request;
         assert_eq!(gateway, self.gateway, "a batch has one gateway's requests");

@@ -326,6 +326,11 @@ mod tests {
     }
 
     fn borrower(waiter: Waiter, wants: [(CellId, u64); 2]) -> Option<CellId> {
+        borrower_after(0, waiter, wants)
+    }
+
+    /// So many jobs come to wait with the object after the wants have.
+    fn borrower_after(waiters: usize, waiter: Waiter, wants: [(CellId, u64); 2]) -> Option<CellId> {
         let Bench { cx, objects, peers } = &mut Bench::owner("value");
         let (broker, placement) = (&mut Broker::default(), &mut Placement::default());
         for (by, born_us) in wants {
@@ -333,6 +338,8 @@ mod tests {
             let want = Want { key: x(), by, access, age, pull: 9.0, follows: false, hops: 0, overdue: false };
             broker.handle_want(cx, objects, peers, placement, want);
         }
+        cx.now.time = cx.now.time + Duration::from_millis(1);
+        objects.heat_mut(&x()).unwrap().note_waiters(cx.now.time, waiters);
         Tending { cx, objects, peers, placement, broker, demands: &waiter }.tend_all();
         if let Tenure::Lent { to, .. } = objects.tenure(&x()) { Some(to) } else { None }
     }
@@ -342,6 +349,14 @@ mod tests {
         assert_eq!(borrower(Waiter(None), [(B, 7), (C, 5)]), Some(C));
         assert_eq!(borrower(Waiter(Some(6)), [(B, 5), (C, 7)]), Some(B));
         assert_eq!(borrower(Waiter(Some(4)), [(B, 5), (C, 7)]), None);
+    }
+
+    #[test]
+    fn an_object_that_grows_hot_while_it_is_wanted_stays() {
+        assert_eq!(
+            [3, 50].map(|waiters| borrower_after(waiters, Waiter(None), [(B, 7), (C, 5)])),
+            [Some(C), None]
+        );
     }
 
     #[test]

@@ -16,6 +16,7 @@ mod tests;
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::ops::Range;
 use std::time::Duration;
 
 use unzoned_api::Key;
@@ -84,30 +85,32 @@ impl Crowds {
         if !self.is_sorting() {
             return requests;
         }
-        let mut others = Requests::new(requests.gateway);
-        for request in requests.iter() {
-            let (header, tasks) = match request {
-                RequestRef::Tasks(header, tasks) => (header, tasks),
-                RequestRef::Other(request) => {
-                    others.push(&request);
-                    continue;
-                }
-            };
-            let crowd = match self.members.get(&header.connection) {
-                Some(&(number, _)) => self.all.iter_mut().find(|crowd| crowd.number == number),
-                None => spots
-                    .needed_by(header.session, tasks.clone(), logic)
-                    .and_then(|key| self.all.iter_mut().find(|crowd| crowd.key == *key)),
-            };
-            match crowd {
+        let (mut others, mut start) = (Requests::new(requests.gateway), 0);
+        for (request, end) in requests.iter_from(0) {
+            let bytes = std::mem::replace(&mut start, end)..end;
+            match self.join(request, spots, logic) {
                 Some(crowd) => {
-                    self.members.entry(header.connection).or_insert((crowd.number, 0)).1 += 1;
-                    crowd.bytes += append(&mut crowd.buffers, (since, &requests), header, tasks);
+                    crowd.bytes += bytes.len();
+                    append(&mut crowd.buffers, since, &requests, bytes);
                 }
-                None => others.push_tasks(header, tasks),
+                None => others.extend_from(&requests, bytes),
             }
         }
         others
+    }
+
+    /// Counts the request among its connection's, if it belongs in a crowd.
+    fn join(&mut self, request: RequestRef, spots: &mut HotSpots, logic: &dyn Logic) -> Option<&mut Crowd> {
+        let RequestRef::Tasks(Header { connection, session, .. }, tasks) = request else { return None };
+        let crowd = match self.members.get(&connection) {
+            Some(&(number, _)) => self.all.iter_mut().find(|crowd| crowd.number == number)?,
+            None => {
+                let key = spots.needed_by(session, tasks, logic)?;
+                self.all.iter_mut().find(|crowd| crowd.key == *key)?
+            }
+        };
+        self.members.entry(connection).or_insert((crowd.number, 0)).1 += 1;
+        Some(crowd)
     }
 
     /// Starts and ends the sorting, and lets the next portion join the arrivals once the last has left them.
@@ -139,9 +142,9 @@ impl Crowds {
         let Some(next) = self.all.iter().position(|crowd| crowd.bytes > 0) else { return false };
         let (crowd, mut buffers, mut taken) = (&mut self.all[next], VecDeque::new(), 0);
         while crowd.bytes > 0 && (taken as f32) < crowd.portion_tasks {
-            crowd.take(&mut self.members, |requests, header, tasks| {
-                taken += tasks.clone().count().max(1);
-                append(&mut buffers, (now, requests), header, tasks);
+            crowd.take(&mut self.members, |(requests, bytes), _, tasks| {
+                taken += tasks.count().max(1);
+                append(&mut buffers, now, requests, bytes);
             });
         }
         buffers.into_iter().for_each(|(now, requests)| arrivals.push(now, requests));
@@ -180,11 +183,7 @@ impl Crowds {
             crowd.bytes > most_bytes
                 || crowd.buffers.front().is_some_and(|(since, _)| now - *since > STALE_AFTER)
         })?;
-        Some(
-            crowd.take(&mut self.members, |requests, header, tasks| {
-                header.to_request(requests.gateway, tasks)
-            }),
-        )
+        Some(crowd.take(&mut self.members, |(from, _), header, tasks| header.to_request(from.gateway, tasks)))
     }
 }
 
@@ -193,18 +192,18 @@ impl Crowd {
     fn take<T>(
         &mut self,
         members: &mut SaltedMap<u64, (u64, usize)>,
-        read: impl FnOnce(&Requests, Header, Tasks) -> T,
+        read: impl FnOnce((&Requests, Range<usize>), Header, Tasks) -> T,
     ) -> T {
         let (_, requests) = &self.buffers[0];
         let Some((RequestRef::Tasks(header, tasks), end)) = requests.iter_from(self.read).next() else {
-            unreachable!("a crowd has only requests for tasks, which it has encoded itself")
+            unreachable!("a crowd has only requests for tasks")
         };
         if let Entry::Occupied(member) = members.entry(header.connection).and_modify(|(_, count)| *count -= 1)
             && member.get().1 == 0
         {
             member.remove();
         }
-        let result = read(requests, header, tasks);
+        let result = read((requests, self.read..end), header, tasks);
         self.bytes -= end - std::mem::replace(&mut self.read, end);
         if end == requests.size() {
             self.buffers.pop_front();
@@ -214,18 +213,10 @@ impl Crowd {
     }
 }
 
-/// Adds a request of the `source` to the last buffer, if that is of the same time and gateway. Returns its size.
-fn append(
-    buffers: &mut VecDeque<(Time, Requests)>,
-    (since, source): (Time, &Requests),
-    header: Header,
-    tasks: Tasks,
-) -> usize {
+/// Adds these bytes of the `source` to the last buffer, if that is of the same time and gateway, or else to a new one.
+fn append(buffers: &mut VecDeque<(Time, Requests)>, since: Time, source: &Requests, bytes: Range<usize>) {
     if buffers.back().is_none_or(|(at, last)| (*at, last.gateway) != (since, source.gateway)) {
         buffers.push_back((since, Requests::new(source.gateway)));
     }
-    let (_, last) = buffers.back_mut().expect("there is one that fits");
-    let before = last.size();
-    last.push_tasks(header, tasks);
-    last.size() - before
+    buffers.back_mut().expect("there is one that fits").1.extend_from(source, bytes);
 }
