@@ -21,7 +21,7 @@ quick:
 # What `make test` runs after the build, besides the Rust tests.
 SUITES = test-web test-csharp test-deploy
 
-# Formatting, lints, licences and every test, including those with real clusters. It prints each stage's time.
+# Formatting, lints, licences, links and every test, including those with real clusters. It prints each stage's time.
 test:
 	@scripts/tools.sh --lints --etcdctl --strace --minio python3 scripts/ci/run.py all $(SUITES)
 
