@@ -41,11 +41,6 @@ impl<'a> Snapshot<'a> {
         self.entries.get_index(position).expect("nothing has left the cache since")
     }
 
-    #[inline]
-    pub fn allows(&self, key: &Key, access: Access) -> bool {
-        self.books.allows(key, access)
-    }
-
     /// Of the object's value.
     #[inline]
     pub fn len(&self, place: Place) -> u32 {

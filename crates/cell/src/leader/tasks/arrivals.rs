@@ -179,10 +179,15 @@ impl Arrivals {
         })
     }
 
-    /// The request is to become a job, though it is about to be skipped.
-    pub fn leave(&mut self, Arrival { buffer: nth, at }: Arrival) {
+    /// The request is to become a job without its first tasks, which are `done`, though it is about to be skipped.
+    pub fn leave(&mut self, Arrival { buffer: nth, at }: Arrival, done: usize) {
         let (since, requests) = &self.buffers[nth];
-        let request = requests.iter_from(at).next().map(|(request, _)| request.into_owned(requests.gateway));
+        let request = requests.iter_from(at).next().map(|(mut request, _)| {
+            if let RequestRef::Tasks(_, tasks) = &mut request {
+                tasks.take(done).for_each(drop);
+            }
+            request.into_owned(requests.gateway)
+        });
         self.left.extend(request.filter(Request::is_job).map(|request| (*since, request)));
     }
 

@@ -1,6 +1,7 @@
 //! A few dozen requests of a batch, as one thread takes them through all three steps.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -80,7 +81,9 @@ impl Lane {
             }
         }
         let uses: &'a [Use] = uses;
-        results.first_number = order.end_turn(uses, (scene.clock)() - began);
+        let (bytes, counted);
+        ((results.first_number, counted), bytes) =
+            (order.end_turn(uses, (scene.clock)() - began), order.bytes);
         drop(order);
 
         for Item { arrival, request, run, .. } in &mut items {
@@ -89,6 +92,7 @@ impl Lane {
                 None => results.leave(*arrival),
             }
         }
+        bytes.fetch_sub(counted.saturating_sub(results.ops.len() + results.responses.size()), Relaxed);
         tasks.clear();
         began - asked
     }
@@ -121,11 +125,11 @@ impl Lane {
         let mut items = Vec::with_capacity(requests.len());
         for (arrival, key, header, its) in requests {
             match Ordinary::new(scene, key, header, &tasks[its]) {
-                Some(request) if request.tasks.len() <= TASKS_AT_A_TIME => {
+                Some(request) => {
                     let waits_for_turn = scene.contended.iter().any(|name| name == request.tasks[0].name);
                     items.push(Item { arrival, request, waits_for_turn, run: None })
                 }
-                _ => self.results.leave(arrival),
+                None => self.results.leave(arrival),
             }
         }
         items

@@ -23,6 +23,7 @@ mod sizing;
 mod tests;
 mod trial;
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -45,6 +46,10 @@ use crate::leader::placement::Sampling;
 use crate::leader::stopwatch::Stopwatch;
 use crate::observe::diary::{Heading, Story};
 use crate::{CellId, Event, Now, Time};
+
+/// A batch keeps commits waiting, and goes into one entry.
+const BEGINS_LANES_FOR: Duration = Duration::from_millis(3);
+const BEGINS_LANES_BELOW_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 pub(super) struct Parallel {
@@ -95,12 +100,13 @@ impl Parallel {
 impl Dispatch<'_> {
     /// Runs a batch of the requests that have arrived, if there are enough. Returns whether it has.
     pub(super) fn run_in_parallel(&mut self) -> bool {
-        let Some((threads, shares)) = self.plan_batch() else { return false };
+        let Some((threads, mut shares)) = self.plan_batch() else { return false };
         let began = (self.cx.work_clock)();
         let mut all_lanes = std::mem::take(&mut self.jobs.parallel.lanes);
         all_lanes.resize_with(all_lanes.len().max(shares.len()), Lane::default);
-        let lanes = &mut all_lanes[..shares.len()];
-        let spent = self.run_lanes(threads, &shares, lanes);
+        let (begun, spent) = self.run_lanes(threads, &shares, &mut all_lanes);
+        shares.truncate(begun);
+        let lanes = &mut all_lanes[..begun];
         lanes.iter_mut().for_each(|lane| self.take_first_writes(lane));
         lanes.iter().for_each(|lane| self.take_last_writes(lane));
         lanes.iter_mut().for_each(|lane| self.take_the_rest(&mut lane.results));
@@ -134,7 +140,8 @@ impl Dispatch<'_> {
         (!shares.is_empty()).then(|| (threads.min(shares.len()), shares))
     }
 
-    fn run_lanes(&mut self, threads: usize, shares: &[Share], lanes: &mut [Lane]) -> Spent {
+    /// Returns how many have run. The requests of the others stay where they are.
+    fn run_lanes(&mut self, threads: usize, shares: &[Share], lanes: &mut [Lane]) -> (usize, Spent) {
         let Dispatch { cx, objects, placement, jobs, .. } = self;
         // The lanes find changes from the values in the cache, so the log must have those.
         objects.draft.log_held();
@@ -151,18 +158,24 @@ impl Dispatch<'_> {
             here: objects.here(),
             is_packed: placement.balance.is_packed(),
         };
-        let order = Mutex::new(Order::after(jobs.parallel.last_number, scene.objects));
+        let (bytes, ends_at) = (&AtomicUsize::new(0), (scene.clock)() + BEGINS_LANES_FOR);
+        let order = Mutex::new(Order::after(jobs.parallel.last_number, scene.objects, bytes));
         let (work, all) = (Mutex::new(shares.iter().zip(&mut *lanes)), Mutex::new(Duration::ZERO));
+        let next = || {
+            let has_room = bytes.load(Relaxed) < BEGINS_LANES_BELOW_BYTES && (scene.clock)() < ends_at;
+            let mut work = work.lock();
+            if has_room || work.len() == shares.len() { work.next() } else { None }
+        };
         cx.workers.as_ref().expect("the batch was planned for them").run(threads, &|logic| {
             let (began, mut waited) = ((scene.clock)(), Duration::ZERO);
-            for ((parts, seed), lane) in std::iter::from_fn(|| work.lock().next()) {
+            for ((parts, seed), lane) in std::iter::from_fn(next) {
                 waited += lane.run(scene, logic, &order, (parts, *seed));
             }
             *all.lock() += ((scene.clock)() - began).saturating_sub(waited);
         });
         let order = order.into_inner();
         jobs.parallel.last_number = order.last();
-        Spent { all: all.into_inner(), serial: order.serial }
+        (shares.len() - work.into_inner().len(), Spent { all: all.into_inner(), serial: order.serial })
     }
 
     fn take_first_writes(&mut self, Lane { uses, results, .. }: &mut Lane) {
@@ -193,7 +206,7 @@ impl Dispatch<'_> {
 
     fn take_the_rest(&mut self, results: &mut Results) {
         results.left.sort_unstable();
-        results.left.iter().for_each(|&arrival| self.jobs.arrivals.leave(arrival));
+        results.left.iter().for_each(|&(arrival, done)| self.jobs.arrivals.leave(arrival, done));
         if self.jobs.waiting.behind() > 0 {
             for FirstWrite { place, .. } in results.first_writes.iter().filter(|it| it.session.is_some()) {
                 self.jobs.waiting.wake_behind(self.cx.now.time, self.objects.snapshot().at(*place).0);

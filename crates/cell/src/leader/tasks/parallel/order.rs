@@ -3,6 +3,7 @@
 //! One lane at a time has it. Every use of an object by a lane that has had its turn has a number, and the object's
 //! entry in the cache carries that of its last write. Numbers only grow, so a batch leaves nothing to be cleared.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use unzoned_api::host::Value;
@@ -10,8 +11,8 @@ use unzoned_api::host::Value;
 use super::trial::Use;
 use crate::leader::objects::{Place, Snapshot};
 
-/// A batch goes into one entry. Once its objects and replies come to this much, the rest of its requests are left.
-const MAX_BYTES: usize = 6 << 20;
+/// A batch goes into one entry. Once that could come to this much, the rest of the requests in its lanes are left.
+const MAX_BYTES: usize = 8 << 20;
 /// Once handlers have run again for this long, further requests that conflict are left.
 const MAX_SERIAL: Duration = Duration::from_millis(10);
 
@@ -22,20 +23,24 @@ pub(super) struct Order<'a> {
     first: u64,
     /// The number of the first use of the lane whose turn it is.
     next: u64,
-    bytes: usize,
+    /// A bound on the ops and replies so far. A lane takes off what it has counted too much, once it knows.
+    pub bytes: &'a AtomicUsize,
+    /// What the lane whose turn it is has to add.
+    turn_bytes: usize,
     /// How long the turns have taken.
     pub serial: Duration,
 }
 
 impl<'a> Order<'a> {
     /// No earlier batch has given out a number beyond `last`.
-    pub fn after(last: u64, objects: Snapshot<'a>) -> Order<'a> {
+    pub fn after(last: u64, objects: Snapshot<'a>, bytes: &'a AtomicUsize) -> Order<'a> {
         Order {
             objects,
             lanes: Vec::new(),
             first: last + 1,
             next: last + 1,
-            bytes: 0,
+            bytes,
+            turn_bytes: 0,
             serial: Duration::ZERO,
         }
     }
@@ -45,7 +50,7 @@ impl<'a> Order<'a> {
     }
 
     pub fn is_full(&self) -> bool {
-        self.bytes >= MAX_BYTES
+        self.bytes.load(Relaxed) + self.turn_bytes >= MAX_BYTES
     }
 
     pub fn has_time(&self) -> bool {
@@ -71,21 +76,22 @@ impl<'a> Order<'a> {
     /// A request takes effect. Its uses, of which its session is the first, start at this place among its lane's.
     #[inline]
     pub fn append(&mut self, start: usize, uses: &mut [Use], reply_bytes: usize) {
-        self.bytes += reply_bytes;
+        self.turn_bytes += reply_bytes;
         for (nth, it) in uses.iter_mut().enumerate().filter(|(nth, it)| *nth == 0 || it.value.is_some()) {
             it.is_first = !self.is_written(it.place);
             // Later writes are logged as one, so they count only for what the object has grown by.
-            self.bytes +=
+            self.turn_bytes +=
                 it.bytes.saturating_sub(if it.is_first { 0 } else { self.objects.len(it.place) }) as usize;
             self.objects.set_last_write(it.place, self.next + (start + nth) as u64);
         }
     }
 
-    /// Ends a lane's turn, and returns the number of its first use.
-    pub fn end_turn(&mut self, uses: &'a [Use], took: Duration) -> u64 {
+    /// Ends a lane's turn, and returns the number of its first use, and the bytes that were counted for it.
+    pub fn end_turn(&mut self, uses: &'a [Use], took: Duration) -> (u64, usize) {
+        self.bytes.fetch_add(self.turn_bytes, Relaxed);
         self.lanes.push((self.next, uses));
         self.serial += took;
         self.next += uses.len() as u64;
-        self.next - uses.len() as u64
+        (self.next - uses.len() as u64, std::mem::take(&mut self.turn_bytes))
     }
 }

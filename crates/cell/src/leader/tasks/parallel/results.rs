@@ -29,8 +29,8 @@ pub(super) struct Results {
     pub responses: Responses,
     /// Each with its stretch of the responses.
     pub gateways: Vec<(GatewayId, Range<usize>)>,
-    /// The requests that are to become jobs.
-    pub left: Vec<Arrival>,
+    /// The requests that are to become jobs, each with how many of its tasks have finished.
+    pub left: Vec<(Arrival, usize)>,
     pub samples: Vec<Sample>,
     /// By the names of tasks.
     pub kinds: SmallVec<[(SmolStr, Kind); 8]>,
@@ -95,6 +95,9 @@ impl Results {
             None => self.gateways.push((gateway, start..self.responses.size())),
         }
 
+        if run.tasks.len() < request.tasks.len() {
+            self.left.push((arrival, run.tasks.len()));
+        }
         request.session.note_use(scene.now);
         self.log(scene.objects, uses, run.uses.start, Some(request.session.to_value()));
         for at in run.uses.clone().filter(|&at| uses[at].value.is_some()) {
@@ -170,7 +173,7 @@ impl Results {
 
     pub fn leave(&mut self, arrival: Arrival) {
         self.tally.left += 1;
-        self.left.push(arrival);
+        self.left.push((arrival, 0));
     }
 
     pub fn old_sessions(&self) -> impl Iterator<Item = &Value> {

@@ -7,7 +7,6 @@ use smol_str::SmolStr;
 /// A lane prefetches for all of its tasks at once, and the threads should finish together.
 const LANE_TASKS: f32 = 24.0;
 const LANE_TIME: Duration = Duration::from_micros(150);
-/// For each thread. A batch keeps commits waiting.
 pub(super) const LANES_PER_THREAD: usize = 8;
 /// A batch has failed if a smaller share than this of its tasks finish, or if one thread alone would have been as quick.
 const WORTHWHILE: f32 = 0.3;

@@ -26,7 +26,11 @@ impl Logic for Counters {
         let read = host.get(&from, Access::Read).unwrap().unwrap();
         host.get(&to, Access::Write).unwrap();
         let reply = bytes::Bytes::from(vec![read.bytes()[0].wrapping_add(1)]);
-        Ok(Effects { writes: vec![(to, Some(Value::new(reply.clone())))], reply, alarms: Vec::new() })
+        Ok(Effects {
+            writes: vec![(to, Some(Value::new([&reply, &read.bytes()[1..]].concat().into())))],
+            reply,
+            alarms: Vec::new(),
+        })
     }
 
     fn references(&self, _: &str, _: &[u8]) -> Vec<Key> {
@@ -55,6 +59,10 @@ impl Workers for Counters {
 /// Each task is its session, its number there, and its counters. Returns the replies by session and number, and how many
 /// tasks finished in a batch.
 fn play(tasks: &[(u64, u64, [u8; 2])]) -> (Vec<u8>, u64) {
+    play_with(1, tasks)
+}
+
+fn play_with(counter_bytes: usize, tasks: &[(u64, u64, [u8; 2])]) -> (Vec<u8>, u64) {
     let (mut bench, mut requests) = (Bench::new(A), Requests::new(GATEWAY));
     let Bench { cx, objects, peers } = &mut bench;
     cx.workers = Some(Box::new(Counters));
@@ -65,7 +73,9 @@ fn play(tasks: &[(u64, u64, [u8; 2])]) -> (Vec<u8>, u64) {
         let value =
             Session::new(identity, Connection { gateway: GATEWAY, number: connection }, 0, 1).to_value();
         objects.write(cx.now.time, session[..].into(), Some(value));
-        args.iter().for_each(|&it| objects.write(cx.now.time, counter(it), Some(Value::new(vec![0].into()))));
+        args.iter().for_each(|&it| {
+            objects.write(cx.now.time, counter(it), Some(Value::new(vec![0; counter_bytes].into())))
+        });
         let header = Header { connection, ticket: 1, born_us: seq, session, epoch: 1, ack: 0 };
         requests.push_tasks(header, [TaskRef { seq, name: "count", args, id: None }]);
     }
@@ -94,6 +104,12 @@ fn play(tasks: &[(u64, u64, [u8; 2])]) -> (Vec<u8>, u64) {
 fn requests_that_share_only_what_they_read_all_count() {
     let tasks = Vec::from_iter((1..=200).map(|n| (n.into(), 1, [0, n])));
     assert_eq!(play(&tasks), (vec![1; 200], 200));
+}
+
+#[test]
+fn large_objects_with_small_changes_do_not_fill_a_batch() {
+    let tasks = Vec::from_iter((1..=200).map(|n| (n.into(), 1, [0, n])));
+    assert_eq!(play_with(48 << 10, &tasks), (vec![1; 200], 200));
 }
 
 #[test]

@@ -11,6 +11,7 @@ use super::Scene;
 use super::order::Order;
 use crate::leader::objects::Place;
 use crate::leader::placement::is_own;
+use crate::leader::tasks::serving::TASKS_AT_A_TIME;
 use crate::request::{Answer, Header, TaskRef, answer_size};
 use crate::state::session::{Presence, Session};
 use crate::wire::errand::{Age, Need};
@@ -28,6 +29,7 @@ pub(super) struct Ordinary<'r> {
 /// One of the cell's objects that a request has used.
 pub(super) struct Use {
     pub place: Place,
+    access: Access,
     /// What it has written. Once that is in the cache, this is the old value, for the lane's next thread to free.
     pub value: Option<Value>,
     /// A bound on that value.
@@ -60,8 +62,8 @@ pub(super) struct Run {
 }
 
 impl Use {
-    fn of(place: Place) -> Use {
-        Use { place, value: None, bytes: 0, is_first: false }
+    fn of(place: Place, access: Access) -> Use {
+        Use { place, access, value: None, bytes: 0, is_first: false }
     }
 }
 
@@ -79,8 +81,8 @@ impl<'r> Ordinary<'r> {
         is_served.then_some(Ordinary { header, tasks, key, session, place, age })
     }
 
-    /// Runs its tasks on the snapshot, or after all that is in `order`. `None` unless each is next in its session, and
-    /// only changes objects that are here.
+    /// Runs its tasks on the snapshot, or after all that is in `order`, for as long as each is next in its session, and only
+    /// changes objects that are here. `None` if the first does not.
     #[inline]
     pub fn run(
         &self,
@@ -91,13 +93,16 @@ impl<'r> Ordinary<'r> {
     ) -> Option<Run> {
         let (Traces { uses, tasks: finished, rng }, Ordinary { session, .. }) = (traces, self);
         let (first, first_task) = (uses.len(), finished.len());
-        uses.push(Use { bytes: scene.objects.len(self.place), ..Use::of(self.place) });
+        uses.push(Use { bytes: scene.objects.len(self.place), ..Use::of(self.place, Access::Write) });
         let mut trial = Trial { scene, order, age: self.age, uses, first, touched: None, has_failed: false };
         let (mut written_bytes, mut reply_bytes) = (0, 0);
         for (nth, task) in self.tasks.iter().enumerate() {
             let is_next = task.seq == session.next + nth as u64 && session.has_room_after(nth, reply_bytes);
-            if !is_next || task.id.is_some() || scene.stopwatch.is_long_up() {
-                return None;
+            let has_had_its_turn = nth >= TASKS_AT_A_TIME
+                || written_bytes + reply_bytes > MAX_OBJECT_BYTES
+                || scene.stopwatch.is_long_up();
+            if !is_next || task.id.is_some() || has_had_its_turn {
+                break;
             }
             let (count, caller) = (scene.sampling.draw(rng.random()), &session.identity.account);
             let anchor = || Need::sure(&self.key, Access::Write);
@@ -105,24 +110,21 @@ impl<'r> Ordinary<'r> {
             let (now_ms, seed) = (scene.now.wall_ms(), rng.random());
             let call =
                 Call { name: task.name, args: task.args, caller, origin: Origin::Player, now_ms, seed };
-            let mut result = Some(logic.run(&call, &mut trial)).filter(|_| !trial.has_failed)?;
-            for (key, value) in result.iter_mut().flat_map(|effects| effects.writes.drain(..)) {
-                // Timers are among the runtime's own objects.
-                written_bytes += trial.write(&key, value.filter(|_| !key.is_internal())?)?;
-            }
+            let mut result = logic.run(&call, &mut trial);
+            let writes = result.as_mut().map_or(Vec::new(), |effects| std::mem::take(&mut effects.writes));
+            let Some(bytes) = trial.write(writes) else { break };
+            written_bytes += bytes;
             let answer = result.map(|effects| effects.reply);
             reply_bytes += answer_size(&answer);
             let touched = trial.touched.take();
             let mut touched = touched.or_else(|| answer.is_err().then(|| vec![anchor()])).unwrap_or_default();
             touched.iter_mut().skip(1).for_each(|need| need.own = is_own(&call, &need.key));
             finished.push(Finished { answer, count, touched });
-            if written_bytes + reply_bytes > MAX_OBJECT_BYTES {
-                return None;
-            }
         }
         let has_conflicted =
             order.is_some_and(|order| uses[first..].iter().any(|it| order.is_written(it.place)));
         Some(Run { uses: first..uses.len(), tasks: first_task..finished.len(), reply_bytes, has_conflicted })
+            .filter(|run| !run.tasks.is_empty())
     }
 }
 
@@ -149,19 +151,30 @@ impl Trial<'_> {
         }
         match self.uses[self.first..].iter().position(|it| it.place == place).map(|at| self.first + at) {
             Some(at) if self.uses[at].value.is_some() => return Some(&self.uses[at].value),
-            Some(_) => {}
-            None => self.uses.push(Use::of(place)),
+            Some(at) => self.uses[at].access = self.uses[at].access.max(access),
+            None => self.uses.push(Use::of(place, access)),
         }
         self.order.and_then(|order| order.latest(place, self.uses)).or(Some(value))
     }
 
-    /// Returns a bound on the value's bytes.
+    /// Takes all of a task's writes, and returns a bound on their bytes. Or takes none, if the task is out of the ordinary.
     #[inline]
-    fn write(&mut self, key: &Key, value: Value) -> Option<usize> {
-        let (objects, bytes) = (self.scene.objects, value.max_len());
-        let used = self.uses[self.first..].iter_mut().rfind(|it| objects.at(it.place).0 == key)?;
-        (used.bytes, used.value) = (bytes as u32, Some(value));
-        objects.allows(key, Access::Write).then_some(bytes)
+    fn write(&mut self, writes: Vec<(Key, Option<Value>)>) -> Option<usize> {
+        // Timers are among the runtime's own objects.
+        let sizes = writes
+            .iter()
+            .map(|(key, value)| value.as_ref().filter(|_| !key.is_internal()).map(Value::max_len));
+        let bytes =
+            sizes.sum::<Option<usize>>().filter(|&bytes| bytes <= MAX_OBJECT_BYTES && !self.has_failed)?;
+        let objects = self.scene.objects;
+        for (key, value) in writes {
+            let used = self.uses[self.first..].iter_mut().rfind(|it| *objects.at(it.place).0 == key);
+            let used = used
+                .filter(|it| it.access == Access::Write)
+                .expect("a task writes only what it has asked for");
+            (used.bytes, used.value) = (value.as_ref().map_or(0, Value::max_len) as u32, value);
+        }
+        Some(bytes)
     }
 }
 
