@@ -18,6 +18,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [05](05-letters-and-hints.md) Between cells, only what changes a right is logged
 - [101](101-advances.md) Advances: lending without waiting for the commit, since removed
 - [103](103-rooms.md) Rooms for the leader
+- [248](248-crates-and-the-manual.md) Where to cut the cell, and the manual
 - [44](44-catching-up.md) A snapshot is worth nothing without the log behind it
 - [120](120-packing.md) The load is packed into as few cells as it needs
 - [121](121-reading-format-6.md) Deleting advances, and still reading format 6
@@ -150,6 +151,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [30](30-fair-peers.md) Giving other systems their best chance
 - [31](31-untidy-traffic-and-the-generators-cost.md) Untidy traffic, and what the generator costs
 - [74](74-seeing-inside.md) Seeing inside, without paying for it
+- [249](249-timings-of-single-features.md) Timings of single features
 - [80](80-what-grows.md) What grows with the cluster
 - [81](81-checking-without-the-history.md) Checking a run without moving its history
 - [82](82-first-real-machines.md) The first runs on many machines
