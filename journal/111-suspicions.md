@@ -98,4 +98,4 @@ These are in [the list of suspicions](bugs.md#open).
 
 - **The cold start on 24 machines** has not been run again, and why it committed less and less is not known. Ours had a fortieth of its players, and no network.
 - **1,000 real nodes** have never run. The mimics had one etcd member, over loopback and without TLS. An etcd with much less processor time or bandwidth was not tried.
-- **Seen once.** Three elections at half load, with the test suite running beside ([overload.md](../docs/overload.md)), and stalls of 1.6, 6 and 3 s in entries 97, 100 and 27. We have nothing to stage them from.
+- **Seen once.** Three elections at half load, with the test suite running beside ([overload.md](168-runs-of-faults-fuzzers-and-overload.md#earlier-runs)), and stalls of 1.6, 6 and 3 s in entries 97, 100 and 27. We have nothing to stage them from.

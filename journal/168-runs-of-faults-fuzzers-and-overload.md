@@ -114,7 +114,29 @@ Findings, all fixed, and each now in `make test`:
 
 ## Overload
 
-The times are those of the worst run. The table is older than the lanes and the growing pause, described below. These are single
+The first second of each
+phase is not counted. These are the ranges of three runs with `--seconds 5` on 32 cores, with the scenarios side by side and a
+load average of 15 to 29. They predate the lanes and the growing pause. Times are in milliseconds.
+
+| scenario | capacity, a second | commits at ten times: polite, rude | `busy`: median, 99th percentile | largest node | elections | a second later |
+|---|--:|--:|--:|--:|--:|---|
+| `hot`: handlers of 0.8 ms on one object | 1,214 to 1,236 | 98 to 100%, 97 to 100% | 6, 110 | 83 MiB | 0 | recovered |
+| `spread`: the same over all cells | 7,251 to 7,277 | 100 to 101%, 99 to 100% | 22, 520 | 131 MiB | 0 | recovered |
+| `slow`: handlers of 16 ms | 374 to 378 | 99 to 100%, 99 to 100% | 25, 307 | 98 MiB | 0 | recovered |
+
+The times are those of the worst run. With fewer cores than cells, `spread` commits 80% under rude players, and its slowest 1% need more than a second to recover.
+
+`neighbours` runs `spread` at half its capacity beside one bad client. The others commit 98 to 100% of what they send beside a flood, and 96 to 100% beside a client that never reads.
+
+### Cheap tasks
+
+`cheap` has empty handlers, all three nodes on one core, and the players on four others. Keep the nodes off the core that takes the disk's interrupts.
+Every task must be answered, and 1.1 million refusals a second take over a third of that core. In three runs on a machine whose other work shared it,
+polite players got 39 to 73% of the capacity, and **rude ones 25 to 71%**. One of those runs had not recovered after the rude phase. How much of that is the machine's doing is not known.
+
+### Earlier runs
+
+These are single
 runs on only five cores, which the nodes shared with the players, before and after [refusals were made cheap](40-cheap-refusals.md):
 
 | | commits: polite, rude | `busy` for the rude: median, 99th percentile | a second after the rude phase, commits take |
