@@ -61,7 +61,7 @@ impl Objects {
         let Hosting { from, mut loans, written } = self.hosting.take().expect("it has begun");
         let (mut returned, mut scratch) = (Vec::with_capacity(loans.keys.len()), Vec::new());
         for key in loans.keys.extract_if(.., |key| !stay.contains(key)) {
-            let (new, uses) = self.loans.remove(&key).map_or((None, 0), |loan| (loan.value, loan.uses));
+            let (new, uses) = self.loans.swap_remove(&key).map_or((None, 0), |loan| (loan.value, loan.uses));
             let change = written.iter().find(|(other, _)| *other == key).and_then(|(_, old)| {
                 let write = Write { key: &key, is_borrowed: true, old: old.as_ref(), new: new.as_ref() };
                 write.change(&mut Logged::default(), &mut scratch).map(Into::into)

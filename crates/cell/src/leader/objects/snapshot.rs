@@ -1,34 +1,57 @@
 //! The objects as several threads may read them at once, and the way in for what their tasks have written.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::AtomicU64;
 
 use indexmap::IndexMap;
 use unzoned_api::Key;
 use unzoned_api::host::{Access, Salted, Value, prefetch};
 
-use super::{Entry, Objects, ReadCopy, cache, table};
+use super::{Borrowed, Entry, Objects, ReadCopy, cache, table};
 use crate::Time;
 use crate::leader::commit::Logged;
 use crate::state::books::{Books, Tenure};
 
-/// Where one of the cell's own objects is in its cache. It holds until an object is evicted, or leaves.
+/// Where an object is in the cache, or after that among the loans. It holds until an object comes or goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Place(pub usize);
+pub(crate) struct Place(usize);
 
-/// It leaves out what is borrowed.
+/// The numbers that batches have given an object's last uses. A batch's threads take turns with these.
+#[derive(Debug, Default)]
+pub(crate) struct Marks {
+    pub written: AtomicU64,
+    pub read: AtomicU64,
+}
+
+/// An object that the cell owns or has borrowed.
+#[derive(Clone, Copy)]
+pub(crate) struct Placed<'a> {
+    pub key: &'a Key,
+    pub value: Option<&'a Value>,
+    pub logged: &'a Logged,
+    pub marks: &'a Marks,
+    pub is_borrowed: bool,
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct Snapshot<'a> {
     entries: &'a IndexMap<Key, Entry, Salted>,
+    loans: &'a IndexMap<Key, Borrowed, Salted>,
     copies: &'a IndexMap<Key, ReadCopy, Salted>,
     books: &'a Books,
 }
 
 impl<'a> Snapshot<'a> {
-    /// One of the cell's own objects, if a task may use it so.
+    /// An object that the cell owns or has borrowed, if a task may use it so.
     #[inline]
     pub fn find(&self, key: &Key, access: Access) -> Option<(Place, &'a Option<Value>)> {
-        let (position, _, entry) = self.entries.get_full(key).filter(|_| self.books.allows(key, access))?;
-        Some((Place(position), entry.value()?))
+        match self.entries.get_full(key) {
+            Some((position, _, entry)) if self.books.allows(key, access) => {
+                Some((Place(position), entry.value()?))
+            }
+            _ => {
+                self.loans.get_full(key).map(|(nth, _, loan)| (Place(self.entries.len() + nth), &loan.value))
+            }
+        }
     }
 
     pub fn copy(&self, key: &Key, access: Access) -> Option<&'a Option<Value>> {
@@ -36,46 +59,55 @@ impl<'a> Snapshot<'a> {
         matches!(self.books.tenure(key), Tenure::Elsewhere { .. }).then_some(&copy.value)
     }
 
-    #[inline]
-    pub fn at(&self, Place(position): Place) -> (&'a Key, &'a Entry) {
-        self.entries.get_index(position).expect("nothing has left the cache since")
-    }
-
-    /// Of the object's value.
-    #[inline]
-    pub fn len(&self, place: Place) -> u32 {
-        self.at(place).1.logged.len
-    }
-
-    /// The number that a batch has given the object's last write. The batch's threads take turns with these.
-    #[inline]
-    pub fn last_write(&self, place: Place) -> u64 {
-        self.at(place).1.last_write.load(Relaxed)
-    }
-
-    #[inline]
-    pub fn set_last_write(&self, place: Place, number: u64) {
-        self.at(place).1.last_write.store(number, Relaxed);
-    }
-
-    #[inline]
-    pub fn prefetch_last_write(&self, place: Place) {
-        prefetch(&self.at(place).1.last_write);
+    #[inline(always)]
+    pub fn at(&self, Place(position): Place) -> Placed<'a> {
+        if let Some((key, entry @ Entry { logged, marks, .. })) = self.entries.get_index(position) {
+            return Placed {
+                key,
+                value: entry.value().and_then(Option::as_ref),
+                logged,
+                marks,
+                is_borrowed: false,
+            };
+        }
+        let (key, Borrowed { value, logged, marks, .. }) =
+            self.loans.get_index(position - self.entries.len()).expect("nothing has come or gone since");
+        Placed { key, value: value.as_ref(), logged, marks, is_borrowed: true }
     }
 
     pub fn prefetch(&self, keys: &[Key]) {
         cache::prefetch_values(&table::prefetch_entries(self.entries, keys, |_, _| {}));
     }
+
+    #[inline]
+    pub fn prefetch_marks(&self, place: Place) {
+        prefetch(self.at(place).marks);
+    }
+
+    #[inline]
+    pub fn prefetch_for_exchange(&self, Place(position): Place) {
+        self.entries.get_index(position).into_iter().for_each(|(_, entry)| entry.prefetch_for_write());
+    }
 }
 
 impl Objects {
+    #[inline]
     pub fn snapshot(&self) -> Snapshot<'_> {
-        Snapshot { entries: self.cache.entries(), copies: &self.copies, books: self.draft.books() }
+        Snapshot {
+            entries: self.cache.entries(),
+            loans: &self.loans,
+            copies: &self.copies,
+            books: self.draft.books(),
+        }
     }
 
     /// Exchanges an object's value for one whose write is being logged.
     #[inline]
     pub fn exchange(&mut self, now: Time, Place(position): Place, value: &mut Option<Value>, logged: Logged) {
+        if let Some(nth) = position.checked_sub(self.cache.entries().len()) {
+            self.loans[nth].logged = logged;
+            return std::mem::swap(&mut self.loans[nth].value, value);
+        }
         let key = self.cache.exchange(now, position, self.draft.index(), value, logged);
         self.subjects.note_change(key);
     }

@@ -64,12 +64,12 @@ impl Prefetch {
     }
 
     /// Learns from an attempt. One that `finished` has shown everything, so it also unlearns.
-    pub fn learn(&mut self, call: &Call, touched: &[Need], finished: bool) {
+    pub fn learn(&mut self, task: &str, touched: &[Need], finished: bool) {
         let mut touched = touched.iter().filter(|need| !need.key.is_internal()).peekable();
         if touched.peek().is_none() {
             return;
         }
-        let regulars = self.regulars.entry(call.name.into()).or_default();
+        let regulars = self.regulars.entry(task.into()).or_default();
         for (step, Need { key, access, .. }) in touched.clone().take(MAX_HABITS).enumerate() {
             match regulars.get_mut(step) {
                 Some((last, usual, times)) if last == key => {
@@ -84,7 +84,7 @@ impl Prefetch {
         if finished {
             regulars.truncate(touched.clone().count());
         }
-        let habits = self.by_task.entry(call.name.into()).or_default();
+        let habits = self.by_task.entry(task.into()).or_default();
         if finished {
             habits.clear();
         }
@@ -140,8 +140,8 @@ mod tests {
     fn a_regular_that_was_once_written_is_expected_for_reading_when_that_is_all_that_tasks_do() {
         let call = Call { name: "rank", args: &[], caller: "1", origin: Origin::Player, now_ms: 0, seed: 0 };
         let (mut prefetch, root, mut needs) = (Prefetch::default(), Key::from("root"), Needs::new());
-        prefetch.learn(&call, &[Need::sure(&root, Access::Write)], true);
-        (0..REGULAR).for_each(|_| prefetch.learn(&call, &[Need::sure(&root, Access::Read)], true));
+        prefetch.learn(call.name, &[Need::sure(&root, Access::Write)], true);
+        (0..REGULAR).for_each(|_| prefetch.learn(call.name, &[Need::sure(&root, Access::Read)], true));
         prefetch.guess(&call, Vec::new(), &mut needs);
         assert_eq!(needs, [Need { sure: false, ..Need::sure(&root, Access::Read) }]);
     }

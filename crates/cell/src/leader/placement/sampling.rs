@@ -3,9 +3,9 @@
 //! To look costs a sixth of a small task. So above a rate that is ample for every guess, one task stands for several.
 
 /// About this many tasks a second are looked at, or up to twice as many.
-const AMPLE_PER_S: f32 = 20_000.0;
-/// With more, an object that is used twice would pass for a heavy one.
-const MAX_SHARE: u32 = 8;
+const AMPLE_PER_S: f32 = 10_000.0;
+/// With more, an object that is used once would pass for a heavy one.
+const MAX_SHARE: u32 = 16;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Sampling {

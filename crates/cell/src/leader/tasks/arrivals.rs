@@ -187,16 +187,19 @@ impl Arrivals {
         })
     }
 
-    /// The request is to become a job without its first tasks, which are `done`, though it is about to be skipped.
-    pub fn leave(&mut self, Arrival { buffer: nth, at }: Arrival, done: usize) {
-        let (since, requests) = &self.buffers[nth];
-        let request = requests.iter_from(at).next().map(|(mut request, _)| {
-            if let RequestRef::Tasks(_, tasks) = &mut request {
-                tasks.take(done).for_each(drop);
-            }
-            request.into_owned(requests.gateway)
-        });
-        self.left.extend(request.filter(Request::is_job).map(|request| (*since, request)));
+    /// A request, with when it came, and without its first tasks, which are `done`.
+    pub fn get(&self, Arrival { buffer, at }: Arrival, done: usize) -> (Time, Request) {
+        let (since, requests) = &self.buffers[buffer];
+        let (mut request, _) = requests.iter_from(at).next().expect("a lane has read it");
+        if let RequestRef::Tasks(_, tasks) = &mut request {
+            tasks.take(done).for_each(drop);
+        }
+        (*since, request.into_owned(requests.gateway))
+    }
+
+    /// That is to become a job, though it is about to be skipped.
+    pub fn leave(&mut self, arrival: Arrival, done: usize) {
+        self.left.extend(Some(self.get(arrival, done)).filter(|(_, request)| request.is_job()));
     }
 
     pub fn skip_to(&mut self, nth: usize, at: usize) {

@@ -139,6 +139,14 @@ impl Waiting {
         job
     }
 
+    pub(super) fn job(&self, id: JobId) -> Option<&Job> {
+        self.jobs.get(&id).map(|parked| &*parked.job)
+    }
+
+    pub(super) fn note_boarded(&mut self, id: JobId) {
+        self.jobs.entry(id).and_modify(|parked| parked.job.turn.has_boarded = true);
+    }
+
     pub(super) fn iter(&self) -> impl Iterator<Item = (JobId, &Job)> {
         self.jobs.iter().map(|(&id, parked)| (id, &*parked.job))
     }

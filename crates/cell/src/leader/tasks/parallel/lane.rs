@@ -1,6 +1,5 @@
 //! A few dozen requests of a batch, as one thread takes them through all three steps.
 
-use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -10,15 +9,14 @@ use rand::rngs::SmallRng;
 use unzoned_api::Key;
 use unzoned_api::host::{Access, Logic};
 
-use super::Scene;
 use super::order::Order;
 use super::results::Results;
-use super::trial::{Finished, Ordinary, Run, Traces, Use};
+use super::trial::{Finished, Lack, Ordinary, Run, Traces, Use};
+use super::{Scene, Share, Source};
 use crate::leader::stopwatch::Stopwatch;
-use crate::leader::tasks::arrivals::Arrival;
 use crate::leader::tasks::serving::TASKS_AT_A_TIME;
-use crate::planted::{self, Bug};
-use crate::request::{RequestRef, TaskRef};
+use crate::request::{Header, Request, RequestRef, TaskRef, Work};
+use crate::wire::errand::Errand;
 
 /// Its buffers are used again.
 #[derive(Default)]
@@ -30,16 +28,12 @@ pub(super) struct Lane {
     keys: Vec<Key>,
 }
 
-/// Some requests of one of the buffers that have arrived.
-pub(super) type Part = (usize, Range<usize>);
-
 /// A request on its way through a lane.
 struct Item<'r> {
-    arrival: Arrival,
     request: Ordinary<'r>,
     /// It would only have to run again.
     waits_for_turn: bool,
-    run: Option<Run>,
+    run: Result<Run, Option<Box<Lack>>>,
 }
 
 impl Lane {
@@ -49,13 +43,13 @@ impl Lane {
         scene: Scene,
         logic: &dyn Logic,
         order: &Mutex<Order<'a>>,
-        (parts, seed): (&[Part], u64),
+        share: &Share,
     ) -> Duration {
         self.clear();
         let mut decoded = Vec::with_capacity(32);
-        let mut items = self.prepare(scene, logic, parts, &mut decoded);
+        let mut items = self.prepare(scene, logic, share, &mut decoded);
         let Lane { uses, results, tasks, .. } = self;
-        let traces = &mut Traces { uses, tasks, rng: SmallRng::seed_from_u64(seed) };
+        let traces = &mut Traces { uses, tasks, rng: SmallRng::seed_from_u64(share.seed) };
         let scene = Scene { stopwatch: &scene.stopwatch.started(), ..scene };
         for item in items.iter_mut().filter(|item| !item.waits_for_turn) {
             item.run = item.request.run(scene, logic, None, traces);
@@ -65,18 +59,21 @@ impl Lane {
         let mut order = take_turn(order, scene.stopwatch.started());
         let began = (scene.clock)();
         let scene = Scene { stopwatch: &scene.stopwatch.started(), ..scene };
-        traces.uses.iter().for_each(|it| scene.objects.prefetch_last_write(it.place));
+        traces.uses.iter().for_each(|it| scene.objects.prefetch_marks(it.place));
         for Item { request, run, waits_for_turn, .. } in &mut items {
-            let matters = |it: &Use| it.value.is_some() || !planted::is(Bug::TrustStaleReads);
-            let is_stale = |run: &Run| {
-                traces.uses[run.uses.clone()].iter().any(|it| order.is_written(it.place) && matters(it))
-            };
             if order.is_full() || order.is_written(request.place) {
-                *run = None;
-            } else if run.as_ref().map_or(*waits_for_turn, is_stale) {
-                *run = order.has_time().then(|| request.run(scene, logic, Some(&order), traces)).flatten();
+                *run = Err(None);
+            } else if run
+                .as_ref()
+                .map_or(*waits_for_turn, |run| !order.has_place_for(&traces.uses[run.uses.clone()]))
+            {
+                *run = if order.has_time() {
+                    request.run(scene, logic, Some(&order), traces)
+                } else {
+                    Err(None)
+                };
             }
-            if let Some(Run { uses, reply_bytes, .. }) = run {
+            if let Ok(Run { uses, reply_bytes, .. }) = run {
                 order.append(uses.start, &mut traces.uses[uses.clone()], *reply_bytes);
             }
         }
@@ -86,10 +83,10 @@ impl Lane {
             (order.end_turn(uses, (scene.clock)() - began), order.bytes);
         drop(order);
 
-        for Item { arrival, request, run, .. } in &mut items {
+        for Item { request, run, .. } in &mut items {
             match run {
-                Some(run) => results.add(scene, logic, (*arrival, request, run), (uses, tasks)),
-                None => results.leave(*arrival),
+                Ok(run) => results.add(scene, logic, (request, run), (uses, tasks)),
+                Err(lack) => results.leave(request.source, lack.take()),
             }
         }
         bytes.fetch_sub(counted.saturating_sub(results.ops.len() + results.responses.size()), Relaxed);
@@ -102,20 +99,46 @@ impl Lane {
         &mut self,
         scene: Scene<'r>,
         logic: &dyn Logic,
-        parts: &[Part],
+        share: &Share,
         tasks: &'t mut Vec<TaskRef<'r>>,
     ) -> Vec<Item<'t>> {
         let mut requests = Vec::with_capacity(32);
+        for &id in &share.jobs {
+            // Something else may have woken it since.
+            let Some(Errand::Request(request)) = scene.waiting.job(id).map(|job| &job.errand) else {
+                continue;
+            };
+            let &Request {
+                connection,
+                ticket,
+                born_us,
+                work: Work::Tasks { ref session, epoch, ack, tasks: ref its },
+            } = request
+            else {
+                continue;
+            };
+            let header = Header {
+                connection: connection.number,
+                ticket,
+                born_us,
+                session: session.as_str(),
+                epoch,
+                ack,
+            };
+            let first = tasks.len();
+            tasks.extend(its.iter().map(TaskRef::from).take(TASKS_AT_A_TIME));
+            requests.push((Source::Job(id), session.clone(), header, first..tasks.len()));
+        }
         for (arrival, request) in
-            parts.iter().flat_map(|(nth, bytes)| scene.arrivals.read(*nth, bytes.clone()))
+            share.parts.iter().flat_map(|(nth, bytes)| scene.arrivals.read(*nth, bytes.clone()))
         {
             let RequestRef::Tasks(header, its_tasks) = request else {
-                self.results.leave(arrival);
+                self.results.leave(Source::Arrival(arrival), None);
                 continue;
             };
             let first = tasks.len();
             tasks.extend(its_tasks.take(TASKS_AT_A_TIME + 1));
-            requests.push((arrival, header.session.into(), header, first..tasks.len()));
+            requests.push((Source::Arrival(arrival), header.session.into(), header, first..tasks.len()));
         }
         self.prefetch(
             scene,
@@ -123,13 +146,13 @@ impl Lane {
             requests.iter().map(|(_, session, _, its)| (session, &tasks[its.clone()])),
         );
         let mut items = Vec::with_capacity(requests.len());
-        for (arrival, key, header, its) in requests {
-            match Ordinary::new(scene, key, header, &tasks[its]) {
+        for (source, key, header, its) in requests {
+            match Ordinary::new(scene, source, key, header, &tasks[its]) {
                 Some(request) => {
                     let waits_for_turn = scene.contended.iter().any(|name| name == request.tasks[0].name);
-                    items.push(Item { arrival, request, waits_for_turn, run: None })
+                    items.push(Item { request, waits_for_turn, run: Err(None) })
                 }
-                None => self.results.leave(arrival),
+                None => self.results.leave(source, None),
             }
         }
         items
@@ -168,7 +191,7 @@ impl Lane {
 /// A turn takes less time than a thread does to wake.
 fn take_turn<'m, 'a>(order: &'m Mutex<Order<'a>>, patience: Stopwatch) -> MutexGuard<'m, Order<'a>> {
     while !patience.is_up() {
-        match order.try_lock() {
+        match (!order.is_locked()).then(|| order.try_lock()).flatten() {
             Some(order) => return order,
             None => (0..8).for_each(|_| std::hint::spin_loop()),
         }

@@ -9,12 +9,14 @@
 //! ```
 //!
 //! **A request takes effect in its lane's turn.** If nothing that it used has been written since the snapshot, it has done
-//! just what it would have done then. Otherwise its handlers run again, on what the earlier ones have written. So only
+//! just what it would have done then. If nothing that it wrote has been used, it counts as the first. Otherwise
+//! its handlers run again, on what the earlier ones have written. So only
 //! the handlers of tasks that share an object are serial. Nothing else happens in the cell from the snapshot to the last
 //! request, so every right to an object stands too, and the whole batch goes into one entry.
 //!
 //! Whatever is out of the ordinary becomes a job, so that only jobs need know how to wait, travel or fail.
 
+mod jobs;
 mod lane;
 mod order;
 mod results;
@@ -23,6 +25,7 @@ mod sizing;
 mod tests;
 mod trial;
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -32,17 +35,17 @@ use smallvec::SmallVec;
 use smol_str::SmolStr;
 use unzoned_api::host::Access;
 
-use self::lane::{Lane, Part};
+use self::lane::Lane;
 use self::order::Order;
-use self::results::{FirstWrite, Results, Sample};
+use self::results::{FirstWrite, Left, Results, Sample};
 use self::sizing::{Sizing, Spent, Tally};
-use super::arrivals::{Arrivals, OwnKinds};
+use super::arrivals::{Arrival, Arrivals, OwnKinds};
 use super::crowds::Measured;
-use super::waiting::Waiting;
+use super::waiting::{JobId, Waiting};
 use super::{Dispatch, Scheduler};
 use crate::leader::Context;
 use crate::leader::commit::PERIOD;
-use crate::leader::objects::Snapshot;
+use crate::leader::objects::{Placed, Snapshot};
 use crate::leader::placement::Sampling;
 use crate::leader::stopwatch::Stopwatch;
 use crate::observe::diary::{Heading, Story};
@@ -58,6 +61,7 @@ pub(super) struct Parallel {
     /// The last number that an [`Order`] has given out.
     last_number: u64,
     pub sizing: Sizing,
+    pub boarding: jobs::Boarding,
 }
 
 /// All that a lane may look at.
@@ -77,8 +81,27 @@ struct Scene<'a> {
     is_packed: bool,
 }
 
-/// A lane's requests, and the seed of their dice.
-type Share = (SmallVec<[Part; 4]>, u64);
+/// A lane's requests.
+#[derive(Default)]
+struct Share {
+    jobs: Vec<JobId>,
+    /// Stretches of the buffers that have arrived, each with its buffer's number.
+    parts: SmallVec<[(usize, Range<usize>); 4]>,
+    seed: u64,
+}
+
+/// Where a request in a lane is from.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
+    Job(JobId),
+    Arrival(Arrival),
+}
+
+impl Source {
+    fn job(self) -> Option<JobId> {
+        if let Source::Job(id) = self { Some(id) } else { None }
+    }
+}
 
 impl Parallel {
     /// How many threads requests could use now.
@@ -101,20 +124,26 @@ impl Parallel {
 impl Dispatch<'_> {
     /// Runs a batch of the requests that have arrived, if there are enough. Returns whether it has.
     pub(super) fn run_in_parallel(&mut self) -> bool {
-        let Some((threads, mut shares)) = self.plan_batch() else { return false };
+        let Some((threads, mut shares)) = self.plan_batch() else {
+            self.call_off_boarding();
+            return false;
+        };
         let began = (self.cx.work_clock)();
         let mut all_lanes = std::mem::take(&mut self.jobs.parallel.lanes);
         all_lanes.resize_with(all_lanes.len().max(shares.len()), Lane::default);
         let (begun, spent) = self.run_lanes(threads, &shares, &mut all_lanes);
-        shares.truncate(begun);
+        self.jobs.parallel.boarding.jobs = shares.drain(begun..).flat_map(|share| share.jobs).collect();
         let lanes = &mut all_lanes[..begun];
         lanes.iter_mut().for_each(|lane| self.take_first_writes(lane));
         lanes.iter().for_each(|lane| self.take_last_writes(lane));
-        lanes.iter_mut().for_each(|lane| self.take_the_rest(&mut lane.results));
+        lanes.iter().for_each(|lane| self.take_notes(&lane.results));
+        lanes.iter_mut().for_each(|lane| self.take_what_is_left(&mut lane.results.left));
 
-        let parts = || shares.iter().flat_map(|(parts, _)| parts);
-        let (buffer, last) = parts().next_back().expect("a batch has some requests");
-        self.jobs.arrivals.skip_to(*buffer, last.end);
+        let parts = || shares.iter().flat_map(|share| &share.parts);
+        parts()
+            .next_back()
+            .into_iter()
+            .for_each(|(buffer, last)| self.jobs.arrivals.skip_to(*buffer, last.end));
         let tally: Tally = lanes.iter().map(|lane| lane.results.tally).sum();
         let (parallel, bytes) = (&mut self.jobs.parallel, parts().map(|(_, bytes)| bytes.len()).sum());
         parallel.sizing.note_batch(tally, bytes, spent, self.cx.counters.get(Event::TasksCommitted));
@@ -137,7 +166,10 @@ impl Dispatch<'_> {
         };
         let threads = Some(useful.min(parallel.threads(self.cx))).filter(|&threads| threads > 1)?;
         let shares = arrivals.shares(parallel.sizing.lane_bytes()).take(threads * sizing::LANES_PER_THREAD);
-        let shares = Vec::from_iter(shares.map(|parts| (parts, runner.rng.random())));
+        let jobs = parallel.boarding.jobs.chunks(parallel.sizing.lane_jobs());
+        let jobs = jobs.map(|jobs| Share { jobs: jobs.to_vec(), ..Share::default() });
+        let shares = jobs.chain(shares.map(|parts| Share { parts, ..Share::default() }));
+        let shares = Vec::from_iter(shares.map(|share| Share { seed: runner.rng.random(), ..share }));
         (!shares.is_empty()).then(|| (threads.min(shares.len()), shares))
     }
 
@@ -169,8 +201,8 @@ impl Dispatch<'_> {
         };
         cx.workers.as_ref().expect("the batch was planned for them").run(threads, &|logic| {
             let (began, mut waited) = ((scene.clock)(), Duration::ZERO);
-            for ((parts, seed), lane) in std::iter::from_fn(next) {
-                waited += lane.run(scene, logic, &order, (parts, *seed));
+            for (share, lane) in std::iter::from_fn(next) {
+                waited += lane.run(scene, logic, &order, share);
             }
             *all.lock() += ((scene.clock)() - began).saturating_sub(waited);
         });
@@ -181,11 +213,9 @@ impl Dispatch<'_> {
 
     fn take_first_writes(&mut self, Lane { uses, results, .. }: &mut Lane) {
         let now = self.cx.now.time;
-        results
-            .first_writes
-            .iter()
-            .for_each(|it| self.objects.snapshot().at(it.place).1.prefetch_for_write());
+        results.first_writes.iter().for_each(|it| self.objects.snapshot().prefetch_for_exchange(it.place));
         self.objects.draft.append(&results.ops);
+        results.loan_changes.drain(..).for_each(|op| self.objects.draft.record(op));
         for (gateway, stretch) in &results.gateways {
             self.objects.draft.answer_all(now, *gateway, &results.responses, stretch.clone());
         }
@@ -198,19 +228,31 @@ impl Dispatch<'_> {
     /// Logs the later writes to each object as one.
     fn take_last_writes(&mut self, Lane { uses, results, .. }: &Lane) {
         for &at in &results.later_writes {
-            let (objects, it) = (self.objects.snapshot(), &uses[at]);
-            if objects.last_write(it.place) == results.first_number + at as u64 {
-                self.objects.write(self.cx.now.time, objects.at(it.place).0.clone(), it.value.clone());
+            let Placed { key, marks, .. } = self.objects.snapshot().at(uses[at].place);
+            if marks.written.load(Relaxed) == results.first_number + at as u64 {
+                self.objects.write(self.cx.now.time, key.clone(), uses[at].value.clone());
             }
         }
     }
 
-    fn take_the_rest(&mut self, results: &mut Results) {
-        results.left.sort_unstable();
-        results.left.iter().for_each(|&(arrival, done)| self.jobs.arrivals.leave(arrival, done));
+    fn take_what_is_left(&mut self, left: &mut Vec<Left>) {
+        left.sort_unstable_by_key(|it| it.source);
+        for Left { source, done, lack } in left.drain(..) {
+            match (source, lack) {
+                (Source::Job(id), _) => self.end_job(id, done),
+                (Source::Arrival(arrival), None) => self.jobs.arrivals.leave(arrival, done),
+                (Source::Arrival(arrival), Some(lack)) => {
+                    let (since, request) = self.jobs.arrivals.get(arrival, done);
+                    self.begin_job(since, request, *lack);
+                }
+            }
+        }
+    }
+
+    fn take_notes(&mut self, results: &Results) {
         if self.jobs.waiting.behind() > 0 {
             for FirstWrite { place, .. } in results.first_writes.iter().filter(|it| it.session.is_some()) {
-                self.jobs.waiting.wake_behind(self.cx.now.time, self.objects.snapshot().at(*place).0);
+                self.jobs.waiting.wake_behind(self.cx.now.time, self.objects.snapshot().at(*place).key);
             }
         }
         let sampled = results.samples.iter().flat_map(|sample| &sample.touched).map(|need| need.key.clone());
@@ -224,10 +266,29 @@ impl Dispatch<'_> {
 
     fn note_sample(&mut self, sample: &Sample) {
         let Dispatch { cx, objects, peers, placement, jobs, .. } = self;
-        let &Sample { ref name, is_made_up, count, ref caller, born_us, ref touched, took, ref rejection } =
-            sample;
+        let &Sample {
+            job,
+            ref name,
+            is_made_up,
+            count,
+            ref caller,
+            born_us,
+            ref touched,
+            took,
+            ref rejection,
+        } = sample;
         let heading = Heading { name, is_made_up, caller, anchor: &touched[0].key, born_us };
-        cx.diary.note_task(cx.now, heading, &Story::default(), touched, rejection.as_ref());
+        let turn = job.and_then(|id| jobs.waiting.job(id)).map(|job| &job.turn);
+        cx.diary.note_task(
+            cx.now,
+            heading,
+            turn.map_or(&Story::default(), |it| &it.story),
+            touched,
+            rejection.as_ref(),
+        );
+        if turn.is_some_and(|turn| turn.waited) {
+            placement.prefetch.learn(name, touched, rejection.is_none());
+        }
         if count > 0 {
             objects.note_use(cx.now.time, &touched[0].key, Access::Write, count);
             jobs.runner.own_kinds.learn(name, touched);

@@ -1,7 +1,7 @@
 //! The order in which a batch's requests take effect, and what they have written so far.
 //!
-//! One lane at a time has it. Every use of an object by a lane that has had its turn has a number, and the object's
-//! entry in the cache carries that of its last write. Numbers only grow, so a batch leaves nothing to be cleared.
+//! One lane at a time has it. Every use of an object by a lane that has had its turn has a number, and the object
+//! carries those of its last write and its first read. Numbers only grow, so a batch leaves nothing to be cleared.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -10,6 +10,7 @@ use unzoned_api::host::Value;
 
 use super::trial::Use;
 use crate::leader::objects::{Place, Snapshot};
+use crate::planted::{self, Bug};
 
 /// A batch goes into one entry. Once that could come to this much, the rest of the requests in its lanes are left.
 const MAX_BYTES: usize = 8 << 20;
@@ -59,13 +60,26 @@ impl<'a> Order<'a> {
 
     #[inline]
     pub fn is_written(&self, place: Place) -> bool {
-        self.objects.last_write(place) >= self.first
+        self.objects.at(place).marks.written.load(Relaxed) >= self.first
+    }
+
+    /// Whether a request that has run on the snapshot has a place in the order: last if nothing that it used has been
+    /// written, or else first if nothing that it wrote has been used.
+    #[inline]
+    pub fn has_place_for(&self, uses: &[Use]) -> bool {
+        let is_read = |place| {
+            self.objects.at(place).marks.read.load(Relaxed) >= self.first
+                && !planted::is(Bug::TrustStaleReads)
+        };
+        uses.iter().all(|it| !self.is_written(it.place))
+            || uses.iter().all(|it| it.value.is_none() || !self.is_written(it.place) && !is_read(it.place))
     }
 
     /// What was last written to the object in this batch. `ours` are the uses of the lane whose turn it is.
     #[inline]
     pub fn latest<'u>(&'u self, place: Place, ours: &'u [Use]) -> Option<&'u Option<Value>> {
-        let number = Some(self.objects.last_write(place)).filter(|&number| number >= self.first)?;
+        let number = Some(self.objects.at(place).marks.written.load(Relaxed))
+            .filter(|&number| number >= self.first)?;
         let (first, uses) = match number >= self.next {
             true => (self.next, ours),
             false => self.lanes[self.lanes.partition_point(|&(first, _)| first <= number) - 1],
@@ -77,12 +91,17 @@ impl<'a> Order<'a> {
     #[inline]
     pub fn append(&mut self, start: usize, uses: &mut [Use], reply_bytes: usize) {
         self.turn_bytes += reply_bytes;
-        for (nth, it) in uses.iter_mut().enumerate().filter(|(nth, it)| *nth == 0 || it.value.is_some()) {
-            it.is_first = !self.is_written(it.place);
-            // Later writes are logged as one, so they count only for what the object has grown by.
-            self.turn_bytes +=
-                it.bytes.saturating_sub(if it.is_first { 0 } else { self.objects.len(it.place) }) as usize;
-            self.objects.set_last_write(it.place, self.next + (start + nth) as u64);
+        for (nth, it) in uses.iter_mut().enumerate() {
+            let (object, number) = (self.objects.at(it.place), self.next + (start + nth) as u64);
+            if nth == 0 || it.value.is_some() {
+                it.is_first = !self.is_written(it.place);
+                // Later writes are logged as one, so they count only for what the object has grown by.
+                self.turn_bytes +=
+                    it.bytes.saturating_sub(if it.is_first { 0 } else { object.logged.len }) as usize;
+                object.marks.written.store(number, Relaxed);
+            } else if object.marks.read.load(Relaxed) < self.first {
+                object.marks.read.store(number, Relaxed);
+            }
         }
     }
 

@@ -7,15 +7,16 @@ use smallvec::SmallVec;
 use smol_str::SmolStr;
 use unzoned_api::host::{Logic, Rejection, Value};
 
-use super::Scene;
 use super::sizing::Tally;
-use super::trial::{Finished, Ordinary, Run, Use};
+use super::trial::{Finished, Lack, Ordinary, Run, Use};
+use super::{Scene, Source};
 use crate::leader::commit::{Logged, Write};
-use crate::leader::objects::{Place, Snapshot};
-use crate::leader::tasks::arrivals::Arrival;
+use crate::leader::objects::{Place, Placed, Snapshot};
+use crate::leader::tasks::waiting::JobId;
 use crate::request::{Committed, Header, Outcome, Response, Responses};
 use crate::state::books::Op;
-use crate::wire::errand::Need;
+use crate::wire::errand::{Errand, Need};
+use crate::wire::path::Step;
 use crate::{GatewayId, Path};
 
 #[derive(Default)]
@@ -30,8 +31,10 @@ pub(super) struct Results {
     pub responses: Responses,
     /// Each with its stretch of the responses.
     pub gateways: Vec<(GatewayId, Range<usize>)>,
-    /// The requests that are to become jobs, each with how many of its tasks have finished.
-    pub left: Vec<(Arrival, usize)>,
+    /// The first writes to loans, which the books must see.
+    pub loan_changes: Vec<Op>,
+    /// The jobs, and the requests that are to become jobs.
+    pub left: Vec<Left>,
     pub samples: Vec<Sample>,
     /// By the names of tasks.
     pub kinds: SmallVec<[(SmolStr, Kind); 8]>,
@@ -48,6 +51,13 @@ pub(super) struct Kind {
     pub conflicted: u32,
 }
 
+pub(super) struct Left {
+    pub source: Source,
+    /// How many of its tasks have finished.
+    pub done: usize,
+    pub lack: Option<Box<Lack>>,
+}
+
 pub(super) struct FirstWrite {
     /// Among the lane's uses.
     pub at: usize,
@@ -59,6 +69,8 @@ pub(super) struct FirstWrite {
 
 /// A task that placement or the diary is to look at.
 pub(super) struct Sample {
+    /// Its job, if it has waited as one.
+    pub job: Option<JobId>,
     pub name: SmolStr,
     pub is_made_up: bool,
     pub count: u8,
@@ -76,12 +88,11 @@ impl Results {
         &mut self,
         scene: Scene,
         logic: &dyn Logic,
-        (arrival, request, run): (Arrival, &mut Ordinary, &Run),
+        (request, run): (&mut Ordinary, &Run),
         (uses, finished): (&[Use], &mut [Finished]),
     ) {
-        let (since, gateway) = scene.arrivals.origin(arrival);
-        let mut path = Path::default();
-        path.queued_us = (scene.now.time - since).as_micros().try_into().unwrap_or(u32::MAX);
+        let (gateway, mut path) = origin(scene, request.source);
+        path.end(scene.now.time);
         (path.is_packed, path.session_bytes) =
             (scene.is_packed, request.session.unacknowledged_bytes() as u32);
         self.tally.conflicted += if run.has_conflicted { run.tasks.len() } else { 0 };
@@ -97,8 +108,8 @@ impl Results {
             None => self.gateways.push((gateway, start..self.responses.size())),
         }
 
-        if run.tasks.len() < request.tasks.len() {
-            self.left.push((arrival, run.tasks.len()));
+        if run.tasks.len() < request.tasks.len() || request.source.job().is_some() {
+            self.left.push(Left { source: request.source, done: run.tasks.len(), lack: None });
         }
         request.session.note_use(scene.now);
         self.log(scene.objects, uses, run.uses.start, Some(request.session.to_value()));
@@ -138,6 +149,7 @@ impl Results {
             session.finish(answer);
             if !touched.is_empty() {
                 self.samples.push(Sample {
+                    job: request.source.job().filter(|_| seq == tasks[0].seq),
                     name: task.name.into(),
                     is_made_up: !path.is_of_known_task,
                     count: *count,
@@ -156,11 +168,13 @@ impl Results {
     #[inline]
     fn log(&mut self, objects: Snapshot, uses: &[Use], at: usize, session: Option<Value>) {
         let Use { place, ref value, .. } = uses[at];
-        let (key, entry) = objects.at(place);
-        let (old, new) = (entry.value().and_then(Option::as_ref), session.as_ref().or(value.as_ref()));
-        let (write, mut logged) = (Write { key, is_borrowed: false, old, new }, entry.logged);
+        let Placed { key, value: old, logged: &(mut logged), is_borrowed, .. } = objects.at(place);
+        let write = Write { key, is_borrowed, old, new: session.as_ref().or(value.as_ref()) };
         if let Some(change) = write.change(&mut logged, &mut self.scratch) {
-            Op::encode_write(key, change, &mut self.ops);
+            match is_borrowed {
+                true => self.loan_changes.push(Op::WriteBorrowed { key: key.clone(), change: change.into() }),
+                false => Op::encode_write(key, change, &mut self.ops),
+            }
             self.first_writes.push(FirstWrite { at, place, logged, session });
         }
     }
@@ -174,9 +188,9 @@ impl Results {
         &mut self.kinds[at].1
     }
 
-    pub fn leave(&mut self, arrival: Arrival) {
+    pub fn leave(&mut self, source: Source, lack: Option<Box<Lack>>) {
         self.tally.left += 1;
-        self.left.push((arrival, 0));
+        self.left.push(Left { source, done: 0, lack });
     }
 
     pub fn old_sessions(&self) -> impl Iterator<Item = &Value> {
@@ -193,5 +207,20 @@ impl Results {
         self.samples.clear();
         self.kinds.clear();
         self.tally = Tally::default();
+    }
+}
+
+#[inline]
+fn origin(scene: Scene, source: Source) -> (GatewayId, Path) {
+    match source {
+        Source::Arrival(arrival) => {
+            let ((since, gateway), mut path) = (scene.arrivals.origin(arrival), Path::default());
+            path.enter(since, Step::Queued);
+            (gateway, path)
+        }
+        Source::Job(id) => match scene.waiting.job(id).map(|job| (&job.errand, job.path)) {
+            Some((Errand::Request(request), path)) => (request.connection.gateway, path),
+            _ => unreachable!("a lane has its request"),
+        },
     }
 }

@@ -128,7 +128,16 @@ impl Sizing {
         self.work_of(bytes as f32 / self.task_bytes)
     }
 
+    fn lane_tasks(&self) -> f32 {
+        (LANE_TIME.as_secs_f32() / self.task_seconds).min(LANE_TASKS).floor()
+    }
+
+    /// They have loans to decode.
+    pub(super) fn lane_jobs(&self) -> usize {
+        (self.lane_tasks() as usize / 3).max(1)
+    }
+
     pub(super) fn lane_bytes(&self) -> usize {
-        ((LANE_TIME.as_secs_f32() / self.task_seconds).min(LANE_TASKS).floor() * self.task_bytes) as usize
+        (self.lane_tasks() * self.task_bytes) as usize
     }
 }

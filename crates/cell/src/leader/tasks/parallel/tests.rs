@@ -125,6 +125,11 @@ fn a_request_runs_again_if_an_earlier_one_has_written_what_it_only_read() {
 }
 
 #[test]
+fn a_request_that_has_read_an_old_value_counts_as_the_first_if_nobody_has_used_what_it_wrote() {
+    assert_eq!(play(&[(1, 1, [0, 1]), (2, 1, [1, 2]), (3, 1, [2, 2])]), (vec![1, 1, 2], 3));
+}
+
+#[test]
 fn a_sessions_requests_in_one_batch_run_once_each_and_in_order() {
     assert_eq!(
         play(&[(1, 2, [0, 0]), (1, 1, [0, 0]), (1, 1, [0, 0]), (1, 3, [0, 0])]),

@@ -5,20 +5,22 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
+use smol_str::SmolStr;
 use unzoned_api::Key;
 use unzoned_api::host::{Access, Call, Host, Logic, MAX_OBJECT_BYTES, Missing, Origin, Value};
 
-use super::Scene;
 use super::order::Order;
+use super::{Scene, Source};
 use crate::leader::objects::Place;
 use crate::leader::placement::is_own;
 use crate::leader::tasks::serving::TASKS_AT_A_TIME;
 use crate::request::{Answer, Header, TaskRef, answer_size};
 use crate::state::session::{Presence, Session};
-use crate::wire::errand::{Age, Need};
+use crate::wire::errand::{Age, Need, Needs};
 
 /// A request that a lane may serve: the next tasks of a player who is present.
 pub(super) struct Ordinary<'r> {
+    pub source: Source,
     pub header: Header<'r>,
     pub tasks: &'r [TaskRef<'r>],
     pub key: Key,
@@ -27,7 +29,7 @@ pub(super) struct Ordinary<'r> {
     pub age: Age,
 }
 
-/// One of the cell's objects that a request has used.
+/// An object that a request has used.
 pub(super) struct Use {
     pub place: Place,
     access: Access,
@@ -63,6 +65,13 @@ pub(super) struct Run {
     pub has_conflicted: bool,
 }
 
+/// What a task has shown that it needs, some of which is not here.
+pub(super) struct Lack {
+    pub needs: Needs,
+    pub caller: SmolStr,
+    pub seed: u64,
+}
+
 impl Use {
     fn of(place: Place, access: Access) -> Use {
         Use { place, access, value: None, bytes: 0, is_first: false }
@@ -71,7 +80,13 @@ impl Use {
 
 impl<'r> Ordinary<'r> {
     #[inline]
-    pub fn new(scene: Scene, key: Key, header: Header<'r>, tasks: &'r [TaskRef<'r>]) -> Option<Ordinary<'r>> {
+    pub fn new(
+        scene: Scene,
+        source: Source,
+        key: Key,
+        header: Header<'r>,
+        tasks: &'r [TaskRef<'r>],
+    ) -> Option<Ordinary<'r>> {
         let age = Age::of(header.born_us, scene.now, scene.here);
         let (place, value) = scene.objects.find(&key, Access::Write).filter(|_| Session::is_key(&key))?;
         let session = Session::from_value(value.as_ref()?)?;
@@ -79,12 +94,13 @@ impl<'r> Ordinary<'r> {
             && session.epoch == header.epoch
             && !session.identity.operator
             && !tasks.is_empty()
+            && !scene.objects.at(place).is_borrowed
             && !scene.waiting.is_reserved(&key, Access::Write, age);
-        is_served.then_some(Ordinary { header, tasks, key, session, place, age })
+        is_served.then_some(Ordinary { source, header, tasks, key, session, place, age })
     }
 
     /// Runs its tasks on the snapshot, or after all that is in `order`, for as long as each is next in its session, and only
-    /// changes objects that are here. `None` if the first does not.
+    /// changes objects that are here. If the first does not, it may have a lack.
     #[inline]
     pub fn run(
         &self,
@@ -92,11 +108,23 @@ impl<'r> Ordinary<'r> {
         logic: &dyn Logic,
         order: Option<&Order>,
         traces: &mut Traces,
-    ) -> Option<Run> {
+    ) -> Result<Run, Option<Box<Lack>>> {
         let (Traces { uses, tasks: finished, rng }, Ordinary { session, .. }) = (traces, self);
         let (first, first_task) = (uses.len(), finished.len());
-        uses.push(Use { bytes: scene.objects.len(self.place), ..Use::of(self.place, Access::Write) });
-        let mut trial = Trial { scene, order, age: self.age, uses, first, touched: None, has_failed: false };
+        uses.push(Use {
+            bytes: scene.objects.at(self.place).logged.len,
+            ..Use::of(self.place, Access::Write)
+        });
+        let mut trial = Trial {
+            scene,
+            order,
+            age: self.age,
+            uses,
+            first,
+            touched: None,
+            missing: Vec::new(),
+            is_odd: false,
+        };
         let (mut written_bytes, mut reply_bytes) = (0, 0);
         for (nth, task) in self.tasks.iter().enumerate() {
             let is_next = task.seq == session.next + nth as u64 && session.has_room_after(nth, reply_bytes);
@@ -106,7 +134,9 @@ impl<'r> Ordinary<'r> {
             if !is_next || task.id.is_some() || has_had_its_turn {
                 break;
             }
-            let (count, caller) = (scene.sampling.draw(rng.random()), &session.identity.account);
+            let has_waited = nth == 0 && matches!(self.source, Source::Job(_));
+            let count = if has_waited { 1 } else { scene.sampling.draw(rng.random()) };
+            let caller = &session.identity.account;
             let anchor = || Need::sure(&self.key, Access::Write);
             trial.touched = (count > 0).then(|| vec![anchor()]);
             let (now_ms, seed) = (scene.now.wall_ms(), rng.random());
@@ -116,6 +146,9 @@ impl<'r> Ordinary<'r> {
             let mut result = logic.run(&call, &mut trial);
             let took = began.map_or(Duration::ZERO, |began| (scene.clock)() - began);
             let writes = result.as_mut().map_or(Vec::new(), |effects| std::mem::take(&mut effects.writes));
+            if nth == 0 && !trial.missing.is_empty() && !trial.is_odd {
+                return Err(Some(Box::new(Lack { needs: trial.needs(&call), caller: caller.clone(), seed })));
+            }
             let Some(bytes) = trial.write(writes) else { break };
             written_bytes += bytes;
             let answer = result.map(|effects| effects.reply);
@@ -129,6 +162,7 @@ impl<'r> Ordinary<'r> {
             order.is_some_and(|order| uses[first..].iter().any(|it| order.is_written(it.place)));
         Some(Run { uses: first..uses.len(), tasks: first_task..finished.len(), reply_bytes, has_conflicted })
             .filter(|run| !run.tasks.is_empty())
+            .ok_or(None)
     }
 }
 
@@ -141,7 +175,9 @@ struct Trial<'a> {
     /// Where the request's uses begin.
     first: usize,
     touched: Option<Vec<Need>>,
-    has_failed: bool,
+    missing: Needs,
+    /// It has asked for what only a job can have.
+    is_odd: bool,
 }
 
 impl Trial<'_> {
@@ -161,6 +197,16 @@ impl Trial<'_> {
         self.order.and_then(|order| order.latest(place, self.uses)).or(Some(value))
     }
 
+    fn needs(&self, call: &Call) -> Needs {
+        let used = self.uses[self.first..].iter().map(|it| (self.scene.objects.at(it.place).key, it.access));
+        let mut needs = Needs::with_capacity(8);
+        for (key, access) in used.chain(self.missing.iter().map(|it| (&it.key, it.access))) {
+            let new = Need::raise(&mut needs, key, access);
+            needs.extend(new.map(|need| Need { own: is_own(call, key), ..need }));
+        }
+        needs
+    }
+
     /// Takes all of a task's writes, and returns a bound on their bytes. Or takes none, if the task is out of the ordinary.
     #[inline]
     fn write(&mut self, writes: Vec<(Key, Option<Value>)>) -> Option<usize> {
@@ -168,11 +214,12 @@ impl Trial<'_> {
         let sizes = writes
             .iter()
             .map(|(key, value)| value.as_ref().filter(|_| !key.is_internal()).map(Value::max_len));
-        let bytes =
-            sizes.sum::<Option<usize>>().filter(|&bytes| bytes <= MAX_OBJECT_BYTES && !self.has_failed)?;
+        let bytes = sizes
+            .sum::<Option<usize>>()
+            .filter(|&bytes| bytes <= MAX_OBJECT_BYTES && !self.is_odd && self.missing.is_empty())?;
         let objects = self.scene.objects;
         for (key, value) in writes {
-            let used = self.uses[self.first..].iter_mut().rfind(|it| *objects.at(it.place).0 == key);
+            let used = self.uses[self.first..].iter_mut().rfind(|it| *objects.at(it.place).key == key);
             let used = used
                 .filter(|it| it.access == Access::Write)
                 .expect("a task writes only what it has asked for");
@@ -189,17 +236,19 @@ impl Host for Trial<'_> {
             touched.extend(new);
         }
         let value = self.look(key, access).cloned();
-        self.has_failed |= value.is_none();
+        if value.is_none() {
+            self.missing.push(Need::sure(key, access));
+        }
         value.ok_or(Missing)
     }
 
     fn mint(&mut self, kind: &str) -> Key {
-        self.has_failed = true;
+        self.is_odd = true;
         Key::new(kind, "~0.")
     }
 
     fn pause(&mut self) -> Result<(), Missing> {
-        self.has_failed = true;
+        self.is_odd = true;
         Err(Missing)
     }
 }

@@ -1,0 +1,108 @@
+//! The ways between batches and jobs. A handler costs the leader's thread several times what it costs a lane.
+//!
+//! ```text
+//!   a lane finds an object missing ──> the job waits, with no attempt of its own ──> it has all ──> a lane of the next batch
+//! ```
+//!
+//! A job stays parked, with its pins, while a lane has its request. If that fails, the job makes its attempt after all.
+
+use std::time::Duration;
+
+use unzoned_api::host::{Call, Origin};
+
+use super::trial::Lack;
+use crate::leader::commit::PERIOD;
+use crate::leader::tasks::job::{Job, Phase, Remote};
+use crate::leader::tasks::waiting::JobId;
+use crate::leader::tasks::{Dispatch, runner};
+use crate::request::{Identity, Request, Work};
+use crate::wire::errand::Errand;
+use crate::{Event, Time};
+
+/// How long a job waits for requests to come and make a batch.
+const PATIENCE: Duration = PERIOD.saturating_mul(2);
+
+/// The jobs that are ready, and wait for the next batch.
+#[derive(Default)]
+pub(crate) struct Boarding {
+    pub(super) jobs: Vec<JobId>,
+    since: Time,
+}
+
+impl Boarding {
+    pub fn wake_at(&self) -> Option<Time> {
+        (!self.jobs.is_empty()).then(|| self.since + PATIENCE)
+    }
+}
+
+impl Dispatch<'_> {
+    /// Whether a job that has been woken is left to the next batch.
+    pub(in crate::leader::tasks) fn boards(&mut self, id: JobId) -> bool {
+        let job = self.jobs.waiting.job(id).expect("it has just been woken");
+        let boards = self.jobs.parallel.is_worth_waiting_for(self.cx, self.placement.tasks_per_s())
+            && !job.turn.has_boarded
+            && job.turn.travels == 0
+            && matches!(
+                (job.turn.phase, &job.turn.remote),
+                (Phase::Gathering { .. } | Phase::Behind, Remote::Untried(_))
+            )
+            && job.errand.next_task().is_some_and(|task| task.id.is_none())
+            && self.is_ready(job);
+        if boards {
+            let boarding = &mut self.jobs.parallel.boarding;
+            boarding.since = if boarding.jobs.is_empty() { self.cx.now.time } else { boarding.since };
+            boarding.jobs.push(id);
+            self.jobs.waiting.note_boarded(id);
+        }
+        boards
+    }
+
+    /// Whether there are jobs that should wait for no more requests.
+    pub(in crate::leader::tasks) fn has_boarding_ended(&self) -> bool {
+        let waits_for_periods = self.jobs.arrivals_due < Time(u64::MAX);
+        self.jobs.parallel.boarding.wake_at().is_some_and(|at| !waits_for_periods || self.cx.now.time >= at)
+    }
+
+    /// There is too little for a batch.
+    pub(super) fn call_off_boarding(&mut self) {
+        let jobs = &mut *self.jobs;
+        jobs.parallel.boarding.jobs.drain(..).for_each(|id| jobs.waiting.wake(self.cx.now.time, id));
+    }
+
+    /// A lane has finished so many of the job's tasks.
+    pub(super) fn end_job(&mut self, id: JobId, done: usize) {
+        let now = self.cx.now.time;
+        if done == 0 {
+            return self.jobs.waiting.wake(now, id);
+        }
+        let Job { mut errand, age, turn, .. } = *self.unpark(id);
+        self.cx.counters.add(Event::TasksWaited, turn.waited.into());
+        if let Errand::Request(Request { work: Work::Tasks { tasks, .. }, .. }) = &mut errand
+            && tasks.len() > done
+        {
+            tasks.drain(..done);
+            self.jobs.fresh.push_back(Box::new(Job::new(now, errand, age)));
+        }
+    }
+
+    /// A lane has found what the request's first task lacks.
+    pub(super) fn begin_job(
+        &mut self,
+        since: Time,
+        request: Request,
+        Lack { mut needs, caller, seed }: Lack,
+    ) {
+        let Some(mut job) = self.job_of_arrival(since, request) else { return };
+        let (now, task) = (self.cx.now, job.errand.next_task().expect("a lane has tried it"));
+        let (name, args, now_ms) = (&*task.name, &*task.args, now.wall_ms());
+        let call = Call { name, args, caller: &caller, origin: Origin::Player, now_ms, seed };
+        self.cx.counters.count(Event::AttemptsAbandoned);
+        self.placement.prefetch.learn(name, &needs, false);
+        runner::guess_the_rest(self.placement, &*self.jobs.runner.logic, &call, &mut needs);
+        job.turn.start(now.time, task.seq);
+        job.turn.luck.seed = Some(seed);
+        job.turn.remote = Remote::Untried(Some(Identity { account: caller, operator: false }));
+        job.revise_needs(now.time, needs);
+        self.wait(job);
+    }
+}
