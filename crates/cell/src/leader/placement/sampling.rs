@@ -40,7 +40,7 @@ mod tests {
 
     #[test]
     fn the_tasks_that_are_looked_at_stand_for_all_at_any_rate() {
-        for (rate, share) in [(0.0, 1), (39_000.0, 1), (40_000.0, 2), (1e7, 8)] {
+        for (rate, share) in [(0.0, 1), (19_000.0, 1), (20_000.0, 2), (1e7, 16)] {
             let mut sampling = Sampling::default();
             sampling.set_rate(rate);
             let counts = Vec::from_iter((0..100_000).map(|_| sampling.next()).filter(|&count| count > 0));

@@ -298,7 +298,8 @@ impl Books {
             }
             Op::LendTogether { keys, to } => {
                 let (id, stamp) = self.next_loan(to);
-                let keepable = keys.iter().fold(true, |all, key| self.lend(key, to, id, stamp) && all);
+                let mut keepable = true;
+                keys.iter().for_each(|key| keepable &= self.lend(key, to, id, stamp));
                 post(&mut self.channels, to, Letter::Loans(Loans { keys, keepable, stamp }), effects);
             }
             Op::Host { from, staying, returned } => {
