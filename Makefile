@@ -81,4 +81,4 @@ chaos:
 # Try `make promises SEED=5000 JOBS=8 ONLY=short`, or a bug's name or any other pattern for ONLY.
 promises:
 	@scripts/tools.sh --node scripts/web.sh build
-	@JOBS="$(JOBS)" scripts/tools.sh --node --promises testing/black-box/all.sh "$(or $(SEED),$$(date +%s)000)" "$(ONLY)"
+	@JOBS="$(JOBS)" scripts/tools.sh --node --minio --promises testing/black-box/all.sh "$(or $(SEED),$$(date +%s)000)" "$(ONLY)"

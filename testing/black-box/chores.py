@@ -5,9 +5,10 @@ import random
 import re
 import time
 
+from extras import EXTRAS
 from fleet import run
 
-CHORES = "timers names quotas stuck".split()
+CHORES = "timers names quotas stuck".split() + list(EXTRAS)
 TIMER_QUOTA, ID_QUOTA, BATCH, NEVER = 1000, 1500, 500, 4 * 10**12
 QUOTAS = ["--account-timers", str(TIMER_QUOTA), "--account-ids-per-day", str(ID_QUOTA)]
 
@@ -29,10 +30,13 @@ class Chores:
         self.workload, self.record, self.options = workload, workload.record, options
         self.rng = random.Random(f"chores {options.seed}")
         self.batches, self.due, self.coined, self.snags = [], [], [], {"flounder": set(), "doomed": set()}
+        self.extras = [EXTRAS[name].Players(workload, options) for name in options.chores if name in EXTRAS]
 
     def inherit(self, other):
         """A world that follows another is audited for what was done in that one."""
         self.batches, self.due, self.coined = other.batches, other.due, other.coined
+        for ours, theirs in zip(self.extras, other.extras):
+            ours.inherit(theirs)
 
     async def start(self):
         players = {
@@ -41,7 +45,8 @@ class Chores:
             "quotas": lambda: [job for _ in range(4) for job in (self.hoard("hoarder"), self.hoard("miser"), self.spend())],
             "stuck": lambda: [self.get_stuck()],
         }
-        await asyncio.gather(*(job for name in self.options.chores for job in players[name]()))
+        jobs = [job for name in self.options.chores if name in players for job in players[name]()]
+        await asyncio.gather(*jobs, *(extra.play() for extra in self.extras))
 
     async def do(self, session, *chores, **plan):
         """The task's tag if it committed, and the code of its rejection if not."""
@@ -166,6 +171,7 @@ class Chores:
 
     async def finish(self):
         """Runs once the faults are over. Timers that never ring are left for the judge to find."""
+        await asyncio.gather(*(extra.finish() for extra in self.extras))
         with self.workload.session("auditor") as session:
             if "stuck" in self.options.chores:
                 await self.listed_are(self.snags["flounder"] | self.snags["doomed"])

@@ -126,6 +126,8 @@ class Connection:
                     self.record.add("get", self.id, message)
                     self.record.commits += message["type"] == "committed"
                     self.inbox.put_nowait((self, message))
+                elif head & 15 == 2:  # A sight, which its watcher records.
+                    self.inbox.put_nowait((self, {"type": "binary", "data": data}))
         except BROKEN:
             pass
         self.inbox.put_nowait((self, None))

@@ -149,6 +149,7 @@ class Cluster:
             os.environ["UNZONED_PACK_TO_PERCENT"] = str(options.pack_to_percent)
         if options.batches:
             os.environ.update(INDEPENDENT_TOIL_US="150", UNZONED_HANDLER_THREADS="4", UNZONED_UNLIMITED_FROM=f"{HUB}/32")
+        os.environ["INDEPENDENT_CHORES"] = " ".join(options.chores)
         if options.features:
             os.environ["INDEPENDENT_GRACE"] = str(options.grace)
             with open(f"{data}/secret", "w") as file:

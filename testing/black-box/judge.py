@@ -7,6 +7,7 @@ import math
 import pathlib
 import sys
 
+import extras
 import judge_chores
 import judge_features
 from history import LOOKS, History, load, mix
@@ -328,12 +329,13 @@ def describe(h):
     print("most:", {key: max((g[key] for *_, g in h.events["gauge"]), default=0) for key in ("MiB", "load")})
     if peaks := sorted((name, n) for *_, counters in h.events["counters"] for name, n in counters.items()):
         print("the highest that a node counted:", dict(peaks))
-        print("all nodes counted:", {name: counted(h, name) for name in ("remote_reads", "remote_reads_declined", "objects_asked_ahead", "spreads", "gatherings", *BATCHES)})
+        print("all nodes counted:", {name: counted(h, name) for name in ("remote_reads", "remote_reads_declined", "objects_asked_ahead", "tasks_travelled", "spreads", "gatherings", *BATCHES)})
     if looks := [task for task in h.by_tag.values() if task.message["name"] in LOOKS and task.seen]:
         kinds = (f"{task.message['name']} {'refused' if not task.ran else 'wrote' if task.writes else 'read'}" for task in looks)
         print("looks:", dict(count(kinds)))
     judge_features.describe(h)
     judge_chores.describe(h)
+    extras.describe(h)
     for kind in ("note", "exit", "stall"):
         # The stalls of an open bug must not hide a later one.
         for time, subject, detail in h.events[kind][: None if h.events["open_bug"] else 4]:
@@ -359,9 +361,9 @@ def report(path):
     h, wrong = History(load(path)), False
     excuse_rot(h, pathlib.Path(path).parent)
     h.events["stall"] += [(0, "too slow", what) for what in judge_chores.slowness(h)]
-    h.events["stall"] += missed_batches(h)
+    h.events["stall"] += [*missed_batches(h), *extras.unreached(h)]
     describe(h)
-    for check in CHECKS:
+    for check in CHECKS + extras.checks(h):
         if found := list(check(h)):
             wrong = True
             print(f"VIOLATED {check.__name__}, {len(found)} times:", *found[: 12 if check is staged else 3], sep="\n    ")

@@ -16,6 +16,7 @@ import re
 import signal
 import sys
 
+import extras
 import judge
 import judge_features
 from history import History, load, mix
@@ -264,9 +265,9 @@ def report(folder, past=None):
     wrong = stalled = False
     for name, h in worlds(folder, past):
         print("==", name)
-        h.events["stall"] += judge.missed_batches(h)
+        h.events["stall"] += [*judge.missed_batches(h), *extras.unreached(h)]
         describe(h)
-        for check in checks_for(h):
+        for check in checks_for(h) + extras.checks(h):
             if found := list(check(h)):
                 wrong = True
                 print(f"VIOLATED {check.__name__}, {len(found)} times:", *found[:3], sep="\n    ")

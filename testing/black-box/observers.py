@@ -10,6 +10,7 @@ import random
 import shutil
 import time
 
+from bucket import BUCKET
 from client import BROKEN, Connection, Unrecorded, within
 from fleet import run, until
 from history import PLANNED
@@ -22,7 +23,7 @@ class Observers:
     def __init__(self, world):
         self.fleet, self.workload, self.record = world.fleet, world.workload, world.record
         self.operations, self.rng = world.operations, random.Random(f"observers {world.options.seed}")
-        self.backups, self.over = [], False
+        self.backups, self.over, self.options = [], False, world.options
 
     def now(self):
         return time.monotonic() - self.record.start
@@ -82,21 +83,26 @@ class Observers:
         for number in itertools.count():
             if await until(lambda: self.over, self.rng.uniform(3, 12)):
                 return
-            folder, began = f"{self.fleet.data}/backup{lane}-{number}", self.now()
+            place = BUCKET if self.options.backups == "bucket" else self.fleet.data
+            folder, began = f"{place}/backup{lane}-{number}", self.now()
             seconds, rate = self.rng.choice([150] * 5 + [0.5]), self.rng.choice([1, 1, 32])
-            status, said = await self.fleet.tool("backup", "--to", folder, "--mib-per-s", rate, seconds=seconds)
+            status, said = await self.fleet.tool("backup", "--to", folder, "--mib-per-s", rate, *sharing(self.options), seconds=seconds)
             backup = {"folder": folder, "began": began, "ended": self.now(), "nodes": len(self.fleet.nodes)}
             self.record.add("backup", status, {**backup, "said": said[-400:], "killed": seconds < 1})
             checked = await run([self.fleet.options.binary, "restore", "--check", "--from", folder], 60)
             if status == 0:
                 self.record.add("checked", folder, checked)
                 self.backups.append(backup)
-            elif not os.path.exists(f"{folder}/backup.json"):
+            elif place != BUCKET and not os.path.exists(f"{folder}/backup.json"):
                 self.operations.refused("an unfinished backup is checked", checked)
 
 
+def sharing(options):
+    return ["--shared"] * (options.backups == "shared")
+
+
 def damaged_copies(folder, other, rng):
-    for how in ("changed", "short", "missing", "unfinished", "mixed"):
+    for how in () if folder.startswith(BUCKET) else ("changed", "short", "missing", "unfinished", "mixed"):
         copy = pathlib.Path(shutil.copytree(folder, f"{folder}-{how}"))
         path = rng.choice([p for p in sorted(copy.iterdir()) if p.name != "backup.json" and p.stat().st_size > 100])
         data, theirs = path.read_bytes(), pathlib.Path(other, path.name)

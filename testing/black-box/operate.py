@@ -16,6 +16,7 @@ import sys
 import tempfile
 import time
 
+import bucket
 import judge_operations
 from batches import crew
 from chores import Chores
@@ -23,7 +24,7 @@ from client import Record
 from features import Features
 from fleet import Fleet, amended, run
 from looks import lookers
-from observers import LONGEST_TIMER, Observers, damaged_copies, repeat_ids, resume_sessions
+from observers import LONGEST_TIMER, Observers, damaged_copies, repeat_ids, resume_sessions, sharing
 from operations import BLOWS, OPERATIONS, Operations, Stuck
 from run import ROOT, add_placement, finishes, isolate, keep_count
 from strains import Strains
@@ -39,9 +40,10 @@ def parse():
     parser.add_argument("--operations", nargs="+", choices=OPERATIONS, help="only these")
     parser.add_argument("--blows", nargs="+", choices=sorted(set(BLOWS)), help="only these faults, where any is allowed")
     parser.add_argument("--restores", type=int, default=1, help="how many of the backups are restored")
+    parser.add_argument("--backups", choices=["command", "shared", "bucket"], default="command", help="but for `command`, the nodes copy them")
     parser.add_argument("--recover", choices=["in_turn", "at_once", "behind"], help="at the end, a majority is lost")
     parser.add_argument("--power", action="store_true", help="a reboot loses what was not synced; not with old or damaged disks")
-    parser.add_argument("--chores", nargs="+", choices=["timers", "names"], default=[], help="in the first world")
+    parser.add_argument("--chores", nargs="+", choices=["timers", "names", "calls", "events", "ranks"], default=[], help="in the first world")
     parser.add_argument("--secure", action="store_true", help="TLS between nodes, and tokens for the admin port")
     parser.add_argument("--looks", action="store_true", help="add players whose tasks may run as remote reads")
     parser.add_argument("--snapshot-rate", default="2MiB")
@@ -210,12 +212,12 @@ async def restore(first, past, backup, other, number):
             world.play(*probes)
             await asyncio.sleep(3)
             for name, folder in damaged_copies(backup["folder"], other["folder"], rng):
-                operations.refused(name, await fleet.tool("restore", "--from", folder, seconds=30), "backup")
+                operations.refused(name, await fleet.tool("restore", "--from", folder, *sharing(options), seconds=30), "backup")
                 operations.refused(name, await run([options.binary, "restore", "--check", "--from", folder], 30))
             record.add("restoring", None, None)
             crash = world.spawn(crash_soon(operations))
             for seconds in (rng.uniform(0.05, 0.6), 60, 60, 60):
-                status, said = await fleet.tool("restore", "--from", backup["folder"], seconds=seconds)
+                status, said = await fleet.tool("restore", "--from", backup["folder"], *sharing(options), seconds=seconds)
                 record.add("command", "restore", [status, said[-400:]])
                 if status == 0 or "holds a world already" in said:
                     break
@@ -250,7 +252,11 @@ async def crash_soon(operations):
 async def main(options):
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
     os.makedirs(options.out)
-    with tempfile.TemporaryDirectory(prefix="independent-") as data:
+    async with contextlib.AsyncExitStack() as stack:
+        data = stack.enter_context(tempfile.TemporaryDirectory(prefix="independent-"))
+        if options.backups == "bucket":
+            (minio := bucket.server(data, options.out)).start()
+            stack.push_async_callback(minio.stop)
         fleet, past = Fleet(options, f"{data}/world"), None
         try:
             await fleet.start()

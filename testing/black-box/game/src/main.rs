@@ -5,6 +5,7 @@ mod bans;
 mod bulk;
 mod chores;
 mod corners;
+mod extras;
 mod features;
 mod releases;
 
@@ -71,6 +72,7 @@ struct Plan {
     sleep_ms: u64,
     deed: Option<features::Deed>,
     chores: Vec<chores::Chore>,
+    extra: Option<extras::Extra>,
 }
 
 /// A list's name, length and hash, before the task changed it.
@@ -120,8 +122,10 @@ fn append(tx: &mut Tx, name: &str, tag: u64) -> Result<Seen> {
     }
     list.len += 1;
     let mut pad = list.pad.to_vec();
-    pad.resize(PAD + (list.len / 8 % 5) as usize * 40, 7);
-    pad[list.hash as usize % PAD] = tag as u8;
+    // Placement treats small objects differently.
+    let (least, growth) = if name.starts_with("small") { (8, 1) } else { (PAD, 40) };
+    pad.resize(least + (list.len / 8 % 5) as usize * growth, 7);
+    pad[list.hash as usize % least] = tag as u8;
     list.pad_hash = hash_of(&pad);
     list.pad = pad.into();
     if list.len == 1 {
@@ -194,6 +198,9 @@ fn step(tx: &mut Tx, tag: u64, plan: Plan, hints: Vec<Ref<List>>) -> Result<(u64
     let mut found = plan.deed.map_or(Ok(Vec::new()), |deed| features::carry_out(tx, &deed, tag))?;
     for chore in &plan.chores {
         found.push(chores::carry_out(tx, chore, tag)?);
+    }
+    if let Some(extra) = &plan.extra {
+        found.extend(extras::carry_out(tx, extra, tag, &seen)?);
     }
     toil();
     // An overload that costs the machine nothing.
@@ -370,5 +377,5 @@ fn main() -> std::process::ExitCode {
         Game::new().task(step).task(audit).task(pulse).task(run_away).task(set_hunger).scheduled(gorge);
     let game = corners::add_to(releases::add_to(game.task(look).task(peek).task(glance)));
     let game = chores::add_to(features::add_to(bulk::add_to(bans::add_to(game))));
-    game.scheduled(fire).scheduled(beat).on_new_world(begin).main()
+    extras::add_to(game).scheduled(fire).scheduled(beat).on_new_world(begin).main()
 }
