@@ -319,7 +319,7 @@ def describe(h):
         f"repeated ids {sum(task.committed and not task.ran for task in h.by_tag.values())},",
         f"timers {sum(tag % 2 for tag in h.places)}, must not run {sum(1 for _ in must_not_run(h))}",
     )
-    if moves := [link for link in h.links.values() if "cell" in link.login]:
+    if moves := [link for link in h.links.values() if "cell" in (link.login or {})]:
         print(f"moves begun {len(moves)}, and answered {sum(link.session is not None for link in moves)}")
     if h.events["seen"]:
         spans = count(int(task.answered // 5) for task in tasks if task.committed)
