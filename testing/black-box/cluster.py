@@ -148,7 +148,9 @@ class Cluster:
         if options.pack_to_percent:
             os.environ["UNZONED_PACK_TO_PERCENT"] = str(options.pack_to_percent)
         if options.batches:
-            os.environ.update(INDEPENDENT_TOIL_US="150", UNZONED_HANDLER_THREADS="4", UNZONED_UNLIMITED_FROM=f"{HUB}/32")
+            os.environ.update(INDEPENDENT_TOIL_US="150", UNZONED_HANDLER_THREADS="4")
+        if options.batches or "horde" in options.chores:
+            os.environ["UNZONED_UNLIMITED_FROM"] = f"{HUB}/32"
         os.environ["INDEPENDENT_CHORES"] = " ".join(options.chores)
         if options.features:
             os.environ["INDEPENDENT_GRACE"] = str(options.grace)

@@ -40,11 +40,27 @@ class Storms(Stage):
         if missed := [what for what in wanted if not counts[what]]:
             self.record.add("stall", "the stage did not reach these", missed)
 
-    async def holder(self, name):
-        """The node whose cell has a list now, if the inspector can say."""
-        code, body = await self.rng.choice(self.nodes).page(f"/api/object?key=list/{name}")
+    async def holder(self, key):
+        """The node whose cell has an object now, if the inspector can say."""
+        code, body = await self.rng.choice(self.nodes).page(f"/api/object?key={key}")
         found = json.loads(body) if code == 200 else {}
         return next((node for node in self.nodes if found and node.name == (found["borrower"] or found["owner"])["node"]), None)
+
+    async def strike_near(self, key, is_at_holder, counts):
+        await self.count()
+        holder = await self.holder(key)
+        counts["faults at the holder" if is_at_holder else "faults elsewhere"] += bool(holder)
+        await self.strike(holder if is_at_holder else self.rng.choice([node for node in self.nodes if node is not holder]))
+
+    async def fast_storm(self, how):
+        """Needs --chores horde. Faults strike the node that has its target, and the others."""
+        counts, end = collections.Counter(), time.monotonic() + self.options.seconds
+        await self.back_up(self.nodes)
+        while time.monotonic() < end:
+            await self.settle()
+            await self.wait(1, 3)
+            await self.strike_near("target/dragon", self.choose("at the holder", [True, False]), counts)
+        self.demand(counts, ["faults at the holder", "faults elsewhere"])
 
     def hot_list(self, shape, size):
         return "lot" if shape == "auction" else f"{size}-{shape}{int(time.monotonic() / 2) % 4 * (shape == 'wandering')}"
@@ -83,10 +99,7 @@ class Storms(Stage):
                 with self.watching(f"of the {size} {shape}") as got:
                     for is_at_holder in self.rng.sample([True, False], 2):
                         await self.wait(1, 3)
-                        await self.count()
-                        holder = await self.holder(self.hot_list(shape, size))
-                        counts["faults at the holder" if is_at_holder else "faults elsewhere"] += bool(holder)
-                        await self.strike(holder if is_at_holder else self.rng.choice([node for node in self.nodes if node is not holder]))
+                        await self.strike_near(f"list/{self.hot_list(shape, size)}", is_at_holder, counts)
                     await self.wait(1, 2)
             counts.update({shape: 1, "busy": got["busy"]})
         self.demand(counts, ["faults at the holder", "faults elsewhere", "busy"])

@@ -3,6 +3,7 @@
 mod calls;
 mod erasures;
 mod events;
+mod horde;
 mod ranks;
 mod sights;
 mod ticks;
@@ -45,7 +46,9 @@ fn read_all<T: Object + Clone>(tx: &mut Tx, wanted: &[Ref<T>]) -> Result<Vec<Opt
 }
 
 pub fn add_to(game: Game) -> Game {
-    calls::add_to(erasures::add_to(events::add_to(sights::add_to(ticks::add_to(game)))))
+    let parts =
+        [calls::add_to, erasures::add_to, events::add_to, horde::add_to, sights::add_to, ticks::add_to];
+    parts.iter().fold(game, |game, add_to| add_to(game))
 }
 
 /// A run that does not have these players keeps the plainer game.
