@@ -81,7 +81,7 @@ For lack of time, `unread_rot` was stopped half way, and these lines of `runs.tx
 - That `churn` was scripted and run nine times, with a second reading 30 s after the first. In the six runs with a longer outage, 32 timers missed the first reading, and none the second.
 - A second AI model ran the script too. Four of six runs failed as this seed did, and each of the 39 timers that were in no list had come, once, 35 s later. Two more rang while the lists were being read.
 
-`churn` has since got [a narrow excuse](../docs/independent-check.md#losses-and-chores). An earlier one, for the timers that `stuck` lists as `churn` ends, was taken back: it was gentler, and two of those six runs failed in spite of it.
+`churn` has since got [a narrow excuse](../testing/black-box/README.md#losses-and-chores). An earlier one, for the timers that `stuck` lists as `churn` ends, was taken back: it was gentler, and two of those six runs failed in spite of it.
 With it, the seed itself ran twice more, and no timer was late. Now a run that lacks timers reads their lists again 35 s later, and says whether they came. It fails either way.
 
 By that same code, the longest time between two tries was 25 to 31 s, [up to a second more](bugs/retried-a-second-late.md) than the 30 s that are documented. No timer of this seed had come so far.
@@ -310,7 +310,7 @@ A seed does not fix the timing, so finding 8 was also staged directly. No run ai
 
 `all.sh 8000` ran once, eight at a time on 18 cores of a shared machine of 32, with a load average of 62 to 133, so the times are noisy. **Of its 47 runs, 45 passed.** The two others were not repeated.
 In 8,628,208 commits none of the five promises was broken, and no node panicked. The nodes counted 128,506 remote reads, and only 67 objects asked ahead, so announced tasks were again hardly reached.
-Two more runs, with [real losses of power](../docs/independent-check.md#separate-machines), passed with 2,326,905 commits.
+Two more runs, with [real losses of power](../testing/black-box/README.md#separate-machines), passed with 2,326,905 commits.
 
 | seed | result |
 |---|---|
@@ -389,7 +389,7 @@ The check was changed in these ways. The first two [await a second AI model](bug
 
 - In seeds 3009 and 3034, 25 tasks remained after `recover` with another outcome than the lost majority had answered, as in seed 708. This time their gateways had sent them again, and not their clients.
   The judge now allows for that, and the same records pass.
-- In the control, three timers that had waited for a lost cell rang about 7 s after its return, between the audit's readings of their two lists. They may pause for 30 s, so the audit was wrong. It [now reads twice](../docs/independent-check.md#losses-and-chores).
+- In the control, three timers that had waited for a lost cell rang about 7 s after its return, between the audit's readings of their two lists. They may pause for 30 s, so the audit was wrong. It [now reads twice](../testing/black-box/README.md#losses-and-chores).
 - `corrupt_disk` aims only at the bytes before a file's trailing zeros. It had seldom missed: they were 0.3% of the bytes in 473 files of live logs.
 
 ### On `bcb48fd` and `64a1584`

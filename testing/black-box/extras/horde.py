@@ -27,7 +27,7 @@ class Players(Extra):
     async def play(self):
         with self.stranger("sergeant") as session:
             for at in range(0, PROCESSES * EACH, 100):
-                await self.ask(session, "enlist", {"target": "dragon", "fighters": [f"fighter{at + i}" for i in range(100)]})
+                await self.ask(session, "draft", {"target": "dragon", "fighters": [f"fighter{at + i}" for i in range(100)]})
         self.outputs = await asyncio.gather(*map(self.command, range(PROCESSES)))
 
     async def command(self, number):

@@ -18,7 +18,7 @@ struct Fighter {
 type Before = (u64, u64, u64);
 
 #[task]
-fn enlist(tx: &mut Tx, target: Ref<Target>, fighters: Vec<Ref<Fighter>>) -> Result<()> {
+fn draft(tx: &mut Tx, target: Ref<Target>, fighters: Vec<Ref<Fighter>>) -> Result<()> {
     if !tx.exists(&target)? {
         tx.create(target, Target::default())?;
     }
@@ -64,5 +64,5 @@ fn deal(tx: &mut Tx, target: &Ref<Target>, tag: u64) -> Result<Before> {
 }
 
 pub fn add_to(game: Game) -> Game {
-    game.task(enlist).task(scout).task(hit).task(bid).task(rest)
+    game.task(draft).task(scout).task(hit).task(bid).task(rest)
 }
