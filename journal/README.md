@@ -129,6 +129,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [172](172-handlers-on-several-threads.md) Handlers on several threads
 - [173](173-staying-in-one-cell.md) Staying in one cell
 - [215](215-the-check-of-batches.md) The independent check of parallel batches
+- [245](245-the-check-of-features-and-storms.md) The independent check of the studio's features, of storms and of splits
 
 ## Speed
 
