@@ -172,10 +172,8 @@ impl Judge {
             return (cells > 1).then_some(1);
         }
         let expected = forecast.mean_strain(cells);
-        // Only the first split brings loans, so later ones come sooner.
         // A thread that is full of other things than tasks, as of logins, will not stay so.
-        let full = if cells == 1 { FULL } else { FULL.midpoint(1.0) };
-        let is_full = forecast.bulk_strain(cells).max(measured.mean) > full * aim && expected > aim / 2.0;
+        let is_full = forecast.bulk_strain(cells).max(measured.mean) > FULL * aim && expected > aim / 2.0;
         let hidden = if measured.mean > SATURATED { HIDDEN_DEMAND } else { 1.0 };
         let error = if is_full { hidden * (measured.mean / expected).max(1.0) } else { 1.0 };
         let wanted = forecast.cells_for(aim / error, most);

@@ -6,12 +6,9 @@
 //!
 //! A job stays parked, with its pins, while a lane has its request. If that fails, the job makes its attempt after all.
 
-use std::time::Duration;
-
 use unzoned_api::host::{Call, Origin};
 
 use super::trial::Lack;
-use crate::leader::commit::PERIOD;
 use crate::leader::tasks::job::{Job, Phase, Remote};
 use crate::leader::tasks::waiting::JobId;
 use crate::leader::tasks::{Dispatch, runner};
@@ -19,24 +16,8 @@ use crate::request::{Identity, Request, Work};
 use crate::wire::errand::Errand;
 use crate::{Event, Time};
 
-/// How long a job waits for requests to come and make a batch.
-const PATIENCE: Duration = PERIOD.saturating_mul(2);
-
-/// The jobs that are ready, and wait for the next batch.
-#[derive(Default)]
-pub(crate) struct Boarding {
-    pub(super) jobs: Vec<JobId>,
-    since: Time,
-}
-
-impl Boarding {
-    pub fn wake_at(&self) -> Option<Time> {
-        (!self.jobs.is_empty()).then(|| self.since + PATIENCE)
-    }
-}
-
 impl Dispatch<'_> {
-    /// Whether a job that has been woken is left to the next batch.
+    /// Whether a job that has been woken is left to the next batch. That is tried before the leader rests.
     pub(in crate::leader::tasks) fn boards(&mut self, id: JobId) -> bool {
         let job = self.jobs.waiting.job(id).expect("it has just been woken");
         let boards = self.jobs.parallel.is_worth_waiting_for(self.cx, self.placement.tasks_per_s())
@@ -49,24 +30,16 @@ impl Dispatch<'_> {
             && job.errand.next_task().is_some_and(|task| task.id.is_none())
             && self.is_ready(job);
         if boards {
-            let boarding = &mut self.jobs.parallel.boarding;
-            boarding.since = if boarding.jobs.is_empty() { self.cx.now.time } else { boarding.since };
-            boarding.jobs.push(id);
+            self.jobs.parallel.boarding.push(id);
             self.jobs.waiting.note_boarded(id);
         }
         boards
     }
 
-    /// Whether there are jobs that should wait for no more requests.
-    pub(in crate::leader::tasks) fn has_boarding_ended(&self) -> bool {
-        let waits_for_periods = self.jobs.arrivals_due < Time(u64::MAX);
-        self.jobs.parallel.boarding.wake_at().is_some_and(|at| !waits_for_periods || self.cx.now.time >= at)
-    }
-
     /// There is too little for a batch.
     pub(super) fn call_off_boarding(&mut self) {
         let jobs = &mut *self.jobs;
-        jobs.parallel.boarding.jobs.drain(..).for_each(|id| jobs.waiting.wake(self.cx.now.time, id));
+        jobs.parallel.boarding.drain(..).for_each(|id| jobs.waiting.wake(self.cx.now.time, id));
     }
 
     /// A lane has finished so many of the job's tasks.

@@ -61,7 +61,8 @@ pub(super) struct Parallel {
     /// The last number that an [`Order`] has given out.
     last_number: u64,
     pub sizing: Sizing,
-    pub boarding: jobs::Boarding,
+    /// The jobs that are ready, and wait for the next batch.
+    pub boarding: Vec<JobId>,
 }
 
 /// All that a lane may look at.
@@ -132,7 +133,7 @@ impl Dispatch<'_> {
         let mut all_lanes = std::mem::take(&mut self.jobs.parallel.lanes);
         all_lanes.resize_with(all_lanes.len().max(shares.len()), Lane::default);
         let (begun, spent) = self.run_lanes(threads, &shares, &mut all_lanes);
-        self.jobs.parallel.boarding.jobs = shares.drain(begun..).flat_map(|share| share.jobs).collect();
+        self.jobs.parallel.boarding = shares.drain(begun..).flat_map(|share| share.jobs).collect();
         let lanes = &mut all_lanes[..begun];
         lanes.iter_mut().for_each(|lane| self.take_first_writes(lane));
         lanes.iter().for_each(|lane| self.take_last_writes(lane));
@@ -166,7 +167,7 @@ impl Dispatch<'_> {
         };
         let threads = Some(useful.min(parallel.threads(self.cx))).filter(|&threads| threads > 1)?;
         let shares = arrivals.shares(parallel.sizing.lane_bytes()).take(threads * sizing::LANES_PER_THREAD);
-        let jobs = parallel.boarding.jobs.chunks(parallel.sizing.lane_jobs());
+        let jobs = parallel.boarding.chunks(parallel.sizing.lane_jobs());
         let jobs = jobs.map(|jobs| Share { jobs: jobs.to_vec(), ..Share::default() });
         let shares = jobs.chain(shares.map(|parts| Share { parts, ..Share::default() }));
         let shares = Vec::from_iter(shares.map(|share| Share { seed: runner.rng.random(), ..share }));
