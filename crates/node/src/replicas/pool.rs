@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rayon_core::{ThreadPool, ThreadPoolBuilder};
+use rayon_core::{Scope, ThreadPool, ThreadPoolBuilder};
 use tracing::warn;
 use unzoned_api::host::Logic;
 use unzoned_cell::{CellId, Workers};
@@ -17,6 +17,8 @@ use crate::runaway::{Guard, Probe};
 
 /// The others are about to finish, and a thread that sleeps takes longer than that to wake.
 const SPINS_FOR: Duration = Duration::from_micros(500);
+/// In a virtual machine, to wake a thread on an idle core takes as long as several tasks.
+const WAKES_EACH: usize = 3;
 
 pub struct Pool {
     pub shared: Arc<Shared>,
@@ -57,18 +59,28 @@ impl Workers for Pool {
             || self.start().inspect_err(|error| warn!("the cell makes do with one thread: {error:#}")).ok();
         let Some((pool, guards)) = self.started.get_or_init(start) else { return work(&*self.guard) };
         let left = &AtomicUsize::new(threads - 1);
+        let help = &|| {
+            work(&guards[pool.current_thread_index().expect("it is one of the pool's")]);
+            left.fetch_sub(1, Relaxed);
+        };
         pool.in_place_scope(|scope| {
-            for _ in 1..threads {
-                scope.spawn(|_| {
-                    work(&guards[pool.current_thread_index().expect("it is one of the pool's")]);
-                    left.fetch_sub(1, Relaxed);
-                });
-            }
+            wake(scope, threads - 1, help);
             work(&*self.guard);
             let began = Instant::now();
             while left.load(Relaxed) > 0 && began.elapsed() < SPINS_FOR {
                 std::thread::yield_now();
             }
+        });
+    }
+}
+
+/// Has so many threads call `help`. Each first wakes a few of the others.
+fn wake<'a>(scope: &Scope<'a>, threads: usize, help: &'a (dyn Fn() + Sync)) {
+    let first = threads.min(WAKES_EACH);
+    for nth in 0..first {
+        scope.spawn(move |scope| {
+            wake(scope, (threads - first + nth) / first, help);
+            help();
         });
     }
 }
