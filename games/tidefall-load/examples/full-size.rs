@@ -19,7 +19,7 @@ use tidefall_load::reply::Reply;
 use tidefall_load::traffic::{Arrival, Generator, Plan, SECOND_US, Scenario};
 use tidefall_load::world::batches;
 
-const SIZE: Size = Size { players: 300_000, accounts: 10_000_000 };
+const SIZE: Size = Size { players: 300_000, accounts: 10_000_000, shrunk: false };
 const SHARE: Share = Share { index: 0, of: 20 };
 
 fn main() -> anyhow::Result<()> {

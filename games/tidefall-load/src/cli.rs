@@ -32,6 +32,9 @@ pub enum Command {
         /// How many accounts exist [default: 4 for each player]
         #[arg(long, value_name = "A")]
         accounts: Option<u32>,
+        /// Give offline accounts no lore and no quests, so that each takes about 1 KB and not 20
+        #[arg(long)]
+        shrunk: bool,
         #[command(flatten)]
         sharing: Sharing,
     },

@@ -27,10 +27,11 @@ const START_DELAY_US: u64 = 200_000;
 /// Returns whether everything that was checked passed.
 pub fn execute(command: Command) -> Result<bool> {
     match command {
-        Command::Seed { cluster, players, accounts, sharing: Sharing { part, summary } } => {
+        Command::Seed { cluster, players, accounts, shrunk, sharing: Sharing { part, summary } } => {
             summary.iter().try_for_each(|path| check_writable(path))?;
             let (world, began_unix_us) = (World::at(&cluster.addresses.play)?, unix_us());
             let size = choose_size(Some(players), accounts, world.charter()?.map(|charter| charter.size))?;
+            let size = Size { shrunk, ..size };
             let seeded = world.seed(size, part.unwrap_or(Share::ALL))?;
             let seeding = Summary::Seeding { span: Span::since(began_unix_us), objects: seeded.objects };
             summary.iter().try_for_each(|path| part::save(path, &seeding))?;
@@ -215,7 +216,8 @@ fn choose_size(players: Option<u32>, accounts: Option<u32>, seeded: Option<Size>
     let players = players.or(seeded.map(|size| size.players));
     let players = players.context("the world is empty, so say how large to make it with --players")?;
     let accounts = accounts.or(seeded.filter(|size| size.players == players).map(|size| size.accounts));
-    Size::new(players, accounts).map_err(anyhow::Error::msg)
+    let shrunk = seeded.is_some_and(|size| size.shrunk);
+    Ok(Size { shrunk, ..Size::new(players, accounts).map_err(anyhow::Error::msg)? })
 }
 
 fn plan(traffic: &Traffic, size: Size) -> Result<Plan> {

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use unzoned::prelude::*;
 
-use crate::{Lore, Seen};
+use crate::{Lore, Seen, Size};
 
 #[derive(Object, Codec, Clone, Debug)]
 pub struct Player {
@@ -204,6 +204,11 @@ pub trait Piece: Object {
     fn rev(&self) -> u64;
     fn rev_mut(&mut self) -> &mut u64;
     fn lore_mut(&mut self) -> &mut Lore;
+
+    /// The lore of the object with this key and number, in a world of this size.
+    fn lore_of(key: &unzoned::Key, number: u32, size: Size) -> Lore {
+        Lore::of(key, if size.shrinks(number) { 0 } else { Self::LORE_BYTES })
+    }
 }
 
 macro_rules! pieces {

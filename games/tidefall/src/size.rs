@@ -9,6 +9,9 @@ pub struct Size {
     /// How many are online: accounts `0..players`.
     pub players: u32,
     pub accounts: u32,
+    /// Offline accounts take little room, so that as many objects fit on a smaller disk.
+    #[serde(default)]
+    pub shrunk: bool,
 }
 
 impl Size {
@@ -24,7 +27,12 @@ impl Size {
         if accounts < players {
             return Err(format!("{players} players need {players} accounts or more, not {accounts}"));
         }
-        Ok(Size { players, accounts })
+        Ok(Size { players, accounts, shrunk: false })
+    }
+
+    /// Whether the objects with this number have no lore, and the journal no quests.
+    pub fn shrinks(self, number: u32) -> bool {
+        self.shrunk && number >= self.players
     }
 
     pub fn sectors(self) -> u32 {
@@ -42,6 +50,7 @@ impl Size {
 
 impl fmt::Display for Size {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} players and {} accounts", self.players, self.accounts)
+        let shrunk = if self.shrunk { ", shrunk" } else { "" };
+        write!(f, "{} players and {} accounts{shrunk}", self.players, self.accounts)
     }
 }

@@ -173,7 +173,7 @@ impl Generator {
     }
 
     fn everyday(&mut self, me: u32) -> Task {
-        let Size { players, accounts } = self.plan.size;
+        let Size { players, accounts, .. } = self.plan.size;
         let rng = &mut self.rng;
         let near_or = |near: f64, among: u32, rng: &mut Xoshiro256PlusPlus| match rng.random_bool(near) {
             true => match &self.friends {

@@ -6,7 +6,7 @@ use tidefall::Size;
 
 use super::*;
 
-const SIZE: Size = Size { players: 6_000, accounts: 24_000 };
+const SIZE: Size = Size { players: 6_000, accounts: 24_000, shrunk: false };
 
 fn plan(scenario: Scenario, seconds: u64) -> Plan {
     let timed_us = 2 * SECOND_US..seconds * SECOND_US;
@@ -119,7 +119,7 @@ fn a_fickle_ship_is_either_read_or_written_for_seconds_on_end() {
 #[test]
 fn friends_keep_to_a_few_dozen_others_wherever_they_sail() {
     let mut met = BTreeMap::<u32, BTreeSet<u32>>::new();
-    let size = Size { players: 250, accounts: 250 };
+    let size = Size { players: 250, accounts: 250, shrunk: false };
     for Arrival { player, task, .. } in draw(Plan { size, ..plan(Scenario::Friends, 300) }) {
         if let Task::Broadside { targets } = task {
             assert!(!targets.contains(&player));
@@ -131,7 +131,7 @@ fn friends_keep_to_a_few_dozen_others_wherever_they_sail() {
 
 #[test]
 fn bursts_keep_the_mean_rate_and_treble_it_at_times() {
-    let size = Size { players: 1_000, accounts: 1_000 };
+    let size = Size { players: 1_000, accounts: 1_000, shrunk: false };
     let arrivals = draw(Plan { size, ..plan(Scenario::Bursts, 100) });
     assert_near("tasks", arrivals.len(), 500_000.0);
     let tenths = arrivals.chunk_by(|a, b| a.due_us / 100_000 == b.due_us / 100_000);
@@ -140,7 +140,8 @@ fn bursts_keep_the_mean_rate_and_treble_it_at_times() {
 
 #[test]
 fn a_surge_adds_to_the_first_two_thirds_of_the_timed_part() {
-    let (size, timed_us) = (Size { players: 1_000, accounts: 1_000 }, 10 * SECOND_US..40 * SECOND_US);
+    let (size, timed_us) =
+        (Size { players: 1_000, accounts: 1_000, shrunk: false }, 10 * SECOND_US..40 * SECOND_US);
     let arrivals = draw(Plan { size, timed_us, storm_per_s: 10_000, ..plan(Scenario::Surge, 0) });
     let stretches = arrivals.chunk_by(|a, b| a.due_us / (10 * SECOND_US) == b.due_us / (10 * SECOND_US));
     assert_eq!(Vec::from_iter(stretches.map(|tasks| (tasks.len() + 5_000) / 10_000)), [5, 15, 15, 5]);
@@ -185,7 +186,7 @@ fn a_recording_is_played_without_what_is_not_tidefalls_and_need_not_describe_its
     ];
     std::fs::write(&file, lines.join("\n")).unwrap();
     let reader = trace::Reader::open(file.path()).unwrap();
-    assert_eq!(reader.size, Size { players: 7, accounts: 28 });
+    assert_eq!(reader.size, Size { players: 7, accounts: 28, shrunk: false });
     let (last_us, skipped) = reader.validate().unwrap();
     assert_eq!((last_us, skipped.lines), (3, 2));
     assert_eq!(trace::Reader::open_in(file.path(), Some(SIZE)).unwrap().size, SIZE);

@@ -154,7 +154,8 @@ impl Iterator for Reader {
 }
 
 fn guess_size(path: &Path, accounts: Option<u32>) -> Result<Size> {
-    let mut arrivals = Reader::open_in(path, Some(Size { players: u32::MAX, accounts: u32::MAX }))?;
+    let mut arrivals =
+        Reader::open_in(path, Some(Size { players: u32::MAX, accounts: u32::MAX, shrunk: false }))?;
     let players = arrivals.try_fold(2, |players, arrival| arrival.map(|it| players.max(it.player + 1)))?;
     ensure!(
         players <= MAX_GUESSED_PLAYERS,

@@ -1,7 +1,7 @@
 //! From the digests that the game's `survey` task returns to the model's view of an object.
 
 use anyhow::{Context, Result, ensure};
-use tidefall::Lore;
+use tidefall::Size;
 use tidefall::objects::{self as game, ItemId, Piece};
 use unzoned::Ref;
 
@@ -19,31 +19,41 @@ pub struct Found {
 }
 
 impl Found {
-    pub fn decode(object: Object, digest: &[u8]) -> Result<Found> {
+    pub fn decode(size: Size, object: Object, digest: &[u8]) -> Result<Found> {
         let mut settlement = None;
         let found = match object.kind {
-            Kind::Player => read(object, digest, |game::Player { gold, xp, guild, .. }| {
+            Kind::Player => read(size, object, digest, |game::Player { gold, xp, guild, .. }| {
                 Ok(State::Player(Player { gold, xp, guild: number(&guild)? }))
             }),
-            Kind::Ship => read(object, digest, |game::Ship { sector, x, y, hull, guns, sunk, .. }| {
-                Ok(State::Ship(Ship { sector: number(&sector)?, x, y, hull, guns, sunk }))
-            }),
-            Kind::Pack => read(object, digest, |game::Pack { ore, crafted, scrapped, items, .. }| {
-                Ok(State::Pack(Pack { ore, crafted, scrapped, items: items.into_iter().map(item).collect() }))
-            }),
-            Kind::Journal => read(object, digest, |game::Journal { quests, .. }| {
-                ensure!(quests.iter().map(|quest| quest.id).eq(0..=u8::MAX), "it does not list all quests");
+            Kind::Ship => {
+                read(size, object, digest, |game::Ship { sector, x, y, hull, guns, sunk, .. }| {
+                    Ok(State::Ship(Ship { sector: number(&sector)?, x, y, hull, guns, sunk }))
+                })
+            }
+            Kind::Pack => {
+                read(size, object, digest, |game::Pack { ore, crafted, scrapped, items, .. }| {
+                    Ok(State::Pack(Pack {
+                        ore,
+                        crafted,
+                        scrapped,
+                        items: items.into_iter().map(item).collect(),
+                    }))
+                })
+            }
+            Kind::Journal => read(size, object, digest, |game::Journal { quests, .. }| {
+                let all = (0..=u8::MAX).filter(|_| !size.shrinks(object.number));
+                ensure!(quests.iter().map(|quest| quest.id).eq(all), "it does not list all quests");
                 let begun = quests.iter().filter(|quest| quest.progress > 0);
                 Ok(State::Journal(Journal { begun: begun.map(|quest| (quest.id, quest.progress)).collect() }))
             }),
-            Kind::Sector => read(object, digest, |game::Sector { ships, gathered, .. }| {
+            Kind::Sector => read(size, object, digest, |game::Sector { ships, gathered, .. }| {
                 Ok(State::Sector(Sector { ships, gathered }))
             }),
-            Kind::Vault => read(object, digest, |game::Vault { gold, ledger, .. }| {
+            Kind::Vault => read(size, object, digest, |game::Vault { gold, ledger, .. }| {
                 let ledger = ledger.0.iter().map(|movement| Ok((number(&movement.by)?, movement.gold)));
                 Ok(State::Vault(Vault { gold, ledger: ledger.collect::<Result<_>>()? }))
             }),
-            Kind::Lot => read(object, digest, |lot: game::Lot| {
+            Kind::Lot => read(size, object, digest, |lot: game::Lot| {
                 let seen = lot.seen.iter().flatten().map(|(key, &rev)| Ok((key.as_str().parse()?, rev)));
                 let seen = seen.collect::<Result<_, String>>().map_err(anyhow::Error::msg)?;
                 settlement = (!lot.open).then(|| Reply { seen, ..Reply::default() }.sorted());
@@ -56,17 +66,17 @@ impl Found {
                     bidder,
                 }))
             }),
-            Kind::Recipe => {
-                read(object, digest, |game::Recipe { kind, xp, .. }| Ok(State::Recipe(Recipe { kind, xp })))
-            }
-            Kind::Boss => read(object, digest, |game::Boss { hp, kills, hitters, .. }| {
+            Kind::Recipe => read(size, object, digest, |game::Recipe { kind, xp, .. }| {
+                Ok(State::Recipe(Recipe { kind, xp }))
+            }),
+            Kind::Boss => read(size, object, digest, |game::Boss { hp, kills, hitters, .. }| {
                 Ok(State::Boss(Boss {
                     hp,
                     kills,
                     hitters: hitters.0.iter().map(number).collect::<Result<_>>()?,
                 }))
             }),
-            Kind::House => read(object, digest, |game::House { fee_percent, gold, .. }| {
+            Kind::House => read(size, object, digest, |game::House { fee_percent, gold, .. }| {
                 Ok(State::House(House { fee_percent, gold }))
             }),
         };
@@ -74,9 +84,14 @@ impl Found {
     }
 }
 
-fn read<T: Piece>(object: Object, digest: &[u8], state: impl FnOnce(T) -> Result<State>) -> Result<Found> {
+fn read<T: Piece>(
+    size: Size,
+    object: Object,
+    digest: &[u8],
+    state: impl FnOnce(T) -> Result<State>,
+) -> Result<Found> {
     let mut piece: T = rmp_serde::from_slice(digest)?;
-    let lore_intact = *piece.lore_mut() == Lore::of(&object.key(), T::LORE_BYTES).fingerprint();
+    let lore_intact = *piece.lore_mut() == T::lore_of(&object.key(), object.number, size).fingerprint();
     Ok(Found { entry: Entry { rev: piece.rev(), state: state(piece)? }, lore_intact, settlement: None })
 }
 

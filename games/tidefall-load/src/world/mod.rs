@@ -59,9 +59,10 @@ impl World {
     pub fn size(&self) -> Result<Size> {
         match self.charter()? {
             Some(Charter { size, seeded: true }) => Ok(size),
-            Some(Charter { size: Size { players, accounts }, .. }) => bail!(
+            Some(Charter { size: Size { players, accounts, shrunk }, .. }) => bail!(
                 "this world is only partly seeded; finish it with \
-                 `tidefall-load seed --players {players} --accounts {accounts}`"
+                 `tidefall-load seed --players {players} --accounts {accounts}{}`",
+                if shrunk { " --shrunk" } else { "" }
             ),
             None => bail!("this world is empty; fill it with `tidefall-load seed`"),
         }
@@ -86,7 +87,7 @@ impl World {
     /// Those that are settled, and whether no lot has ever been written.
     pub fn lots(&self, size: Size) -> Result<(Settled, bool)> {
         let (mut settled, mut are_new) = (Settled::new(), true);
-        self.survey(batches::lanes(size, &[Kind::Lot]), |lot, found| {
+        self.survey(size, batches::lanes(size, &[Kind::Lot]), |lot, found| {
             are_new &= found.as_ref().is_some_and(|found| found.entry.rev == 0);
             settled.extend(found.and_then(|found| Some((lot.number, found.settlement?))));
         })?;
@@ -119,7 +120,7 @@ impl World {
         let first = lanes.len() * share.index as usize / share.of as usize;
         lanes.rotate_left(first);
         let mut progress = Progress::of_objects(why, batches::objects_in(&lanes));
-        self.survey(lanes, |object, found| {
+        self.survey(size, lanes, |object, found| {
             take(object, found);
             progress.advance(1);
         })?;
@@ -127,11 +128,16 @@ impl World {
         Ok(())
     }
 
-    fn survey(&self, lanes: Vec<Lane>, mut take: impl FnMut(Object, Option<Found>)) -> Result<()> {
-        let read = |client: Client, lane: Lane, results: Results<_>| async move {
+    fn survey(
+        &self,
+        size: Size,
+        lanes: Vec<Lane>,
+        mut take: impl FnMut(Object, Option<Found>),
+    ) -> Result<()> {
+        let read = move |client: Client, lane: Lane, results: Results<_>| async move {
             let client = &client;
             let calls = lane.into_iter().map(|group| async move {
-                decode(&group, call(client, operator::survey(group.batch())).await?)
+                decode(size, &group, call(client, operator::survey(group.batch())).await?)
             });
             let mut answers = stream::iter(calls).buffered(PIPELINE);
             while let Some(answer) = answers.next().await {
@@ -187,10 +193,15 @@ impl World {
 }
 
 /// Pairs the reply to a `survey` with the objects that were asked for.
-pub fn decode(group: &Group, digests: Vec<Option<unzoned::Bytes>>) -> Result<Vec<(Object, Option<Found>)>> {
+pub fn decode(
+    size: Size,
+    group: &Group,
+    digests: Vec<Option<unzoned::Bytes>>,
+) -> Result<Vec<(Object, Option<Found>)>> {
     ensure!(digests.len() == group.numbers.len(), "`survey` answered for the wrong number of objects");
     let objects = group.numbers.iter().map(|&number| group.kind.at(number));
-    let decode = |object, digest: Option<unzoned::Bytes>| digest.map(|digest| Found::decode(object, &digest));
+    let decode =
+        |object, digest: Option<unzoned::Bytes>| digest.map(|digest| Found::decode(size, object, &digest));
     objects.zip(digests).map(|(object, digest)| Ok((object, decode(object, digest).transpose()?))).collect()
 }
 

@@ -63,7 +63,7 @@ impl World {
         progress.finish();
 
         let mut is_whole = true;
-        self.survey(tails, |_, found| is_whole &= found.is_some())?;
+        self.survey(size, tails, |_, found| is_whole &= found.is_some())?;
         if is_whole {
             self.once(operator::finish_seeding)?;
         }

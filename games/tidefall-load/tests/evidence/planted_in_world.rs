@@ -7,7 +7,7 @@ use tidefall_load::check::Depth;
 use tidefall_load::object::Kind;
 use tidefall_load::task::Task::{Bid, Craft};
 
-use crate::table::Table;
+use crate::table::{SIZE, Table};
 
 /// With the shrunken check there is no model to compare with, so each rule stands alone.
 fn audit<T: Piece>(damage: impl FnOnce(&mut T)) -> Vec<Rule> {
@@ -51,6 +51,17 @@ fn a_wrong_count_of_ships_is_found() {
 fn the_lore_of_another_object_is_found() {
     let foreign = Lore::of(&Kind::Journal.at(2).key(), Journal::LORE_BYTES);
     assert_eq!(audit(|journal: &mut Journal| journal.lore = foreign), [Rule::Lore]);
+}
+
+#[test]
+fn in_a_shrunk_world_only_offline_accounts_may_lack_their_lore() {
+    let mut table = Table::shrunk();
+    assert_eq!(table.broken_rules(), []);
+    table.tamper(SIZE.players, |journal: &mut Journal| {
+        assert_eq!((journal.quests.len(), &journal.lore), (0, &Lore::default()));
+    });
+    table.tamper(SIZE.players - 1, |journal: &mut Journal| journal.lore = Lore::default());
+    assert_eq!(table.broken_rules(), [Rule::Lore]);
 }
 
 #[test]

@@ -20,7 +20,7 @@ use tidefall_load::world::{self, Found, batches};
 use unzoned::host::{Access, Call, Host, Logic, Missing, Origin, Rejection, Timer, Value};
 use unzoned::{Bytes, Handlers, Key, Ref, Slot};
 
-pub const SIZE: Size = Size { players: 120, accounts: 150 };
+pub const SIZE: Size = Size { players: 120, accounts: 150, shrunk: false };
 
 #[derive(Clone, Default)]
 pub struct Objects(HashMap<Key, Value>, u64);
@@ -40,6 +40,7 @@ pub struct Table {
     pub objects: Objects,
     pub records: Vec<Record>,
     pub timers: Vec<Timer>,
+    size: Size,
     game: Handlers,
     opening: Model,
     now_us: u64,
@@ -47,16 +48,31 @@ pub struct Table {
 
 impl Table {
     pub fn new() -> Table {
-        let (game, opening) = (tidefall::game().into(), Model::new(SIZE));
-        let mut table =
-            Table { objects: Objects::default(), records: vec![], timers: vec![], game, opening, now_us: 0 };
+        Table::of(SIZE)
+    }
+
+    pub fn shrunk() -> Table {
+        Table::of(Size { shrunk: true, ..SIZE })
+    }
+
+    fn of(size: Size) -> Table {
+        let (game, opening) = (tidefall::game().into(), Model::new(size));
+        let mut table = Table {
+            objects: Objects::default(),
+            records: vec![],
+            timers: vec![],
+            size,
+            game,
+            opening,
+            now_us: 0,
+        };
         table.seed();
         table
     }
 
     pub fn seed(&mut self) {
         for group in groups() {
-            self.operate(operator::seed(SIZE, group.batch()));
+            self.operate(operator::seed(self.size, group.batch()));
         }
     }
 
@@ -155,7 +171,8 @@ impl Table {
     }
 
     pub fn survey(&mut self) -> Vec<(Object, Option<Found>)> {
-        let survey = |group| world::decode(&group, self.operate(operator::survey(group.batch()))).unwrap();
+        let survey =
+            |group| world::decode(self.size, &group, self.operate(operator::survey(group.batch()))).unwrap();
         groups().flat_map(survey).collect()
     }
 

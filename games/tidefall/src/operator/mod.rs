@@ -6,8 +6,8 @@ use unzoned::prelude::*;
 
 pub use seeds::Seed;
 
+use crate::Size;
 use crate::objects::*;
-use crate::{Lore, Size};
 
 /// What size of world this is, and whether all of it is there yet. No player's task touches it.
 #[derive(Object, Serialize, Deserialize, Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,7 +89,7 @@ fn seed_one<T: Seed>(tx: &Tx, object: &Ref<T>, size: Size) -> Result<()> {
         return Ok(());
     }
     let number = object.number().unwrap_or(0).try_into()?;
-    tx.create(object, T::seed(number, size, Lore::of(object.key(), T::LORE_BYTES)))
+    tx.create(object, T::seed(number, size, T::lore_of(object.key(), number, size)))
 }
 
 fn digest<T: Piece>(tx: &Tx, object: &Ref<T>) -> Result<Option<Bytes>> {

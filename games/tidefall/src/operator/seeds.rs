@@ -33,8 +33,9 @@ impl Seed for Pack {
 }
 
 impl Seed for Journal {
-    fn seed(_: u32, _: Size, lore: Lore) -> Journal {
-        Journal { rev: 0, quests: (0..=u8::MAX).map(|id| Quest { id, progress: 0 }).collect(), lore }
+    fn seed(n: u32, size: Size, lore: Lore) -> Journal {
+        let quests = (0..=u8::MAX).filter(|_| !size.shrinks(n)).map(|id| Quest { id, progress: 0 });
+        Journal { rev: 0, quests: quests.collect(), lore }
     }
 }
 
@@ -86,7 +87,7 @@ mod tests {
     use super::*;
 
     fn check<T: Seed>(kilobytes: usize) {
-        let size = Size { players: 300_000, accounts: 10_000_000 };
+        let size = Size { players: 300_000, accounts: 10_000_000, shrunk: false };
         for n in [0, size.accounts - 1] {
             let piece = T::seed(n, size, Lore::of(Ref::<T>::named(n).key(), T::LORE_BYTES));
             let bytes = rmp_serde::to_vec_named(&piece).unwrap().len();

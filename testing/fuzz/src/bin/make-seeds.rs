@@ -255,7 +255,7 @@ fn files() {
     save("objects", &[&b"$timer"[..], timer.to_value().bytes()]);
     [[0, 0, 0, 0], [3, 0, 40, 1], [9, 1, 7, 128]].iter().for_each(|damage| save("folder", &[damage]));
 
-    let (size, dir) = (Size { players: 120, accounts: 150 }, tempfile::tempdir().unwrap());
+    let (size, dir) = (Size { players: 120, accounts: 150, shrunk: false }, tempfile::tempdir().unwrap());
     for name in ["trace", "trace.zst"] {
         let (scenario, timed_us, closed_lots) = (Scenario::Peak, 0..1_000_000, BTreeSet::new());
         let plan = Plan { scenario, size, seed: 1, storm_per_s: 1, timed_us, closed_lots };
