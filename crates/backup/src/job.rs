@@ -16,7 +16,7 @@ use crate::hold::{Hold, Progress};
 use crate::load::read_stretch;
 use crate::part::Packer;
 use crate::reach::Cluster;
-use crate::{Folder, NewFile, Site};
+use crate::{Folder, NewFile, Reach, Site};
 
 /// How many tools a node works for at once. Each may hold a snapshot and some log of every replica.
 const MAX_RUNS: usize = 8;
@@ -67,11 +67,12 @@ impl Job {
     /// Returns when its tool has ended it, or has fallen silent. It reads the disk and replays logs, so give it a thread.
     pub async fn run<S: Site>(mut self, site: &S) {
         let mut work = Work { site, run: self.run, hold: None, settled: None, folder: None };
-        let (mut last, mut heard_at) = ((0, Answer::Lost), site.now());
-        while site.now() < heard_at + LEASE {
+        let clock = site.reach();
+        let (mut last, mut heard_at) = ((0, Answer::Lost), clock.now());
+        while clock.now() < heard_at + LEASE {
             let watching = work.hold.as_mut().filter(|hold| hold.progress == Progress::AwaitsCut);
             let pause = watching.as_ref().map_or(LEASE, |hold| hold.poll);
-            match select(self.requests.next(), pin!(site.sleep(pause))).await {
+            match select(self.requests.next(), pin!(clock.sleep(pause))).await {
                 Either::Left((None, _)) => return,
                 Either::Left((Some(request), _)) => {
                     if let Some((number, step, asker)) = request.filter(|(number, ..)| *number >= last.0) {
@@ -82,7 +83,7 @@ impl Job {
                         }
                         _ = asker.send(last.1.clone());
                     }
-                    heard_at = site.now();
+                    heard_at = clock.now();
                 }
                 Either::Right(_) => {
                     if let Some(hold) = watching {
@@ -166,7 +167,7 @@ impl<S: Site> Work<'_, S> {
             Step::Read { place, part, from, load } => {
                 let folder = self.folder.take().map_or_else(|| self.site.open(&place), Ok)?;
                 let cluster = match load {
-                    Some(load) => Some((Cluster::find(self.site, load.patience).await?, load.backup)),
+                    Some(load) => Some((Cluster::find(self.site.reach(), load.patience).await?, load.backup)),
                     None => None,
                 };
                 let into = cluster.as_ref().map(|(cluster, backup)| (cluster, *backup));

@@ -8,12 +8,13 @@ use unzoned_cell::query::{Query, Reply};
 
 use crate::{Folder, Place, Reach};
 
-/// Its [`Reach::layout`] is the node's own.
 #[allow(async_fn_in_trait, reason = "a job runs on one thread")]
-pub trait Site: Reach {
+pub trait Site {
     type Snapshot: Snapshot;
     type Folder: Folder;
 
+    /// The rest of the cluster, and the clock. Its [`Reach::layout`] is the node's own.
+    fn reach(&self) -> &impl Reach;
     /// Asks this node's replica.
     async fn ask_here(&self, cell: CellId, query: Query) -> Reply;
     /// An empty one, if the node has nothing of the cell.

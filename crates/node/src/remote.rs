@@ -12,7 +12,7 @@ use tokio::runtime::{Builder, Runtime};
 use unzoned_backup::{Answer, Call, Dispatch, Origin, Reach};
 use unzoned_cell::query::{Query, Reply};
 use unzoned_cell::{CellId, Layout, NodeId, Uptime};
-use unzoned_control::{Build, ClusterId, ClusterMap};
+use unzoned_control::{Build, ClusterId, ClusterMap, Control};
 
 use crate::{AdminClient, AdminError, WorldView, process};
 
@@ -27,6 +27,8 @@ pub struct Remote {
     /// The addresses that we were given. The other nodes are looked for where the map says.
     given: BTreeMap<NodeId, String>,
     map: RefCell<Arc<ClusterMap>>,
+    /// If there is one, newer maps come from it, and no other node is asked for them.
+    control: Option<Control>,
     started: Instant,
     /// Whether progress is printed.
     is_watched: bool,
@@ -39,9 +41,16 @@ impl Remote {
             runtime,
             given: BTreeMap::new(),
             map: map.into(),
+            control: None,
             started: Instant::now(),
             is_watched: false,
         }
+    }
+
+    /// For a node's job. If each of those asked every node for its map, their calls would grow with the square of the cluster.
+    pub(crate) fn by_own_map(client: AdminClient, runtime: Arc<Runtime>, control: Control) -> Remote {
+        let map = control.map();
+        Remote { control: Some(control), ..Remote::new(client, runtime, map) }
     }
 
     /// For a command, which then needs a few open files for each node.
@@ -82,7 +91,7 @@ impl Remote {
         Origin { id: rand::random(), world: self.map().cluster.to_string(), game: self.game(), began_ms }
     }
 
-    pub(crate) fn learn(&self, map: Arc<ClusterMap>) {
+    fn learn(&self, map: Arc<ClusterMap>) {
         if map.cluster == self.map().cluster && map.version > self.map().version {
             self.map.replace(map);
         }
@@ -107,6 +116,24 @@ impl Remote {
         self.given.get(&node).cloned().or_else(|| Some(self.map().member(node)?.profile.admin.clone()))
     }
 
+    /// `None` if no node answers.
+    async fn ask_all_for_maps(&self) -> Option<()> {
+        let (client, known) = (&self.client, self.map());
+        let ask = async |node| {
+            let address = self.address(node)?;
+            let (cluster, version): (ClusterId, u64) =
+                client.fetch(&address, "world/version", TIMEOUT).await.ok()?;
+            (cluster == known.cluster).then_some((version, address))
+        };
+        let versions = join_all(known.nodes.iter().map(|member| ask(member.id))).await;
+        let (version, address) = versions.into_iter().flatten().max()?;
+        if version > known.version {
+            let WorldView { map, .. } = client.fetch(&address, "world", LONG_TIMEOUT).await.ok()?;
+            self.learn(map);
+        }
+        Some(())
+    }
+
     async fn post(&self, node: NodeId, path: &str, body: Vec<u8>, is_quick: bool) -> Option<Bytes> {
         let request = self.client.post(&self.address(node)?, path).body(body);
         let response = self.client.send(request.timeout(if is_quick { TIMEOUT } else { LONG_TIMEOUT })).await;
@@ -124,18 +151,9 @@ impl Dispatch for Remote {
 
 impl Reach for Remote {
     async fn layout(&self) -> Option<Layout> {
-        let (client, known) = (&self.client, self.map());
-        let ask = async |node| {
-            let address = self.address(node)?;
-            let (cluster, version): (ClusterId, u64) =
-                client.fetch(&address, "world/version", TIMEOUT).await.ok()?;
-            (cluster == known.cluster).then_some((version, address))
-        };
-        let versions = join_all(known.nodes.iter().map(|member| ask(member.id))).await;
-        let (version, address) = versions.into_iter().flatten().max()?;
-        if version > known.version {
-            let WorldView { map, .. } = client.fetch(&address, "world", LONG_TIMEOUT).await.ok()?;
-            self.learn(map);
+        match &self.control {
+            Some(control) => self.learn(control.map()),
+            None => self.ask_all_for_maps().await?,
         }
         Some(self.map().layout())
     }

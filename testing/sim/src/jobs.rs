@@ -147,6 +147,10 @@ impl Site for Process {
     type Snapshot = Frozen;
     type Folder = InMemory;
 
+    fn reach(&self) -> &impl Reach {
+        self
+    }
+
     async fn ask_here(&self, cell: CellId, query: Query) -> Reply {
         // A real snapshot is just its checkpoint. Here a crash leaves objects of a later one, which the log must reach first.
         let begun = self.read(cell, |volume| volume.last_checkpoint_begun).await;

@@ -8,9 +8,9 @@ use tokio::runtime::Runtime;
 use tokio::time::timeout;
 use unzoned_api::Key;
 use unzoned_backup::{Place, Reach, Site, Snapshot};
+use unzoned_cell::CellId;
 use unzoned_cell::disk::{Checkpoint, Stored};
 use unzoned_cell::query::{Query, Reply};
-use unzoned_cell::{CellId, Layout, NodeId};
 use unzoned_control::Control;
 use unzoned_store::Store;
 
@@ -23,47 +23,23 @@ const REPLICA_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct ThisNode {
     admin: Arc<Admin>,
-    control: Control,
     store: Arc<Store>,
     cluster: Remote,
 }
 
 impl ThisNode {
     pub fn new(admin: Arc<Admin>, control: Control, store: Arc<Store>, runtime: Arc<Runtime>) -> ThisNode {
-        ThisNode { cluster: Remote::new(admin.client.clone(), runtime, control.map()), admin, control, store }
-    }
-}
-
-impl Reach for ThisNode {
-    async fn layout(&self) -> Option<Layout> {
-        self.cluster.learn(self.control.map());
-        Some(self.cluster.map().layout())
-    }
-
-    async fn ask(&self, node: NodeId, cell: CellId, query: &Query) -> Option<Reply> {
-        self.cluster.ask(node, cell, query).await
-    }
-
-    async fn sleep(&self, time: Duration) {
-        self.cluster.sleep(time).await;
-    }
-
-    fn now(&self) -> Duration {
-        self.cluster.now()
-    }
-
-    fn name(&self, node: NodeId) -> String {
-        self.cluster.name(node)
-    }
-
-    fn tell(&self, news: &str) {
-        self.cluster.tell(news);
+        ThisNode { cluster: Remote::by_own_map(admin.client.clone(), runtime, control), admin, store }
     }
 }
 
 impl Site for ThisNode {
     type Snapshot = OfStore;
     type Folder = Storage;
+
+    fn reach(&self) -> &impl Reach {
+        &self.cluster
+    }
 
     async fn ask_here(&self, cell: CellId, query: Query) -> Reply {
         let reply = timeout(REPLICA_TIMEOUT, queries::ask_here(&self.admin, cell, query, 0)).await;
