@@ -59,6 +59,8 @@ class Machine:
         login_s = plan.login_s or 8 + plan.players // 4000
 
         self.step("clearing", True, self.clear)
+        if self.run.build.is_floor:
+            return self.make_floor_run(row, login_s)
         self.step("etcd", self.host == plan.etcd_host, self.script, "etcd.sh", 0)
         self.step("nodes", self.is_server, self.start_nodes)
         self.step("seeding", is_loader, self.script, "seed.sh", self.loader, *size)
@@ -71,6 +73,21 @@ class Machine:
         finally:
             if self.is_first and (self.folder / "report.json").exists():
                 row["report"] = json.loads((self.folder / "report.json").read_text())
+
+    def make_floor_run(self, row: dict, login_s: int) -> None:
+        """It has `peak`'s rate in any scenario, and nothing to check."""
+        plan = self.plan
+        self.step("nodes", self.is_server, self.script, "floor.sh", self.index, "serve", plan.players)
+        start_s = int(self.step("scheduling", self.is_first, time.time)[0]) + login_s
+
+        def play() -> tuple[list, dict]:
+            with gauges.Watch(self.host, [], start_s + plan.warm_up, plan.seconds) as watch:
+                flags = self.loader, "play", plan.players, start_s, plan.warm_up, plan.seconds
+                return [] if self.loader is None else json.loads(self.script("floor.sh", *flags)), watch.finish()
+
+        waits, totals = zip(*self.step("playing", True, play))
+        row["machines"] = dict(zip(plan.hosts, totals))
+        row["report"] = table.report_of_waits(sum(waits, []), plan.seconds)
 
     def step(self, name, is_mine, work, *arguments):
         """Returns what each machine's work returned, once all are done. If one failed, it fails on all."""

@@ -14,11 +14,17 @@ BURSTS = {"bursts", "untidy"}
 
 @dataclass
 class Build:
-    PROGRAMS = ("tidefall", "tidefall-load")
-
     name: str
     folder: Path
     node_flags: list
+
+    @property
+    def is_floor(self) -> bool:
+        return self.name == "floor"
+
+    @property
+    def programs(self) -> list[str]:
+        return ["peers"] if self.is_floor else ["tidefall", "tidefall-load"]
 
 
 @dataclass

@@ -2,19 +2,21 @@
 # Usage: rehearse.sh [PLAYERS [ACCOUNTS]]
 #
 # Goes through all the scripts here on one Linux machine, with loopback addresses for servers: seeding that is cut
-# short, a calm run, and a run in which a server is killed halfway. Build first: cargo build --release.
+# short, a calm run, one in which a server is killed halfway, and one in which all lose their power.
+# Build first: cargo build --release.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 fleet=bench/fleet players=${1:-400} accounts=${2:-8000} target=${CARGO_TARGET_DIR:-target}
 dir=$(mktemp -d "$target/fleet.XXXXXX")
+proofs=$(mktemp -d /dev/shm/fleet.XXXXXX)
 export SERVERS="127.0.9.1 127.0.9.2 127.0.9.3 127.0.9.4" ETCD="127.0.9.1 127.0.9.2 127.0.9.3"
 export NODES_PER_SERVER=${NODES_PER_SERVER:-2} LOADERS=3 STATE=$dir/state RESULTS=$dir/results BIN=${BIN:-$target/release}
-flags=(--memory 256MiB --cells-per-node 1)
+flags=(--memory 256MiB --cells-per-node 1 --proof-dir "$proofs")
 
 clean_up() {
     # shellcheck disable=SC2046
     kill -KILL $(cat "$STATE"/*.pid) 2>/dev/null || true
-    rm -rf "$dir"
+    rm -rf "$dir" "$proofs"
 }
 trap clean_up EXIT
 
@@ -51,4 +53,20 @@ wait $playing
 on 3 recovery $start "$fault_at" 16
 on 3 audit killed
 "$fleet/merge.sh" "$target/killed.json" "$RESULTS"
+
+start=$(($(date +%s) + 6))
+on 3 play $start --scenario peak --warm-up 2 --seconds 30 &
+playing=$!
+sleep_until $((start + 8))
+# shellcheck disable=SC2046
+kill -KILL $(cat "$STATE"/*.pid)
+sleep_until $((start + 10))
+# A reboot takes the notes by which nodes prove their disks.
+rm -rf "${proofs:?}"/*
+on 3 etcd
+on 4 nodes "${flags[@]}"
+wait $playing
+on 3 recovery $start 8
+on 3 audit cut
+"$fleet/merge.sh" "$target/cut.json" "$RESULTS"
 du -k "$RESULTS"/*.summary

@@ -14,7 +14,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from machine import SCRIPTS, TOOLS
-from plan import Build
 
 # Fewer than the connections that an ssh server, such as a jump host, lets log in at once.
 COPIES_AT_ONCE = 8
@@ -77,7 +76,7 @@ def pack(plan, path):
         for script in [*SCRIPTS.glob("*.sh"), *SCRIPTS.glob("*.py")]:
             parcel.add(script, f"scripts/{script.name}")
         for build in plan.builds:
-            for program in Build.PROGRAMS:
+            for program in build.programs:
                 parcel.add(build.folder / program, f"builds/{build.name}/{program}")
         folders = [plan.builds[0].folder, os.environ["PATH"], TOOLS]
         if etcd := shutil.which("etcd", path=":".join(map(str, folders))):

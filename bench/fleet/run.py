@@ -63,7 +63,7 @@ def command_line():
     add = parser.add_argument_group("the runs").add_argument
     add("--build", type=build, action="append", metavar="NAME=FOLDER",
         help="a folder with tidefall and tidefall-load, and after it any flags for this build's nodes. "
-        "Give several to have them take turns [target/release]")
+        "Give several to have them take turns. One named floor is the floor, and needs only peers [target/release]")
     add("--runs", type=positive, default=1, metavar="N", help="how many of each build [1]")
     add("--scenario", default="peak", metavar="NAME", help="[peak]")
     add("--players", required=True, type=positive, metavar="P")
@@ -93,7 +93,7 @@ def main():
         parser.error("a host or a build's name is given twice")
     if args.via is None and not 0 <= args.index < len(plan.hosts):
         parser.error(f"--index must be from 0 to {len(plan.hosts) - 1}")
-    for program in (it.folder / name for it in builds for name in Build.PROGRAMS):
+    for program in (it.folder / name for it in builds for name in it.programs):
         if not program.is_file():
             parser.error(f"there is no {program}: run `cargo build --release`, or correct --build")
     if any((args.results / run.name).exists() for run in plan.schedule()):

@@ -1,6 +1,8 @@
 """The table of all runs, in the order in which they were made. None is left out, and nothing is averaged."""
 
 import json
+from bisect import bisect_left
+from itertools import accumulate
 
 # What a report has in place of a wait that never ended.
 FOREVER_MS = 3_600_000
@@ -11,6 +13,14 @@ the sync and the commit are means. Stolen time is the servers' mean and their wo
 
 def figure(value, digits=0):
     return "-" if value is None else "∞" if value >= FOREVER_MS else f"{value:,.{digits}f}"
+
+
+def report_of_waits(waits: list[list[int]], seconds: int) -> dict[str, float]:
+    """The few figures that the floor has. Each wait is microseconds, with a count."""
+    micros, counts = zip(*sorted(waits))
+    so_far = list(accumulate(counts))
+    p50_ms, p99_ms = (micros[bisect_left(so_far, share * so_far[-1])] / 1000 for share in (0.5, 0.99))
+    return {"committed_per_s": so_far[-1] / seconds, "p50_ms": p50_ms, "p99_ms": p99_ms}
 
 
 def cells(plan, row):
@@ -35,7 +45,7 @@ def cells(plan, row):
     shares = [mean(stolen(servers)), max(stolen(servers), default=None), max(stolen(loaders), default=None)]
     return {
         "run": row["run"],
-        "checked": "FAILED" if "failure" in row else "passed",
+        "checked": "FAILED" if "failure" in row else "-" if row["build"] == "floor" else "passed",
         "in tick": {True: "yes", False: "NO", None: "-"}[report.get("within_tick")],
         "tasks/s": figure(report.get("committed_per_s")),
         "p50": figure(report.get("p50_ms"), 1),

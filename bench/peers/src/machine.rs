@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::net::{IpAddr, Ipv4Addr, TcpListener, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicU16, Ordering};
@@ -100,6 +100,11 @@ pub fn runtime() -> Result<tokio::runtime::Runtime> {
 /// For flags.
 pub fn seconds(text: &str) -> Result<Duration> {
     Ok(Duration::try_from_secs_f64(text.parse()?)?)
+}
+
+/// For flags.
+pub fn address(text: &str) -> Result<SocketAddr> {
+    text.to_socket_addrs()?.next().context("the name has no address")
 }
 
 /// Durations, to three digits.

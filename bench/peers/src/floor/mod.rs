@@ -43,7 +43,7 @@ impl Ring {
             command.args(["floor-node", &format!("--index={index}")]).args(flags);
             command
                 .args([format!("--port={}", player_ports[index]), format!("--audit={}", audit_ports[index])]);
-            command.args(peer_ports.iter().map(|port| format!("--peers={port}")));
+            command.args(peer_ports.iter().map(|port| format!("--peers=127.0.0.1:{port}")));
             command
         })?;
         servers.patiently(|| audit_ports.iter().try_for_each(|&port| audit(port).map(drop)))?;

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{Read, Write};
 use std::mem::{replace, take};
-use std::net::{Ipv4Addr, TcpListener, TcpStream};
+use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
 use std::thread;
@@ -16,6 +16,7 @@ use super::connections::Connections;
 use super::disk::Disk;
 use super::gateway::{self, Round};
 use super::work::{Bank, Game, Work};
+use crate::machine::address;
 
 /// A message between nodes starts with four words: its kind, an entry's number, and its records' length and CRC.
 const HEADER_BYTES: usize = 32;
@@ -26,9 +27,11 @@ const SYNCED: u64 = 1;
 pub struct Args {
     #[arg(long)]
     index: usize,
-    /// Each node's port for the others
-    #[arg(long)]
-    peers: Vec<u16>,
+    /// Each node's address for the others, as HOST:PORT
+    #[arg(long, value_parser = address)]
+    peers: Vec<SocketAddr>,
+    #[arg(long, default_value = "127.0.0.1")]
+    listen_at: IpAddr,
     #[arg(long)]
     port: u16,
     #[arg(long)]
@@ -98,7 +101,7 @@ fn run<W: Work>(args: &Args, states: [W; 3]) -> Result<()> {
         spawn(move || gateway::serve::<W>(number, tick, &inputs, |round| tell(Input::Requests(round))));
         gateways.push(sender);
     }
-    let (players, audits, dealt_to) = (listen(args.port)?, listen(args.audit)?, gateways.clone());
+    let (players, audits, dealt_to) = (listen(args, args.port)?, listen(args, args.audit)?, gateways.clone());
     spawn(move || {
         let mut dealt = players.incoming().zip(dealt_to.iter().cycle());
         dealt.try_for_each(|(player, to)| Ok(to.send(gateway::Input::Player(player?))?))
@@ -212,11 +215,11 @@ fn message(kind: u64, entry: u64, records: &[u8]) -> Vec<u8> {
 
 /// Connections 0 and 1 go to this node's followers, and 2 and 3 to the leaders of its logs 1 and 2.
 fn join_ring(args: &Args) -> Result<Connections> {
-    let (listener, mut peers) = (listen(args.peers[args.index])?, Connections::new()?);
+    let (listener, mut peers) = (listen(args, args.peers[args.index].port())?, Connections::new()?);
     for places in [1u8, 2] {
-        let port = args.peers[(args.index + usize::from(places)) % args.peers.len()];
+        let address = args.peers[(args.index + usize::from(places)) % args.peers.len()];
         let mut follower = loop {
-            match TcpStream::connect((Ipv4Addr::LOCALHOST, port)) {
+            match TcpStream::connect(address) {
                 Ok(follower) => break follower,
                 Err(_) => thread::sleep(Duration::from_millis(20)),
             }
@@ -234,8 +237,8 @@ fn join_ring(args: &Args) -> Result<Connections> {
     Ok(peers)
 }
 
-fn listen(port: u16) -> Result<TcpListener> {
-    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port))?;
+fn listen(args: &Args, port: u16) -> Result<TcpListener> {
+    let listener = TcpListener::bind((args.listen_at, port))?;
     rustix::net::listen(&listener, 4096)?;
     Ok(listener)
 }

@@ -50,7 +50,7 @@ pub fn measure(&Args { nodes, players, seconds, warm_up, ref under }: &Args) -> 
             format!("--warm-up={}", warm_up.as_secs_f64()),
             format!("--seconds={}", seconds.as_secs_f64()),
         ]);
-        command.args(ring.player_ports.iter().map(|port| format!("--ports={port}")));
+        command.args(ring.player_ports.iter().map(|port| format!("--nodes=127.0.0.1:{port}")));
         let mut process = Process(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?);
         outputs.push(BufReader::new(process.0.stdout.take().expect("it is piped")).lines());
         processes.push(process);

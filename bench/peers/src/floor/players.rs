@@ -3,6 +3,7 @@
 //!
 //! It prints a line once it is connected, starts when it is sent one, and ends by printing its waits as JSON.
 
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::ops::Range;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -13,7 +14,7 @@ use rand_distr::Exp1;
 
 use super::connections::Connections;
 use super::work::{Game, Work};
-use crate::machine::{Waits, connect, runtime, seconds};
+use crate::machine::{Waits, address, connect, runtime, seconds};
 
 pub const TASKS_PER_PLAYER_PER_S: f64 = 5.0;
 /// The sleep between looks at the clock and the sockets. It is part of every wait.
@@ -22,8 +23,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
-    #[arg(long)]
-    ports: Vec<u16>,
+    #[arg(long, value_parser = address)]
+    nodes: Vec<SocketAddr>,
     #[arg(long)]
     players: usize,
     #[arg(long, value_parser = seconds)]
@@ -35,8 +36,11 @@ pub struct Args {
 pub fn play(args: &Args) -> Result<()> {
     let mut connections = Connections::new()?;
     let runtime = runtime()?;
-    for (player, &port) in args.ports.iter().cycle().take(args.players).enumerate() {
-        connections.add(runtime.block_on(connect(player, port))?.into_std()?)?;
+    for (player, node) in args.nodes.iter().cycle().take(args.players).enumerate() {
+        connections.add(match node.ip() == Ipv4Addr::LOCALHOST {
+            true => runtime.block_on(connect(player, node.port()))?.into_std()?,
+            false => TcpStream::connect(node)?,
+        })?;
     }
     println!();
     ensure!(std::io::stdin().read_line(&mut String::new())? > 0, "nobody is left to want the result");
