@@ -20,6 +20,10 @@ impl Scrub {
         Scrub { pause, next_at: Instant::now() + pause, reached: None }
     }
 
+    pub(crate) fn due_in(&self) -> Duration {
+        self.next_at.saturating_duration_since(Instant::now())
+    }
+
     /// Checks one file, if it is time to.
     pub(crate) fn step(&mut self, objects: &Objects) -> Result<()> {
         if Instant::now() < self.next_at {

@@ -29,8 +29,8 @@ use crate::{Fault, Options};
 const GATHER: Duration = Duration::from_micros(200);
 /// A group stops growing here, which keeps it far below the most that the engine takes in one write.
 const GROUP_BYTES: usize = 8 << 20;
-/// How often the objects are looked at, while they need no upkeep.
-const UPKEEP_INTERVAL: Duration = Duration::from_millis(50);
+/// How often the objects are looked at while nothing is written. A reader may have let go of a file that is garbage.
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// Warming rests for this many times as long as it has worked. Most of its time goes to touching fresh memory.
 const WARMING_RESTS: u32 = 5;
 const LONGEST_REST: Duration = Duration::from_millis(250);
@@ -104,7 +104,7 @@ fn send<T>(queue: &Sender<(Caller, T)>, caller: Caller, work: T) {
     let _ = queue.send((caller, work));
 }
 
-/// Wakes the thread that gives back disk space.
+/// Wakes a thread that gives back disk space.
 #[derive(Clone)]
 struct Chores(Sender<()>);
 
@@ -140,6 +140,7 @@ pub(crate) fn start(
     let (writes, waiting_writes) = unbounded();
     let (copies, waiting_copies) = unbounded();
     let (chores, woken) = bounded(1);
+    let (upkeep, written) = bounded(1);
     let (garbage, to_free) = unbounded();
     let (_open, closed) = bounded(0);
     let scrub = Scrub::new(options.scrub_pause);
@@ -167,14 +168,15 @@ pub(crate) fn start(
         })?,
         worker.spawn("store-warm", None, move |worker| worker.warm(&waiting_warmings))?,
         worker.spawn("store-tidy", None, move |worker| worker.tidy(&woken))?,
-        worker.spawn("store-compact", None, move |worker| worker.compact_and_scrub(&closed, scrub))?,
+        worker
+            .spawn("store-compact", None, move |worker| worker.compact_and_scrub(&written, &closed, scrub))?,
         worker.spawn("store-free", None, move |_| {
             to_free.into_iter().for_each(drop);
             Ok(())
         })?,
     ];
     for _ in 0..options.writers.max(1) {
-        let (writes, chores) = (waiting_writes.clone(), queues.chores.clone());
+        let (writes, chores) = (waiting_writes.clone(), [queues.chores.clone(), Chores(upkeep.clone())]);
         threads.push(
             worker.spawn("store-write", Some("writing objects"), move |worker| {
                 worker.write(&writes, &chores)
@@ -283,7 +285,7 @@ impl Worker {
         Ok(())
     }
 
-    fn write(&self, writes: &Receiver<(Caller, Write)>, chores: &Chores) -> Result<(), Fault> {
+    fn write(&self, writes: &Receiver<(Caller, Write)>, chores: &[Chores]) -> Result<(), Fault> {
         let store = &self.engines.objects;
         for (caller, write) in writes {
             progress::advance();
@@ -296,7 +298,7 @@ impl Worker {
                 Write::Install(checkpoint) => store.install(cell, &checkpoint).map(|()| DiskReply::Installed),
             })?;
             self.reply(caller, reply)?;
-            chores.wake();
+            chores.iter().for_each(Chores::wake);
             progress::rest();
         }
         Ok(())
@@ -322,13 +324,18 @@ impl Worker {
         Ok(())
     }
 
-    fn compact_and_scrub(&self, closed: &Receiver<Infallible>, mut scrub: Scrub) -> Result<(), Fault> {
-        let (objects, mut pause) = (&self.engines.objects, UPKEEP_INTERVAL);
-        while closed.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
-            let is_open = || closed.try_recv().is_err_and(|error| error.is_empty());
+    fn compact_and_scrub(
+        &self,
+        written: &Receiver<()>,
+        closed: &Receiver<Infallible>,
+        mut scrub: Scrub,
+    ) -> Result<(), Fault> {
+        let (objects, mut pause) = (&self.engines.objects, Duration::ZERO);
+        let is_open = || closed.try_recv().is_err_and(|error| error.is_empty());
+        while written.recv_timeout(pause) != Err(RecvTimeoutError::Disconnected) && is_open() {
             let has_more =
                 self.alarm.guard(|| scrub.step(objects).and_then(|()| objects.keep_up(is_open)))?;
-            pause = if has_more { Duration::ZERO } else { UPKEEP_INTERVAL };
+            pause = if has_more { Duration::ZERO } else { UPKEEP_INTERVAL.min(scrub.due_in()) };
         }
         Ok(())
     }
