@@ -139,8 +139,9 @@ def leads(world: Any) -> "collections.Counter[int]":
 
 def found(cluster: Cluster) -> None:
     with cluster.measure("found"):
-        cluster.start(range(1, cluster.options.nodes + 1))
+        cluster.start([1])
         cluster.command("found", f"--nodes={cluster.options.nodes}", f"--data={cluster.folder}/n1")
+        cluster.start(range(2, cluster.options.nodes + 1))
         cluster.until_ready(cluster.running)
 
 

@@ -1,5 +1,7 @@
 //! Which build this node runs, and what it does about a task that it cannot run while other builds are about.
 
+use std::fs::File;
+use std::io::Read;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -25,8 +27,14 @@ pub fn build_hash(name: Option<&str>) -> Option<u32> {
 fn program_hash() -> Option<u32> {
     static HASH: LazyLock<Option<u32>> = LazyLock::new(|| {
         // The link leads to the program that runs, even if an upgrade has replaced its file.
-        let program = std::fs::read("/proc/self/exe").or_else(|_| std::fs::read(std::env::current_exe()?));
-        Some(xxhash_rust::xxh3::xxh3_64(&program.ok()?) as u32)
+        let mut program =
+            File::open("/proc/self/exe").or_else(|_| File::open(std::env::current_exe()?)).ok()?;
+        // In pieces, since with its debug information it may be larger than the node's memory.
+        let (mut hasher, mut piece) = (xxhash_rust::xxh3::Xxh3::new(), vec![0; 64 << 10]);
+        while let count @ 1.. = program.read(&mut piece).ok()? {
+            hasher.update(&piece[..count]);
+        }
+        Some(hasher.digest() as u32)
     });
     *HASH
 }
@@ -62,9 +70,8 @@ impl Rollout {
 
     /// A node that holds nothing does not count, or one that has died would keep the builds mixed for ever.
     fn read(&self, map: &ClusterMap, id: &str) {
-        let layout = map.layout();
-        let mut others = map.nodes.iter().filter(|member| member.profile.build.id != id);
-        let is_mixed = others.any(|it| layout.cell_ids().any(|cell| layout.replicas(cell).contains(&it.id)));
+        let seats = map.cells.values().flat_map(|wish| &wish.seats);
+        let is_mixed = seats.filter_map(|&node| map.member(node)).any(|it| it.profile.build.id != id);
         if self.is_mixed_in_map.swap(is_mixed, Relaxed) != is_mixed {
             info!("{} run this node's build, {id}", if is_mixed { "not all nodes" } else { "all nodes now" });
         }

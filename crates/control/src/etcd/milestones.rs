@@ -5,6 +5,7 @@
 //! with its machine has no start, so the node can also ask for a [`Milestones::check`].
 
 use std::convert::Infallible;
+use std::mem::replace;
 use std::time::Duration;
 
 use tokio::sync::watch;
@@ -58,7 +59,10 @@ impl Milestones {
     ) -> Result<(), E> {
         let State { witnessed, judged, .. } = *self.0.borrow();
         let reached = node(witnessed.filter(|_| witnessed != judged))?;
-        self.0.send_modify(|state| (state.judged, state.reached) = (witnessed, reached));
+        self.0.send_if_modified(|state| {
+            (replace(&mut state.judged, witnessed), replace(&mut state.reached, reached))
+                != (witnessed, reached)
+        });
         Ok(())
     }
 
