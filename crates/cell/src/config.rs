@@ -53,6 +53,9 @@ pub struct Config {
     pub account_ids_per_day: u64,
     /// How many alarms of cancelled timers it may leave behind in a day, before it can set no more timers.
     pub account_dead_alarms_per_day: u64,
+    /// In a cluster of more nodes than this, a cell tells only its partners who leads it. Otherwise many elections at once
+    /// have every node call every other, and the handshakes bring more elections.
+    pub all_get_news: usize,
     /// An object that is not used for this long goes home.
     pub drift_after: Duration,
     /// Read copies are recalled after this long, so that the owner's list of holders stays short.
@@ -98,6 +101,7 @@ impl Default for Config {
             account_timers: 100_000,
             account_ids_per_day: 100_000,
             account_dead_alarms_per_day: 100_000,
+            all_get_news: 64,
             drift_after: Duration::from_secs(300),
             copy_ttl: Duration::from_secs(60),
             linger: Duration::from_millis(20),

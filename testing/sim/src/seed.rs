@@ -130,17 +130,20 @@ pub(crate) struct Extras {
     pub late_listings: bool,
     /// The load is packed into few cells. So does this one, and every mode takes it.
     pub packed: bool,
+    /// Strangers get no news of leaders, as in a large cluster. It too leaves the dice, and every mode takes it.
+    pub large: bool,
 }
 
 impl Extras {
-    fn named(&mut self) -> [(&'static str, &mut bool); 5] {
-        let Extras { moves, talk, watchers, late_listings, packed } = self;
+    fn named(&mut self) -> [(&'static str, &mut bool); 6] {
+        let Extras { moves, talk, watchers, late_listings, packed, large } = self;
         [
             ("moves", moves),
             ("talk", talk),
             ("watchers", watchers),
             ("late-listings", late_listings),
             ("packed", packed),
+            ("large", large),
         ]
     }
 
@@ -182,6 +185,7 @@ impl Seed {
             let mut extras = Extras::of_stretch(if mode.takes_extras() { dice.within(0..=7) } else { 0 });
             extras.late_listings = mode.takes_late_listings() && dice.chance(0.3);
             extras.packed = dice.chance(0.5);
+            extras.large = dice.chance(0.3);
             Seed { mode, extras, number: number % mode.size() }
         })
     }
@@ -241,11 +245,12 @@ impl FromStr for Seed {
         for word in words {
             let Some((_, is_on)) = extras.named().into_iter().find(|&(known, _)| known == word) else {
                 return Err(format!(
-                    "`{word}` is none of the extras: moves, talk, watchers, late-listings and packed"
+                    "`{word}` is none of the extras: moves, talk, watchers, late-listings, packed and large"
                 ));
             };
             *is_on = true;
-            if !mode.takes_extras() && word != "packed" || extras.late_listings && !mode.takes_late_listings()
+            if !mode.takes_extras() && !["packed", "large"].contains(&word)
+                || extras.late_listings && !mode.takes_late_listings()
             {
                 return Err(format!("the mode `{mode}` does not take `+{word}`"));
             }

@@ -123,7 +123,11 @@ impl Setup {
     pub fn draw(seed: impl Into<Seed>) -> Setup {
         use Mode::*;
         let seed = seed.into();
-        if seed.extras.packed {
+        if seed.extras.large {
+            let mut setup = Setup::draw(Seed { extras: Extras { large: false, ..seed.extras }, ..seed });
+            setup.cell.all_get_news = 0;
+            return setup;
+        } else if seed.extras.packed {
             let mut setup = Setup::draw(Seed { extras: Extras { packed: false, ..seed.extras }, ..seed });
             crate::packing::add_to(&mut setup);
             return setup;

@@ -39,6 +39,11 @@ fn the_first_seeds_that_pack_pass_and_split_and_gather() {
 }
 
 #[test]
+fn the_first_seeds_pass_when_strangers_get_no_news_of_leaders() {
+    all_pass(first(20, &["plain+watchers+large", "hooks+talk+packed+large", "reshaping+large"]));
+}
+
+#[test]
 fn the_first_seeds_with_watchers_pass() {
     all_pass(first(100, &["plain+watchers"]));
 }

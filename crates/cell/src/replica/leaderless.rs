@@ -27,7 +27,7 @@ impl Replica {
         let leaderless = self.leaderless.get_or_insert(Leaderless { since: now, tells_after });
         if now - leaderless.since >= leaderless.tells_after {
             leaderless.tells_after = 2 * (now - leaderless.since);
-            self.cx.layout.clone().cell_ids().for_each(|cell| self.tell_if_leaderless(cell));
+            self.cells_to_tell().into_iter().for_each(|cell| self.tell_if_leaderless(cell));
         }
     }
 

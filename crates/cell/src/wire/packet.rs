@@ -119,14 +119,6 @@ impl CellMessage {
 pub struct Malformed(#[from] postcard::Error);
 
 impl Packet {
-    /// Whether it only says who leads a cell, or that nobody does. Its receiver would find that out by asking.
-    pub fn is_news(&self) -> bool {
-        matches!(
-            self.body,
-            Body::News(_) | Body::Cell { message: CellMessage(Message::Leaderless { .. }), .. }
-        )
-    }
-
     /// The cell that it is for or about, and the one whose mail it carries.
     pub fn cells(&self) -> impl Iterator<Item = CellId> {
         let cells = match &self.body {

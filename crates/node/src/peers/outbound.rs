@@ -21,10 +21,6 @@ use crate::runaway::Offence;
 
 pub(super) type Outboxes = RwLock<SaltedMap<NodeId, Arc<Outbox>>>;
 
-/// In a cluster of more nodes than this, news of leaders goes only to those that have been sent something else. Otherwise
-/// many elections at once have every node call every other, and the handshakes bring more elections.
-const ALL_GET_NEWS: usize = 64;
-
 thread_local! {
     /// Each sender encodes on its own thread, outside any lock.
     static SCRATCH: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
@@ -68,7 +64,7 @@ impl Links {
     /// Sends packets, with one write for each link. Returns how many were dropped at once. More may be later.
     pub fn send<'a>(&self, packets: impl IntoIterator<Item = &'a Packet>, sender: Sender) -> usize {
         let (mut dropped, mut used) = (0, Vec::<(NodeId, Arc<Outbox>, bool)>::new());
-        for packet in packets.into_iter().filter(|packet| !packet.is_news() || self.gets_news(packet.to)) {
+        for packet in packets {
             let at = used.iter().position(|(to, ..)| *to == packet.to).unwrap_or_else(|| {
                 used.push((packet.to, self.outbox(packet.to), sender == Sender::Gateway));
                 used.len() - 1
@@ -104,10 +100,6 @@ impl Links {
             scratch.shrink_to(1 << 20);
             queued
         })
-    }
-
-    fn gets_news(&self, node: NodeId) -> bool {
-        self.caller.map().nodes.len() <= ALL_GET_NEWS || self.outboxes.read().contains_key(&node)
     }
 
     /// Whether there are links, and none of them works, even through a relay.

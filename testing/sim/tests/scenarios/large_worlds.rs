@@ -2,7 +2,7 @@
 
 use unzoned_cell::CellId;
 use unzoned_check::Answer;
-use unzoned_sim::{Fault, MS, Setup};
+use unzoned_sim::{Cut, Fault, MS, Setup};
 
 use crate::stage::{A, B, Stage, play_on};
 
@@ -47,5 +47,29 @@ fn tasks_that_wait_for_a_silent_node_give_up_their_places_at_the_turnstile() {
         stage.run_for(120 * MS);
         assert!(stage.coverage().times("tasks_deferred") > 0);
         assert!(matches!(stage.answer(mark), Some(Answer::Committed(_))));
+    });
+}
+
+#[test]
+fn a_new_leader_tells_its_partners_at_once_and_a_stranger_when_it_asks() {
+    play_large(unzoned_cell::Config { all_get_news: NODES - 1, ..Default::default() }, |stage| {
+        let layout = stage.cluster.layout();
+        let is_apart =
+            |one, other| layout.replicas(one).iter().all(|it| !layout.replicas(other).contains(it));
+        let partner = layout.cell_ids().find(|&it| is_apart(it, A)).unwrap();
+        let stranger = layout.cell_ids().find(|&it| is_apart(it, A) && is_apart(it, partner)).unwrap();
+        let (known, unknown) = (stage.player_in(partner), stage.player_in(stranger));
+        let (first, second) = (stage.list_in(A, "first"), stage.list_in(A, "second"));
+        stage.commit(known, &[], &[&first]);
+
+        let [to_partner, to_stranger] = [partner, stranger].map(|cell| {
+            let cut = Cut::one_way(layout.replicas(A), &[stage.leader(cell)]);
+            stage.cut(Cut { holds: true, only: Some("body: News".into()), ..cut })
+        });
+        stage.apply(Fault::Crash(stage.leader(A)));
+        stage.until("the partner is told", |world| world.held(to_partner) > 0);
+        assert_eq!(stage.held(to_stranger), 0);
+        stage.commit(unknown, &[], &[&second]);
+        assert!(stage.held(to_stranger) > 0);
     });
 }
