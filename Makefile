@@ -21,7 +21,7 @@ quick:
 # What `make test` runs after the build, besides the Rust tests.
 SUITES = test-web test-csharp test-deploy
 
-# Formatting, lints, licences and every test, including those with real clusters. It prints each stage's time.
+# Formatting, lints, licences, links and every test, including those with real clusters. It prints each stage's time.
 test:
 	@scripts/tools.sh --lints --etcdctl --strace --minio python3 scripts/ci/run.py all $(SUITES)
 
@@ -81,4 +81,4 @@ chaos:
 # Try `make promises SEED=5000 JOBS=8 ONLY=short`, or a bug's name or any other pattern for ONLY.
 promises:
 	@scripts/tools.sh --node scripts/web.sh build
-	@JOBS="$(JOBS)" scripts/tools.sh --node --promises testing/black-box/all.sh "$(or $(SEED),$$(date +%s)000)" "$(ONLY)"
+	@JOBS="$(JOBS)" scripts/tools.sh --node --minio --promises testing/black-box/all.sh "$(or $(SEED),$$(date +%s)000)" "$(ONLY)"

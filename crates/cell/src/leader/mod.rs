@@ -50,7 +50,7 @@ use self::peers::Peers;
 use self::placement::Placement;
 use self::reshape::{Mover, parting};
 pub(crate) use self::stopwatch::Stopwatch;
-use self::tasks::{Dispatch, Scheduler};
+use self::tasks::{Dispatch, MAX_DELAY, Scheduler};
 use self::unread::{READS_MAIL_FOR, Unread};
 use self::watch::Publisher;
 use crate::disk::{Damaged, Stored};
@@ -210,6 +210,7 @@ impl Leader {
         while let Some((mut released, proposed_at)) = self.objects.draft.release(committed) {
             cx.counters.add(Event::CommitMicros, (cx.now.time - proposed_at).as_micros() as u64);
             cx.commit_latencies.record(cx.now.time - proposed_at);
+            self.placement.note_commit_time(cx.now.time - proposed_at);
             cx.output.findings.extend(released.take_findings());
             self.peers.release(cx.now.time, released);
         }
@@ -221,6 +222,7 @@ impl Leader {
     }
 
     pub fn work(&mut self, cx: &mut Context) {
+        self.placement.note_commit_time(self.objects.draft.stuck_for(cx.now.time));
         let sweeps = cx.now.time >= self.next_sweep;
         if sweeps {
             self.next_sweep = cx.now.time + SWEEP_INTERVAL;
@@ -295,9 +297,10 @@ impl Leader {
         let stuck = self.objects.draft.stuck_for(cx.now.time) > patience;
         let draft = &self.objects.draft;
         let dateline = Dateline { cut: draft.books().notes().cut, committed };
-        let congested =
-            self.jobs.is_congested(cx, draft) || self.jobs.has_crowd() || self.unread.is_overdue(cx.now.time);
-        self.peers.send(cx, self.placement.balance.load(congested, stuck), dateline);
+        let unread_for = self.unread.delay(cx.now.time);
+        let congested = self.jobs.is_congested(cx, draft) || self.jobs.is_overrun() || unread_for > MAX_DELAY;
+        let delay = self.jobs.delay(cx).max(cx.inbox_delay + unread_for);
+        self.peers.send(cx, self.placement.balance.load(delay, congested, stuck), dateline);
     }
 
     pub fn wake_at(&self, cx: &Context) -> Time {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use unzoned_api::Key;
 use unzoned_api::host::Access;
 
-use super::{ASK_AGAIN_AFTER, Asked, Broker, Demand, Demands, Queued, pass_on};
+use super::{ASK_AGAIN_AFTER, Asked, Broker, Demand, Demands, Queued, outweighs, pass_on};
 use crate::leader::Context;
 use crate::leader::objects::Objects;
 use crate::leader::objects::heat::HEAVY;
@@ -17,10 +17,8 @@ use crate::wire::errand::Age;
 use crate::wire::mail::{Hint, Unnumbered, Want};
 use crate::{CellId, Event, Stage};
 
-/// A loan that is used this often is kept.
+/// A loan is kept if it has this many more uses than its owner has in a [`REST`]. A busy place must not follow its visitors.
 const USES_TO_KEEP: u32 = 6;
-/// It must also match what its owner would have used it for in this long, or a busy place would follow its visitors.
-const OWNERS_USES_TO_KEEP: Duration = Duration::from_millis(5);
 /// An object that is asked away this often rests for [`REST`] between loans, though no want waits longer.
 const RESTLESS_PER_S: f32 = 10.0;
 const REST: Duration = Duration::from_millis(22);
@@ -140,6 +138,9 @@ impl<D: Demands> Tending<'_, D> {
         let now = self.cx.now.time;
         let mut wants = self.broker.wants.remove(&key).unwrap_or_default();
         wants.retain(|Queued { want, .. }| self.peers.may_lend_to(now, &self.objects.draft, want.by));
+        // It may have grown hot while they queued.
+        wants
+            .retain(|it| it.at == now || !outweighs(now, self.objects, self.peers, self.placement, &it.want));
         let mut accesses =
             wants.iter().map(|queued| queued.want.access).chain(demand.map(|demand| demand.access));
         let writer_waits = accesses.any(|access| access == Access::Write);
@@ -229,7 +230,7 @@ impl<D: Demands> Tending<'_, D> {
         let works = |cell| self.placement.balance.packing.works(cell);
         if keepable
             && works(self.objects.here()) >= works(loan.lender)
-            && loan.uses >= USES_TO_KEEP + (loan.uses_per_s * OWNERS_USES_TO_KEEP.as_secs_f32()) as u32
+            && loan.uses >= USES_TO_KEEP + (loan.uses_per_s * REST.as_secs_f32()) as u32
         {
             return self.keep(&key);
         }
@@ -325,6 +326,11 @@ mod tests {
     }
 
     fn borrower(waiter: Waiter, wants: [(CellId, u64); 2]) -> Option<CellId> {
+        borrower_after(0, waiter, wants)
+    }
+
+    /// So many jobs come to wait with the object after the wants have.
+    fn borrower_after(waiters: usize, waiter: Waiter, wants: [(CellId, u64); 2]) -> Option<CellId> {
         let Bench { cx, objects, peers } = &mut Bench::owner("value");
         let (broker, placement) = (&mut Broker::default(), &mut Placement::default());
         for (by, born_us) in wants {
@@ -332,6 +338,8 @@ mod tests {
             let want = Want { key: x(), by, access, age, pull: 9.0, follows: false, hops: 0, overdue: false };
             broker.handle_want(cx, objects, peers, placement, want);
         }
+        cx.now.time = cx.now.time + Duration::from_millis(1);
+        objects.heat_mut(&x()).unwrap().note_waiters(cx.now.time, waiters);
         Tending { cx, objects, peers, placement, broker, demands: &waiter }.tend_all();
         if let Tenure::Lent { to, .. } = objects.tenure(&x()) { Some(to) } else { None }
     }
@@ -341,6 +349,14 @@ mod tests {
         assert_eq!(borrower(Waiter(None), [(B, 7), (C, 5)]), Some(C));
         assert_eq!(borrower(Waiter(Some(6)), [(B, 5), (C, 7)]), Some(B));
         assert_eq!(borrower(Waiter(Some(4)), [(B, 5), (C, 7)]), None);
+    }
+
+    #[test]
+    fn an_object_that_grows_hot_while_it_is_wanted_stays() {
+        assert_eq!(
+            [3, 50].map(|waiters| borrower_after(waiters, Waiter(None), [(B, 7), (C, 5)])),
+            [Some(C), None]
+        );
     }
 
     #[test]

@@ -91,7 +91,15 @@ impl OwnKinds {
 impl Arrivals {
     pub fn push(&mut self, now: Time, requests: Requests) {
         self.bytes += requests.size();
-        self.buffers.push_back((now, requests));
+        self.buffers.extend((requests.size() > 0).then_some((now, requests)));
+    }
+
+    /// Replaces each buffer that has not been begun by what `keep` leaves of it.
+    pub fn retain(&mut self, mut keep: impl FnMut(Time, Requests) -> Requests) {
+        for (since, requests) in self.buffers.split_off(usize::from(self.read > 0)) {
+            self.bytes -= requests.size();
+            self.push(since, keep(since, requests));
+        }
     }
 
     /// When the next request came.
@@ -179,11 +187,19 @@ impl Arrivals {
         })
     }
 
-    /// The request is to become a job, though it is about to be skipped.
-    pub fn leave(&mut self, Arrival { buffer: nth, at }: Arrival) {
-        let (since, requests) = &self.buffers[nth];
-        let request = requests.iter_from(at).next().map(|(request, _)| request.into_owned(requests.gateway));
-        self.left.extend(request.filter(Request::is_job).map(|request| (*since, request)));
+    /// A request, with when it came, and without its first tasks, which are `done`.
+    pub fn get(&self, Arrival { buffer, at }: Arrival, done: usize) -> (Time, Request) {
+        let (since, requests) = &self.buffers[buffer];
+        let (mut request, _) = requests.iter_from(at).next().expect("a lane has read it");
+        if let RequestRef::Tasks(_, tasks) = &mut request {
+            tasks.take(done).for_each(drop);
+        }
+        (*since, request.into_owned(requests.gateway))
+    }
+
+    /// That is to become a job, though it is about to be skipped.
+    pub fn leave(&mut self, arrival: Arrival, done: usize) {
+        self.left.extend(Some(self.get(arrival, done)).filter(|(_, request)| request.is_job()));
     }
 
     pub fn skip_to(&mut self, nth: usize, at: usize) {

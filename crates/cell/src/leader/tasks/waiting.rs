@@ -139,6 +139,14 @@ impl Waiting {
         job
     }
 
+    pub(super) fn job(&self, id: JobId) -> Option<&Job> {
+        self.jobs.get(&id).map(|parked| &*parked.job)
+    }
+
+    pub(super) fn note_boarded(&mut self, id: JobId) {
+        self.jobs.entry(id).and_modify(|parked| parked.job.turn.has_boarded = true);
+    }
+
     pub(super) fn iter(&self) -> impl Iterator<Item = (JobId, &Job)> {
         self.jobs.iter().map(|(&id, parked)| (id, &*parked.job))
     }
@@ -147,6 +155,11 @@ impl Waiting {
     pub(super) fn with_places(&self) -> impl Iterator<Item = &Job> {
         let jobs = self.jobs.values().filter(|parked| !parked.is_local_watch).map(|parked| &*parked.job);
         jobs.filter(|job| !matches!(job.turn.phase, Phase::Stalled | Phase::Behind))
+    }
+
+    /// How many jobs need the key.
+    pub(super) fn pins_on(&self, key: &Key) -> usize {
+        self.pins.get(key).map_or(0, |pins| pins.queue.len())
     }
 
     /// The copy of this errand that is waiting already.

@@ -7,7 +7,6 @@ use smol_str::SmolStr;
 /// A lane prefetches for all of its tasks at once, and the threads should finish together.
 const LANE_TASKS: f32 = 24.0;
 const LANE_TIME: Duration = Duration::from_micros(150);
-/// For each thread. A batch keeps commits waiting.
 pub(super) const LANES_PER_THREAD: usize = 8;
 /// A batch has failed if a smaller share than this of its tasks finish, or if one thread alone would have been as quick.
 const WORTHWHILE: f32 = 0.3;
@@ -129,7 +128,16 @@ impl Sizing {
         self.work_of(bytes as f32 / self.task_bytes)
     }
 
+    fn lane_tasks(&self) -> f32 {
+        (LANE_TIME.as_secs_f32() / self.task_seconds).min(LANE_TASKS).floor()
+    }
+
+    /// They have loans to decode.
+    pub(super) fn lane_jobs(&self) -> usize {
+        (self.lane_tasks() as usize / 3).max(1)
+    }
+
     pub(super) fn lane_bytes(&self) -> usize {
-        ((LANE_TIME.as_secs_f32() / self.task_seconds).min(LANE_TASKS).floor() * self.task_bytes) as usize
+        (self.lane_tasks() * self.task_bytes) as usize
     }
 }
