@@ -37,7 +37,7 @@ use unzoned_api::host::Access;
 
 use self::lane::Lane;
 use self::order::Order;
-use self::results::{FirstWrite, Left, Results, Sample};
+use self::results::{FirstWrite, Kinds, Left, Results, Sample};
 use self::sizing::{Sizing, Spent, Tally};
 use super::arrivals::{Arrival, Arrivals, OwnKinds};
 use super::crowds::Measured;
@@ -138,6 +138,7 @@ impl Dispatch<'_> {
         lanes.iter_mut().for_each(|lane| self.take_first_writes(lane));
         lanes.iter().for_each(|lane| self.take_last_writes(lane));
         lanes.iter().for_each(|lane| self.take_notes(&lane.results));
+        self.note_kinds(lanes);
         lanes.iter_mut().for_each(|lane| self.take_what_is_left(&mut lane.results.left));
 
         let parts = || shares.iter().flat_map(|share| &share.parts);
@@ -259,9 +260,20 @@ impl Dispatch<'_> {
         let sampled = results.samples.iter().flat_map(|sample| &sample.touched).map(|need| need.key.clone());
         self.objects.prefetch_heat(&SmallVec::<[_; 32]>::from_iter(sampled));
         results.samples.iter().for_each(|sample| self.note_sample(sample));
-        for (name, kind) in &results.kinds {
-            self.cx.diary.count_committed(name, kind.unsampled.into());
-            self.jobs.parallel.sizing.note_conflicts(name, kind.conflicted, kind.requests);
+    }
+
+    fn note_kinds(&mut self, lanes: &[Lane]) {
+        let mut sums = Kinds::default();
+        for (name, kind) in lanes.iter().flat_map(|lane| &lane.results.kinds.0) {
+            let sum = sums.of(name);
+            sum.unsampled += kind.unsampled;
+            sum.requests += kind.requests;
+            sum.conflicted += kind.conflicted;
+        }
+        for (name, sum) in &sums.0 {
+            self.cx.diary.count_committed(name, sum.unsampled.into());
+            // The first to use a hot object never conflicts, and a batch of slow tasks may have only two.
+            self.jobs.parallel.sizing.note_conflicts(name, sum.conflicted, sum.requests.saturating_sub(1));
         }
     }
 

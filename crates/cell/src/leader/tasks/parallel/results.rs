@@ -36,10 +36,24 @@ pub(super) struct Results {
     /// The jobs, and the requests that are to become jobs.
     pub left: Vec<Left>,
     pub samples: Vec<Sample>,
-    /// By the names of tasks.
-    pub kinds: SmallVec<[(SmolStr, Kind); 8]>,
+    pub kinds: Kinds,
     pub tally: Tally,
     scratch: Vec<u8>,
+}
+
+/// By the names of tasks.
+#[derive(Default)]
+pub(super) struct Kinds(pub SmallVec<[(SmolStr, Kind); 8]>);
+
+impl Kinds {
+    #[inline]
+    pub fn of(&mut self, name: &str) -> &mut Kind {
+        let at = self.0.iter().position(|(it, _)| it == name).unwrap_or_else(|| {
+            self.0.push((name.into(), Kind::default()));
+            self.0.len() - 1
+        });
+        &mut self.0[at].1
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -97,7 +111,7 @@ impl Results {
             (scene.is_packed, request.session.unacknowledged_bytes() as u32);
         self.tally.conflicted += if run.has_conflicted { run.tasks.len() } else { 0 };
         if finished[run.tasks.start].answer.is_ok() {
-            let kind = self.kind(request.tasks[0].name);
+            let kind = self.kinds.of(request.tasks[0].name);
             (kind.requests, kind.conflicted) =
                 (kind.requests + 1, kind.conflicted + u32::from(run.has_conflicted));
         }
@@ -160,7 +174,7 @@ impl Results {
                     rejection: answer.as_ref().err().cloned(),
                 });
             } else {
-                self.kind(task.name).unsampled += 1;
+                self.kinds.of(task.name).unsampled += 1;
             }
         }
     }
@@ -177,15 +191,6 @@ impl Results {
             }
             self.first_writes.push(FirstWrite { at, place, logged, session });
         }
-    }
-
-    #[inline]
-    fn kind(&mut self, name: &str) -> &mut Kind {
-        let at = self.kinds.iter().position(|(it, _)| it == name).unwrap_or_else(|| {
-            self.kinds.push((name.into(), Kind::default()));
-            self.kinds.len() - 1
-        });
-        &mut self.kinds[at].1
     }
 
     pub fn leave(&mut self, source: Source, lack: Option<Box<Lack>>) {
@@ -205,7 +210,7 @@ impl Results {
         self.gateways.clear();
         self.left.clear();
         self.samples.clear();
-        self.kinds.clear();
+        self.kinds.0.clear();
         self.tally = Tally::default();
     }
 }
