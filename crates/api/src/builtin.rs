@@ -18,6 +18,10 @@ pub(crate) fn attempt(handlers: &Handlers, call: &Call<'_>, host: &mut dyn Host)
         (Origin::Timer, accounts::END_SESSION) => builtin.run(|_, _: accounts::Ending| Ok(())),
         (Origin::Timer, accounts::ERASE) => builtin.run(accounts::erase).map_err(accounts::keep_pending),
         (Origin::Timer, accounts::EXPIRE_IDS) => builtin.run(accounts::expire_ids),
+        (Origin::Timer, accounts::UNLIST_TIMER) => {
+            let timer = builtin.host.task_id()?;
+            builtin.run(|tx, account: String| tx.unlist_timer(&account, &timer))
+        }
         (Origin::Operator, accounts::TRACK_IDS) => builtin.run(accounts::track_ids),
         (Origin::Timer, calls::DUE) => builtin.run(calls::fall_due),
         (Origin::Operator, calls::CLAIM) if call.caller == calls::CALLER => builtin.run(calls::claim),
@@ -40,7 +44,7 @@ struct Builtin<'a> {
 impl Builtin<'_> {
     fn run<A: DeserializeOwned, R: Serialize>(
         self,
-        task: fn(&mut Tx<'_>, A) -> Result<R>,
+        task: impl FnOnce(&mut Tx<'_>, A) -> Result<R>,
     ) -> Result<Effects> {
         let Call { name, args, .. } = *self.call;
         Tx::attempt(self.handlers, self.call, self.host, |tx| {
@@ -61,6 +65,6 @@ impl Tx<'_> {
     ) -> Result<TimerHandle> {
         let (args, due_ms) =
             (encoding::encode(args, name, MAX_OBJECT_BYTES)?, self.now_ms().saturating_add(delay_ms));
-        self.store_timer(timers::once(name, args, caller, due_ms).to_value(), due_ms)
+        self.store_timer(timers::once(name, args, caller, due_ms).to_value(), caller, due_ms)
     }
 }

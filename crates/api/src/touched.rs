@@ -18,7 +18,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use crate::encoding::{self, AnyObject};
-use crate::host::{Access, Effects, MAX_OBJECTS, MAX_WRITTEN_BYTES, SaltedMap, Value};
+use crate::host::{Access, Effects, MAX_OBJECTS, MAX_WRITTEN_BYTES, SaltedMap, Timer, Value};
 use crate::schema::{STAMP_BYTES, Stamp, Unknown};
 use crate::{Error, Key, Object, Result, code, panics, reject};
 
@@ -51,10 +51,11 @@ enum State {
     /// A write guard has the object.
     Held,
     Written(Arc<dyn AnyObject>),
-    /// A timer that this attempt made.
+    /// A timer that this attempt made or changed.
     Scheduled {
         timer: Value,
-        due_ms: u64,
+        /// `None` if it has its alarm already.
+        due_ms: Option<u64>,
     },
     Deleted,
 }
@@ -102,7 +103,7 @@ impl Touched {
                     (Some(value), bound)
                 }
                 State::Scheduled { timer, due_ms } => {
-                    effects.alarms.push((key.clone(), due_ms));
+                    effects.alarms.extend(due_ms.map(|due_ms| (key.clone(), due_ms)));
                     let length = timer.len();
                     (Some(timer), length)
                 }
@@ -212,7 +213,15 @@ impl Entry {
         Ok(())
     }
 
-    pub fn schedule(&mut self, timer: Value, due_ms: u64) {
+    pub fn timer(&self) -> Option<Timer> {
+        match &self.state {
+            State::Unchanged => Timer::from_value(self.before.as_ref()?),
+            State::Scheduled { timer, .. } => Timer::from_value(timer),
+            State::Held | State::Written(_) | State::Deleted => None,
+        }
+    }
+
+    pub fn schedule(&mut self, timer: Value, due_ms: Option<u64>) {
         self.state = State::Scheduled { timer, due_ms };
     }
 

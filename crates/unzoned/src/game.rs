@@ -230,6 +230,18 @@ impl Game {
         Game(self.0.on_erase(handler))
     }
 
+    /// Has an erasure cancel the account's pending timers and outside calls for this task. Those for other tasks still run,
+    /// with [`ERASED`](crate::ERASED) as their caller. This also [tracks accounts](Game::track_accounts).
+    pub fn cancel_on_erase<A, H: Handler<A>>(self, handler: H) -> Game {
+        Game(self.0.cancel_on_erase(handler))
+    }
+
+    /// Sets how long an erasure waits for readers to have the account's events, before it deletes those that are left.
+    /// The default is 5 s. This also [tracks accounts](Game::track_accounts).
+    pub fn erase_events_after(self, patience: Duration) -> Game {
+        Game(self.0.erase_events_after(patience))
+    }
+
     /// Forgets each task's id, and its reply, once it is this old. A task that is sent again after that runs again.
     /// This also [tracks accounts](Game::track_accounts). Panics below 1 s.
     #[track_caller]

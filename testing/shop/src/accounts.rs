@@ -18,10 +18,16 @@ pub struct Ban;
 #[derive(Object, Serialize, Deserialize, Clone, Default)]
 pub struct Exits(pub Vec<Leaving>);
 
+/// The caller of each `restock`.
+#[derive(Object, Serialize, Deserialize, Clone, Default)]
+pub struct Restockers(pub Vec<String>);
+
 pub fn add_to(game: Handlers) -> Handlers {
     let game = game.on_login(arrive).on_leave(depart).before_task(not_banned).on_erase(forget);
     let game = game.task(note).task(say).task(whisper).task(cheat).task(quit).operator(kick).operator(ban);
+    let game = game.task(plan).scheduled(remind).cancel_on_erase(remind).scheduled(restock).scheduled(nag);
     game.operator(erase)
+        .operator(restockers)
         .operator(is_being_erased)
         .operator(exits)
         .watch(watch::anyone, |it: &Customer| it.notes)
@@ -84,6 +90,40 @@ pub fn say(tx: &mut Tx, room: String, text: String) -> Result<()> {
 #[task]
 pub fn whisper(tx: &mut Tx, to: String, text: String) -> Result<()> {
     tx.send_to(to, &format!("{}: {text}", tx.caller()))
+}
+
+/// Sets three timers: one that is the caller's own business, one that is the shop's, and one that repeats.
+#[task]
+pub fn plan(tx: &mut Tx, text: String, delay_ms: u64) -> Result<()> {
+    let delay = Duration::from_millis(delay_ms);
+    tx.schedule_after(delay, remind(tx.caller().into(), text))?;
+    tx.schedule_after(delay, restock())?;
+    tx.tick_every(delay, nag()).map(drop)
+}
+
+#[task]
+fn remind(tx: &mut Tx, account: String, text: String) -> Result<()> {
+    if text.is_empty() { Err(reject!("there is nothing to say")) } else { tx.send_to(account, &text) }
+}
+
+#[task]
+fn restock(tx: &mut Tx) -> Result<()> {
+    let all = Ref::<Restockers>::named("all");
+    if !tx.exists(&all)? {
+        tx.create(&all, Restockers::default())?;
+    }
+    tx.write(all)?.0.push(tx.caller().into());
+    Ok(())
+}
+
+#[task]
+fn nag(tx: &mut Tx) -> Result<()> {
+    tx.read(Ref::<Customer>::named(tx.caller())).map(drop)
+}
+
+#[task]
+pub fn restockers(tx: &mut Tx) -> Result<Vec<String>> {
+    Ok(tx.try_read(Ref::<Restockers>::named("all"))?.map(|it| it.0.clone()).unwrap_or_default())
 }
 
 #[task]

@@ -15,6 +15,8 @@ pub struct Guest {
     pub session: Session,
     pub answers: VecDeque<Answer>,
     pub ending: Option<Error>,
+    /// The one that it last dialled.
+    pub node: Option<unzoned_cell::NodeId>,
     line: Option<LineId>,
     /// Of the process that it dialled. A real client finds out by its pings when that has died.
     life: u32,
@@ -43,8 +45,10 @@ impl World {
         let number = self.add_player(None);
         self.players[number].vanish();
         let session = Session::new(token.into(), Timeouts::default(), number as u64);
-        self.guests
-            .insert(number, Guest { session, answers: VecDeque::new(), ending: None, line: None, life: 0 });
+        self.guests.insert(
+            number,
+            Guest { session, answers: VecDeque::new(), ending: None, node: None, line: None, life: 0 },
+        );
         number
     }
 
@@ -71,6 +75,7 @@ impl World {
                 match (action, guest.line) {
                     (Action::Connect, _) => {
                         let node = env.dice.pick(&nodes);
+                        guest.node = Some(node);
                         (guest.line, guest.life) = (Some(lines.dial(env, number, 0, node)), lives[&node]);
                     }
                     (Action::Send(message), Some(line)) => lines.send_up(env, line, Up::Message(message)),

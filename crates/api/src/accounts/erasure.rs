@@ -1,16 +1,17 @@
 //! Erasing an account: a chain of short tasks, during which it cannot log in.
 //!
 //! ```text
-//!   its sessions end ──> on_erase ──> its memberships, messages and ids ──> its inbox, usage and lists
+//!   its sessions end ──> its timers ──> its events ──> on_erase ──> its memberships, messages and ids ──> its inbox, usage and lists
 //! ```
 //!
-//! Each task does the first of these that is left to do. So the last sees that all are done, whatever ran in between.
+//! After the first two, no task has the account as its caller, so nothing more of its own can appear.
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use super::Account;
 use crate::channels::Inbox;
+use crate::events::{Found, Search};
 use crate::host::USAGE_KIND;
 use crate::{Error, Key, Name, Object, Ref, Result, Tx, code, reject};
 
@@ -21,17 +22,29 @@ const CHANNELS_PER_STEP: usize = 7;
 /// While sessions are ending. That takes long only if an `on_leave` is stuck.
 const FIRST_PAUSE_MS: u64 = 20;
 const LONGEST_PAUSE_MS: u64 = 10_000;
+/// While readers have yet to read the account's events.
+const READING_PAUSE_MS: u64 = 250;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Erasure {
     account: SmolStr,
     pause_ms: u64,
-    is_game_done: bool,
+    stage: Stage,
+}
+
+/// What is next to be erased, once there are no sessions.
+#[derive(Serialize, Deserialize)]
+enum Stage {
+    Timers,
+    Events { search: Search, since_ms: u64 },
+    Game,
+    Rest,
 }
 
 /// Erasure. The game must [track accounts](crate::Handlers::track_accounts).
 impl Tx<'_> {
-    /// Erases the account, right after this task. Its sessions end, the game's `on_erase` runs, and then its memberships,
+    /// Erases the account, right after this task. Its sessions end, its timers lose their caller, its unread events
+    /// are deleted, the game's `on_erase` runs, and then its memberships,
     /// inbox, ids, stored replies, usage and sent messages are deleted. Until all that is done, its logins are refused.
     pub fn erase_account(&self, account: impl Name) -> Result<()> {
         let account = self.tracked(account, "erase_account")?;
@@ -39,8 +52,11 @@ impl Tx<'_> {
             if !std::mem::replace(&mut stored.is_being_erased, true) {
                 self.check_room(stored.sessions.len() + 1)?;
                 self.end_all(stored, REASON)?;
-                let erasure =
-                    Erasure { account: account.name().into(), pause_ms: FIRST_PAUSE_MS, is_game_done: false };
+                let erasure = Erasure {
+                    account: account.name().into(),
+                    pause_ms: FIRST_PAUSE_MS,
+                    stage: Stage::Timers,
+                };
                 self.schedule_builtin(
                     ERASE,
                     &erasure,
@@ -86,16 +102,40 @@ pub(crate) fn erase(tx: &mut Tx<'_>, mut erasure: Erasure) -> Result<()> {
         tx.unlist_the_gone(stored)?;
         tx.end_all(stored, REASON)
     })?;
-    let mut delay_ms = 0;
-    if sessions > 0 {
-        erasure.pause_ms = LONGEST_PAUSE_MS.min(2 * erasure.pause_ms);
-        (delay_ms, erasure.is_game_done) = (erasure.pause_ms, false);
-    } else if let Some(on_erase) = tx.handlers.accounts.on_erase.as_ref().filter(|_| !erasure.is_game_done) {
-        erasure.is_game_done = on_erase(tx, &erasure.account)?;
-    } else if tx.erase_some(&account)? {
-        return Ok(());
+    let delay_ms = if sessions > 0 {
+        (erasure.pause_ms, erasure.stage) = (LONGEST_PAUSE_MS.min(2 * erasure.pause_ms), Stage::Timers);
+        Some(erasure.pause_ms)
+    } else {
+        erasure.stage.step(tx, &account)?
+    };
+    delay_ms.map_or(Ok(()), |delay_ms| tx.schedule_builtin(ERASE, &erasure, "", delay_ms).map(drop))
+}
+
+impl Stage {
+    /// Returns the delay until the next step, unless this was the last.
+    fn step(&mut self, tx: &mut Tx<'_>, account: &Ref<Account>) -> Result<Option<u64>> {
+        let (name, settings) = (account.name(), &tx.handlers.accounts);
+        match self {
+            Stage::Timers if tx.erase_timers(name)? => {
+                *self = Stage::Events { search: Search::begin(tx, name)?, since_ms: tx.now_ms() };
+            }
+            Stage::Events { search, since_ms } => {
+                let waited_ms = tx.now_ms().saturating_sub(*since_ms);
+                let left_ms = settings.wait_for_readers_ms().saturating_sub(waited_ms);
+                match search.step(tx, name, left_ms == 0)? {
+                    Found::Unread => return Ok(Some(left_ms.min(READING_PAUSE_MS.max(waited_ms / 8)))),
+                    Found::MoreToSearch => {}
+                    Found::NoMore => *self = Stage::Game,
+                }
+            }
+            Stage::Game if settings.on_erase.as_ref().map_or(Ok(true), |run| run(tx, name))? => {
+                *self = Stage::Rest
+            }
+            Stage::Rest if tx.erase_some(account)? => return Ok(None),
+            Stage::Timers | Stage::Game | Stage::Rest => {}
+        }
+        Ok(Some(0))
     }
-    tx.schedule_builtin(ERASE, &erasure, "", delay_ms).map(drop)
 }
 
 /// If `on_erase` says no or panics, the erasure must not end there, as another timer would.

@@ -4,11 +4,11 @@ use serde::Deserialize;
 use smol_str::SmolStr;
 
 use crate::collections::SortedMap;
-use crate::host::Access;
+use crate::host::{Access, TIMER_KIND};
 use crate::{Key, Need, Ref, Result, Tx, code, reject};
 
 pub(crate) const EXPIRE_IDS: &str = "$expire_ids";
-/// The task by which an operator lists ids from before the game tracked accounts. It takes their objects' `keys`.
+/// The task by which an operator lists ids and timers from before the game tracked accounts. It takes their objects' `keys`.
 pub const TRACK_IDS: &str = "$track_ids";
 /// Each has to be fetched from its home.
 const IDS_PER_STEP: usize = 128;
@@ -83,9 +83,14 @@ pub(crate) fn track_ids(tx: &mut Tx<'_>, Untracked { keys }: Untracked) -> Resul
         let is_its = key_of_id(account, key.kind() != "$id", id.get(1..)?) == *key;
         is_its.then(|| SmolStr::new(account))
     };
+    let is_timer = |key: &&Key| key.kind() == TIMER_KIND;
+    tx.prefetch(keys.iter().filter(is_timer).map(|key| Need { key, access: Access::Write }))?;
     keys.iter().try_for_each(|key| {
-        let owner =
-            owner_of(key).ok_or_else(|| reject!(code = code::BAD_ARGUMENTS, "{key} is not a task's id"))?;
+        if is_timer(&key) {
+            return tx.timer(key)?.map_or(Ok(()), |timer| tx.list_timer(&timer.caller, key));
+        }
+        let owner = owner_of(key)
+            .ok_or_else(|| reject!(code = code::BAD_ARGUMENTS, "{key} is neither a task's id nor a timer"))?;
         tx.track_id(&owner, key)
     })
 }

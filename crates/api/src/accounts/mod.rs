@@ -1,17 +1,20 @@
 //! What the runtime holds of each account, listed so that a task can end or erase it.
 //!
-//! Sessions, ids and messages lie all over the world, under names that do not lead back from the account. So a game
-//! that tracks accounts has three lists for each, in ordinary objects that are named after it and move with its session.
+//! Sessions, ids, timers, events and messages lie all over the world, under names that do not lead back from the account. So a game
+//! that tracks accounts has lists for each, in ordinary objects that are named after it and move with its session.
 //!
 //! | object | lists | written by |
 //! |---|---|---|
 //! | `@account/ann` | its sessions | its logins and leaves |
 //! | `@ids/ann` | its ids, oldest first | its tasks that have one |
+//! | `@timers/ann` | its pending timers | the tasks that set, cancel or use up one |
+//! | `@emitted/ann` | its events' keys, besides its own name | the first event |
 //! | `@sent/ann` | the channels and accounts that it has talked with | the first message |
 
 mod erasure;
 mod ids;
 mod sessions;
+mod timers;
 
 use std::time::Duration;
 
@@ -23,8 +26,16 @@ pub(crate) use self::ids::{EXPIRE_IDS, expire_ids, track_ids};
 pub use self::ids::{TRACK_IDS, key_of_id};
 pub(crate) use self::sessions::END_SESSION;
 pub use self::sessions::Ending;
+pub(crate) use self::timers::UNLIST_TIMER;
 use crate::host::{Call, Origin, is_player};
-use crate::{Handlers, Name, Object, Ref, Result, TimerHandle, Tx, code, reject, timers};
+use crate::timers::whole_ms;
+use crate::{Handler, Handlers, Key, Name, Object, Ref, Result, Task, TimerHandle, Tx, code, reject};
+
+/// The caller of a scheduled task whose account has been erased. No player or operator has this name.
+pub const ERASED: &str = "#erased";
+
+/// So that a reader which keeps up misses none of an erased account's events.
+const WAIT_FOR_READERS: Duration = Duration::from_secs(5);
 
 type Callback<R> = Box<dyn Fn(&mut Tx<'_>, &str) -> Result<R> + Send + Sync>;
 
@@ -33,8 +44,10 @@ type Callback<R> = Box<dyn Fn(&mut Tx<'_>, &str) -> Result<R> + Send + Sync>;
 pub(crate) struct Accounts {
     pub are_tracked: bool,
     ids_expire_after_ms: Option<u64>,
+    wait_for_readers: Option<Duration>,
     guard: Option<Callback<()>>,
     on_erase: Option<Callback<bool>>,
+    cancelled_on_erase: Vec<&'static str>,
 }
 
 /// It exists only while it differs from the default.
@@ -53,7 +66,7 @@ impl Object for Account {
 
 /// Accounts. `unzoned::Game` documents these.
 impl Handlers {
-    /// Lists each account's sessions, ids and messages, so that tasks can end and erase them.
+    /// Lists each account's sessions, ids, timers, events and messages, so that tasks can end and erase them.
     pub fn track_accounts(mut self) -> Handlers {
         self.hooks.get_or_insert_default().tracks_accounts = true;
         self.accounts.are_tracked = true;
@@ -80,6 +93,18 @@ impl Handlers {
         self.track_accounts()
     }
 
+    /// Has an erasure cancel the account's timers and calls for this task.
+    pub fn cancel_on_erase<A, H: Handler<A>>(mut self, _handler: H) -> Handlers {
+        self.accounts.cancelled_on_erase.push(H::Task::NAME);
+        self.track_accounts()
+    }
+
+    /// Sets how long an erasure leaves the account's unread events to their readers.
+    pub fn erase_events_after(mut self, patience: Duration) -> Handlers {
+        self.accounts.wait_for_readers = Some(patience);
+        self.track_accounts()
+    }
+
     /// Forgets each task's id once it is this old.
     #[track_caller]
     pub fn expire_ids_after(mut self, period: Duration) -> Handlers {
@@ -87,12 +112,16 @@ impl Handlers {
             period >= Duration::from_secs(1),
             "ids cannot expire after {period:?}: keep them for 1 s or more"
         );
-        self.accounts.ids_expire_after_ms = Some(timers::whole_ms(period));
+        self.accounts.ids_expire_after_ms = Some(whole_ms(period));
         self.track_accounts()
     }
 }
 
 impl Accounts {
+    fn wait_for_readers_ms(&self) -> u64 {
+        whole_ms(self.wait_for_readers.unwrap_or(WAIT_FOR_READERS))
+    }
+
     #[inline]
     pub fn guard(&self, tx: &mut Tx<'_>, call: &Call<'_>) -> Result<()> {
         self.guard
@@ -103,6 +132,11 @@ impl Accounts {
 }
 
 impl Tx<'_> {
+    /// The game's handler has succeeded. `id` is the [host's](crate::host::Host::task_id).
+    pub(crate) fn track_task(&self, id: &Key) -> Result<()> {
+        if self.call.origin == Origin::Timer { self.track_run(id) } else { self.track_id(self.caller(), id) }
+    }
+
     /// For a method that a game has called.
     fn check_tracked(&self, method: &str) -> Result<()> {
         if !self.handlers.accounts.are_tracked {

@@ -80,7 +80,7 @@ impl Tx<'_> {
 
     fn sweep_at(&self, name: &str, due_ms: u64) -> Result<()> {
         let timer = timers::once(SWEEP, Bytes::copy_from_slice(name.as_bytes()), "", due_ms);
-        self.store_timer(timer.to_value(), due_ms).map(drop)
+        self.store_timer(timer.to_value(), "", due_ms).map(drop)
     }
 }
 

@@ -7,6 +7,7 @@
 //! A task writes only the outbox, which is named after the key. So tasks with different keys share no object, and none
 //! waits for a part or a reader.
 
+mod erasure;
 mod outbox;
 mod parts;
 
@@ -14,6 +15,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::erasure::{Found, Search};
 pub(crate) use self::outbox::{FORWARD, forward};
 pub(crate) use self::parts::read;
 use crate::{Handlers, Result, code, reject};
@@ -47,7 +49,7 @@ pub struct Read {
 pub struct Batch<T> {
     /// In order.
     pub events: Vec<Event<T>>,
-    /// How many follow these.
+    /// How many follow these, at most.
     pub more: u64,
 }
 
@@ -56,7 +58,7 @@ pub struct Batch<T> {
 pub struct Event<T> {
     /// With `number`, it tells this event from all others of its topic.
     pub part: u32,
-    /// From 1, without gaps.
+    /// From 1. A number is left out only if its event has been erased with an account.
     pub number: u64,
     /// Events with one key are in one part, in the order of their tasks.
     pub key: String,
@@ -64,6 +66,11 @@ pub struct Event<T> {
     pub at_ms: u64,
     /// What the task gave.
     pub body: T,
+}
+
+/// What an event keeps of the account whose task emitted it.
+fn mark_of(account: &str) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(account.as_bytes())
 }
 
 /// Each topic's readers.

@@ -16,8 +16,13 @@ const GATHER_MS: u64 = 100;
 const EVENTS_PER_STEP: usize = 256;
 
 /// Each with its topic.
-fn outbox(name: &str) -> SortedMap<u64, (String, Record)> {
-    SortedMap::of_kind(KIND, name)
+pub(super) fn outbox_of(key: &str) -> SortedMap<u64, (String, Record)> {
+    SortedMap::of_kind(KIND, name_for(key))
+}
+
+/// A minted name cannot be created. It does no harm if two keys share an outbox.
+fn name_for(key: &str) -> &str {
+    key.trim_start_matches('~')
 }
 
 /// Events. See [`events`](crate::events).
@@ -36,15 +41,15 @@ impl Tx<'_> {
                 "an event's key may have at most {MAX_KEY_BYTES} bytes"
             ));
         }
-        // A minted name cannot be created. It does no harm if two keys share an outbox.
-        let name = key.trim_start_matches('~');
+        let (name, outbox) = (name_for(key), outbox_of(key));
         self.prefetch([Need { key: &Key::new(KIND, name), access: Access::Write }])?;
-        let last = outbox(name).last_key(self)?;
+        let emitter = self.track_emitter(key)?;
+        let last = outbox.last_key(self)?;
         if last.is_none() {
             self.schedule_builtin(FORWARD, &name, "", GATHER_MS)?;
         }
-        let record = (key.into(), self.now_ms(), body);
-        outbox(name).insert(self, &last.map_or(0, |last| last + 1), (topic.into(), record)).map(drop)
+        let record = (key.into(), self.now_ms(), body, emitter);
+        outbox.insert(self, &last.map_or(0, |last| last + 1), (topic.into(), record)).map(drop)
     }
 }
 
@@ -55,7 +60,7 @@ fn encode(event: &(impl Serialize + ?Sized)) -> Result<Bytes> {
 
 /// The handler of [`FORWARD`].
 pub(crate) fn forward(tx: &mut Tx<'_>, name: String) -> Result<()> {
-    let outbox = outbox(&name);
+    let outbox = outbox_of(&name);
     let entries = outbox.range(..).page(tx, EVENTS_PER_STEP)?.entries;
     outbox.prefetch(tx, entries.iter().map(|(place, _)| place))?;
     for (place, (topic, record)) in entries {

@@ -11,11 +11,11 @@ use crate::{Object, Ref, Result, Tx, code, reject};
 
 const EVENTS_PER_BATCH: usize = 256;
 
-/// An event's key, time and body.
-pub(super) type Record = (String, u64, Bytes);
+/// An event's key, time and body, and the mark of its account.
+pub(super) type Record = (String, u64, Bytes, Option<u64>);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Part {
+pub(super) struct Part {
     last: u64,
     cursors: BTreeMap<String, u64>,
 }
@@ -25,13 +25,17 @@ impl Object for Part {
     const KIND: &'static str = "@topic";
 }
 
-fn part_of(topic: &str, part: u32) -> (Ref<Part>, SortedMap<u64, Record>) {
+pub(super) fn part_for(key: &str) -> u32 {
+    xxhash_rust::xxh3::xxh3_64(key.as_bytes()) as u32 % PARTS
+}
+
+pub(super) fn part_of(topic: &str, part: u32) -> (Ref<Part>, SortedMap<u64, Record>) {
     let name = format!("{part}/{topic}");
     (Ref::named(&name), SortedMap::of_kind("@events", &name))
 }
 
 pub(super) fn append(tx: &Tx<'_>, topic: &str, record: Record) -> Result<()> {
-    let (part, events) = part_of(topic, xxhash_rust::xxh3::xxh3_64(record.0.as_bytes()) as u32 % PARTS);
+    let (part, events) = part_of(topic, part_for(&record.0));
     let mut part = tx.write_or_create(&part)?;
     part.last += 1;
     events.insert(tx, &part.last, record).map(drop)
@@ -68,7 +72,7 @@ pub(crate) fn read(tx: &mut Tx<'_>, Read { topic, reader, part, done }: Read) ->
     spent.iter().try_for_each(|(number, _)| events.discard(tx, number).map(drop))?;
 
     let more = unread.last().map_or(0, |(number, _)| last - number);
-    let event = |(number, (key, at_ms, body)): (u64, Record)| {
+    let event = |(number, (key, at_ms, body, _)): (u64, Record)| {
         Ok(Event { part, number, key, at_ms, body: rmp_serde::from_slice(&body)? })
     };
     Ok(Batch { events: unread.into_iter().map(event).collect::<Result<_>>()?, more })

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use super::{MAX_REQUEST_BYTES, Outcome, Request, Response, Service, Try};
+use crate::accounts::ERASED;
 use crate::host::{Origin, Timer};
 use crate::timers::{self, whole_ms};
 use crate::{Key, Object, Ref, Result, Task, TimerHandle, Tx, code, reject};
@@ -23,6 +24,9 @@ pub const CLAIM: &str = "$claim_call";
 pub const REPORT: &str = "$report_call";
 /// The operator that alone may claim and report. No token names an account with two `#`.
 pub const CALLER: &str = "operator##calls";
+
+/// A call's request, its task, and room for the rest.
+pub(crate) const MAX_STORED_BYTES: usize = 3 * MAX_REQUEST_BYTES;
 
 /// After a try has failed. Each pause is twice the last.
 const FIRST_PAUSE_MS: u64 = 100;
@@ -37,7 +41,7 @@ const HAS_OUTCOME: u8 = 0xc1;
 struct Pending {
     /// The last one.
     tried: Try,
-    /// The timer that is set when it ends.
+    /// The timer that is set when it ends, but for its caller.
     then: Bytes,
     timer: Option<TimerHandle>,
     caller: SmolStr,
@@ -106,7 +110,7 @@ impl Tx<'_> {
         }
         request.check()?;
         self.handlers.check_registered::<T>()?;
-        let then = timers::encode(then, self.handlers.stamp, self.caller(), 0, None)?.bytes().clone();
+        let then = timers::encode(then, self.handlers.stamp, "", 0, None)?.bytes().clone();
         if then.len() > MAX_REQUEST_BYTES {
             return Err(reject!(
                 code = code::TOO_LARGE,
@@ -179,8 +183,22 @@ fn finish(tx: &Tx<'_>, call: &Ref<Pending>, outcome: &Outcome) -> Result<()> {
     pending.timer.iter().try_for_each(|timer| tx.cancel(timer).map(drop))?;
     let then: Timer = rmp_serde::from_slice(&pending.then)?;
     let args = [&[HAS_OUTCOME], &*rmp_serde::to_vec_named(outcome)?, &then.args].concat().into();
-    tx.store_timer(Timer { args, due_ms: tx.now_ms(), ..then }.to_value(), tx.now_ms())?;
+    let then = Timer { args, due_ms: tx.now_ms(), caller: pending.caller.clone(), ..then };
+    tx.store_timer(then.to_value(), &then.caller, then.due_ms)?;
     tx.delete(call)
+}
+
+/// The caller of the call that has this timer is being erased. Deletes the call if its task `is_cancelled`, and says
+/// whether it goes on.
+pub(crate) fn erase_caller(tx: &Tx<'_>, due: &Timer, is_cancelled: impl Fn(&str) -> bool) -> Result<bool> {
+    let call = Ref::<Pending>::from_key(rmp_serde::from_slice::<Claim>(&due.args)?.call);
+    let Some(mut pending) = tx.try_write(&call)? else { return Ok(false) };
+    if is_cancelled(&rmp_serde::from_slice::<Timer>(&pending.then)?.name) {
+        drop(pending);
+        return tx.delete(call).map(|()| false);
+    }
+    pending.caller = ERASED.into();
+    Ok(true)
 }
 
 /// The handler of [`DUE`].

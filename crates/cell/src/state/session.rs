@@ -79,7 +79,11 @@ pub(crate) enum Presence {
     /// The player has logged out, and `on_leave` has yet to run.
     Leaving,
     /// A task has ended it for this reason, and `on_leave` has yet to run.
-    Ended(String),
+    Ended {
+        reason: String,
+        /// Its gateway has yet to confirm that the connection is closed.
+        is_connected: bool,
+    },
 }
 
 impl Session {

@@ -1,4 +1,4 @@
-//! `track-ids`: lists the ids from before a game tracked accounts, so that they too can expire and be erased.
+//! `track-ids`: lists the ids and timers from before a game tracked accounts, so that they too can expire and be erased.
 
 use anyhow::Context;
 use serde_json::json;

@@ -224,7 +224,8 @@ impl Stage {
     #[track_caller]
     fn fire(&mut self, key: Key, timer: Timer) {
         let Timer { name, args, caller, .. } = &timer;
-        let outcome = self.run(Order { name, args, caller, origin: Origin::Timer });
+        let outcome = self.run_with(Order { name, args, caller, origin: Origin::Timer }, Some(&key));
+        let verdict = outcome.as_ref().err().cloned();
         if !self.conclude(Pending::Timer(key.clone()), name, outcome) {
             return;
         }
@@ -233,7 +234,8 @@ impl Stage {
         }
         self.try_call(&timer);
         let cancelled_itself = self.state.shelf.objects.remove(&key).is_none();
-        if let Some(next) = timer.next(self.state.now_ms).filter(|_| !cancelled_itself) {
+        let next = timer.after_run(self.state.now_ms, verdict.as_ref(), self.game.hooks());
+        if let Some(next) = next.filter(|_| !cancelled_itself) {
             self.state.shelf.write(key.clone(), Some(next.to_value()));
             self.state.set_alarm(key, next.due_ms);
         }

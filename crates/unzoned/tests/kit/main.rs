@@ -3,6 +3,7 @@
 mod accounts;
 mod clock;
 mod elsewhere;
+mod erasure;
 mod events;
 mod messages;
 mod objects;

@@ -73,6 +73,10 @@ async fn an_erasure_goes_on_through_a_failover_and_a_later_backup_has_no_trace_o
         call::<()>(client, "say", json!({"room": "inn", "text": "hello"})).await;
         call::<()>(client, "whisper", json!({"to": other, "text": "her secret"})).await;
     }
+    call::<()>(&annabel, "plan", json!({"text": "her secret", "delay_ms": 3_600_000})).await;
+    for key in ["annabel", "her secret"] {
+        call::<()>(&annabel, "report", json!({"key": key, "from": 0, "count": 300, "commits": true})).await;
+    }
     let is_in_backup = async |name: &str| {
         let to = cluster.dir().join(name).display().to_string();
         cluster.command(&["backup", "--cluster", "DIR", "--to", &to]).succeeds().await;

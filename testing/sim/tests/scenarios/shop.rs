@@ -145,6 +145,31 @@ fn kicked_sessions_end_once_through_failovers() {
 }
 
 #[test]
+fn a_kick_reaches_idle_sessions_within_a_second_though_a_node_dies_just_then() {
+    for delay_ms in 0..12 {
+        play(false, |shop| {
+            let op = shop.world.add_guest("dev-operator:op");
+            let mut guests = ["dev:ann"; 6].map(|token| shop.world.add_guest(token)).to_vec();
+            guests.iter().for_each(|&guest| _ = shop.run(guest, accounts::note("".into())));
+            shop.run(op, accounts::kick("ann".into(), "go".into()));
+            let (kicked_at, nodes) = (shop.world.now(), shop.world.cluster.node_ids());
+            (0..delay_ms).for_each(|_| shop.tick());
+            let victim = nodes[delay_ms % nodes.len()];
+            guests.retain(|&guest| shop.world.guest(guest).node != Some(victim));
+            shop.world.cluster.apply(Fault::Crash(victim));
+            while guests.iter().any(|&guest| shop.world.guest(guest).ending.is_none()) {
+                shop.tick();
+            }
+            let took = shop.world.now() - kicked_at;
+            assert!(took < SECOND, "it took {} ms, with a crash after {delay_ms} ms", took / MS);
+            for guest in guests {
+                assert_eq!(shop.world.guest(guest).ending, Some(Error::Refused("go".into())));
+            }
+        });
+    }
+}
+
+#[test]
 fn no_owner_of_a_name_gets_an_earlier_ones_replies_through_failovers() {
     play(true, |shop| {
         let op = shop.world.add_guest("dev-operator:op");
@@ -165,6 +190,30 @@ fn no_owner_of_a_name_gets_an_earlier_ones_replies_through_failovers() {
                 assert_eq!(reply.decode::<(String, u64)>().unwrap().0, life);
             }
         }
+    });
+}
+
+#[test]
+fn an_erased_accounts_timers_run_once_and_never_as_its_next_owner_through_failovers() {
+    play(true, |shop| {
+        let (op, ann) = (shop.world.add_guest("dev-operator:op"), shop.world.add_guest("dev:ann"));
+        // The first are due after the erasure, and the last race with it.
+        let delays_ms = Vec::from_iter((0..40).map(|nth| 10 + (60_000 >> (nth / 3))));
+        delays_ms.iter().for_each(|&delay_ms| shop.run(ann, accounts::plan("".into(), delay_ms)));
+        shop.run(ann, purchases::report("market".into(), 0, 300, true));
+        shop.run(op, accounts::erase("ann".into()));
+        while shop.run(op, accounts::is_being_erased("ann".into())) {}
+        let before = shop.run(op, accounts::restockers()).len();
+        for part in 0..PARTS {
+            let read = Read { topic: "sales".into(), reader: "audit".into(), part, done: 0 };
+            assert_eq!(shop.try_send::<Batch<i64>>(op, Call::new(READ, &read).unwrap()).unwrap().events, []);
+        }
+        while shop.run(op, accounts::restockers()).len() < delays_ms.len() {
+            (0..500).for_each(|_| shop.tick());
+        }
+        let callers = shop.run(op, accounts::restockers());
+        assert!(before < delays_ms.len());
+        assert_eq!(callers[before..], vec![unzoned_api::ERASED; delays_ms.len() - before]);
     });
 }
 

@@ -68,7 +68,8 @@ fn fire(serving: &mut Serving, alarm: &Alarm, timer: Timer, now_ms: u64) -> Resu
     let (Timer { name, args, caller, .. }, origin, key) = (&timer, Origin::Timer, &alarm.key);
     let assignment =
         Assignment { name, args, caller, origin, now_ms, anchor: key, id: None, timer: Some(&timer) };
-    if let Err(rejection) = runner::run(serving, assignment)?.answer {
+    let verdict = runner::run(serving, assignment)?.answer.err();
+    if let Some(rejection) = &verdict {
         if !rejection.is_verdict() {
             note_stuck(serving.cx, serving.objects, alarm, rejection.to_string());
             return Err(Halt::PutOff);
@@ -76,13 +77,14 @@ fn fire(serving: &mut Serving, alarm: &Alarm, timer: Timer, now_ms: u64) -> Resu
         serving.cx.counters.count(Event::TimersRejected);
         let count = serving.cx.counters.get(Event::TimersRejected);
         if count < 16 || count.is_power_of_two() {
-            let Rejection { code, message } = &rejection;
+            let Rejection { code, message } = rejection;
             tracing::warn!(task = %name, %code, count, reason = ?message, "a scheduled task was rejected");
         }
     }
     serving.cx.counters.count(Event::TimersFired);
     let cancelled_itself = !matches!(serving.objects.get(key, Access::Write), Some(Some(_)));
-    let next = timer.next(now_ms).filter(|_| !cancelled_itself);
+    let next =
+        timer.after_run(now_ms, verdict.as_ref(), serving.runner.logic.hooks()).filter(|_| !cancelled_itself);
     serving.objects.write(serving.cx.now.time, key.clone(), next.as_ref().map(Timer::to_value));
     if let Some(Timer { due_ms, .. }) = next {
         // A run that is due already queues behind all else that is, or those that are made up would starve the rest.

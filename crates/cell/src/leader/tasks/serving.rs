@@ -85,6 +85,12 @@ impl Serving<'_> {
             (Some(session), Work::Resume { identity, .. }) if session.identity != *identity => {
                 Outcome::UnknownSession
             }
+            (Some(mut session), Work::Drop { .. }) => {
+                if session.connection == request.connection {
+                    presence::hang_up(self, &key, &mut session)?;
+                }
+                Outcome::Dropped
+            }
             (Some(session), _) if let Some(refusal) = presence::refusal(&session) => refusal,
             (Some(session), Work::Resume { number, .. }) => self.resume(request, *number, key, session)?,
             (Some(session), Work::Tasks { epoch, .. }) if session.epoch == *epoch => {
@@ -101,12 +107,6 @@ impl Serving<'_> {
                 } else {
                     Outcome::Superseded { highest: session.highest_resume }
                 }
-            }
-            (Some(mut session), Work::Drop { .. }) => {
-                if session.connection == request.connection {
-                    presence::drop_out(self, &key, &mut session, None)?;
-                }
-                Outcome::Dropped
             }
             _ => Outcome::UnknownSession,
         };

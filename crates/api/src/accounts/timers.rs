@@ -1,0 +1,102 @@
+//! An account's list of the pending timers that its tasks have set, and what an erasure does with them.
+//!
+//! A player's task often sets a timer that the world depends on, such as the end of an auction. So an erasure cancels
+//! only the tasks that the game has named. The others go on with [`ERASED`] as their caller.
+
+use super::ERASED;
+use crate::collections::SortedMap;
+use crate::host::{Access, HookSet, MAX_WRITTEN_BYTES, Rejection, TIMER_KIND, Timer, is_player};
+use crate::outside::calls;
+use crate::{Key, Need, Result, TimerHandle, Tx, code, timers};
+
+/// Takes the place of a timer whose task was rejected, and so could not take it off the list. Its argument is the account.
+pub(crate) const UNLIST_TIMER: &str = "$unlist_timer";
+/// Each has to be fetched from its home.
+const TIMERS_PER_STEP: usize = 128;
+
+/// By their names.
+fn timers_of(account: &str) -> SortedMap<String, ()> {
+    SortedMap::of_kind("@timers", account)
+}
+
+impl Timer {
+    /// What its object becomes by a run at `now_ms`, which has committed or has had this verdict.
+    pub fn after_run(self, now_ms: u64, verdict: Option<&Rejection>, hooks: HookSet) -> Option<Timer> {
+        match verdict {
+            // What it worked on has gone with the account.
+            Some(verdict) if self.caller == ERASED && verdict.code == code::NOT_FOUND => None,
+            Some(_) if self.period_ms.is_none() && hooks.tracks_accounts() && is_player(&self.caller) => {
+                let account = rmp_serde::to_vec(&self.caller).expect("it is plain data");
+                Some(timers::once(UNLIST_TIMER, account.into(), "", now_ms.saturating_add(1)))
+            }
+            _ => self.next(now_ms),
+        }
+    }
+}
+
+impl Tx<'_> {
+    fn lists_timers_of(&self, caller: &str) -> bool {
+        self.handlers.accounts.are_tracked && is_player(caller)
+    }
+
+    pub(crate) fn list_timer(&self, caller: &str, timer: &Key) -> Result<()> {
+        if self.lists_timers_of(caller) {
+            timers_of(caller).insert(self, &timer.name().into(), ())?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn unlist_timer(&self, caller: &str, timer: &Key) -> Result<()> {
+        if self.lists_timers_of(caller) {
+            timers_of(caller).discard(self, &timer.name().into())?;
+        }
+        Ok(())
+    }
+
+    /// The timer is about to be cancelled.
+    pub(crate) fn track_cancellation(&self, key: &Key) -> Result<()> {
+        if self.handlers.accounts.are_tracked
+            && let Some(timer) = self.timer(key)?
+        {
+            self.unlist_timer(&timer.caller, key)?;
+        }
+        Ok(())
+    }
+
+    /// The timer has started this task.
+    pub(crate) fn track_run(&self, key: &Key) -> Result<()> {
+        if is_player(self.caller()) && self.timer(key)?.is_some_and(|timer| timer.period_ms.is_none()) {
+            self.unlist_timer(self.caller(), key)?;
+        }
+        Ok(())
+    }
+
+    /// Cancels or disowns some of the account's timers, and says whether those were the last.
+    pub(super) fn erase_timers(&self, account: &str) -> Result<bool> {
+        let names = timers_of(account).range(..).page(self, TIMERS_PER_STEP)?.entries;
+        let keys = Vec::from_iter(names.iter().map(|(name, ())| Key::new(TIMER_KIND, name)));
+        self.prefetch(keys.iter().map(|key| Need { key, access: Access::Write }))?;
+        let is_cancelled = |task: &str| self.handlers.accounts.cancelled_on_erase.contains(&task);
+        let mut written_bytes = 0;
+        for key in keys {
+            if written_bytes > MAX_WRITTEN_BYTES / 2 {
+                break;
+            }
+            self.unlist_timer(account, &key)?;
+            let Some(timer) = self.timer(&key)? else { continue };
+            let goes_on = if timer.name == calls::DUE {
+                written_bytes += calls::MAX_STORED_BYTES;
+                calls::erase_caller(self, &timer, is_cancelled)?
+            } else {
+                written_bytes += timer.args.len();
+                timer.name != UNLIST_TIMER && !is_cancelled(&timer.name)
+            };
+            if goes_on {
+                self.replace_timer(&key, &Timer { caller: ERASED.into(), ..timer })?;
+            } else {
+                self.cancel(&TimerHandle(key))?;
+            }
+        }
+        timers_of(account).is_empty(self)
+    }
+}
