@@ -56,6 +56,7 @@ build_tests() {
     mkdir -p build/generated
     "$UNZONED_BINARIES/sampler" types --out build/generated/Sampler.cs --namespace Sampler
     "$UNZONED_BINARIES/tidefall" types --out build/generated/Tidefall.cs
+    "$UNZONED_BINARIES/meadow" types --out build/generated/Meadow.cs --namespace Meadow
     build build test
 }
 

@@ -1,4 +1,4 @@
-// Three real nodes of the sampler game, with TLS and signed tokens. They start when a test first needs them.
+// Three real nodes of a game, with TLS and signed tokens. They start when a test first needs them.
 
 using System;
 using System.Collections.Generic;
@@ -13,7 +13,10 @@ namespace Unzoned.Tests
     sealed class Cluster : IDisposable
     {
         readonly string binaries = Environment.GetEnvironmentVariable("UNZONED_BINARIES") ?? throw new Exception("run this through scripts/csharp.sh");
+        readonly string game;
         string? folder;
+
+        public Cluster(string game) => this.game = game;
 
         public List<(string Url, int Pid)> Nodes =>
             Json.Parse(File.ReadAllText($"{Folder}/cluster.json"))["nodes"].Read().List(r => r.Value()).ConvertAll(it => ((string)it["url"]!, (int)it["pid"]));
@@ -32,9 +35,11 @@ namespace Unzoned.Tests
         public static void Signal(int pid, string signal) => Run("/bin/sh", $"-c \"kill -{signal} {pid}\"");
 
         /// <summary>Starts the nodes that are not running. Players are told to move only in a world that is spread.</summary>
-        public void Up(string flags = "") => Sampler($"cluster up --secure --dir \"{Folder}\" -- --placement even {flags}");
+        public void Up(string flags = "") => Game($"cluster up --secure --dir \"{Folder}\" -- --placement even {flags}");
 
-        public void Down() => Sampler($"cluster down --dir \"{Folder}\"");
+        public void Down() => Game($"cluster down --dir \"{Folder}\"");
+
+        public void Operate(string arguments) => Game($"{arguments} --cluster \"{Folder}\"");
 
         /// <summary>It trusts the very certificates that the nodes were given.</summary>
         public Options For(string account)
@@ -44,7 +49,7 @@ namespace Unzoned.Tests
             {
                 Urls = Nodes.ConvertAll(node => node.Url),
                 MovesTo = new string[0],
-                GetToken = () => Task.Run(() => Sampler($"token {account} --token-secret-file \"{Folder}/secrets/login.secret\"")),
+                GetToken = () => Task.Run(() => Game($"token {account} --token-secret-file \"{Folder}/secrets/login.secret\"")),
                 CheckCertificate = (_, certificate, _, _) => trusted.Contains(certificate!.GetCertHashString()),
             };
         }
@@ -56,7 +61,7 @@ namespace Unzoned.Tests
             Directory.Delete(folder, true);
         }
 
-        string Sampler(string arguments) => Run($"{binaries}/sampler", arguments);
+        string Game(string arguments) => Run($"{binaries}/{game}", arguments);
 
         static string Run(string program, string arguments)
         {

@@ -18,8 +18,8 @@ namespace Unzoned.Tests
         {
             SynchronizationContext.SetSynchronizationContext(Loop);
             if (args.FirstOrDefault() == "--time") return Run("timings", () => Timings.Print(args[1])) ? 0 : 1;
-            using var cluster = new Cluster();
-            var all = Transcripts.All().Concat(EncodingTests.All()).Concat(ClientTests.All()).Concat(ClusterTests.All(cluster));
+            using var cluster = new Cluster("sampler");
+            var all = Transcripts.All().Concat(EncodingTests.All()).Concat(ClientTests.All()).Concat(ClusterTests.All(cluster)).Concat(MeadowTests.All());
             bool[] passed = all.Where(it => it.Name.Contains(args.FirstOrDefault() ?? "")).Select(it => Run(it.Name, it.Test)).ToArray();
             Console.WriteLine($"{passed.Count(it => it)} of {passed.Length} tests passed");
             return passed.Length > 0 && passed.All(it => it) ? 0 : 1;

@@ -1,18 +1,23 @@
-//! The wool fair, where shepherds sell for a place in the ranking, and buy for real money.
+//! The wool fair, where shepherds spin, sell for a place in the ranking, and buy for real money.
+
+use std::time::Duration;
 
 use unzoned::outside::{Outcome, Request, Service};
 use unzoned::prelude::*;
 
-use crate::shepherds::me;
+use crate::shepherds::{Shepherd, me};
 
 /// What one receipt is good for.
 pub const BALE: u64 = 10;
+pub const SPINNING: Duration = Duration::from_secs(30);
+/// How long a player can enter a receipt again, and get the same answer.
+const RETRYING: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// All that a shepherd has sold.
 #[derive(Object, Codec, Clone)]
 struct Sold(i64);
 
-#[derive(Object, Codec, Clone, Debug, PartialEq)]
+#[derive(Object, Codec, Clone, Debug, PartialEq, JsonSchema)]
 pub enum Receipt {
     Pending,
     Paid,
@@ -25,6 +30,8 @@ pub enum Receipt {
 pub fn add_to(game: Game) -> Game {
     let url = std::env::var("MEADOW_PAYMENTS").unwrap_or("https://payments.invalid".into());
     let game = game.service("payments", Service::at(url)).topic("sales", &["warehouse"]);
+    let game = game.watch(watch::anyone, Receipt::clone).expire_ids_after(RETRYING);
+    let game = game.task(spin).scheduled(spun).cancel_on_erase(spun);
     game.task(sell).task(buy).scheduled(settle).task(collect)
 }
 
@@ -33,13 +40,29 @@ fn ranking() -> RankedMap<(i64, String), ()> {
     RankedMap::named("sold")
 }
 
+/// Puts all of the caller's wool on the wheel. It comes back later, with one more.
+#[task]
+pub fn spin(tx: &mut Tx) -> Result<()> {
+    tx.schedule_after(SPINNING, spun(me(tx), take_wool(tx)? + 1)).map(drop)
+}
+
+#[task]
+fn spun(tx: &mut Tx, shepherd: Ref<Shepherd>, wool: u64) -> Result<()> {
+    tx.write(shepherd)?.wool += wool;
+    Ok(())
+}
+
+fn take_wool(tx: &Tx) -> Result<u64> {
+    match std::mem::take(&mut tx.write(me(tx))?.wool) {
+        0 => Err(reject!("you have no wool")),
+        wool => Ok(wool),
+    }
+}
+
 /// Sells all of the caller's wool. Replies with its place, from 1, and how many have one.
 #[task]
 pub fn sell(tx: &mut Tx) -> Result<(u64, u64)> {
-    let wool = std::mem::take(&mut tx.write(me(tx))?.wool);
-    if wool == 0 {
-        return Err(reject!("you have no wool"));
-    }
+    let wool = take_wool(tx)?;
     let sold = unrank(tx, tx.caller())? + i64::try_from(wool)?;
     let key = (-sold, tx.caller().into());
     tx.create(Ref::named(tx.caller()), Sold(sold))?;

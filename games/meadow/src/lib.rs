@@ -1,6 +1,7 @@
 //! Meadow: shepherds walk among wandering sheep, and shear them. Each sees only what is near.
 
 pub mod fair;
+pub mod inn;
 pub mod sheep;
 pub mod shepherds;
 pub mod wardens;
@@ -40,6 +41,10 @@ pub fn game() -> Game {
         .task(shepherds::step)
         .task(shepherds::hide)
         .task(shepherds::depart)
+        .watch(watch::owner, |shepherd: &shepherds::Shepherd| shepherd.wool)
+        .task(inn::say)
+        .task(inn::sit_down)
+        .message::<inn::Said>()
 }
 
 /// Where a step leads, without leaving the meadow.

@@ -2,6 +2,7 @@
 
 import { type Member, connect } from "@unzoned/client";
 
+import { openFair, say } from "./fair.js";
 import type { Game, Look } from "./game.js";
 import { SIGHT, paint } from "./paint.js";
 
@@ -11,15 +12,12 @@ const name = query.get("name") ?? `guest${Math.floor(Math.random() * 10_000)}`;
 const canvas = document.querySelector("canvas")!;
 const hide = document.querySelector<HTMLInputElement>("#hide")!;
 
-function say(news: string | Error): void {
-  document.querySelector("#news")!.textContent = news instanceof Error ? news.message : news;
-}
-
 async function play(): Promise<never> {
   const urls = query.has("node") ? query.getAll("node") : ["ws://127.0.0.1:7001/play"];
   const client = await connect<Game>({ urls, token: `dev:${name}` });
   const id = Number(await client.call("arrive", { x: 0, y: 0 }));
   const { members } = client.near("meadow", name, { onRefused: say });
+  await openFair(client, name);
   say(`Welcome, ${name}`);
 
   // What is left of the walk.
@@ -40,7 +38,7 @@ async function play(): Promise<never> {
     const isClicked = (it: Member<Look>): boolean => Math.hypot(it.x - me.x - dx, it.y - me.y - dy) < 20;
     for (const { look } of [...members.values()].filter(isClicked)) {
       if (look === "Rustle" || !("Sheep" in look)) continue;
-      client.call("shear", { name: look.Sheep.name }).then((wool) => say(`You have ${wool} wool`), say);
+      client.call("shear", { name: look.Sheep.name }).then(() => say("Shorn"), say);
     }
   };
   hide.onchange = () => client.call("hide", { hiding: hide.checked }).catch(say);

@@ -1,67 +1,75 @@
-// Plays the page in headless Chromium, on three real nodes, beside a shepherd who plays from Node.
+// Plays the page in a real browser, beside a shepherd who plays from Node.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { EventEmitter, once } from "node:events";
-import { mkdtemp, readFile, rm } from "node:fs/promises";
-import { createServer } from "node:http";
-import type { AddressInfo } from "node:net";
-import { join } from "node:path";
 import { test } from "node:test";
 
 import { connect } from "@unzoned/client";
-import { chromium } from "playwright-core";
 
 import type { Game } from "../src/game.js";
+import { stage } from "./stage.js";
 
-const { UNZONED_BINARIES: binaries, SCREENSHOT: screenshot } = process.env;
-assert(binaries, "run this through `make test-web`");
+test("a shepherd in a browser", { timeout: 180_000 }, async (t) => {
+  const { nodes, keys, open, operate } = await stage(t);
+  const bob = await connect<Game>({ urls: nodes.map(({ url }) => url), token: "dev:bob" });
+  t.after(() => bob.close());
+  const [own, seen] = [await bob.call("arrive", { x: 0, y: 200 }), new EventEmitter()];
+  const note = (what: string) => (member: { id: number; look: object | string }) =>
+    void (member.id !== own && "Shepherd" in Object(member.look) && seen.emit(what, member));
+  bob.near("meadow", "bob", { onEnter: note("entered"), onChange: note("changed"), onLeave: note("left") });
+  const after = async (what: string, deed: Promise<unknown>) =>
+    (await Promise.all([once(seen, what), deed]))[0][0];
+  const [[arrival], page] = await Promise.all([once(seen, "entered"), open("annabel")]);
+  const enter = async (label: string, text: string) => {
+    await page.getByLabel(label).fill(text);
+    await page.getByLabel(label).press("Enter");
+  };
 
-test(
-  "a shepherd in a browser sees sheep, and is seen to arrive, walk and hide",
-  { timeout: 180_000 },
-  async (t) => {
-    const folder = await mkdtemp(join(binaries, "world-"));
-    const cluster = (...words: string[]) =>
-      execFileSync(join(binaries, "meadow"), ["cluster", ...words, "--dir", folder]);
-    t.after(() => rm((cluster("down"), folder), { recursive: true }));
-    cluster("up", "--nodes", "3", "--timeout-s", "100");
-    const { nodes } = JSON.parse(await readFile(join(folder, "cluster.json"), "utf8"));
-    const url: string = nodes[0].url;
-
-    const bob = await connect<Game>({ urls: [url], token: "dev:bob" });
-    t.after(() => bob.close());
-    const [own, seen] = [await bob.call("arrive", { x: 0, y: 200 }), new EventEmitter()];
-    const note = (what: string) => (member: { id: number; look: object | string }) =>
-      void (member.id !== own && "Shepherd" in Object(member.look) && seen.emit(what, member));
-    bob.near("meadow", "bob", { onEnter: note("entered"), onChange: note("changed"), onLeave: note("left") });
-    const after = async (what: string, deed: Promise<unknown>) =>
-      (await Promise.all([once(seen, what), deed]))[0][0];
-
-    const browser = await chromium.launch({
-      executablePath: process.env.CHROMIUM || undefined,
-      args: ["--disable-gpu"],
-    });
-    t.after(() => browser.close());
-    const page = await browser.newPage();
-    const site = createServer(({ url = "" }, response) => {
-      const path = url.startsWith("/?") ? "index.html" : `.${new URL(url, "http://x").pathname}`;
-      response.setHeader("content-type", path.endsWith(".js") ? "text/javascript" : "text/html");
-      void readFile(path).then(
-        (body) => response.end(body),
-        () => response.writeHead(404).end(),
-      );
-    });
-    t.after(() => site.close());
-    await once(site.listen(0, "127.0.0.1"), "listening");
-    const address = `http://127.0.0.1:${(site.address() as AddressInfo).port}/?name=ann&node=${url}`;
-
-    assert.deepEqual((await after("entered", page.goto(address))).look, {
-      Shepherd: { name: "ann", hiding: false },
-    });
+  await t.test("sees sheep, and is seen to arrive, walk and hide", async () => {
+    assert.deepEqual(arrival.look, { Shepherd: { name: "annabel", hiding: false } });
     await page.getByText(/\d\d in sight/).waitFor();
-    assert((await after("changed", page.locator("canvas").click({ position: { x: 250, y: 296 } }))).x < 0);
-    if (screenshot) await page.screenshot({ path: screenshot });
-    assert.equal((await after("left", page.getByLabel("Hide").check())).look.Shepherd.name, "ann");
-  },
-);
+    assert((await after("changed", page.locator("canvas").click({ position: { x: 190, y: 230 } }))).x < 0);
+    assert.equal((await after("left", page.getByLabel("Hide").check())).look.Shepherd.name, "annabel");
+  });
+
+  await t.test("hears what is said as plain text", async () => {
+    await bob.call("say", { text: "<b>baa</b>" });
+    await enter("Message", "hello");
+    for (const line of ["bob: <b>baa</b>", "annabel: hello"]) await page.getByText(line).waitFor();
+  });
+
+  await t.test(
+    "buys one bale though its node dies and the service fails, and sells it for a place",
+    async () => {
+      await enter("Receipt", "r1");
+      process.kill(nodes[0]!.pid, "SIGKILL");
+      await page.getByText("10 wool").waitFor();
+      await enter("Receipt", "r1");
+      await page.getByText("Your receipt is collected").waitFor();
+      assert(keys.length > 1 && new Set(keys).size === 1);
+      await page.getByRole("button", { name: "Sell" }).click();
+      await page.getByText("You are number 1 of 1").waitFor();
+      if (process.env.SCREENSHOT) await page.screenshot({ path: process.env.SCREENSHOT });
+      let line = "";
+      while (!line)
+        line = await operate("events", "sales", "--reader", "warehouse", "--once", "--as", "clerk");
+      assert.equal(JSON.parse(line).body, 10);
+    },
+  );
+
+  await t.test("is erased, and then no export names it", async () => {
+    assert.match(await operate("export"), /annabel/);
+    page.once("dialog", (dialog) => void dialog.accept());
+    await page.getByRole("button", { name: "Erase" }).click();
+    await page.getByText("the account has been erased").waitFor();
+    while ((await operate("export")).includes("annabel"));
+  });
+
+  await t.test("is thrown out by a ban, and stays out", async () => {
+    const rogue = await open("rogue");
+    await operate("call", "--as", "warden", "--operator", "ban", "account=rogue");
+    await rogue.getByText("you are banned").waitFor();
+    await rogue.reload();
+    await rogue.getByText("you are banned").waitFor();
+  });
+});
