@@ -27,6 +27,7 @@ pub(crate) fn attempt(handlers: &Handlers, call: &Call<'_>, host: &mut dyn Host)
         (Origin::Operator, calls::CLAIM) if call.caller == calls::CALLER => builtin.run(calls::claim),
         (Origin::Operator, calls::REPORT) if call.caller == calls::CALLER => builtin.run(calls::report),
         (Origin::Timer, events::FORWARD) => builtin.run(events::forward),
+        (Origin::Timer, events::UNLIST_KEY) => builtin.run(events::unlist_key),
         (Origin::Operator, events::READ) => builtin.run(events::read),
         (Origin::Player | Origin::Operator, name) if SENT.contains(&name) => {
             Err(reject!(code = code::FORBIDDEN, "`{name}` is not open to this caller"))

@@ -106,9 +106,10 @@ fn rewrite(tx: &mut Tx, room: Ref<Room>, size: u64) -> Result<Answer> {
     answer(tx, 0)
 }
 
-/// A large argument, and a large reply.
+/// A large argument, and a large reply. The players always send the same text, so it stores another of that length.
 #[task]
 fn swap(tx: &mut Tx, room: Ref<Room>, text: String) -> Result<Answer> {
+    let text = noise(tx.rng().random(), text.len() as u64);
     Ok(Answer { text: std::mem::replace(&mut tx.write(room)?.text, text), ..answer(tx, 0)? })
 }
 
@@ -156,12 +157,16 @@ fn rank(tx: &mut Tx, size: u64) -> Result<Answer> {
     if keys.eq(key..key + 20) { answer(tx, 0) } else { Err(reject!("a page is wrong")) }
 }
 
+/// A player's first task only pushes, or no value would ever be stored.
 #[task]
 fn push_and_pop(tx: &mut Tx, size: u64) -> Result<Answer> {
     let queue = Queue::<String>::named("work");
     queue.push(tx, noise(tx.rng().random(), size))?;
-    queue.pop(tx)?.ok_or(reject!("the queue is empty"))?;
-    answer(tx, 0)
+    let answer = answer(tx, 0)?;
+    if answer.tasks > 1 {
+        queue.pop(tx)?.ok_or(reject!("the queue is empty"))?;
+    }
+    Ok(answer)
 }
 
 #[task]

@@ -123,7 +123,11 @@ impl Stage {
                 let waited_ms = tx.now_ms().saturating_sub(*since_ms);
                 let left_ms = settings.wait_for_readers_ms().saturating_sub(waited_ms);
                 match search.step(tx, name, left_ms == 0)? {
-                    Found::Unread => return Ok(Some(left_ms.min(READING_PAUSE_MS.max(waited_ms / 8)))),
+                    Found::Unread => {
+                        return Ok(Some(
+                            left_ms.min((waited_ms / 8).clamp(READING_PAUSE_MS, LONGEST_PAUSE_MS)),
+                        ));
+                    }
                     Found::MoreToSearch => {}
                     Found::NoMore => *self = Stage::Game,
                 }

@@ -1,32 +1,37 @@
 //! Removing the events of an account that is being erased: those that its tasks emitted, and those with its name as key.
 //!
-//! The account lists the other keys that it has used. An event only goes from its key's outbox to its key's part, so
-//! a search of those outboxes and then of those parts misses none.
+//! The account lists the other keys in whose outboxes it may have events. An event only goes from an outbox to a part, so
+//! a search of those outboxes and then of all parts misses none.
 
 use serde::{Deserialize, Serialize};
 
 use super::outbox::outbox_of;
-use super::parts::{Record, part_for, part_of};
+use super::parts::{Record, part_of};
 use super::{PARTS, mark_of};
 use crate::collections::{MAX_PAGE_ENTRIES, SortedMap};
 use crate::host::is_player;
-use crate::{Result, Storable, Tx};
+use crate::{Result, Storable, TimerHandle, Tx};
 
 /// Each may take a leaf, its neighbour and their branches.
 const REMOVALS_PER_STEP: usize = 256;
 
-fn keys_of(account: &str) -> SortedMap<String, ()> {
+pub(crate) const UNLIST_KEY: &str = "$unlist_key";
+/// A key may be another account's name, so it stays on a list only a little longer than its events stay in their outbox.
+const LISTED_MS: u64 = 5000;
+
+/// Each with the timer that takes it off the list.
+fn keys_of(account: &str) -> SortedMap<String, Option<TimerHandle>> {
     SortedMap::of_kind("@emitted", account)
 }
 
 /// How far the search for an account's events has got.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Search {
-    /// A bit for each part that an outbox which has been searched leads to.
-    parts: u16,
+    /// The key of the outbox that was last searched.
+    outbox: String,
     /// The topic and the part that are being searched, once all outboxes have been.
     at: Option<(String, u32)>,
-    /// In that part, or in the first outbox that is still listed.
+    /// In that part, or else in that outbox.
     after: Option<u64>,
 }
 
@@ -45,17 +50,32 @@ impl Tx<'_> {
         if !self.handlers.accounts.are_tracked || !is_player(self.caller()) {
             return Ok(None);
         }
-        if key != self.caller() {
-            keys_of(self.caller()).insert(self, &key.into(), ())?;
+        if key != self.caller() && !keys_of(self.caller()).contains_key(self, &key.into())? {
+            self.list_key(self.caller(), key.into())?;
         }
         Ok(Some(mark_of(self.caller())))
+    }
+
+    fn list_key(&self, account: &str, key: String) -> Result<()> {
+        let timer = self.schedule_builtin(UNLIST_KEY, &(account, &key), "", LISTED_MS)?;
+        keys_of(account).insert(self, &key, Some(timer)).map(drop)
+    }
+}
+
+/// The handler of [`UNLIST_KEY`].
+pub(crate) fn unlist_key(tx: &mut Tx<'_>, (account, key): (String, String)) -> Result<()> {
+    let (page, mark) = (outbox_of(&key).range(..).page(tx, MAX_PAGE_ENTRIES)?, Some(mark_of(&account)));
+    if page.next.is_some() || page.entries.iter().any(|(_, (_, (.., emitter)))| *emitter == mark) {
+        tx.list_key(&account, key)
+    } else {
+        keys_of(&account).discard(tx, &key).map(drop)
     }
 }
 
 impl Search {
     /// No task of the account may run from now on.
     pub fn begin(tx: &Tx<'_>, account: &str) -> Result<Search> {
-        keys_of(account).insert(tx, &account.into(), ()).map(|_| Search::default())
+        keys_of(account).insert(tx, &account.into(), None).map(|_| Search::default())
     }
 
     /// Searches one page. Unless it `may_remove` events, it gets no further than the first that it finds.
@@ -63,12 +83,14 @@ impl Search {
         let (keys, mark) = (keys_of(account), Some(mark_of(account)));
         let is_its = |(key, _, _, emitter): &Record| key == account || *emitter == mark;
         let found;
-        if let Some((key, ())) = keys.range(..).page(tx, 1)?.entries.pop() {
+        if let Some((key, timer)) = keys.range(..).page(tx, 1)?.entries.pop() {
+            self.after.take_if(|_| self.outbox != key);
             found = self.search(tx, &outbox_of(&key), |(_, record)| is_its(record), may_remove)?;
             if found == Found::NoMore {
-                self.parts |= 1 << part_for(&key);
+                timer.iter().try_for_each(|timer| tx.cancel(timer).map(drop))?;
                 keys.discard(tx, &key)?;
             }
+            self.outbox = key;
         } else if let Some((topic, part)) = self.next_part(tx) {
             // Another build may have had other topics.
             self.after.take_if(|_| self.at != Some((topic.into(), part)));
@@ -84,7 +106,7 @@ impl Search {
         let from = self.at.as_ref().map_or(("", 0), |(topic, part)| (topic, *part));
         let mut all =
             tx.handlers.topics.0.keys().flat_map(|&topic| (0..PARTS).map(move |part| (topic, part)));
-        all.find(|&(topic, part)| (topic, part) >= from && self.parts >> part & 1 == 1)
+        all.find(|&at| at >= from)
     }
 
     fn search<V: Storable>(

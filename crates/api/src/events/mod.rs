@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::erasure::{Found, Search};
+pub(crate) use self::erasure::{Found, Search, UNLIST_KEY, unlist_key};
 pub(crate) use self::outbox::{FORWARD, forward};
 pub(crate) use self::parts::read;
 use crate::{Handlers, Result, code, reject};

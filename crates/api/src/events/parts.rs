@@ -25,17 +25,13 @@ impl Object for Part {
     const KIND: &'static str = "@topic";
 }
 
-pub(super) fn part_for(key: &str) -> u32 {
-    xxhash_rust::xxh3::xxh3_64(key.as_bytes()) as u32 % PARTS
-}
-
 pub(super) fn part_of(topic: &str, part: u32) -> (Ref<Part>, SortedMap<u64, Record>) {
     let name = format!("{part}/{topic}");
     (Ref::named(&name), SortedMap::of_kind("@events", &name))
 }
 
 pub(super) fn append(tx: &Tx<'_>, topic: &str, record: Record) -> Result<()> {
-    let (part, events) = part_of(topic, part_for(&record.0));
+    let (part, events) = part_of(topic, xxhash_rust::xxh3::xxh3_64(record.0.as_bytes()) as u32 % PARTS);
     let mut part = tx.write_or_create(&part)?;
     part.last += 1;
     events.insert(tx, &part.last, record).map(drop)

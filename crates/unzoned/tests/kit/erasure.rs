@@ -52,9 +52,10 @@ fn an_account_lists_no_timer_that_has_run_been_rejected_or_been_cancelled() {
     let world = World::new(Game::new().track_accounts().task(set).scheduled(ring));
     let periodic = world.player("ann").call(set()).unwrap();
     world.advance(2 * SECOND);
-    assert_eq!((world.take_unheard().len(), world.traces_of("@timers")), (3, vec!["@timers/ann".into()]));
+    let has_list = || world.traces_of("ann").contains(&"@timers/ann".into());
+    assert_eq!((world.take_unheard().len(), has_list()), (3, true));
     assert_eq!(world.run(|tx| tx.cancel(&periodic)), Ok(true));
-    assert_eq!(world.traces_of("timer"), [""; 0]);
+    assert!(!has_list());
 }
 
 #[task]
@@ -67,7 +68,7 @@ fn large_timers_from_before_tracking_are_erased_once_an_operator_has_listed_them
     let world = World::new(Game::new().task(carry));
     (0..12).for_each(|_| world.player("annabel").call(carry("x".repeat(900_000))).unwrap());
     world.deploy(Game::new().track_accounts().task(carry).task(quit));
-    let keys = serde_json::json!({"keys": world.traces_of("annabel")});
+    let keys = serde_json::json!({"keys": world.traces_of("carry")});
     world.operator("op").call_by_name::<()>("$track_ids", &keys).unwrap();
     world.player("annabel").call(quit()).unwrap();
     world.advance(SECOND);

@@ -29,6 +29,8 @@ fn each_reader_gets_every_committed_event_in_its_keys_order_and_then_none_is_kep
     }
     assert_eq!(world.read_events::<i64>("sales", "warehouse"), []);
     assert_eq!(world.read_events("sales", "audit"), events);
+    // Until then, the account lists its keys.
+    world.advance(5 * SECOND);
     assert_eq!(world.traces_of("market"), [""; 0]);
 }
 
