@@ -34,7 +34,8 @@ A release build on 32 quiet cores, three runs, while a tile was still shown ever
 | 100 apart, among 20,000 sheep, 96 in sight | 6.2 each time | 46, 46, 47 | 59, 60, 53 | **112, 129, 101** | 7.5 to 8.5 |
 
 The last row missed the goal of 100 ms, on only 800 steps a run. A tile changes all the time, so every step waits for its next update. Tiles are now shown every 20 ms.
-That was timed only on two cores of a crowded machine, without LTO, and not in turn. The leader was made faster between the two columns too, so the gain is not this change's alone. **The last row above has not been run again.**
+With that, the last row's p99 was **71, 71 and 70 ms** on the quiet machine, over 5 s each, at 6.3 KB/s and 8.4 to 8.8 cores.
+The others were timed only on two cores of a crowded machine, without LTO, and not in turn. The leader was made faster between the two columns too, so the gain is not this change's alone.
 
 | | 50 ms: KB/s, p50, p99 | 20 ms: KB/s, p50, p99 |
 |---|---|---|

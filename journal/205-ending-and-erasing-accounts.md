@@ -27,7 +27,7 @@ A message keeps a hash of its sender, and the account lists where it has sent. L
 
 - The first erasure left the name in the list of somebody who had whispered to the account. The test that searches every object's bytes found it. Two accounts are now on each other's lists.
 - A gateway kept its older version of a channel until there was a new message, so it would have served erased messages. It now compares the bytes that are kept too.
-- The notice to the gateway is not logged. A partition loses it, and the connection then lives until its next task or heartbeat, about 4 s. We accept that: a touch each second would cost 300,000 commits a second.
+- The notice to the gateway is not logged. A partition loses it, and the connection then lives until its next task or heartbeat, about 4 s. We accepted that, since a touch each second would cost 300,000 commits a second. [The session now repeats the notice](bugs/kick-lost-in-a-failover.md).
 - One simulated run never ended. The session had ended, but the test's client was never told that its node had died. The harness now tells it.
 
 ## What it costs
