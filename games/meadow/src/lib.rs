@@ -42,6 +42,7 @@ pub fn game() -> Game {
         .task(shepherds::hide)
         .task(shepherds::depart)
         .watch(watch::owner, |shepherd: &shepherds::Shepherd| shepherd.wool)
+        .describe::<u64>()
         .task(inn::say)
         .task(inn::sit_down)
         .message::<inn::Said>()

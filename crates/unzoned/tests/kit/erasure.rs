@@ -66,7 +66,9 @@ fn carry(tx: &mut Tx, load: String) -> Result<()> {
 #[test]
 fn large_timers_from_before_tracking_are_erased_once_an_operator_has_listed_them() {
     let world = World::new(Game::new().task(carry));
-    (0..12).for_each(|_| world.player("annabel").call(carry("x".repeat(900_000))).unwrap());
+    let annabel = world.player("annabel");
+    (0..12).for_each(|_| annabel.call(carry("x".repeat(900_000))).unwrap());
+    annabel.log_out();
     world.deploy(Game::new().track_accounts().task(carry).task(quit));
     let keys = serde_json::json!({"keys": world.traces_of("carry")});
     world.operator("op").call_by_name::<()>("$track_ids", &keys).unwrap();

@@ -47,6 +47,12 @@ export type Game = {
       };
       reply: null;
     };
+    say: {
+      args: {
+        text: string;
+      };
+      reply: null;
+    };
     /** Sells all of the caller's wool. Replies with its place, from 1, and how many have one. */
     sell: {
       args: Record<never, never>;
@@ -59,6 +65,16 @@ export type Game = {
       };
       reply: Int64;
     };
+    /** From now on, the caller hears what is said. */
+    sit_down: {
+      args: Record<never, never>;
+      reply: null;
+    };
+    /** Puts all of the caller's wool on the wheel. It comes back later, with one more. */
+    spin: {
+      args: Record<never, never>;
+      reply: null;
+    };
     step: {
       args: {
         dx: number;
@@ -69,8 +85,10 @@ export type Game = {
   };
   objects: {
     "@eye:meadow": Look;
+    receipt: Receipt;
+    shepherd: unknown;
   };
-  message: unknown;
+  message: Said;
 };
 
 /** What a shepherd sees of somebody, besides the position. */
@@ -85,3 +103,10 @@ export type Look = {
     name: string;
   };
 } | "Rustle";
+
+export type Receipt = "Pending" | "Paid" | "Collected" | "Declined" | "Unknown";
+
+export type Said = {
+  from: string;
+  text: string;
+};
