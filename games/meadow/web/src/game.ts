@@ -86,7 +86,7 @@ export type Game = {
   objects: {
     "@eye:meadow": Look;
     receipt: Receipt;
-    shepherd: unknown;
+    shepherd: Int64;
   };
   message: Said;
 };
