@@ -31,6 +31,28 @@ pub(crate) struct Limiter {
     window: Window,
 }
 
+/// Whether a player stands in a queue. A stall makes anybody's answers slow once, so it takes two round trips in a row.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Promptness {
+    Prompt,
+    /// The first slow answer came at this time of the wall clock.
+    SlowOnce(u64),
+    Queued,
+}
+
+impl Promptness {
+    pub fn note_answer(&mut self, born_us: u64, now_us: u64, config: &Config) {
+        *self = match *self {
+            _ if Duration::from_micros(now_us.saturating_sub(born_us)) < config.target_latency / 2 => {
+                Promptness::Prompt
+            }
+            Promptness::Prompt => Promptness::SlowOnce(now_us),
+            Promptness::SlowOnce(at_us) if born_us < at_us => *self,
+            _ => Promptness::Queued,
+        };
+    }
+}
+
 #[derive(Default)]
 struct Window {
     began: Time,
@@ -114,5 +136,20 @@ impl Limiter {
             self.base = window.quickest.unwrap_or(self.base);
         }
         self.limit = limit.clamp(self.min, self.max);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_player_is_still_a_bystander_after_one_stall_but_not_after_two_slow_round_trips() {
+        let mut promptness = Promptness::Queued;
+        let is_queued = [(0, 5), (100, 300), (200, 300), (310, 500), (510, 515)].map(|(born_ms, now_ms)| {
+            promptness.note_answer(born_ms * 1000, now_ms * 1000, &Config::default());
+            promptness == Promptness::Queued
+        });
+        assert_eq!(is_queued, [false, false, false, true, false]);
     }
 }

@@ -3,9 +3,9 @@
 //! To look costs a sixth of a small task. So above a rate that is ample for every guess, one task stands for several.
 
 /// About this many tasks a second are looked at, or up to twice as many.
-const AMPLE_PER_S: f32 = 20_000.0;
-/// With more, an object that is used twice would pass for a heavy one.
-const MAX_SHARE: u32 = 8;
+const AMPLE_PER_S: f32 = 10_000.0;
+/// With more, an object that is used once would pass for a heavy one.
+const MAX_SHARE: u32 = 16;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Sampling {
@@ -40,7 +40,7 @@ mod tests {
 
     #[test]
     fn the_tasks_that_are_looked_at_stand_for_all_at_any_rate() {
-        for (rate, share) in [(0.0, 1), (39_000.0, 1), (40_000.0, 2), (1e7, 8)] {
+        for (rate, share) in [(0.0, 1), (19_000.0, 1), (20_000.0, 2), (1e7, 16)] {
             let mut sampling = Sampling::default();
             sampling.set_rate(rate);
             let counts = Vec::from_iter((0..100_000).map(|_| sampling.next()).filter(|&count| count > 0));
