@@ -197,9 +197,10 @@ pub(crate) fn can_do_without_the_rest(wish: &Wish, reports: &Reports) -> bool {
     let is_vouched_for = heard.values().any(|it| it.vouches_for_etcd);
     let is_current = is_vouched_for && !wish.doubted && !best.is_blank() && era >= wish.era;
     // With a voter that is off the roll, the absent could elect a leader if etcd forgot this muster. They may not know
-    // that the last change has committed, so it is not enough that they are no quorum now.
+    // that the last change has committed, so it is not enough that they are no quorum now. Half of the seats would be safe,
+    // but the rest can go on as soon as one of those returns, and not if a death has cut their muster short.
     let is_absent = |&id: &ReplicaId| id != ReplicaId::absent(id.node()) && !reports.contains_key(&id.node());
-    let is_ended = |it: &Membership| 2 * it.electors().filter(is_absent).count() <= seats;
+    let is_ended = |it: &Membership| 2 * it.electors().filter(is_absent).count() < seats;
     let ends_the_group = is_ended(&best.membership) && is_ended(&best.newest);
     2 * unsound < seats && 2 * heard.len() > seats && has_regrown && are_away && is_current && ends_the_group
 }

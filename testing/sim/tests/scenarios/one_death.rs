@@ -359,38 +359,35 @@ fn die_at_random(seed: u64) {
     });
 }
 
-/// One seed meets a death in the middle of a muster, and any other still fails this. See journal/bugs/death-and-reboot.md.
 #[test]
-#[should_panic(expected = "seeds [28] fail")]
-fn known_bug_no_cell_needs_an_operator_after_one_death() {
+fn no_cell_needs_an_operator_after_one_death() {
     let stuck =
         (0..100).filter_map(|seed| Some((seed, unzoned_sim::trace::catch(|| die_at_random(seed)).err()?)));
     let (seeds, words): (Vec<u64>, Vec<String>) = stuck.unzip();
-    assert!(
-        words.iter().all(|it| it.contains("no progress: waiting for a leader for each cell")),
-        "{words:?}"
-    );
     assert!(seeds.is_empty(), "seeds {seeds:?} fail. The first: {}", words[0]);
 }
 
-/// The second node dies after the first and the spare have given up their votes. See journal/bugs/death-and-reboot.md.
+/// Two voters of four are away, and the other two have a spare. One of those dies the moment that a muster is granted, or
+/// else after a while. See journal/bugs/death-in-a-muster.md.
 #[test]
-#[should_panic(expected = "the cell waits for the node that died in its muster")]
-fn known_bug_a_cell_outlives_a_death_in_the_middle_of_a_muster() {
-    let (spare, mut setup) = (NodeId(5), Setup { nodes: 5, ..Setup::quiet(0, 4, 4) });
-    setup.policy.replace_after = with_a_spare(0).policy.replace_after;
-    let stage = &mut Stage::new(setup);
-    all(stage, [Fault::Start(spare), Fault::Crash(N4)]);
-    stage.until("a stand-in", |world| status(world, spare, A).is_some_and(|it| it.vouches_for_etcd));
-    stage.apply(Fault::Pause(N3));
-    let granted = stage.cluster.map().cells[&A].granted;
-    stage
-        .run_while(1, |world| (world.cluster.map().cells[&A].granted == granted).then(|| "no muster".into()));
-    stage.apply(Fault::PowerCut(N2));
-    stage.run_for(12 * SECOND);
-    all(stage, [Fault::Resume(N3), Fault::Start(N4)]);
-    stage.run_for(60 * SECOND);
-    assert!(stage.cluster.leader(A).is_some(), "the cell waits for the node that died in its muster");
+fn a_cell_outlives_a_death_while_half_of_its_voters_are_away() {
+    for seconds in [30, 4, 6, 9] {
+        let (spare, mut setup) = (NodeId(5), Setup { nodes: 5, ..Setup::quiet(0, 4, 4) });
+        setup.policy.replace_after = with_a_spare(0).policy.replace_after;
+        let stage = &mut Stage::new(setup);
+        all(stage, [Fault::Start(spare), Fault::Crash(N4)]);
+        stage.until("a stand-in", |world| status(world, spare, A).is_some_and(|it| it.vouches_for_etcd));
+        stage.apply(Fault::Pause(N3));
+        let (granted, end) = (stage.cluster.map().cells[&A].granted, stage.now() + seconds * SECOND);
+        stage.run_while(1, |world| {
+            (world.cluster.map().cells[&A].granted == granted && world.now() < end)
+                .then(|| "no muster".into())
+        });
+        stage.apply(Fault::PowerCut(N2));
+        stage.run_for(12 * SECOND);
+        all(stage, [Fault::Resume(N3), Fault::Start(N4)]);
+        must_go_on(stage, A, N1);
+    }
 }
 
 /// A node reboots while it is off the roll. Crashes, pauses, cuts and outages of etcd come before and after another's
