@@ -14,7 +14,7 @@ use std::time::Duration;
 /// Time is counted in looks, so that a pause of this process is only one of them.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// A node is lost after this many silent looks, and a few round trips more.
-const SILENT_LOOKS: u32 = 5;
+const SILENT_LOOKS: u32 = 4;
 const ROUND_TRIPS: u32 = 4;
 /// For this many looks a lost node is avoided.
 const AVOIDED_LOOKS: u32 = 40;
@@ -208,14 +208,14 @@ mod tests {
         let mut watch = Watch::default();
         let [first, mut idle, slow] = ["a", "a", "b"].map(|url| waiting_at(&mut watch, url, 0));
         idle.set_waiting(false);
-        assert_eq!(looks_until_lost(&mut watch, &first, &[&slow]), Some(5));
+        assert_eq!(looks_until_lost(&mut watch, &first, &[&slow]), Some(4));
         assert!(idle.is_lost());
     }
 
     #[test]
     fn a_far_node_gets_longer_and_so_does_one_that_follows_a_verdict() {
         let mut watch = Watch::default();
-        for expected in [13, 26] {
+        for expected in [12, 24] {
             let far = waiting_at(&mut watch, "a", 200);
             assert_eq!(looks_until_lost(&mut watch, &far, &[]), Some(expected));
         }

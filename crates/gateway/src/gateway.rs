@@ -128,6 +128,11 @@ impl Gateway {
         self.leaving = is_leaving.then(|| self.leaving.take().unwrap_or(Leaving::new(now.time)));
     }
 
+    /// While its machine keeps stalling and others do not, a gateway advises its players to move.
+    pub fn set_unsteady(&mut self, is_unsteady: bool) {
+        self.moves.is_unsteady = is_unsteady;
+    }
+
     /// Whether the next connection would be sent away.
     pub fn is_full(&self) -> bool {
         self.connections.len() >= self.context.config.max_connections

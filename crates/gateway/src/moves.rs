@@ -1,4 +1,4 @@
-//! Tells players to move to the node that leads their session's cell, which saves each task two hops.
+//! Tells players to move to the node that leads their session's cell, which saves each task two hops, or away from a machine that keeps stalling.
 //!
 //! It is only advice, and it is given only with an answer, so an idle player is never moved. A response names
 //! the cell that owns the session, wherever the task ran, so a mere visit to another cell does not show here.
@@ -50,6 +50,8 @@ impl Default for MovePolicy {
 
 pub(crate) struct Moves {
     node: NodeId,
+    /// Then any other node is better than this one.
+    pub is_unsteady: bool,
     addresses: Addresses,
     /// The connections whose clients have asked for hints.
     movers: SaltedMap<ConnectionId, Mover>,
@@ -70,7 +72,7 @@ struct Mover {
 impl Moves {
     pub fn new(node: NodeId) -> Moves {
         let (addresses, movers, elected_at, pace) = Default::default();
-        Moves { node, addresses, movers, elected_at, pace }
+        Moves { node, is_unsteady: false, addresses, movers, elected_at, pace }
     }
 
     pub fn set_addresses(&mut self, addresses: Addresses, context: &Context) {
@@ -117,16 +119,19 @@ impl Moves {
         let other = context.cells.leader(cell).filter(|&leader| leader != self.node);
         context.counters.count(if other.is_some() { Event::AnswersFromAfar } else { Event::AnswersBeside });
         let (Some(policy), Some(mover)) = (context.config.moves, self.movers.get_mut(&id)) else { return };
+        let mut others = self.addresses.keys().copied().filter(|&node| node != self.node);
+        let share = || id.0 as usize % self.addresses.len().saturating_sub(1).max(1);
         mover.away = other
             .filter(|_| !is_packed)
+            .or_else(|| self.is_unsteady.then(|| others.nth(share()))?)
             .map(|other| mover.away.filter(|&(node, _)| node == other).unwrap_or((other, now)));
         let Some((node, since)) = mover.away else { return };
         let is_due = now - since >= policy.after && now >= mover.not_before;
-        if !is_due
-            || context.limiter.is_overloaded()
-            || now < context.calm_from
-            || self.elected_at.get(&cell).is_some_and(|&at| now - at < policy.calm)
-        {
+        let is_calm = !context.limiter.is_overloaded()
+            && now >= context.calm_from
+            && self.elected_at.get(&cell).is_none_or(|&at| now - at >= policy.calm);
+        // A machine that stalls is never calm.
+        if !is_due || !is_calm && !self.is_unsteady {
             return;
         }
         // Behind a load balancer, all nodes may give its address as theirs.

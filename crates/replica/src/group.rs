@@ -29,6 +29,8 @@ pub(super) const ELECTION_TICKS: usize = 12;
 const HEARTBEAT_TICKS: usize = 2;
 /// A follower sleeps through so many after it has heard its leader. The next heartbeat usually wakes it first.
 const DOZE_TICKS: usize = HEARTBEAT_TICKS + 1;
+/// Just after a leader is lost, a pre-vote is asked for again this soon. The others ignore it until they too miss the leader.
+const ASK_AGAIN_TICKS: usize = 2;
 
 /// What has been committed, in order.
 #[derive(Debug)]
@@ -73,6 +75,7 @@ pub struct Group {
     /// Raft would draw this from the system's randomness, and no run could be replayed.
     timeout_ticks: usize,
     heard: BTreeMap<ReplicaId, Time>,
+    /// In the future, while a quiescent leader's next heartbeat is not due.
     pub leader_heard_at: Option<Time>,
     pub vigil: Vigil,
     pub outbox: Vec<(NodeId, Message)>,
@@ -389,7 +392,7 @@ impl Group {
 
     /// `rank` is this node's place in the layout's wish. The earlier ones stand for election sooner.
     pub fn tick(&mut self, now: Time, period: Duration, rank: usize) {
-        if self.is_installing() {
+        if self.is_installing() || self.leader_heard_at > Some(now) {
             return;
         }
         if self.raft.raft.election_elapsed == 0 {
@@ -398,11 +401,31 @@ impl Group {
         if self.dozes_until(period).is_some_and(|until| now >= until) {
             self.raft.raft.election_elapsed = DOZE_TICKS - 1;
         }
+        let has_just_lost_it =
+            self.leader_heard_at.is_some_and(|at| now - at < 2 * ELECTION_TICKS as u32 * period);
+        if self.raft.raft.state == StateRole::PreCandidate
+            && has_just_lost_it
+            && self.raft.raft.election_elapsed + 1 >= ASK_AGAIN_TICKS + rank
+        {
+            self.raft.raft.election_elapsed = self.timeout_ticks;
+        }
         self.raft.raft.set_randomized_election_timeout(self.timeout_ticks);
         self.raft.tick();
         if self.is_leader() {
             self.leader_heard_at = Some(now);
         }
+    }
+
+    /// A leader's heartbeats, out of turn.
+    pub fn ping(&mut self, now: Time) {
+        if self.is_leader() {
+            self.leader_heard_at = Some(now);
+            self.raft.ping();
+        }
+    }
+
+    pub fn has_heard_all_since(&self, at: Time) -> bool {
+        self.membership().members().all(|id| id == self.id || self.heard.get(&id) >= Some(&at))
     }
 
     /// Until when a follower needs no tick, if it has just heard its leader. The next one makes up for those.
@@ -420,8 +443,9 @@ impl Group {
 
     /// Stands for election after a few ticks, unless a leader is heard from first.
     pub fn hasten_election(&mut self, rank: usize) {
+        let left = self.timeout_ticks.saturating_sub(self.raft.raft.election_elapsed);
         self.timeout_ticks = 2 * ELECTION_TICKS - 1;
-        self.raft.raft.election_elapsed = self.timeout_ticks - 2 - 2 * rank.min(4);
+        self.raft.raft.election_elapsed = self.timeout_ticks - left.min(2 + 2 * rank.min(4));
     }
 
     /// Call it when the log's base has moved.

@@ -8,6 +8,7 @@
 //! | `evidence`                   | what replicas know and tell of each other's logs and disks     |
 //! | `message`, `writer`, `group` | Raft, with what it sends and writes                            |
 //! | `steward`                    | who joins, who leaves, and who should lead                     |
+//! | `quiescence`                 | how an idle cell saves its ticks and heartbeats                |
 //! | `snapshot`, `supply`         | catching up                                                    |
 //! | `restart`                    | the defence that lets a replica come back with any disk        |
 
@@ -18,6 +19,7 @@ mod log;
 mod membership;
 mod message;
 mod pace;
+mod quiescence;
 mod reading;
 mod restart;
 mod retention;
@@ -51,6 +53,7 @@ use self::membership::Membership;
 pub use self::membership::ReplicaId;
 pub use self::message::Message;
 use self::message::{Annex, Condition};
+use self::quiescence::{Phase, Quiescence};
 use self::reading::Bookmarks;
 use self::restart::{Defence, Restart};
 pub use self::setting::Setting;
@@ -74,6 +77,8 @@ pub struct Replication {
     bookmarks: Bookmarks,
     disk: Vec<DiskRequest>,
     next_tick: Time,
+    quiescence: Quiescence,
+    leaders_hiccups: Option<usize>,
     /// The store is writing a checkpoint, and cannot take a snapshot meanwhile.
     checkpointing: bool,
     restart: Restart,
@@ -99,6 +104,8 @@ impl Replication {
             bookmarks: Bookmarks::default(),
             disk: Vec::new(),
             next_tick: Time(0),
+            quiescence: Quiescence::default(),
+            leaders_hiccups: None,
             checkpointing: false,
             restart: Restart::default(),
         })
@@ -111,6 +118,9 @@ impl Replication {
         message: Message,
         counters: &mut Counters,
     ) {
+        if !message.is_heartbeat() {
+            self.rouse(setting.now);
+        }
         let Some(message) = self.defence().handle_message(setting, from, message, counters) else { return };
         let group = &mut self.group;
         let bytes_per_s = |is_urgent| if is_urgent { u64::MAX } else { setting.config.snapshot_bytes_per_s };
@@ -155,6 +165,14 @@ impl Replication {
         if let Some(counted) = annex.counted.filter(|_| message.term >= self.group.term()) {
             self.standing.note(now, setting.config.election_timeout, self.group.id, counted);
         }
+        if message.get_msg_type() == MessageType::MsgHeartbeat && message.term >= self.group.term() {
+            self.leaders_hiccups = annex.condition.and_then(|it| it.hiccups);
+            self.group.step(now, message, annex);
+            if annex.is_quiescent && self.group.leader_heard_at == Some(now) {
+                self.group.leader_heard_at = Some(now + quiescence::interval(setting.config));
+            }
+            return;
+        }
         if let Some(condition) = annex.condition {
             self.steward.note_condition(ReplicaId(message.from), condition);
         }
@@ -184,6 +202,23 @@ impl Replication {
         if self.group.leader() == Some(node) && !self.group.is_leader() {
             counters.count(Event::LeadersSuspected);
             self.group.hasten_election(setting.rank(&self.group));
+        }
+        if self.group.membership().members().any(|id| id.node() == node) {
+            self.rouse(setting.now);
+        }
+    }
+
+    /// Something has happened, so the cell is not idle.
+    pub fn rouse(&mut self, now: Time) {
+        let group = &mut self.group;
+        if self.quiescence.rouse(now) {
+            group.ping(now);
+        }
+        if group.leader_heard_at > Some(now) {
+            group.leader_heard_at = Some(now);
+            let others = group.membership().members().filter(|id| id.node() != group.id.node());
+            let calls = Vec::from_iter(others.map(|id| (id.node(), Message::Rouse)));
+            group.outbox.extend(calls);
         }
     }
 
@@ -224,8 +259,9 @@ impl Replication {
         self.group.has_lost_writes = has_lost_writes;
     }
 
-    pub fn set_etcd_contact(&mut self, contact: Option<u64>) {
-        self.group.vigil.set_contact(contact);
+    /// Returns whether that is news.
+    pub fn set_etcd_contact(&mut self, contact: Option<u64>) -> bool {
+        self.group.vigil.set_contact(contact)
     }
 
     pub fn handle_synced(&mut self) {
@@ -260,16 +296,49 @@ impl Replication {
     /// Runs timeouts, and returns what the leader should see to.
     pub fn tick(&mut self, setting: &Setting) -> Option<Chore> {
         let Setting { now, wish, config, .. } = *setting;
+        if setting.stopping || setting.lagging || self.is_quiescent() && !self.group.is_in_office() {
+            self.rouse(now);
+        }
         self.group.is_founded_for_good = setting.world_opened;
         if let Some(pull) = self.download.poll_pull(now, config.election_timeout) {
             self.defence().show_log_before_it_is_replaced(setting);
             self.group.outbox.push(pull);
         }
-        if now < self.next_tick {
-            return None;
-        }
+        let answered = match self.quiescence.phase {
+            Phase::Asleep { until } => {
+                if now >= until {
+                    self.ask_to_quiesce(setting);
+                }
+                return None;
+            }
+            Phase::Asked { at } if self.group.has_heard_all_since(at) => Some(at),
+            _ if now < self.next_tick => return None,
+            _ => None,
+        };
         // One tick, however long it has been: after a pause, the news is still in the sockets.
         self.next_tick = now + tick_period(config);
+        let chore = self.run_tick(setting, answered.is_none());
+        let survey = Survey { now, group: &self.group, wish, election_timeout: config.election_timeout };
+        let may_quiesce = self.quiescence.is_idle(now, config)
+            && chore.is_none()
+            && self.term_in_office().is_some()
+            && self.steward.is_all_well(&survey);
+        match answered {
+            _ if !may_quiesce => self.quiescence.phase = Phase::Awake,
+            Some(at) => self.quiescence.phase = Phase::Asleep { until: at + quiescence::interval(config) },
+            None if self.is_quiescent() => {}
+            None => self.ask_to_quiesce(setting),
+        }
+        chore
+    }
+
+    fn ask_to_quiesce(&mut self, &Setting { now, config, .. }: &Setting) {
+        (self.quiescence.phase, self.next_tick) = (Phase::Asked { at: now }, now + tick_period(config));
+        self.group.ping(now);
+    }
+
+    fn run_tick(&mut self, setting: &Setting, ticks_raft: bool) -> Option<Chore> {
+        let Setting { now, wish, config, .. } = *setting;
         if !self.defence().takes_part(setting) {
             return None;
         }
@@ -281,7 +350,7 @@ impl Replication {
         let is_led = self.leader_heard(setting).is_some();
         self.group.vigil.tick(now, self.standing.caught_up_at().filter(|_| is_counted && is_led));
         self.defence().tick(setting);
-        if !self.restart.is_pledged() {
+        if ticks_raft && !self.restart.is_pledged() {
             self.group.tick(now, tick_period(config), setting.rank(&self.group));
         }
         // Even before it is in office: its first entry may need a replica that lacks a snapshot.
@@ -374,21 +443,25 @@ impl Replication {
         &Setting { now, wish, config, is_warm, hiccups, .. }: &Setting,
         message: &mut Message,
     ) {
-        let Message::Raft(message, annex) = message else { return };
+        let is_heartbeat = message.is_heartbeat();
+        let (Message::Raft(message, annex), true) = (message, is_heartbeat) else { return };
+        annex.condition =
+            Some(Condition { is_settled: !self.group.vigil.awaits_a_leader(), is_warm, hiccups });
         if message.get_msg_type() == MessageType::MsgHeartbeat && self.group.is_in_office() {
             let survey = Survey { now, group: &self.group, wish, election_timeout: config.election_timeout };
-            annex.counted = self.steward.counts(&survey, ReplicaId(message.to));
-        } else if message.get_msg_type() == MessageType::MsgHeartbeatResponse {
-            annex.condition =
-                Some(Condition { is_settled: !self.group.vigil.awaits_a_leader(), is_warm, hiccups });
+            annex.is_quiescent = self.is_quiescent();
+            // All had caught up when they answered the last one, however long ago that was.
+            let of_all = annex.is_quiescent.then_some(Counted::CaughtUp);
+            annex.counted = of_all.or_else(|| self.steward.counts(&survey, ReplicaId(message.to)));
         }
     }
 
     pub fn wake_at(&self, config: &Config) -> Time {
-        match self.download.wake_at() {
+        match (self.download.wake_at(), self.quiescence.phase) {
             _ if self.group.has_work() => Time(0),
-            Some(pull_at) => pull_at.min(self.next_tick),
-            None => self.next_tick.max(self.group.dozes_until(tick_period(config)).unwrap_or_default()),
+            (Some(pull_at), _) => pull_at.min(self.next_tick),
+            (None, Phase::Asleep { until }) => until,
+            (None, _) => self.next_tick.max(self.group.dozes_until(tick_period(config)).unwrap_or_default()),
         }
     }
 }

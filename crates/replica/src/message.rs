@@ -88,6 +88,8 @@ pub enum Message {
     AskListing(Listing),
     /// It does.
     Listed(Listing),
+    /// The sender was quiescent, and now expects heartbeats again.
+    Rouse,
 }
 
 /// What we send along with one of Raft's messages.
@@ -99,11 +101,13 @@ pub struct Annex {
     pub leaders_commit: Option<u64>,
     /// With a heartbeat.
     pub counted: Option<Counted>,
-    /// With its answer.
+    /// With a heartbeat: the next may be a whole [interval](crate::quiescence::interval) away.
+    pub is_quiescent: bool,
+    /// With a heartbeat, and with its answer.
     pub condition: Option<Condition>,
 }
 
-/// What a follower tells its leader about itself.
+/// What a leader and its followers tell each other about themselves.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Condition {
     /// It vouches for etcd, or else lacks more than a leader's word.
@@ -115,6 +119,12 @@ pub struct Condition {
 }
 
 impl Message {
+    /// Or the answer to one.
+    pub(crate) fn is_heartbeat(&self) -> bool {
+        use eraftpb::MessageType::{MsgHeartbeat, MsgHeartbeatResponse};
+        matches!(self, Message::Raft(it, _) if matches!(it.get_msg_type(), MsgHeartbeat | MsgHeartbeatResponse))
+    }
+
     pub fn brings_entries(&self) -> bool {
         matches!(self, Message::Raft(it, _) if it.get_msg_type() == eraftpb::MessageType::MsgAppend && !it.entries.is_empty())
     }

@@ -3,8 +3,10 @@
 use super::Replication;
 use super::membership::ReplicaId;
 use super::position::Position;
+use super::quiescence::Phase;
 use super::restart::is_leaderless;
 use super::setting::Setting;
+use super::steward::is_much_less_steady;
 use crate::query::Looks;
 use crate::{Era, NodeId, Objection, Petition, Role, Roll, Time, Wish};
 
@@ -18,6 +20,16 @@ impl Replication {
     /// Whether this replica leads, and has a successor in view.
     pub fn is_handing_over(&self) -> bool {
         self.group.is_leader() && (self.steward.has_successor() || !self.group.is_in_office())
+    }
+
+    /// Whether this replica leads a cell that has long had nothing to do.
+    pub fn is_quiescent(&self) -> bool {
+        self.quiescence.phase != Phase::Awake
+    }
+
+    /// Whether this follower's machine stalls so much more than its leader's that it would give up a lead.
+    pub fn is_unsteady(&self, setting: &Setting) -> bool {
+        !self.group.is_leader() && is_much_less_steady(setting.hiccups, self.leaders_hiccups)
     }
 
     pub fn term(&self) -> u64 {

@@ -29,6 +29,14 @@ const HICCUPS_TO_GO: usize = 6;
 /// Likewise, a follower is not handed the lead.
 const HICCUPS_TO_BAR: usize = 3;
 
+fn exceeds(more: Option<usize>, fewer: Option<usize>, margin: usize) -> bool {
+    more.zip(fewer).is_some_and(|(more, fewer)| more >= fewer.saturating_mul(4).saturating_add(margin))
+}
+
+pub(super) fn is_much_less_steady(hiccups: Option<usize>, others: Option<usize>) -> bool {
+    exceeds(hiccups, others, HICCUPS_TO_GO)
+}
+
 /// Made afresh for each term of office.
 #[derive(Debug, Default)]
 pub(super) struct Steward {
@@ -129,6 +137,18 @@ impl Steward {
         self.lagging.insert(node, now);
     }
 
+    /// Whether every member has the whole log, knows that it has committed, and waits for nothing else from its leader.
+    pub fn is_all_well(&self, survey: &Survey) -> bool {
+        let (group, last) = (survey.group, survey.group.last_index());
+        let is_content = |id| {
+            self.health(survey, id) == Health::CaughtUp
+                && group.progress(id).is_some_and(|it| it.committed == last)
+                && self.conditions.get(&id).is_some_and(|it| it.is_settled && it.is_warm)
+        };
+        let mut others = group.membership().members().filter(|&id| id != group.id);
+        !self.has_successor() && group.committed() == last && others.all(is_content)
+    }
+
     pub fn has_successor(&self) -> bool {
         self.successor.is_some()
     }
@@ -159,11 +179,7 @@ impl Steward {
             })
         };
         let condition = |id| self.conditions.get(&id).copied().unwrap_or_default();
-        let exceeds = |more: Option<usize>, fewer: Option<usize>, margin| {
-            more.zip(fewer)
-                .is_some_and(|(more, fewer)| more >= fewer.saturating_mul(4).saturating_add(margin))
-        };
-        let is_urgent = |id| stopping || lagging || exceeds(hiccups, condition(id).hiccups, HICCUPS_TO_GO);
+        let is_urgent = |id| stopping || lagging || is_much_less_steady(hiccups, condition(id).hiccups);
         let is_better = |&id: &ReplicaId| {
             let is_first_choice = wished[0] == id.node() && !is_uploading;
             let is_barred = exceeds(condition(id).hiccups, hiccups, HICCUPS_TO_BAR);

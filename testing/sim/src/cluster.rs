@@ -219,6 +219,11 @@ impl Cluster {
         act(vitals, &mut Around { env, machine, network, lines, setup, logic });
     }
 
+    /// Between nodes, since the start.
+    pub fn packets_sent(&self) -> u64 {
+        self.network.traffic.between_nodes().count
+    }
+
     pub(crate) fn deliver(&mut self, id: NodeId, input: Input) {
         self.on(id, |vitals, around| vitals.handle(around, input));
     }
@@ -234,6 +239,9 @@ impl Cluster {
             let is_in_touch = node.vitals.is_running() && !self.etcd.down && self.network.connects(id, ETCD);
             node.machine.etcd_contact = (is_in_touch || node.machine.is_unaware)
                 .then(|| node.machine.etcd_contact.unwrap_or(self.env.now));
+            self.on(id, |vitals, around| {
+                vitals.running().into_iter().for_each(|process| process.tell_of_changes(around))
+            });
             let node = &self.nodes[usize::from(id.0) - 1];
             let statuses: Vec<Status> = node.statuses().collect();
             let volumes = node.machine.disk.volumes.iter();

@@ -101,6 +101,8 @@ pub struct Around<'a> {
 pub struct Process {
     pub map_version: u64,
     pub stopping: bool,
+    /// The lineage, the contact with etcd and `stopping`, when the replicas were last woken for them.
+    told: Option<(u64, Option<Micros>, bool)>,
     pub hiccups: Hiccups,
     replicas: BTreeMap<CellId, Hosted>,
     /// `None` until the node has a map, as is the gateway.
@@ -253,6 +255,7 @@ impl Process {
             Input::Stop => {
                 self.stopping = true;
                 self.gateway.iter_mut().for_each(|gateway| gateway.set_leaving(around.gateway_now(), true));
+                self.tell_of_changes(around);
                 self.gateway_due.soon(around, Input::PollGateway);
             }
             Input::Map(map) => self.follow(around, map),
@@ -332,6 +335,14 @@ impl Process {
             }
         }
         self.start_replicas(around);
+    }
+
+    /// A quiescent replica would be slow to look.
+    pub fn tell_of_changes(&mut self, around: &mut Around<'_>) {
+        let latest = (around.machine.lineage, around.machine.etcd_contact, self.stopping);
+        if self.told.replace(latest).is_some_and(|told| told != latest) {
+            self.replicas.iter_mut().for_each(|(&cell, it)| it.due.soon(around, Input::PollReplica(cell)));
+        }
     }
 
     fn receive(&mut self, around: &mut Around<'_>, packet: Packet) {

@@ -281,7 +281,8 @@ impl Leader {
         self.peers.send(cx, self.placement.balance.load(congested, stuck), dateline);
     }
 
-    pub fn wake_at(&self, cx: &Context) -> Time {
+    /// One that `is_quiescent` sweeps only when it is polled anyway.
+    pub fn wake_at(&self, cx: &Context, is_quiescent: bool) -> Time {
         let draft = &self.objects.draft;
         let alarm = self.jobs.next_alarm(cx, draft).filter(|_| !orders::awaits_restore(cx, draft));
         let jobs = self.jobs.has_work(draft).then_some(cx.now.time);
@@ -291,7 +292,7 @@ impl Leader {
         [alarm, jobs, self.jobs.next_batch(), loans, pass, moves, self.group_commit.wake_at(draft)]
             .into_iter()
             .flatten()
-            .fold(self.next_sweep, Time::min)
+            .fold(if is_quiescent { Time(u64::MAX) } else { self.next_sweep }, Time::min)
     }
 
     pub fn listens_from(&self, now: Now) -> Time {

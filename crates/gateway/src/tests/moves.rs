@@ -121,6 +121,19 @@ fn after_an_election_a_crowd_waits_and_then_goes_a_few_at_a_time() {
 }
 
 #[test]
+fn a_machine_that_keeps_stalling_shares_out_its_players_even_just_after_an_election() {
+    let mut scene = Scene::new(Config::default(), 400, true, None);
+    scene.gateway.handle_news(at_ms(0), LeaderNews { cell: CellId(0), leader: NodeId(0), term: 2 });
+    assert_eq!(scene.play(&[0], 1000), []);
+    scene.gateway.set_unsteady(true);
+    let hints = scene.play(&[0], 2100);
+    let sent_to = |host| hints.iter().filter(|(_, hint)| hint == host).count();
+    assert!(hints.len() == 100 && sent_to("b 0") > 25 && sent_to("c 0") > 25, "{hints:?}");
+    scene.gateway.set_unsteady(false);
+    assert_eq!(scene.play(&[0], 5000), []);
+}
+
+#[test]
 fn a_move_asks_the_cell_that_it_names_and_a_nearly_full_gateway_sends_it_back() {
     let config = Config { max_connections: 4, ..Config::default() };
     for (players, asked) in [(2, vec![CellId(2)]), (3, vec![])] {

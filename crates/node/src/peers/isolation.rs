@@ -1,7 +1,7 @@
 //! Notices when this node hears from no other, or can reach none, so that its players can go elsewhere.
 //!
-//! Replicas exchange heartbeats all the time. Once none has come for an election timeout, the others are
-//! choosing new leaders, and nothing that a player sends here can commit.
+//! A node whose cells are idle hears little. So silence counts only once something has been sent into it, and the nodes that
+//! share its cells are then probed. If none answers, they are choosing new leaders, and nothing that a player sends here can commit.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -11,19 +11,26 @@ use tracing::{info, warn};
 
 use crate::router::Router;
 
-/// The silence is counted in this many waits, so that a pause of our own is only one of them.
+/// An election timeout is this many waits. Silence is counted in those, so that a pause of our own is only one of them.
 const WAITS: u32 = 6;
+/// By then the others have begun to suspect this node.
+const SILENT_WAITS: u32 = 4;
 
 /// Must run on the thread that sets `heard`, so that a backlog there is never taken for silence.
 pub async fn watch(router: Arc<Router>, heard: Arc<AtomicBool>, election_timeout: Duration) {
     let has_company = || router.board.replicas.lock().values().any(|replica| replica.voters.len() > 1);
-    let mut silent_waits = 0u32;
+    let (links, mut silent_waits, mut frames) = (&router.links, 0u32, 0);
     loop {
         tokio::time::sleep(election_timeout / WAITS).await;
-        let was_cut_off = silent_waits >= WAITS;
-        let is_silent = (!heard.swap(false, Relaxed) || router.links.are_all_down()) && has_company();
+        let was_cut_off = silent_waits >= SILENT_WAITS;
+        let has_sent = std::mem::replace(&mut frames, links.frames_sent()) != frames;
+        let is_owed = has_sent || silent_waits > 0;
+        let is_silent = (!heard.swap(false, Relaxed) && is_owed || links.are_all_down()) && has_company();
         silent_waits = if is_silent { silent_waits.saturating_add(1) } else { 0 };
-        let is_cut_off = silent_waits >= WAITS;
+        if is_silent {
+            links.probe_companions();
+        }
+        let is_cut_off = silent_waits >= SILENT_WAITS;
         if is_cut_off == was_cut_off {
             continue;
         }
@@ -34,5 +41,15 @@ pub async fn watch(router: Arc<Router>, heard: Arc<AtomicBool>, election_timeout
             info!("this node is in touch with another, so players are welcome again");
         }
         router.gateways.iter().for_each(|gateway| gateway.push_cut_off(is_cut_off));
+    }
+}
+
+/// A node whose receipts have stopped is paused or cut off, and not only busy with a cell. Its followers need not wait out
+/// their election timeouts. If only one of them thinks so, or a heartbeat comes first, nothing happens.
+pub async fn suspect_the_silent(router: Arc<Router>) {
+    let mut doubted = router.links.doubted.subscribe();
+    loop {
+        // A suspicion that is missed costs only time.
+        doubted.recv().await.into_iter().for_each(|node| router.suspect(node));
     }
 }

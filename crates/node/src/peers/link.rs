@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tokio::sync::watch;
+use tokio::sync::{broadcast, watch};
 use tokio::time::{Instant, sleep};
 use tracing::{debug, info, warn};
 use unzoned_cell::NodeId;
@@ -38,6 +38,7 @@ pub struct Link {
     pub to: NodeId,
     pub caller: Arc<Caller>,
     pub outbox: Arc<Outbox>,
+    pub doubted: broadcast::Sender<NodeId>,
     pub others: Arc<Outboxes>,
     pub board: Arc<Board>,
 }
@@ -115,6 +116,7 @@ impl Link {
         let until = async |wanted| drop(doubt.subscribe().wait_for(|&it| it == wanted).await);
         loop {
             until(true).await;
+            _ = self.doubted.send(self.to);
             self.outbox.is_indirect.store(true, Relaxed);
             tokio::select! {
                 biased;

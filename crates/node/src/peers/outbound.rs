@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
+use tokio::sync::broadcast;
 use unzoned_api::host::SaltedMap;
 use unzoned_cell::NodeId;
 use unzoned_cell::packet::{Body, Packet};
@@ -17,6 +18,7 @@ use super::link::Link;
 use super::outbox::Outbox;
 use crate::births::Births;
 use crate::board::Board;
+use crate::clock;
 use crate::runaway::Offence;
 
 pub(super) type Outboxes = RwLock<SaltedMap<NodeId, Arc<Outbox>>>;
@@ -54,6 +56,8 @@ pub enum Sender {
 pub struct Links {
     pub births: Arc<Births>,
     pub(super) caller: Arc<Caller>,
+    /// Names each node whose receipts stop.
+    pub(super) doubted: broadcast::Sender<NodeId>,
     reactor: Handle,
     outboxes: Arc<Outboxes>,
     board: Arc<Board>,
@@ -62,7 +66,7 @@ pub struct Links {
 impl Links {
     pub fn new(caller: Caller, reactor: Handle, board: Arc<Board>) -> Links {
         let (births, outboxes) = Default::default();
-        Links { births, caller: caller.into(), reactor, outboxes, board }
+        Links { births, caller: caller.into(), doubted: broadcast::Sender::new(64), reactor, outboxes, board }
     }
 
     /// Sends packets, with one write for each link. Returns how many were dropped at once. More may be later.
@@ -116,6 +120,19 @@ impl Links {
         !outboxes.is_empty() && outboxes.values().all(|outbox| outbox.is_down.load(Relaxed))
     }
 
+    pub(super) fn frames_sent(&self) -> u64 {
+        self.outboxes.read().values().map(|outbox| outbox.sent().frames).sum()
+    }
+
+    /// Asks for an echo from each node that has shared a cell with this one.
+    pub(super) fn probe_companions(&self) {
+        let probe = frame::of(Kind::Probe, &clock::time().0);
+        for outbox in self.outboxes.read().values().filter(|outbox| outbox.is_vital.load(Relaxed)) {
+            outbox.push(&probe, true);
+            outbox.flush();
+        }
+    }
+
     /// Tells the other nodes of a runaway. One that misses this finds out the hard way.
     pub fn announce(&self, nodes: &[NodeId], offence: &Offence) {
         let frame = frame::of(Kind::Offence, offence);
@@ -135,7 +152,7 @@ impl Links {
     pub fn traffic(&self) -> [(&'static str, u64); 3] {
         let all = Vec::from_iter(self.outboxes.read().values().map(|outbox| outbox.sent()));
         [
-            ("peer_packets_sent", all.iter().map(|sent| sent.frames).sum()),
+            ("peer_packets_sent", self.frames_sent()),
             ("peer_writes", all.iter().map(|sent| sent.writes).sum()),
             ("peer_bytes_sent", all.iter().map(|sent| sent.bytes).sum()),
         ]
@@ -151,6 +168,7 @@ impl Links {
                 to,
                 caller: self.caller.clone(),
                 outbox: Arc::default(),
+                doubted: self.doubted.clone(),
                 others: self.outboxes.clone(),
                 board: self.board.clone(),
             };

@@ -27,6 +27,7 @@ pub enum Mail {
     Addresses(Addresses),
     CutOff(bool),
     Leaving(bool),
+    Unsteady(bool),
 }
 
 pub struct Mailbox {
@@ -77,6 +78,10 @@ impl Mailbox {
 
     pub fn push_cut_off(&self, is_cut_off: bool) {
         self.push(Mail::CutOff(is_cut_off), None);
+    }
+
+    pub fn push_unsteady(&self, is_unsteady: bool) {
+        self.push(Mail::Unsteady(is_unsteady), None);
     }
 
     pub fn push_leaving(&self, is_leaving: bool) {

@@ -214,6 +214,7 @@ impl Shard {
             Mail::Layout(layout) => self.gateway.set_layout(layout),
             Mail::Addresses(addresses) => self.gateway.set_addresses(addresses),
             Mail::Leaving(is_leaving) => self.gateway.set_leaving(now, is_leaving),
+            Mail::Unsteady(is_unsteady) => self.gateway.set_unsteady(is_unsteady),
             Mail::CutOff(is_cut_off) => self.gateway.set_cut_off(now, is_cut_off),
         }
     }

@@ -118,6 +118,7 @@ impl Driver {
             for input in batch.drain(..) {
                 match input {
                     Input::Message(from, message) => replica.handle_message(now, from, message),
+                    Input::Surroundings => {}
                     Input::News(news) => replica.handle_news(now, news),
                     Input::Suspicion(node) => replica.handle_suspicion(node),
                     Input::Disk(reply) => replica.handle_disk(now, reply)?,
@@ -159,7 +160,8 @@ impl Driver {
                 }
                 self.shared.router.board.page.lock().merge(&page);
             }
-            if now.time >= post_at {
+            let is_quiescent = poll_at > now.time + 2 * POST_INTERVAL;
+            if now.time >= post_at || is_quiescent {
                 post_at = now.time + POST_INTERVAL;
                 tally.post(&self.shared.router.board, replica.counters().iter());
                 tally.post_latencies(&self.shared.router.board.commit_latencies, replica.commit_latencies());
@@ -177,8 +179,7 @@ impl Driver {
                 self.post(status);
             }
             replica.note_awake(clock::time() - now.time);
-            // A post goes with the next wake-up, and seldom needs one of its own.
-            (wake_at, listens_from) = (poll_at.min(post_at + POST_INTERVAL), replica.listens_from(now));
+            (wake_at, listens_from) = (poll_at, replica.listens_from(now));
         }
     }
 

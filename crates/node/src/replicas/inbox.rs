@@ -27,6 +27,8 @@ pub enum Input {
     Message(NodeId, CellMessage),
     News(LeaderNews),
     Suspicion(NodeId),
+    /// They have changed. They are read with every batch, which a quiescent replica seldom has.
+    Surroundings,
     Disk(DiskReply),
     Layout(Arc<Layout>),
     Inspect(Key, oneshot::Sender<Finding>),

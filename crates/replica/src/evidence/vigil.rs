@@ -22,10 +22,13 @@ pub struct Vigil {
 }
 
 impl Vigil {
-    pub fn set_contact(&mut self, contact: Option<u64>) {
-        if contact != self.contact {
+    /// Returns whether that is news.
+    pub fn set_contact(&mut self, contact: Option<u64>) -> bool {
+        let is_news = contact != self.contact;
+        if is_news {
             (self.contact, self.since, self.is_led) = (contact, None, false);
         }
+        is_news
     }
 
     pub fn tick(&mut self, now: Time, caught_up_at: Option<Time>) {

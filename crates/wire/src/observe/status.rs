@@ -73,6 +73,9 @@ pub struct Status {
     pub begun: bool,
     /// It leads, and is about to pass that on.
     pub is_handing_over: bool,
+    /// Its machine keeps stalling, and its leader's does not.
+    #[serde(skip)]
+    pub is_unsteady: bool,
     /// From a leader that is at work.
     pub estate: Option<Estate>,
     /// Why the replica cannot go on by itself, if an operator should know.

@@ -28,6 +28,7 @@ mod outages;
 #[cfg(debug_assertions)]
 mod packing;
 mod planted;
+mod quiescence;
 mod reseating;
 mod restarts;
 mod resumes;
