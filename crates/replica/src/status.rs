@@ -45,7 +45,7 @@ impl Replication {
         self.group.leader().filter(|_| !is_leaderless(setting, &self.group) && !self.restart.has_rival())
     }
 
-    /// See [`standing`](super::evidence::standing).
+    /// See `evidence::standing`.
     pub fn counted_until(&self) -> Option<Time> {
         let votes = matches!(self.role(), Role::Leader | Role::Follower) && !self.download.is_active();
         self.standing.counted_until(self.group.id).filter(|_| votes)
@@ -176,7 +176,7 @@ impl Replication {
         let index = self.group.stranded_by()?.at.index;
         Some(format!(
             "its log and that of the retired cell differ at entry {index}. It may have the last copy of committed tasks, \
-             so it is kept: see \"Logs that have forked\" in docs/operations.md"
+             so it is kept: see \"Logs that have forked\" in docs/recovery.md"
         ))
     }
 
