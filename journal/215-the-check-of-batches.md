@@ -64,4 +64,4 @@ Each was read against its earlier form. None was run for this.
 | A periodic timer may make 200 loans, not half of its ticks | Stricter |
 | Sights are left out of the checks of JSON frames and of lists' watches | Yes: they are binary by design, and all other keys are checked as before |
 | etcd's tests read the map through its changes, and `cut_links` removes the renamed checksum | Yes. Format 6 is now met by one test of its own, not by all |
-| `no_cell_needs_an_operator_after_one_death` expects seed 28 to fail (989f7a7b) | **No.** It records [an open stall](bugs/death-and-reboot.md), which breaks C4. The other 99 seeds are judged as before, but seed 28 may fail for any reason |
+| `no_cell_needs_an_operator_after_one_death` expects seed 28 to fail (989f7a7b) | **No.** It records [a stall](bugs/death-in-a-muster.md), since fixed, which breaks C4. The other 99 seeds are judged as before, but seed 28 may fail for any reason |

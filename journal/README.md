@@ -25,6 +25,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [186](186-warm-successors.md) Warm successors
 - [187](187-machines-that-stall.md) Leads leave a machine that keeps stalling
 - [188](188-limits-for-a-packed-cell.md) Limits for a packed cell, and the cost of an idle one
+- [230](230-idle-cells.md) Idle cells quiesce
+- [231](231-a-shorter-failover.md) A shorter failover
 
 ## Handlers
 

@@ -51,7 +51,7 @@ The cell also still waits if the third node has restarted, been paused for five 
 The same goes for a newcomer that has a vote. And it waits if the stand-in reboots a second time before it has caught up, or if etcd has lost its data. With an even number of replicas the old voter cannot be removed first, so a stand-in does not count while it catches up.
 
 Seeds found two more ways, in which a muster had done without the dead node, and the stand-in then gave up the vote that it had got. Both are cured: [found-comes-late](found-comes-late.md) and [late-hello-ends-a-stand-in](late-hello-ends-a-stand-in.md).
-The cell still waits if a restart cuts such a muster short. With five replicas it also waits if an old hello starts a second muster, which the stand-in joins and another refuses. Neither loses anything, and no cure was tried.
+The cell still waits if a restart or a death cuts such a muster short. A muster that no reboot has made necessary [is no longer held](death-in-a-muster.md). With five replicas it also waits if an old hello starts a second muster, which the stand-in joins and another refuses. Neither loses anything, and no cure was tried.
 
 ## What it cost
 
@@ -110,10 +110,3 @@ until the old voter has been removed, and then Raft itself keeps it out. The two
 
 **The wait for a voucher kept no learner from its vote.** An AI model that did not write it made 1,300 runs in the simulator, with 1 to 5 replicas: a death, a reboot, an empty disk, a drain or a `recover`, while the newcomer or every node
 lost etcd about once a second. All seats came to vote while that went on. The named tests of `testing/chaos` then passed on real processes, but for the two of three minutes, which were not run.
-
-## A death in the middle of a muster
-
-**Open.** No reboot is needed. Seed 28 of `no_cell_needs_an_operator_after_one_death` showed it, with four replicas. One was off the roll, one was paused, and the first was being swapped for a fifth node.
-etcd granted the other three a muster, and one of those crashed for good before it ended. The other two had given up their votes for it, so the cell waits for `recover`.
-`plain+talk/112101487` looks the same, on a doubted roll, and was not traced.
-`known_bug_a_cell_outlives_a_death_in_the_middle_of_a_muster` stages it. The random test keeps its seeds and its demands, and is marked as a known bug: it expects seed 28 to fail, and no other.

@@ -62,7 +62,7 @@ pub async fn serve(
     let (router, receiver) = (receiver.router.clone(), Arc::new(receiver));
     let (id, inbound) = (router.id, Arc::<Inbound>::default());
     tokio::spawn(isolation::watch(router.clone(), inbound.heard.clone(), election_timeout));
-    tokio::spawn(isolation::suspect_the_silent(router.clone()));
+    tokio::spawn(isolation::suspect_the_silent(router.clone(), election_timeout));
     let (mut handshakes, mut lobby) = (JoinSet::new(), Lobby::new(max_handshakes));
     let mut relayed: SaltedMap<Call, AbortHandle> = SaltedMap::default();
     loop {

@@ -46,10 +46,18 @@ pub async fn watch(router: Arc<Router>, heard: Arc<AtomicBool>, election_timeout
 
 /// A node whose receipts have stopped is paused or cut off, and not only busy with a cell. Its followers need not wait out
 /// their election timeouts. If only one of them thinks so, or a heartbeat comes first, nothing happens.
-pub async fn suspect_the_silent(router: Arc<Router>) {
+pub async fn suspect_the_silent(router: Arc<Router>, election_timeout: Duration) {
     let mut doubted = router.links.doubted.subscribe();
+    // Whoever has raised the timeout wants longer pauses to be borne.
+    let grace = election_timeout.saturating_sub(unzoned_cell::Config::default().election_timeout);
     loop {
         // A suspicion that is missed costs only time.
-        doubted.recv().await.into_iter().for_each(|node| router.suspect(node));
+        let (Ok(node), router) = (doubted.recv().await, router.clone()) else { continue };
+        tokio::spawn(async move {
+            tokio::time::sleep(grace).await;
+            if router.links.is_troubled(node) {
+                router.suspect(node);
+            }
+        });
     }
 }

@@ -116,8 +116,8 @@ impl Link {
         let until = async |wanted| drop(doubt.subscribe().wait_for(|&it| it == wanted).await);
         loop {
             until(true).await;
-            _ = self.doubted.send(self.to);
             self.outbox.is_indirect.store(true, Relaxed);
+            _ = self.doubted.send(self.to);
             tokio::select! {
                 biased;
                 () = until(false) => self.outbox.is_indirect.store(relay.is_some(), Relaxed),

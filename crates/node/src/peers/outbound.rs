@@ -120,6 +120,10 @@ impl Links {
         !outboxes.is_empty() && outboxes.values().all(|outbox| outbox.is_down.load(Relaxed))
     }
 
+    pub(super) fn is_troubled(&self, to: NodeId) -> bool {
+        self.outboxes.read().get(&to).is_some_and(|outbox| outbox.is_troubled())
+    }
+
     pub(super) fn frames_sent(&self) -> u64 {
         self.outboxes.read().values().map(|outbox| outbox.sent().frames).sum()
     }
