@@ -118,11 +118,13 @@ impl Moves {
     ) {
         let other = context.cells.leader(cell).filter(|&leader| leader != self.node);
         context.counters.count(if other.is_some() { Event::AnswersFromAfar } else { Event::AnswersBeside });
+        if is_packed && !self.is_unsteady {
+            return;
+        }
         let (Some(policy), Some(mover)) = (context.config.moves, self.movers.get_mut(&id)) else { return };
         let mut others = self.addresses.keys().copied().filter(|&node| node != self.node);
         let share = || id.0 as usize % self.addresses.len().saturating_sub(1).max(1);
         mover.away = other
-            .filter(|_| !is_packed)
             .or_else(|| self.is_unsteady.then(|| others.nth(share()))?)
             .map(|other| mover.away.filter(|&(node, _)| node == other).unwrap_or((other, now)));
         let Some((node, since)) = mover.away else { return };

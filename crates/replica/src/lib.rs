@@ -203,9 +203,6 @@ impl Replication {
             counters.count(Event::LeadersSuspected);
             self.group.hasten_election(setting.rank(&self.group));
         }
-        if self.group.membership().members().any(|id| id.node() == node) {
-            self.rouse(setting.now);
-        }
     }
 
     /// Something has happened, so the cell is not idle.
