@@ -129,7 +129,7 @@ impl Gateway {
 
     /// While its machine keeps stalling and others do not, a gateway advises its players to move.
     pub fn set_unsteady(&mut self, is_unsteady: bool) {
-        self.moves.is_unsteady = is_unsteady;
+        self.moves.evacuees = is_unsteady.then_some(self.context.load.sessions);
     }
 
     /// Whether the next connection would be sent away.

@@ -50,8 +50,8 @@ impl Default for MovePolicy {
 
 pub(crate) struct Moves {
     node: NodeId,
-    /// Then any other node is better than this one.
-    pub is_unsteady: bool,
+    /// While any other node is better than this one: how many players it had at first. The last leave as fast as the first.
+    pub evacuees: Option<usize>,
     addresses: Addresses,
     /// The connections whose clients have asked for hints.
     movers: SaltedMap<ConnectionId, Mover>,
@@ -72,7 +72,7 @@ struct Mover {
 impl Moves {
     pub fn new(node: NodeId) -> Moves {
         let (addresses, movers, elected_at, pace) = Default::default();
-        Moves { node, is_unsteady: false, addresses, movers, elected_at, pace }
+        Moves { node, evacuees: None, addresses, movers, elected_at, pace }
     }
 
     pub fn set_addresses(&mut self, addresses: Addresses, context: &Context) {
@@ -118,14 +118,14 @@ impl Moves {
     ) {
         let other = context.cells.leader(cell).filter(|&leader| leader != self.node);
         context.counters.count(if other.is_some() { Event::AnswersFromAfar } else { Event::AnswersBeside });
-        if is_packed && !self.is_unsteady {
+        if is_packed && self.evacuees.is_none() {
             return;
         }
         let (Some(policy), Some(mover)) = (context.config.moves, self.movers.get_mut(&id)) else { return };
         let mut others = self.addresses.keys().copied().filter(|&node| node != self.node);
         let share = || id.0 as usize % self.addresses.len().saturating_sub(1).max(1);
         mover.away = other
-            .or_else(|| self.is_unsteady.then(|| others.nth(share()))?)
+            .or_else(|| self.evacuees.and_then(|_| others.nth(share())))
             .map(|other| mover.away.filter(|&(node, _)| node == other).unwrap_or((other, now)));
         let Some((node, since)) = mover.away else { return };
         let is_due = now - since >= policy.after && now >= mover.not_before;
@@ -133,13 +133,14 @@ impl Moves {
             && now >= context.calm_from
             && self.elected_at.get(&cell).is_none_or(|&at| now - at >= policy.calm);
         // A machine that stalls is never calm.
-        if !is_due || !is_calm && !self.is_unsteady {
+        if !is_due || !is_calm && self.evacuees.is_none() {
             return;
         }
         // Behind a load balancer, all nodes may give its address as theirs.
         let address = self.addresses.get(&node).filter(|&it| Some(it) != self.addresses.get(&self.node));
         let Some(address) = address else { return };
-        let per_s = MIN_HINTS_PER_S.max((context.load.sessions as f32 / policy.spread.as_secs_f32()) as u32);
+        let players = context.load.sessions.max(self.evacuees.unwrap_or(0));
+        let per_s = MIN_HINTS_PER_S.max((players as f32 / policy.spread.as_secs_f32()) as u32);
         if self.pace.admit(now, Rate { per_s, burst: per_s / 10 }) {
             mover.hints = MAX_DOUBLINGS.min(mover.hints + 1);
             mover.not_before = now + policy.rest * (1 << mover.hints);

@@ -5,10 +5,12 @@
 
 mod fate;
 mod hiccups;
+mod leads;
 mod roster;
 mod surroundings;
 
 pub use fate::{Ending, Fate, OnlyCopyDamaged};
 pub use hiccups::Hiccups;
+pub use leads::keeps_its_lead;
 pub use roster::Roster;
 pub use surroundings::Surroundings;

@@ -16,6 +16,8 @@ pub struct Setting<'a> {
     pub stopping: bool,
     /// Its disk is often behind.
     pub lagging: bool,
+    /// It is too busy to hand over for the layout's sake alone.
+    pub keeps_lead: bool,
     /// See `Condition::is_warm`.
     pub is_warm: bool,
     pub hiccups: Option<usize>,

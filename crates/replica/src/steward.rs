@@ -181,7 +181,7 @@ impl Steward {
         let condition = |id| self.conditions.get(&id).copied().unwrap_or_default();
         let is_urgent = |id| stopping || lagging || is_much_less_steady(hiccups, condition(id).hiccups);
         let is_better = |&id: &ReplicaId| {
-            let is_first_choice = wished[0] == id.node() && !is_uploading;
+            let is_first_choice = wished[0] == id.node() && !is_uploading && !setting.keeps_lead;
             let is_barred = exceeds(condition(id).hiccups, hiccups, HICCUPS_TO_BAR);
             (stopping || condition(id).is_warm)
                 && (!may_stay || is_urgent(id) || is_first_choice && !is_barred)

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tracing::{info, warn};
 use unzoned_cell::disk::{Damaged, DiskReply};
 use unzoned_cell::{CellId, Filing, Layout, Output, Replica, Role, Status, Time};
-use unzoned_host::{Fate, Roster, Surroundings};
+use unzoned_host::{Fate, Roster, Surroundings, keeps_its_lead};
 use unzoned_store::{Disk, Progress};
 
 use super::Shared;
@@ -174,6 +174,10 @@ impl Driver {
                 if status.role == Role::Dismissed {
                     return Ok(status);
                 }
+                replica.set_keeps_lead(keeps_its_lead(
+                    &status,
+                    self.shared.router.board.replicas.lock().values(),
+                ));
                 is_busy = status.busy_percent >= SENDS_APART_FROM_PERCENT;
                 complaint.observe(now.time, status.trouble.as_deref());
                 self.post(status);
