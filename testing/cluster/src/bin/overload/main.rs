@@ -40,6 +40,8 @@ struct Args {
 enum Scenario {
     /// Handlers of about 1 ms, all on one object
     Hot,
+    /// The same, beside 300 other players who send 1,500 cheap tasks a second
+    Bystanders,
     /// Handlers of about 1 ms, each player on an object of their own
     Spread,
     /// The same, with handlers of about 20 ms
@@ -65,17 +67,23 @@ async fn main() {
 
 async fn run(args: &Args, scenario: Scenario) {
     let micros = match scenario {
-        Scenario::Hot | Scenario::Spread | Scenario::Neighbours => 1000,
+        Scenario::Hot | Scenario::Bystanders | Scenario::Spread | Scenario::Neighbours => 1000,
         Scenario::Slow => 20_000,
         Scenario::Cheap => 0,
     };
-    let wallet = |player| if scenario == Scenario::Hot { 0 } else { player };
+    let wallet = |player| if matches!(scenario, Scenario::Hot | Scenario::Bystanders) { 0 } else { player };
     let task = |player| ("toil", json!({"wallet": wallet(player), "micros": micros}));
     let mut trial = Trial::start(args.players, scenario == Scenario::Cheap, task).await;
     trial.shows_counters = args.counters;
     let capacity = trial.find_capacity().await;
     trial.print_heading(&format!("{scenario:?}"));
 
+    if scenario == Scenario::Bystanders {
+        let crowd =
+            Crowd::gather(&trial.urls, 300, |it| ("toil", json!({"wallet": 1 + it, "micros": 0}))).await;
+        crowd.set_pace(Pace::Rate { per_s: 1500.0, manners: Manners::Polite });
+        trial.bystanders = Some(crowd);
+    }
     let (long, short) = (Duration::from_secs(args.seconds), Duration::from_secs(3));
     let half = Pace::Rate { per_s: capacity / 2.0, manners: Manners::Polite };
     trial.measure("half", half, short).await;

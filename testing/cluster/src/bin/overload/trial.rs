@@ -19,6 +19,8 @@ pub struct Trial {
     pub best_pace: Pace,
     capacity: f64,
     pub shows_counters: bool,
+    /// They are counted from the first moment of each phase.
+    pub bystanders: Option<Crowd>,
     /// Summed over the nodes, as of the end of the last phase.
     counters: BTreeMap<String, u64>,
     crowd: Crowd,
@@ -43,6 +45,7 @@ impl Trial {
             best_pace: Pace::InFlight(0),
             capacity: 0.0,
             shows_counters: false,
+            bystanders: None,
             counters: BTreeMap::new(),
             crowd,
             cluster,
@@ -97,6 +100,9 @@ impl Trial {
             median_and_tail(&tally.busy),
             rss_bytes >> 20,
         );
+        if let Some(Tally { committed, busy, .. }) = self.bystanders.as_ref().map(Crowd::take_tally) {
+            println!("  bystanders: commit ms {}, busy {}", median_and_tail(&committed), busy.len());
+        }
         if self.shows_counters {
             println!("{counted:?}");
         }
