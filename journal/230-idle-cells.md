@@ -19,3 +19,16 @@ If an idle cell's leader is paused or cut off, and nobody needs the cell, its fo
 The upkeep that sends idle guests home looks at 32 keys for each heartbeat, until it finds one.
 
 A node used to call itself cut off after 300 ms without a packet. Now it must first have sent something, and then probes the nodes that share its cells.
+
+## What it gains
+
+Three idle nodes shared three cores of a crowded machine, for one run of 9 s each. These are ms of CPU a second, for all three.
+
+| threads | 3 cells | 24 cells |
+|---|--:|--:|
+| the cells' | 2.7 | 16.1 |
+| the links' | 8.7 | 16.8 |
+| all | 49.9 | 73.2 |
+
+**So an idle cell costs 1.1 ms a second.** With 24 cells, all three nodes [took 323 to 382 before](188-limits-for-a-packed-cell.md#idle-cells), though not in turn with these runs.
+What is left is the node's own 15 ms: about 300 wake-ups a second, of the supervisor, the main runtime, a gateway, and several threads that poll.

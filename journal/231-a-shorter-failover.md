@@ -12,3 +12,8 @@
 
 We kept the election timeout. A handler may hold its cell's thread for 250 ms, and receipts come from another thread, so they tell a silent node from a busy cell.
 A false suspicion does nothing unless both followers have it, and no heartbeat comes in the next 50 ms.
+
+## The second stall
+
+A node that returned was handed its leads back. With 51,000 objects on a crowded machine, 65 ms passed between the old leader's last task and the new one's first, which then had to decode every object again.
+The old leader freed its cache before it told the other to stand. The store's thread now does that. And a cell whose thread is a quarter busy is not handed back at all, unless another cell works on the same node (`host/src/leads.rs`).

@@ -63,6 +63,13 @@ pub(crate) fn of_damaged(
     cell: CellId,
     damaged: Damaged,
 ) -> Result<Fate, OnlyCopyDamaged> {
+    // It has been retired. If the map is only too old to have it, a later one starts the replica again.
+    if layout.replicas(cell).is_empty() {
+        error!(
+            "{damaged}. The map has no such cell, so its data here is left as it is. Check this node's disk"
+        );
+        return Ok(Fate::Keep);
+    }
     // A cell that is growing has seats whose nodes have nothing yet.
     let is_alone = layout.cells.get(&cell).is_some_and(|it| it.holders.iter().eq([&node]));
     if is_alone || layout.replicas(cell).iter().all(|&other| other == node) {
@@ -70,4 +77,18 @@ pub(crate) fn of_damaged(
     }
     error!("{damaged}. Erasing it, to catch up from the other replicas. Check this node's disk");
     Ok(Fate::Erase)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn damage_stops_a_node_only_if_it_is_in_the_only_copy_of_a_cell_that_the_map_has() {
+        let [here, other] = [NodeId(1), NodeId(2)];
+        let layout = Layout::founded(vec![here, other], vec![vec![here], vec![other, here]], true);
+        let fates =
+            [0, 1, 2].map(|cell| of_damaged(&layout, here, CellId(cell), Damaged("a gap".into())).ok());
+        assert_eq!(fates, [None, Some(Fate::Erase), Some(Fate::Keep)]);
+    }
 }
