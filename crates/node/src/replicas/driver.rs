@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tracing::{info, warn};
 use unzoned_cell::disk::{Damaged, DiskReply};
 use unzoned_cell::{CellId, Filing, Layout, Output, Replica, Role, Status, Time};
-use unzoned_host::{Fate, Roster, Surroundings};
+use unzoned_host::{Fate, Roster, Surroundings, keeps_its_lead};
 use unzoned_store::{Disk, Progress};
 
 use super::Shared;
@@ -117,6 +117,7 @@ impl Driver {
             for input in batch.drain(..) {
                 match input {
                     Input::Message(from, message) => replica.handle_message(now, from, message),
+                    Input::Surroundings => {}
                     Input::News(news) => replica.handle_news(now, news),
                     Input::Suspicion(node) => replica.handle_suspicion(node),
                     Input::Disk(reply) => replica.handle_disk(now, reply)?,
@@ -158,7 +159,8 @@ impl Driver {
                 }
                 self.shared.router.board.page.lock().merge(&page);
             }
-            if now.time >= post_at {
+            let is_quiescent = poll_at > now.time + 2 * POST_INTERVAL;
+            if now.time >= post_at || is_quiescent {
                 post_at = now.time + POST_INTERVAL;
                 tally.post(&self.shared.router.board, replica.counters().iter());
                 tally.post_latencies(&self.shared.router.board.commit_latencies, replica.commit_latencies());
@@ -171,13 +173,16 @@ impl Driver {
                 if status.role == Role::Dismissed {
                     return Ok(status);
                 }
+                replica.set_keeps_lead(keeps_its_lead(
+                    &status,
+                    self.shared.router.board.replicas.lock().values(),
+                ));
                 is_busy = status.busy_percent >= SENDS_APART_FROM_PERCENT;
                 complaint.observe(now.time, status.trouble.as_deref());
                 self.post(status);
             }
             replica.note_awake(clock::time() - now.time);
-            // A post goes with the next wake-up, and seldom needs one of its own.
-            (wake_at, listens_from) = (poll_at.min(post_at + POST_INTERVAL), replica.listens_from(now));
+            (wake_at, listens_from) = (poll_at, replica.listens_from(now));
         }
     }
 
