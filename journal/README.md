@@ -131,6 +131,9 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [171](171-a-leader-that-waits-less-for-memory.md) A leader that waits less for memory
 - [172](172-handlers-on-several-threads.md) Handlers on several threads
 - [173](173-staying-in-one-cell.md) Staying in one cell
+- [174](174-batches-take-turns.md) Batches take turns
+- [175](175-a-visit-in-one-letter.md) A visit in one letter
+- [176](176-logins-wait-for-their-objects.md) Logins wait for their objects
 - [220](220-crowds-queue-apart.md) Crowds queue apart
 - [221](221-storms-that-fed-themselves.md) Storms that fed themselves
 - [215](215-the-check-of-batches.md) The independent check of parallel batches
