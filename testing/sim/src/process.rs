@@ -445,7 +445,7 @@ impl Process {
         match Replica::new(around.now(), node, cell, run, config, layout, logic, disk) {
             Ok(mut replica) => {
                 if !run.is_multiple_of(5) {
-                    replica.set_workers(Box::new(crate::workers::InTurn(around.logic.clone())));
+                    replica.set_workers(Box::new(crate::workers::InTurn::new(around.logic.clone(), run)));
                 }
                 replica.set_warm(warm);
                 if run.is_multiple_of(2) {

@@ -125,6 +125,8 @@ impl Parallel {
 impl Dispatch<'_> {
     /// Runs a batch of the requests that have arrived, if there are enough. Returns whether it has.
     pub(super) fn run_in_parallel(&mut self) -> bool {
+        // They are parked, so they may have been woken again, or given up.
+        self.jobs.parallel.boarding.retain(|&id| self.jobs.waiting.job(id).is_some());
         let Some((threads, mut shares)) = self.plan_batch() else {
             self.call_off_boarding();
             return false;
@@ -161,11 +163,14 @@ impl Dispatch<'_> {
     fn plan_batch(&mut self) -> Option<(usize, Vec<Share>)> {
         let (Scheduler { parallel, arrivals, runner, .. }, least) =
             (&mut *self.jobs, self.cx.config.thread_work.as_secs_f32());
-        let useful = if least > 0.0 {
-            (parallel.sizing.work_in(arrivals.bytes()) / least) as usize
-        } else {
-            usize::MAX
-        };
+        let work = parallel.sizing.work_in(arrivals.bytes());
+        // Other threads cost more than they save a leader that has time, and no backlog.
+        if work < PERIOD.as_secs_f32()
+            && !parallel.is_worth_waiting_for(self.cx, self.placement.tasks_per_s())
+        {
+            return None;
+        }
+        let useful = if least > 0.0 { (work / least) as usize } else { usize::MAX };
         let threads = Some(useful.min(parallel.threads(self.cx))).filter(|&threads| threads > 1)?;
         let shares = arrivals.shares(parallel.sizing.lane_bytes()).take(threads * sizing::LANES_PER_THREAD);
         let jobs = parallel.boarding.chunks(parallel.sizing.lane_jobs());
