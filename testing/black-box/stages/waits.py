@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import contextlib
+import signal
 import time
 
 from stages.base import Stage
@@ -116,3 +117,35 @@ class Waits(Stage):
 
         end = time.monotonic() + 24
         await self.with_outages(outage)
+
+    async def idle_cells(self, how):
+        """Needs --players 0. Connected players are silent until their lists have drifted home and most cells have been idle for seconds. A node is then
+        killed, paused or cut off, and within a second they all play. The world must go on without that node, which must answer nothing by itself."""
+        rng, end = self.workload.rng, time.monotonic() + self.options.seconds
+
+        async def play(session):
+            for turn in range(6):
+                plan = {"reads": [f"dozer{rng.randrange(40)}"], "writes": [session.account]} if turn % 2 else {"reads": [session.account]}
+                await session.call(**self.workload.step(plan))
+
+        with contextlib.ExitStack() as stack:
+            sessions = [stack.enter_context(self.workload.session(f"dozer{i % 40}")) for i in range(80)]
+            await asyncio.gather(*map(play, sessions))
+            while time.monotonic() < end:
+                await asyncio.sleep(11)
+                [node], fault = self.pick(1), self.choose("fault", ["killed", "paused", "cut off"])
+                if fault == "cut off":
+                    await self.cut(self.across([node]))
+                elif fault == "paused":
+                    node.send(signal.SIGSTOP)
+                else:
+                    await node.stop()
+                self.record.add("split", [node.name], True)
+                await asyncio.sleep(self.choose("delay", [0, 0.3, 1]))
+                with self.watching(f"with {node.name} {fault}"):
+                    await asyncio.gather(self.goes_on(f"an idle node was {fault}"), within(asyncio.gather(*map(play, sessions)), 40))
+                self.record.add("joined", None, None)
+                node.start()
+                node.send(signal.SIGCONT)
+                await self.cut([])
+                await self.settle()
