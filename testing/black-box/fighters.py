@@ -16,6 +16,7 @@ from client import BROKEN, HANDSHAKE, RESUMES, frame, within
 # The storm is of hits, of bids and of both, in turn.
 PHASES, PHASE_S = [["hit"], ["bid"], ["hit"], ["hit", "bid"]], 9
 THINK_S = 0.06
+TARGET = '"target":"dragon"'
 
 
 class Link(asyncio.Protocol):
@@ -49,8 +50,10 @@ class Link(asyncio.Protocol):
 class Fighter:
     is_playing = True
 
-    def __init__(self, name):
-        self.name, self.session, self.link = name, None, None
+    def __init__(self, number):
+        self.name, self.session, self.link = f"fighter{number}", None, None
+        # Those who do nothing else soon move to the target's cell. So two in three mostly drill.
+        self.camp, self.drills = f"camp{number // 100}", 0.7 * (number % 3 > 0)
         # Each is [name, tag, when it was first sent, when it was first answered, *its different answers].
         self.tasks = []
         self.sent = self.ack = self.heard = 0
@@ -64,7 +67,8 @@ class Fighter:
         now = time.monotonic()
         for _ in range(random.choice([1, 1, 1, 1, 2, 5]) * self.is_playing):
             names = PHASES[int(now / PHASE_S) % len(PHASES)] if random.random() < 0.9 else ["scout", "rest"]
-            self.tasks.append([random.choice(names), random.getrandbits(30), None, None])
+            name = "drill" if random.random() < self.drills else random.choice(names)
+            self.tasks.append([name, random.getrandbits(30), None, None])
         self.heard = now
         self.flush()
 
@@ -73,7 +77,7 @@ class Fighter:
             frames, self.sent = [], max(self.sent, self.ack)
             for task in self.tasks[self.sent : self.ack + self.window]:
                 self.sent, task[2] = self.sent + 1, task[2] or time.monotonic()
-                args = {"rest": "", "scout": '"target":"dragon"'}.get(task[0], f'"target":"dragon","tag":{task[1]}')
+                args = {"rest": "", "drill": f'"camp":"{self.camp}"', "scout": TARGET}.get(task[0], f'{TARGET},"tag":{task[1]}')
                 frames.append(frame(f'{{"type":"task","seq":{self.sent},"ack":{self.ack},"name":"{task[0]}","args":{{{args}}}}}'.encode(), 0x81))
             self.link.transport.write(b"".join(frames))
 
@@ -116,7 +120,7 @@ class Fighter:
 
 
 async def main(first, count, *addresses):
-    fighters = [Fighter(f"fighter{int(first) + i}") for i in range(int(count))]
+    fighters = [Fighter(int(first) + i) for i in range(int(count))]
     playing = asyncio.gather(*(fighter.stay_connected(addresses) for fighter in fighters))
     await asyncio.to_thread(sys.stdin.read)
     Fighter.is_playing = False

@@ -1,4 +1,4 @@
-"""1,200 fighters offer one tiny object about 30,000 hits and bids a second, from the processes of fighters.py.
+"""1,200 fighters offer about 35,000 tasks a second, from the processes of fighters.py. Half are hits and bids on one tiny object.
 
 Every task gets its answer, which says where it came in the target's order. So the whole storm can be played again, and each reply compared.
 """
@@ -26,8 +26,9 @@ class Players(Extra):
 
     async def play(self):
         with self.stranger("sergeant") as session:
+            await self.ask(session, "draft", {"target": "dragon", "fighters": []})
             for at in range(0, PROCESSES * EACH, 100):
-                await self.ask(session, "draft", {"target": "dragon", "fighters": [f"fighter{at + i}" for i in range(100)]})
+                await self.ask(session, "draft", {"target": f"camp{at // 100}", "fighters": [f"fighter{at + i}" for i in range(100)]})
         self.outputs = await asyncio.gather(*map(self.command, range(PROCESSES)))
 
     async def command(self, number):
@@ -84,7 +85,7 @@ class Replay:
 
     def span(self, me, task):
         """The least and the most blows that can have come before a task, by its answer."""
-        if task[NAME] != "rest":
+        if task[NAME] not in ("rest", "drill"):
             return (task[ANSWER][0],) * 2 if task[ANSWER] == self.reply(me, task[ANSWER][0]) else None
         if task[ANSWER] in self.own[me]:
             at = self.own[me].index(task[ANSWER])

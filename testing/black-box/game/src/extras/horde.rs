@@ -54,6 +54,13 @@ fn rest(tx: &mut Tx) -> Result<u64> {
     Ok(tx.read(Ref::<Fighter>::named(tx.caller()))?.hash)
 }
 
+/// Like `rest`, but it ties the caller to a camp's cell, so that its blows have to visit the target's.
+#[task]
+fn drill(tx: &mut Tx, camp: Ref<Target>) -> Result<u64> {
+    tx.write(camp)?.blows += 1;
+    Ok(tx.write(Ref::<Fighter>::named(tx.caller()))?.hash)
+}
+
 fn deal(tx: &mut Tx, target: &Ref<Target>, tag: u64) -> Result<Before> {
     let (mut target, mut me) = (tx.write(target)?, tx.write(Ref::<Fighter>::named(tx.caller()))?);
     let before = (target.blows, target.hash, me.hash);
@@ -64,5 +71,5 @@ fn deal(tx: &mut Tx, target: &Ref<Target>, tag: u64) -> Result<Before> {
 }
 
 pub fn add_to(game: Game) -> Game {
-    game.task(draft).task(scout).task(hit).task(bid).task(rest)
+    game.task(draft).task(scout).task(hit).task(bid).task(rest).task(drill)
 }
