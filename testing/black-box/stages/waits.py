@@ -6,6 +6,7 @@ import contextlib
 import signal
 import time
 
+from client import within
 from stages.base import Stage
 
 
