@@ -25,7 +25,7 @@ It had 79,000 words, and the aim was 40,000.
 - The guarantees repeated what four other pages promise. They now link to those.
 - What to do when a cell stops was on three pages. It is on one, which begins with what `status` says.
 
-The aim was missed. Most of what is left specifies a limit, a setting, a message or a step, and the last attempt to say those in fewer words is what made the pages hard to read.
+The aim was missed: 50,000 are left. Most of what is left specifies a limit, a setting, a message or a step, and the last attempt to say those in fewer words is what made the pages hard to read.
 
 Reading each page against the others found statements that new features had made false: that a handler cannot disconnect a player or call out, that nothing lists objects, that there is no client for Unity, and that inboxes and ids are never deleted.
 Each was on a page other than the feature's own. CI now checks links, but nothing checks such sentences.
