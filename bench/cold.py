@@ -93,7 +93,7 @@ def play(world: World) -> int:
     with world.with_no_free_memory():
         with world.measure("start"):
             world.up()
-        start_s = int(time.time()) + 4 + options.players // 4000
+        start_s = int(time.time() + 4 + options.players / 4000)
         with world.measure("peak"):
             times = [f"--start-at={start_s}", f"--warm-up={options.warm_up}", f"--seconds={options.seconds}"]
             world.load("run", "--scenario=peak", f"--seed={start_s}", *times)
