@@ -106,6 +106,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [140](140-a-map-is-believed-for-one-term.md) A map is believed only in the etcd term that wrote it
 - [190](190-the-map-as-changes.md) The map is kept in etcd as changes
 - [191](191-planning-in-few-rounds.md) Joins, leads and restarts in a few rounds
+- [235](235-forty-million-objects.md) Forty million objects
 - [145](145-growing-replicas.md) Growing a cell from one replica to three
 - [146](146-the-generation-counter.md) A machine that is resumed with its memory
 - [141](141-etcd-with-users.md) An etcd with users, and later versions of etcd
