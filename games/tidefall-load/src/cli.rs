@@ -186,7 +186,7 @@ pub struct Run {
     /// Give up a task that has waited this long, or a quarter of it for a move, a blow or a look. A move replaces an unsent one
     #[arg(long, value_name = "S", value_parser = seconds_as_us)]
     pub give_up_after: Option<u64>,
-    /// Threads for the players [default: one for each 25,000 tasks a second, up to half of the cores, or all but one with --summary]
+    /// Threads for the players [default: one for each 15,000 tasks a second, up to half of the cores, or all but one with --summary]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=256))]
     pub threads: Option<u32>,
     /// Processes for the players [default: enough for the limit on open files]

@@ -27,8 +27,8 @@ pub use pushes::{Pushes, Watch};
 use crate::history::History;
 use crate::traffic::{Generator, Plan, Scenario, Traffic, play_per_s, trace};
 
-/// This keeps a thread well under half busy. Its lateness would count as waiting.
-const TASKS_PER_THREAD_PER_S: f64 = 25_000.0;
+/// This keeps a thread about a third busy, and twice that with TLS and players who move. Its lateness would count as waiting.
+const TASKS_PER_THREAD_PER_S: f64 = 15_000.0;
 
 /// What is to be played.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
