@@ -64,6 +64,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [182](182-links.md) Links: no copies, no fixed second, and none kept in vain
 - [183](183-the-same-clients-for-all.md) The same clients for every system
 - [184](184-logins-and-tls.md) 300,000 logins, and what TLS costs
+- [225](225-many-sessions-on-one-task.md) Many sessions on one task
+- [226](226-longer-rounds.md) Longer rounds, for players who do not wait
 - [160](160-a-csharp-client.md) A C# client
 - [161](161-one-suite-for-three-clients.md) One suite for three clients
 - [162](162-giving-a-task-up.md) Giving a task up
