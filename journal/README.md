@@ -64,6 +64,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [182](182-links.md) Links: no copies, no fixed second, and none kept in vain
 - [183](183-the-same-clients-for-all.md) The same clients for every system
 - [184](184-logins-and-tls.md) 300,000 logins, and what TLS costs
+- [225](225-many-sessions-on-one-task.md) Many sessions on one task
+- [226](226-longer-rounds.md) Longer rounds, for players who do not wait
 - [160](160-a-csharp-client.md) A C# client
 - [161](161-one-suite-for-three-clients.md) One suite for three clients
 - [162](162-giving-a-task-up.md) Giving a task up
@@ -106,6 +108,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [140](140-a-map-is-believed-for-one-term.md) A map is believed only in the etcd term that wrote it
 - [190](190-the-map-as-changes.md) The map is kept in etcd as changes
 - [191](191-planning-in-few-rounds.md) Joins, leads and restarts in a few rounds
+- [235](235-forty-million-objects.md) Forty million objects
 - [145](145-growing-replicas.md) Growing a cell from one replica to three
 - [146](146-the-generation-counter.md) A machine that is resumed with its memory
 - [141](141-etcd-with-users.md) An etcd with users, and later versions of etcd
