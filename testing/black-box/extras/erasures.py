@@ -1,6 +1,6 @@
 """Accounts that are erased in the middle of their play. Half of the names get a new owner. See docs/accounts.md.
 
-Each account has a secret, which it leaves in replies, ids and messages. In the end a backup is searched for names and secrets.
+Each account has a secret, which it leaves in replies, ids, messages, timers and events. In the end a backup is searched for names and secrets.
 """
 
 import asyncio
@@ -16,6 +16,7 @@ from extras.base import Extra, first
 from fleet import run
 
 IDS = 12
+PLACES = "id reply channel sent inbox dossier event timer rumour".split()
 
 
 class Players(Extra):
@@ -24,7 +25,7 @@ class Players(Extra):
         with self.stranger("mortal0x") as session:  # This one is never erased, to show that the search finds what there is.
             await self.confide(session, 0, "secret0x", id="secret0xid")
             await self.ask(session, "whisper", {"account": "mortal0x", "secret": "secret0x"})
-        await asyncio.gather(*(self.warden(f"warden{i}") for i in range(6)))
+        await asyncio.gather(*(self.warden(f"warden{i}") for i in range(16)))
 
     def confide(self, session, number, secret, **more):
         """Few share a channel or a friend, so that no secret is merely pushed out by newer messages."""
@@ -79,7 +80,7 @@ class Players(Extra):
             status, said = await run([self.options.binary, "backup", "--cluster", cluster, "--shared", "--to", folder], 120)
             if status:
                 raise RuntimeError(f"the backup failed: {said}")
-            pattern = rb"mortal\d+x|secret\d+x(?:id|reply|channel|sent|inbox|dossier)"
+            pattern = rf"mortal\d+x|secret\d+x(?:{'|'.join(PLACES)})".encode()
             traces = {it.decode() for path in pathlib.Path(folder).iterdir() for it in re.findall(pattern, path.read_bytes())}
         self.record.add("traces", None, sorted(traces))
         return traces
@@ -113,7 +114,7 @@ def erasure_leaves_no_trace(h):
 
 
 def reached(h):
-    control = {"mortal0x", *(f"secret0x{place}" for place in ("id", "reply", "channel", "sent", "inbox", "dossier"))}
+    control = {"mortal0x", *(f"secret0x{place}" for place in PLACES)}
     return {"erasures": len(h.events["erased"]), "backups with all traces of the control": sum(control <= set(it) for *_, it in h.events["traces"])}
 
 

@@ -1,6 +1,9 @@
 //! Accounts that leave a secret wherever the runtime keeps something of theirs, and are erased.
 
+use std::time::Duration;
 use unzoned::prelude::*;
+
+const HOUR: Duration = Duration::from_secs(3600);
 
 /// It takes `on_erase` a run for each page, and one more.
 #[derive(Object, Serialize, Deserialize, Clone)]
@@ -19,7 +22,23 @@ fn confide(tx: &mut Tx, secret: String, channel: String, friend: String) -> Resu
     tx.join(&channel, tx.caller())?;
     tx.send(&channel, &format!("{secret}channel"))?;
     tx.send_to(&friend, &format!("{secret}sent"))?;
+    tx.emit("gossip", tx.caller(), &format!("{secret}event"))?;
+    tx.schedule_after(HOUR, brood(format!("{secret}timer"), channel.clone()))?;
+    tx.schedule_after(Duration::from_millis(200), brood(format!("{secret}rumour"), channel))?;
+    tx.schedule_after(HOUR, outlive())?;
     Ok(format!("{secret}reply"))
+}
+
+/// An erasure cancels it. Some come due just then, and emit under a key that is not the account's.
+#[task]
+fn brood(tx: &mut Tx, secret: String, key: String) -> Result<()> {
+    tx.emit("gossip", &key, &secret)
+}
+
+/// An erasure leaves it, without its caller's name.
+#[task]
+fn outlive(_tx: &mut Tx) -> Result<()> {
+    Ok(())
 }
 
 #[task]
@@ -52,5 +71,6 @@ pub fn add_to(game: Game) -> Game {
     if !super::is_wanted("erasures") {
         return game;
     }
+    let game = game.topic("gossip", &["nobody"]).scheduled(brood).cancel_on_erase(brood).scheduled(outlive);
     game.task(confide).task(whisper).task(erase).task(is_erasing).on_erase(shred)
 }
