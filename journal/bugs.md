@@ -42,7 +42,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | Stalls and refusals | [watch-starved-by-others](bugs/watch-starved-by-others.md), [timers-starved-by-missed-runs](bugs/timers-starved-by-missed-runs.md), [kept-replica-blocks-a-seat](bugs/kept-replica-blocks-a-seat.md), [unread-log](bugs/unread-log.md), [idle-behind-a-proxy](bugs/idle-behind-a-proxy.md), [stopped-nodes-bar-an-upgrade](bugs/stopped-nodes-bar-an-upgrade.md), [new-project-does-not-compile](bugs/new-project-does-not-compile.md). [heard-too-much](bugs/heard-too-much.md) went with its cause |
 | Accounts | [kick-lost-in-a-failover](bugs/kick-lost-in-a-failover.md), [erasure-leaves-timers-and-events](bugs/erasure-leaves-timers-and-events.md) |
 | Restarts | [death-in-a-muster](bugs/death-in-a-muster.md), [retired-cell-stops-its-node](bugs/retired-cell-stops-its-node.md) |
-| Storms | [storms-feed-themselves](bugs/storms-feed-themselves.md) |
+| Storms | [storms-feed-themselves](bugs/storms-feed-themselves.md), [boarded-job-is-gone](bugs/boarded-job-is-gone.md) |
 | Gateways and links | [door-shuts-on-bystanders](bugs/door-shuts-on-bystanders.md), [slow-handshake](bugs/slow-handshake.md) |
 | Clients and tools | [token-never-comes](bugs/token-never-comes.md), [silent-address-hides-the-next](bugs/silent-address-hides-the-next.md), [options-at-their-extremes](bugs/options-at-their-extremes.md), [client-in-a-proxy](bugs/client-in-a-proxy.md), [call-guesses-types](bugs/call-guesses-types.md), [demo-keeps-a-stale-error](bugs/demo-keeps-a-stale-error.md) |
 
