@@ -22,6 +22,9 @@ The first runs of "before" had a noisy host, and are left out: 161 µs with 3,00
 
 **What we did not foresee.** A batch of twice the size is enough for the leader to wake its handlers' threads, though it is only a quarter busy. They took 11 µs more, some of which is work that left the leader.
 
+**TLS** adds about 12% in the packed world, against one plain run. With 10,000 players spread evenly over six nodes, one run of each took 217 µs plain and 247 with TLS, of which the greeters had 2 and 11.
+That is weak evidence: the generator had too few threads in both, and was late.
+
 ## What was not built
 
 - **One encoding of an append for both followers, and one frame for all cells.** An entry is not copied, and a link already gets one write for each sender and round. Checksums were 3% of a thread that takes 0.5 to 2.5 µs a task.
