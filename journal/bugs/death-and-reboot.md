@@ -110,3 +110,11 @@ until the old voter has been removed, and then Raft itself keeps it out. The two
 
 **The wait for a voucher kept no learner from its vote.** An AI model that did not write it made 1,300 runs in the simulator, with 1 to 5 replicas: a death, a reboot, an empty disk, a drain or a `recover`, while the newcomer or every node
 lost etcd about once a second. All seats came to vote while that went on. The named tests of `testing/chaos` then passed on real processes, but for the two of three minutes, which were not run.
+
+## A stand-in that dies in its muster
+
+**Open.** `plain+talk/112101487` met it at acbd7eb0, and passes now only because its timing has changed. One node had lost its disk and left the roll, and a second was paused and out of touch with etcd.
+The first came back as a stand-in, and the third gave up its vote for their muster. The stand-in then died for good. When the second node woke, the two would have elected a leader, but for that muster.
+
+A cure needs a pledge that can be taken back, and so a proof that nobody has the founding. In this seed etcd had held an election, and could not give one. None was built.
+`known_bug_a_cell_outlives_the_death_of_its_stand_in_in_the_middle_of_their_muster` stages it.

@@ -24,7 +24,7 @@ None of the three was built.
 
 A cell of four that loses a second node for good, before the spare for the first has its vote, now waits for `recover`. It used to go on. A cell of three waits in the same case.
 
-A death in a muster that a reboot has made necessary still stops the cell. That is [death-and-reboot](death-and-reboot.md#what-is-left).
+A death in a muster that a reboot has made necessary still stops the cell. That is [death-and-reboot](death-and-reboot.md#a-stand-in-that-dies-in-its-muster).
 
 ## Tests
 

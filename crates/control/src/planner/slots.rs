@@ -20,7 +20,8 @@ pub(super) fn learn(survey: &Survey, next: &mut ClusterMap) {
     let estates = survey.led.values().filter(|led| next.cells.contains_key(&led.cell));
     estates.flat_map(|led| &led.estate).flat_map(|it| &it.slots).for_each(|run| homes.learn(run.clone()));
     let before = next.moves.len();
-    next.moves.retain(|order| order.rest(&next.homes, &homes).is_some());
+    // A stored map may have a move from a cell to itself, which would never end.
+    next.moves.retain(|order| order.from != order.to && order.rest(&next.homes, &homes).is_some());
     if next.moves.len() < before || before == 0 {
         next.homes = homes;
     }
@@ -55,6 +56,8 @@ pub(super) fn plan(survey: &Survey, next: &mut ClusterMap) {
     if takers.is_empty() && next.moves.is_empty() && matches!(givers.first(), Some((true, ..))) {
         let open = next.cells.iter().filter(|(_, wish)| wish.stage == Stage::Open);
         takers.extend(open.map(|(cell, _)| (count(cell), *cell)).min());
+        // That one may have been about to give.
+        givers.retain(|&(is_retiring, ..)| is_retiring);
     }
     // The takers have turns, until each has its share or has had all its turns.
     let mut takers = VecDeque::from_iter(takers.into_iter().map(|(has, cell)| (has, cell, 1)));
@@ -76,5 +79,28 @@ pub(super) fn plan(survey: &Survey, next: &mut ClusterMap) {
         let given = wanted.min(spare).min(run.slots.len() as u32);
         next.moves.push(Move { slots: run.slots.end - given..run.slots.end, from, to });
         takers.extend((given < lacks && turn < GIVERS).then_some((has + given, to, turn + 1)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use unzoned_wire::{SlotMap, Wish};
+
+    use super::*;
+    use crate::{ClusterId, Health, Profile};
+
+    #[test]
+    fn the_last_open_cell_is_not_told_to_give_slots_to_itself() {
+        let mut map = ClusterMap::new(ClusterId(1));
+        let [drained, staying] = [0, 1]
+            .map(|share| map.register(Profile { name: format!("n{share}"), share, ..Profile::default() }));
+        let cells = [(drained, Stage::Open), (drained, Stage::Retiring), (staying, Stage::Founding)];
+        map.cells = (0..).map(CellId).zip(cells.map(|(node, stage)| Wish::new(vec![node], stage))).collect();
+        // The retiring cell has two runs, so the taker gets a second turn.
+        map.homes = SlotMap::founded(3);
+        map.homes.learn(Run { holder: CellId(1), version: 1, ..map.homes.run(Slot(SLOTS - 1)) });
+        let mut next = map.clone();
+        plan(&Survey::new(&map, &Health::new()), &mut next);
+        assert_eq!(Vec::from_iter(next.moves.iter().map(|it| (it.from.0, it.to.0))), [(1, 0)]);
     }
 }

@@ -390,6 +390,24 @@ fn a_cell_outlives_a_death_while_half_of_its_voters_are_away() {
     }
 }
 
+/// The leader gives up its vote for a muster with a stand-in, which dies. See journal/bugs/death-and-reboot.md.
+#[test]
+#[should_panic(expected = "it has lost its majority, and waits for the nodes with ids [2]:")]
+fn known_bug_a_cell_outlives_the_death_of_its_stand_in_in_the_middle_of_their_muster() {
+    play(3, 3, |stage| {
+        let x = &stage.list_in(A, "x");
+        let [first, stand_in, third] = strike_one_off(stage, x);
+        stage.apply(Fault::Pause(third));
+        stage.run_for(6 * SECOND);
+        reboot(stage, stand_in);
+        stage.run_while(1, |world| {
+            (status(world, first, A)?.role != Role::Recovering).then(|| "it has not joined a muster".into())
+        });
+        all(stage, [Fault::PowerCut(stand_in), Fault::Resume(third)]);
+        must_go_on(stage, A, first);
+    });
+}
+
 /// A node reboots while it is off the roll. Crashes, pauses, cuts and outages of etcd come before and after another's
 /// death, which is at any moment that the simulator calls fair. If that is before the first votes again, the cell may wait only
 /// if a survivor cannot vouch for etcd, and one of the faults gives it cause. It then returns whether the cell went on without
