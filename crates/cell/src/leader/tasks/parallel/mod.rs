@@ -37,7 +37,7 @@ use unzoned_api::host::Access;
 
 use self::lane::Lane;
 use self::order::Order;
-use self::results::{FirstWrite, Left, Results, Sample};
+use self::results::{FirstWrite, Kinds, Left, Results, Sample};
 use self::sizing::{Sizing, Spent, Tally};
 use super::arrivals::{Arrival, Arrivals, OwnKinds};
 use super::crowds::Measured;
@@ -125,6 +125,8 @@ impl Parallel {
 impl Dispatch<'_> {
     /// Runs a batch of the requests that have arrived, if there are enough. Returns whether it has.
     pub(super) fn run_in_parallel(&mut self) -> bool {
+        // They are parked, so they may have been woken again, or given up.
+        self.jobs.parallel.boarding.retain(|&id| self.jobs.waiting.job(id).is_some());
         let Some((threads, mut shares)) = self.plan_batch() else {
             self.call_off_boarding();
             return false;
@@ -138,6 +140,7 @@ impl Dispatch<'_> {
         lanes.iter_mut().for_each(|lane| self.take_first_writes(lane));
         lanes.iter().for_each(|lane| self.take_last_writes(lane));
         lanes.iter().for_each(|lane| self.take_notes(&lane.results));
+        self.note_kinds(lanes);
         lanes.iter_mut().for_each(|lane| self.take_what_is_left(&mut lane.results.left));
 
         let parts = || shares.iter().flat_map(|share| &share.parts);
@@ -160,11 +163,14 @@ impl Dispatch<'_> {
     fn plan_batch(&mut self) -> Option<(usize, Vec<Share>)> {
         let (Scheduler { parallel, arrivals, runner, .. }, least) =
             (&mut *self.jobs, self.cx.config.thread_work.as_secs_f32());
-        let useful = if least > 0.0 {
-            (parallel.sizing.work_in(arrivals.bytes()) / least) as usize
-        } else {
-            usize::MAX
-        };
+        let work = parallel.sizing.work_in(arrivals.bytes());
+        // Other threads cost more than they save a leader that has time, and no backlog.
+        if work < PERIOD.as_secs_f32()
+            && !parallel.is_worth_waiting_for(self.cx, self.placement.tasks_per_s())
+        {
+            return None;
+        }
+        let useful = if least > 0.0 { (work / least) as usize } else { usize::MAX };
         let threads = Some(useful.min(parallel.threads(self.cx))).filter(|&threads| threads > 1)?;
         let shares = arrivals.shares(parallel.sizing.lane_bytes()).take(threads * sizing::LANES_PER_THREAD);
         let jobs = parallel.boarding.chunks(parallel.sizing.lane_jobs());
@@ -259,9 +265,20 @@ impl Dispatch<'_> {
         let sampled = results.samples.iter().flat_map(|sample| &sample.touched).map(|need| need.key.clone());
         self.objects.prefetch_heat(&SmallVec::<[_; 32]>::from_iter(sampled));
         results.samples.iter().for_each(|sample| self.note_sample(sample));
-        for (name, kind) in &results.kinds {
-            self.cx.diary.count_committed(name, kind.unsampled.into());
-            self.jobs.parallel.sizing.note_conflicts(name, kind.conflicted, kind.requests);
+    }
+
+    fn note_kinds(&mut self, lanes: &[Lane]) {
+        let mut sums = Kinds::default();
+        for (name, kind) in lanes.iter().flat_map(|lane| &lane.results.kinds.0) {
+            let sum = sums.of(name);
+            sum.unsampled += kind.unsampled;
+            sum.requests += kind.requests;
+            sum.conflicted += kind.conflicted;
+        }
+        for (name, sum) in &sums.0 {
+            self.cx.diary.count_committed(name, sum.unsampled.into());
+            // The first to use a hot object never conflicts, and a batch of slow tasks may have only two.
+            self.jobs.parallel.sizing.note_conflicts(name, sum.conflicted, sum.requests.saturating_sub(1));
         }
     }
 
