@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use unzoned_api::host::Logic;
 use unzoned_cell::{Time, Workers};
 
-const THREADS: usize = 8;
 /// What a batch loses in waking its threads, and in waiting for the last.
 const BATCH_OVERHEAD: Duration = Duration::from_micros(150);
 
@@ -29,12 +28,12 @@ pub fn cpu_time() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }
 
-/// Runs a batch on this thread, and sets the clock as if several had shared it.
-pub struct Threads(pub Arc<dyn Logic>);
+/// Runs a batch on this thread, and sets the clock as if so many had shared it.
+pub struct Threads(pub Arc<dyn Logic>, pub usize);
 
 impl Workers for Threads {
     fn threads(&self) -> usize {
-        THREADS
+        self.1
     }
 
     fn run(&self, threads: usize, work: &(dyn Fn(&dyn Logic) + Sync)) {

@@ -146,7 +146,7 @@ fn seeded<T: Task>(
         }
     }
     if args.waits {
-        world.add_delays();
+        world.add_delays(args.threads.into());
     }
     world.run(Duration::from_secs(3));
     let began = world.now.time;

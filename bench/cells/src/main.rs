@@ -51,6 +51,9 @@ struct Args {
     /// Pack the load into as few cells as it needs
     #[arg(long, requires = "waits")]
     packed: bool,
+    /// How many threads a cell is taken to have for its handlers
+    #[arg(long, default_value_t = 8, requires = "waits", value_parser = clap::value_parser!(u8).range(1..))]
+    threads: u8,
     /// Stall every commit for this long, in the middle of the timed part
     #[arg(long, default_value_t = 0, requires = "waits")]
     stall_ms: u32,

@@ -77,12 +77,12 @@ impl World {
     }
 
     /// From now on the cells' work takes virtual time, and so do packets and commits.
-    pub fn add_delays(&mut self) {
+    pub fn add_delays(&mut self, threads: usize) {
         self.has_delays = true;
         for Cell { replica, .. } in &mut self.cells {
             replica.set_stopwatch(clock::time);
             replica.set_work_clock(clock::time);
-            replica.set_workers(Box::new(Threads(self.logic.clone())));
+            replica.set_workers(Box::new(Threads(self.logic.clone(), threads)));
         }
     }
 
