@@ -49,6 +49,11 @@ fn the_first_seeds_of_storms_pass_and_queue_their_crowds_apart() {
 }
 
 #[test]
+fn the_first_seeds_pass_when_strangers_get_no_news_of_leaders() {
+    all_pass(first(20, &["plain+watchers+large", "hooks+talk+packed+large", "reshaping+large"]));
+}
+
+#[test]
 fn the_first_seeds_with_watchers_pass() {
     all_pass(first(100, &["plain+watchers"]));
 }
