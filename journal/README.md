@@ -130,6 +130,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [173](173-staying-in-one-cell.md) Staying in one cell
 - [220](220-crowds-queue-apart.md) Crowds queue apart
 - [221](221-storms-that-fed-themselves.md) Storms that fed themselves
+- [222](222-when-a-split-is-dear.md) When a split is dear
 - [215](215-the-check-of-batches.md) The independent check of parallel batches
 - [245](245-the-check-of-features-and-storms.md) The independent check of the studio's features, of storms and of splits
 

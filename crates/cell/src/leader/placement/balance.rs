@@ -24,6 +24,8 @@ use crate::{CellId, Stage, Time};
 const IDLE: f32 = 0.001;
 /// A resting cell keeps a load that has just surged, until the first cell has seen whether the world is to spread.
 const SURGE_LASTS: Duration = Duration::from_secs(2);
+/// A full cell whose work waits this long cannot answer within a tick.
+const BEHIND: Duration = Duration::from_millis(40);
 /// A cell that has written this lately, and has load, may be handing some over.
 const GIVES_FOR: Duration = Duration::from_secs(1);
 
@@ -49,6 +51,7 @@ pub(crate) struct Balance {
     /// The share of the time for which the disk has been behind.
     short_of_disk: Rate,
     surge_until: Time,
+    behind_until: Time,
     /// When the new sessions that have been passed on would all have gone, at the steady rate.
     newcomers_until: Time,
     round_at: Time,
@@ -61,6 +64,13 @@ impl Balance {
 
     pub fn handle_cold_loan(&mut self) {
         self.meter.work.add(CROSSING.as_secs_f32() / 16.0);
+    }
+
+    /// Call it at each sweep, with how long work waits for the thread.
+    pub fn note_delay(&mut self, now: Time, delay: Duration) {
+        if delay > BEHIND && self.packing.room(self.meter.strain()) == 0.0 {
+            self.behind_until = now + 3 * ROUND;
+        }
     }
 
     /// Whether a session that lives here will probably leave after its next task, and so should fetch nothing for good.
@@ -187,7 +197,9 @@ impl Balance {
             work: demand * meter.work.per_s,
             // What is spent on gathering is spent once.
             strain: (meter.strain() - meter.keeps.per_s * CROSSING.as_secs_f32() / 4.0).max(meter.work.per_s),
-            is_unsettled: meter.demand() > 1.01 || meter.keeps.per_s > (meter.tasks.per_s / 4.0).max(100.0),
+            is_unsettled: cx.now.time < self.behind_until
+                || meter.demand() > 1.01
+                || meter.keeps.per_s > (meter.tasks.per_s / 4.0).max(100.0),
             bulk: memory.min(1.0).max(2.0 * self.short_of_disk.per_s),
         }
     }

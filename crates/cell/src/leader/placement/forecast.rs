@@ -12,8 +12,13 @@ pub(crate) const CROSSING: Duration = Duration::from_micros(200);
 /// The least share of tasks that is taken to cross. Groups need seconds to show their ties, and a split is dear to undo.
 const LEAST_CROSSING: f32 = 0.15;
 /// Spreading must promise this many times the capacity of one cell. It also takes the other threads of every node.
-const WORTH_SPREADING: f32 = 1.7;
+const WORTH_SPREADING: f32 = 1.45;
+/// It must promise this if it is [dear](Forecast::dear_move).
+const WORTH_A_DEAR_MOVE: f32 = 1.7;
 const WORTH_STAYING_SPREAD: f32 = 1.3;
+/// How long a cell takes to hand over the players who send it one task a second.
+const MOVING: Duration = Duration::from_micros(25);
+const DEAR_MOVE: Duration = Duration::from_secs(2);
 
 /// In threads.
 const TRIFLING: f32 = 0.2;
@@ -80,8 +85,13 @@ impl Forecast {
         self.tasks_per_s * CROSSING.as_secs_f32() >= 10.0 * TRIFLING
     }
 
+    /// How long so many cells would do little else than hand their load over, if that is long.
+    pub fn dear_move(&self, cells: usize) -> Option<Duration> {
+        Some(MOVING * (self.tasks_per_s / cells as f32) as u32).filter(|time| *time > DEAR_MOVE)
+    }
+
     pub fn is_worth_spreading_to(&self, cells: usize) -> bool {
-        WORTH_SPREADING * self.strain(cells) < self.strain(1)
+        self.dear_move(1).map_or(WORTH_SPREADING, |_| WORTH_A_DEAR_MOVE) * self.strain(cells) < self.strain(1)
     }
 }
 
@@ -110,6 +120,12 @@ mod tests {
     #[test]
     fn cheap_tasks_between_any_two_objects_stay_in_a_full_cell_and_dear_ones_spread() {
         assert_eq!([8.0, 200.0].map(|cost_us| cells(cost_us, 1.0, 0.0)), [1, 12]);
+    }
+
+    #[test]
+    fn slow_handlers_between_any_two_objects_spread_though_eight_threads_share_them() {
+        let report = Report { tasks_per_s: 36e3, crossings_per_s: 36e3, work: 0.95, ..Report::default() };
+        assert!(Forecast::of([report].iter()).is_worth_spreading_to(12));
     }
 
     #[test]

@@ -61,6 +61,8 @@ struct Measured {
     mean: f32,
     /// No cell is full or unsettled.
     is_calm: bool,
+    /// A cell that works is unsettled.
+    is_behind: bool,
     /// How many cells it takes to include every one that carries a part of the load.
     loaded: usize,
 }
@@ -126,10 +128,11 @@ impl Packing {
         let working = self.reports.iter().filter(|(cell, _)| self.works(**cell));
         let mean = working.map(|(_, (_, report))| report.strain).sum::<f32>() / cells as f32;
         let is_calm = self.reports.values().all(|(_, it)| it.strain < FULL * aim && !it.is_unsettled);
+        let is_behind = self.reports.iter().any(|(cell, (_, it))| self.works(*cell) && it.is_unsettled);
         let last_loaded =
             self.reports.iter().rfind(|(_, (_, it))| it.strain >= LOADED).map(|(&cell, _)| cell);
         let loaded = self.candidates(&cx.layout).take_while(|&cell| Some(cell) <= last_loaded).count();
-        let measured = Measured { mean, is_calm, loaded };
+        let measured = Measured { mean, is_calm, is_behind, loaded };
         let most = self.candidates(&cx.layout).count();
         tracing::trace!(?forecast, ?measured);
         if let Some(wanted) = self.judge.review(now, aim, &forecast, measured, (cells, most)) {
@@ -178,8 +181,12 @@ impl Judge {
         let error = if is_full { hidden * (measured.mean / expected).max(1.0) } else { 1.0 };
         let wanted = forecast.cells_for(aim / error, most);
 
-        let spreads = wanted > cells && is_full && forecast.is_worth_spreading_to(wanted);
-        let has_lasted = lasted(&mut self.full_since, now, spreads) >= Some(SPREAD_AFTER);
+        // A dear move takes everybody out of the tick. So it waits until staying has done that for just as long.
+        let dear_move = forecast.dear_move(cells);
+        let must_move = dear_move.is_none() || measured.is_behind;
+        let spreads = wanted > cells && is_full && must_move && forecast.is_worth_spreading_to(wanted);
+        let has_lasted =
+            lasted(&mut self.full_since, now, spreads) >= Some(dear_move.unwrap_or(SPREAD_AFTER));
         // Gathering costs time, which full cells lack, unless they are full only for being many.
         let is_cure = wanted == 1 && forecast.strain(1) < (FULL * aim).min(forecast.strain(cells));
         // Among two cells or more most loans remain, so a few cells fewer would save little.
@@ -249,6 +256,19 @@ mod tests {
     #[test]
     fn a_short_backlog_splits_nothing_and_a_storm_splits_at_once() {
         assert_eq!(cells_after([(3, 1.2), (1, 0.5), (3, 1.2), (1, 2.9)]), [1, 1, 1, 5]);
+    }
+
+    #[test]
+    fn a_full_cell_of_many_players_is_split_only_once_it_has_been_behind_for_as_long_as_that_takes() {
+        let report = Report { tasks_per_s: 120e3, work: 0.95, ..Report::default() };
+        let split_after = [false, true].map(|is_behind| {
+            let (mut judge, forecast) = (Judge::default(), Forecast::of([report].iter()));
+            let measured = Measured { mean: 1.0, is_behind, ..Measured::default() };
+            (0..60).find(|second| {
+                judge.review(Time(second * 1_000_000), 0.6, &forecast, measured, (1, 12)).is_some()
+            })
+        });
+        assert_eq!(split_after, [None, Some(3)]);
     }
 
     #[test]
