@@ -124,7 +124,8 @@ impl Crowds {
     ) -> bool {
         let now = cx.now.time;
         let is_behind = arrivals.since().is_some_and(|since| cx.inbox_delay + (now - since) > 4 * TURN);
-        if (is_behind || self.is_sorting()) && self.found(spots) && is_behind {
+        let has_new_crowd = (is_behind || self.is_sorting()) && self.found(spots);
+        if has_new_crowd && is_behind {
             arrivals.retain(|since, requests| self.sort(since, requests, spots, logic));
         }
         if let Some(portion) = &mut self.portion {
