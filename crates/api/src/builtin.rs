@@ -18,11 +18,16 @@ pub(crate) fn attempt(handlers: &Handlers, call: &Call<'_>, host: &mut dyn Host)
         (Origin::Timer, accounts::END_SESSION) => builtin.run(|_, _: accounts::Ending| Ok(())),
         (Origin::Timer, accounts::ERASE) => builtin.run(accounts::erase).map_err(accounts::keep_pending),
         (Origin::Timer, accounts::EXPIRE_IDS) => builtin.run(accounts::expire_ids),
+        (Origin::Timer, accounts::UNLIST_TIMER) => {
+            let timer = builtin.host.task_id()?;
+            builtin.run(|tx, account: String| tx.unlist_timer(&account, &timer))
+        }
         (Origin::Operator, accounts::TRACK_IDS) => builtin.run(accounts::track_ids),
         (Origin::Timer, calls::DUE) => builtin.run(calls::fall_due),
         (Origin::Operator, calls::CLAIM) if call.caller == calls::CALLER => builtin.run(calls::claim),
         (Origin::Operator, calls::REPORT) if call.caller == calls::CALLER => builtin.run(calls::report),
         (Origin::Timer, events::FORWARD) => builtin.run(events::forward),
+        (Origin::Timer, events::UNLIST_KEY) => builtin.run(events::unlist_key),
         (Origin::Operator, events::READ) => builtin.run(events::read),
         (Origin::Player | Origin::Operator, name) if SENT.contains(&name) => {
             Err(reject!(code = code::FORBIDDEN, "`{name}` is not open to this caller"))
@@ -40,7 +45,7 @@ struct Builtin<'a> {
 impl Builtin<'_> {
     fn run<A: DeserializeOwned, R: Serialize>(
         self,
-        task: fn(&mut Tx<'_>, A) -> Result<R>,
+        task: impl FnOnce(&mut Tx<'_>, A) -> Result<R>,
     ) -> Result<Effects> {
         let Call { name, args, .. } = *self.call;
         Tx::attempt(self.handlers, self.call, self.host, |tx| {
@@ -61,6 +66,6 @@ impl Tx<'_> {
     ) -> Result<TimerHandle> {
         let (args, due_ms) =
             (encoding::encode(args, name, MAX_OBJECT_BYTES)?, self.now_ms().saturating_add(delay_ms));
-        self.store_timer(timers::once(name, args, caller, due_ms).to_value(), due_ms)
+        self.store_timer(timers::once(name, args, caller, due_ms).to_value(), caller, due_ms)
     }
 }
