@@ -15,6 +15,16 @@ These are single runs of it, with twelve cells, 12,000 players and a storm of fo
 | 150,000 a second, spread evenly | one queue | 10, refused | 1,402 | 74,000 |
 | | **a window of visits at each home** | 9, 58 | 0 | 73,000 |
 
+On real nodes, `overload bystanders --times 3` has handlers of 0.8 ms on one object. These are single runs, with polite and then rude players, on four cores of a busy machine, with the data in memory.
+
+| | share of the object's capacity that commits | bystanders' p99, ms | told `busy` |
+|---|--:|--:|--:|
+| packed, with the sorting switched off | 39%, 40% | 32, 26 | 0, 0 |
+| packed | 78%, 83% | 65, 31 | 0, 0 |
+| spread evenly | 65%, 75% | 115, 27 | 361, 0 |
+
+**This does not show the gain for bystanders.** They did well in the first row too, perhaps since they had been moved to other cells. We do not know why 361 were refused in the last.
+
 ## The designs
 
 | design | outcome |
