@@ -38,6 +38,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [17](17-runaway-handlers.md) Surviving a handler that loops, overflows its stack or aborts
 - [205](205-ending-and-erasing-accounts.md) Ending sessions and erasing accounts, from lists in ordinary objects
 - [240](240-timers-and-events-of-an-erased-account.md) The timers and events of an erased account
+- [241](241-the-features-beside-4caf4877.md) What `peak` leaves out, beside 4caf4877
 - [206](206-calls-to-outside-services.md) A call to an outside service is an object with a timer
 - [207](207-events-and-ranks.md) Events go through an outbox, and only a ranked map counts
 - [59](59-the-test-kit-and-the-tutorial.md) A test kit that distrusts handlers, and a tutorial that cannot drift

@@ -17,7 +17,7 @@ use unzoned_api::{Key, Object};
 
 use self::window::Window;
 use super::Context;
-use super::commit::Released;
+use super::commit::{PERIOD, Released};
 use super::objects::Objects;
 use super::objects::subjects::{Absence, Subject, Subjects};
 use super::peers::Peers;
@@ -33,8 +33,10 @@ use crate::wire::errand::Age;
 use crate::wire::mail::Hint;
 use crate::{CellId, Event, GatewayId, Time};
 
-/// The least time between two passes. It is well under a tick, so an object that seldom changes hardly waits.
+/// The time between two passes. It is well under a tick, so an object that seldom changes hardly waits.
 const PASS_INTERVAL: Duration = Duration::from_millis(10);
+/// Behind large values they come sooner, up to one part in so many of the thread's time. See journal/241.
+const BACKLOG_PARTS: u32 = 4;
 /// A space's tiles change all the time, so every step in one waits for its next update. See journal/200.
 const TILE_TICK: Duration = Duration::from_millis(20);
 /// A pass ends at either of these, and leaves the rest for the next.
@@ -155,7 +157,8 @@ impl Publisher {
         if self.wake_at(objects).is_none_or(|at| cx.now.time < at) {
             return;
         }
-        (self.next_pass, self.has_orders, self.spent) = (cx.now.time + PASS_INTERVAL, false, (0, 0));
+        let began = (cx.work_clock)();
+        (self.has_orders, self.spent) = (false, (0, 0));
         let mut subjects = std::mem::take(objects.subjects_mut());
         // Half of a pass is left for the feeds that keep up.
         while self.has_spent_less(2)
@@ -180,6 +183,9 @@ impl Publisher {
         }
         *objects.subjects_mut() = subjects;
         self.push(cx, objects, peers);
+        let has_backlog = self.spent.1 >= PASS_BYTES || self.feeds.values().any(|feed| !feed.held.is_empty());
+        let soon = (BACKLOG_PARTS * ((cx.work_clock)() - began)).clamp(PERIOD, PASS_INTERVAL);
+        self.next_pass = cx.now.time + if has_backlog { soon } else { PASS_INTERVAL };
     }
 
     /// Than one in so many parts of what a pass may.
@@ -480,6 +486,15 @@ mod tests {
             scene.confirm(0);
         }
         assert_eq!(scene.values.map(|it| it.len()), [BLOBS as usize, WINDOW_BYTES.div_ceil(BLOB_BYTES)]);
+    }
+
+    #[test]
+    fn a_feed_that_is_behind_and_has_confirmed_waits_only_a_period_for_more() {
+        let mut scene = Scene::<1>::new();
+        scene.tick();
+        assert_eq!(scene.publisher.wake_at(&scene.bench.objects), None);
+        scene.confirm(0);
+        assert_eq!(scene.publisher.wake_at(&scene.bench.objects), Some(scene.bench.cx.now.time + PERIOD));
     }
 
     #[test]
