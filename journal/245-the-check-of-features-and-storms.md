@@ -24,8 +24,10 @@ The machine was shared, with a load of 60 to 600 on 32 cores. The programs had n
 | 039c0f4d, with 71352e83 and 0589686d | 247000 | L71, S175, S180 | |
 | a3a50fab, with 909b8d27 and 81ee594d | 248000 | S7, S9, S57, S82, S172, S178, S180, S183–184 | |
 | the same | 249000 | L70, S174 | **S182** |
+| the same, to repeat that failure | 250000, 251000 | S182, twice | |
+| 8c33fa1c, which has its cure | 249000 to 251000 | S181, and S182 three times | |
 
-**No answer was wrong. In S182 a node panicked,** with "only a waiting job is woken", and started again. By the code, a job that waited for a batch was ended by something else, and then woken by its old id. aef27dd4 is meant to cure that.
+**No answer was wrong. In S182 a node panicked,** with "only a waiting job is woken", and started again. By the code, a job that waited for a batch was ended by something else, and then woken by its old id. That [is cured](bugs/boarded-job-is-gone.md). But the line met it in only one run of three, so three passes are weak evidence of the cure.
 
 The first horde missed its aim, though it passed: its sessions moved to the target's cell, and 1 to 2% of its blows travelled. From `SEED` 248000 on, two fighters in three are tied to a camp, and half of the blows travel. The panic came in the second such run.
 
