@@ -40,6 +40,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [17](17-runaway-handlers.md) Surviving a handler that loops, overflows its stack or aborts
 - [205](205-ending-and-erasing-accounts.md) Ending sessions and erasing accounts, from lists in ordinary objects
 - [240](240-timers-and-events-of-an-erased-account.md) The timers and events of an erased account
+- [241](241-the-features-beside-4caf4877.md) What `peak` leaves out, beside 4caf4877
 - [206](206-calls-to-outside-services.md) A call to an outside service is an object with a timer
 - [207](207-events-and-ranks.md) Events go through an outbox, and only a ranked map counts
 - [59](59-the-test-kit-and-the-tutorial.md) A test kit that distrusts handlers, and a tutorial that cannot drift
@@ -139,6 +140,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [176](176-logins-wait-for-their-objects.md) Logins wait for their objects
 - [220](220-crowds-queue-apart.md) Crowds queue apart
 - [221](221-storms-that-fed-themselves.md) Storms that fed themselves
+- [222](222-when-a-split-is-dear.md) When a split is dear
 - [215](215-the-check-of-batches.md) The independent check of parallel batches
 - [245](245-the-check-of-features-and-storms.md) The independent check of the studio's features, of storms and of splits
 

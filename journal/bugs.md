@@ -41,6 +41,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | Stalls and refusals | [late-rejection](bugs/late-rejection.md), [unsettled-at-its-deadline](bugs/unsettled-at-its-deadline.md), [hung-before-office](bugs/hung-before-office.md), [snapshot-slower-than-the-log](bugs/snapshot-slower-than-the-log.md), [kept-replica-blocks-a-seat](bugs/kept-replica-blocks-a-seat.md), [unread-log](bugs/unread-log.md), [idle-behind-a-proxy](bugs/idle-behind-a-proxy.md), [stopped-nodes-bar-an-upgrade](bugs/stopped-nodes-bar-an-upgrade.md), [new-project-does-not-compile](bugs/new-project-does-not-compile.md). [heard-too-much](bugs/heard-too-much.md) went with its cause |
 | Stalls and refusals | [watch-starved-by-others](bugs/watch-starved-by-others.md), [timers-starved-by-missed-runs](bugs/timers-starved-by-missed-runs.md), [kept-replica-blocks-a-seat](bugs/kept-replica-blocks-a-seat.md), [unread-log](bugs/unread-log.md), [idle-behind-a-proxy](bugs/idle-behind-a-proxy.md), [stopped-nodes-bar-an-upgrade](bugs/stopped-nodes-bar-an-upgrade.md), [new-project-does-not-compile](bugs/new-project-does-not-compile.md). [heard-too-much](bugs/heard-too-much.md) went with its cause |
 | Accounts | [kick-lost-in-a-failover](bugs/kick-lost-in-a-failover.md), [erasure-leaves-timers-and-events](bugs/erasure-leaves-timers-and-events.md) |
+| Restarts | [death-in-a-muster](bugs/death-in-a-muster.md), [retired-cell-stops-its-node](bugs/retired-cell-stops-its-node.md) |
+| Storms | [storms-feed-themselves](bugs/storms-feed-themselves.md), [boarded-job-is-gone](bugs/boarded-job-is-gone.md) |
 | Restarts and reshaping | [move-to-itself](bugs/move-to-itself.md), [death-in-a-muster](bugs/death-in-a-muster.md), [retired-cell-stops-its-node](bugs/retired-cell-stops-its-node.md) |
 | Storms | [storms-feed-themselves](bugs/storms-feed-themselves.md) |
 | Gateways and links | [door-shuts-on-bystanders](bugs/door-shuts-on-bystanders.md), [slow-handshake](bugs/slow-handshake.md) |
