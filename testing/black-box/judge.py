@@ -210,7 +210,7 @@ def in_order(h):
 
 
 def must_not_run(h):
-    """The tasks that, by the rules of docs/protocol.md, did not run."""
+    """The tasks that, by the rules of testing/README.md, did not run."""
     for session, tasks in h.session_tasks.items():
         links, blocked = h.session_links[session], False
         for task in tasks:

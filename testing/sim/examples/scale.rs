@@ -1,4 +1,4 @@
-//! Prints what clusters of several sizes cost each node. `docs/scale.md` explains the table.
+//! Prints what clusters of several sizes cost each node. `README.md` explains the table.
 
 use std::alloc::System;
 use std::time::Instant;
