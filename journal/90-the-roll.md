@@ -4,7 +4,7 @@
 
 After a power cut no replica can prove that its disk is current, so they hold a muster: everybody who might have the last commit reports, and the best log
 wins. But replicas move between nodes, and the muster learned *who* might have a commit from the very disks that it did not trust. That lost a commit four times
-([79](79-seats-that-move.md)), and each time we added a guess. An outside review then staged a fifth: a hello that arrived some seconds late stood in for a node that was cut off.
+([79](79-seats-that-move.md)), and each time we added a guess. A review by an AI model then staged a fifth: a hello that arrived some seconds late stood in for a node that was cut off.
 
 The same review found two ways to stop a cell for good with two healthy disks: kill one node and restart a second, or let slow disks provoke a muster and crash one node during it.
 

@@ -1,6 +1,6 @@
 # The pace of rebuilding, and holes in the evidence
 
-An outside review found that a lost zone was rebuilt four replicas at a time however large the cluster, that the random fault tests no
+A review by an AI model found that a lost zone was rebuilt four replicas at a time however large the cluster, that the random fault tests no
 longer struck during a rebuild, and that some rules could be taken out without any test failing.
 
 ## The pace

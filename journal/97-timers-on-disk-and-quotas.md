@@ -2,7 +2,7 @@
 
 ## The problem
 
-A timer is an object on disk, but its alarm was in the books, in memory, on every replica, and twice more on the leader. An outside review had one account make 1.4 million in 40 s.
+A timer is an object on disk, but its alarm was in the books, in memory, on every replica, and twice more on the leader. A review by an AI model had one account make 1.4 million in 40 s.
 When they fell due, thousands rang at once and players were told `busy`.
 
 ## Where alarms go

@@ -413,13 +413,13 @@ Its operator [did not always come](bugs/operator-never-comes.md) when a cell ask
 | A backup failed with "the cut does not add up" if cells were born and retired again while it made its cut, since the list of cells was the same before and after. Had such a cell held only loans at the cut, and no slots, it might have been left out unnoticed. That was not reproduced | The simulator, seed 6000100084 | The cut is made anew if any cell was born or retired, in `backup/src/cut.rs` |
 | Only the count of slots showed that a backup had left a cell out, so one with objects and no slots would not have been missed. That can still come about if no node that knows of a new cell answers the tool | Reading the cause of seed 6000100084. Without that fix, the new check refuses that seed's backup. A silent loss was not reproduced | A backup is refused if a cell has written to one that was not copied, and has not said farewell to it, in `backup/src/flatten.rs` |
 | A cell without a majority never started again if a learner had the best log, and a seat's log held that learner's promotion, which had come to nothing. The hellos said that the learner was not needed, and the reports, without it, that it was | The simulator, seed 2750000002 | It is called too, in `replication/muster.rs` |
-| With two nodes of five cut from two others, most players stalled for 3 to 8 s. A cut was noticed after 1.5 s, and then each useless relay cost 1 to 2 s more | An outside review, then five nodes with packets dropped by nftables | [A search that starts early and waits for nobody](93-routing-round-cuts-sooner.md), in `node/src/peers` |
+| With two nodes of five cut from two others, most players stalled for 3 to 8 s. A cut was noticed after 1.5 s, and then each useless relay cost 1 to 2 s more | A review by an AI model, then five nodes with packets dropped by nftables | [A search that starts early and waits for nobody](93-routing-round-cuts-sooner.md), in `node/src/peers` |
 | `links_relayed` rose when a node was only paused, since it counted each request to a relay | Pausing nodes while measuring the above | The sender counts it, when it uses a relay |
-| 2,000 unfinished frames took 500 MiB, with or without a login. Unfinished HTTP and TLS handshakes took 60 KiB each | An outside review, then a script for each kind | [Limits for strangers, and a budget for players](94-what-connections-can-hold.md), in `node/src/players` |
-| A lost zone was rebuilt four replicas at a time in the whole cluster: 399 rounds at 399 nodes | An outside review | The limit is for each node, in `planner/rebuilds.rs`. See [95](95-rebuilding-and-its-evidence.md) |
+| 2,000 unfinished frames took 500 MiB, with or without a login. Unfinished HTTP and TLS handshakes took 60 KiB each | A review by an AI model, then a script for each kind | [Limits for strangers, and a budget for players](94-what-connections-can-hold.md), in `node/src/players` |
+| A lost zone was rebuilt four replicas at a time in the whole cluster: 399 rounds at 399 nodes | A review by an AI model | The limit is for each node, in `planner/rebuilds.rs`. See [95](95-rebuilding-and-its-evidence.md) |
 | A single spare was given every replica of a lost zone: 396 of them, in a cluster of 99 nodes | The planner's test of that pace | Other nodes help unless there is a spare for each lost node, in `planner/rebuilds.rs` |
 | A backup could leave out a closing cell that the tool did not know of, once all had said farewell to it, though it might still have had an object on loan | Trying to prove that it could not. The missing refusal is staged as a scenario. A torn backup was not reproduced | A farewell excuses only a cell that is known to be gone, in `backup/src/flatten.rs` |
-| **A lost commit.** A late hello stood in for the node that a replica had moved to, and the old replicas founded the cell again | An outside review, staged in the simulator | [The roll](90-the-roll.md) |
+| **A lost commit.** A late hello stood in for the node that a replica had moved to, and the old replicas founded the cell again | A review by an AI model, staged in the simulator | [The roll](90-the-roll.md) |
 | With one node dead, a restart or a runaway handler on a second stopped the cell for good | The same review | A replica keeps its identity if its disk is [proved current](91-proving-a-disk-is-current.md), and a dead node leaves the roll |
 | Slow disks led to a muster under a healthy majority, and one crash in the middle of it left no leader for good | The same review | A muster is called only if no replica could win an election, in `replication/report.rs` |
 | A late copy of the message that keeps a muster waiting ended the identity that the muster had made. Never released | The simulator, seed 7250001295 | That message names no identity |

@@ -55,7 +55,7 @@ In `crates/api/tests/handlers/changing_types.rs`. They count decodings. `a_hash_
 
 ## Attempts to break it
 
-A second person ran 18 shapes through an older build's write: sets, maps, tuples of lists, sets that shrink, a narrowed float, and fields that trade places. **One lost a field through the shortcut.** Its first form took any list of more than 32 items for a collection, but a tuple struct
+A second AI model ran 18 shapes through an older build's write: sets, maps, tuples of lists, sets that shrink, a narrowed float, and fields that trade places. **One lost a field through the shortcut.** Its first form took any list of more than 32 items for a collection, but a tuple struct
 may be longer. One part lost `level: 0`, its neighbour was given that by default, and they seemed to have changed places. The writer's notes now decide, not the length, which also made the small sets quick.
 `a_long_tuple_whose_parts_have_traded_a_field_is_not_taken_for_a_set_in_another_order` failed before.
 

@@ -41,7 +41,7 @@ And a string that comes back changed may only have been tidied.
 Nor could anything be put back into a string, whose format we do not know.
 
 **To keep a field that the task has left alone was built,** in `3e28fcbd`. If a field was written just as it had been understood, and something stored in it had not come back, it stayed as it was stored.
-That kept the luck. A second person then broke it twice:
+That kept the luck. A second AI model then broke it twice:
 
 - With one build. A conversion counts the loans that have run down to zero, and writes only the others. A task pays out those that are due. The field was written the same before and after, so the loan was put back. Three tasks paid it three times.
 - With no conversion in the field. A retired field is read but not written, with `skip_serializing`, and a task turns its 10 tokens into gold. A newtype around a string elsewhere in the object was enough to have them put back. Three tasks made 30 gold.

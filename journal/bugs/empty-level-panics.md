@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A second person found it while attacking the [ballast](garbage-never-collected.md#deletions-weighed-nothing). Compaction panics with `next level should be disjoint`. A release build has no such check.
+A second AI model found it while attacking the [ballast](garbage-never-collected.md#deletions-weighed-nothing). Compaction panics with `next level should be disjoint`. A release build has no such check.
 
 ## Cause
 

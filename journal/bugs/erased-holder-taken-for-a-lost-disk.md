@@ -47,7 +47,7 @@ The seed is in `failed-seeds.txt`, but need not replay the same events any more.
 
 ## Attempts to break it
 
-Its author made the random runs that [moved-seat-forgotten](moved-seat-forgotten.md#attempts-to-break-it) describes last. A second person then broke it twice, in the simulator:
+Its author made the random runs that [moved-seat-forgotten](moved-seat-forgotten.md#attempts-to-break-it) describes last. A second AI model then broke it twice, in the simulator:
 
 - **A voter that was no holder.** The doubted map named a learner as a holder, so the leader promoted it, while the end of the doubt took it off the list. It was cut off from etcd, and stayed off. Hence no promotion during a doubt.
   `a_learner_that_a_doubt_has_dropped_from_the_holders_gets_no_vote` failed before.

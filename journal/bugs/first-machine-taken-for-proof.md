@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A second person staged it in the simulator, to break the fix of [forgotten-muster](forgotten-muster.md). n3 is down and off the roll. n2 is moved to another machine, and n1 and n2 hold a muster. n1 is replaced, and its folder is thrown away.
+A second AI model staged it in the simulator, to break the fix of [forgotten-muster](forgotten-muster.md). n3 is down and off the roll. n2 is moved to another machine, and n1 and n2 hold a muster. n1 is replaced, and its folder is thrown away.
 The cell commits on n2 and two newcomers, which go down. etcd is wiped, n2 goes back to its first machine, and n1 and n3 are started. They hold a muster, and go on without the commit. It has not been staged on real processes.
 
 ## Cause

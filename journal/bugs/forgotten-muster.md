@@ -64,7 +64,7 @@ The election needed the doubt to end, and that needed a leader. That trial also 
 
 ## Attempts to break it
 
-A second person broke it, in the simulator and then in the model: the muster hears n1, but n1 may have been replaced and erased. That is [first-machine-taken-for-proof](first-machine-taken-for-proof.md), which also describes the random runs that followed.
+A second AI model broke it, in the simulator and then in the model: the muster hears n1, but n1 may have been replaced and erased. That is [first-machine-taken-for-proof](first-machine-taken-for-proof.md), which also describes the random runs that followed.
 The rule of no vote back and the fence held in those runs, which are weak. By reading, the fence stops no sound majority: a majority has the entry that it names, and a replica without that still votes and takes entries.
 
 ## Attempts to break it

@@ -57,7 +57,7 @@ A branch whose marks the others have dropped [is recognised by its term](marks-p
 - `forked_logs` passed on real processes, once with each `--how`: the fork was reported, also after a reboot of all, and `recover` gave back the old branch whole.
 - 2,800 seeds passed, 700 from each of four ranges, and none reported a fork that was not there.
 
-**A second person broke it twice,** in the simulator. Both tests are in `branches.rs`. Without the repairs each ended in "the branch has been erased".
+**A second AI model broke it twice,** in the simulator. Both tests are in `branches.rs`. Without the repairs each ended in "the branch has been erased".
 
 - **The replica had lost its seat, and its branch was the longer.** The leader could not compare the commit in its hello, and had it erased. A leader now dismisses nobody who knows of a commit beyond its own. It sends a sample instead,
   and the replica notes that it is stranded: `the_longer_branch_is_not_erased_for_having_lost_its_seat`.
@@ -73,7 +73,7 @@ No honest cell reported a fork in these runs, which were not kept:
 
 Only read, with nothing found: entries of 06d371e, a pending snapshot, a restore, and the founding of a new cell in an open world.
 
-**A third person broke both repairs,** in the simulator. Each test ended in "the branch has been erased" before its fix.
+**A third AI model broke both repairs,** in the simulator. Each test ended in "the branch has been erased" before its fix.
 
 - **A survivor was restarted while `recover` waited.** The other no longer heard it, forgot the fork, and joined the muster that had been called. The first joined as it came back, before any hello. A replica now remembers a fork for as long as a decree
   names the other, unless that one is blank: `nor_does_it_choose_if_one_of_them_is_restarted_while_it_waits`. With either side emptied, a second `recover` founded the cell at once.
@@ -82,6 +82,6 @@ Only read, with nothing found: entries of 06d371e, a pending snapshot, a restore
   `a_branch_is_not_erased_though_the_log_moves_on_only_after_it_has_lost_its_seat`. So each seat that moves adds 16,384 marks to a cell's checkpoints, within the same bound of 65,536, where they push out older ones.
   Who has lost a vote is only in memory. By reading, a replica that is restarted before it has saved those marks, or that joins later, does not keep them.
 
-**A fourth person only read the first of those fixes,** and found no new bug. The second was staged, with 17,000 commits after each move of a seat. The branch outlasted two more moves, and **was erased after three**:
+**A fourth AI model only read the first of those fixes,** and found no new bug. The second was staged, with 17,000 commits after each move of a seat. The branch outlasted two more moves, and **was erased after three**:
 that is [marks-pushed-out](marks-pushed-out.md).
 The sizes of checkpoints and snapshots were not measured. Their 1.5 MB of marks are far below a frame's 64 MiB.

@@ -27,10 +27,10 @@ Since advances were [removed](advance-of-an-old-value.md), `a_leader_that_inheri
 
 ## Attempts to break it
 
-**A second person broke it.** If the hail gets through and its answer is lost, the frozen leader has its receipt and sends nothing more. The answer came again only every 1.2 s, and a task was `unavailable`
+**A second AI model broke it.** If the hail gets through and its answer is lost, the frozen leader has its receipt and sends nothing more. The answer came again only every 1.2 s, and a task was `unavailable`
 half a second after the split, in four of six timings. That is the second sentence of the fix.
 
 Losing the hail, both letters, or all mail, for 3 to 7 s, did not break it.
 
-A third person read that second part, and did not break it. It changes only when a letter is sent again. The answer is in the books, so a successor hurries too, and an acknowledgement ends the hurry.
+A third AI model read that second part, and did not break it. It changes only when a letter is sent again. The answer is in the books, so a successor hurries too, and an acknowledgement ends the hurry.
 If later letters follow the answer, it is the last that is sent, and the gap that this shows fetches the answer a round trip later. Each resend also looks through the unacknowledged letters to that cell, even without advances.

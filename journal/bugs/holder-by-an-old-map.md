@@ -46,7 +46,7 @@ At first every voter of a muster waited for a later map. Then a cell with one no
 
 ## Attempts to break it
 
-Its author used the model and new seeds. A second person saw the four tests fail without the fix, and found these in the simulator. Each test failed first.
+Its author used the model and new seeds. A second AI model saw the four tests fail without the fix, and found these in the simulator. Each test failed first.
 
 - **A fifth way to the loss,** which is older than the fix. The survivor of a `recover` was cut off from etcd, and promoted a node that its map of the era before named as a holder. etcd then heard of the new era, and forgot its holders.
   `a_leader_whose_map_is_from_before_recover_promotes_nobody`.
@@ -59,7 +59,7 @@ etcd was also stopped 0 to 300 ms after it had granted the muster that followed 
 
 Of 2,000 new seeds one failed, 767000000478. It is a case of [waits-after-a-wipe](waits-after-a-wipe.md), and fails alike without the fix.
 
-A third person staged two cases that the second had only read, and attacked the second's cures. Each of these tests failed without its own cure.
+A third AI model staged two cases that the second had only read, and attacked the second's cures. Each of these tests failed without its own cure.
 
 - **A sixth way to the loss.** A survivor had been cut off from etcd since before a `recover`, and so was no holder. A seat moved, and its disk and the newcomer's were emptied unnoticed.
   Now the leader's voters become the holders when etcd hears of a new era. `a_survivor_is_a_holder_though_it_has_had_no_etcd_since_before_recover`.
@@ -70,7 +70,7 @@ A third person staged two cases that the second had only read, and attacked the 
 
 The rule against standing for election was only read. No way round it was found: a leader hands over only to a replica that has acknowledged its entries.
 
-A fourth person attacked the third's cures, in the simulator.
+A fourth AI model attacked the third's cures, in the simulator.
 
 - **The first brought back a false refusal,** which is listed under the costs. Without that cure the refusal goes and the sixth loss returns, so it stays.
 - **The second does not hold up `recover`.** `Founding::by_decree` refuses a survivor whose log reaches into the new era, so a decree's floor is always of an earlier one.

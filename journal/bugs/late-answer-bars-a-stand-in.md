@@ -24,7 +24,7 @@ Nothing.
 
 ## Attempts to break it
 
-A second person could not break it, in 192 simulated runs with three replicas, or five of which two died. Answers to heartbeats, answers to appends, hellos or all packets were held back: the returning node's,
+A second AI model could not break it, in 192 simulated runs with three replicas, or five of which two died. Answers to heartbeats, answers to appends, hellos or all packets were held back: the returning node's,
 the dying node's, or both. They arrived up to 1.5 s after the return. The cell went on each time, and no history was wrong. That test was not kept.
 
 Only read: the fix can only make a leader count on fewer voters, and those are the ones to which `Setting::counts` lets no request go. A late hello can make the old self a learner, which bars nobody.

@@ -81,12 +81,12 @@ They are weaker than their number: 92 went on, none of them short of a commit, 2
 
 Only read: a doubt ends only when a leader has the map's edition in its log, which takes a majority of the voters. And the second count can wait needlessly with four or five replicas, if the log's roll has only three nodes, one blank and one rebooted.
 
-**A third person** took out the repairs for `recover` and for silent nodes, and their three tests failed. Then about 3,500 random runs, three in four with five replicas, aimed crashes at the steps of a move. Each then lost etcd's data, with a minority of old or empty disks.
+**A third AI model** took out the repairs for `recover` and for silent nodes, and their three tests failed. Then about 3,500 random runs, three in four with five replicas, aimed crashes at the steps of a move. Each then lost etcd's data, with a minority of old or empty disks.
 About 2,300 got that far, and in about 500 the cell went on before all nodes were back. Some 200 ended in this wait, and `recover` accepted each. No history was wrong. That test was not kept.
 Three runs showed a stall, which is fixed with [erased-holder-taken-for-a-lost-disk](erased-holder-taken-for-a-lost-disk.md). Two more stalled only because the simulator tells maps apart by their versions, and had given one out twice.
 A test of `recover` beside a forgotten node found [unasked-node-erased](unasked-node-erased.md).
 
-**Another person** looked at the rule that nobody is promoted during a doubt. In 40 runs etcd was wiped at a random moment of a replacement, a drain or a reboot, and each time the doubt ended and the cell had three voters again. That test was not kept.
+**Another AI model** looked at the rule that nobody is promoted during a doubt. In 40 runs etcd was wiped at a random moment of a replacement, a drain or a reboot, and each time the doubt ended and the cell had three voters again. That test was not kept.
 By reading, a doubt ends with a new roll in the log, which needs the same majority as a promotion would. `recover` on a doubted cell that has all its nodes goes on from the best log of all, unless [the logs have forked](fork-across-terms.md#attempts-to-break-it). That it now refuses.
 
 ## In the model

@@ -89,7 +89,7 @@ It also missed a rounding beside a variant that is a tuple or an enum. Serde's w
 Without the change that was refused, so the bug was new. If more values have come back than are stored, such integers are now tried too, after the others: `an_integer_is_not_rounded_beside_a_default_of_the_same_value` failed first.
 Copies of the integer in other stored fields hid nothing, and an exact integer beside variants with serde's new words was not refused.
 
-**That cure brought the false refusals back,** wherever a default is filled in. A third person staged three cases, which all fail with 83ad7280 and pass without it.
+**That cure brought the false refusals back,** wherever a default is filled in. A third AI model staged three cases, which all fail with 83ad7280 and pass without it.
 Each has an exact `u64`, a float that is its rounding, and a large integer in an untagged enum.
 
 - After a field has been added, the stored object is `wrong_type`, if another untagged enum with a float variant holds bytes. That is `an_exact_integer_is_not_refused_once_a_field_has_been_added`.

@@ -110,11 +110,11 @@ By an AI model that did not write the fix:
 - **The last copy was erased when its cell was retired,** though its replica had noted the fork: the map's word was enough. It now stays, and says why. `a_forgotten_branch_is_kept_though_its_cell_is_retired` failed first.
   A replica that was away until then was [erased too](erased-without-proof.md).
 
-A second person read the rule that a restarted leader gives way only to a branch that names it, and found nothing. A third broke it:
+A second AI model read the rule that a restarted leader gives way only to a branch that names it, and found nothing. A third broke it:
 
 - **A restarted leader dropped the last copy of ten commits.** It had made them after it was resumed, with a follower that then lost its disk. The old branch named it, and a restart had made Raft forget those commits, though its entries told of them.
   It now drops nothing that they tell of: `a_restarted_leader_does_not_give_way_with_the_last_copy_of_what_its_log_says_has_committed` failed first. So it stays out, as it would have without the restart.
-  By reading, it can still drop the last few, which [no entry tells of](fork-across-terms.md#what-is-left). A fourth person only read this fix, and found no new bug.
+  By reading, it can still drop the last few, which [no entry tells of](fork-across-terms.md#what-is-left). A fourth AI model only read this fix, and found no new bug.
 - **A restarted leader stayed out for good,** in seed 790000020143, one of 150 new ones. It saw its fork in a snapshot's marks. The others no longer had that mark in memory, so they answered no sample, and nobody named it.
   It now reads the name from the snapshot. The seed failed without that, and is in `failed-seeds.txt`. It was not staged as a scenario.
-  A fourth person only read it. It drops what an answer to a sample would have made it drop, by the same rule. So those last few commits can now be dropped on a snapshot's word too.
+  A fourth AI model only read it. It drops what an answer to a sample would have made it drop, by the same rule. So those last few commits can now be dropped on a snapshot's word too.

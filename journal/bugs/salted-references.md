@@ -29,8 +29,8 @@ A game's own table of references or keys gets no protection from names that coll
 
 By a search, no table of the runtime has a `Ref` for its key.
 
-A second person hashed a reference in two processes with different secrets: alone, inside a tuple, an `Option` and a list, and as its key's text. Each hash was the same in both. No other public type that holds a key can be hashed, by a search.
+A second AI model hashed a reference in two processes with different secrets: alone, inside a tuple, an `Option` and a list, and as its key's text. Each hash was the same in both. No other public type that holds a key can be hashed, by a search.
 
-A third person attacked the second fix, and did not break it. With the secret given to every hasher, both tests failed. With it given to none, the second failed, and so did the test of `colliding-names`.
+A third AI model attacked the second fix, and did not break it. With the secret given to every hasher, both tests failed. With it given to none, the second failed, and so did the test of `colliding-names`.
 The second also passes in a release build. Against fc20509, the three types write the same 64 bits to any other hasher, by reading. By a search, each hash table of the runtime that has a `Key`, alone or in a tuple, uses the salted hasher,
 and the only one that hashes by hand, in the books, does so in one function. A comment on `Ref::key` still said that its hash differs, and was corrected.

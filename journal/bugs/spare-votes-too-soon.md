@@ -47,5 +47,5 @@ and none now. Of 1,000 runs in which the spare lost etcd or restarted just befor
 its knowledge. In three, etcd never heard of the copy, with or without the fix. In one, the newcomer had no vote after 25 s, and used to have it after 1.8 s: the cell's only replica was killed each time that it had run for 160 ms.
 In all others it voted, in nine of ten at most 40 ms later than before, and at worst 3.7 s.
 
-**A third person found no stall in the last form.** In each of 480 drains with three replicas, one fault struck within 0.6 s of the newcomer's copy. The leader, a follower or the newcomer died, rebooted, crashed, lost its disk, was paused for 6 s or lost etcd for 8 s.
+**A third AI model found no stall in the last form.** In each of 480 drains with three replicas, one fault struck within 0.6 s of the newcomer's copy. The leader, a follower or the newcomer died, rebooted, crashed, lost its disk, was paused for 6 s or lost etcd for 8 s.
 Or etcd was wiped, or all four rebooted. Each cell went on, and each newcomer that lived came to be counted. That test was not kept.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A second person attacked the [ballast](garbage-never-collected.md#deletions-weighed-nothing) with short-lived objects whose names rise within one slot, as minted ones do.
+A second AI model attacked the [ballast](garbage-never-collected.md#deletions-weighed-nothing) with short-lived objects whose names rise within one slot, as minted ones do.
 With every size divided by 64, a world of 16 MB then had 120 MB of tables.
 
 ## Cause

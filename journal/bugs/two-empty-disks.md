@@ -36,5 +36,5 @@ The map and the nodes' reports have a new field each.
 
 The review's own simulator test passes unchanged, and the unit test fails without the count of holders. 3,100 random runs in the simulator aimed reboots, restarts, cuts, snapshots and one old or empty disk at strikes and changes of voters, with 2 to 5 replicas.
 Two of them found a bug that this fix had caused: [dismissed-replica-taken-for-a-lost-disk](dismissed-replica-taken-for-a-lost-disk.md). It had caused [refused-again-after-recover](refused-again-after-recover.md) too.
-The rule for musters came later. A second person read it, and ran it with [random runs](first-machine-taken-for-proof.md#attempts-to-break-it) that harm only one disk, so they could show a stall but no missed loss. They showed none. The model has it now, as `await-the-listing`, and showed that [an old map got round it](holder-by-an-old-map.md).
+The rule for musters came later. A second AI model read it, and ran it with [random runs](first-machine-taken-for-proof.md#attempts-to-break-it) that harm only one disk, so they could show a stall but no missed loss. They showed none. The model has it now, as `await-the-listing`, and showed that [an old map got round it](holder-by-an-old-map.md).
 By reading, the wait also ends once a change of membership has committed without that voter. A majority then has an entry that names it.

@@ -43,7 +43,7 @@ The cell still goes on without those commits, since the operator has said so. Th
 
 ## Attempts to break it
 
-**A second person broke the first fix,** which only compared maps. A replica with the last commit was still erased:
+**A second AI model broke the first fix,** which only compared maps. A replica with the last commit was still erased:
 
 - when it heard of the new era before any map stopped it, which is also how it goes if its map is lost or old, or its name has been given out again;
 - when etcd had been restored in silence, and also when the replica was of an earlier recovery's era;
@@ -55,7 +55,7 @@ The rest of the fix is theirs. 1,500 seeds with backups, `recover` or rollbacks 
 
 By reading, `check_recovery_knew_of` stops an honest node only if its map names a holder that the other has forgotten. That takes 1,000 later drains, or a drain in a history that etcd has lost. The node keeps its folder.
 
-**A third person broke the rest twice.** Both are fixed, and each test failed first.
+**A third AI model broke the rest twice.** Both are fixed, and each test failed first.
 
 - **A blank learner stopped until it was restarted, and its cell stayed short.** It had a term of one recovery's era, and after a second a lost replica told it to stop. Its empty log was not of the survivors' era, so it got no answer.
   An origin now covers an empty log (`so_does_a_learner_that_was_still_blank_at_a_second_recovery`).
@@ -70,9 +70,9 @@ The rest was only read:
 - After terms have run over into the next era, a log that ends before that is not covered, and is kept.
 - The floor goes by Raft's rule, and `--lost` gives up an id. Both were later staged, and [erased a last copy](recover-erases-by-position.md).
 
-**A fourth person broke the second of those two fixes.** If the history that had retired the cell was over 256 writes ahead, its map was taken to descend from the other, so the two were never joined. If it had never recovered the cell, it had no era
+**A fourth AI model broke the second of those two fixes.** If the history that had retired the cell was over 256 writes ahead, its map was taken to descend from the other, so the two were never joined. If it had never recovered the cell, it had no era
 for it, and by reading the other history's replicas were erased. Such a map no longer descends from one that has an era for a cell which it has none for. The same test now has that case, which failed first.
-A fifth person tried it on 144 pairs of maps, with the cell living or retired, in three eras, and up to 257 writes ahead. Each descended from its own past, and after one join neither side would write again:
+A fifth AI model tried it on 144 pairs of maps, with the cell living or retired, in three eras, and up to 257 writes ahead. Each descended from its own past, and after one join neither side would write again:
 `one_join_settles_any_two_histories_of_recoveries_and_retirements`.
 
 The fix for blank learners was only read. It erases no commit, since a replica that has stopped takes no appends. But a blank one asks only the node that it was first told of. If that dies before it answers, the replica waits for a restart.

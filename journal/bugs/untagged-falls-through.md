@@ -122,7 +122,7 @@ lost somewhere is now tried in each item that does not come back exactly as it w
 
 The property test itself was wrong once. It had the first build swap two items that differ only in an added field, which to that build is no change, and then expected them swapped.
 
-A second person then tried some twenty cases by hand, and got two kinds of wrong answer. Both are fixed, and their tests failed before.
+A second AI model then tried some twenty cases by hand, and got two kinds of wrong answer. Both are fixed, and their tests failed before.
 
 - A variant that flattens a struct had a number of its own widened and another field renamed. It failed on the number before it showed any other name, and so was no rival. Now a variant that ignores numbers for names, and fails on a value of the map, is one:
   `a_flattening_variant_whose_own_number_is_widened_beside_a_rename_does_not_turn_into_another`.

@@ -46,7 +46,7 @@ In the model a mustered voter could always go by any map that is late enough. No
 
 ## Attempts to break it
 
-A second person saw the three tests fail if nobody asks, and found no loss.
+A second AI model saw the three tests fail if nobody asks, and found no loss.
 
 - **Random faults in the simulator,** 6,267 runs: cuts from etcd, lost appends and acknowledgements, reboots, wipes, and old maps put back. After each fault, a task was tried that needed a voter which etcd did not list.
   It committed in 17 runs, and in four of the six that were tried again it did so if nobody asks, too. Each time the cell stopped when the two disks were emptied. In the ten that were looked into, the other voter knew of that vote.

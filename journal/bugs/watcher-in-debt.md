@@ -37,5 +37,5 @@ The first case was run again. The player kept its connection, and got each value
 
 Its author tried first. A watcher of 256 values of 260 KB kept its connection too. Tidefall's `crowd` passed its check, with its watchers' values within 100 ms.
 
-A second person went for the order of turns, which all who watch an object share. Two connections watched ten and five of the same large objects, which all changed at every tick, and had room at 28 different pairs of rates.
+A second AI model went for the order of turns, which all who watch an object share. Two connections watched ten and five of the same large objects, which all changed at every tick, and had room at 28 different pairs of rates.
 Neither was shown an old value, and each was shown every object within any four times as many values as it watched: `watchers_of_the_same_objects_who_stall_at_different_times_are_each_shown_them_in_turn`. It fails without the order of the fix. That was a gateway alone, with no sockets.
