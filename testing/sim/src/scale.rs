@@ -1,4 +1,4 @@
-//! Counts what a cluster of some size costs each of its nodes, so that sizes can be compared. See `docs/scale.md`.
+//! Counts what a cluster of some size costs each of its nodes, so that sizes can be compared. See `README.md`.
 //!
 //! ```text
 //! found ──> load ──> idle ──> a node crashes under load, and is replaced ──> it returns ──> one more joins

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use unzoned_sim::scale::{Plan, measure, measure_lost_zone};
 
-/// These need not be flat: `docs/scale.md` says how each grows.
+/// These need not be flat: `README.md` says how each grows.
 const GROWING: [&str; 5] = ["join: maps", "join: reports", "join: other", "join: seconds", "size: "];
 
 #[test]
