@@ -25,7 +25,12 @@ It had 79,000 words, and the aim was 40,000.
 - The guarantees repeated what four other pages promise. They now link to those.
 - What to do when a cell stops was on three pages. It is on one, which begins with what `status` says.
 
-The aim was missed: 50,000 are left. Most of what is left specifies a limit, a setting, a message or a step, and the last attempt to say those in fewer words is what made the pages hard to read.
+That left 50,700. An earlier attempt to say the rest in fewer words is what had made the pages hard to read. So the second pass removed whole statements, and kept the others plain.
+
+- About 4,000 went. Most had been said twice: the flags that `--help-all` lists, the cases of single methods that rustdoc has, and limits that stood on three pages.
+- About 3,800 were thresholds and counts that nobody outside the code can act on. They moved beside their crates and the simulator, which again saves none.
+
+**The aim was missed: 42,700 are left.** What could still go is steps for rare disasters, to which error messages point, or promises that the independent check tests. We kept those.
 
 Reading each page against the others found statements that new features had made false: that a handler cannot disconnect a player or call out, that nothing lists objects, that there is no client for Unity, and that inboxes and ids are never deleted.
 Each was on a page other than the feature's own. CI now checks links, but nothing checks such sentences.

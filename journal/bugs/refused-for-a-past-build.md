@@ -31,7 +31,7 @@ There is also `a_node_that_has_yet_to_register_is_not_taken_for_its_last_process
 
 ## Attempts to break it
 
-By a second AI model, who did not break it.
+By a second AI model, which did not break it.
 
 - **Can two nodes that cannot work together now both be admitted?** Not in more cases than before. A small model, which was not kept, tried every order of the claims, reads, writes and reports of two and three nodes, with two wires.
   Of its 80 cases, the same 40 let both in with and without the fix. A node whose build has not changed writes no map, so it can register between another's look at the keys and that one's write. With a write from every node, none did.
