@@ -34,3 +34,34 @@ That left 50,700. An earlier attempt to say the rest in fewer words is what had 
 
 Reading each page against the others found statements that new features had made false: that a handler cannot disconnect a player or call out, that nothing lists objects, that there is no client for Unity, and that inboxes and ids are never deleted.
 Each was on a page other than the feature's own. CI now checks links, but nothing checks such sentences.
+
+## A reader that had seen nothing else
+
+One model was given the README, the architecture page, and the names of folders and files. Another checked its answers against the code.
+
+| it was asked | how sure it was | its answer |
+|---|--:|---|
+| How a loan goes | 85% | Right. It could not say what happens if a third cell wants the object: the owner recalls it |
+| A failover | 80% | Right, but it had to guess that what a cell has lent stays lent. The steps did not mention loans |
+| A restart | 70% | Right. That one disk may alone have the last commit seemed to contradict "a majority of disks" |
+| Which file runs a handler | 95% | Right, because the page names it. **From the names alone it could not have told** `runner.rs` from `attempt.rs`. For a batch it guessed `lane.rs`, and the call is in `trial.rs` |
+| Where a player's message arrives, and where the log is written | 55 to 90% | The right folders. It could not choose among their files |
+| How handlers can be single-threaded and run on several threads | 75% | Right, but it had to guess that writes stay private, and that side effects are forbidden |
+| When a world has several cells at work | 30% | It guessed right. **Neither page mentioned packing,** which decides how a world behaves under load |
+
+It also listed about thirty places with a word that was unexplained, or used before its explanation. The worst was the paragraph on etcd's terms, which gave the rule and not its reason.
+Both pages were rewritten at those places. The new text has not been tried on a fresh reader, and no file was renamed.
+
+## Running the commands
+
+The commands of a game's program were run with Tidefall, on clusters of up to six nodes on one machine. Four instructions failed as they were written.
+
+| what was done | what happened | the page now says |
+|---|---|---|
+| `drain --cluster world n5`, on a cluster of `cluster up` | It worked, but `cluster.json` kept the node, so `cluster up` and `cluster restart` failed from then on | Use `cluster drain` there |
+| `restore` straight after `found` | The nodes had not joined yet, and it did not wait | Wait for `status` |
+| `etcdctl auth enable` | etcd wants a root user first | Add one |
+| Replaying a trace of 5 s | It ended within the warm-up | Shorten `--warm-up` |
+
+That run left out whatever builds Rust, as the tutorial's game and the benchmarks do, and also S3, `ssh`, `systemctl`, the udev rule and `--drop-fields`.
+The world had no topic, pending timer or task id, so `events`, `cancel` and `track-ids` had nothing to act on. The salvage was of a node's whole store, and not of a preserved copy.

@@ -30,4 +30,4 @@ The fix shifts the schedule too, so it was also switched on only at 25 s, when t
 Its author ran 600 seeds with watchers, which pass. By reading, watches whose rules need other cells still queue with the tasks, and enough of them can jam the queue, as any overload can.
 
 Another AI model read the fix, and staged nothing. The count follows a flag on each parked job, which waking or taking the job clears once, so it cannot drift. Jobs are still bounded by `max_waiting`.
-They found one new flaw: [overdue-watches-counted-twice](overdue-watches-counted-twice.md).
+That model found one new flaw: [overdue-watches-counted-twice](overdue-watches-counted-twice.md).
