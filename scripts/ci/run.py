@@ -7,6 +7,7 @@ run, the programs that start many clusters take turns, and what needs no clock g
 import os
 import shutil
 import sys
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
@@ -32,6 +33,9 @@ CLOCKLESS = [
 
 # Each of these starts a cluster for every core, and so has the machine to itself.
 CROWDS = ["unzoned-e2e cluster", "unzoned-chaos faults", "unzoned-node process", "tidefall-load cluster"]
+
+# What the clusters of a crowd need of the disk, for each core. Most is etcd's.
+CLUSTER_BYTES = 180_000_000
 
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", "target")).resolve()
 WORKSPACE = ["--workspace", "--locked"]
@@ -105,7 +109,11 @@ def main() -> int:
         except KeyboardInterrupt:
             runner.stop()
             return 130
-    return 0 if runner.conclude() else 1
+    if runner.conclude():
+        return 0
+    free, needed = shutil.disk_usage(tempfile.gettempdir()).free, CLUSTER_BYTES * cores()
+    print(f"{tempfile.gettempdir()} has {free / 1e9:.1f} GB free. With under {needed / 1e9:.1f}, the tests' nodes stop for lack of it.")
+    return 1
 
 
 if __name__ == "__main__":

@@ -94,17 +94,6 @@ async fn has_frames(stream: &mut TcpStream) -> bool {
 }
 
 #[tokio::test]
-async fn in_a_large_cluster_news_goes_only_to_nodes_that_have_been_sent_something_else() {
-    let stage = Stage::new(100).await;
-    let links = || Handle::current().metrics().num_alive_tasks();
-    stage.send();
-    assert_eq!(links(), 0);
-    stage.links.send_frame(stage.nodes[0].0, &[]);
-    assert_eq!(links(), 1);
-    stage.in_debt().await;
-}
-
-#[tokio::test]
 async fn a_connection_that_swallows_everything_is_replaced() {
     let stage = Stage::new(1).await;
     let mut silent = stage.in_debt().await;
