@@ -26,7 +26,7 @@ mod tests;
 mod trial;
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -200,10 +200,12 @@ impl Dispatch<'_> {
         };
         let (bytes, ends_at) = (&AtomicUsize::new(0), (scene.clock)() + BEGINS_LANES_FOR);
         let order = Mutex::new(Order::after(jobs.parallel.last_number, scene.objects, bytes));
-        let (work, all) = (Mutex::new(shares.iter().zip(&mut *lanes)), Mutex::new(Duration::ZERO));
+        // The standard lock does not yield its thread's core.
+        let (work, all_ns) = (std::sync::Mutex::new(shares.iter().zip(&mut *lanes)), AtomicU64::new(0));
+        let work = || work.lock().expect("nothing can panic under it");
         let next = || {
             let has_room = bytes.load(Relaxed) < BEGINS_LANES_BELOW_BYTES && (scene.clock)() < ends_at;
-            let mut work = work.lock();
+            let mut work = work();
             if has_room || work.len() == shares.len() { work.next() } else { None }
         };
         cx.workers.as_ref().expect("the batch was planned for them").run(threads, &|logic| {
@@ -211,11 +213,12 @@ impl Dispatch<'_> {
             for (share, lane) in std::iter::from_fn(next) {
                 waited += lane.run(scene, logic, &order, share);
             }
-            *all.lock() += ((scene.clock)() - began).saturating_sub(waited);
+            all_ns.fetch_add(((scene.clock)() - began).saturating_sub(waited).as_nanos() as u64, Relaxed);
         });
         let order = order.into_inner();
         jobs.parallel.last_number = order.last();
-        (shares.len() - work.into_inner().len(), Spent { all: all.into_inner(), serial: order.serial })
+        let spent = Spent { all: Duration::from_nanos(all_ns.into_inner()), serial: order.serial };
+        (shares.len() - work().len(), spent)
     }
 
     fn take_first_writes(&mut self, Lane { uses, results, .. }: &mut Lane) {
