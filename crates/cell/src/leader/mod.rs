@@ -347,6 +347,10 @@ impl Leader {
         self.placement.balance.meter.awake.add(time.as_secs_f32());
     }
 
+    pub fn note_starved(&mut self, time: Duration) {
+        self.placement.balance.meter.starved.add(time.as_secs_f32());
+    }
+
     pub fn timers_late_ms(&self) -> u64 {
         self.jobs.timers_late_ms()
     }

@@ -91,7 +91,7 @@ impl Driver {
         let mut tally = Tally::default();
         let mut complaint = Complaint::default();
         let (mut questions, mut turn_at) = (Questions::default(), clock::time());
-        let mut askers = Askers::default();
+        let (mut askers, mut starvation) = (Askers::default(), clock::Starvation::default());
         let (router, mut is_busy) = (self.shared.router.clone(), false);
         let sending =
             Stage::new(format!("send-{}", self.cell), move |mut it| router.send(&mut it, Sender::Replica));
@@ -181,7 +181,12 @@ impl Driver {
                 complaint.observe(now.time, status.trouble.as_deref());
                 self.post(status);
             }
-            replica.note_awake(clock::time() - now.time);
+            let awake = clock::time() - now.time;
+            replica.note_awake(awake);
+            starvation.awake += awake;
+            if starvation.awake >= POST_INTERVAL {
+                replica.note_starved(starvation.take());
+            }
             (wake_at, listens_from) = (poll_at, replica.listens_from(now));
         }
     }

@@ -190,10 +190,12 @@ impl Balance {
         // A resting cell has only a small cache.
         let in_use = if self.gathering.is_some() { 0 } else { objects.bytes_in_use(cx.now.time) };
         let memory = in_use as f32 / cx.config.cache_bytes.max(1) as f32;
+        // A machine that is short of CPU would be as slow with loans, so its tasks must not pass for dear ones.
+        let pace = demand * meter.slowness();
         Report {
-            tasks_per_s: demand * meter.tasks.per_s,
-            crossings_per_s: demand * meter.crossings.per_s,
-            largest_group_per_s: demand * self.groups.largest(),
+            tasks_per_s: pace * meter.tasks.per_s,
+            crossings_per_s: pace * meter.crossings.per_s,
+            largest_group_per_s: pace * self.groups.largest(),
             work: demand * meter.work.per_s,
             // What is spent on gathering is spent once.
             strain: (meter.strain() - meter.keeps.per_s * CROSSING.as_secs_f32() / 4.0).max(meter.work.per_s),

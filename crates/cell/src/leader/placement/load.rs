@@ -8,6 +8,8 @@ use crate::Time;
 const ORDINARY_TASK: Duration = Duration::from_micros(50);
 /// With less of a thread than this, a load is no surge, however new.
 const SURGE: f32 = 0.15;
+/// A thread that is slower than this has simply been paused.
+const SLOWEST: f32 = 8.0;
 
 #[derive(Debug, Default)]
 pub(crate) struct LoadMeter {
@@ -21,7 +23,9 @@ pub(crate) struct LoadMeter {
     pub work: Rate,
     /// The seconds for which the thread was awake, whether or not it had a core.
     pub awake: Rate,
-    /// The same over the last few sweeps, for whoever must not overshoot.
+    /// Those of them for which it had none, or waited for threads that had none.
+    pub starved: Rate,
+    /// Its share awake over the last few sweeps, for whoever must not overshoot.
     pub awake_just_now: f32,
     work_just_now: f32,
     since: Time,
@@ -60,6 +64,12 @@ impl LoadMeter {
         1.0 + (self.refusals.per_s / self.tasks.per_s).min(0.5)
     }
 
+    /// How many times as much the thread would do with a core of its own.
+    pub fn slowness(&self) -> f32 {
+        let LoadMeter { awake, starved, .. } = self;
+        1.0 / (1.0 - starved.per_s / awake.per_s.max(f32::MIN_POSITIVE)).max(1.0 / SLOWEST)
+    }
+
     /// How much is left of the load that the rates show, if it has suddenly fallen.
     pub fn share_left(&self) -> f32 {
         if self.work.per_s > 0.0 { (2.0 * self.work_just_now / self.work.per_s).min(1.0) } else { 1.0 }
@@ -95,6 +105,7 @@ impl LoadMeter {
                 keeps,
                 work,
                 awake,
+                starved,
                 awake_just_now,
                 work_just_now,
                 since,
@@ -102,7 +113,7 @@ impl LoadMeter {
             for (just_now, rate) in [(awake_just_now, &*awake), (work_just_now, &*work)] {
                 *just_now += (1.0 - (-10.0 * seconds).exp()) * (rate.count / seconds - *just_now);
             }
-            [tasks, refusals, crossings, keeps, work, awake]
+            [tasks, refusals, crossings, keeps, work, awake, starved]
                 .into_iter()
                 .for_each(|rate| rate.update(seconds));
             *since = now;
