@@ -36,7 +36,7 @@ impl Workers for Threads {
         self.1
     }
 
-    fn run(&self, threads: usize, work: &(dyn Fn(&dyn Logic) + Sync)) {
+    fn run(&self, threads: usize, _: bool, work: &(dyn Fn(&dyn Logic) + Sync)) {
         let began = time();
         work(&*self.0);
         set(began + (time() - began) / threads as u32 + BATCH_OVERHEAD);

@@ -8,5 +8,6 @@ pub trait Workers: Send {
 
     /// Calls `work` on so many threads at once, each with the game as that thread must run it, and returns when all have.
     /// Any one call does all that the others leave, so a single call is as good.
-    fn run(&self, threads: usize, work: &(dyn Fn(&dyn Logic) + Sync));
+    /// If the cell `is_alone` at work, all players wait for it, and its threads should come before any others.
+    fn run(&self, threads: usize, is_alone: bool, work: &(dyn Fn(&dyn Logic) + Sync));
 }

@@ -25,7 +25,7 @@ impl Workers for InTurn {
         if self.asked.get().is_multiple_of(self.lapses_every) { 1 } else { 2 }
     }
 
-    fn run(&self, _: usize, work: &(dyn Fn(&dyn Logic) + Sync)) {
+    fn run(&self, _: usize, _: bool, work: &(dyn Fn(&dyn Logic) + Sync)) {
         work(&*self.logic);
     }
 }

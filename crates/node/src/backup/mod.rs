@@ -19,12 +19,10 @@ use unzoned_backup::Jobs;
 
 pub use self::storage::Storage;
 use crate::admin::Admin;
+use crate::priority::give_way;
 
 /// In a salvage, a call names every object that is away from its home.
 const MAX_CALL_BYTES: usize = 512 << 20;
-/// On a busy core, players' threads get nine tenths of the time.
-#[cfg(target_os = "linux")]
-const NICENESS: i32 = 10;
 const MAX_LISTINGS: usize = 2;
 
 pub struct Backups {
@@ -67,10 +65,4 @@ impl Backups {
         });
         thread.map(drop).context(NO_THREAD)
     }
-}
-
-/// Only on Linux does a thread have a priority of its own.
-fn give_way() {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::process::nice(NICENESS);
 }

@@ -11,6 +11,7 @@ use unzoned_cell::{CellId, Workers};
 use super::Shared;
 use super::gang::Gang;
 use super::watched::Watched;
+use crate::priority;
 use crate::runaway::{Guard, Probe};
 
 pub struct Pool {
@@ -42,10 +43,14 @@ impl Workers for Pool {
         if let Some(None) = self.started.get() { 1 } else { self.threads }
     }
 
-    fn run(&self, threads: usize, work: &(dyn Fn(&dyn Logic) + Sync)) {
+    fn run(&self, threads: usize, is_alone: bool, work: &(dyn Fn(&dyn Logic) + Sync)) {
         let start =
             || self.start().inspect_err(|error| warn!("the cell makes do with one thread: {error:#}")).ok();
         let Some((gang, guards)) = self.started.get_or_init(start) else { return work(&*self.guard) };
-        gang.borrow_mut().run(threads - 1, &|member| work(&guards[member]), || work(&*self.guard));
+        let work = |guard: &Guard| {
+            priority::go_first(is_alone);
+            work(guard)
+        };
+        gang.borrow_mut().run(threads - 1, &|member| work(&guards[member]), || work(&self.guard));
     }
 }

@@ -208,7 +208,8 @@ impl Dispatch<'_> {
             let mut work = work();
             if has_room || work.len() == shares.len() { work.next() } else { None }
         };
-        cx.workers.as_ref().expect("the batch was planned for them").run(threads, &|logic| {
+        let is_alone = placement.balance.packing.works_alone(scene.here);
+        cx.workers.as_ref().expect("the batch was planned for them").run(threads, is_alone, &|logic| {
             let (began, mut waited) = ((scene.clock)(), Duration::ZERO);
             for (share, lane) in std::iter::from_fn(next) {
                 waited += lane.run(scene, logic, &order, share);

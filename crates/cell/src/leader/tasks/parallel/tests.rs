@@ -53,7 +53,7 @@ impl Workers for Counters {
         4
     }
 
-    fn run(&self, threads: usize, work: &(dyn Fn(&dyn Logic) + Sync)) {
+    fn run(&self, threads: usize, _: bool, work: &(dyn Fn(&dyn Logic) + Sync)) {
         std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(|| work(self))));
     }
 }
