@@ -29,6 +29,9 @@ const BEHIND: Duration = Duration::from_millis(40);
 /// A cell that has written this lately, and has load, may be handing some over.
 const GIVES_FOR: Duration = Duration::from_secs(1);
 
+/// A task that needs two cells logs about this many times as much as one that does not.
+const CROSSING_LOGS: f32 = 10.0;
+
 /// The resting cells together pass on this many new sessions at once, and as many again in this long. Their load shows only
 /// later, and a greater rush will need many cells.
 const NEWCOMERS: f32 = 100_000.0;
@@ -148,8 +151,9 @@ impl Balance {
     fn round(&mut self, cx: &mut Context, objects: &Objects, peers: &mut Peers, rng: &mut impl Rng) {
         let (now, here) = (cx.now.time, objects.here());
         let seconds = (now - std::mem::replace(&mut self.round_at, now)).as_secs_f32();
-        // Where every node has every cell's log, more cells are no more disks.
-        let has_other_disks = cx.layout.nodes.len() > cx.layout.replicas(here).len();
+        // More cells must bring more disks than they add to the logs.
+        let growth = 1.0 + CROSSING_LOGS * self.meter.crossings.per_s / self.meter.tasks.per_s.max(1.0);
+        let has_other_disks = cx.layout.nodes.len() as f32 > growth * cx.layout.replicas(here).len() as f32;
         self.short_of_disk.add(if cx.is_ahead_of_disk && has_other_disks { seconds } else { 0.0 });
         self.short_of_disk.update(seconds);
         let has_load = self.meter.tasks.per_s >= 1.0 || self.meter.work.per_s >= IDLE;
@@ -204,5 +208,31 @@ impl Balance {
                 || meter.keeps.per_s > (meter.tasks.per_s / 4.0).max(100.0),
             bulk: memory.min(1.0).max(2.0 * self.short_of_disk.per_s),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::forecast::Forecast;
+    use super::*;
+    use crate::leader::testing::{A, Bench};
+
+    #[test]
+    fn a_full_cell_is_split_if_its_tasks_are_dear_but_not_if_its_machine_is_slow() {
+        let splits = [0.0, 0.7].map(|starved| {
+            let Bench { cx, objects, .. } = Bench::new(A);
+            let mut balance = Balance::new(&cx);
+            for second in 1..10 {
+                let meter = &mut balance.meter;
+                meter.tasks.add(50_000.0);
+                meter.crossings.add(15_000.0);
+                meter.work.add(0.9);
+                meter.awake.add(1.0);
+                meter.starved.add(starved);
+                meter.update(Time(second * 1_000_000));
+            }
+            Forecast::of([balance.report(&cx, &objects)].iter()).is_worth_spreading_to(12)
+        });
+        assert_eq!(splits, [true, false]);
     }
 }

@@ -21,6 +21,8 @@ const MAX_WRITERS: usize = 1 << 17;
 #[derive(Default)]
 pub(crate) struct HotSpots {
     times: SaltedMap<Key, Duration>,
+    /// The same of all tasks.
+    all_time: Duration,
     spots: Vec<Spot>,
     references: Vec<Key>,
 }
@@ -56,6 +58,11 @@ impl HotSpots {
         self.spots.iter().map(|spot| &spot.key)
     }
 
+    /// Whether they take a third of all tasks' time. With less, to sort their tasks out costs the others more than it saves them.
+    pub fn are_to_blame(&self) -> bool {
+        3 * self.keys().filter_map(|key| self.times.get(key)).sum::<Duration>() >= self.all_time
+    }
+
     /// About what one task for this hot object takes.
     pub fn cost_of(&self, key: &Key) -> Duration {
         self.spots.iter().find(|spot| spot.key == *key).map_or(OVERHEAD, |spot| spot.cost)
@@ -65,10 +72,12 @@ impl HotSpots {
         let is_shared_write =
             |need: &&Need| need.access == Access::Write && !need.own && !need.key.is_internal();
         let (written, cost) = (touched.iter().filter(is_shared_write).map(|need| &need.key), took + OVERHEAD);
+        // One task that has lost its core for a while makes nothing hot.
+        let spent = (cost * count.into()).min(HOT / 4);
+        self.all_time += spent;
         for key in written.clone() {
             let time = self.times.entry(key.clone()).or_default();
-            // One task that has lost its core for a while makes nothing hot.
-            *time += (cost * count.into()).min(HOT / 4);
+            *time += spent;
             if *time >= HOT && self.spots.len() < MAX_SPOTS && self.keys().all(|hot| hot != key) {
                 self.spots.push(Spot { key: key.clone(), cost, tasks: Vec::new() });
             }
@@ -87,6 +96,7 @@ impl HotSpots {
     }
 
     pub fn sweep(&mut self) {
+        self.all_time = self.all_time.mul_f32(FADING);
         self.times.retain(|_, time| {
             *time = time.mul_f32(FADING);
             *time >= HOT / 16

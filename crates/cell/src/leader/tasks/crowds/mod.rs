@@ -123,7 +123,8 @@ impl Crowds {
         logic: &dyn Logic,
     ) -> bool {
         let now = cx.now.time;
-        let is_behind = arrivals.since().is_some_and(|since| cx.inbox_delay + (now - since) > 4 * TURN);
+        let is_behind = arrivals.since().is_some_and(|since| cx.inbox_delay + (now - since) > 4 * TURN)
+            && spots.are_to_blame();
         let has_new_crowd = (is_behind || self.is_sorting()) && self.found(spots);
         if has_new_crowd && is_behind {
             arrivals.retain(|since, requests| self.sort(since, requests, spots, logic));
