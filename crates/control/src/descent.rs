@@ -94,7 +94,7 @@ impl ClusterMap {
 
     /// Whether this map was made from `other`, or is it. Of a map that is older than all the writes that it remembers,
     /// it can only say that it lacks nothing.
-    pub(crate) fn descends_from(&self, other: &ClusterMap) -> bool {
+    pub fn descends_from(&self, other: &ClusterMap) -> bool {
         let writes = &self.ancestry.writes;
         let has_it = match other.ancestry.writes.last() {
             Some(theirs) if writes.len() < KEPT || Some(theirs) >= writes.first() => writes.contains(theirs),

@@ -35,7 +35,7 @@ pub use etcd::map_in_etcd;
 pub use etcd_term::EtcdTerm;
 pub use founding::order_world;
 pub use map::{ClusterId, ClusterMap, Member, Profile};
-pub use memory::has_joined;
+pub use memory::{has_joined, saved_map};
 pub use planner::{Planner, Policy};
 pub use report::{Health, LedCell, Report};
 pub use versions::{Build, FORMATS, Span, Standing, Terms, Unknown, WIRE};

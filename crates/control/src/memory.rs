@@ -123,6 +123,11 @@ pub fn has_joined(dir: &Path) -> bool {
     path(dir).exists() || path(dir).with_extension(ASIDE).exists()
 }
 
+/// The latest map in a node's folder, if it has one that this build can read.
+pub fn saved_map(dir: &Path) -> Option<Arc<ClusterMap>> {
+    Some(read(&path(dir), &Build::default()).ok()??.map)
+}
+
 fn read(path: &Path, build: &Build) -> Result<Option<Memory>, ControlError> {
     let Some(file) = files::read_bytes(path)? else { return Ok(None) };
     let damaged = |cause| ControlError::Damaged { path: path.into(), cause };

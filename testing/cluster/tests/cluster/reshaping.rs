@@ -84,6 +84,58 @@ async fn an_operators_mistakes_are_refused_and_cost_nothing() {
     load.audit(&cluster).await;
 }
 
+/// By an address, so the command knows nothing of the cluster's folder.
+fn drain_fourth(cluster: &Cluster) -> Program {
+    cluster.command(&["drain", "--cluster", &cluster.node(0).admin, "n4"])
+}
+
+fn names(cluster: &Cluster) -> Vec<String> {
+    cluster.file().nodes.into_iter().map(|node| node.name).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restart_under_load_forgets_a_node_that_was_drained_while_it_was_dead() {
+    let cluster = small_cluster(&["--nodes", "4", "--", "--replace-after-ms", "3000"]).await;
+    let load = Load::start(&cluster).await;
+    cluster.kill(3).await;
+    drain_fourth(&cluster).succeeds().await;
+    on(&cluster, "restart", &[]).succeeds().await;
+    assert_eq!(names(&cluster), ["n1", "n2", "n3"]);
+    load.audit(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_stopped_cluster_forgets_a_drained_node_and_keeps_its_folder() {
+    let cluster = small_cluster(&["--nodes", "4"]).await;
+    append(&cluster.client(3, 1).await, "l", 7).await;
+    drain_fourth(&cluster).succeeds().await;
+    cluster.down().await;
+    let before = cluster.file();
+    on(&cluster, "drain", &["n4"]).succeeds().await;
+    assert_eq!(names(&cluster), ["n1", "n2", "n3"]);
+
+    before.save(cluster.dir()).unwrap();
+    cluster.up(&[]).await;
+    assert_eq!(names(&cluster), ["n1", "n2", "n3"]);
+    assert!(before.nodes[3].data.exists());
+    assert_eq!(entries(&cluster.client(0, 1).await, "l").await, [7]);
+}
+
+#[tokio::test]
+async fn a_cluster_that_was_stopped_in_the_middle_of_a_drain_comes_up_and_finishes_it() {
+    let cluster = small_cluster(&["--nodes", "4", "--", "--replace-after-ms", "3600000"]).await;
+    append(&cluster.client(3, 1).await, "l", 7).await;
+    // The drain waits for this node.
+    cluster.kill(2).await;
+    let drain = drain_fourth(&cluster).start(&cluster.log("drain"));
+    until("the order", async || cluster.saved_map(0)["nodes"][3]["draining"] == true).await;
+    drop(drain);
+    cluster.down().await;
+    cluster.up(&[]).await;
+    drain_fourth(&cluster).succeeds().await;
+    assert_eq!(entries(&cluster.client(0, 1).await, "l").await, [7]);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restart_replaces_every_process_under_load() {
     let cluster = small_cluster(&[]).await;

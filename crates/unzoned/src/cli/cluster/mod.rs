@@ -4,6 +4,7 @@
 
 mod commands;
 mod delays;
+mod drained;
 mod process;
 mod reshape;
 mod secure;

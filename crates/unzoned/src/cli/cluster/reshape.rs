@@ -9,7 +9,7 @@ use unzoned_cell::Role;
 use unzoned_control::local::{Addresses, ClusterFile};
 
 use super::process::{self, Service};
-use super::{commands, open_in_place, up};
+use super::{commands, drained, open_in_place, up};
 use crate::cli::admin::Admin;
 use crate::cli::drain::drain;
 use crate::cli::folder::Folder;
@@ -57,10 +57,11 @@ pub(in crate::cli) struct Restart {
 impl Add {
     pub fn run(self) -> anyhow::Result<()> {
         let (folder, mut file) = open_in_place(&self.dir)?;
+        drained::forget(&mut file, &folder)?;
         let (before, mut ports) = (file.clone(), Ports::default());
         let admin = Admin::of_folder(&folder.path)?;
         ensure!(
-            admin.serving("world", file.nodes.iter().map(|node| &node.admin)).contains(&true),
+            is_serving(&admin, &file),
             "the cluster in {} is not serving: start it with `cluster up`",
             folder.path.display()
         );
@@ -82,7 +83,14 @@ impl Add {
 impl Drain {
     pub fn run(self) -> anyhow::Result<()> {
         let (folder, mut file) = open_in_place(&self.dir)?;
-        drain(&Admin::of_folder(&folder.path)?, Addresses::from(&file).admin, &self.names)?;
+        let admin = Admin::of_folder(&folder.path)?;
+        if !is_serving(&admin, &file) {
+            let gone = drained::forget(&mut file, &folder)?;
+            if self.names.iter().all(|name| gone.contains(name)) {
+                return Ok(());
+            }
+        }
+        drain(&admin, Addresses::from(&file).admin, &self.names)?;
         let mut drained = Service::all(&file);
         drained.retain(|service| service.name != "etcd" && self.names.contains(&service.name));
         process::stop(&drained)?;
@@ -98,6 +106,7 @@ impl Drain {
 impl Restart {
     pub fn run(self) -> anyhow::Result<()> {
         let (folder, mut file) = open_in_place(&self.dir)?;
+        drained::forget(&mut file, &folder)?;
         let (admin, mut upgraded) = (Admin::of_folder(&folder.path)?, file.clone());
         commands::set_programs(&mut upgraded, &self.node_flags)?;
         let mut waiting = Vec::from_iter(file.nodes.iter().map(|node| node.name.clone()));
@@ -123,6 +132,10 @@ impl Restart {
         println!("Every node has been restarted");
         Ok(())
     }
+}
+
+fn is_serving(admin: &Admin, file: &ClusterFile) -> bool {
+    admin.serving("world", file.nodes.iter().map(|node| &node.admin)).contains(&true)
 }
 
 /// Stops these nodes, and starts them with the commands that they have in `like`.

@@ -12,6 +12,7 @@ use unzoned_control::local::{ClusterFile, NodeEntry, SecretsFolder};
 
 use super::commands::{self, Shape};
 use super::delays::Delays;
+use super::drained;
 use super::process::{Census, Service, Started};
 use crate::cli::admin::Admin;
 use crate::cli::disaster::{Restoring, Whole};
@@ -112,7 +113,10 @@ impl Up {
             let nodes: Vec<String> = file.nodes.iter().map(|node| node.admin.clone()).collect();
             Restoring::finish(&folder.path, &nodes, backup, Duration::from_secs(self.timeout_s.into()))?;
         }
-        launch(file, folder, |_| true, self.timeout_s, started)
+        // A node that is being drained must run, but it never gets ready, and stops by itself.
+        let leaving = drained::leaving(file);
+        start_missing(file, |_| true, started)?;
+        launch(file, folder, |name| !leaving.iter().any(|it| it == name), self.timeout_s, started)
     }
 
     fn shape(&self) -> Shape {
@@ -135,6 +139,11 @@ impl Up {
         folder: &Folder,
         ports: &mut Ports,
     ) -> anyhow::Result<ClusterFile> {
+        // A copy must not take the ports of its original, which may be running.
+        if commands::relocate(&mut file, &folder.path) {
+            commands::assign_ports(&mut file, ports)?;
+        }
+        drained::forget(&mut file, folder)?;
         let shape = Shape::of(&file);
         for (flag, wanted, actual) in [
             ("--nodes", self.nodes, shape.nodes),
@@ -148,10 +157,6 @@ impl Up {
                  or choose another --dir for a new world",
                 folder.path.display()
             );
-        }
-        // A copy must not take the ports of its original, which may be running.
-        if commands::relocate(&mut file, &folder.path) {
-            commands::assign_ports(&mut file, ports)?;
         }
         Ok(file)
     }
@@ -192,7 +197,7 @@ pub(super) fn launch_until(
         }
         let nodes = || file.nodes.iter().filter(|node| chosen(&node.name));
         let ready = admin.serving(page, nodes().map(|node| &node.admin));
-        started.iter_mut().try_for_each(Started::check)?;
+        started.iter_mut().filter(|process| chosen(&process.service.name)).try_for_each(Started::check)?;
         let Some((late, _)) = nodes().zip(ready).find(|(_, ready)| !ready) else { return Ok(()) };
         if Instant::now() >= give_up {
             let ours = started.iter().find(|process| process.service.name == late.name);
