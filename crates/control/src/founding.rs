@@ -27,7 +27,7 @@ pub(crate) async fn await_order(dir: &Path) -> Result<usize, ControlError> {
     loop {
         if let Some(nodes) = files::read::<NonZeroUsize>(&path(dir))? {
             info!(
-                "told to make a new world, once {nodes} nodes have registered. Spares count only if the others are enough for a cell's replicas"
+                "told to make a new world, once the count of registered nodes reaches {nodes}. Spares count only if the others are enough for a cell's replicas"
             );
             return Ok(nodes.get());
         }

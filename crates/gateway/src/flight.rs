@@ -66,6 +66,10 @@ impl Flight {
         self.copies.last().copied()
     }
 
+    pub fn was_refused(&self) -> bool {
+        self.copies.iter().any(|copy| copy.refused_from.is_some())
+    }
+
     /// `None` if the ticket is an earlier request's.
     pub fn copy(&self, ticket: u32) -> Option<Sent> {
         self.copies.iter().find(|copy| copy.ticket == ticket).copied()

@@ -6,6 +6,7 @@ use anyhow::{anyhow, ensure};
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
+use reqwest::StatusCode;
 use tokio::runtime::{Builder, Runtime};
 use unzoned_control::ClusterMap;
 use unzoned_control::local::{Addresses, SecretsFolder};
@@ -45,6 +46,15 @@ impl Admin {
     pub fn serving<'a>(&self, page: &str, addresses: impl Iterator<Item = &'a String>) -> Vec<bool> {
         let ask = |admin: &String| self.client.send(self.client.get(admin, page).timeout(TIMEOUT));
         self.runtime.block_on(join_all(addresses.map(async |admin| ask(admin).await.is_ok())))
+    }
+
+    /// Whether none of these nodes has joined a cluster, and one is up to say so.
+    pub fn lacks_world(&self, addresses: &[String]) -> bool {
+        let ask = |admin: &String| self.client.send(self.client.get(admin, "world/version").timeout(TIMEOUT));
+        let answers = self.runtime.block_on(join_all(addresses.iter().map(ask)));
+        let says_so =
+            |it: &_| matches!(it, &Err(AdminError::Failed { status: StatusCode::SERVICE_UNAVAILABLE, .. }));
+        answers.iter().all(Result::is_err) && answers.iter().any(says_so)
     }
 
     /// A page that any node can give, from the first that shows itself to be alive and has it.

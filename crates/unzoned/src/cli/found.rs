@@ -32,7 +32,8 @@ impl Found {
             std::thread::sleep(Duration::from_millis(20));
         }
         unzoned_control::order_world(&self.data, self.nodes)?;
-        println!("The node will make a world once {} nodes have joined, unless etcd has one.", self.nodes);
+        let have = if self.nodes.get() == 1 { "node has" } else { "nodes have" };
+        println!("The node will make a world once {} {have} joined, unless etcd has one.", self.nodes);
         Ok(())
     }
 }

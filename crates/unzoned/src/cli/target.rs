@@ -1,9 +1,14 @@
 //! The flags that say which cluster a command works on.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use anyhow::ensure;
 use unzoned_control::local::Addresses;
 use unzoned_node::{AdminAccess, Remote};
+
+use super::admin::Admin;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub(super) struct Target {
@@ -17,6 +22,26 @@ pub(super) struct Target {
 impl Target {
     pub fn patience(&self) -> Duration {
         Duration::from_secs(self.patience_s.into())
+    }
+
+    /// Waits while the nodes run, but have no world yet.
+    pub fn await_world(&self, cluster: &str) -> anyhow::Result<()> {
+        let addresses: Addresses = cluster.parse()?;
+        let (admin, give_up) = (Admin::new(&self.access, &addresses)?, Instant::now() + self.patience());
+        if !admin.lacks_world(&addresses.admin) {
+            return Ok(());
+        }
+        eprintln!("waiting for the nodes to have a world");
+        while admin.lacks_world(&addresses.admin) {
+            ensure!(
+                Instant::now() < give_up,
+                "the nodes have no world after {} s. Run `found`, and start as many nodes as it was told. \
+                 Their logs say what they wait for",
+                self.patience_s
+            );
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        Ok(())
     }
 
     pub fn find(&self, cluster: &str) -> anyhow::Result<Remote> {

@@ -92,7 +92,9 @@ async fn a_new_cluster_admits_nobody_until_it_is_restored_and_then_takes_no_othe
         let (mut socket, mut login) = (Socket::connect(&new.node(0).url).await, login);
         login["token"] = "dev:1".into();
         socket.send(login.to_string()).await;
-        assert_eq!(socket.receive().await["code"], "unavailable");
+        let refusal = socket.receive().await;
+        assert_eq!(refusal["code"], "unavailable");
+        assert!(refusal["message"].as_str().unwrap().contains("`restore`"), "{refusal}");
     }
     new.command(&["inspect", "--cluster", "DIR", "list/l"])
         .fails_saying(&["no leader of it has answered"])

@@ -6,7 +6,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde_json::{Value, json};
 use unzoned_client::{Client, Options};
-use unzoned_e2e::{Cluster, Crash, Program, Running, until};
+use unzoned_e2e::{Cluster, Crash, Program, Running, until, within};
 
 use crate::load::Load;
 use crate::{append, cluster, entries};
@@ -406,6 +406,27 @@ async fn an_order_to_make_a_world_is_good_for_only_one() {
     let _emptied = another_node(&cluster, "new").start(&cluster.log("emptied"));
     cluster.until_logged("emptied", "etcd has no world").await;
     assert_eq!(map_in_etcd(&cluster).await["births"], 0);
+}
+
+#[tokio::test]
+async fn a_restore_waits_for_its_world_to_be_made_but_not_for_ever() {
+    let cluster = cluster(&["--nodes", "1"]).await;
+    append(&cluster.client(0, 1).await, "l", 7).await;
+    let (backup, node) = (crate::backups::back_up(&cluster, &[]).await, cluster.node(0));
+    cluster.down().await;
+    [cluster.etcd().data, node.data].iter().try_for_each(fs::remove_dir_all).unwrap();
+    let _etcd = start_etcd(&cluster).await;
+    let _node = Program::new(node.command).args(&["--await-restore"]).start(&cluster.log("new"));
+    cluster.until_logged("new", "etcd has no world").await;
+
+    let restore = || cluster.command(&["restore", "--from", &backup, "--cluster", &node.admin]);
+    restore().args(&["--patience-s", "1"]).fails_saying(&["no world after 1 s", "`found`"]).await;
+    let mut waiting = restore().start(&cluster.log("restore"));
+    cluster.until_logged("restore", "waiting for").await;
+    let said = cluster.command(&["found", "--nodes", "1", "--data", "DIR/n1"]).succeeds().await;
+    assert!(said.contains("once 1 node has joined"), "{said}");
+    assert!(within("the restore", waiting.wait()).await.unwrap().success());
+    assert_eq!(entries(&cluster.client(0, 1).await, "l").await, [7]);
 }
 
 #[tokio::test]

@@ -46,7 +46,9 @@ impl Restore {
             warn_of_doubts(&manifest);
             return Ok(());
         };
-        let (folder, remote) = (Storage::open(&place)?, self.target.find(&cluster)?);
+        let folder = Storage::open(&place)?;
+        self.target.await_world(&cluster)?;
+        let remote = self.target.find(&cluster)?;
         let restored = if is_shared(&place, self.shared) {
             let manifest = &remote.run(Manifest::read(&folder)).with_context(|| refused(&place))?;
             load(&remote, &Source::Shared { manifest, place: &place, run: rand::random() }, patience)?
