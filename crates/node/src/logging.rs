@@ -20,6 +20,8 @@ use tracing::level_filters::LevelFilter;
 use tracing::warn;
 use tracing_subscriber::EnvFilter;
 
+use crate::program;
+
 /// The most that Linux gives without privileges. It holds several thousand lines.
 #[cfg(target_os = "linux")]
 const QUEUE_BYTES: usize = 1 << 20;
@@ -48,8 +50,30 @@ pub fn filter(setting: &str) -> anyhow::Result<EnvFilter> {
         let is_level = !level.is_empty() && level.parse::<LevelFilter>().is_ok();
         ensure!(is_level, "--log {setting:?} will not do, since `{level}` is not a level: {advice}");
     }
+    for target in setting.split(',').filter_map(|directive| directive.split(['[', '=']).next()).map(str::trim)
+    {
+        ensure!(
+            !is_mistyped(target),
+            "--log {setting:?} will not do, since nothing in this program is named `{target}`: \
+             name a crate or a module, such as `unzoned_cell` or `unzoned_node::peers`"
+        );
+    }
     EnvFilter::try_new(format!("operator=info,fjall=warn,lsm_tree=warn,raft_engine=warn,{setting}"))
         .map_err(|_| anyhow!("--log {setting:?} is not a filter: {advice}"))
+}
+
+/// Whether a target looks like one of ours, and can match no line.
+///
+/// A target matches those that begin with it. `tracing` cannot list them, but each is a constant in the program, the
+/// game's too. Other names pass, since one filter may serve programs with different libraries.
+fn is_mistyped(target: &str) -> bool {
+    let has = |text: &str| program::mentions(text) == Some(true);
+    // A program that is compressed, or cannot be read, shows nothing.
+    if !target.starts_with("unzoned") || !has(module_path!()) {
+        return false;
+    }
+    // A package's name is in the paths of its sources, but its crate's has no hyphen.
+    !has(target) || target.contains('-') && has(&target.replace('-', "_"))
 }
 
 /// Logs to standard error, unless the game has already set up logging of its own.

@@ -1,9 +1,7 @@
 //! Which build this node runs, and what it does about a task that it cannot run while other builds are about.
 
-use std::fs::File;
-use std::io::Read;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use tokio::sync::watch;
@@ -19,29 +17,15 @@ const MEMORY: Duration = Duration::from_secs(10);
 
 /// Tells this build from others in what it stores: by its program, and by its name if it is given one.
 pub fn build_hash(name: Option<&str>) -> Option<u32> {
-    Some(xxhash_rust::xxh3::xxh3_64_with_seed(name.unwrap_or_default().as_bytes(), program_hash()?.into())
-        as u32)
-}
-
-/// `None` if the program cannot be read.
-fn program_hash() -> Option<u32> {
-    static HASH: LazyLock<Option<u32>> = LazyLock::new(|| {
-        // The link leads to the program that runs, even if an upgrade has replaced its file.
-        let mut program =
-            File::open("/proc/self/exe").or_else(|_| File::open(std::env::current_exe()?)).ok()?;
-        // In pieces, since with its debug information it may be larger than the node's memory.
-        let (mut hasher, mut piece) = (xxhash_rust::xxh3::Xxh3::new(), vec![0; 64 << 10]);
-        while let count @ 1.. = program.read(&mut piece).ok()? {
-            hasher.update(&piece[..count]);
-        }
-        Some(hasher.digest() as u32)
-    });
-    *HASH
+    Some(xxhash_rust::xxh3::xxh3_64_with_seed(
+        name.unwrap_or_default().as_bytes(),
+        crate::program::hash()?.into(),
+    ) as u32)
 }
 
 /// Unless it is given a name, a build is known by a hash of the program.
 pub fn this_build(config: &NodeConfig, logic: &dyn Logic) -> Build {
-    let hash = || format!("{:08x}", program_hash().unwrap_or_default());
+    let hash = || format!("{:08x}", crate::program::hash().unwrap_or_default());
     let game = config.game.clone().unwrap_or_else(|| logic.game().into());
     Build { game, id: config.build.clone().unwrap_or_else(hash), ..Build::default() }
 }

@@ -30,6 +30,27 @@ async fn bad_frames_get_errors_and_the_node_carries_on() {
 }
 
 #[tokio::test]
+async fn a_mistyped_target_of_the_log_is_refused() {
+    let cluster = Cluster::new(TESTBED);
+    for target in ["unzoned_cells", "unzoned-cell", "unzoned_cell::replication", "unzoned_clel[cell{id=3}]"] {
+        let up = cluster.up_command(&["--nodes", "1", "--", "--log", &format!("info,{target}=debug")]);
+        up.fails_saying(&["nothing in this program is named"]).await;
+    }
+    let sound =
+        "info,unzoned=info,unzoned_replica=debug,unzoned_cell::leader[cell{id=3}]=debug,any_library=off";
+    cluster.up(&["--nodes", "1", "--", "--log", sound]).await;
+}
+
+#[tokio::test]
+async fn track_ids_reads_an_empty_export_that_was_saved_with_a_bom_and_crlf() {
+    let cluster = cluster(&["--nodes", "1"]).await;
+    let (dir, file) = (cluster.dir().display().to_string(), cluster.dir().join("ids"));
+    fs::write(file, "\u{feff}\r\n").unwrap();
+    let line = r#""$0" track-ids --cluster "$1" --as ann <"$1/ids""#;
+    assert_eq!(Program::new(["sh", "-c", line, TESTBED, &dir]).succeeds().await, "Tracked 0 ids\n");
+}
+
+#[tokio::test]
 async fn bad_logins_are_refused() {
     let cluster = cluster(&["--nodes", "1"]).await;
     let url = cluster.node(0).url;
