@@ -18,7 +18,7 @@ use crate::leader::objects::Objects;
 use crate::leader::objects::heat::Group;
 use crate::leader::peers::Peers;
 use crate::wire::mail::{Hint, Load, Report};
-use crate::{CellId, Stage, Time};
+use crate::{CellId, Event, Stage, Time};
 
 /// With less work than this share of a thread, and less than a task a second, a cell has no load.
 const IDLE: f32 = 0.001;
@@ -31,6 +31,9 @@ const GIVES_FOR: Duration = Duration::from_secs(1);
 
 /// A task that needs two cells logs about this many times as much as one that does not.
 const CROSSING_LOGS: f32 = 10.0;
+
+/// What a task's first use of an object costs the thread, as it does a new leader for all of them.
+const FILLING: Duration = Duration::from_micros(15);
 
 /// The resting cells together pass on this many new sessions at once, and as many again in this long. Their load shows only
 /// later, and a greater rush will need many cells.
@@ -53,6 +56,9 @@ pub(crate) struct Balance {
     givers: usize,
     /// The share of the time for which the disk has been behind.
     short_of_disk: Rate,
+    /// The objects that have been read into the cache, less those that have been dropped from it: in all, and of late.
+    filled: u64,
+    filling: Rate,
     surge_until: Time,
     behind_until: Time,
     /// When the new sessions that have been passed on would all have gone, at the steady rate.
@@ -156,6 +162,11 @@ impl Balance {
         let has_other_disks = cx.layout.nodes.len() as f32 > growth * cx.layout.replicas(here).len() as f32;
         self.short_of_disk.add(if cx.is_ahead_of_disk && has_other_disks { seconds } else { 0.0 });
         self.short_of_disk.update(seconds);
+        let [warm, loaded, evicted] = [Event::ObjectsFoundWarm, Event::ObjectsLoaded, Event::ObjectsEvicted]
+            .map(|it| cx.counters.get(it));
+        let filled = (warm + loaded).saturating_sub(evicted);
+        self.filling.add(filled.saturating_sub(std::mem::replace(&mut self.filled, filled)) as f32);
+        self.filling.update_eagerly(seconds);
         let has_load = self.meter.tasks.per_s >= 1.0 || self.meter.work.per_s >= IDLE;
         if has_load {
             self.groups.update(now, seconds);
@@ -196,13 +207,15 @@ impl Balance {
         let memory = in_use as f32 / cx.config.cache_bytes.max(1) as f32;
         // A machine that is short of CPU would be as slow with loans, so its tasks must not pass for dear ones.
         let pace = demand * meter.slowness();
+        // What is spent on gathering, or on filling the cache, is spent once.
+        let strain =
+            (meter.strain() - meter.keeps.per_s * CROSSING.as_secs_f32() / 4.0).max(meter.work.per_s);
         Report {
             tasks_per_s: pace * meter.tasks.per_s,
             crossings_per_s: pace * meter.crossings.per_s,
             largest_group_per_s: pace * self.groups.largest(),
             work: demand * meter.work.per_s,
-            // What is spent on gathering is spent once.
-            strain: (meter.strain() - meter.keeps.per_s * CROSSING.as_secs_f32() / 4.0).max(meter.work.per_s),
+            strain: (strain - self.filling.per_s * FILLING.as_secs_f32()).max(strain / 2.0),
             is_unsettled: cx.now.time < self.behind_until
                 || meter.demand() > 1.01
                 || meter.keeps.per_s > (meter.tasks.per_s / 4.0).max(100.0),
@@ -213,6 +226,9 @@ impl Balance {
 
 #[cfg(test)]
 mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::SmallRng;
+
     use super::super::forecast::Forecast;
     use super::*;
     use crate::leader::testing::{A, Bench};
@@ -234,5 +250,20 @@ mod tests {
             Forecast::of([balance.report(&cx, &objects)].iter()).is_worth_spreading_to(12)
         });
         assert_eq!(splits, [true, false]);
+    }
+
+    #[test]
+    fn a_leader_is_not_full_for_filling_its_cache_unless_it_must_drop_as_much() {
+        let are_full = [0, 50_000].map(|evicted| {
+            let Bench { cx, objects, peers } = &mut Bench::new(A);
+            let mut balance = Balance::new(cx);
+            balance.meter.work.per_s = 1.0;
+            cx.counters.add(Event::ObjectsFoundWarm, 50_000);
+            cx.counters.add(Event::ObjectsEvicted, evicted);
+            cx.now.time = cx.now.time + Duration::from_secs(1);
+            balance.round(cx, objects, peers, &mut SmallRng::seed_from_u64(1));
+            balance.report(cx, objects).strain > 0.8
+        });
+        assert_eq!(are_full, [false, true]);
     }
 }
