@@ -3,6 +3,7 @@
 #   SERVERS            the servers' names or addresses, with spaces or commas between
 #   ETCD               the same, for etcd's machines [the first server]
 #   NODES_PER_SERVER   [1]
+#   ZONES              how many zones the servers are dealt into, in turn [one for each]
 #   LOADERS            how many machines the players are on
 #   STATE              a folder on this machine for what is large: the nodes' data, and the players' histories
 #   RESULTS            a folder on this machine for what is small and worth bringing home: summaries and logs

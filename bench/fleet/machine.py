@@ -56,6 +56,7 @@ class Machine:
     def make_run(self, row):
         plan, is_loader = self.plan, self.loader is not None
         size = ["--players", plan.players, *(["--accounts", plan.accounts] if plan.accounts else [])]
+        size += ["--shrunk"] if plan.shrunk else []
         login_s = plan.login_s or 8 + plan.players // 4000
 
         self.step("clearing", True, self.clear)
@@ -113,7 +114,7 @@ class Machine:
             "SERVERS": " ".join(plan.server_hosts), "ETCD": plan.etcd_host, "LOADERS": len(plan.loader_hosts),
             "NODES_PER_SERVER": plan.nodes_per_server, "PORT": plan.port, "SEED": self.run.seed, "START": "",
             "STATE": self.state, "RESULTS": self.folder, "BIN": self.run.build.folder,
-            "PATH": f"{os.environ['PATH']}:{TOOLS}",
+            "ZONES": plan.zones or plan.servers, "PATH": f"{os.environ['PATH']}:{TOOLS}",
         }
         environment = {**os.environ, **{name: str(value) for name, value in settings.items()}}
         command = ["bash", SCRIPTS / name, *map(str, arguments)]

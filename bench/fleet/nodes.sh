@@ -2,7 +2,7 @@
 # Usage: nodes.sh INDEX [NODE_FLAGS...]
 #
 # Starts those of this server's nodes that do not run, in the background. They are --insecure, so the network must
-# be yours alone. Each server is a zone, so that a cell's replicas are on different machines.
+# be yours alone. A server is in one zone, so that a cell's replicas are on different machines.
 . "$(dirname "$0")/common.sh"
 take_index "${1:-}" ${#servers[@]}
 me=${servers[index]}
@@ -14,7 +14,7 @@ command -v tidefall >/dev/null || fail "tidefall is missing; build it, or set BI
 for ((nth = 0; nth < NODES_PER_SERVER; nth++)); do
     name=s$index-$nth port=$(play_port $nth)
     is_listening "$me" $((port + 1)) && continue
-    start "$name" tidefall node --name "$name" --zone "s$index" --data "$STATE/$name" --etcd "${etcd#,}" \
+    start "$name" tidefall node --name "$name" --zone "s$((index % ${ZONES:-${#servers[@]}}))" --data "$STATE/$name" --etcd "${etcd#,}" \
         --insecure --unlimited-from 0.0.0.0/0,::/0 \
         --nodes-per-machine "$NODES_PER_SERVER" \
         --listen "$at:$port" --advertise "$me:$port" \

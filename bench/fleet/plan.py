@@ -41,11 +41,13 @@ class Plan:
     servers: int
     etcd_apart: bool
     nodes_per_server: int
+    zones: int
     port: int
     runs: int
     scenario: str
     players: int
     accounts: int
+    shrunk: bool
     warm_up: int
     seconds: int
     storm_rate: int

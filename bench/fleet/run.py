@@ -55,6 +55,7 @@ def command_line():
     add("--servers", required=True, type=positive, metavar="N", help="how many of them are servers")
     add("--etcd-apart", action="store_true", help="give etcd the machine after the servers [it shares the first]")
     add("--nodes-per-server", type=positive, default=1, metavar="N", help="[1]")
+    add("--zones", type=positive, metavar="N", help="how many the servers are dealt into, in turn [one for each]")
     add("--port", type=positive, default=7000, help="the first of about twenty to use [7000]")
     add("--state", type=Path, default="/var/tmp/tidefall", metavar="DIR",
         help="a folder on each machine, on the disk that is to be measured [/var/tmp/tidefall]")
@@ -68,6 +69,7 @@ def command_line():
     add("--scenario", default="peak", metavar="NAME", help="[peak]")
     add("--players", required=True, type=positive, metavar="P")
     add("--accounts", type=positive, metavar="A", help="[4 for each player]")
+    add("--shrunk", action="store_true", help="make each offline account about 1 KB, and not 20")
     add("--warm-up", type=int, default=30, metavar="S", help="[30]")
     add("--seconds", type=positive, default=60, metavar="S", help="the timed part [60]")
     add("--storm-rate", type=positive, default=30_000, metavar="N", help="the tasks a second that a storm adds [30000]")
