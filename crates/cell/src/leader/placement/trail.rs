@@ -34,6 +34,7 @@ pub(crate) struct Trails {
     pub released: Vec<Key>,
     linger: Duration,
     commit_time: Duration,
+    forgot_at: Time,
 }
 
 /// What one hot object's last task touched.
@@ -117,7 +118,10 @@ impl Trails {
 
     pub fn sweep(&mut self, now: Time) {
         let length = self.hold_length();
-        self.trails.retain(|_, trail| now - trail.at < FORGOTTEN_AFTER);
+        if now - self.forgot_at >= FORGOTTEN_AFTER / 10 {
+            self.forgot_at = now;
+            self.trails.retain(|_, trail| now - trail.at < FORGOTTEN_AFTER);
+        }
         self.held.retain(|_, hold| now - hold.since < length);
         self.commit_time = self.commit_time * 3 / 4;
     }

@@ -54,6 +54,8 @@ use crate::{CellId, Event, Now, Time};
 /// A batch keeps commits waiting, and goes into one entry.
 const BEGINS_LANES_FOR: Duration = Duration::from_millis(3);
 const BEGINS_LANES_BELOW_BYTES: usize = 4 << 20;
+/// About what share of a large batch's time each thread spends in lanes.
+const EFFICIENCY: f32 = 0.6;
 
 #[derive(Default)]
 pub(super) struct Parallel {
@@ -135,6 +137,10 @@ impl Dispatch<'_> {
         let mut all_lanes = std::mem::take(&mut self.jobs.parallel.lanes);
         all_lanes.resize_with(all_lanes.len().max(shares.len()), Lane::default);
         let (begun, spent) = self.run_lanes(threads, &shares, &mut all_lanes);
+        let ended = (self.cx.work_clock)();
+        // Small batches use the threads badly, which is no sign that the cell is full.
+        let at_full_load = spent.all.div_f32(EFFICIENCY * self.jobs.parallel.threads(self.cx) as f32);
+        let in_lanes = (ended - began).min(at_full_load.max(spent.serial));
         self.jobs.parallel.boarding = shares.drain(begun..).flat_map(|share| share.jobs).collect();
         let lanes = &mut all_lanes[..begun];
         lanes.iter_mut().for_each(|lane| self.take_first_writes(lane));
@@ -156,7 +162,7 @@ impl Dispatch<'_> {
         self.cx.counters.add(Event::TasksRejected, tally.rejected as u64);
         self.cx.counters.add(Event::TasksInParallel, (tally.committed + tally.rejected) as u64);
         self.cx.counters.add(Event::TasksConflicted, tally.conflicted as u64);
-        self.placement.balance.meter.work.add(((self.cx.work_clock)() - began).as_secs_f32());
+        self.placement.balance.meter.work.add((in_lanes + ((self.cx.work_clock)() - ended)).as_secs_f32());
         true
     }
 
