@@ -195,6 +195,7 @@ impl Results {
 
     pub fn leave(&mut self, source: Source, lack: Option<Box<Lack>>) {
         self.tally.left += 1;
+        self.tally.lacking += usize::from(lack.is_some());
         self.left.push(Left { source, done: 0, lack });
     }
 

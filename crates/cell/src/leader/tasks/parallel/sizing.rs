@@ -8,11 +8,11 @@ use smol_str::SmolStr;
 const LANE_TASKS: f32 = 24.0;
 const LANE_TIME: Duration = Duration::from_micros(150);
 pub(super) const LANES_PER_THREAD: usize = 8;
-/// A batch has failed if a smaller share than this of its tasks finish, or if one thread alone would have been as quick.
+/// A batch has failed if a smaller share than this of its tasks get anywhere, or if one thread alone would have been as quick.
 const WORTHWHILE: f32 = 0.3;
 /// After that, only one task in so many is tried in a batch.
 const TRIED_EVERY: u64 = 32;
-/// In tasks. A large batch fails when its objects have yet to come, which soon passes.
+/// In tasks. A large batch fails when its sessions have yet to be read, which soon passes.
 const MAX_PAUSE: u64 = 4096;
 
 /// A task of which a greater share conflicts is not tried on the snapshot.
@@ -40,6 +40,8 @@ pub(super) struct Tally {
     pub conflicted: usize,
     /// In requests.
     pub left: usize,
+    /// Those of them for which a lane has found what to fetch.
+    pub lacking: usize,
 }
 
 impl std::iter::Sum for Tally {
@@ -49,6 +51,7 @@ impl std::iter::Sum for Tally {
             rejected: sum.rejected + it.rejected,
             conflicted: sum.conflicted + it.conflicted,
             left: sum.left + it.left,
+            lacking: sum.lacking + it.lacking,
         })
     }
 }
@@ -87,14 +90,14 @@ impl Sizing {
 
     /// The cell has now `committed` so many tasks in all.
     pub(super) fn note_batch(&mut self, tally: Tally, bytes: usize, spent: Spent, committed: u64) {
-        let (finished, tasks) =
-            (tally.committed + tally.rejected, tally.committed + tally.rejected + tally.left);
+        let (advanced, tasks) =
+            (tally.committed + tally.rejected + tally.lacking, tally.committed + tally.rejected + tally.left);
         // One thread alone would run no handler twice.
         self.note_time(tasks, spent.all.saturating_sub(spent.serial));
         follow(&mut self.serial_seconds, spent.serial.as_secs_f32(), tasks);
         follow(&mut self.task_bytes, bytes as f32, tasks);
         let is_serial = 2 * tally.conflicted > tasks && self.speed_up() < 1.0 + WORTHWHILE;
-        if (finished as f32) < WORTHWHILE * tasks as f32 || is_serial {
+        if (advanced as f32) < WORTHWHILE * tasks as f32 || is_serial {
             self.paused_until = committed + (TRIED_EVERY * tasks as u64).min(MAX_PAUSE);
         }
     }
