@@ -219,7 +219,7 @@ pub struct NodeConfig {
     /// The most threads that serve players [default: one for every 2 of this node's cores]
     #[arg(long, env = "UNZONED_GATEWAYS", value_name = "N", help_heading = TUNING)]
     pub gateways: Option<u16>,
-    /// How many threads a busy cell runs handlers on [default: half the cores, up to 12]
+    /// How many threads a busy cell runs handlers on [default: three quarters of the cores, up to 24]
     #[arg(long, env = "UNZONED_HANDLER_THREADS", value_name = "N", value_parser = clap::value_parser!(u16).range(1..=64), help_heading = TUNING)]
     pub handler_threads: Option<u16>,
     /// How long a busy gateway gathers messages into one batch. Longer saves processor time
@@ -430,7 +430,7 @@ impl NodeConfig {
     /// Of the whole machine, since in a packed world its other nodes have little to do.
     pub(crate) fn handler_threads(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        self.handler_threads.map_or((cores / 2).clamp(1, 12), usize::from)
+        self.handler_threads.map_or((cores * 3 / 4).clamp(1, 24), usize::from)
     }
 
     /// The fewer the cells, the fewer tasks need two of them, and the more share each entry and each packet.

@@ -15,6 +15,10 @@ const TRIED_EVERY: u64 = 32;
 /// In tasks. A large batch fails when its sessions have yet to be read, which soon passes.
 const MAX_PAUSE: u64 = 4096;
 
+/// About what each task costs the leader's own thread, between batches.
+const LEADERS_PART: Duration = Duration::from_micros(2);
+const THREADS_FOR_CHEAP_TASKS: f32 = 12.0;
+
 /// A task of which a greater share conflicts is not tried on the snapshot.
 const CONTENDED: f32 = 0.8;
 
@@ -117,9 +121,10 @@ impl Sizing {
         self.task_seconds / self.serial_seconds.max(f32::MIN_POSITIVE)
     }
 
-    /// More would only wait for their turns.
+    /// More would only wait for their turns, or for the leader.
     pub fn useful_threads(&self, committed: u64) -> usize {
-        if committed < self.paused_until { 1 } else { (self.speed_up() + 2.5) as usize }
+        let most = (self.task_seconds / LEADERS_PART.as_secs_f32()).max(THREADS_FOR_CHEAP_TASKS);
+        if committed < self.paused_until { 1 } else { (self.speed_up() + 2.5).min(most) as usize }
     }
 
     /// In seconds of one thread.
