@@ -29,6 +29,7 @@ test:
 lint-scripts:
 	scripts/tools.sh --node --scripts scripts/ci/lint.sh
 	python3 -m unittest discover scripts/ci
+	python3 -m unittest discover bench/fleet
 
 # The tutorial's game outside this checkout, with no lock file, from a git URL and from packaged crates.
 test-new-project:

@@ -16,6 +16,8 @@ HOLD_S = 10
 # How long a machine may take to start, and how long it may be out of reach after that.
 START_WITHIN_S = 300
 SILENT_FOR_S = 30
+# How long the first machine may still show the board of an earlier series, which it leaves last.
+LINGERS_FOR_S = 5
 
 
 class OutOfStep(Exception):
@@ -81,8 +83,8 @@ class Lockstep:
 
     def read(self, host, name, patience_s=None):
         """Waits for a note, for as long as that machine answers."""
-        heard_at = time.monotonic()
-        while True:
+        heard_at, differs_since = time.monotonic(), None
+        while differs_since is None or (self.index != 0 and time.monotonic() - differs_since < LINGERS_FOR_S):
             try:
                 status, note = get(host, self.port, f"/{self.board.fingerprint}/{name}", HOLD_S + SILENT_FOR_S)
             except OSError as error:
@@ -92,9 +94,11 @@ class Lockstep:
                 continue
             if status == 200:
                 return note
-            if status != 404:
-                raise OutOfStep(f"{host} has other runs in mind: give all machines the same flags, but for --index")
             heard_at = time.monotonic()
+            differs_since = None if status == 404 else differs_since or heard_at
+            if differs_since:
+                time.sleep(0.2)
+        raise OutOfStep(f"{host} has other runs in mind: give all machines the same flags, but for --index")
 
     def meet(self, name, note=None):
         """Returns once every machine has come this far, with the note of each."""
