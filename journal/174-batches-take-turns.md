@@ -15,11 +15,11 @@ Single runs. Those marked quiet are from the idle 32-core machine, and the other
 
 | step | figure |
 |---|---|
-| Turns | A hot account: 169,000 transfers a second before, and 163,000 after, where the gateways then ran out of cores. With four in flight, 275,000. Quiet: 190,000 to 245,000 |
+| Turns | A hot account: 169,000 transfers a second before, and 163,000 after, where the gateways then ran out of cores. With four in flight, 275,000. Quiet: about 190,000 within the tick before. After, 245,000 just outside it, but with more clients |
 | A task that nearly always conflicts skips the snapshot | Not timed alone. Quiet, with the next step: 100,000 hits a second on one boss beside `peak`, with a p99 of 38 ms |
 | A batch is sized by what it logs | Quiet, 200,000 of `peak` offered: 153,000 committed before, and 206,000 after |
 | A lane tells a job what it lacks, and a later lane runs it | Jobs and loans went from a third of the leader's thread to a tenth |
-STEPS
+| The first place (below), and threads that wake each other in a tree | Not timed on a quiet machine |
 
 **The first place.** Half of `peak`'s conflicts were a `sail` that had read a sector which a `gather` had since written. Such a task can count as the batch's first, if nothing that it wrote has been used. The planted bug `trust-stale-reads` drops that
 condition, and the simulator caught it at its 22nd seed.

@@ -136,6 +136,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [172](172-handlers-on-several-threads.md) Handlers on several threads
 - [173](173-staying-in-one-cell.md) Staying in one cell
 - [174](174-batches-take-turns.md) Batches take turns
+- [175](175-the-scheduler.md) The bottleneck was the scheduler
+- [176](176-splits-that-made-it-worse.md) Splits that made it worse
 - [175](175-a-visit-in-one-letter.md) A visit in one letter
 - [176](176-logins-wait-for-their-objects.md) Logins wait for their objects
 - [220](220-crowds-queue-apart.md) Crowds queue apart
