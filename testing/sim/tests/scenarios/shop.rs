@@ -236,8 +236,9 @@ fn each_purchase_has_one_key_one_delivery_and_one_event_through_failovers() {
                 continue;
             };
             assert_eq!(*keys.entry(request.path).or_insert(idempotency_key.clone()), idempotency_key);
-            // With 0, the node dies before it reports.
-            let status @ 1.. = [0, 503, 200][shop.rng.random_range(0..3)] else { continue };
+            // With 0, the node dies before it reports. The pauses between more than 16 tries can outlast the scenario.
+            let drawn = [0, 503, 200][shop.rng.random_range(0..3)];
+            let status @ 1.. = (if number < 16 { drawn } else { 200 }) else { continue };
             let report =
                 Call::new(REPORT, &Report { call, number, result: judge(Response::new(status, "1"), 0) });
             (0..2).for_each(|_| shop.try_send(node, report.clone().unwrap()).unwrap());
