@@ -1,9 +1,11 @@
 #!/usr/bin/env python3
 """Usage: plot.py load [LABEL=]FILE... > load.svg
        plot.py failover FILE > failover.svg
+       plot.py seconds FILE CAPTION > seconds.svg
 
 A FILE is a report of tidefall-load, or holds lines from compact.py. `load` draws latency against load, with a
 curve for each LABEL, or else for each scenario and number of nodes. `failover` draws the last run in the file.
+For `seconds`, each line of FILE is a label, a colon, and the p99 by second that DETAILS=1 line.py prints.
 """
 
 import math
@@ -152,10 +154,31 @@ def failover(path):
     return picture
 
 
+def seconds(path: str, caption: str) -> Picture:
+    with open(path, encoding="utf-8-sig") as file:
+        lines = [line.rpartition(":") for line in file if line.strip() and not line.startswith("#")]
+    try:
+        curves = [[3.6e6 if word == "X" else float(word) for word in waits.split()] for _, _, waits in lines]
+    except ValueError as error:
+        sys.exit(f"{path}: {error}")
+    if not 1 <= len(curves) <= len(COLOURS) or not all(curves):
+        sys.exit(f"{path} needs 1 to {len(COLOURS)} lines such as `boss: 31 28 X 40`")
+
+    picture = Picture(440, "The p99 of each second", caption)
+    picture.legend([label.strip() for label, _, _ in lines])
+    y = picture.wait_axis(92, 388, [ms for curve in curves for ms in curve])
+    x = picture.x_axis(388, 0, max(map(len, curves)), "seconds from the start of the warm-up")
+    for curve, colour in zip(curves, COLOURS, strict=False):
+        picture.line([(x(nth + 0.5), y(ms)) for nth, ms in enumerate(curve)], colour, 2)
+    return picture
+
+
 match sys.argv[1:]:
     case ["load", *files] if files:
         print(load(*files))
     case ["failover", file]:
         print(failover(file))
+    case ["seconds", file, caption]:
+        print(seconds(file, caption))
     case _:
         sys.exit(__doc__)

@@ -21,7 +21,9 @@ This is read from the runs' reports. Nothing was profiled.
 2. **A packed world that falls behind may spread, and then stays behind.** The two kills differ in just that. One stayed packed and was back in 5 s. The other spread, cost 150 µs a task, and never came back.
    On the very noisy host, eight packed runs spread and committed 19,000 to 48,000 a second. The two that did not committed about 130,000, though their host was also somewhat less noisy.
 3. **A failover is mostly its backlog.** Players had moved in 0.7 to 1.3 s, which already misses 400 ms. The tick came back 4 to 12 s after that. These players give no task up.
-4. **One object takes about 120,000 hits or 69,000 bids a second,** beside ordinary play. Its own queue works: no bystander of a packed world was refused for it.
+4. **One object takes about 100,000 hits or 62,000 bids a second,** beside ordinary play. Its own queue works: no bystander of a packed world was refused for it.
+   `line.py` printed 115,098 for `big-boss`, 122,168 for `excess` and 69,354 for `big-auction`, but that counts answers which came after the end.
+   Scaled to the participants' commits that were answered in the timed part, they are about 99,000, 107,000 and 62,000.
 5. **Bursts are what `untidy` misses by.** Its other four parts are within the tick. A burst offers 325,000 tasks a second, and the surge shows that about 263,000 commit.
 6. **Something happens in the fourteenth second.** It is the worst timed second of most quiet packed runs, and the only late one in both late runs of `boss`. The cause was not found.
 
