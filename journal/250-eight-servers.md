@@ -15,12 +15,12 @@ Then three runs in turn with the floor, one of 4caf4877, `boss`, and the power c
 
 ## The answer
 
-**No.** At 160,000 a second every run refused tasks, and the best median was three times the floor's. No run of Unzoned at any load was within the tick. No answer was wrong, and the power cut lost nothing.
+**No.** At 160,000 a second every run refused tasks, and the best median was 28 ms, where the floor's was 9 to 13. No run of Unzoned at any load was within the tick. No answer was wrong, and the power cut lost nothing.
 
 ## The machines
 
-Rented virtual machines (AMD EPYC, family 26), with etcd on the first server. Their hosts stole 9 to 22% of the servers' time on average, and 27 to 54% from the worst one in a run.
-The network is a tunnel, which took about 1.5 cores of each server. A round trip under load took 5 ms or more. So **even the floor missed the tick** at 160,000 a second.
+Rented virtual machines (AMD EPYC, family 26), with etcd on the first server. The first server, which leads the packed cell, was often the worst. The hosts stole 9 to 22% of the servers' time on average, and 27 to 54% from the worst one in a run.
+The network is a tunnel, which took about 1.5 cores of each server. A round trip under load took 4 ms or more. So **even the floor missed the tick** at 160,000 a second.
 Each run has a fresh world with four accounts for each player, and is timed for 30 s after 15 s of warm-up.
 
 ## Every run

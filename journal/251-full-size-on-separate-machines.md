@@ -12,12 +12,12 @@ Ask once for 40 servers of 8 cores, 40 loaders of 4 and a machine for etcd. If t
 
 ## The answer
 
-**No, by more than a factor of ten.** Forty servers held 120,000 tasks a second with nobody refused, outside the tick. The most that they committed was 216,000 a second, when overloaded. Offered 1.5 million, they committed 66,000.
-No node panicked, and no check found a wrong answer.
+**No, by more than a factor of ten.** Forty servers held 120,000 tasks a second with nobody refused, outside the tick. The most that they committed was 216,000 a second, when overloaded. Offered 1.5 million, they committed 66,000 and 55,000.
+No node panicked, and no check found a wrong answer, but one full-size run has no verdict.
 
 ## The machines
 
-All 81 were to be had. They were an older processor than [the eight servers'](250-eight-servers.md) (AMD EPYC, family 25), with the same tunnel. The hosts stole 12 to 18% of the servers' time, 30 to 46% from the worst server, and up to 70% from the worst loader.
+All 81 were to be had. They were an older processor than [the eight servers'](250-eight-servers.md) (AMD EPYC, family 25), with the same tunnel. The hosts stole 12 to 18% of the servers' time, 30 to 54% from the worst server, and up to 70% from the worst loader.
 The servers were in three zones, with one cell each. The build was 6e68874c. **Each row is one run.** A p99 of ∞ means that over 1% were refused or late.
 
 ## Peak
@@ -31,7 +31,7 @@ Each in a fresh world. The first three had four accounts for each player, and we
 | 300,000 | floor | 300,059 | 10.0 | 262 | | | | |
 | 1,500,000 | even, 10 s after 5 | 65,607 | ∞ | ∞ | 6,052,796 | 83% | 903 | **no verdict** |
 | 1,500,000 | floor, 10 s after 5 | **failed:** a loader had 203 tasks unanswered | | | | | | |
-@@ROW@@
+| 1,500,000 | even, 4 s after 1 | 55,214 | ∞ | ∞ | 4,844,936 | 90% | 1,083 | passed |
 
 Packed placement spread its load during the warm-up, refusing 111,000 tasks in the first second, and had not recovered when the timed part began. It was not tried at a higher load.
 At 300,000, one cell on a host with 32% stolen was 98% busy or more for 35 s, while most others were near 50%.
@@ -39,7 +39,8 @@ At 300,000, one cell on a host with 32% stolen was 98% busy or more for 35 s, wh
 ### The collapse at full size
 
 The world was seeded in 25 s, and all 300,000 players were logged in within 3.8 s. Commits rose to 60,000 a second in eight seconds, and stayed between 58,000 and 87,000 for the two minutes that the players waited.
-12.5 of 22.5 million tasks were then unanswered, which is too many for the check. @@AGAIN@@
+12.5 of 22.5 million tasks were then unanswered, which is too many for the check. So a second world was played for only five seconds, after an audit had read it. Its 7.5 million tasks took 94 s to answer, and passed the check and the audit.
+The loaders fell behind too, by 29 s and 5 s at p99, and the floor failed, so these machines may not carry that load for any system. In the first run:
 
 - For each commit there were 5.4 abandoned attempts, 3.1 loans, 3.9 requests turned away by a cell, and 8.9 packets.
 - The median cell was only about half busy, and most of the time one to three cells were over 90%.
@@ -77,9 +78,10 @@ The nodes got SIGKILL and their machines stayed up, so connections closed at onc
 | A power law through the commits under overload: 132,000 on eight (the median run), and 216,000 on forty | about 21,000 | It is fitted to those two points, so they do not test it. The worst run on eight would make it 550. It gives 3.3 times what the full-size run committed. |
 
 So 150 is a lower bound at best, and 21,000 is more cells than a world can have. **We predict that no number of machines holds 1.5 million with this build.**
-Cores are not what is short: the servers used under two of their eight. A quarter to four fifths of tasks wait for another cell, so the slowest cell sets the pace, and more machines bring more chances of a slow one.
+Cores are not what is short: the servers used under two of their eight. From 26 to 90% of tasks wait for another cell, so the slowest cell sets the pace, and more machines bring more chances of a slow one.
 The two clusters had different processors, and quiet machines on a real network would do better, by an amount that we do not know.
 
 ## What went wrong with the tools
 
 Two series of `run.py` were started one after the other on one port. The first machine leaves last, so most of the others read its old board and gave up, and the cluster stood idle for five minutes. They now wait for it, and `bench/fleet/test_lockstep.py` tests that.
+The short full-size run first got a wrong start time, so nobody played. That is why its world had been audited before it.

@@ -182,4 +182,6 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [157](157-figures-of-many-small-cells.md) The figures of many small cells
 - [158](158-a-generator-for-400000.md) A generator for 400,000 tasks a second
 - [159](159-what-peak-leaves-out.md) Timing what `peak` leaves out
+- [250](250-eight-servers.md) Eight separate servers
+- [251](251-full-size-on-separate-machines.md) Full size on forty servers, and its collapse
 - [252](252-storms-and-faults-measured.md) Storms and faults, measured
