@@ -22,7 +22,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 **Suspected, and not reproduced.** The page that is named says more.
 
-- A cold start of 48,000 players on 24 machines committed less and less. Smaller ones on one machine, at three to four times their capacity, [did not](111-suspicions.md#overload-that-lasts). The large one has not been run again. [Forty servers](251-full-size-on-separate-machines.md) have since collapsed under 300,000 players. That has no test yet |
+- A cold start of 48,000 players on 24 machines committed less and less. Smaller ones on one machine, at three to four times their capacity, [did not](111-suspicions.md#overload-that-lasts). [Forty servers](251-full-size-on-separate-machines.md) have since collapsed under 300,000 players. That has no test yet.
 - 1,000 real nodes have never run. With mimics on a real etcd, changes of the map [cost no lease](111-suspicions.md#leases-at-1000-nodes).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
 
