@@ -2,6 +2,9 @@
 //!
 //! Until the cut comes, the snapshot moves forward with the replica's checkpoints. After it, nothing more is needed of
 //! the replica. So a hold has no more log than the replica has itself, however busy the cell or slow the backup.
+//!
+//! A store that has been filled from the leader's may have objects from after a cut that its own log has yet to reach.
+//! The tool sees to it that the first snapshot is older than the cut, and no later one is taken of such a store.
 
 use std::time::Duration;
 
@@ -20,7 +23,9 @@ pub(crate) struct Hold<S> {
     reader: u64,
     /// With the place of its checkpoint. The replica has vouched that it is from before the cut.
     snapshot: Option<(S, Position)>,
-    /// The entries after that.
+    /// That of the store from which the snapshot is.
+    filling: Option<u64>,
+    /// The entries after the snapshot.
     log: Vec<Bytes>,
     pub progress: Progress,
 }
@@ -35,7 +40,15 @@ pub(crate) enum Progress {
 
 impl<S: Snapshot> Hold<S> {
     pub fn new(moment: Moment, poll: Duration, reader: u64) -> Hold<S> {
-        Hold { moment, poll, reader, snapshot: None, log: Vec::new(), progress: Progress::NoSnapshot }
+        Hold {
+            moment,
+            poll,
+            reader,
+            snapshot: None,
+            filling: None,
+            log: Vec::new(),
+            progress: Progress::NoSnapshot,
+        }
     }
 
     /// Gets as far as the replica allows just now.
@@ -53,9 +66,11 @@ impl<S: Snapshot> Hold<S> {
                 Reply::Reached { cut, index, .. } if cut >= self.moment.cut => {
                     self.progress = self.read_log(site, index).await;
                 }
-                Reply::Reached { checkpoint, .. } => {
+                Reply::Reached { filling, .. } if self.filling.is_some_and(|ours| ours != filling) => break,
+                Reply::Reached { checkpoint, filling, .. } => {
                     if let Some(newer) = newer.take().filter(|(_, at)| *at == checkpoint) {
                         (self.snapshot, self.progress) = (Some(newer), Progress::AwaitsCut);
+                        self.filling = Some(filling);
                         self.log.clear();
                     }
                     if self.snapshot.as_ref().is_some_and(|(_, at)| *at == checkpoint) {

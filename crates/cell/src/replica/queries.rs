@@ -12,9 +12,21 @@ use crate::{Era, Now, Stage};
 const MAX_UNDER_WAY: usize = 16;
 
 /// The queries that could not be answered at once.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Queries {
     committing: Vec<Committing>,
+    /// See [`Reply::Reached`].
+    filling: u64,
+}
+
+impl Queries {
+    pub fn new(seed: u64) -> Queries {
+        Queries { committing: Vec::new(), filling: seed }
+    }
+
+    pub fn handle_installed(&mut self) {
+        self.filling = self.filling.wrapping_add(1);
+    }
 }
 
 #[derive(Debug)]
@@ -52,7 +64,12 @@ impl Replica {
                 let index = self.replay.entered(self.replication.applied().index);
                 let cut = self.cx.committed_books.notes().cut;
                 let checkpoint = self.replication.set_bookmark(setting!(self), reader, after);
-                checkpoint.map(|checkpoint| Reply::Reached { checkpoint, index, cut })
+                checkpoint.map(|checkpoint| Reply::Reached {
+                    checkpoint,
+                    index,
+                    cut,
+                    filling: self.queries.filling,
+                })
             }
             Query::Tail { reader, after, .. } => {
                 self.replication.read_log(setting!(self), reader, after, max_bytes)

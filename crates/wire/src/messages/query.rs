@@ -79,6 +79,8 @@ pub enum Reply {
         checkpoint: Position,
         index: u64,
         cut: u64,
+        /// Changes whenever the store may have been filled from another replica's, which can put objects ahead of the log.
+        filling: u64,
     },
     /// Consecutive. Empty when there are no more yet.
     Entries(Vec<Bytes>),
