@@ -2,6 +2,7 @@
 //!
 //! 1. Each leader commits an entry, and says which cuts its log has. All that was acknowledged is before that entry.
 //! 2. The nodes are told a number that is higher than any. Each takes a snapshot of its replica, from before that cut.
+//!    The leaders confirm that no other backup has made it meanwhile, which a replica that is behind cannot know.
 //! 3. Each leader is ordered to log the cut. Their mail passes it on sooner than we can.
 //! 4. Each node keeps the log from its snapshot on. The moment is the first cut with that number or a higher one.
 //!
@@ -37,7 +38,7 @@ pub(crate) async fn make_cut(tool: &Tool<'_, impl Dispatch>) -> Result<(Cut, Vec
     }
 }
 
-/// `None` if the cells have changed.
+/// `None` if the cells have changed, or another backup has come between.
 async fn try_cut(tool: &Tool<'_, impl Dispatch>) -> Result<Option<(Cut, Vec<Holders>)>> {
     let Tool { cluster, plan, .. } = tool;
     let cells_now =
@@ -53,6 +54,9 @@ async fn try_cut(tool: &Tool<'_, impl Dispatch>) -> Result<Option<(Cut, Vec<Hold
         Holders::find(tool, Moment { cell, era: summary.era, cut, founders })
     };
     let holders = stream::iter(&before).map(hold).buffer_unordered(AT_ONCE).try_collect().await?;
+    if cluster.order_all(&cells, Order::Cut(0)).await?.values().any(|summary| summary.cut >= cut) {
+        return Ok(None);
+    }
     let after = cluster.order_all(&cells, Order::Cut(cut)).await?;
 
     // A cell that anybody had dealt with before the cut is in the layout of that one's node by now.

@@ -1,7 +1,7 @@
 //! Backups that take long, while the world goes on and the nodes that copy it fail.
 
 use unzoned_cell::{Config, NodeId, Stage::Open};
-use unzoned_sim::{Fault, MS, SECOND};
+use unzoned_sim::{Fault, Latency, MS, SECOND};
 
 use crate::stage::{A, D, Stage, play_with};
 
@@ -88,4 +88,33 @@ fn a_backup_keeps_its_moment_though_a_cell_is_retired_before_it_has_been_copied(
         };
         assert_eq!(entries_after(stage, lists, retire), [1; 10 * LISTS]);
     });
+}
+
+#[test]
+fn a_backup_keeps_its_moment_though_a_replica_that_holds_it_is_filled_from_the_leaders_store_meanwhile() {
+    let slow = Config {
+        snapshot_chunk_bytes: 200,
+        snapshot_bytes_per_s: 2000,
+        snapshots_keep_pace: false,
+        ..short_logs()
+    };
+    for follower in 0..2 {
+        play_with(slow.clone(), 3, 3, |stage| {
+            let (lists, player) = (lists_in(stage, A), stage.player_in(A));
+            let behind = stage.others(stage.leader(A))[follower];
+            stage.apply(Fault::Pause(behind));
+            stage.run_for(2 * SECOND);
+            lists.iter().for_each(|list| stage.commit(player, &[], &[list]));
+            let installed = stage.coverage().times("snapshots_installed");
+            stage.apply(Fault::DiskLatency(behind, Latency(30 * MS)));
+            stage.apply(Fault::Resume(behind));
+            stage.run_for(300 * MS);
+            stage.begin_backup(u64::MAX);
+            stage.run_for(300 * MS);
+            stage.commit(player, &[], &Vec::from_iter(lists.iter().map(String::as_str)));
+            let cut = stage.finish_backup();
+            assert_eq!(Vec::from_iter(lists.iter().map(|list| cut.lists[list.as_str()].len())), [1; LISTS]);
+            stage.until("a snapshot", |world| world.coverage().times("snapshots_installed") > installed);
+        });
+    }
 }
