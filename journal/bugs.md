@@ -35,7 +35,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | Large clusters | [news-reaches-nobody](bugs/news-reaches-nobody.md) |
 | Founding | [new-world-at-format-6](bugs/new-world-at-format-6.md), [found-counts-no-spare](bugs/found-counts-no-spare.md) |
 | Lost data and wrong answers | [second-world](bugs/second-world.md), [late-resume](bugs/late-resume.md), [one-replica-for-good](bugs/one-replica-for-good.md), [known-loss-served](bugs/known-loss-served.md), [release-builds-wrap](bugs/release-builds-wrap.md), [others-history-compacted](bugs/others-history-compacted.md), [status-call-fails](bugs/status-call-fails.md) |
-| Backups and surroundings | [backup-follows-every-log](bugs/backup-follows-every-log.md), [limit-on-a-slice](bugs/limit-on-a-slice.md), [pods-that-do-not-serve](bugs/pods-that-do-not-serve.md) |
+| Backups and surroundings | [backup-from-a-filled-store](bugs/backup-from-a-filled-store.md), [backup-follows-every-log](bugs/backup-follows-every-log.md), [limit-on-a-slice](bugs/limit-on-a-slice.md), [pods-that-do-not-serve](bugs/pods-that-do-not-serve.md) |
 | Secrets | [comment-signs-tokens](bugs/comment-signs-tokens.md), [panics-told-to-players](bugs/panics-told-to-players.md) |
 | Runaways | [runaways-leak](bugs/runaways-leak.md), [three-accounts-bar-a-task](bugs/three-accounts-bar-a-task.md), [three-objects-bar-views](bugs/three-objects-bar-views.md) |
 | Stalls and refusals | [late-rejection](bugs/late-rejection.md), [unsettled-at-its-deadline](bugs/unsettled-at-its-deadline.md), [hung-before-office](bugs/hung-before-office.md), [snapshot-slower-than-the-log](bugs/snapshot-slower-than-the-log.md), [kept-replica-blocks-a-seat](bugs/kept-replica-blocks-a-seat.md), [unread-log](bugs/unread-log.md), [idle-behind-a-proxy](bugs/idle-behind-a-proxy.md), [stopped-nodes-bar-an-upgrade](bugs/stopped-nodes-bar-an-upgrade.md), [new-project-does-not-compile](bugs/new-project-does-not-compile.md). [heard-too-much](bugs/heard-too-much.md) went with its cause |
