@@ -103,6 +103,7 @@ mod tests {
             begun: false,
             restore: None,
             held_at: None,
+            filled_to: Default::default(),
             tallies: Default::default(),
             homes: SlotMap::founded(1),
             elders: Some(vec![CellId(0)]),

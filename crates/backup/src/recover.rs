@@ -218,6 +218,15 @@ fn judge(
         !(is_whole && waits_for_none) || is_half_done || may_have_moved || is_emptied,
         "cell {cell} has all the nodes that it needs, and should recover by itself. Can they reach each other, and etcd?"
     );
+    // If all are, the cell is found to be torn once it is held.
+    let is_ahead = |looks: &Looks| Some(looks.filled_to) > best.map(|best| best.last);
+    if let Some((&node, _)) = survivors.iter().find(|(_, looks)| is_ahead(looks)) {
+        ensure!(
+            survivors.values().all(|looks| is_ahead(looks)),
+            "{} was rebuilding cell {cell}, and may have parts of tasks that no survivor's log has. Stop it, and name it in --lost",
+            reach.name(node)
+        );
+    }
     let newest =
         survivors.values().map(|looks| Era::of(looks.term)).chain(wish.map(|it| it.era)).fold(era, Era::max);
     let survivors = Vec::from_iter(survivors.into_keys());
@@ -318,7 +327,7 @@ mod tests {
             let (last, seats) = (Position { term: 1, index: 9 }, [1, 2, 3].map(NodeId).into());
             match node.0 {
                 2 if self.now() < self.until => Some(Reply::Later { leader: None }),
-                1 | 2 => Some(Reply::Looks(Looks { leader: None, term: 1, last, seats })),
+                1 | 2 => Some(Reply::Looks(Looks { leader: None, term: 1, last, filled_to: last, seats })),
                 _ => None,
             }
         }
@@ -360,7 +369,13 @@ mod tests {
         async fn ask(&self, node: NodeId, _: CellId, _: &Query) -> Option<Reply> {
             let (last, seats) = (Position { term: 1, index: 9 }, [1, 2, 3].map(NodeId).into());
             let leader = (self.now() < self.0.until).then_some(node);
-            (node == NodeId(1)).then_some(Reply::Looks(Looks { leader, term: 1, last, seats }))
+            (node == NodeId(1)).then_some(Reply::Looks(Looks {
+                leader,
+                term: 1,
+                last,
+                filled_to: last,
+                seats,
+            }))
         }
 
         async fn sleep(&self, time: Duration) {

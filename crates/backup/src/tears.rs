@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use unzoned_cell::query::Summary;
-use unzoned_cell::{CellId, Layout};
+use unzoned_cell::{CellId, Era, Layout};
 
 /// In words, all that a held cell has forgotten and the world has not.
 pub(crate) fn tears(layout: &Layout, summaries: &BTreeMap<CellId, Summary>) -> Vec<String> {
@@ -18,6 +18,9 @@ pub(crate) fn tears(layout: &Layout, summaries: &BTreeMap<CellId, Summary>) -> V
     let mut tears = Vec::new();
     for (&cell, summary) in summaries {
         let Some(end) = summary.held_at else { continue };
+        if summary.filled_to > end && Era::of(summary.filled_to.term) < summary.era {
+            tears.push(format!("cell {cell} was being rebuilt, and may have some tasks only in part"));
+        }
         for (&peer, theirs) in summaries {
             let (ours, theirs) = (summary.tallies.with(peer), theirs.tallies.with(cell));
             if let Some(what) = ours.forgotten(theirs) {

@@ -536,8 +536,9 @@ impl Group {
         let mut memberships = Vec::new();
         if !ready.snapshot().is_empty() {
             let (checkpoint, membership) = log::decode_snapshot(&ready.snapshot().data)?;
-            // The membership goes to disk first: the entries that made it will not be in the log.
+            // The membership goes to disk first: the entries that made it will not be in the log. So does `filled_to`.
             self.adopt(membership.clone());
+            self.save_state();
             memberships.push(membership);
             self.log_mut().restore(checkpoint.clone());
             self.marks.inherit(&checkpoint);

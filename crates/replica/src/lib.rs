@@ -86,7 +86,7 @@ pub struct Replication {
 
 impl Replication {
     pub fn new(node: NodeId, seed: u64, disk: Recovered) -> Result<Replication, Damaged> {
-        let state = disk.state.map_or(Ok(State::default()), |state| postcard::from_bytes(&state));
+        let state = disk.state.map_or(Ok(State::default()), |state| State::decode(&state));
         let state = state.map_err(|error| Damaged(format!("the log's state: {error}")))?;
         let (log, reset) = Log::recover(state, disk.checkpoint, disk.entries)?;
         let mut group = Group::new(node, seed, log, disk.lineage)?;
@@ -139,11 +139,11 @@ impl Replication {
             Message::Staging => self.supply.handle_staging(setting.now, from),
             Message::Stopping => self.steward.note_stopping(setting.now, from),
             Message::Lagging => self.steward.note_lagging(setting.now, from),
-            Message::Chunk { ticket, objects, is_urgent } => {
+            Message::Chunk { ticket, objects, reflects, is_urgent } => {
                 self.disk.extend(self.download.handle_chunk(
                     setting.now,
                     ticket,
-                    objects,
+                    (objects, reflects),
                     bytes_per_s(is_urgent),
                 ));
             }
@@ -266,11 +266,14 @@ impl Replication {
     }
 
     pub fn handle_scanned(&mut self, config: &Config, ticket: u64, objects: Vec<(Key, Stored)>) {
-        self.group.outbox.extend(self.supply.handle_scanned(config, ticket, objects));
+        let reflects = self.group.log().applied.max(self.group.log().state.filled_to);
+        self.group.outbox.extend(self.supply.handle_scanned(config, ticket, objects, reflects));
     }
 
     pub fn handle_staged(&mut self, setting: &Setting) {
-        if let Some(offer) = self.download.handle_staged(setting.now) {
+        if let Some((offer, reflects)) = self.download.handle_staged(setting.now) {
+            let filled_to = &mut self.group.log_mut().state.filled_to;
+            *filled_to = reflects.max(*filled_to);
             self.defence().handle_snapshot(setting, offer);
         }
     }

@@ -29,6 +29,23 @@ pub struct State {
     /// The latest era that it has seen released. After a restart the log does not say so until there is a leader.
     pub released: Era,
     pub stranded: Option<Stranded>,
+    /// The objects of a snapshot may reflect the cell's log up to here, though this one has not come so far.
+    #[serde(skip)]
+    pub filled_to: Position,
+}
+
+impl State {
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(&(self, self.filled_to)).expect("it is plain data").into()
+    }
+
+    /// That of format 6 has no `filled_to`.
+    pub fn decode(bytes: &[u8]) -> postcard::Result<State> {
+        match postcard::take_from_bytes(bytes)? {
+            (state, []) => Ok(state),
+            (state, rest) => Ok(State { filled_to: postcard::from_bytes(rest)?, ..state }),
+        }
+    }
 }
 
 /// A leader has committed on another branch, so this log may be the last copy of its own. It is kept on disk, because the two

@@ -66,6 +66,8 @@ pub enum Message {
     Chunk {
         ticket: u64,
         objects: Vec<(Key, Stored)>,
+        /// They reflect no later entry.
+        reflects: Position,
         is_urgent: bool,
     },
     /// The last chunk is still on its way to the disk, or the rate limit holds the next one back.

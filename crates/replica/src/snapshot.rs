@@ -2,7 +2,8 @@
 //!
 //! Raft's snapshot message only names a checkpoint. The receiver holds it back, pulls the books and then the objects
 //! one piece at a time, and shows it to Raft when it has all. The sender keeps those books meanwhile. Its store moves
-//! on, which does no harm: each object is stamped with the last entry that it reflects.
+//! on, so each object is stamped with the last entry that it reflects. Until the receiver's log has come as far, its
+//! store is no moment of the cell. A backup and `recover` allow for that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,6 +15,7 @@ use unzoned_api::Key;
 use super::log::{decode_snapshot, encode_snapshot};
 use super::membership::ReplicaId;
 use super::message::Message;
+use super::position::Position;
 use crate::disk::{Checkpoint, DiskRequest, Stored};
 use crate::{NodeId, Time};
 
@@ -34,6 +36,7 @@ struct Pull {
     books: Vec<u8>,
     has_books: bool,
     after: Option<Key>,
+    reflects: Position,
     /// Names the chunk that is awaited.
     ticket: u64,
     ask_at: Time,
@@ -49,12 +52,12 @@ impl Pull {
     }
 
     /// Puts the books in. If the offer makes no sense, that is found again when Raft has taken it.
-    fn into_offer(mut self) -> eraftpb::Message {
+    fn into_offer(mut self) -> (eraftpb::Message, Position) {
         if let Ok((checkpoint, membership)) = decode_snapshot(&self.offer.get_snapshot().data) {
             let checkpoint = Checkpoint { books: self.books.into(), ..checkpoint };
             self.offer.mut_snapshot().data = encode_snapshot(&checkpoint, &membership);
         }
-        self.offer
+        (self.offer, self.reflects)
     }
 }
 
@@ -111,7 +114,7 @@ impl Download {
         &mut self,
         now: Time,
         ticket: u64,
-        objects: Vec<(Key, Stored)>,
+        (objects, reflects): (Vec<(Key, Stored)>, Position),
         bytes_per_s: u64,
     ) -> Option<DiskRequest> {
         let pull = self.pull.as_mut().filter(|pull| pull.ticket == ticket)?;
@@ -119,13 +122,14 @@ impl Download {
         let bytes: usize = objects.iter().map(|(_, stored)| stored.bytes.len()).sum();
         pull.note_piece(now, bytes, bytes_per_s);
         pull.after = objects.last().map(|(key, _)| key.clone());
+        pull.reflects = pull.reflects.max(reflects);
         pull.complete = objects.is_empty();
         self.staging = true;
         Some(DiskRequest::Stage { first, objects })
     }
 
-    /// Returns Raft's message once all its objects are staged.
-    pub fn handle_staged(&mut self, now: Time) -> Option<eraftpb::Message> {
+    /// Returns Raft's message once all its objects are staged, and the last entry that they may reflect.
+    pub fn handle_staged(&mut self, now: Time) -> Option<(eraftpb::Message, Position)> {
         self.staging = false;
         if let Some(pull) = &mut self.pull {
             pull.progress_at = pull.progress_at.max(now);
@@ -217,7 +221,7 @@ mod tests {
         download.handle_books(Time(0), 6, &[], true, 1 << 20);
         download.poll_pull(Time(0), retry);
         let chunk = vec![(Key::from("x"), Stored { stamp: 1, bytes: "x".into() })];
-        download.handle_chunk(Time(0), 7, chunk, 1 << 20);
+        download.handle_chunk(Time(0), 7, (chunk, Position::default()), 1 << 20);
         let second = |n: u64| Time(n * 1_000_000);
         assert!(
             (1..200).all(|n| matches!(download.poll_pull(second(n), retry), Some((_, Message::Staging))))

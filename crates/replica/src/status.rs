@@ -189,7 +189,18 @@ impl Replication {
             .collect();
         seats.sort();
         seats.dedup();
-        Looks { leader: self.leader_heard(setting), term: log.state.term, last: log.last(), seats }
+        Looks {
+            leader: self.leader_heard(setting),
+            term: log.state.term,
+            last: log.last(),
+            filled_to: self.filled_to(),
+            seats,
+        }
+    }
+
+    /// See [`Looks::filled_to`].
+    pub fn filled_to(&self) -> Position {
+        self.group.log().state.filled_to
     }
 
     /// Where the log ended when this era did. Only for a held cell, which writes no checkpoints.

@@ -7,6 +7,7 @@ use unzoned_api::Key;
 use super::group::Group;
 use super::membership::ReplicaId;
 use super::message::Message;
+use super::position::Position;
 use super::retention::Retention;
 use super::setting::Setting;
 use super::snapshot::Uploads;
@@ -87,11 +88,12 @@ impl Supply {
         config: &Config,
         ticket: u64,
         objects: Vec<(Key, Stored)>,
+        reflects: Position,
     ) -> Option<(NodeId, Message)> {
         let node = self.uploads.handle_scanned(ticket)?;
         let sizes = objects.iter().map(|(key, stored)| key.as_str().len() + stored.bytes.len());
         self.retention.note_chunk(node, sizes.sum());
-        Some((node, Message::Chunk { ticket, objects, is_urgent: self.is_urgent(config) }))
+        Some((node, Message::Chunk { ticket, objects, reflects, is_urgent: self.is_urgent(config) }))
     }
 
     pub fn sweep(&mut self, setting: &Setting) {

@@ -48,7 +48,7 @@ impl Writer {
 
     pub fn save(&mut self, state: &State) {
         let (append, synced) = self.open_append();
-        append.state = Some(postcard::to_stdvec(state).expect("the state is plain data").into());
+        append.state = Some(state.encode());
         synced.unsettling = true;
     }
 

@@ -135,6 +135,7 @@ impl Replica {
             begun: books.begun(),
             restore: books.notes().restore,
             held_at: self.is_held().then(|| self.replication.end_of(books.notes().released)),
+            filled_to: self.replication.filled_to(),
             tallies: books.tallies(),
             homes: books.homes().clone(),
             elders: books.notes().elders.clone(),

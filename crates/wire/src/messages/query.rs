@@ -107,6 +107,8 @@ pub struct Looks {
     pub term: u64,
     /// The end of its log. Index 0 means an empty disk.
     pub last: Position,
+    /// Its store was filled from another replica's, and may reflect some of the entries up to this one.
+    pub filled_to: Position,
     /// The nodes that it would wait for in a muster.
     pub seats: Vec<NodeId>,
 }
@@ -122,6 +124,8 @@ pub struct Summary {
     pub restore: Option<Restore>,
     /// If the cell has been founded again, and not released yet: where its survivors' log ended.
     pub held_at: Option<Position>,
+    /// Its leader's [`Looks::filled_to`].
+    pub filled_to: Position,
     pub tallies: Tallies,
     pub homes: SlotMap,
     /// The older cells that there were when it was born, unless it is a founder.

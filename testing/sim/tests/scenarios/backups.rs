@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use unzoned_backup::Verdict;
-use unzoned_cell::{CellId, Era, NodeId, Role, Stage::Closing, Stage::Open, Status};
+use unzoned_cell::{CellId, Config, Era, NodeId, Role, Stage::Closing, Stage::Open, Status};
 use unzoned_sim::{Cut, Damage, Fault, Hang, MS, SECOND, Setup};
 
 use crate::one_death::{N1, N2, N3, N4, all, must_go_on, reboot};
@@ -78,6 +78,45 @@ fn survivors_that_lack_what_another_cell_has_read_remotely_do_not_go_on_in_place
         lost.iter().for_each(|&node| stage.apply(Fault::PowerCut(node)));
         stage.apply(Fault::Heal(lag));
         assert_eq!(stage.recovers_in_place(lost), !is_read);
+    }
+}
+
+#[test]
+fn a_survivor_whose_objects_are_ahead_of_its_log_does_not_go_on_in_place() {
+    for (has_caught_up, restarts) in [(false, false), (false, true), (true, true)] {
+        let mut setup = Setup::quiet(0, 3, 3);
+        setup.cell = Config {
+            checkpoint_bytes: 2000,
+            retained_log_bytes: 500,
+            snapshot_chunk_bytes: 200,
+            snapshot_bytes_per_s: 2000,
+            snapshots_keep_pace: false,
+            ..setup.cell
+        };
+        let mut stage = Stage::new(setup);
+        let lists = Vec::from_iter((0..40).map(|number| stage.list_in(A, &format!("x{number}-"))));
+        let (lists, player) = (Vec::from_iter(lists.iter().map(String::as_str)), stage.player_in(A));
+        let survivor = stage.others(stage.leader(A))[0];
+        let lost = stage.others(survivor);
+        stage.apply(Fault::Pause(survivor));
+        stage.run_for(2 * SECOND);
+        lists.iter().for_each(|list| stage.commit(player, &[], &[list]));
+        stage.apply(Fault::Resume(survivor));
+        stage.run_for(SECOND);
+        (0..10).for_each(|_| stage.commit(player, &[], &lists));
+        while stage.coverage().times("snapshots_installed") == 0 {
+            stage.run_for(50);
+        }
+        stage.run_for(if has_caught_up { 20 * SECOND } else { 0 });
+        lost.iter().for_each(|&node| stage.apply(Fault::PowerCut(node)));
+        stage.run_for(SECOND);
+        if restarts {
+            all(&mut stage, [Fault::Crash(survivor), Fault::Start(survivor)]);
+        }
+        match stage.tries_to_recover(lost).unwrap() {
+            Verdict::InPlace(_) => assert!(has_caught_up),
+            Verdict::Torn(why) => assert!(!has_caught_up && why[0].contains("was being rebuilt"), "{why:?}"),
+        }
     }
 }
 
