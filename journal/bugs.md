@@ -34,7 +34,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | etcd, by [believing a map for one term](140-a-map-is-believed-for-one-term.md) | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md), [forgotten-muster](bugs/forgotten-muster.md) |
 | Large clusters | [news-reaches-nobody](bugs/news-reaches-nobody.md) |
 | Founding | [new-world-at-format-6](bugs/new-world-at-format-6.md), [found-counts-no-spare](bugs/found-counts-no-spare.md) |
-| Lost data and wrong answers | [second-world](bugs/second-world.md), [late-resume](bugs/late-resume.md), [one-replica-for-good](bugs/one-replica-for-good.md), [known-loss-served](bugs/known-loss-served.md), [release-builds-wrap](bugs/release-builds-wrap.md), [others-history-compacted](bugs/others-history-compacted.md), [status-call-fails](bugs/status-call-fails.md) |
+| Lost data and wrong answers | [recover-from-a-filled-store](bugs/recover-from-a-filled-store.md), [second-world](bugs/second-world.md), [late-resume](bugs/late-resume.md), [one-replica-for-good](bugs/one-replica-for-good.md), [known-loss-served](bugs/known-loss-served.md), [release-builds-wrap](bugs/release-builds-wrap.md), [others-history-compacted](bugs/others-history-compacted.md), [status-call-fails](bugs/status-call-fails.md) |
 | Backups and surroundings | [backup-from-a-filled-store](bugs/backup-from-a-filled-store.md), [backup-follows-every-log](bugs/backup-follows-every-log.md), [limit-on-a-slice](bugs/limit-on-a-slice.md), [pods-that-do-not-serve](bugs/pods-that-do-not-serve.md) |
 | Secrets | [comment-signs-tokens](bugs/comment-signs-tokens.md), [panics-told-to-players](bugs/panics-told-to-players.md) |
 | Runaways | [runaways-leak](bugs/runaways-leak.md), [three-accounts-bar-a-task](bugs/three-accounts-bar-a-task.md), [three-objects-bar-views](bugs/three-objects-bar-views.md) |

@@ -7,6 +7,6 @@ The simulator found it in one of about 18,000 seeds, `channel-sweeps+talk+watche
 whenever its replica's log had not reached the cut, and took that for proof that the objects had not either.
 
 **Cure.** A node takes no further snapshot once its store has been filled, or its replica restarted. And before the tool orders the cut, it has the leaders confirm that no overlapping backup has made it, so every first snapshot is older than the cut.
-We did not record in each store how far ahead it may be, since that would have to outlast a restart, and so change what is stored.
+[`recover` had the same fault](recover-from-a-filled-store.md).
 
 **Tests.** `a_backup_keeps_its_moment_though_a_replica_that_holds_it_is_filled_from_the_leaders_store_meanwhile` tears a task without the first rule. The second came of reasoning, and has no test that fails without it.
