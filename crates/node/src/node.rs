@@ -226,7 +226,8 @@ async fn serve(
     hand_over(peer_port, "peers-in", |port| {
         peers::serve(port, files.lobby, receiver, greeter, election_timeout)
     })?;
-    let (gateways, board) = (router.gateways.clone(), router.board.clone());
+    // Any further gateway is for the node's own sessions.
+    let (gateways, board) = (router.gateways[..shards].to_vec(), router.board.clone());
     let door = Door {
         gateways,
         greeters,

@@ -21,6 +21,7 @@ use crate::births::Label;
 use crate::board::{POST_INTERVAL, Tally};
 use crate::clock;
 use crate::peers::Sender;
+use crate::priority;
 use crate::queries::Askers;
 use crate::runaway::Probe;
 
@@ -63,7 +64,7 @@ impl Driver {
             let mut replica =
                 Replica::new(clock::now(), id, cell, seed, config, layout, guard.clone(), recovered)?;
             let (shared, threads, watched) =
-                (shared.clone(), shared.config.handler_threads(), self.threads.clone());
+                (shared.clone(), shared.config.handler_threads().into(), self.threads.clone());
             replica.set_workers(Box::new(Pool {
                 shared,
                 cell,
@@ -177,6 +178,9 @@ impl Driver {
                     &status,
                     self.shared.router.board.replicas.lock().values(),
                 ));
+                if status.role != Role::Leader {
+                    priority::go_first(false);
+                }
                 is_busy = status.busy_percent >= SENDS_APART_FROM_PERCENT;
                 complaint.observe(now.time, status.trouble.as_deref());
                 self.post(status);

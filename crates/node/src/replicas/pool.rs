@@ -1,6 +1,6 @@
-//! The threads on which a busy leader runs handlers beside its own. They start when it first wants them.
+//! The threads on which a busy leader runs handlers beside its own. Each starts when it is first wanted.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -19,38 +19,42 @@ pub struct Pool {
     pub cell: CellId,
     /// That of the replica's own thread.
     pub guard: Arc<Guard>,
-    pub threads: usize,
+    pub threads: Cell<usize>,
     /// The supervisor's. If one of these is parked, the replica waits for it for good, and is replaced.
     pub watched: Arc<Mutex<Vec<Watched>>>,
-    pub started: OnceCell<Option<(RefCell<Gang>, Vec<Guard>)>>,
+    pub started: RefCell<(Gang, Vec<Guard>)>,
 }
 
 impl Pool {
-    fn start(&self) -> anyhow::Result<(RefCell<Gang>, Vec<Guard>)> {
-        let Pool { shared, cell, .. } = self;
-        let (gang, mut guards) = (Gang::default(), Vec::new());
-        for number in 1..self.threads {
-            let (name, probe, serve) = (format!("{cell}-{number}"), Probe::new(), gang.member(guards.len()));
-            guards.push(shared.guard(probe, &name)?);
-            self.watched.lock().push(Watched::spawn(format!("run-{name}"), probe, &shared.config, serve)?);
-        }
-        Ok((gang.into(), guards))
+    fn start_member(&self, gang: &Gang, member: usize) -> anyhow::Result<Guard> {
+        let (name, probe) = (format!("{}-{}", self.cell, member + 1), Probe::new());
+        let guard = self.shared.guard(probe, &name)?;
+        let thread = Watched::spawn(format!("run-{name}"), probe, &self.shared.config, gang.member(member))?;
+        self.watched.lock().push(thread);
+        Ok(guard)
     }
 }
 
 impl Workers for Pool {
     fn threads(&self) -> usize {
-        if let Some(None) = self.started.get() { 1 } else { self.threads }
+        self.threads.get()
     }
 
     fn run(&self, threads: usize, is_alone: bool, work: &(dyn Fn(&dyn Logic) + Sync)) {
-        let start =
-            || self.start().inspect_err(|error| warn!("the cell makes do with one thread: {error:#}")).ok();
-        let Some((gang, guards)) = self.started.get_or_init(start) else { return work(&*self.guard) };
+        let (gang, guards) = &mut *self.started.borrow_mut();
+        while guards.len() + 1 < threads.min(self.threads.get()) {
+            match self.start_member(gang, guards.len()) {
+                Ok(guard) => guards.push(guard),
+                Err(error) => {
+                    self.threads.set(guards.len() + 1);
+                    warn!("the cell makes do with the threads that it has: {error:#}");
+                }
+            }
+        }
         let work = |guard: &Guard| {
             priority::go_first(is_alone);
             work(guard)
         };
-        gang.borrow_mut().run(threads - 1, &|member| work(&guards[member]), || work(&self.guard));
+        gang.run(threads - 1, &|member| work(&guards[member]), || work(&self.guard));
     }
 }
