@@ -29,6 +29,8 @@ impl Pool {
     fn start_member(&self, gang: &Gang, member: usize) -> anyhow::Result<Guard> {
         let (name, probe) = (format!("{}-{}", self.cell, member + 1), Probe::new());
         let guard = self.shared.guard(probe, &name)?;
+        // A new thread inherits its priority.
+        priority::go_first(false);
         let thread = Watched::spawn(format!("run-{name}"), probe, &self.shared.config, gang.member(member))?;
         self.watched.lock().push(thread);
         Ok(guard)

@@ -109,6 +109,14 @@ fn flaky(charge: &Charge) -> Option<Response> {
 }
 
 #[tokio::test]
+async fn every_player_of_a_game_with_a_service_is_let_in_at_the_first_try() {
+    let cluster = shop(&[&Payments::start(flaky).await]).await;
+    for player in 0..70 {
+        Socket::open(&cluster.node(0).url, &format!("dev:{player}")).await;
+    }
+}
+
+#[tokio::test]
 async fn purchases_at_a_flaky_service_are_each_delivered_reported_and_ranked_once_through_a_failover() {
     let payments = Payments::start(flaky).await;
     let cluster = shop(&[&payments]).await;
