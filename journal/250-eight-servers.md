@@ -82,3 +82,10 @@ Even placement at 80,000 a second, with an etcd of three on the servers. After 2
 
 All were ready within 3.2 s of their start, and commits were back at the full rate within 4 s of the cut. 134,542 tasks were refused, and 6,756 were answered `unavailable`.
 **The check of all 6,000,020 tasks and the audit passed,** and no task's fate was unknown. The report's time to recover is 22.6 s, but that waits for the tick, which the run missed before the cut too. It was one run, and packed placement's power was not cut.
+
+## Again, with ad20665f
+
+**The question.** 6e68874c split needlessly when a host stole time, and its one cell had only four threads. ad20665f has [a cure for the splits](176-splits-that-made-it-worse.md) and [better use of its threads](175-the-scheduler.md), both tried on one machine only.
+Do they work on hosts that really steal time? Does the default placement now meet the target above, through `boss` too? And does a power cut of all servers lose nothing when the load is packed?
+
+**The plan.** Machines of the same sizes. Three runs at 160,000 a second in turn with the floor, two at 80,000, `boss`, and the power cut. Splits are counted in the nodes' logs.
