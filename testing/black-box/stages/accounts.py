@@ -139,3 +139,15 @@ class Accounts(Stage):
         await asyncio.sleep(5)
         self.expect("the old secret and the new", [(await enter("cat", secret=secret))[1]["is"] for secret in (SECRET, SECRET[::-1])], ["error bad_token", "opened"])
         self.expect("tasks that commit on a connection from before", await commits(bob, 2, 1), 1)
+
+    async def every_login(self, how: str) -> None:
+        """A sound node answers every login, on whichever of its threads. The other players connect again in silence, so they would not tell."""
+        await self.all_ready_for(2)
+        for node in self.nodes:
+            answers = collections.Counter[str]()
+            for i in range(40):
+                link, got = await self.login(account=f"caller{i}", node=node)
+                link.close()
+                answers[got["is"]] += 1
+            self.expect(f"forty logins at {node.name}", dict(answers), {"opened": 40})
+        await asyncio.sleep(self.options.seconds)
