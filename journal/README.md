@@ -145,6 +145,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [222](222-when-a-split-is-dear.md) When a split is dear
 - [215](215-the-check-of-batches.md) The independent check of parallel batches
 - [245](245-the-check-of-features-and-storms.md) The independent check of the studio's features, of storms and of splits
+- [254](254-the-check-after-the-last-fixes.md) The independent check after the pool, the splits and the torn backup
 
 ## Speed
 

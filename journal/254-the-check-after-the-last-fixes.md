@@ -1,0 +1,75 @@
+# The independent check after the pool, the splits and the torn backup
+
+Since [the last check](245-the-check-of-features-and-storms.md), a leader has got a new pool of threads, cells split by other rules, and several commands were mended. A model that wrote none of that repeated the check.
+
+**No node panicked, and no commit was lost or answered wrongly, but for two cases that the manual states. The check found [a bug that closes players' connections](bugs/players-sent-inside.md).**
+
+## The runs
+
+The machine was shared, with a load of 70 to 136 on 32 cores, and 11 to 19 runs at a time. The nodes' folders were in memory, and they ran as root, so their threads did get the raised priority.
+L*n* is the *n*th line of `runs.txt`, with the seed `SEED` + *n*. S*n* is that of `stages.txt`, with `SEED` + 100 + *n*.
+
+| runtime | `SEED` | lines | passed | failed | commits | random faults |
+|---|---|---|--:|---|--:|--:|
+| ad20665f | 371000 | 252: all but L19, S83, S87, S91, S95, S99, S114, S135, S151 | 241 | L15, L34, L74, S34, S38–39, S148, S164, S185 | 24.2 million | 1,048 |
+| 9bb33376, which cures the backup | 373000 | 3: L9, L42, L62 | 3 |  | 0.2 million | 10 |
+
+The stages' own faults come on top. On ad20665f the commonest random ones were 134 splits, 113 kills, 112 kills of all, 84 pauses, and 110 old, empty or corrupt disks. 1.9 million tasks ran in batches, and cells split 31 times.
+
+S22 and S53 showed the open bugs that they are marked with. S22 loses commits, as [the limits](../docs/limits.md#if-you-resume-a-machine-from-a-snapshot-with-its-memory) say.
+
+These ran on ad20665f too:
+
+- `from_format_6` passed plainly, and with `behind --power`, `spoiled`, `learning` and `gently` (371301 to 371305). A backup that 4caf4877 made under faults was restored, and both worlds passed as one history (371306).
+- Once, with no load: `cluster restart`, `down`, `up` and `add` worked after a plain `drain`. A `restore` that began 8 s before `found` waited and succeeded, and one with no `found` gave up with the reason. No write was missing.
+
+**Not run:** `apart.py`, `storm.sh`, `older_release`, `older_wire` and the `planted` programs. A first start of 23 lines reached no node, since the program lay in `/dev/shm`, which each run hides.
+
+## Each failure
+
+No limit, workload or judge was changed.
+
+| seed | what failed | whose fault |
+|---|---|---|
+| 371074 | `tokens`: a kind of login was never answered | **The runtime's:** [players-sent-inside](bugs/players-sent-inside.md) |
+| 371285 | The new `every_login`: 20 of 40 logins were closed at each node | The same. Its control passed |
+| 371264, 372264 | `many_runaways`: threads went from 59 to 116, and from 35 to 70, where under 30 more are allowed | The runtime's, and small |
+| 371015 | After etcd was wiped, a disk emptied and another node rebooted, all cells waited for `recover`, which lost nothing | The runtime's: the open [waits-after-a-wipe](bugs/waits-after-a-wipe.md) |
+| 371138, 371139 | `heavy_writes` with a slow disk: a leader had 724 and 711 MiB, where 708 are allowed | **Not settled** |
+| 371034 | After `recover` from a minority, six appends were not where their answers had put them | The check's |
+| 371248 | `dismissed`: a leader that was cut off and replaced erased its replicas | The check's |
+| 371134 | `watch_again` could not start, since we had not built the TypeScript client | Ours. It passed once that was built |
+
+**The closed connections.** In 371074, 116 of 210 logins got no answer. We first took that for nodes that were down, and then for resets that overtake an error. But at each node every other connection had got nothing, from the first second on.
+A lone node with one gateway then closed 100 of 200 if its game had a service, and none otherwise.
+
+**The threads.** 372264 was run to count them by name. Each restart gave the stopped threads back. But a leader starts its whole pool at its first batch, and d162746a raised that from 11 threads to 23.
+The 116 fit three pools for two cells: a stopped leader's pool sleeps until the node restarts, and does not count towards the 32 stopped threads. Starting only those that a batch asks for would probably cure it.
+
+**The memory.** With the folders in memory, 1.4 GB were written in 9 s. The slow node needed snapshots of all cells, and the manual lets a leader keep more log for that, which this stage does not allow for. That is the likely cause, but we did not measure the log.
+The stage stops writing at its limit, so the peaks of 746 and 733 MiB say nothing of where growth would end.
+
+**The other outcome after `recover`.** The survivor had led two cells, and logged tasks just before it was cut off. The majority ran them again, answered, and was then destroyed. [The manual](../docs/recovery.md#when-a-cell-has-lost-its-majority-for-good) says that such a task may remain with another outcome.
+The judge allows that for answers from 0.25 s after the cut on, but elections are quicker now, and these came after 0.21 s. In a copy of the record without the 19 surviving tasks' late answers, all else passes. The judge still needs that bound replaced.
+
+**The erased replicas.** The stage wants a leader with entries that nobody else has, but cuts each direction by a separate command. All 24 tasks that the node never answered took effect, though none was sent again.
+So it was still heard after it had gone deaf, and most likely had nothing to keep. We did not compare the logs themselves.
+
+## Code that was read
+
+**The pool, `gang.rs`: sound, and no wake-up is lost.** A member takes the work and counts itself under one lock. The caller takes the work away and waits for that count under the same lock, even in a panic.
+Each member that joins wakes three more, and one that is awake looks before it sleeps. A quick member can take two places, which the callers allow. A member's panic would leave the caller waiting, but ends the process first.
+
+A thread's priority is lowered only in its next batch. So a leader that is deposed keeps the raised one, and the threads that it starts to send and to file inherit it.
+
+**The cures of [the torn backup](bugs/backup-from-a-filled-store.md) and [of `recover`](bugs/recover-from-a-filled-store.md): we found no way to a torn result.** Only nodes that had a snapshot before the leaders' confirmation are ever asked for it, and a replica vouches for none while its store is unsettled.
+But the survivor that `recover` asks to have given up may be the one with the longest log. Naming it in `--lost` erases those commits, and the message does not say so.
+
+## The tests that were changed
+
+Both were read, and neither was run.
+
+| change | as strict? |
+|---|---|
+| ad20665f: the shop's service answers by the sixteenth try | Yes, and the old test was wrong. In its trace, one of 288 calls drew 24 failures in a row, which has a chance of 1.7%. No pause was over the documented minute by more than a failover, and they added up to over nine. The dice, the deadline and the assertions are the same. No other call took over 15 tries, so only that one changes |
+| 6e68874c: the links' test of who gets news is deleted | Yes. It demanded the very filter that 5e69bcc0 removed as a bug. `a_new_leader_tells_its_partners_at_once_and_a_stranger_when_it_asks` demands more. It sets its own threshold, so nothing now tests the default of 64 nodes |
