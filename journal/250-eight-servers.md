@@ -16,6 +16,7 @@ Then three runs in turn with the floor, one of 4caf4877, `boss`, and the power c
 ## The answer
 
 **No.** At 160,000 a second every run refused tasks, and the best median was 28 ms, where the floor's was 9 to 13. No run of Unzoned at any load was within the tick. No answer was wrong, and the power cut lost nothing.
+[A later build](#again-with-ad20665f) did not split in play, but missed the target too.
 
 ## The machines
 
@@ -81,7 +82,7 @@ With seed 1, the cell on the worst host was 99% busy at 2,000 to 7,000 a second,
 Even placement at 80,000 a second, with an etcd of three on the servers. After 25 s all eight lost their power, and with it what they had not synced. They were started again about a second later, without their proofs, as after a reboot.
 
 All were ready within 3.2 s of their start, and commits were back at the full rate within 4 s of the cut. 134,542 tasks were refused, and 6,756 were answered `unavailable`.
-**The check of all 6,000,020 tasks and the audit passed,** and no task's fate was unknown. The report's time to recover is 22.6 s, but that waits for the tick, which the run missed before the cut too. It was one run, and packed placement's power was not cut.
+**The check of all 6,000,020 tasks and the audit passed,** and no task's fate was unknown. The report's time to recover is 22.6 s, but that waits for the tick, which the run missed before the cut too. It was one run.
 
 ## Again, with ad20665f
 
@@ -89,3 +90,41 @@ All were ready within 3.2 s of their start, and commits were back at the full ra
 Do they work on hosts that really steal time? Does the default placement now meet the target above, through `boss` too? And does a power cut of all servers lose nothing when the load is packed?
 
 **The plan.** Machines of the same sizes. Three runs at 160,000 a second in turn with the floor, two at 80,000, `boss`, and the power cut. Splits are counted in the nodes' logs.
+
+**The answer.** No run split while its players played, and the power cut lost nothing. **The target is still missed.** Every run at 160,000 a second refused tasks, and the best had 2.6 times the floor's median and 3.0 times its p99.
+
+These machines had an older processor than the first eight (AMD EPYC, family 25), and 6e68874c was not run on them. So the two tables do not show what the six threads gain over four.
+Players had 18 s to log in at 160,000 a second, and 11 s in the other runs of the table. Every run passed the shrunken check and the audit, and no node panicked.
+
+| offered | what | seed | committed a second | p50 ms | p99 ms | refused | and in warm-up | CPU µs a task | stolen %: mean, worst, leader's | splits: in play, in the audit |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 160,000 | packed | 1 | 160,240 | 34.8 | 453 | 37,685 | 105,500 | 55 | 10, 28, 3 | 0, 1 |
+| | floor | | 160,041 | 13.6 | 151 | | | | 18, 48 | |
+| | packed | 2 | 113,688 | ∞ | ∞ | 1,683,157 | 977,718 | 61 | 16, 33, 33 | 0, 1 |
+| | floor | | 160,110 | 13.6 | 54 | | | | 18, 27 | |
+| | packed | 3 | 150,122 | 205 | ∞ | 1,086,709 | 404,289 | 58 | 11, 22, 17 | 0, 1 |
+| | floor | | 160,107 | 15.3 | 213 | | | | 20, 48 | |
+| 80,000 | packed | 1 | 80,037 | 32.7 | 87 | 1,635 | 79 | 74 | 14, 45, 24 | 0, 0 |
+| | floor | | 80,034 | 10.5 | 50 | | | | 17, 47 | |
+| | packed | 2 | 79,993 | 28.9 | 55 | **0** | **0** | 73 | 10, 24, 24 | 0, 0 |
+| 108,000, `boss` | packed | 1 | 108,307 | 45.5 | 158 | **0** | **0** | 62 | 18, 41, 17 | 0, 0 |
+
+`boss` had 16,000 players, as before. It was not tried on top of 160,000 a second, which fails by itself.
+
+**The splits.** Below 160,000 a second, 6e68874c split in two runs of four. ad20665f did in none of four, counting the power cut. That is weak evidence: those splits came with over a third of the leader's time stolen, and these four runs had a quarter at most.
+At 160,000, neither build split in play. The three splits in the table, each from one cell to eight, came about 3 s into an audit, which reads every object. 6e68874c also split after three of its runs had ended.
+
+**One host sets the limit.** With 3, 17 and 33% of the leader's time stolen, the cell committed 160,000, 150,000 and 114,000 a second. It was 78 to 99% busy in the first case, and 99% throughout in the others.
+The working cell's lead stayed on the first server in every run.
+
+**The median is not a queue.** At 80,000 a second, the median `sail` was queued for 0.2 ms at most. It spent 12 to 13 ms on the way between its gateway and its cell, and 11 in the commit. The floor's whole wait was 10.5 ms.
+Seven tasks in eight come in at another node than the leader's.
+
+**Short bursts of refusals are unexplained.** With seed 1, all timed refusals fell within three seconds at 160,000, and within one at 80,000. The run below had such a second too, 40 s after its cut, with 1,422.
+
+### The power cut, packed
+
+As above, at 80,000 a second, but with the default placement. The servers were started again about 2 s after the cut. Each found a torn end of its log, and cut it off.
+
+All were ready within 5.2 s of their start. Commits began again 6 s after the cut, and passed the offered rate after 9 s, where even placement had needed 4. The cell then worked off its backlog at up to 167,000 a second, without a split.
+427,097 tasks were refused, and 119,471 were late. The report's time to recover is 19.3 s. **The check of all 6,003,733 tasks and the audit passed.** It was one run.
