@@ -124,7 +124,7 @@ Seven tasks in eight come in at another node than the leader's.
 
 ### The power cut, packed
 
-As above, at 80,000 a second, but with the default placement. The servers were started again about 2 s after the cut. Each found a torn end of its log, and cut it off.
+As above, at 80,000 a second, but with the default placement. The servers were started again about 2 s after the cut.
 
 All were ready within 5.2 s of their start. Commits began again 6 s after the cut, and passed the offered rate after 9 s, where even placement had needed 4. The cell then worked off its backlog at up to 167,000 a second, without a split.
 427,097 tasks were refused, and 119,471 were late. The report's time to recover is 19.3 s. **The check of all 6,003,733 tasks and the audit passed.** It was one run.
