@@ -46,7 +46,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | Restarts and reshaping | [move-to-itself](bugs/move-to-itself.md), [death-in-a-muster](bugs/death-in-a-muster.md), [retired-cell-stops-its-node](bugs/retired-cell-stops-its-node.md) |
 | Storms | [storms-feed-themselves](bugs/storms-feed-themselves.md) |
 | Commands | [drained-node-stays-listed](bugs/drained-node-stays-listed.md), [restore-comes-too-soon](bugs/restore-comes-too-soon.md), [mistyped-log-target](bugs/mistyped-log-target.md), [track-ids-refuses-a-bom](bugs/track-ids-refuses-a-bom.md) |
-| Gateways and links | [door-shuts-on-bystanders](bugs/door-shuts-on-bystanders.md), [slow-handshake](bugs/slow-handshake.md) |
+| Gateways and links | [players-sent-inside](bugs/players-sent-inside.md), [door-shuts-on-bystanders](bugs/door-shuts-on-bystanders.md), [slow-handshake](bugs/slow-handshake.md) |
 | Clients and tools | [token-never-comes](bugs/token-never-comes.md), [silent-address-hides-the-next](bugs/silent-address-hides-the-next.md), [options-at-their-extremes](bugs/options-at-their-extremes.md), [client-in-a-proxy](bugs/client-in-a-proxy.md), [call-guesses-types](bugs/call-guesses-types.md), [demo-keeps-a-stale-error](bugs/demo-keeps-a-stale-error.md) |
 
 ## One page for each bug

@@ -5,8 +5,8 @@ No answer was wrong, and nobody got in without a token. It came with 6ff43972, a
 
 **Cause.** Such a game's node has one more gateway, for its own sessions. The listener dealt connections to all of the router's mailboxes in turn, that one's too, which drops them unread.
 
-**Cure, not yet made.** The listener must be given only the players' gateways.
+**Cure.** Since bc587715, the listener is given only the players' gateways.
 
 **Why it was missed.** Our clients and the check's players connect again in silence. Two of the three runs with outside calls passed all the same. [The third](../254-the-check-after-the-last-fixes.md) failed only because one kind of login happened never to be answered.
 
-**Test.** The independent check's stage `every_login` logs in forty times at each node, with no second try. On ad20665f, 20 of each 40 were closed, and none in a game without a service.
+**Test.** The independent check's stage `every_login` logs in forty times at each node, with no second try. On ad20665f, 20 of each 40 were closed, and none in a game without a service. After the cure, all were answered.
