@@ -223,7 +223,8 @@ fn judge(
     if let Some((&node, _)) = survivors.iter().find(|(_, looks)| is_ahead(looks)) {
         ensure!(
             survivors.values().all(|looks| is_ahead(looks)),
-            "{} was rebuilding cell {cell}, and may have parts of tasks that no survivor's log has. Stop it, and name it in --lost",
+            "{} was rebuilding cell {cell}, and may have parts of tasks that no survivor's log has. Stop it, copy its folder, \
+             since it may also have commits that the others lack, and name it in --lost",
             reach.name(node)
         );
     }

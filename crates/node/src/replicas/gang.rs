@@ -15,9 +15,12 @@ const WAKES_EACH: usize = 3;
 
 type Work<'a> = &'a (dyn Fn(usize) + Sync);
 
-/// Its members leave once it is dropped.
 #[derive(Default)]
-pub struct Gang(Arc<Hall>);
+pub struct Gang(Contract);
+
+/// The members leave once any of these is dropped.
+#[derive(Default)]
+pub struct Contract(Arc<Hall>);
 
 #[derive(Default)]
 struct Hall {
@@ -40,8 +43,12 @@ struct Call {
 impl Gang {
     /// What a new member's thread should run. It gives its number to all work.
     pub fn member(&self, number: usize) -> impl FnOnce() + Send + 'static {
-        let hall = self.0.clone();
+        let hall = self.0.0.clone();
         move || hall.serve(number)
+    }
+
+    pub fn contract(&self) -> Contract {
+        Contract(self.0.0.clone())
     }
 
     /// Runs `own`, and meanwhile has up to so many members call `work`. It waits only for those that have begun.
@@ -49,15 +56,16 @@ impl Gang {
         // SAFETY: only the lifetime changes. A member uses the work only while it counts as working, and `Ending` takes the
         // work away and waits for those, even in a panic. `&mut self` keeps any other call out meanwhile.
         let work = unsafe { std::mem::transmute::<Work, Work<'static>>(work) };
-        let _ending = Ending(&self.0);
-        let mut call = self.0.lock();
+        let Gang(Contract(hall)) = self;
+        let _ending = Ending(hall);
+        let mut call = hall.lock();
         *call = Call { work: Some(work), places: members, unwoken: members, is_over: false };
-        self.0.wake_some(call);
+        hall.wake_some(call);
         own();
     }
 }
 
-impl Drop for Gang {
+impl Drop for Contract {
     fn drop(&mut self) {
         self.0.lock().is_over = true;
         self.0.called.notify_all();
@@ -80,7 +88,7 @@ impl Hall {
         loop {
             let call = self.called.wait_while(self.lock(), |call| call.places == 0 && !call.is_over);
             let mut call = call.unwrap_or_else(PoisonError::into_inner);
-            let Some(work) = call.work else { return };
+            let Some(work) = call.work.filter(|_| !call.is_over) else { return };
             call.places -= 1;
             self.working.fetch_add(1, Relaxed);
             self.wake_some(call);
@@ -130,6 +138,14 @@ mod tests {
         }
         drop(gang);
         threads.into_iter().for_each(|thread| thread.join().unwrap());
+    }
+
+    #[test]
+    fn members_can_be_sent_away_though_their_gang_is_never_dropped() {
+        let gang = Gang::default();
+        let member = thread::spawn(gang.member(0));
+        drop(gang.contract());
+        member.join().unwrap();
     }
 
     #[test]

@@ -31,7 +31,9 @@ impl Pool {
         let guard = self.shared.guard(probe, &name)?;
         // A new thread inherits its priority.
         priority::go_first(false);
-        let thread = Watched::spawn(format!("run-{name}"), probe, &self.shared.config, gang.member(member))?;
+        let mut thread =
+            Watched::spawn(format!("run-{name}"), probe, &self.shared.config, gang.member(member))?;
+        thread.contract = Some(gang.contract());
         self.watched.lock().push(thread);
         Ok(guard)
     }

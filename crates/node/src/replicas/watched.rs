@@ -2,6 +2,7 @@
 
 use std::thread::{self, JoinHandle};
 
+use super::gang::Contract;
 use crate::config::NodeConfig;
 use crate::runaway::{self, Offence, Probe, Watchdog};
 
@@ -12,6 +13,8 @@ pub struct Watched {
     thread: JoinHandle<()>,
     watchdog: Watchdog,
     probe: &'static Probe,
+    /// That of its gang, which a leader that is parked could not end.
+    pub contract: Option<Contract>,
 }
 
 impl Watched {
@@ -25,7 +28,7 @@ impl Watched {
             runaway::limit_stack(STACK_BYTES);
             run()
         })?;
-        Ok(Watched { thread, watchdog: Watchdog::new(probe, config), probe })
+        Ok(Watched { thread, watchdog: Watchdog::new(probe, config), probe, contract: None })
     }
 
     pub fn is_in_attempt(&self) -> bool {
