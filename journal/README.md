@@ -186,3 +186,4 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [250](250-eight-servers.md) Eight separate servers
 - [251](251-full-size-on-separate-machines.md) Full size on forty servers, and its collapse
 - [252](252-storms-and-faults-measured.md) Storms and faults, measured
+- [253](253-the-headline-figures.md) The headline figures, beside 4caf4877 and Aeron Cluster
