@@ -65,6 +65,9 @@ To check it, the drawn setup of 40,165 old numbers, the failed ones among them, 
 | bc59e93, with packing, the new store and [maps that are believed for one term](140-a-map-is-believed-for-one-term.md) | 23,000 new ones | 6, and no wrong answer. In `reshaping-backups+moves+watchers/73250633` **a watch never got its first state,** though every cell had a leader and went on logging. That is [watch-starved-by-others](bugs/watch-starved-by-others.md), since fixed. Five are stalls on a doubted roll, after an election in etcd, a bad disk and a reboot: [waits-after-a-wipe](bugs/waits-after-a-wipe.md), by their messages. The simulator's operator [did not run `recover`](bugs/operator-never-comes.md) in them, which is since fixed. They are `backups+packed/110390611`, `backups+moves+talk+watchers/145731685`, `reshaping-backups+moves+talk/79699457`, `channel-sweeps+moves+talk+watchers/35107844` and `rash-logouts/11624473199` |
 | 8225ce45, cd5f0e3a and af9effb1, with [idle cells that quiesce](230-idle-cells.md) | 2,431 new ones | none |
 | 863fbd36 | 2,007 new ones | 1: [move-to-itself](bugs/move-to-itself.md), since fixed |
+| ad20665f | about 17,400 new ones | 1: **[a torn backup](bugs/backup-from-a-filled-store.md),** since fixed |
+| aac4964a | about 6,700 new ones | 1, a stall. In `resumed-process+moves+talk+packed/9187529` a process went back with its memory, two logs forked, and one replica waited for an operator while its cell went on. It was not traced further, and has no test |
+| 9bb33376, the last change to what the simulator runs | over 22,500 new ones | none |
 
 Several of the seeds that are put down to death-and-reboot had causes that have since been cured: [found-comes-late](bugs/found-comes-late.md) and late-hello-ends-a-stand-in.
 
