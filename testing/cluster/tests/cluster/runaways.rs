@@ -27,6 +27,8 @@ async fn a_handler_that_overflows_an_extra_threads_stack_is_barred_and_nothing_i
 
 async fn run_away(how: &str, cause: &str) {
     let cluster = cluster(&["--", "--handler-threads", "4"]).await;
+    // The very first `stray` may run away, and so create no wallet.
+    call::<u64>(&cluster.client(0, "founder").await, "pay", json!({"to": "strays", "gold": 0})).await;
     let load = Load::start(&cluster).await;
     let sessions = (0..SESSIONS).map(|number| stray_until_barred(&cluster, number, how, cause));
     let commits: i64 = within("the call to be barred", join_all(sessions)).await.iter().sum();
