@@ -146,6 +146,9 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [215](215-the-check-of-batches.md) The independent check of parallel batches
 - [245](245-the-check-of-features-and-storms.md) The independent check of the studio's features, of storms and of splits
 - [254](254-the-check-after-the-last-fixes.md) The independent check after the pool, the splits and the torn backup
+- [265](265-the-log-kept-for-a-slow-follower.md) What holds a leader's memory beside a slow follower
+- [266](266-listings-and-three-faults-of-the-check.md) Checking listings, three faults of the check, and a newcomer's walk
+- [267](267-the-check-after-rehearsals.md) The independent check after rehearsals and the new resending
 
 ## Speed
 

@@ -110,8 +110,8 @@ class Sequel(History):
         installed, _, parted = past.events["severed"][0] if behind else (math.inf, None, math.inf)
         lost = past.events["abandoned"][0][1] if behind else []
         self.severed = max(parted, installed)
-        # A gateway sends a task again by itself, once the majority has had time to elect a leader.
-        self.resent_after = parted + 0.25
+        # A gateway sends a task again by itself, but only to a new leader. The lost nodes' logs say when they first had one.
+        self.resent_after = min((time for *_, times in past.events["elected"] for time in times), default=math.inf)
         self.reach = {}
         for session, tasks in past.session_tasks.items():
             kept = [task.seq for task in tasks if task.answered < self.began or task.tag in self.places]

@@ -7,9 +7,11 @@ Exits with 0 if all is well, 1 if an answer was wrong, and 2 if only progress wa
 import argparse
 import asyncio
 import contextlib
+import datetime
 import logging
 import os
 import random
+import re
 import shutil
 import signal
 import sys
@@ -164,8 +166,16 @@ async def operate(world, observers):
             await asyncio.sleep(1.5)
     await asyncio.sleep(1)
     await operations.cut([])
+    for node in lost if options.recover == "behind" else []:
+        world.record.add("elected", node.name, [loss - world.record.start + at - moment for at in began_to_lead(node) if at > moment])
     world.record.add("abandoned", [node.name for node in lost], None)
     return lost, safe
+
+
+def began_to_lead(node):
+    """The times of day. A node logs that before its new leader runs anything."""
+    stamps = re.findall(r"^(\S+) +INFO cell\S+ leading term=", node.life(), re.MULTILINE)
+    return [datetime.datetime.fromisoformat(stamp).timestamp() for stamp in stamps]
 
 
 async def recover(first, past, lost, safe):

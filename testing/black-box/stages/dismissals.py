@@ -58,6 +58,8 @@ class Dismissals(Disks, Sizes):
                     await session.call(**self.workload.step({"writes": [me]}))
 
         async def die():
+            # Unheard first. If it went deaf first, its writers would all wait for entries that the others have, and it would log no more.
+            await self.cut([pair for pair in self.across([node]) if pair[0] is node])
             await self.cut(self.across([node]))
             await asyncio.sleep(0.5)
             await self.kill_these([node])
