@@ -33,7 +33,7 @@ impl Payments {
             Payments { url: format!("http://{}/v1", port.local_addr().unwrap()), charges: Arc::default() };
         let charges = payments.charges.clone();
         let serve = move |uri: Uri, headers: HeaderMap, _body: Bytes| async move {
-            let header = |name: &str| headers[name].to_str().unwrap().to_owned();
+            let header = |name: &str| headers.get(name).map_or("", |it| it.to_str().unwrap()).to_owned();
             let (idempotency_key, secret) = (header("idempotency-key"), header("x-secret"));
             let mut charge = Charge { path: uri.to_string(), idempotency_key, secret, earlier: 0 };
             if let Ok(mut charges) = charges.lock() {

@@ -4,12 +4,15 @@
 //! have a public key used as a shared secret.
 
 use anyhow::{Context, bail, ensure};
-use jsonwebtoken::jwk::{JwkSet, PublicKeyUse};
+use jsonwebtoken::jwk::{JwkSet, KeyOperations, PublicKeyUse};
 use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, DecodingKeyKind, Header};
+use rsa::pkcs1::DecodeRsaPublicKey;
+use rsa::traits::PublicKeyParts;
+use rsa::{BoxedUint, RsaPublicKey};
 
 use crate::security::files;
 
-const MIN_RSA_BYTES: usize = 2048 / 8;
+const MIN_RSA_BITS: u32 = 2048;
 /// A token that names no key is tried against all, so this bounds what a forgery costs.
 const MAX_KEYS: usize = 16;
 
@@ -26,13 +29,24 @@ impl Key {
     }
 
     fn public(material: DecodingKey) -> anyhow::Result<Key> {
-        let (DecodingKeyKind::SecretOrDer(bytes) | DecodingKeyKind::RsaModulusExponent { n: bytes, .. }) =
-            material.kind();
-        let algorithms = match (material.family(), bytes.len()) {
-            (AlgorithmFamily::Rsa, MIN_RSA_BYTES..) => AlgorithmFamily::Rsa.algorithms(),
-            (AlgorithmFamily::Ec, 65) => &[Algorithm::ES256],
-            (AlgorithmFamily::Ec, 97) => &[Algorithm::ES384],
-            (AlgorithmFamily::Ed, 32) => &[Algorithm::EdDSA],
+        let is_long = |modulus: &[u8]| BoxedUint::from_be_slice_vartime(modulus).bits() >= MIN_RSA_BITS;
+        let bytes = material.try_get_as_bytes().unwrap_or_default();
+        let algorithms = match (material.family(), material.kind()) {
+            (_, DecodingKeyKind::RsaModulusExponent { n, .. }) if is_long(n) => {
+                AlgorithmFamily::Rsa.algorithms()
+            }
+            (AlgorithmFamily::Rsa, _)
+                if RsaPublicKey::from_pkcs1_der(bytes).is_ok_and(|key| is_long(&key.n_bytes())) =>
+            {
+                AlgorithmFamily::Rsa.algorithms()
+            }
+            (AlgorithmFamily::Ec, _) if p256::PublicKey::from_sec1_bytes(bytes).is_ok() => {
+                &[Algorithm::ES256]
+            }
+            (AlgorithmFamily::Ec, _) if p384::PublicKey::from_sec1_bytes(bytes).is_ok() => {
+                &[Algorithm::ES384]
+            }
+            (AlgorithmFamily::Ed, _) if bytes.len() == 32 => &[Algorithm::EdDSA],
             _ => bail!("a public key must be RSA of 2,048 bits or more, P-256, P-384 or Ed25519"),
         };
         Ok(Key { algorithms: algorithms.to_vec(), material, id: None })
@@ -90,7 +104,10 @@ fn from_jwks(text: &str) -> anyhow::Result<Vec<Key>> {
             key.algorithms.retain(|&algorithm| only == algorithm.into());
         }
         key.id = jwk.common.key_id;
-        let signs = matches!(jwk.common.public_key_use, None | Some(PublicKeyUse::Signature));
+        let signs = matches!(jwk.common.public_key_use, None | Some(PublicKeyUse::Signature))
+            && jwk.common.key_operations.is_none_or(|uses| {
+                uses.iter().any(|it| matches!(it, KeyOperations::Verify | KeyOperations::Sign))
+            });
         (signs && !key.algorithms.is_empty()).then_some(key)
     });
     Ok(usable.collect())

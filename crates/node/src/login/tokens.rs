@@ -51,7 +51,7 @@ impl Tokens {
                     return unzoned_gateway::identity(account, operator)
                         .map_err(|rule| format!("the token's `sub` will not do: {rule}"));
                 }
-                Err(error) if *error.kind() == ErrorKind::InvalidSignature => refusal = explain(error.kind()),
+                Err(error) if may_pass_with_another_key(error.kind()) => refusal = explain(error.kind()),
                 Err(error) => return Err(explain(error.kind())),
             }
         }
@@ -73,6 +73,11 @@ impl Tokens {
         validation.set_required_spec_claims(&required);
         validation
     }
+}
+
+fn may_pass_with_another_key(kind: &ErrorKind) -> bool {
+    use ErrorKind::{InvalidEcdsaKey, InvalidEddsaKey, InvalidKeyFormat, InvalidRsaKey, InvalidSignature};
+    matches!(kind, InvalidSignature | InvalidEcdsaKey | InvalidEddsaKey | InvalidRsaKey(_) | InvalidKeyFormat)
 }
 
 fn explain(kind: &ErrorKind) -> String {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use reqwest::header::{LOCATION, RETRY_AFTER};
+use reqwest::header::{AUTHORIZATION, COOKIE, LOCATION, RETRY_AFTER};
 use reqwest::{Certificate, Client, Method, Url, redirect};
 use unzoned_api::outside::calls::{Failure, judge};
 use unzoned_api::outside::{MAX_RESPONSE_BYTES, Outcome, Request, Response, Service, Try};
@@ -39,37 +39,62 @@ impl Http {
         first: &Service,
         Try { request, idempotency_key, .. }: &Try,
     ) -> Result<Outcome, Failure> {
-        let (mut url, mut body) = (url_of(first, request), request.body.clone());
+        let asked = url_of(first, request);
+        let (mut url, mut body) = (asked.clone(), request.body.clone());
         let mut method: Method = request.method.parse().map_err(|why| format!("{why}"))?;
+        // Once the call has been led away, it is another service that chooses where it goes next.
+        let mut has_strayed = false;
         for _ in 0..=MAX_REDIRECTS {
-            let origin = url.origin();
-            let Some(service) =
-                [first].into_iter().chain(self.services.values()).find(|it| it.url.origin() == origin)
-            else {
-                let origin = origin.ascii_serialization();
+            let Some(best) = self.services.values().filter_map(|service| claim(service, &url)).max() else {
+                let origin = url.origin().ascii_serialization();
                 return Ok(Outcome::Unknown(format!(
                     "it was redirected to {origin:.300}, which the game does not list"
                 )));
             };
+            has_strayed |= url != asked && claim(first, &url) < Some(best);
             let mut next = self.client.request(method.clone(), url.clone());
-            for (name, value) in &request.headers {
+            for (name, value) in
+                request.headers.iter().filter(|(name, _)| !(has_strayed && is_credential(name)))
+            {
                 next = next.header(name, value);
             }
-            next = next.headers(service.headers.clone()).header("idempotency-key", idempotency_key);
+            if !has_strayed {
+                next = next.headers(first.headers.clone());
+            }
+            next = next.header("idempotency-key", idempotency_key);
             // Some servers refuse a `POST` that does not give its length, even if that is zero.
             if method != Method::GET || !body.is_empty() {
                 next = next.header("content-length", body.len()).body(body.clone());
             }
             let response = next.send().await.map_err(failure)?;
-            let location = response.headers().get(LOCATION).and_then(|it| url.join(it.to_str().ok()?).ok());
-            match (response.status().as_u16(), location) {
-                (303, Some(location)) => (url, method, body) = (location, Method::GET, Default::default()),
-                (301 | 302 | 307 | 308, Some(location)) => url = location,
-                _ => return read(response).await,
+            let status @ (301..=303 | 307 | 308) = response.status().as_u16() else {
+                return read(response).await;
+            };
+            let location = response.headers().get(LOCATION).and_then(|it| str::from_utf8(it.as_bytes()).ok());
+            let Some(location) = location.and_then(|location| url.join(location).ok()) else {
+                return Ok(Outcome::Unknown(format!(
+                    "it was redirected by a {status} that has no address to follow"
+                )));
+            };
+            url = location;
+            if status == 303 {
+                (method, body) = (Method::GET, Default::default());
             }
         }
         Ok(Outcome::Unknown(format!("it was redirected more than {MAX_REDIRECTS} times")))
     }
+}
+
+/// How surely an address is this service's, which may share its origin with others. `None` at any other origin.
+fn claim(service: &Service, url: &Url) -> Option<usize> {
+    let base = service.url.path().trim_end_matches('/');
+    let is_under = url.path().strip_prefix(base).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'));
+    (service.url.origin() == url.origin()).then_some(if is_under { base.len() + 1 } else { 0 })
+}
+
+/// Of the headers that a task has set.
+fn is_credential(header: &str) -> bool {
+    [AUTHORIZATION, COOKIE].iter().any(|name| name == header)
 }
 
 fn url_of(service: &Service, request: &Request) -> Url {

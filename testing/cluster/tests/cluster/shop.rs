@@ -157,7 +157,7 @@ async fn purchases_at_a_flaky_service_are_each_delivered_reported_and_ranked_onc
 }
 
 #[tokio::test]
-async fn a_redirect_is_followed_only_to_a_listed_host_which_gets_only_its_own_secret() {
+async fn a_redirect_is_followed_only_to_a_listed_host_and_gets_the_use_of_no_secret_there() {
     let paid = |_: &Charge| Some("1".into_response());
     let (mirror, unlisted) = tokio::join!(Payments::start(paid), Payments::start(paid));
     let urls = (mirror.url.clone(), unlisted.url.clone());
@@ -166,6 +166,10 @@ async fn a_redirect_is_followed_only_to_a_listed_host_which_gets_only_its_own_se
             "/v1/charge/listed" => Redirect::temporary(&urls.0).into_response(),
             "/v1/charge/unlisted" => Redirect::temporary(&urls.1).into_response(),
             "/v1/charge/loop" => Redirect::temporary("loop").into_response(),
+            "/v1/charge/accent" => Redirect::to("/reçu").into_response(),
+            "/re%C3%A7u" if charge.secret == "SHOP_PAYMENTS" => "1".into_response(),
+            "/v1/charge/garbled" => Redirect::to("http://[").into_response(),
+            "/v1/charge/nowhere" => StatusCode::FOUND.into_response(),
             "/v1/charge/large" => "1".repeat(200_000).into_response(),
             "/v1/charge/..%2Fa%3Fb%23c" => StatusCode::PAYMENT_REQUIRED.into_response(),
             _ => StatusCode::NOT_FOUND.into_response(),
@@ -177,9 +181,19 @@ async fn a_redirect_is_followed_only_to_a_listed_host_which_gets_only_its_own_se
         call::<()>(&client, "buy", json!({"receipt": receipt})).await;
         settled(&client, receipt).await
     };
-    assert_eq!((buy("listed").await, &*mirror.charges()[0].secret), (Purchase::Delivered, "SHOP_MIRROR"));
     assert_eq!(buy("purchase/../a?b#c").await, Purchase::Declined(402));
-    for (receipt, words) in [("unlisted", "does not list"), ("loop", "5 times"), ("large", "bytes")] {
+    let (listed, accent) = (buy("listed").await, buy("accent").await);
+    assert_eq!(
+        (listed, &*mirror.charges()[0].secret, accent),
+        (Purchase::Delivered, "", Purchase::Delivered)
+    );
+    for (receipt, words) in [
+        ("unlisted", "does not list"),
+        ("loop", "5 times"),
+        ("garbled", "no address"),
+        ("nowhere", "no address"),
+        ("large", "bytes"),
+    ] {
         assert!(matches!(buy(receipt).await, Purchase::Unknown(why) if why.contains(words)), "{receipt}");
     }
     assert!(unlisted.charges().is_empty());

@@ -151,3 +151,28 @@ fn files_that_would_be_unsafe_are_refused_with_advice() {
         assert!(refusal.contains(advice), "{refusal}");
     }
 }
+
+#[test]
+fn a_pem_key_that_is_one_bit_short_or_of_another_curve_is_refused() {
+    for key in [include_str!("rsa-2047.pem"), include_str!("secp256k1.pem")] {
+        let refusal = Tokens::new(None, Some(key), Rules::default()).err().expect("it is taken").to_string();
+        assert!(refusal.contains("2,048 bits or more, P-256"), "{refusal}");
+    }
+}
+
+#[test]
+fn a_key_set_has_no_use_for_a_key_that_is_short_or_off_its_curve_or_not_for_verifying() {
+    let counts = |jwk: &Value| keys::public(&json!({"keys": [jwk]}).to_string()).is_ok();
+    let encode = |bytes: &[u8]| base64::Engine::encode(&base64::prelude::BASE64_URL_SAFE_NO_PAD, bytes);
+    let rsa = |top: &[u8]| json!({"kty": "RSA", "e": "AQAB", "n": encode(&[top, &[0xff; 255]].concat())});
+    assert_eq!([rsa(&[0x80]), rsa(&[0x7f]), rsa(&[0, 0x7f])].each_ref().map(counts), [true, false, false]);
+
+    let with = |field: &str, value: Value| {
+        let mut jwk = json!(Jwk::from_encoding_key(&pair(Algorithm::ES256).0, Algorithm::ES256).unwrap());
+        jwk[field] = value;
+        counts(&jwk)
+    };
+    assert!(with("key_ops", json!(["verify"])));
+    assert!(!with("key_ops", json!(["encrypt"])));
+    assert!(!with("y", json!(encode(&[1; 32]))));
+}
