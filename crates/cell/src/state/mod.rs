@@ -6,5 +6,6 @@ pub(crate) mod format;
 pub(crate) mod overlay;
 pub(crate) mod replay;
 pub(crate) mod session;
+mod takeover;
 
 pub(crate) use unzoned_wire::storage::delta;

@@ -10,6 +10,7 @@ use unzoned_api::Key;
 use unzoned_api::host::{HookSet, Rejection, Value};
 
 use super::delta::Delta;
+use super::takeover;
 use crate::Now;
 use crate::encoding::{append, length};
 use crate::finding::SessionRecord;
@@ -44,6 +45,8 @@ pub(crate) struct Session {
     pub hooks: HookSet,
     /// The runtime has refused the hook that its alarm was to run, and it has not been used since.
     pub is_stuck: bool,
+    /// What it last told a program that asked to take it over, or 0. It is stored at the very end, unless it is 0.
+    last_offer: u64,
 }
 
 /// They stay encoded, since few are ever read again.
@@ -102,6 +105,7 @@ impl Session {
             presence: Presence::Ignored,
             hooks: HookSet::default(),
             is_stuck: false,
+            last_offer: 0,
         }
     }
 
@@ -116,8 +120,8 @@ impl Session {
         let (identity, connection, [unused, epoch, alarm_ms, used_ms, next], count) = head;
         let (answers, rest) = answers.split_at(length_of(count, answers).filter(|_| count < next)?);
         let (presence, rest) = postcard::take_from_bytes(rest).ok()?;
-        let (hooks, resume, is_stuck): (_, Option<StoredResume>, _) =
-            if rest.is_empty() { (0, None, false) } else { postcard::from_bytes(rest).ok()? };
+        let ((hooks, resume, is_stuck), rest) = take_unless_ended::<(_, Option<StoredResume>, _)>(rest)?;
+        let (last_offer, _) = take_unless_ended(rest)?;
         Some(Session {
             identity,
             connection,
@@ -131,6 +135,7 @@ impl Session {
             presence,
             hooks: HookSet(hooks),
             is_stuck,
+            last_offer,
         })
     }
 
@@ -146,14 +151,19 @@ impl Session {
         let head = (identity, connection, [unused, epoch, alarm_ms, used_ms, next], answers.count);
         let resume = StoredResume { unused: [0; 4], highest: self.highest_resume };
         let trailer = (self.hooks.0, (resume.highest > 0).then_some(resume), self.is_stuck);
-        let trailer = (trailer != (0, None, false)).then_some(trailer);
+        let offer = Some(self.last_offer).filter(|&offer| offer > 0);
+        let trailer = (offer.is_some() || trailer != (0, None, false)).then_some(trailer);
         // With no room to spare, the buffer is taken over as it is.
-        let length = length(&(&head, presence)) + answers.encoded.len() + trailer.as_ref().map_or(0, length);
+        let length = length(&(&head, presence))
+            + answers.encoded.len()
+            + trailer.as_ref().map_or(0, length)
+            + offer.as_ref().map_or(0, length);
         let mut bytes = Vec::with_capacity(length);
         append(&mut bytes, &head);
         bytes.extend_from_slice(&answers.encoded);
         append(&mut bytes, presence);
         trailer.iter().for_each(|trailer| append(&mut bytes, trailer));
+        offer.iter().for_each(|offer| append(&mut bytes, offer));
         Value::new(bytes.into())
     }
 
@@ -174,6 +184,14 @@ impl Session {
         let answers = (0..answers.count).map(|nth| answers.get(nth)).collect();
         let (node, presence) = (connection.gateway.node, presence.into());
         SessionRecord { identity, node, presence, epoch, used_ms, next, answers }
+    }
+
+    /// If this resume asks to take the session over, reserves numbers for it, and returns the `highest` that leads to them.
+    pub fn offer(&mut self, connection: Connection, number: u64) -> Option<u64> {
+        (connection != self.connection && takeover::is_request(number, self.highest_resume)).then(|| {
+            self.last_offer = takeover::offer_above(number.max(self.highest_resume).max(self.last_offer));
+            self.last_offer
+        })
     }
 
     /// Whether the player may have sent this resume before the last one, and given it up. The same resume may come twice.
@@ -252,6 +270,12 @@ impl Answers {
             .map(Bytes::copy_from_slice)
             .map_err(|(code, message)| Rejection::new(&text(code), text(message)))
     }
+}
+
+/// A field that is left out if it and all after it have their defaults.
+#[inline]
+fn take_unless_ended<'a, T: Deserialize<'a> + Default>(bytes: &'a [u8]) -> Option<(T, &'a [u8])> {
+    if bytes.is_empty() { Some((T::default(), bytes)) } else { postcard::take_from_bytes(bytes).ok() }
 }
 
 /// Of the first so many answers.
@@ -357,6 +381,15 @@ mod tests {
         session.resume(connection(2), 300);
         let session = Session::from_value(&session.to_value()).unwrap();
         assert_eq!([299, 300, 301].map(|number| session.is_late(connection(3), number)), [true, true, false]);
+    }
+
+    #[test]
+    fn an_offer_is_stored_and_never_made_twice_and_leaves_the_holder_alone() {
+        let mut session = after_tasks(1);
+        let first = session.offer(connection(2), 1 << 20).unwrap();
+        let mut session = Session::from_value(&session.to_value()).unwrap();
+        assert!(session.offer(connection(3), 1 << 20).unwrap() > first);
+        assert_eq!((session.epoch, session.is_late(connection(4), 1)), (1, false));
     }
 
     #[test]

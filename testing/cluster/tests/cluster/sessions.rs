@@ -127,3 +127,35 @@ async fn superseded_tells_the_highest_number_even_after_a_restart_and_a_restore(
         assert_eq!(Socket::log_in(&url, resume(8)).await.1["type"], "opened");
     }
 }
+
+/// Each device numbers its resumes as docs/protocol.md says, and some of those are lost.
+#[tokio::test]
+async fn a_device_that_was_taken_over_never_gets_its_session_back_whichever_resumes_are_lost() {
+    const STEP: u64 = 1 << 20;
+    let cluster = cluster(&["--nodes", "1"]).await;
+    let url = cluster.node(0).url;
+    for both_ask_at_once in [false, true] {
+        let (_, session) = Socket::open(&url, "dev:1").await;
+        // Returns whether it got in, and the device's next number.
+        let take = async |number: u64| {
+            let resume = json!({"type": "resume", "token": "dev:1", "session": session, "number": number});
+            let answer = Socket::log_in(&url, resume).await.1;
+            (answer["type"] == "opened", answer["highest"].as_u64().map_or(number + 1, |it| it + STEP))
+        };
+        let insist = async |mut number: u64| loop {
+            match take(number).await {
+                (true, next) => break next,
+                (false, next) => number = next,
+            }
+        };
+        let (mut phone, mut laptop) = (STEP, STEP);
+        if both_ask_at_once {
+            within("a third device", insist(STEP)).await;
+            (phone, laptop) = (take(phone).await.1, take(laptop).await.1);
+        }
+        let phone = within("the phone", insist(phone)).await;
+        let laptop = within("the laptop", insist(laptop + 1)).await;
+        assert!(!take(phone + 5).await.0, "the phone is back, and would be given the laptop's answers");
+        assert!(take(laptop).await.0);
+    }
+}

@@ -144,6 +144,10 @@ impl Serving<'_> {
         key: Key,
         mut session: Session,
     ) -> Result<Outcome, Halt> {
+        if let Some(highest) = session.offer(request.connection, number) {
+            self.write(key, &session);
+            return Ok(Outcome::Superseded { highest });
+        }
         if session.is_late(request.connection, number) {
             return Ok(Outcome::Superseded { highest: session.highest_resume });
         }
