@@ -43,6 +43,8 @@ pub struct Handlers {
     pub(crate) topics: Topics,
     views: Views,
     pub(crate) keep_empty_channels: Option<Duration>,
+    /// See [`Logic::enter_world`].
+    start: AtomicU64,
     /// Of all that is not a task.
     other_panics: AtomicU64,
     dropped: Dropped,
@@ -327,6 +329,12 @@ impl Handlers {
     }
 }
 
+impl Handlers {
+    pub(crate) fn start(&self) -> u64 {
+        self.start.load(Ordering::Relaxed)
+    }
+}
+
 impl Logic for Handlers {
     fn run(&self, call: &Call<'_>, host: &mut dyn Host) -> Result<Effects, Rejection> {
         dropping(&self.dropped, || self.attempt(call, host)).map_err(|error| {
@@ -355,6 +363,10 @@ impl Logic for Handlers {
 
     fn has_task(&self, name: &str) -> bool {
         self.tasks.contains_key(name) || name == CANCEL_TASK || builtin::SENT.contains(&name)
+    }
+
+    fn enter_world(&self, start: u64) {
+        self.start.store(start, Ordering::Relaxed);
     }
 
     fn game(&self) -> &str {

@@ -43,6 +43,7 @@ mod hooks;
 pub mod host;
 mod key;
 mod nesting;
+mod numbering;
 mod object;
 pub mod outside;
 mod overflow;

@@ -106,7 +106,8 @@ impl Listener {
                     }
                     if let Some(&cursor) = cursors.channels.get(&channel).filter(|&&cursor| cursor < until) {
                         if self.written_off != Some(number) {
-                            let is_missing = view(&channel).is_some_and(|view| view.log.last() == 0);
+                            let is_missing =
+                                view(&channel).is_some_and(|view| view.log.count(0, view.log.last()) == 0);
                             turn.missing = is_missing.then_some((channel, number));
                             break;
                         }
@@ -118,6 +119,9 @@ impl Listener {
                 }
             };
             turn.give(cursors, delivery);
+            if let Some(skip) = gap(None, &inbox.log, cursors.inbox, u64::MAX) {
+                turn.give(cursors, skip);
+            }
         }
         for (channel, &membership) in memberships.iter() {
             if let Some(view) = view(channel)
@@ -166,6 +170,10 @@ fn message(channel: Option<SmolStr>, number: u64, body: Bytes) -> Delivery {
 }
 
 fn gap<T>(channel: Option<&SmolStr>, log: &Window<T>, cursor: u64, until: u64) -> Option<Delivery> {
-    let number = log.forgotten().min(until);
-    (cursor < number).then(|| Delivery::Gap { channel: channel.cloned(), number, missed: number - cursor })
+    let number = log.past_gap(cursor).min(until);
+    (cursor < number).then(|| Delivery::Gap {
+        channel: channel.cloned(),
+        number,
+        missed: log.count(cursor, number),
+    })
 }

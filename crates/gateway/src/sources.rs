@@ -61,7 +61,7 @@ impl InboxView {
     /// The memberships as they were just after the entry `number`, which is kept or the last one forgotten.
     pub(crate) fn channels_at(&self, number: u64) -> BTreeMap<SmolStr, Membership> {
         let mut channels = self.channels.clone();
-        for later in (number..self.log.last()).rev().map_while(|earlier| self.log.get(earlier + 1)) {
+        for later in self.log.after(number).iter().rev() {
             match later {
                 Notice::Direct(_) => None,
                 Notice::Joined(channel, _) => channels.remove(channel),
@@ -124,7 +124,7 @@ impl Sources {
         context: &mut Context,
     ) -> Option<&BTreeSet<ConnectionId>> {
         let source = self.all.get_mut(&update.id)?;
-        let Some(is_news) = source.update(update) else {
+        let Some(is_news) = source.update(update, context.cells.layout().start()) else {
             context.counters.count(Event::SourcesUnreadable);
             return None;
         };
@@ -134,14 +134,16 @@ impl Sources {
 
 impl Source {
     /// Says whether there is news. `None` if the update cannot be read.
-    fn update(&mut self, update: Update) -> Option<bool> {
+    fn update(&mut self, update: Update, start: u64) -> Option<bool> {
         self.stored = stored_after(update.content, &std::mem::take(&mut self.stored))?;
         if self.key.kind() == Inbox::KIND {
-            let inbox = Inbox::decode(&self.stored).and_then(InboxView::new).ok()?;
-            (self.view, self.round) = (Some(View::Inbox(inbox)), update.round);
+            let mut inbox = Inbox::decode(&self.stored).ok()?;
+            inbox.log.enter_world(start);
+            (self.view, self.round) = (Some(View::Inbox(InboxView::new(inbox).ok()?)), update.round);
             return Some(true);
         }
-        let channel = Channel::decode(&self.stored).ok()?;
+        let mut channel = Channel::decode(&self.stored).ok()?;
+        channel.log.enter_world(start);
         // Joins and leaves are no news: an older version serves until its messages change.
         if matches!(&self.view, Some(View::Channel(view)) if view.log.shows(&channel.log)) {
             self.round = update.round;

@@ -298,6 +298,7 @@ fn control_settings(config: &NodeConfig, profile: Profile, owner: Option<Owner>)
     };
     let policy = Policy {
         restored: config.await_restore,
+        founded_us: Some(crate::clock::now().wall_us),
         replace_after: Duration::from_millis(config.replace_after_ms),
         ..Policy::default()
     };

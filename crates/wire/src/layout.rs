@@ -27,6 +27,9 @@ pub struct Layout {
     pub opened: bool,
     /// The world is made from a backup. It begins when that is loaded, and not with its first handler.
     pub restored: bool,
+    /// When the world was founded, in microseconds since 1970. It is 0 for one from before format 8.
+    #[serde(default)]
+    pub founded_us: u64,
 }
 
 /// What the planner wants of one cell.
@@ -156,7 +159,28 @@ impl Layout {
         let founders = seats.len() as u32;
         let wishes = seats.into_iter().map(|seats| Wish::new(seats, Stage::Open));
         let (cells, homes) = ((0..).map(CellId).zip(wishes).collect(), SlotMap::founded(founders));
-        Layout { nodes, cells, founders, births: founders, homes, moves: Vec::new(), opened, restored: false }
+        Layout {
+            nodes,
+            cells,
+            founders,
+            births: founders,
+            homes,
+            moves: Vec::new(),
+            opened,
+            restored: false,
+            founded_us: 0,
+        }
+    }
+
+    /// The number above which messages and events go on. No run of them gains one in each microsecond, so no world that
+    /// was founded earlier has come so far. It leaves room below 2^53, where JavaScript's numbers end.
+    pub fn start(&self) -> u64 {
+        if self.restored { self.founded_us.min(1 << 52) } else { 0 }
+    }
+
+    /// Goes into minted names, so that two worlds mint different ones, even if they were restored from one backup.
+    pub fn mark(&self) -> u64 {
+        self.founded_us % (1 << 24)
     }
 
     pub fn cell_ids(&self) -> impl Iterator<Item = CellId> {

@@ -246,7 +246,11 @@ class Defaults(Stage):
         for fault in self.kill, self.kill_all, self.empty_disk, self.kill_all:
             for key in highest:
                 highest[key] = highest[key] + 2**20 if fault != self.empty_disk else 2**63 + 1
-                if (got := await resume(*key, highest[key], False))["is"] != "opened" and got.get("highest") != highest[key]:
+                got = await resume(*key, highest[key], False)
+                if got["is"] == "error superseded" and isinstance(offer := got.get("highest"), int) and offer > highest[key]:
+                    highest[key] = offer + 2**20
+                    got = await resume(*key, highest[key], False)
+                if got["is"] != "opened" and got.get("highest") != highest[key]:
                     wrong.append(got)
             await fault()
             await self.settle()

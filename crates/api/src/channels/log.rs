@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::WINDOW_BYTES;
 use crate::Result;
+use crate::numbering::Skips;
 
 /// What a [`Log`] holds.
 pub trait Entry: Serialize + DeserializeOwned {
@@ -33,7 +34,7 @@ impl Sender {
     }
 }
 
-/// Entries are numbered in a row, and a number is never used twice.
+/// Entries are numbered in a row, but for a skip at each restore, and a number is never used twice.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Log<T> {
     /// The number of the last entry that is no longer kept.
@@ -45,6 +46,8 @@ pub struct Log<T> {
     /// A [`Sender`] for each of the last entries, from the first that had one.
     #[serde(default, skip_serializing_if = "Bytes::is_empty")]
     senders: Bytes,
+    #[serde(default, skip_serializing_if = "Skips::is_empty")]
+    skips: Skips,
     #[serde(skip)]
     entry: PhantomData<T>,
 }
@@ -53,13 +56,16 @@ pub struct Log<T> {
 #[derive(Debug)]
 pub struct Window<T> {
     forgotten: u64,
+    last: u64,
     kept: Vec<T>,
     bytes: usize,
+    skips: Skips,
 }
 
 impl<T> Default for Log<T> {
     fn default() -> Self {
-        Log { forgotten: 0, last: 0, bytes: 0, kept: Bytes::new(), senders: Bytes::new(), entry: PhantomData }
+        let (kept, senders, skips) = Default::default();
+        Log { forgotten: 0, last: 0, bytes: 0, kept, senders, skips, entry: PhantomData }
     }
 }
 
@@ -69,25 +75,39 @@ impl<T: Entry> Log<T> {
         self.last
     }
 
+    /// Skips the numbers that a world before this one may have used. `start` is 0 unless this one was restored.
+    pub fn enter_world(&mut self, start: u64) {
+        self.skips.enter(&mut self.last, start);
+    }
+
+    /// What [`Log::last`] is once it has entered that world.
+    pub(super) fn last_in_world(&self, start: u64) -> u64 {
+        let mut last = self.last;
+        self.skips.clone().enter(&mut last, start);
+        last
+    }
+
     /// Decodes every entry that is kept.
     pub fn window(&self) -> Result<Window<T>> {
         let (mut rest, mut kept) = (&self.kept[..], Vec::new());
         while !rest.is_empty() {
             kept.push(rmp_serde::from_read(&mut rest)?);
         }
-        Ok(Window { forgotten: self.forgotten, kept, bytes: self.bytes })
+        let Log { forgotten, last, bytes, .. } = *self;
+        Ok(Window { forgotten, last, kept, bytes, skips: self.skips.clone() })
     }
 
-    pub(super) fn push(&mut self, entry: T, sender: Option<Sender>) -> Result<()> {
+    pub(super) fn push(&mut self, start: u64, entry: T, sender: Option<Sender>) -> Result<()> {
+        self.enter_world(start);
         let mut rest = &self.kept[..];
         (self.last, self.bytes) = (self.last + 1, self.bytes + entry.bytes());
-        while self.last - self.forgotten > T::WINDOW || self.bytes > WINDOW_BYTES {
+        while self.skips.count(self.forgotten, self.last) > T::WINDOW || self.bytes > WINDOW_BYTES {
             self.bytes -= rmp_serde::from_read::<_, T>(&mut rest)?.bytes();
-            self.forgotten += 1;
+            self.forgotten = self.skips.past(self.forgotten) + 1;
         }
         self.kept = [rest, &rmp_serde::to_vec(&entry)?].concat().into();
         if sender.is_some() || !self.senders.is_empty() {
-            let others = (self.last - self.forgotten - 1) as usize;
+            let others = (self.skips.count(self.forgotten, self.last) - 1) as usize;
             let earlier = &self.senders[self.senders.len().saturating_sub(others * SENDER_BYTES)..];
             self.senders = [earlier, &sender.unwrap_or_default().0].concat().into();
         }
@@ -109,12 +129,14 @@ impl<T: Entry> Log<T> {
     }
 
     pub(super) fn clear(&mut self) {
-        *self = Log::after(self.last);
+        let (last, skips) = (self.last, std::mem::take(&mut self.skips));
+        *self = Log { forgotten: last, last, skips, ..Log::default() };
     }
 
-    /// An empty one, whose first entry will follow `last`.
-    pub(super) fn after(last: u64) -> Log<T> {
-        Log { forgotten: last, last, ..Log::default() }
+    /// An empty one, whose first entry will follow `last` and the world's `start`.
+    pub(super) fn after(mut last: u64, start: u64) -> Log<T> {
+        let skips = Skips::of_new_run(&mut last, start);
+        Log { forgotten: last, last, skips, ..Log::default() }
     }
 }
 
@@ -124,9 +146,24 @@ impl<T> Window<T> {
         self.forgotten
     }
 
+    /// The cursor, moved past the numbers right after it that were forgotten or skipped.
+    pub fn past_gap(&self, cursor: u64) -> u64 {
+        self.skips.past(cursor.max(self.forgotten))
+    }
+
+    /// How many entries there have been after the first number, up to and including the second.
+    pub fn count(&self, after: u64, until: u64) -> u64 {
+        self.skips.count(after, until)
+    }
+
+    /// The kept entries that follow this number.
+    pub fn after(&self, number: u64) -> &[T] {
+        self.kept.get(self.count(self.forgotten, number) as usize..).unwrap_or_default()
+    }
+
     /// The number of the latest entry.
     pub fn last(&self) -> u64 {
-        self.forgotten.saturating_add(self.kept.len() as u64)
+        self.last
     }
 
     /// Whether a version of its log has just these entries: none has been added or taken back.
@@ -136,6 +173,7 @@ impl<T> Window<T> {
 
     /// The entry with this number, if it is kept.
     pub fn get(&self, number: u64) -> Option<&T> {
-        self.kept.get(usize::try_from(number.checked_sub(self.forgotten)?.checked_sub(1)?).ok()?)
+        let before = number.checked_sub(1).filter(|&before| self.past_gap(before) == before)?;
+        self.after(before).first()
     }
 }

@@ -55,7 +55,7 @@ impl Tx<'_> {
     pub fn join(&self, channel: impl Name, account: impl Name) -> Result<bool> {
         let (channel, inbox) = (channel_named(channel)?, inbox_of(account)?);
         self.prefetch([inbox.for_write(), channel.for_write()])?;
-        let (name, account) = (channel.name(), inbox.name());
+        let (name, account, start) = (channel.name(), inbox.name(), self.handlers.start());
         let joined = match self.try_read(&inbox)? {
             Some(old) if old.channels.contains_key(name) => return Ok(false),
             Some(old) if old.channels.len() >= MAX_CHANNELS => {
@@ -64,7 +64,10 @@ impl Tx<'_> {
                     "`{account}` cannot join `{name}`, being in {MAX_CHANNELS} channels already: leave one"
                 ));
             }
-            old => old.map_or(0, |old| old.log.last()) + 1,
+            old => {
+                old.map_or(Log::<Notice>::default().last_in_world(start), |old| old.log.last_in_world(start))
+                    + 1
+            }
         };
         let old = match self.try_read(&channel)? {
             Some(old) => Channel::clone(&old),
@@ -81,9 +84,10 @@ impl Tx<'_> {
         }
         let (mut stored, mut inbox) = (self.write_or_create(&channel)?, self.write_or_create(&inbox)?);
         *stored = Channel { members, ..old };
+        stored.log.enter_world(start);
         let after = stored.log.last();
         inbox.channels.insert(name.into(), Membership { joined, after });
-        inbox.log.push(Notice::Joined(name.into(), after), None)?;
+        inbox.log.push(start, Notice::Joined(name.into(), after), None)?;
         Ok(true)
     }
 
@@ -105,7 +109,11 @@ impl Tx<'_> {
         stored.members = members;
         let mut inbox = self.write(&inbox)?;
         inbox.channels.remove(name);
-        inbox.log.push(Notice::Left(name.into(), membership, stored.log.last()), None)?;
+        inbox.log.push(
+            self.handlers.start(),
+            Notice::Left(name.into(), membership, stored.log.last()),
+            None,
+        )?;
         Ok(true)
     }
 
@@ -115,7 +123,7 @@ impl Tx<'_> {
         let (channel, body) = (channel_named(channel)?, encode(message)?);
         if let Some(mut stored) = self.try_write(&channel)?.filter(|stored| !stored.members.is_empty()) {
             let sender = self.track_sender(channel.key())?;
-            stored.log.push(body, sender)?;
+            stored.log.push(self.handlers.start(), body, sender)?;
         }
         Ok(())
     }
@@ -125,7 +133,7 @@ impl Tx<'_> {
     pub fn send_to(&self, account: impl Name, message: &(impl Serialize + ?Sized)) -> Result<()> {
         let (inbox, body) = (inbox_of(account)?, encode(message)?);
         let sender = self.track_sender(inbox.key())?;
-        self.write_or_create(&inbox)?.log.push(Notice::Direct(body), sender)
+        self.write_or_create(&inbox)?.log.push(self.handlers.start(), Notice::Direct(body), sender)
     }
 
     /// The accounts in the channel, in alphabetical order.

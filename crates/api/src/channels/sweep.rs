@@ -33,7 +33,7 @@ impl Tx<'_> {
     /// What a channel that does not exist starts as.
     pub(super) fn new_channel(&self, name: &str) -> Result<Channel> {
         let floor = self.try_read(floor_of(name))?.map_or(0, |floor| floor.last);
-        Ok(Channel { log: Log::after(floor), ..Channel::default() })
+        Ok(Channel { log: Log::after(floor, self.handlers.start()), ..Channel::default() })
     }
 
     /// The last member is about to leave. However often that happens, one timer is enough.

@@ -42,6 +42,8 @@ pub struct Policy {
     pub replicas: usize,
     /// Whether the world is to be filled from a backup.
     pub restored: bool,
+    /// The time of day for a world that this planner founds, in microseconds since 1970.
+    pub founded_us: Option<u64>,
     /// How long a node may stay away before its replicas are rebuilt elsewhere.
     pub replace_after: Duration,
     /// The most replicas that one node is given to rebuild at once, and the most that it is to send.
@@ -58,6 +60,7 @@ impl Default for Policy {
             nodes: 3,
             replicas: 3,
             restored: false,
+            founded_us: None,
             replace_after,
             rebuilds_per_node: 4,
             reshape_after: Duration::from_secs(5),
@@ -197,7 +200,7 @@ impl Planner {
         let seats = placement::found(&founders, next.replicas, share.min(MAX_CELLS / founders.len()).max(1));
         let Layout { cells, founders, births, homes, .. } = Layout::founded(Vec::new(), seats, false);
         (next.cells, next.founders, next.births, next.homes) = (cells, founders, births, homes);
-        next.restored = self.policy.restored;
+        (next.restored, next.founded_us) = (self.policy.restored, self.policy.founded_us);
         next.settle_founders();
     }
 

@@ -6,9 +6,9 @@
 use anyhow::{Context, bail, ensure};
 use jsonwebtoken::jwk::{JwkSet, KeyOperations, PublicKeyUse};
 use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, DecodingKeyKind, Header};
+use rsa::BoxedUint;
 use rsa::pkcs1::DecodeRsaPublicKey;
 use rsa::traits::PublicKeyParts;
-use rsa::{BoxedUint, RsaPublicKey};
 
 use crate::security::files;
 
@@ -29,14 +29,14 @@ impl Key {
     }
 
     fn public(material: DecodingKey) -> anyhow::Result<Key> {
-        let is_long = |modulus: &[u8]| BoxedUint::from_be_slice_vartime(modulus).bits() >= MIN_RSA_BITS;
+        let is_long = |modulus: &[u8]| BoxedUint::from_be_slice_vartime(modulus).bit_width() >= MIN_RSA_BITS;
         let bytes = material.try_get_as_bytes().unwrap_or_default();
         let algorithms = match (material.family(), material.kind()) {
             (_, DecodingKeyKind::RsaModulusExponent { n, .. }) if is_long(n) => {
                 AlgorithmFamily::Rsa.algorithms()
             }
             (AlgorithmFamily::Rsa, _)
-                if RsaPublicKey::from_pkcs1_der(bytes).is_ok_and(|key| is_long(&key.n_bytes())) =>
+                if rsa::PublicKey::from_pkcs1_der(bytes).is_ok_and(|key| is_long(&key.n_bytes())) =>
             {
                 AlgorithmFamily::Rsa.algorithms()
             }

@@ -1,6 +1,8 @@
 //! `events`: prints a topic's events from a reader's cursor on, and moves the cursor past what it has printed.
 
-use std::io::Write;
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -53,13 +55,17 @@ async fn follow(client: &Client, mut read: Read, once: bool) -> anyhow::Result<(
             unzoned_protocol::write_json(&rmp_serde::to_vec_named(event)?, &mut lines);
             lines.push(b'\n');
         }
-        let mut out = std::io::stdout();
-        out.write_all(&lines)
-            .and_then(|()| out.flush())
-            .context("cannot print events, so they stay unread")?;
+        print(&lines).context("cannot print events, so they stay unread")?;
         match events.last() {
             Some(last) => read.done = last.number,
             None => tokio::time::sleep(PAUSE).await,
         }
     }
+}
+
+/// The cursor moves next, and then a file has the only copy. So that must survive a power cut.
+fn print(lines: &[u8]) -> io::Result<()> {
+    let mut out = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    out.write_all(lines)?;
+    if !lines.is_empty() && out.metadata()?.is_file() { out.sync_data() } else { Ok(()) }
 }

@@ -14,6 +14,7 @@ mod dormant;
 mod etcd_copies;
 mod exporting;
 mod faults;
+mod histories;
 mod load;
 mod moving;
 mod names;

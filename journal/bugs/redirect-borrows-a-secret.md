@@ -1,0 +1,24 @@
+# A redirect had the use of another service's secret
+
+Found by an AI model that tested the system and had not written it.
+
+## How it showed
+
+The game called only `chat`, which answered with a 307 to a refund at `pay`. The node sent that, with `pay`'s `authorization`.
+
+## Cause
+
+Each request took the headers of whichever service had its origin. A test asserted just that, as if it were a virtue.
+
+## Fix
+
+A service's headers go only with a call that was made to it. Once a redirect leads to another origin, or under the path of another service on the same one, the call goes on with no service's headers, and without the task's own `Authorization` and `Cookie`.
+They stay off if it is led back, since the other service then chooses the path.
+
+## What it cost
+
+A service that redirects to another listed one must put what that needs into the address.
+
+## Tests
+
+`a_redirect_is_followed_only_to_a_listed_host_and_gets_the_use_of_no_secret_there` replaces the old test, keeps its other cases, and failed before.

@@ -1,0 +1,138 @@
+//! A restore begins a new history: no name, cursor or number of the lost one is taken for one of its own.
+
+use std::collections::BTreeSet;
+
+use serde_json::{Value, json};
+use unzoned_client::Client;
+use unzoned_e2e::{Cluster, Program, Socket, until};
+
+use crate::backups::back_up;
+use crate::call;
+
+const SHOP: &str = env!("CARGO_BIN_EXE_shop");
+/// The part of a topic that has the key `17`.
+const PART: u32 = 11;
+
+async fn shop(flags: &[&str]) -> Cluster {
+    let cluster = Cluster::new(SHOP);
+    cluster.up(&[&["--nodes", "1"], flags].concat()).await;
+    cluster
+}
+
+#[tokio::test]
+async fn no_two_worlds_give_a_session_one_name_whether_they_are_new_or_restored_from_one_backup() {
+    let first_session =
+        async |world: &Cluster| Socket::open(&world.node(0).url, "dev:ann").await.1.to_string();
+    let one_cell = ["--cells-per-node", "1"];
+    let old = shop(&one_cell).await;
+    let mut names = BTreeSet::from([first_session(&old).await]);
+    let backup = back_up(&old, &[]).await;
+    for flags in [&[][..], &["--restore", &backup], &["--restore", &backup]] {
+        let name = first_session(&shop(&[&one_cell, flags].concat()).await).await;
+        assert!(names.insert(name.clone()), "two worlds have a session {name}");
+    }
+}
+
+/// Bob sends each number to the room, and directly to each of these.
+async fn talk(world: &Cluster, numbers: std::ops::Range<u32>, listeners: &[&str]) {
+    let bob = world.client(0, "bob").await;
+    for text in numbers.map(|number| number.to_string()) {
+        call::<()>(&bob, "say", json!({"room": "inn", "text": text})).await;
+        for to in listeners {
+            call::<()>(&bob, "whisper", json!({"to": to, "text": text})).await;
+        }
+    }
+}
+
+/// Listens until `last` has come so many times. Returns the numbers that bob has sent, sorted, and moves the cursors.
+async fn hear(world: &Cluster, account: &str, cursors: &mut Value, last: u32, times: usize) -> Vec<u32> {
+    let mut socket = Socket::open(&world.node(0).url, &format!("dev:{account}")).await.0;
+    socket.send(json!({"type": "listen", "cursors": cursors}).to_string()).await;
+    let mut heard = Vec::new();
+    while heard.iter().filter(|&&number| number == last).count() < times {
+        let frame = socket.receive().await;
+        match (frame["type"].as_str().unwrap(), frame["channel"].as_str()) {
+            ("joined", Some(channel)) => {
+                (cursors["inbox"], cursors["channels"][channel]) =
+                    (frame["number"].clone(), frame["after"].clone())
+            }
+            ("message" | "gap", Some(channel)) => cursors["channels"][channel] = frame["number"].clone(),
+            ("message" | "gap", None) => cursors["inbox"] = frame["number"].clone(),
+            _ => panic!("{frame}"),
+        }
+        assert!(frame["type"] != "gap" || frame["missed"] == 0, "{frame}");
+        heard.extend(frame["body"].as_str().and_then(|body| body.strip_prefix("bob: ")?.parse::<u32>().ok()));
+    }
+    heard.sort();
+    heard
+}
+
+#[tokio::test]
+async fn listeners_get_all_of_a_restored_worlds_messages_wherever_their_cursors_stood() {
+    let twice = |numbers: &[u32]| Vec::from_iter(numbers.iter().flat_map(|&number| [number; 2]));
+    let old = shop(&[]).await;
+    call::<()>(&old.client(0, "ann").await, "say", json!({"room": "inn", "text": "hello"})).await;
+    talk(&old, 0..1, &["ann"]).await;
+    let (mut behind, mut newcomer) = (json!({}), json!({}));
+    hear(&old, "ann", &mut behind, 0, 2).await;
+    talk(&old, 1..2, &["ann"]).await;
+    let (backup, mut ahead) = (back_up(&old, &[]).await, behind.clone());
+    talk(&old, 2..4, &["ann", "cy"]).await;
+    hear(&old, "ann", &mut ahead, 3, 2).await;
+    hear(&old, "cy", &mut newcomer, 3, 1).await;
+
+    let new = shop(&["--restore", &backup]).await;
+    talk(&new, 10..14, &["ann", "cy"]).await;
+    assert_eq!(hear(&new, "ann", &mut ahead, 13, 2).await, twice(&[10, 11, 12, 13]));
+    assert_eq!(hear(&new, "ann", &mut behind, 13, 2).await, twice(&[1, 10, 11, 12, 13]));
+    assert_eq!(hear(&new, "cy", &mut newcomer, 13, 1).await, [10, 11, 12, 13]);
+}
+
+async fn emit(world: &Cluster, from: i64, count: i64) {
+    let args = json!({"key": "17", "from": from, "count": count, "commits": true});
+    call::<()>(&world.client(0, "ann").await, "report", args).await;
+}
+
+/// Reads as docs/events.md says, until the event `last`.
+async fn read(world: &Cluster, done: &mut u64, last: i64) -> Vec<i64> {
+    let (reader, mut bodies) = (Client::open(world.options(0, "dev-operator:op")).await.unwrap(), Vec::new());
+    until("the last event", async || {
+        let args = json!({"topic": "sales", "reader": "warehouse", "part": PART, "done": *done});
+        let Ok(batch) = reader.call::<Value, _>("$read_events", &args).await else { return false };
+        for event in batch["events"].as_array().unwrap() {
+            *done = event["number"].as_u64().unwrap();
+            bodies.push(event["body"].as_i64().unwrap());
+        }
+        assert!(batch["more"] == 0 && *done < 1 << 53, "{batch}");
+        bodies.contains(&last)
+    })
+    .await;
+    bodies
+}
+
+#[tokio::test]
+async fn a_reader_that_was_ahead_of_the_backup_gets_all_of_the_restored_worlds_events() {
+    let (mut world, mut done) = (shop(&[]).await, 0);
+    for from in [100, 200] {
+        let backup = back_up(&world, &[]).await;
+        emit(&world, 0, 20).await;
+        read(&world, &mut done, 19).await;
+        world = shop(&["--restore", &backup]).await;
+        emit(&world, from, 25).await;
+        let got = read(&world, &mut done, from + 24).await;
+        assert!(got.ends_with(&Vec::from_iter(from..from + 25)), "{got:?}");
+    }
+}
+
+#[tokio::test]
+async fn events_that_cannot_be_synced_to_their_file_stay_unread() {
+    let world = shop(&[]).await;
+    emit(&world, 0, 3).await;
+    read(&world, &mut 0, 2).await;
+    let script = r#"strace -f -o /dev/null -e trace=fdatasync -e inject=fdatasync:error=EIO \
+        "$0" events sales --cluster "$1" --as op --once --reader warehouse > "$1/events""#;
+    Program::new(["sh", "-c", script, SHOP, world.dir().to_str().unwrap()])
+        .fails_saying(&["stay unread"])
+        .await;
+    assert_eq!(read(&world, &mut 0, 2).await, [0, 1, 2]);
+}
