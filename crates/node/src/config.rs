@@ -380,6 +380,44 @@ impl NodeConfig {
                 "--{flag} is too small: make it at least {least}"
             );
         }
+        self.check_upper_bounds()
+    }
+
+    /// These are far beyond any use, and leave room for the sums and products that are made of each setting.
+    fn check_upper_bounds(&self) -> anyhow::Result<()> {
+        const CENTURY_MS: u64 = 100 * 365 * 24 * 3_600_000;
+        let times = [
+            ("replace-after-ms", Some(self.replace_after_ms)),
+            ("stop-within-ms", Some(self.stop_within_ms)),
+            ("handler-cpu-ms", Some(self.handler_cpu_ms)),
+            ("handler-blocked-ms", Some(self.handler_blocked_ms)),
+            ("election-timeout-ms", self.election_timeout_ms),
+            ("task-deadline-ms", self.task_deadline_ms),
+            ("session-ttl-ms", self.session_ttl_ms),
+            ("drift-after-ms", self.drift_after_ms),
+        ];
+        let counts = [
+            ("replicas", self.replicas),
+            ("nodes-per-machine", Some(self.nodes_per_machine)),
+            ("max-connections", Some(self.max_connections)),
+            ("max-strangers", Some(self.max_strangers)),
+            ("max-waiting", self.max_waiting),
+        ];
+        let sizes = [
+            ("memory", self.memory),
+            ("move-rate", self.move_rate),
+            ("player-buffers", self.player_buffers),
+            ("cell-cache", self.cell_cache),
+            ("checkpoint-after", self.checkpoint_after),
+            ("retained-log", self.retained_log),
+            ("snapshot-rate", self.snapshot_rate),
+        ];
+        let times = times.map(|(flag, ms)| (flag, ms, CENTURY_MS));
+        let counts = counts.map(|(flag, count)| (flag, count.map(|it| it as u64), u32::MAX.into()));
+        let sizes = sizes.map(|(flag, size)| (flag, size.map(|it| it.0), ByteSize::pib(1).0));
+        for (flag, value, most) in times.into_iter().chain(counts).chain(sizes) {
+            ensure!(value.is_none_or(|value| value <= most), "--{flag} is too large: make it at most {most}");
+        }
         Ok(())
     }
 
@@ -588,6 +626,16 @@ mod tests {
         let words = [&["node", "--config", path.path().to_str().unwrap()], flags].concat();
         let matches = NodeArgs::augment_args(Command::new("node")).try_get_matches_from(words)?;
         NodeArgs::from_arg_matches(&matches).map(|args| args.0)
+    }
+
+    #[test]
+    fn a_time_a_count_or_a_size_that_sums_would_overflow_on_is_refused() {
+        for flag in ["--session-ttl-ms", "--max-waiting", "--retained-log"] {
+            let check = |value| parse("insecure = true", &["--name", "n1", flag, value]).unwrap().validate();
+            check("60000").unwrap();
+            let refusal = check("18446744073709551615").unwrap_err().to_string();
+            assert!(refusal.starts_with(&format!("{flag} is too large")), "{refusal}");
+        }
     }
 
     #[test]

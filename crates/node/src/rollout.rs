@@ -9,6 +9,7 @@ use tracing::info;
 use unzoned_api::code;
 use unzoned_api::host::{Call, Logic, Origin, Rejection};
 use unzoned_control::{Build, ClusterMap};
+use unzoned_protocol::STAND_IN;
 
 use crate::{NodeConfig, clock};
 
@@ -67,7 +68,7 @@ impl Rollout {
 
     /// While builds are mixed, a task that this one lacks may well exist, so the player is told to try again.
     pub fn soften(&self, call: &Call<'_>, rejection: Rejection) -> Rejection {
-        let is_sent = matches!(call.origin, Origin::Player | Origin::Operator);
+        let is_sent = matches!(call.origin, Origin::Player | Origin::Operator) && call.name != STAND_IN;
         if !is_sent || rejection.code != code::UNKNOWN_TASK || !self.is_mixed() {
             return rejection;
         }
@@ -78,5 +79,20 @@ impl Rollout {
 
     fn is_mixed(&self) -> bool {
         self.is_mixed_in_map.load(Relaxed) || clock::time().0 < self.is_mixed_until_us.load(Relaxed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn while_builds_are_mixed_a_task_that_was_given_up_is_not_told_to_try_again() {
+        let rollout = Rollout { is_mixed_in_map: true.into(), ..Rollout::default() };
+        let codes = ["newer", STAND_IN].map(|name| {
+            let call = Call { name, args: &[], caller: "1", origin: Origin::Player, now_ms: 0, seed: 0 };
+            rollout.soften(&call, Rejection::new(code::UNKNOWN_TASK, "")).code.to_string()
+        });
+        assert_eq!(codes, ["unavailable", code::UNKNOWN_TASK]);
     }
 }

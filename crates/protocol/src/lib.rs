@@ -39,3 +39,5 @@ pub const MAX_EARLY_TASK_BYTES: usize = 1024;
 /// A program that takes a session over from another goes this far above the highest `number` that it knows of. That
 /// clears the other's resumes which are still on their way.
 pub const TAKEOVER_STEP: u64 = 1 << 20;
+/// What a client sends in place of a task that it has given up. No build has such a task.
+pub const STAND_IN: &str = "$expired";

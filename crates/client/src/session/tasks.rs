@@ -6,13 +6,10 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
 use smol_str::SmolStr;
-use unzoned_protocol::{NO_ARGS, Seq, Task};
+use unzoned_protocol::{NO_ARGS, STAND_IN, Seq, Task};
 
 use super::Ticket;
 use crate::{Answer, Call, Rejection};
-
-/// No game has this task. See "Giving a task up" in docs/protocol.md.
-const STAND_IN: &str = "$expired";
 
 #[derive(Debug, Default)]
 pub(super) struct Tasks {

@@ -44,6 +44,8 @@ impl Http {
         let mut method: Method = request.method.parse().map_err(|why| format!("{why}"))?;
         // Once the call has been led away, it is another service that chooses where it goes next.
         let mut has_strayed = false;
+        // A refusal may be of the way in which the call was sent on, and not of what it asks.
+        let mut is_in_doubt = false;
         for _ in 0..=MAX_REDIRECTS {
             let Some(best) = self.services.values().filter_map(|service| claim(service, &url)).max() else {
                 let origin = url.origin().ascii_serialization();
@@ -52,6 +54,7 @@ impl Http {
                 )));
             };
             has_strayed |= url != asked && claim(first, &url) < Some(best);
+            is_in_doubt |= has_strayed;
             let mut next = self.client.request(method.clone(), url.clone());
             for (name, value) in
                 request.headers.iter().filter(|(name, _)| !(has_strayed && is_credential(name)))
@@ -68,7 +71,15 @@ impl Http {
             }
             let response = next.send().await.map_err(failure)?;
             let status @ (301..=303 | 307 | 308) = response.status().as_u16() else {
-                return read(response).await;
+                return Ok(match read(response).await? {
+                    Outcome::Answered(answer) if is_in_doubt && !answer.is_success() => {
+                        Outcome::Unknown(format!(
+                            "it was redirected, perhaps after it was carried out, and then got {}",
+                            answer.status
+                        ))
+                    }
+                    outcome => outcome,
+                });
             };
             let location = response.headers().get(LOCATION).and_then(|it| str::from_utf8(it.as_bytes()).ok());
             let Some(location) = location.and_then(|location| url.join(location).ok()) else {
@@ -77,6 +88,8 @@ impl Http {
                 )));
             };
             url = location;
+            // Some services mean by these that the request is to be repeated, and others that its result is to be fetched.
+            is_in_doubt |= matches!(status, 301 | 302) && !method.is_safe();
             if status == 303 {
                 (method, body) = (Method::GET, Default::default());
             }

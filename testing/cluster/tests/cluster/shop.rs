@@ -168,6 +168,8 @@ async fn a_redirect_is_followed_only_to_a_listed_host_and_gets_the_use_of_no_sec
             "/v1/charge/loop" => Redirect::temporary("loop").into_response(),
             "/v1/charge/accent" => Redirect::to("/reçu").into_response(),
             "/re%C3%A7u" if charge.secret == "SHOP_PAYMENTS" => "1".into_response(),
+            "/v1/charge/found" => (StatusCode::FOUND, [("location", "/receipt")]).into_response(),
+            "/receipt" => StatusCode::METHOD_NOT_ALLOWED.into_response(),
             "/v1/charge/garbled" => Redirect::to("http://[").into_response(),
             "/v1/charge/nowhere" => StatusCode::FOUND.into_response(),
             "/v1/charge/large" => "1".repeat(200_000).into_response(),
@@ -190,6 +192,7 @@ async fn a_redirect_is_followed_only_to_a_listed_host_and_gets_the_use_of_no_sec
     for (receipt, words) in [
         ("unlisted", "does not list"),
         ("loop", "5 times"),
+        ("found", "405"),
         ("garbled", "no address"),
         ("nowhere", "no address"),
         ("large", "bytes"),

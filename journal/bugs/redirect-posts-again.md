@@ -1,0 +1,10 @@
+# A payment that was redirected to its receipt read as declined
+
+Found by an AI model that tested the system and had not written it.
+
+A service took a payment, and answered 302 with its receipt's page. The node sent the `POST` there again, and the game got `Answered` with 405.
+A 301 or 302 may mean "ask there" or "your result is there", and neither guess is safe for a payment. The node still repeats the request, but a refusal after that is now `Unknown`.
+
+The author of the fix then saw that [redirect-borrows-a-secret](redirect-borrows-a-secret.md)'s cure had made a second way to the same end: a receipt at another service now gets no credentials, and its 401 would have read as declined. That is `Unknown` too.
+
+It costs a service that has moved by a 301 its plain refusals, until the game lists the new address. The case `found` in the test of redirects shows it.
