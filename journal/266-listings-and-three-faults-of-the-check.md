@@ -10,7 +10,7 @@ A model that wrote none of the runtime did this, after [the last check](254-the-
 | 371248 | `dismissed` cut a leader's two directions in either order. If it went deaf first, all its writers waited for entries that the others had | It goes unheard first. The demands are the same |
 | 373001 | A second disk was emptied while the first had damage that its node had not read yet | While our damage is in a node's objects, that node is one of the minority, and the next harm goes to it |
 
-For the last we considered waiting until the damage is found. But the scrub begins only ten minutes after a start.
+For the last we considered waiting until the damage is found. But the scrub begins only ten minutes after a start. That replacement was [undone](280-replaced-tests-checked.md), since it hid a fault of the runtime.
 The first two lines passed with their old seeds. That shows little, since a seed does not fix the timing.
 
 ## Listings and exports

@@ -108,20 +108,11 @@ class Faults:
             if node.image:
                 await shell(f"find {node.data}.old -exec sync {{}} + || true")
 
-    def with_the_damaged(self, victims):
-        """A node is ready before it has read all its objects. While our damage is in those, it is one of the minority, so it takes a victim's place."""
-        damaged = [node for node in self.nodes if any(file.startswith("store/data/objects/") for file in node.rotten_files())]
-        if all(node in victims for node in damaged):
-            return victims
-        victims = (damaged + [node for node in victims if node not in damaged])[: len(victims)]
-        self.record.add("victims", "still damaged", [node.name for node in victims])
-        return victims
-
     async def harm_disks(self, harm, before=None):
         """Harms a minority of disks while all others are whole, and may crash others before they catch up."""
         if not await self.settle():
             return
-        nodes = self.with_the_damaged(self.pick(self.minority))
+        nodes = self.pick(self.minority)
         if before:
             await before(nodes)
         if self.rng.random() < 0.5:
