@@ -106,7 +106,10 @@ fn a_small_change_to_a_large_object_does_not_write_the_object_again() {
         let job = CheckpointJob::with_deltas_for_tests(index, 1, Vec::new(), deltas);
         replica.ask(DiskRequest::Checkpoint(job)).unwrap();
     }
-    let mut large = Image::of(dir.path()).0.into_values().filter(|file| file.len() >= value.len());
+    let files = Image::of(dir.path()).0;
+    let bytes: usize = files.values().map(|file| file.len()).sum();
+    assert!(bytes < 2 * value.len(), "the store has {bytes} bytes");
+    let mut large = files.values().filter(|file| file.len() >= value.len());
     assert!(large.next().unwrap().starts_with(&first) && large.next().is_none());
     assert_eq!(replica.load("vault").unwrap(), Some(Stored { stamp: 49, bytes: value.into() }));
 }

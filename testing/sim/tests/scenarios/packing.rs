@@ -60,11 +60,23 @@ fn a_growing_load_is_split_between_rooms_and_gathers_again_when_it_shrinks() {
         let waited = stage.coverage().times("tasks_waited");
         play_for(stage, &crowd, 1, 800);
         let spread = loads(stage);
-        // Three cells are enough. A split may take more, and keeps up to three times as many.
         assert!(spread.len() >= 3 && spread[0] < 420, "{spread:?}");
         assert!(stage.coverage().times("tasks_waited") - waited < 40, "a room was torn apart");
         play_for(stage, &crowd, 12, 100);
         assert_eq!(loads(stage).len(), 1);
+    });
+}
+
+/// A known bug: `journal/bugs/split-takes-every-cell.md`.
+#[test]
+#[should_panic(expected = "three cells are enough")]
+fn known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six() {
+    play_packed(6, |stage| {
+        let crowd = crowd(stage, 48, 4);
+        play_for(stage, &crowd, 5, 100);
+        play_for(stage, &crowd, 7, 800);
+        let spread = loads(stage);
+        assert!(spread.len() < 6, "three cells are enough for {spread:?}");
     });
 }
 

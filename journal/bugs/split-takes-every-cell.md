@@ -1,0 +1,19 @@
+# split-takes-every-cell: a load that needs three cells is spread over all six
+
+**Open.** It costs efficiency, and no answer is wrong. An AI model that had not written the runtime found it, while it [checked a loosened test](../280-replaced-tests-checked.md).
+
+## How it showed
+
+In the simulator a load jumps from 100 to 800 tasks a second, of 2 ms each. [The manual](../../docs/placement.md#working-and-resting-cells) spreads it over as many cells as bring their threads down to 60%, which is three.
+Seven seconds later all six cells ran it, with 76 to 179 tasks a second each.
+
+## Cause
+
+A saturated thread hides how much is wanted of it, so `Judge::review` in `crates/cell/src/leader/placement/packing.rs` takes its load for `HIDDEN_DEMAND`, four, times as much.
+It measured 1.39 threads' worth, and went from one cell to six. The guess is not put right afterwards, since a load is gathered only if it fits in one cell or in a third of them.
+
+No cure has been tried. One would be to gather once to the measured need, when a spread by that guess has settled.
+
+## Test
+
+`known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six`, in `testing/sim/tests/scenarios/packing.rs`.
