@@ -1,5 +1,7 @@
 # The independent check after rehearsals and the new resending
 
+**The changes of the runtime that this page tests were never merged, and the commits that it names for them are not in this history.**
+
 A new leader now rehearses its tasks, letters are sent again by another rule, and batches go on beside a hot object. A model that wrote none of that repeated a small part of [the check](254-the-check-after-the-last-fixes.md).
 
 **All twelve runs passed. They are 12 lines of 263, and none is of the final merge of those changes.**
