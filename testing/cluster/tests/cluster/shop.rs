@@ -166,7 +166,9 @@ async fn a_redirect_is_followed_only_to_a_listed_host_and_gets_the_use_of_no_sec
             "/v1/charge/listed" => Redirect::temporary(&urls.0).into_response(),
             "/v1/charge/unlisted" => Redirect::temporary(&urls.1).into_response(),
             "/v1/charge/loop" => Redirect::temporary("loop").into_response(),
-            "/v1/charge/accent" => Redirect::to("/reçu").into_response(),
+            "/v1/charge/accent" => {
+                (StatusCode::SEE_OTHER, [("location", "/reçu".as_bytes())]).into_response()
+            }
             "/re%C3%A7u" if charge.secret == "SHOP_PAYMENTS" => "1".into_response(),
             "/v1/charge/found" => (StatusCode::FOUND, [("location", "/receipt")]).into_response(),
             "/receipt" => StatusCode::METHOD_NOT_ALLOWED.into_response(),
