@@ -55,7 +55,7 @@ impl Login {
         };
         let files = [config.token_secret_file.clone(), config.token_keys_file.clone()];
         let tokens = Renewed::start(files, move |[secrets, keys]| Tokens::new(secrets, keys, rules.clone()))?;
-        let tls = Renewed::start([config.tls_cert_file.clone(), config.tls_key_file.clone()], tls::server)?;
+        let tls = Renewed::start([config.tls_cert_file.clone(), config.tls_key_file.clone()], tls::reader())?;
         let (per_address, per_account) = (config.address_connections, config.account_connections);
         Ok(Login {
             insecure: config.insecure,

@@ -1,13 +1,28 @@
 //! The certificate that a node shows to players.
 
-use anyhow::{Context, bail};
+use std::cell::Cell;
+
+use anyhow::{Context, bail, ensure};
 use tokio_rustls::rustls::ServerConfig;
 
 use crate::security::{self, Texts};
 
-pub fn server(texts: Texts<'_>) -> anyhow::Result<ServerConfig> {
+/// Reads the files at the start, and after each change. A node starts even with a certificate that is out of date, since
+/// its cells need its replicas, but never changes to one.
+pub fn reader() -> impl Fn(Texts<'_>) -> anyhow::Result<ServerConfig> {
+    let is_start = Cell::new(true);
+    move |texts| server(texts, is_start.replace(false))
+}
+
+fn server(texts: Texts<'_>, is_start: bool) -> anyhow::Result<ServerConfig> {
     let [Some(chain), Some(key)] = texts else { bail!("pass both --tls-cert-file and --tls-key-file") };
     let (chain, key) = security::chain_and_key(chain, key, "tls")?;
+    let own = chain.first().and_then(|it| x509_parser::parse_x509_certificate(it).ok());
+    if own.is_some_and(|(_, own)| !own.validity().is_valid()) {
+        let why = "the certificate in --tls-cert-file has expired, or is not valid yet";
+        ensure!(is_start, why);
+        tracing::warn!("players cannot connect: {why}");
+    }
     let mut config = ServerConfig::builder_with_provider(security::provider())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
@@ -16,4 +31,20 @@ pub fn server(texts: Texts<'_>) -> anyhow::Result<ServerConfig> {
     // Players who come back mostly go to another node, where a ticket of this one's is worth nothing.
     config.send_tls13_tickets = 0;
     Ok(config)
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::{CertificateParams, KeyPair, date_time_ymd};
+
+    #[test]
+    fn a_node_starts_with_an_expired_certificate_but_changes_only_to_a_valid_one() {
+        let (key, read) = (KeyPair::generate().unwrap(), super::reader());
+        let taken = [2001, 4001, 2001].map(|year| {
+            let mut terms = CertificateParams::default();
+            terms.not_after = date_time_ymd(year, 1, 1);
+            read([Some(&terms.self_signed(&key).unwrap().pem()), Some(&key.serialize_pem())]).is_ok()
+        });
+        assert_eq!(taken, [true, true, false]);
+    }
 }
