@@ -633,7 +633,7 @@ mod tests {
         for flag in ["--session-ttl-ms", "--max-waiting", "--retained-log"] {
             let check = |value| parse("insecure = true", &["--name", "n1", flag, value]).unwrap().validate();
             check("60000").unwrap();
-            let refusal = check("18446744073709551615").unwrap_err().to_string();
+            let refusal = check("9000000000000000000").unwrap_err().to_string();
             assert!(refusal.starts_with(&format!("{flag} is too large")), "{refusal}");
         }
     }
