@@ -11,6 +11,8 @@ use serde::de::{
     DeserializeSeed, Deserializer, EnumAccess, Error, MapAccess, SeqAccess, VariantAccess, Visitor,
 };
 
+use crate::schema::{Narrow, Wide};
+
 const MAX_DEPTH: usize = 64;
 /// Plain numbers do not count. They cost little, and are how JSON spells bytes.
 pub(crate) const MAX_VALUES: usize = 8192;
@@ -72,13 +74,27 @@ macro_rules! count {
     )*};
 }
 
+/// The decoder would cast these two. So they ask for whatever is there, in the one way to which a missing field's zero
+/// has an answer too.
+macro_rules! read_wide {
+    () => {
+        fn deserialize_i128<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, Self::Error> {
+            self.inner.deserialize_ignored_any(Wide { inner, is_signed: true })
+        }
+
+        fn deserialize_u128<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, Self::Error> {
+            self.inner.deserialize_ignored_any(Wide { inner, is_signed: false })
+        }
+    };
+}
+
 impl<'de, D: Deserializer<'de>> Deserializer<'de> for Shallow<'_, D> {
     type Error = D::Error;
 
     wrap_visitor! {
-        deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
-        deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
-        deserialize_f32() deserialize_f64() deserialize_bool() deserialize_identifier()
+        deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64()
+        deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64()
+        deserialize_f64() deserialize_bool() deserialize_identifier()
         deserialize_newtype_struct(name: &'static str)
     }
 
@@ -91,6 +107,12 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Shallow<'_, D> {
         deserialize_struct(name: &'static str, fields: &'static [&'static str])
         deserialize_enum(name: &'static str, variants: &'static [&'static str])
     }
+
+    fn deserialize_f32<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, Self::Error> {
+        self.inner.deserialize_f32(Narrow { inner })
+    }
+
+    read_wide!();
 
     fn is_human_readable(&self) -> bool {
         self.inner.is_human_readable()
@@ -191,7 +213,7 @@ macro_rules! wrap_parts {
 
 wrap_parts!(Shallow);
 
-pub(crate) use {pass_on, wrap_parts, wrap_visitor};
+pub(crate) use {pass_on, read_wide, wrap_parts, wrap_visitor};
 
 impl<'de, 'v, A: EnumAccess<'de>> EnumAccess<'de> for Shallow<'v, A> {
     type Error = A::Error;

@@ -30,9 +30,9 @@ impl Tx<'_> {
         }
         let is_new = places_of(self.caller()).insert(self, &place.to_string(), ())?.is_none();
         if is_new && place.kind() == Inbox::KIND {
-            let theirs = [place, &Key::new(KIND, place.name())];
-            self.prefetch(theirs.map(|key| Need { key, access: Access::Write }))?;
-            places_of(place.name()).insert(self, &inbox_of(self.caller()), ())?;
+            let theirs = places_of(place.name());
+            self.prefetch([Need { key: place, access: Access::Write }, theirs.root_for_write()])?;
+            theirs.insert(self, &inbox_of(self.caller()), ())?;
         }
         Ok(Some(Sender::of(self.caller())))
     }

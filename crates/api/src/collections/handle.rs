@@ -44,6 +44,14 @@ impl Handle {
         Handle { key, capacity: Capacity::USUAL, is_counting: false }
     }
 
+    /// For a name that a game or a player has chosen. If that starts with `~` it gets a second, which no minted name has.
+    pub fn chosen(key: Key) -> Handle {
+        match key.name() {
+            name if name.starts_with('~') => Handle::new(Key::new(key.kind(), &format!("~{name}"))),
+            _ => Handle::new(key),
+        }
+    }
+
     /// Each change then copies its branches, so those are narrower.
     pub fn counting(self) -> Handle {
         let capacity = Capacity { children: self.capacity.children.min(64), ..self.capacity };
@@ -142,7 +150,13 @@ impl fmt::Display for Handle {
 /// A collection with a chosen name has objects only while it has entries. A minted name cannot be created
 /// a second time, so such a collection keeps its first objects until it is deleted.
 pub(super) fn is_minted(key: &Key) -> bool {
-    key.name().starts_with('~')
+    key.name().starts_with('~') && !key.name().starts_with("~~")
+}
+
+/// The name as it was given, without what [`Handle::chosen`] has added.
+pub(crate) fn given_name(key: &Key) -> &str {
+    let name = key.name();
+    if key.kind().starts_with('@') && name.starts_with("~~") { &name[1..] } else { name }
 }
 
 /// One of the objects that a handle leads to. `None` if the collection has a chosen name and is empty.
@@ -163,8 +177,9 @@ macro_rules! impl_handle {
     ($collection:ident<$($parameter:ident),+>, $kind:expr, $at:expr) => {
         impl<$($parameter),+> $collection<$($parameter),+> {
             /// The one with this name: a string or an integer. It needs no creating, and starts empty.
+            /// No name leads to one that `new` has made.
             pub fn named(name: impl $crate::Name) -> Self {
-                Self::at(Handle::new(name.key($kind)))
+                Self::at(Handle::chosen(name.key($kind)))
             }
 
             /// Splits its objects at four entries, so that a small test reaches every path.

@@ -20,6 +20,7 @@ mod updating;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::handle::given_name;
 pub use self::map::Map;
 pub use self::queue::Queue;
 pub use self::ranked_map::RankedMap;

@@ -177,8 +177,9 @@ impl<V: Storable> Queue<V> {
     /// The front and the back. A minted queue's name is the names of both, so neither leads to the other.
     fn ends(&self) -> [Ref<End>; 2] {
         let name = self.handle.key.name();
-        let minted =
-            name.split_once('+').filter(|(front, back)| front.starts_with('~') && back.starts_with('~'));
+        let minted = name
+            .split_once('+')
+            .filter(|(_, back)| handle::is_minted(&self.handle.key) && back.starts_with('~'));
         let (front, back) = minted.unwrap_or((name, name));
         [Key::new(FRONT_KIND, front), Key::new(KIND, back)].map(Ref::from_key)
     }
@@ -243,7 +244,7 @@ fn is_empty(tx: &Tx, end: &Ref<End>) -> Result<bool> {
 fn write_or_create<'t>(tx: &'t Tx, end: &Ref<End>) -> Result<WriteGuard<'t, End>> {
     tx.prefetch([end.for_write()])?;
     if handle::open(tx, end)?.is_none() {
-        tx.create(end, End::default())?;
+        tx.put(end.key(), End::default())?;
     }
     tx.write(end)
 }

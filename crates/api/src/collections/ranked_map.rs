@@ -96,10 +96,10 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
 
     fn root(&self, tx: &Tx) -> Result<Option<ReadGuard<Node<K>>>> {
         match handle::open(tx, &self.tree(tx, |_| true)?.root)? {
-            Some(root) if root.len().is_none() => Err(reject!(
+            Some(root) if root.len().is_none() => tx.note_misfit(Err(reject!(
                 code = code::WRONG_TYPE,
                 "{self:?} has grown as a `SortedMap`, so it has no ranks yet: call `count_entries` until it is done"
-            )),
+            ))),
             root => Ok(root),
         }
     }

@@ -144,7 +144,12 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
 
     /// One of the runtime's own, which no name of a game's can lead to.
     pub(crate) fn of_kind(kind: &str, name: &str) -> Self {
-        Self::at(Handle::new(crate::Key::new(kind, name)))
+        Self::at(Handle::chosen(crate::Key::new(kind, name)))
+    }
+
+    /// For fetching a small map together with other objects.
+    pub(crate) fn root_for_write(&self) -> crate::Need<'_> {
+        crate::Need { key: &self.handle.key, access: crate::host::Access::Write }
     }
 
     pub(crate) fn last_key(&self, tx: &Tx) -> Result<Option<K>> {

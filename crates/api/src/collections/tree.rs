@@ -64,7 +64,7 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
         let Some(path) = path else {
             let mut root = Node::empty();
             root.put(key, value);
-            return if root.is_empty() { Ok(()) } else { self.tx.create(&self.root, root) };
+            return if root.is_empty() { Ok(()) } else { self.tx.put(self.root.key(), root) };
         };
         let mut leaf = self.tx.write(&path.node)?;
         let (before, has_shrunk) = (leaf.keys.len(), leaf.put(key, value));

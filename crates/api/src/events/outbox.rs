@@ -20,7 +20,7 @@ pub(super) fn outbox_of(key: &str) -> SortedMap<u64, (String, Record)> {
     SortedMap::of_kind(KIND, name_for(key))
 }
 
-/// A minted name cannot be created. It does no harm if two keys share an outbox.
+/// Stored outboxes depend on this, so it never changes. It does no harm if two keys share an outbox.
 fn name_for(key: &str) -> &str {
     key.trim_start_matches('~')
 }

@@ -78,8 +78,30 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Float<V> {
     }
 }
 
+/// Acts as the visitor of an `f32` in a client's arguments. It may round, since JSON has no such type, but not to infinity.
+pub(crate) struct Narrow<V> {
+    pub inner: V,
+}
+
+impl<'de, V: Visitor<'de>> Visitor<'de> for Narrow<V> {
+    type Value = V::Value;
+
+    pass_on! { visit_f32(v: f32) visit_i64(v: i64) visit_u64(v: u64) visit_unit() visit_bool(v: bool) }
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.inner.expecting(f)
+    }
+
+    fn visit_f64<E: Error>(self, sent: f64) -> Result<V::Value, E> {
+        if sent.is_finite() && (sent as f32).is_infinite() {
+            return Err(E::custom(format_args!("the number {sent:?} is too large for an `f32`")));
+        }
+        self.inner.visit_f64(sent)
+    }
+}
+
 /// Acts as the visitor of an integer of 128 bits. Serde's own visitors refuse one of the wrong sign.
-pub(super) struct Wide<V> {
+pub(crate) struct Wide<V> {
     pub inner: V,
     pub is_signed: bool,
 }

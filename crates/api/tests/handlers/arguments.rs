@@ -202,3 +202,22 @@ fn a_rejection_never_echoes_much_of_what_was_sent() {
     let args = json!({"to": 2, "gold": "é".repeat(100_000)});
     assert!(World::new().send(&Handlers::new().task(pay), "pay", args).unwrap_err().message.len() <= 1024);
 }
+
+#[test]
+fn a_number_beyond_its_parameters_range_is_rejected_and_not_cast() {
+    #[task]
+    fn grant(_tx: &mut Tx, gold: u128, debt: i128, rate: f32) -> Result<String> {
+        Ok(format!("{gold} {debt} {rate}"))
+    }
+    let game = Handlers::new().task(grant);
+    let send = |args| World::new().send(&game, "grant", args);
+    assert_rejected(send(json!({"gold": -1, "debt": 0, "rate": 0})), "bad_arguments", "`gold`");
+    assert_rejected(send(json!({"gold": 1, "debt": 0, "rate": -1e39})), "bad_arguments", "`rate`");
+    assert_eq!(
+        send(json!({"gold": u64::MAX, "debt": -1, "rate": 0.1})).unwrap(),
+        "18446744073709551615 -1 0.1"
+    );
+    let widest = rmp_serde::to_vec_named(&grant(u128::MAX, i128::MIN, f32::INFINITY)).unwrap();
+    let reply = World::new().attempt(&game, call("grant", &widest)).unwrap().reply;
+    assert_eq!(reply, pack(&json!(format!("{} {} inf", u128::MAX, i128::MIN))));
+}

@@ -11,6 +11,7 @@ mod limits;
 mod models;
 mod objects;
 mod reading_back;
+mod rebuilds;
 mod references;
 mod registry;
 mod renames;

@@ -385,3 +385,43 @@ fn a_timer_waits_for_a_build_that_reads_all_of_its_arguments() {
     assert_rejected(world.attempt(&game, firing), "outdated", "`luck`");
     world.attempt(&game.revision(1), firing).unwrap();
 }
+
+#[test]
+fn a_field_that_moves_into_a_new_part_is_refused_and_not_read_as_zero() {
+    parts! {
+        #[derive(Default)] struct Purse { #[serde(default)] gold: u32 }
+        struct Pouch { coins: Option<u32> }
+    }
+    heroes! {
+        struct Player { visits: u8, #[serde(default)] purse: Purse }
+        struct Pair(Pouch, Purse);
+    }
+    let player = json!({"visits": 1, "gold": 500});
+    for mut world in [world_with(player.clone()), revised(player.clone()), world_of(pack(&player))] {
+        assert_rejected(change::<Player>(&mut world, |it| it.visits += 1), "wrong_type", "`gold`");
+    }
+    assert_rejected(read::<Pair>(&mut revised(json!([{"gold": 500}, {}]))), "wrong_type", "`gold`");
+}
+
+#[test]
+fn an_unknown_field_is_kept_though_its_name_is_added_elsewhere_and_the_value_changes_as_it_is_read() {
+    fn capped<'de, D: Deserializer<'de>>(from: D) -> Result<u8, D::Error> {
+        Ok(u8::deserialize(from)?.min(9))
+    }
+    parts! {
+        struct Purse { #[serde(default)] gold: u32 }
+        struct Pack { #[serde(deserialize_with = "capped")] size: u8, purse: Purse }
+    }
+    heroes! { struct Player { visits: u8, pack: Pack } }
+    let world = &mut revised(json!({"visits": 1, "pack": {"size": 20, "purse": {}, "gold": 500}}));
+    change::<Player>(world, |it| it.visits += 1).unwrap();
+    assert_eq!(stored(world)["pack"]["gold"], 500);
+}
+
+#[test]
+fn a_struct_that_is_stored_under_an_alias_is_read_beside_a_new_field_of_its_type() {
+    parts! { struct Stats { #[serde(alias = "atk")] attack: u8, speed: u8 } }
+    heroes! { struct Hero { base: Stats, bonus: Stats } }
+    let hero = read(&mut world_with(json!({"base": {"atk": 7}})));
+    assert_eq!(hero, Ok(Hero { base: Stats { attack: 7, speed: 0 }, bonus: Stats { attack: 0, speed: 0 } }));
+}

@@ -121,8 +121,22 @@ fn sorted(value: &Packed) -> String {
     let mut items: Vec<String> = match value {
         Packed::Array(items) => items.iter().map(sorted).collect(),
         Packed::Map(pairs) => pairs.iter().map(|(key, value)| sorted(key) + ":" + &sorted(value)).collect(),
+        Packed::Binary(bytes) => return sorted_within(bytes).unwrap_or_else(|| value.to_string()),
         plain => return plain.to_string(),
     };
     items.sort_unstable();
     format!("[{}]", items.join(","))
+}
+
+/// The runtime keeps a collection's values, a timer's arguments, messages, events and looks as MessagePack, one or
+/// several end to end. A request's body may be JSON.
+fn sorted_within(mut bytes: &[u8]) -> Option<String> {
+    if let Ok(json @ (Packed::Array(_) | Packed::Map(_))) = serde_json::from_slice(bytes) {
+        return Some(format!("json({})", sorted(&json)));
+    }
+    let mut values = Vec::new();
+    while !bytes.is_empty() {
+        values.push(sorted(&rmpv::decode::read_value(&mut bytes).ok()?));
+    }
+    Some(format!("packed({})", values.join(",")))
 }

@@ -6,6 +6,7 @@ mod elsewhere;
 mod erasure;
 mod events;
 mod messages;
+mod names;
 mod objects;
 mod outside;
 mod players;

@@ -94,3 +94,20 @@ fn a_map_that_format_6_stored_opens_and_can_be_ranked() {
     assert_eq!(world.run(|tx| ranked().count_entries(tx)), Ok(true));
     check(&world, &[10, 20, 30, 40].into());
 }
+
+#[test]
+fn a_timer_that_needs_ranks_waits_until_they_are_counted_whatever_it_does_with_the_error() {
+    #[task]
+    fn crown(tx: &mut Tx) -> Result<()> {
+        let best = ranked().key_at(tx, 0).map_err(|_| reject!("no ranks"))?;
+        Queue::named("crowned").push(tx, best)
+    }
+    let world = World::new(Game::new().scheduled(crown));
+    world.run(|tx| (5..25).try_for_each(|key| plain().insert(tx, &key, ()).map(drop))).unwrap();
+    world.run(|tx| tx.schedule(crown())).unwrap();
+    world.settle();
+    while !world.run(|tx| ranked().count_entries(tx)).unwrap() {}
+    world.settle();
+    assert_eq!(world.run(|tx| Queue::named("crowned").pop(tx)), Ok(Some(Some(5u64))));
+    assert_eq!(world.take_unheard()[0].rejection.code, "wrong_type");
+}

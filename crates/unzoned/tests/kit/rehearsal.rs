@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
 
+use unzoned::outside::{Request, Service};
 use unzoned::prelude::*;
 use unzoned::testing::{Options, World};
 
@@ -76,4 +77,56 @@ fn the_order_of_a_hash_map_is_no_difference() {
         tx.create(Ref::singleton(), Index((0..50).map(|key| (key, (0..key).collect())).collect()))
     }
     World::new(Game::new().task(index)).player("ann").call(index()).unwrap();
+}
+
+#[derive(Object, Serialize, Deserialize, Clone)]
+struct Stall {
+    prices: HashMap<String, u64>,
+}
+
+const TOWN: Space<Stall> = Space::new("town", 10);
+const PLACES: [&str; 8] = ["map", "queue", "timer", "channel", "inbox", "event", "look", "call"];
+
+#[task]
+fn close(_tx: &mut Tx, _stall: Stall) -> Result<()> {
+    Ok(())
+}
+
+/// Puts two stalls in a place that keeps them as bytes.
+#[task]
+fn put(tx: &mut Tx, place: String, is_sound: bool) -> Result<()> {
+    let price = if is_sound { 5 } else { STARTS.replace(STARTS.get() + 1) };
+    tx.join("market", "ann")?;
+    (0..2).try_for_each(|key: u8| {
+        let stall = Stall { prices: (0..12).map(|ware| (format!("ware {ware}"), price)).collect() };
+        match &*place {
+            "map" => Map::named("stalls").insert(tx, &key, stall).map(drop),
+            "queue" => Queue::named("stalls").push(tx, stall),
+            "timer" => tx.schedule(close(stall)).map(drop),
+            "channel" => tx.send("market", &stall),
+            "inbox" => tx.send_to("ann", &stall),
+            "event" => tx.emit("stalls", "ann", &stall),
+            "look" => TOWN.enter(tx, (0, 0), stall).map(drop),
+            _ => tx.call(Request::post("mall", "/").json(&stall)?, close(stall)),
+        }
+    })
+}
+
+fn put_in(place: &str, is_sound: bool) {
+    let game = Game::new().task(put).scheduled(close).space(TOWN).topic("stalls", &["mall"]);
+    let world = World::new(game.service("mall", Service::at("https://mall.invalid")));
+    world.player("ann").call(put(place.into(), is_sound)).unwrap();
+}
+
+#[test]
+fn the_order_of_a_hash_map_is_no_difference_wherever_the_runtime_keeps_it() {
+    PLACES.into_iter().for_each(|place| put_in(place, true));
+}
+
+#[test]
+fn a_global_variable_fails_the_test_wherever_the_runtime_keeps_its_value() {
+    for place in PLACES {
+        let panic = std::panic::catch_unwind(|| put_in(place, false)).unwrap_err();
+        assert!(panic.downcast_ref::<String>().unwrap().contains("did different things"), "{place}");
+    }
 }
