@@ -80,9 +80,7 @@ impl Tx<'_> {
         for channel in channels.iter().take(CHANNELS_PER_STEP) {
             self.leave(channel, name)?;
         }
-        let is_done = channels.is_empty()
-            && self.unsend(name, CHANNELS_PER_STEP)?
-            && self.forget_ids(name, u64::MAX)?.is_none();
+        let is_done = channels.is_empty() && self.unsend(name, CHANNELS_PER_STEP)? && self.erase_ids(name)?;
         if is_done {
             self.read(account)?.id_expiry.iter().try_for_each(|timer| self.cancel(timer).map(drop))?;
             let eyes =

@@ -3,7 +3,8 @@
 use serde::Deserialize;
 use smol_str::SmolStr;
 
-use crate::collections::SortedMap;
+use super::id_clock::IdClock;
+use crate::collections::{MAX_PAGE_ENTRIES, SortedMap};
 use crate::host::{Access, TIMER_KIND};
 use crate::{Key, Need, Ref, Result, Tx, code, reject};
 
@@ -12,59 +13,108 @@ pub(crate) const EXPIRE_IDS: &str = "$expire_ids";
 pub const TRACK_IDS: &str = "$track_ids";
 /// Each has to be fetched from its home.
 const IDS_PER_STEP: usize = 128;
-/// An id outlives its period by this part of it at most, so that one task forgets many.
-const SLACK_DIVISOR: u64 = 8;
 
 /// The object that remembers one of an account's own ids for a task.
 pub fn key_of_id(account: &str, is_operator: bool, id: &str) -> Key {
     Key::new(if is_operator { "$operator_id" } else { "$id" }, &format!("{}:{account}:{id}", account.len()))
 }
 
-/// By the time of their tasks.
-fn ids_of(account: &str) -> SortedMap<(u64, String), ()> {
+/// By their keys, so none is listed twice. Each has the start of its period, by the account's [`IdClock`], and the period
+/// of the build that listed it, or zero.
+fn ids_of(account: &str) -> SortedMap<String, (u64, u64)> {
+    SortedMap::of_kind("@kept_ids", account)
+}
+
+/// What format 7 has listed, by a machine's time. Nothing is added to it.
+fn dated_ids_of(account: &str) -> SortedMap<(u64, String), ()> {
     SortedMap::of_kind("@ids", account)
 }
 
 impl Tx<'_> {
-    /// `id` is the key of one of the account's ids, which has committed or commits with this task.
+    /// `id` is the key of one of the account's ids, which has committed or commits with this task. Its period starts now.
     pub(crate) fn track_id(&self, account: &str, id: &Key) -> Result<()> {
-        ids_of(account).insert(self, &(self.now_ms(), id.as_str().into()), ())?;
-        let Some(period_ms) = self.handlers.accounts.ids_expire_after_ms else { return Ok(()) };
+        let period_ms = self.handlers.accounts.ids_expire_after_ms.unwrap_or(0);
+        ids_of(account).insert(self, &id.as_str().into(), (self.wind_id_clock(account)?, period_ms)).map(drop)
+    }
+
+    /// Sees to it that the clock runs, if ids expire in this build. Returns the time for an id that is listed now.
+    fn wind_id_clock(&self, account: &str) -> Result<u64> {
         self.update_account(&Ref::named(account), |stored| {
-            if stored.id_expiry.is_none() {
-                let delay_ms = period_ms.saturating_add(period_ms / SLACK_DIVISOR);
-                stored.id_expiry = Some(self.schedule_builtin(EXPIRE_IDS, &account, "", delay_ms)?);
+            let (clock, now_ms) = (&mut stored.id_clock, self.now_ms());
+            if let Some(period_ms) = self.handlers.accounts.ids_expire_after_ms
+                && (stored.id_expiry.is_none() || clock.has_stopped(now_ms))
+            {
+                clock.start(now_ms, period_ms);
+                stored.id_expiry =
+                    Some(self.schedule_builtin(EXPIRE_IDS, &account, "", clock.rest_of_tick_ms(now_ms))?);
             }
-            Ok(())
+            Ok(clock.end_of_tick_ms())
         })
     }
 
-    /// Forgets some of the ids from before that time, and returns the time of the oldest that is left.
-    pub(super) fn forget_ids(&self, account: &str, before_ms: u64) -> Result<Option<u64>> {
-        let ids = ids_of(account);
-        let old = ids.range(..(before_ms, String::new())).page(self, IDS_PER_STEP)?.entries;
-        let keys = Vec::from_iter(old.iter().map(|((_, key), ())| Key::from(&**key)));
-        self.prefetch(keys.iter().map(|key| Need { key, access: Access::Write }))?;
-        ids.prefetch(self, old.iter().map(|(entry, ())| entry))?;
-        for ((entry, ()), key) in old.iter().zip(&keys) {
-            self.remove(key)?;
-            ids.discard(self, entry)?;
+    /// Forgets some of the account's ids, and says whether those were the last.
+    pub(super) fn erase_ids(&self, account: &str) -> Result<bool> {
+        if self.move_dated_ids(account, (0, 0))? {
+            return Ok(false);
         }
-        Ok(ids.range(..).page(self, 1)?.entries.first().map(|&((at_ms, _), ())| at_ms))
+        let ids = ids_of(account);
+        let some = ids.range(..).page(self, IDS_PER_STEP)?.entries;
+        self.forget_ids(account, &Vec::from_iter(some.into_iter().map(|(id, _)| id)))?;
+        ids.is_empty(self)
+    }
+
+    fn forget_ids(&self, account: &str, names: &[String]) -> Result<()> {
+        let (ids, keys) = (ids_of(account), Vec::from_iter(names.iter().map(|name| Key::from(&**name))));
+        self.prefetch(keys.iter().map(|key| Need { key, access: Access::Write }))?;
+        ids.prefetch(self, names)?;
+        for (name, key) in names.iter().zip(&keys) {
+            self.remove(key)?;
+            ids.discard(self, name)?;
+        }
+        Ok(())
+    }
+
+    /// Lists some of them on these terms, since their dates prove nothing. Says whether there were any.
+    fn move_dated_ids(&self, account: &str, terms: (u64, u64)) -> Result<bool> {
+        let (dated, ids) = (dated_ids_of(account), ids_of(account));
+        let some = dated.range(..).page(self, IDS_PER_STEP)?.entries;
+        dated.prefetch(self, some.iter().map(|(entry, ())| entry))?;
+        ids.prefetch(self, some.iter().map(|((_, id), ())| id))?;
+        for (entry, ()) in &some {
+            dated.discard(self, entry)?;
+            ids.update(self, &entry.1, |listed| *listed = listed.or(Some(terms)))?;
+        }
+        Ok(!some.is_empty())
     }
 }
 
-/// The handler of [`EXPIRE_IDS`]. It goes by the period of the build that runs it.
+/// The handler of [`EXPIRE_IDS`]. It ticks the clock, and then goes through the list, in as many tasks as that takes. An id
+/// is kept for its own period, or for this build's if that is longer.
 pub(crate) fn expire_ids(tx: &mut Tx<'_>, account: SmolStr) -> Result<()> {
     tx.update_account(&Ref::named(&*account), |stored| {
-        stored.id_expiry = None;
+        // That is this timer, or one that was set because this one was late.
+        stored.id_expiry.take().map(|timer| tx.remove(&timer.0)).transpose()?;
         let Some(period_ms) = tx.handlers.accounts.ids_expire_after_ms else { return Ok(()) };
-        let before_ms = tx.now_ms().saturating_sub(period_ms);
-        if let Some(oldest_ms) = tx.forget_ids(&account, before_ms)? {
-            let left_ms = oldest_ms.checked_sub(before_ms);
-            let delay_ms = left_ms.map_or(0, |left_ms| left_ms + period_ms / SLACK_DIVISOR);
-            stored.id_expiry = Some(tx.schedule_builtin(EXPIRE_IDS, &account, "", delay_ms)?);
+        let (ids, clock, searched) = (ids_of(&account), &mut stored.id_clock, &mut stored.last_searched_id);
+        if searched.is_none() {
+            clock.tick(tx.now_ms(), period_ms);
         }
+        let has_dated_ids = tx.move_dated_ids(&account, (clock.end_of_tick_ms(), period_ms))?;
+        if !has_dated_ids {
+            let page = ids.range(..).after(searched.take()).page(tx, MAX_PAGE_ENTRIES)?;
+            let old = (page.entries.into_iter())
+                .filter(|&(_, (from_ms, own_ms))| clock.has_passed(from_ms, own_ms.max(period_ms)));
+            let old = Vec::from_iter(old.map(|(id, _)| id).take(IDS_PER_STEP));
+            tx.forget_ids(&account, &old)?;
+            *searched = old.get(IDS_PER_STEP - 1).cloned().or(page.next);
+        }
+        if ids.is_empty(tx)? {
+            (*clock, *searched) = (IdClock::default(), None);
+            return Ok(());
+        }
+        let delay_ms =
+            if has_dated_ids || searched.is_some() { 0 } else { clock.rest_of_tick_ms(tx.now_ms()) };
+        stored.id_expiry = Some(tx.schedule_builtin(EXPIRE_IDS, &account, "", delay_ms)?);
         Ok(())
     })
 }
@@ -83,14 +133,19 @@ pub(crate) fn track_ids(tx: &mut Tx<'_>, Untracked { keys }: Untracked) -> Resul
         let is_its = key_of_id(account, key.kind() != "$id", id.get(1..)?) == *key;
         is_its.then(|| SmolStr::new(account))
     };
-    let is_timer = |key: &&Key| key.kind() == TIMER_KIND;
-    tx.prefetch(keys.iter().filter(is_timer).map(|key| Need { key, access: Access::Write }))?;
-    keys.iter().try_for_each(|key| {
-        if is_timer(&key) {
-            return tx.timer(key)?.map_or(Ok(()), |timer| tx.list_timer(&timer.caller, key));
+    let (timers, ids): (Vec<_>, Vec<_>) = keys.iter().partition(|key| key.kind() == TIMER_KIND);
+    let no_id = |key| reject!(code = code::BAD_ARGUMENTS, "{key} is neither a task's id nor a timer");
+    let owners = ids.iter().map(|key| owner_of(key).ok_or_else(|| no_id(key))).collect::<Result<Vec<_>>>()?;
+    tx.prefetch(keys.iter().map(|key| Need { key, access: Access::Write }))?;
+    for key in timers {
+        tx.timer(key)?.map_or(Ok(()), |timer| tx.list_timer(&timer.caller, key))?;
+    }
+    for (key, owner) in ids.into_iter().zip(owners) {
+        if ids_of(&owner).contains_key(tx, &key.as_str().into())? {
+            tx.wind_id_clock(&owner)?;
+        } else if tx.exists(Ref::<super::Account>::from_key(key.clone()))? {
+            tx.track_id(&owner, key)?;
         }
-        let owner = owner_of(key)
-            .ok_or_else(|| reject!(code = code::BAD_ARGUMENTS, "{key} is neither a task's id nor a timer"))?;
-        tx.track_id(&owner, key)
-    })
+    }
+    Ok(())
 }

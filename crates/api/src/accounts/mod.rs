@@ -6,12 +6,13 @@
 //! | object | lists | written by |
 //! |---|---|---|
 //! | `@account/ann` | its sessions | its logins and leaves |
-//! | `@ids/ann` | its ids, oldest first | its tasks that have one |
+//! | `@kept_ids/ann` | its ids | its tasks that have one |
 //! | `@timers/ann` | its pending timers | the tasks that set, cancel or use up one |
 //! | `@emitted/ann` | its events' keys, besides its own name | the first event |
 //! | `@sent/ann` | the channels and accounts that it has talked with | the first message |
 
 mod erasure;
+mod id_clock;
 mod ids;
 mod sessions;
 mod timers;
@@ -56,6 +57,11 @@ struct Account {
     /// A few may be gone: a leave whose handler fails changes nothing here.
     sessions: Vec<SmolStr>,
     id_expiry: Option<TimerHandle>,
+    #[serde(default)]
+    id_clock: id_clock::IdClock,
+    /// Set while the search for ids that have expired is under way.
+    #[serde(default)]
+    last_searched_id: Option<String>,
     is_being_erased: bool,
 }
 

@@ -5,6 +5,7 @@ mod attempts;
 mod changing_types;
 mod channels;
 mod collections;
+mod dated_ids;
 mod exactness;
 mod heroes;
 mod limits;

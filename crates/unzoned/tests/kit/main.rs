@@ -5,6 +5,7 @@ mod clock;
 mod elsewhere;
 mod erasure;
 mod events;
+mod ids;
 mod messages;
 mod names;
 mod objects;
