@@ -18,6 +18,7 @@ use unzoned_cell::{CellId, Layout};
 use crate::call::Moment;
 use crate::holders::{Holders, Tool};
 use crate::reach::AT_ONCE;
+use crate::recover::check_no_majority_is_back;
 use crate::tears::tears;
 use crate::{Dispatch, Plan};
 
@@ -45,6 +46,9 @@ async fn try_cut(tool: &Tool<'_, impl Dispatch>) -> Result<Option<(Cut, Vec<Hold
         || Vec::from_iter(cluster.cells().into_iter().filter(|cell| !plan.without.contains(cell)));
     let (first, cells) = (cluster.layout(), cells_now());
     let before = cluster.order_all(&cells, Order::Cut(0)).await?;
+    for (&cell, _) in before.iter().filter(|(_, summary)| summary.held_at.is_some()) {
+        check_no_majority_is_back(cluster, cell).await?;
+    }
     check_fit(plan, &cells, &before)?;
     if before.len() < cells.len() {
         return Ok(None);
@@ -103,6 +107,7 @@ mod tests {
             begun: false,
             restore: None,
             held_at: None,
+            is_accepted_loss: false,
             filled_to: Default::default(),
             tallies: Default::default(),
             homes: SlotMap::founded(1),

@@ -39,6 +39,6 @@ pub use folder::{Bucket, Folder, InMemory, NewFile, Place};
 pub use job::{Job, Jobs};
 pub use plan::Plan;
 pub use reach::Reach;
-pub use recover::{Verdict, Wreck, recover, survey};
+pub use recover::{Verdict, Wreck, recover, release_accepted_losses, survey};
 pub use restore::{Restored, Source, restore};
 pub use site::{Site, Snapshot};

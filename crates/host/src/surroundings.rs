@@ -7,6 +7,7 @@ use unzoned_cell::Replica;
 pub struct Surroundings {
     pub lineage: u64,
     pub has_lost_writes: bool,
+    pub has_accepted_loss: bool,
     pub etcd_contact: Option<u64>,
     pub is_stopping: bool,
     pub is_stalled: bool,
@@ -19,6 +20,7 @@ impl Surroundings {
     pub fn tell(self, replica: &mut Replica) {
         replica.set_lineage(self.lineage);
         replica.set_lost_writes(self.has_lost_writes);
+        replica.set_accepted_loss(self.has_accepted_loss);
         replica.set_etcd_contact(self.etcd_contact);
         replica.set_stalled(self.is_stalled);
         replica.set_hiccups(self.hiccups);

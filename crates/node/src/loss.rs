@@ -47,7 +47,7 @@ pub(crate) fn watch(admin: &Admin, store: &Store) -> anyhow::Result<()> {
             Some(code) => error!("this node waits for {}", advice(&admin.observer.config.data, code)),
             None => info!("the loss of writes has been made good, or accepted"),
         }
-        if code.is_some() {
+        if store.has_loss_to_review() {
             store.review_loss(admin.caught_up_under(store.lineage()))?;
         }
         announced = code;

@@ -241,6 +241,8 @@ async fn serve(
     spawn("stalls".into(), &fatal, move || stalls::watch(&board, &watched))?;
     let (watched, reviewed) = (admin.clone(), store.clone());
     spawn("losses".into(), &fatal, move || crate::loss::watch(&watched, &reviewed))?;
+    let (watched, map) = (admin.clone(), control.clone());
+    spawn("comparison".into(), &fatal, move || crate::comparison::watch(&watched, &map))?;
     let store_dir = config.store_dir();
     let shared = replicas::Shared {
         config,

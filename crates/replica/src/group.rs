@@ -60,6 +60,7 @@ pub struct Group {
     pub lineage: u64,
     /// See `Replica::set_lost_writes`.
     pub has_lost_writes: bool,
+    pub has_accepted_loss: bool,
     witness: Witness,
     pub marks: Marks,
     /// Until then the cell may be founded again from nothing, so its entries do not tell of commits.
@@ -127,6 +128,7 @@ impl Group {
             rng,
             lineage,
             has_lost_writes: false,
+            has_accepted_loss: false,
             witness: Witness::default(),
             proposed_in: None,
             leaders_commit: None,

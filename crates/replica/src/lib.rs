@@ -256,6 +256,10 @@ impl Replication {
         self.group.has_lost_writes = has_lost_writes;
     }
 
+    pub fn set_accepted_loss(&mut self, has_accepted_loss: bool) {
+        self.group.has_accepted_loss = has_accepted_loss;
+    }
+
     /// Returns whether that is news.
     pub fn set_etcd_contact(&mut self, contact: Option<u64>) -> bool {
         self.group.vigil.set_contact(contact)

@@ -180,6 +180,23 @@ impl Log {
         self.base
     }
 
+    /// Where the log ended when this era did. Only for a held cell, which writes no checkpoints.
+    pub fn end_of(&self, era: Era) -> Position {
+        let mut positions = self.after(self.base().index).map(Position::of);
+        positions.rfind(|position| Era::of(position.term) <= era).unwrap_or(self.base())
+    }
+
+    /// Its end without the *tentative* eras: those that have not been released, and have only empty entries here.
+    pub fn firm_end(&self) -> Position {
+        let is_firm = |it: &&Entry| {
+            Era::of(it.term) <= self.state.released
+                || !it.data.is_empty()
+                || it.get_entry_type() != raft::eraftpb::EntryType::EntryNormal
+        };
+        let firm = self.after(self.base().index).rfind(is_firm).map_or(self.base(), Position::of);
+        self.end_of(Era::of(firm.term))
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }

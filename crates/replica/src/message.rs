@@ -82,8 +82,8 @@ pub enum Message {
     Lagging,
     /// The sender is of this earlier era, and asks whether it was given up. Its log ends there, unless it has forked.
     Contest(Era, Option<Uptime>, Option<Position>),
-    /// It was.
-    GivenUp(Era),
+    /// It was. The sample may show that the cell has its whole log.
+    GivenUp(Era, Option<Sample>),
     /// The sender has stopped for this rival, and so must the other replicas of its era.
     Rivalled(Era, NodeId),
     /// Asks whether the receiver's map shows this.
@@ -92,6 +92,10 @@ pub enum Message {
     Listed(Listing),
     /// The sender was quiescent, and now expects heartbeats again.
     Rouse,
+    /// The sender is held in this era, which is still tentative. Before that its log ended there.
+    Held(ReplicaId, Era, Position),
+    /// The sender leads the cell in another era, from a log that is at least as good.
+    GiveWay(ReplicaId),
 }
 
 /// What we send along with one of Raft's messages.

@@ -6,6 +6,8 @@ use crate::{Config, Era, Time, Wish};
 #[derive(Clone, Copy)]
 pub struct Setting<'a> {
     pub now: Time,
+    /// Seconds since 1970, by a clock that may be wrong.
+    pub unix_s: u64,
     pub config: &'a Config,
     /// This node's copy, which may be of any age.
     pub wish: &'a Wish,

@@ -13,7 +13,7 @@ use crate::{Era, NodeId, Objection, Petition, Role, Roll, Time, Wish};
 impl Replication {
     /// The term in which this replica leads and may propose, if it does.
     pub fn term_in_office(&self) -> Option<u64> {
-        (self.group.is_in_office() && !self.restart.is_dismissed() && !self.restart.has_rival())
+        (self.group.is_in_office() && !self.restart.is_dismissed() && !self.restart.has_stopped())
             .then(|| self.group.term())
     }
 
@@ -42,7 +42,7 @@ impl Replication {
 
     /// Raft remembers a leader until there is an election, and a replica without a vote never holds one.
     pub fn leader_heard(&self, setting: &Setting) -> Option<NodeId> {
-        self.group.leader().filter(|_| !is_leaderless(setting, &self.group) && !self.restart.has_rival())
+        self.group.leader().filter(|_| !is_leaderless(setting, &self.group) && !self.restart.has_stopped())
     }
 
     /// See `evidence::standing`.
@@ -77,7 +77,7 @@ impl Replication {
         if self.restart.is_dismissed() {
             Role::Dismissed
         } else if !membership.voters.contains(&group.id)
-            || self.restart.has_rival()
+            || self.restart.has_stopped()
             || group.log().applied < membership.version
             || !group.has_caught_up()
         {
@@ -158,7 +158,7 @@ impl Replication {
     pub fn new_holder(&self, wish: &Wish) -> Option<u64> {
         let node = self.group.id.node();
         let is_new = wish.roll.nodes.contains(&node) && !wish.holders.contains(&node);
-        (is_new && self.has_data() && !self.restart.is_dismissed() && !self.restart.has_rival())
+        (is_new && self.has_data() && !self.restart.is_dismissed() && !self.restart.has_stopped())
             .then_some(wish.roll.edition)
     }
 
@@ -193,6 +193,7 @@ impl Replication {
             leader: self.leader_heard(setting),
             term: log.state.term,
             last: log.last(),
+            end: log.firm_end(),
             filled_to: self.filled_to(),
             seats,
         }
@@ -203,10 +204,13 @@ impl Replication {
         self.group.log().state.filled_to
     }
 
-    /// Where the log ended when this era did. Only for a held cell, which writes no checkpoints.
+    /// Where the log ended when this era did. Only for a held cell.
     pub fn end_of(&self, era: Era) -> Position {
-        let log = self.group.log();
-        let mut positions = log.after(log.base().index).map(Position::of);
-        positions.rfind(|position| Era::of(position.term) <= era).unwrap_or(log.base())
+        self.group.log().end_of(era)
+    }
+
+    /// Whether its era began with `accept-loss`.
+    pub fn is_accepted_loss(&self) -> bool {
+        self.group.membership().origin.is_accepted_loss()
     }
 }

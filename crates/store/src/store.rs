@@ -169,6 +169,18 @@ impl Store {
         self.engines.loss.lock().cells() & bit(cell) != 0
     }
 
+    /// Whether it lacks writes of this cell that an operator has given up. That is so from the moment that
+    /// [`Store::has_lost_writes`] is not, until every replica has caught up.
+    pub fn has_accepted_loss(&self, cell: CellId) -> bool {
+        self.engines.loss.lock().accepted_cells() & bit(cell) != 0
+    }
+
+    /// Whether [`Store::review_loss`] has anything to end.
+    pub fn has_loss_to_review(&self) -> bool {
+        let loss = self.engines.loss.lock();
+        loss.cells() | loss.accepted_cells() != 0
+    }
+
     /// What [`accept_loss`](crate::accept_loss) must be given, while the disk has lost writes.
     pub fn loss_code(&self) -> Option<String> {
         self.engines.loss.lock().code().map(String::from)
@@ -181,6 +193,9 @@ impl Store {
             if caught_up_under == Some(self.lineage()) || loss.is_accepted()? {
                 loss.forget()?;
                 self.engines.synced.witness.forget_earlier()?;
+            }
+            if caught_up_under == Some(self.lineage()) {
+                loss.forget_accepted()?;
             }
             Ok(())
         })

@@ -1,4 +1,4 @@
-//! Eras: one begins whenever a cell is founded again from its survivors, against the rules, by an operator.
+//! Eras: one begins whenever a cell is founded again from its survivors, against the rules, on an operator's word.
 //!
 //! The era is the high part of a Raft term. So the survivors outrank whatever the lost replicas may yet elect,
 //! and every message that has a term says which of the two it comes from.
@@ -24,6 +24,8 @@ const LONG_MARK: u64 = (1 << MARK_BITS) - 1;
 
 /// What else [`Origin::after`] holds: a node's id. Format 6 had yet higher numbers there, which mean nothing now.
 const LOST_NODE: u64 = 1 << 61;
+/// Or this, which is no node's.
+const ACCEPTED_LOSS: Era = Era(LOST_NODE | 1 << u16::BITS);
 
 /// 0 for a cell that has never lost its majority for good.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -69,7 +71,16 @@ pub struct Uptime {
 }
 
 impl Origin {
-    /// The operator has named these nodes, so what they have of earlier eras may be erased.
+    /// Of an era that a muster begins, since an operator has accepted that disks have lost writes.
+    pub fn of_accepted_loss(era: Era, after: impl Iterator<Item = Era>) -> Origin {
+        Origin { era, after: after.chain([ACCEPTED_LOSS]).collect(), at: None }
+    }
+
+    pub fn is_accepted_loss(&self) -> bool {
+        self.after.contains(&ACCEPTED_LOSS)
+    }
+
+    /// The operator has named these nodes, so what they have of earlier eras must make way.
     pub fn give_up(&mut self, nodes: &[NodeId]) {
         self.after.extend(nodes.iter().map(|node| Era(LOST_NODE | u64::from(node.0))));
     }

@@ -3,6 +3,8 @@
 //! If the cells go on in place, the lost nodes then come back, with their old disks or even their old memory. The
 //! world must pass its audit all the same, and if each cell had a majority of survivors, its whole history must hold.
 
+use std::time::Duration;
+
 use tracing::info;
 use unzoned_backup::{Verdict, Wreck, recover, survey};
 use unzoned_cell::{CellId, NodeId};
@@ -10,6 +12,7 @@ use unzoned_cell::{CellId, NodeId};
 use crate::backups::ENDLESS;
 use crate::dice::Dice;
 use crate::env::{Happening, MS, SECOND};
+use crate::tools::Run;
 use crate::{Cut, Damage, Fault, Menace, World};
 
 impl World {
@@ -53,7 +56,7 @@ impl World {
         let mut lost_nothing = is_whole(&wrecks);
         if dice.chance(0.5) {
             // The tool dies, and perhaps a survivor with it.
-            let doomed = self.start_tool(async move |terminal| recover(&terminal, &wrecks, ENDLESS).await);
+            let doomed = self.start_recovery(wrecks, lost.clone(), ENDLESS);
             self.run_for(dice.scale(10 * MS..=SECOND));
             drop(doomed);
             if dice.chance(0.5) {
@@ -61,13 +64,14 @@ impl World {
                 let crash = dice.pick(&[Fault::Crash(node), Fault::PowerCut(node)]);
                 [crash, Fault::Start(node)].into_iter().for_each(|it| self.cluster.apply(it));
             }
+            let lost = lost.clone();
             let second = self.start_tool(async move |terminal| survey(&terminal, &lost, ENDLESS).await);
             wrecks = self.await_tool("second survey", second);
             lost_nothing &= is_whole(&wrecks);
         }
         let gone: Vec<_> =
             wrecks.iter().filter(|wreck| wreck.survivors.is_empty()).map(|wreck| wreck.cell).collect();
-        let run = self.start_tool(async move |terminal| recover(&terminal, &wrecks, ENDLESS).await);
+        let run = self.start_recovery(wrecks, lost, ENDLESS);
         match self.await_tool("recovery", run) {
             Verdict::InPlace(cells) => {
                 let path =
@@ -98,9 +102,10 @@ impl World {
 
     /// Whether `recover` lets the world go on in place without these nodes.
     pub fn recovers_in_place(&mut self, lost: Vec<NodeId>) -> bool {
-        let wrecks =
-            self.surveys(lost).unwrap_or_else(|why| panic!("the survey failed: {why}{}", self.describe()));
-        self.recovers(wrecks)
+        let wrecks = self
+            .surveys(lost.clone())
+            .unwrap_or_else(|why| panic!("the survey failed: {why}{}", self.describe()));
+        self.recovers(wrecks, lost)
     }
 
     /// `recover` gives up after ten seconds without progress.
@@ -113,21 +118,30 @@ impl World {
         lost: Vec<NodeId>,
         meanwhile: impl FnOnce(&mut World),
     ) -> Result<Verdict, String> {
-        let (wrecks, patience) = (self.surveys(lost)?, std::time::Duration::from_secs(10));
-        let run = self.start_tool(async move |terminal| recover(&terminal, &wrecks, patience).await);
+        let (wrecks, patience) = (self.surveys(lost.clone())?, Duration::from_secs(10));
+        let run = self.start_recovery(wrecks, lost, patience);
         meanwhile(self);
         self.outcome_of("recovery", run).map_err(|error| format!("{error:#}"))
     }
 
     /// `recover` dies as soon as this cell has been founded again.
     pub fn leave_held(&mut self, cell: CellId, lost: Vec<NodeId>) {
-        let wrecks = self.surveys(lost).unwrap_or_else(|why| panic!("the survey failed: {why}"));
-        let _doomed = self.start_tool(async move |terminal| recover(&terminal, &wrecks, ENDLESS).await);
+        let wrecks = self.surveys(lost.clone()).unwrap_or_else(|why| panic!("the survey failed: {why}"));
+        let _doomed = self.start_recovery(wrecks, lost, ENDLESS);
         self.run_while(MS / 10, |world| world.cluster.leader(cell).is_none().then(|| "no leader".into()));
     }
 
-    pub(crate) fn recovers(&mut self, wrecks: Vec<Wreck>) -> bool {
-        let run = self.start_tool(async move |terminal| recover(&terminal, &wrecks, ENDLESS).await);
+    fn start_recovery(
+        &mut self,
+        wrecks: Vec<Wreck>,
+        lost: Vec<NodeId>,
+        patience: Duration,
+    ) -> Run<anyhow::Result<Verdict>> {
+        self.start_tool(async move |terminal| recover(&terminal, &wrecks, &lost, patience).await)
+    }
+
+    pub(crate) fn recovers(&mut self, wrecks: Vec<Wreck>, lost: Vec<NodeId>) -> bool {
+        let run = self.start_recovery(wrecks, lost, ENDLESS);
         matches!(self.await_tool("recovery", run), Verdict::InPlace(_))
     }
 

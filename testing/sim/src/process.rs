@@ -172,6 +172,7 @@ impl Around<'_> {
         Surroundings {
             lineage,
             has_lost_writes: false,
+            has_accepted_loss: false,
             etcd_contact,
             is_stopping,
             is_stalled: false,
@@ -502,6 +503,8 @@ impl Process {
             around.machine.draw_lineage();
         }
         let next = hosted.replica.poll(around.now(), &mut output);
+        let unexplained = hosted.replica.counters().get(Event::MailUnexplained);
+        assert_eq!(unexplained, 0, "a leader in office got mail that its books cannot explain");
         // Another thread has got some way with it, or has not begun. It goes on from there when it is next asked.
         if let Some(filing) = output.filing.take().filter(|_| around.env.now.is_multiple_of(3)) {
             if around.env.now.is_multiple_of(2) { filing.run() } else { _ = filing.step() }

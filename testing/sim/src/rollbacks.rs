@@ -78,7 +78,8 @@ impl World {
             return;
         }
         let dead = self.cluster.nodes.iter().filter(|node| node.retired).map(|node| node.machine.id);
-        let wrecks = self.surveys(dead.collect()).unwrap_or_else(|why| panic!("the survey failed: {why}"));
+        let dead = Vec::from_iter(dead);
+        let wrecks = self.surveys(dead.clone()).unwrap_or_else(|why| panic!("the survey failed: {why}"));
         for cell in wrecks.iter().map(|it| it.cell) {
             self.cluster.env.coverage.count("sim_doubts_ended_by_an_operator");
             assert!(
@@ -92,7 +93,7 @@ impl World {
         }
         // A backup refuses a cell that `recover` is holding, so the operator starts each again afterwards.
         let interrupted = self.backups.extract_if(.., |(run, _)| !run.is_over()).count();
-        assert!(self.recovers(wrecks), "`recover` has found commits to be lost");
+        assert!(self.recovers(wrecks, dead), "`recover` has found commits to be lost");
         for _ in 0..interrupted {
             let backup = (self.back_up(None), self.now());
             self.backups.push(backup);

@@ -205,6 +205,11 @@ impl Leader {
         self.partings_due = true;
     }
 
+    /// Mail that made no sense, if these commits show that it was not meant for a successor.
+    pub fn puzzle_up_to(&self, committed: u64) -> Option<&str> {
+        self.objects.draft.puzzle_up_to(committed)
+    }
+
     /// Lets out what waited for entries that have committed, and evicts what the overlay has too.
     pub fn handle_progress(&mut self, cx: &mut Context, committed: u64, applied: u64) {
         while let Some((mut released, proposed_at)) = self.objects.draft.release(committed) {

@@ -5,7 +5,7 @@ use crate::leader::Leader;
 use crate::leader::operate::orders;
 use crate::query::{Order, Query, Reply, Summary};
 use crate::replication::Setting;
-use crate::state::books::Op;
+use crate::state::books::{Note, Op};
 use crate::{Era, Now, Stage};
 
 /// More tools than this at once are told to come back later.
@@ -87,12 +87,15 @@ impl Replica {
 
     /// Returns the index of the entry that carries the order out.
     fn propose(&mut self, order: Order) -> Result<u64, Option<Reply>> {
-        let is_held_here = self.is_held() && self.replication.term_in_office().is_some();
+        let is_held_here = self.is_held_here();
         match &mut self.leader {
             Some(leader) if self.successor.is_none() => leader.carry_out(&self.cx, order),
             None if is_held_here => {
                 let (notes, mut entry) = (orders::notes(&order, self.replication.term()), Vec::new());
-                notes.ok_or(None)?.into_iter().for_each(|note| Op::Note(note).encode(&mut entry));
+                // A mere question leaves the entry empty, and so the era tentative.
+                let notes = notes.ok_or(None)?.into_iter().filter(|note| *note != Note::Cut(0));
+                notes.for_each(|note| Op::Note(note).encode(&mut entry));
+                self.unexplained.take_if(|_| matches!(order, Order::Release(_)));
                 Ok(self.replication.propose(Op::entry(&entry)))
             }
             _ => Err(None),
@@ -115,15 +118,38 @@ impl Replica {
         }
     }
 
-    /// Whether the cell has been founded again from survivors that have not been shown to fit the world.
+    /// Whether the cell has been founded again from survivors that have not been shown to fit the world, or mail has
+    /// shown that it does not.
     pub(super) fn is_held(&self) -> bool {
         Era::of(self.replication.term()) > self.cx.committed_books.notes().released
+            || self.unexplained().is_some()
+    }
+
+    fn is_held_here(&self) -> bool {
+        self.is_held() && self.replication.term_in_office().is_some()
+    }
+
+    fn unexplained(&self) -> Option<&str> {
+        let (term, what) = self.unexplained.as_ref()?;
+        (*term == self.replication.term()).then_some(what)
+    }
+
+    pub(super) fn awaits_comparison(&self) -> bool {
+        self.is_held_here() && self.replication.is_accepted_loss() && self.unexplained().is_none()
     }
 
     /// What a held cell's leader has to tell an operator.
     pub(super) fn hold_up(&self) -> Option<String> {
-        let words = "it was founded again from survivors, and runs nothing until `recover` has finished";
-        (self.is_held() && self.replication.term_in_office().is_some()).then(|| words.into())
+        let words = if self.unexplained().is_some() {
+            "it got mail that its books cannot explain, so a cell has lost commits that another has acted on. It runs \
+             nothing: see `recover`"
+        } else if self.awaits_comparison() {
+            "it has gone on without lost writes, and runs nothing until it is shown that no other cell has acted on \
+             them. If that lasts, see `recover`"
+        } else {
+            "it was founded again from survivors, and runs nothing until `recover` has finished"
+        };
+        self.is_held_here().then(|| words.into())
     }
 
     fn summary(&self, index: u64) -> Summary {
@@ -135,6 +161,7 @@ impl Replica {
             begun: books.begun(),
             restore: books.notes().restore,
             held_at: self.is_held().then(|| self.replication.end_of(books.notes().released)),
+            is_accepted_loss: self.awaits_comparison(),
             filled_to: self.replication.filled_to(),
             tallies: books.tallies(),
             homes: books.homes().clone(),

@@ -200,6 +200,7 @@ impl Driver {
         Surroundings {
             lineage: store.lineage(),
             has_lost_writes: store.has_lost_writes(self.cell),
+            has_accepted_loss: store.has_accepted_loss(self.cell),
             etcd_contact: control.contact(),
             is_stopping: router.board.stopping.load(Relaxed),
             is_stalled: router.board.stalls.any(),

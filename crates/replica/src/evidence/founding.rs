@@ -22,13 +22,16 @@ pub struct Founding {
 impl Founding {
     /// Fails, with words for an operator, if these reports show that commits may have been lost.
     pub(crate) fn new(
-        &Setting { wish, world_opened, .. }: &Setting,
+        &Setting { wish, world_opened, unix_s, .. }: &Setting,
         reports: &Reports,
     ) -> Result<Founding, String> {
         let heard = of_newest_era(reports);
         if world_opened {
             check_not_emptied(wish, &heard, 0)?;
             check_roll_is_of_their_era(wish, &heard)?;
+            if let Some(decree) = decree_for_accepted_loss(wish, &heard, unix_s) {
+                return Founding::by_decree(wish, &heard, &decree);
+            }
         }
         // The seats that are off the roll have voters too, so that a majority is one of all the seats. There are too
         // few others for that only just after `recover`.
@@ -238,15 +241,31 @@ fn check_not_emptied(wish: &Wish, heard: &Reports, mustered: u64) -> Result<(), 
     Ok(())
 }
 
-/// A commit may have been on only the disks that are known to have lost writes, or have been emptied.
-pub(crate) fn check_losses_can_be_made_good(wish: &Wish, hellos: &Reports) -> Result<(), String> {
-    let heard = &of_newest_era(hellos);
-    let is_short = |node: NodeId| heard.get(&node).is_some_and(|it| it.has_lost_writes || it.is_blank());
+/// Whether a commit may have been on only the disks that `lack` writes, or have been emptied.
+fn could_have_committed(wish: &Wish, heard: &Reports, lack: fn(&Report) -> bool) -> bool {
+    let is_short = |node: NodeId| heard.get(&node).is_some_and(|it| lack(it) || it.is_blank());
     let is_short_voter = |id: ReplicaId| id != ReplicaId::absent(id.node()) && is_short(id.node());
     // The logs that are left may not know of the last move, and etcd does, unless it has lost data.
     let holders = wish.holders.iter().filter(|&&node| !wish.doubted && is_short(node)).count();
-    let could_commit =
-        2 * holders > wish.seats.len() || latest_memberships(heard).any(|it| it.is_quorum(is_short_voter));
+    2 * holders > wish.seats.len() || latest_memberships(heard).any(|it| it.is_quorum(is_short_voter))
+}
+
+/// Other cells may have acted on the commits that `accept-loss` gives up. So the cell goes on as after `recover`: in a
+/// new era, in which it is held until it has been compared with them.
+fn decree_for_accepted_loss(wish: &Wish, heard: &Reports, unix_s: u64) -> Option<Decree> {
+    let with_data = heard.values().filter(|it| !it.is_blank());
+    let first = with_data.clone().find(|it| it.has_accepted_loss)?.id.node();
+    let newest = heard.values().map(|it| Era::of(it.term)).fold(wish.era, Era::max);
+    let after = wish.past_eras.iter().copied().chain([wish.era]);
+    could_have_committed(wish, heard, |it| it.has_lost_writes || it.has_accepted_loss).then(|| Decree {
+        survivors: with_data.map(|it| it.id.node()).collect(),
+        origin: Origin::of_accepted_loss(newest.next(unix_s, first), after),
+    })
+}
+
+pub(crate) fn check_losses_can_be_made_good(wish: &Wish, hellos: &Reports) -> Result<(), String> {
+    let heard = &of_newest_era(hellos);
+    let could_commit = could_have_committed(wish, heard, |it| it.has_lost_writes);
     let behind = heard.values().filter(|it| it.has_lost_writes && !it.is_blank());
     let behind = Vec::from_iter(behind.map(|it| it.id.node().0));
     if could_commit && !behind.is_empty() {
@@ -347,6 +366,7 @@ mod tests {
                     id,
                     lineage: 0,
                     has_lost_writes: false,
+                    has_accepted_loss: false,
                     term: last.term,
                     last,
                     mark,

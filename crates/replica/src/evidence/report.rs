@@ -15,6 +15,8 @@ pub struct Report {
     pub lineage: u64,
     /// Its disk is known to lack writes that it had synced.
     pub has_lost_writes: bool,
+    /// Its disk lacks writes that an operator has given up, and it has not caught up since.
+    pub has_accepted_loss: bool,
     pub term: u64,
     /// The end of its log.
     pub last: Position,

@@ -31,8 +31,8 @@ pub(crate) struct Restart {
     pub(super) outgrown_by: Option<(NodeId, Mark)>,
     /// A node that has the cell in another era, which may or may not be the later. See [`survivors`](super::survivors).
     pub(super) rival: Option<NodeId>,
-    /// It has a rival, and is to be erased once its data has been preserved.
-    pub(super) makes_way: bool,
+    /// It has stopped for another era, and is to be erased once its data has been preserved.
+    pub(super) makes_way: Option<Preservation>,
     pub(super) next_proclamation: Time,
     /// The lineage under which this replica was found to have forgotten something.
     pub(super) refuted: Option<u64>,
@@ -46,6 +46,12 @@ pub(crate) enum Dismissal {
     Keep,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Preservation {
+    Due,
+    Begun,
+}
+
 impl Restart {
     pub fn is_dismissed(&self) -> bool {
         self.dismissal.is_some()
@@ -55,8 +61,9 @@ impl Restart {
         self.dismissal == Some(Dismissal::Erase)
     }
 
-    pub fn has_rival(&self) -> bool {
-        self.rival.is_some()
+    /// For the sake of another era.
+    pub fn has_stopped(&self) -> bool {
+        self.rival.is_some() || self.makes_way.is_some()
     }
 
     /// It has joined a muster, and takes no part in Raft until that ends.
@@ -83,7 +90,7 @@ impl Restart {
     }
 
     fn rivalry(&self) -> Option<String> {
-        let rival = self.rival.filter(|_| self.dismissal.is_none())?;
+        let rival = self.rival.filter(|_| self.dismissal.is_none() && self.makes_way.is_none())?;
         Some(format!(
             "`recover` has parted this replica from that of the node with id {rival}, and nothing shows which was the \
              later, or else the earlier was not named in --lost. Each may have tasks that the other lacks, so it has \

@@ -128,8 +128,9 @@ impl Defence<'_> {
 
     pub fn handle_sample(&mut self, setting: &Setting, from: NodeId, sample: Sample) {
         let Sample { mark, leader, committed, commit, is_answer } = sample;
-        if sample.outgrows(self.group.marks.last()).is_some() {
-            self.restart.outgrown_by = Some((from, self.group.marks.last()));
+        let ends = [Some(self.group.marks.last()), self.group.marks.at(self.group.log().firm_end().index)];
+        if let Some(end) = ends.into_iter().flatten().find(|&end| sample.outgrows(end).is_some()) {
+            self.restart.outgrown_by = Some((from, end));
         }
         if !self.group.marks.contradicts(mark) {
             if let Some((theirs, _)) = commit.filter(|(it, term)| self.group.undoes_commit(*term)(it)) {
@@ -177,13 +178,18 @@ impl Defence<'_> {
     }
 
     pub fn send_sample(&mut self, to: NodeId, index: u64, is_answer: bool) {
-        let Some(mark) = self.group.marks.recall_up_to(index) else { return };
+        let sample = self.sample(index, is_answer);
+        self.group.outbox.extend(sample.map(|sample| (to, Message::Compare(sample))));
+    }
+
+    pub fn sample(&self, index: u64, is_answer: bool) -> Option<Sample> {
+        let mark = self.group.marks.recall_up_to(index)?;
         let (Position { term, index }, committed) = (mark.at, self.group.committed());
         let leader = self.group.log().leader_in(term).or(self.group.marks.leader_in(term));
         let commit = self
             .group
             .known_commit()
             .map(|it| (if it.at.index < index { it } else { mark }, self.group.term()));
-        self.group.outbox.push((to, Message::Compare(Sample { mark, leader, committed, commit, is_answer })));
+        Some(Sample { mark, leader, committed, commit, is_answer })
     }
 }

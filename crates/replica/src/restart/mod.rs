@@ -40,7 +40,7 @@ impl Defence<'_> {
         counters: &mut Counters,
     ) -> Option<Message> {
         // It is about to be erased. If it were wanted again meanwhile, and got a vote, that would be a lost disk.
-        if self.restart.dismissal.is_some() {
+        if self.restart.dismissal.is_some() || self.restart.makes_way.is_some() {
             return None;
         }
         let (group, recovery) = (&mut *self.group, &mut self.restart.recovery);
@@ -51,11 +51,13 @@ impl Defence<'_> {
             }
             Message::Rivalled(era, rival) => self.handle_rivalled(era, rival),
             Message::Contest(era, at, last) => self.handle_contest(setting, from, era, at, last),
-            Message::GivenUp(era) => self.handle_given_up(era),
+            Message::GivenUp(era, sample) => self.handle_given_up(era, sample),
             Message::Compare(sample) if self.restart.rival == Some(from) => {
                 self.handle_rivals_sample(setting, sample)
             }
+            Message::GiveWay(id) => self.handle_give_way(from, id),
             _ if self.restart.rival.is_some() => {}
+            Message::Held(id, era, end) => self.handle_held(setting, id, era, end),
             Message::AskListing(listing) => group
                 .outbox
                 .extend(listing.is_shown_by(setting.wish).then_some((from, Message::Listed(listing)))),
@@ -121,7 +123,7 @@ impl Defence<'_> {
 
     /// All of its objects have been staged.
     pub fn handle_snapshot(&mut self, setting: &Setting, offer: eraftpb::Message) {
-        if self.restart.recovery.is_pledged() {
+        if self.restart.recovery.is_pledged() || self.restart.makes_way.is_some() {
             return;
         }
         let fork = self.group.marks.fork_in(offer.get_snapshot(), self.group.undoes_commit(offer.term));
@@ -135,6 +137,10 @@ impl Defence<'_> {
     pub fn takes_part(&mut self, setting: &Setting) -> bool {
         let now = setting.now;
         if self.restart.dismissal.is_some() {
+            return false;
+        }
+        if self.restart.makes_way.is_some() {
+            self.preserve_and_go();
             return false;
         }
         self.proclaim(setting);

@@ -7,23 +7,30 @@
 //! A held cell has a leader in a new [`Era`], which commits notes and nothing else. The other cells must
 //! first be shown to have acted on nothing that it has lost. A replica of an earlier era that turns up stops,
 //! and asks. Its log may differ from ours in entries that both call committed. From the release on, it erases itself if
-//! the era's [`Origin`](crate::Origin) has given up its node, or the cell shows that it has its whole log. Any other may
+//! the cell shows that it has its whole log. If the era's [`Origin`](crate::Origin) has given up its node, it preserves its
+//! data, and makes way. Any other may
 //! have commits that the operator has never heard of, since `recover` may have gone by an old map. It stays as it is,
-//! unless the cell wants its seat filled, and its known commits seem to be the cell's. It then preserves its data, and makes way.
+//! unless the cell wants its seat filled, and its known commits seem to be the cell's. It then makes way too.
+//!
+//! A held era is *tentative* while it has only empty entries. Nothing depends on it yet, so its replicas make way for any
+//! leader of another era whose log is as good: the lost nodes have returned, or `recover` has gone on from one of them.
+//! `recover` ends that with a note in every held cell, before any other cell hears of the era.
 //!
 //! A replica that has been through a recovery of its own may have the later work, whatever the eras' numbers say. Unless
 //! the other era's origin proves that it came after, that one stops too.
 
 use std::collections::BTreeSet;
 
-use super::defence::{Defence, Dismissal};
+use super::defence::{Defence, Dismissal, Preservation};
 use super::recovery::is_leaderless;
 use crate::evidence::sample::Sample;
+use crate::membership::ReplicaId;
 use crate::message::Message;
 use crate::planted::{self, Bug};
 use crate::position::{Mark, Position};
 use crate::query::Decree;
 use crate::setting::Setting;
+use crate::steward::Survey;
 use crate::{Era, NodeId, Uptime};
 
 /// In election timeouts. The operator's tool repeats its decree for as long as it means it.
@@ -51,31 +58,80 @@ impl Defence<'_> {
 
     /// An old map may have given this node's id to another, which the operator has named. etcd does not register the
     /// first owner under that id.
-    pub fn handle_given_up(&mut self, era: Era) {
+    pub fn handle_given_up(&mut self, era: Era, sample: Option<Sample>) {
         let is_meant = self.group.vigil.is_in_touch() || self.group.last_index() == 0;
         if self.restart.rival.is_some() && Era::of(self.group.term()) == era && is_meant {
             tracing::warn!("an operator has let the cell go on without this replica");
+            self.make_way(sample.is_some_and(|it| it.outgrows(self.group.marks.last()).is_some()));
+        }
+    }
+
+    /// `is_outgrown` if the cell has shown that it has this replica's whole log. Its objects may be further on than that.
+    fn make_way(&mut self, is_outgrown: bool) {
+        let log = self.group.log();
+        if log.last().index == 0 || is_outgrown && log.state.filled_to <= log.firm_end() {
             self.restart.dismissal = Some(Dismissal::Erase);
+        } else {
+            self.download.abandon();
+            self.restart.makes_way = Some(Preservation::Due);
+        }
+    }
+
+    pub fn preserve_and_go(&mut self) {
+        let is_idle = self.is_store_free && !self.download.is_active() && !self.group.has_work();
+        match self.restart.makes_way {
+            Some(Preservation::Due) if is_idle => {
+                self.group.preserve(self.group.marks.last());
+                self.restart.makes_way = Some(Preservation::Begun);
+            }
+            Some(Preservation::Begun) if self.group.writer.is_settled() => {
+                self.restart.dismissal = Some(Dismissal::Erase)
+            }
+            _ => {}
+        }
+    }
+
+    /// Where its log ended before its era, if that is tentative. A newcomer that is only far behind has joined no muster.
+    fn tentative_from(&self) -> Option<Position> {
+        let (era, version) = (Era::of(self.group.term()), self.group.membership().version);
+        let is_mustered = version.index == 0 && Era::of(version.term) == era;
+        is_mustered
+            .then(|| self.group.log().firm_end())
+            .filter(|end| Era::of(end.term) < era && end.index > 0)
+    }
+
+    pub fn handle_held(&mut self, setting: &Setting, id: ReplicaId, era: Era, end: Position) {
+        let (&Setting { now, wish, config, .. }, own) = (setting, Era::of(self.group.term()));
+        let survey = Survey { now, group: self.group, wish, election_timeout: config.election_timeout };
+        let leads = self.group.is_in_office() && survey.has_quorum();
+        if leads && own != era && (self.group.log().firm_end(), own) > (end, era) {
+            self.send_sample(id.node(), end.index, true);
+            self.group.outbox.push((id.node(), Message::GiveWay(id)));
+        }
+    }
+
+    pub fn handle_give_way(&mut self, from: NodeId, id: ReplicaId) {
+        if let Some(end) = self.tentative_from().filter(|_| id == self.group.id) {
+            tracing::warn!(
+                "this held replica gives way to nodes that were taken for lost, and have returned"
+            );
+            self.make_way(
+                self.restart.outgrown_by.is_some_and(|(node, mark)| (node, mark.at) == (from, end)),
+            );
         }
     }
 
     pub fn handle_rivals_sample(&mut self, setting: &Setting, sample: Sample) {
         if sample.outgrows(self.group.marks.last()).is_some_and(|era| era > Era::of(self.group.term())) {
             tracing::info!("the cell has gone on in a later era, from all that this replica has");
-            self.restart.dismissal = Some(Dismissal::Erase);
+            self.make_way(true);
         } else if let Some(own) = self.last_commit_if_in_the_way(setting)
             && let Some(theirs) = sample.commit_after(Era::of(self.group.term()))
             // It may be an earlier mark, if ours is gone there. The first of each term is kept.
             && theirs.at.term >= own.at.term
             && !self.group.marks.differs_from(theirs)
         {
-            self.download.abandon();
-            // If the store is busy, another sample will come.
-            let is_idle = self.is_store_free && !self.download.is_active() && !self.group.has_work();
-            if is_idle && !self.restart.makes_way {
-                self.group.preserve(self.group.marks.last());
-                self.restart.makes_way = true;
-            }
+            self.make_way(false);
         }
     }
 
@@ -93,14 +149,16 @@ impl Defence<'_> {
             return;
         }
         self.restart.next_proclamation = now + config.election_timeout;
-        if released == Era(0) && self.restart.rival.is_none() {
+        let held =
+            self.tentative_from().map(|end| Message::Held(self.group.id, Era::of(self.group.term()), end));
+        if released == Era(0) && self.restart.rival.is_none() && held.is_none() {
             return;
         }
         let wished = wish.seats.iter().chain(&wish.roll.nodes).copied();
         let mut audience: BTreeSet<NodeId> = self.group.membership().nodes().chain(wished).collect();
         audience.remove(&self.group.id.node());
         let rivalled = self.restart.rival.map(|rival| Message::Rivalled(Era::of(self.group.term()), rival));
-        for message in [Message::Succeeded(released)].into_iter().chain(rivalled) {
+        for message in [Message::Succeeded(released)].into_iter().chain(rivalled).chain(held) {
             self.group.outbox.extend(audience.iter().map(|&node| (node, message.clone())));
         }
     }
@@ -114,10 +172,6 @@ impl Defence<'_> {
 
     /// Repeated for as long as this replica has a rival.
     pub fn contest(&mut self, setting: &Setting, rival: NodeId) {
-        if self.restart.makes_way && self.group.writer.is_settled() {
-            self.restart.dismissal = Some(Dismissal::Erase);
-            return;
-        }
         let (era, origin) = (Era::of(self.group.term()), &self.group.membership().origin);
         let at = origin.at.clone().filter(|_| origin.era == era);
         let last = self.group.stranded_by().is_none().then(|| self.group.log().last());
@@ -141,13 +195,15 @@ impl Defence<'_> {
         let is_ours = era == origin.era && setting.released > era && membership.contains(self.group.id);
         let may_go = origin.has_given_up(from) || last.is_some_and(|it| it.index == 0);
         let is_outlived = era < origin.era && setting.released >= origin.era;
+        // Old disks may have elected a leader of their own before `recover` ran, so the two logs must be compared.
+        let sample =
+            last.filter(|&it| self.group.marks.had_reached(it)).and_then(|it| self.sample(it.index, true));
         if era < origin.era && !origin.follows(era, at.as_ref()) {
             self.restart.rival.get_or_insert(from);
         } else if is_ours || is_outlived && may_go {
-            self.group.outbox.push((from, Message::GivenUp(era)));
-        } else if let Some(last) = last.filter(|&it| is_outlived && self.group.marks.had_reached(it)) {
-            // Old disks may have elected a leader of their own before `recover` ran, so the two logs must be compared.
-            self.send_sample(from, last.index, true);
+            self.group.outbox.push((from, Message::GivenUp(era, sample)));
+        } else if is_outlived {
+            self.group.outbox.extend(sample.map(|sample| (from, Message::Compare(sample))));
         }
     }
 

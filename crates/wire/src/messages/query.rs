@@ -107,6 +107,8 @@ pub struct Looks {
     pub term: u64,
     /// The end of its log. Index 0 means an empty disk.
     pub last: Position,
+    /// The same, but for the entries of a later era in which it is held and has logged nothing of substance.
+    pub end: Position,
     /// Its store was filled from another replica's, and may reflect some of the entries up to this one.
     pub filled_to: Position,
     /// The nodes that it would wait for in a muster.
@@ -124,6 +126,8 @@ pub struct Summary {
     pub restore: Option<Restore>,
     /// If the cell has been founded again, and not released yet: where its survivors' log ended.
     pub held_at: Option<Position>,
+    /// It is held after `accept-loss`, and not by `recover`.
+    pub is_accepted_loss: bool,
     /// Its leader's [`Looks::filled_to`].
     pub filled_to: Position,
     pub tallies: Tallies,

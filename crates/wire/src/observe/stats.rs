@@ -170,6 +170,8 @@ pub enum Event {
     PacketsMisdirected,
     /// A leader that had been deposed without knowing it got mail that was meant for the next one.
     MailForSuccessor,
+    /// A leader in office got mail that its books cannot explain, and has stopped its cell.
+    MailUnexplained,
 
     /// The game's rules were asked about a watcher.
     WatchersJudged,

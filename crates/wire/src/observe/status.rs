@@ -71,6 +71,9 @@ pub struct Status {
     pub applied: u64,
     /// Whether the cell knows that the world's first handler has run. Until then it opens no sessions.
     pub begun: bool,
+    /// It leads a cell that has gone on over an accepted loss, and is held until its node has compared it with the others.
+    #[serde(default)]
+    pub awaits_comparison: bool,
     /// It leads, and is about to pass that on.
     pub is_handing_over: bool,
     /// Its machine keeps stalling, and its leader's does not.

@@ -1,5 +1,6 @@
 //! Real clusters, playing the `testbed` and `archive` games. Each test has a cluster of its own.
 
+mod accepted_losses;
 mod backups;
 mod bad_input;
 mod buckets;

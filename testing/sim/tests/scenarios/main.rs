@@ -33,6 +33,7 @@ mod reseating;
 mod restarts;
 mod resumes;
 mod retries;
+mod returns;
 mod rollbacks;
 mod shop;
 mod single_rules;

@@ -53,12 +53,12 @@ impl Recover {
                  Otherwise read docs/recovery.md, and run this again with --accept-data-loss. It cannot be undone"
             );
         }
-        match remote.run(recover(&remote, &wrecks, patience)).context("run this again to finish it")? {
+        match remote.run(recover(&remote, &wrecks, &lost, patience)).context("run this again to finish it")? {
             Verdict::InPlace(cells) => {
                 ensure!(!cells.is_empty(), "every cell has a leader, so there is nothing to recover");
                 println!("The survivors agree with the rest of the world, and {} cells go on.", cells.len());
                 println!(
-                    "They are short of replicas: start new nodes now. A node in --lost that returns is erased."
+                    "They are short of replicas: start new nodes now. A node in --lost that returns joins afresh."
                 );
                 Ok(())
             }

@@ -1,37 +1,22 @@
-//! Goes on after cells have lost their majority for good.
-//!
-//! 1. [`survey`] finds those cells and their survivors, and changes nothing. Each leader only commits an empty note.
-//! 2. The survivors found each cell again. It is then *held*: it commits notes, and runs nothing.
-//! 3. Every cell is asked how far it has come with every held one. If any has acted on something that the
-//!    survivors lack, the world cannot go on as it is, and the cells stay held, for a salvage.
-//! 4. Every cell stops taking mail from the lost replicas. That is checked once more, and the cells are released.
-//!
-//! No step is ever undone, so the cure for a crash anywhere is to run it again.
+//! Finds the cells that cannot go on by themselves, and their survivors. Each leader only commits an empty note.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, future, stream};
-use unzoned_cell::planted::{self, Bug};
-use unzoned_cell::query::{Decree, Looks, Order, Query, Reply};
+use unzoned_cell::query::{Looks, Query, Reply};
 use unzoned_cell::{CellId, Era, Layout, NodeId, Origin};
 
+use super::PROOF;
+use super::looks::{self, Looked, leaders, look};
 use crate::Reach;
 use crate::reach::{AT_ONCE, Cluster, RETRY};
-use crate::tears::tears;
 
 /// A cell that was founded just before the loss needs a moment to come into the layout.
 const NEWBORN_SHOWS_IN: Duration = Duration::from_secs(2);
 /// How long a cell must have had no leader. That is ample for an election, or for a muster that has all its seats.
 const LEADERLESS_FOR: Duration = Duration::from_secs(6);
-/// How long the map gets to show a new era. If etcd is down, it never will.
-const MAP_FOLLOWS_IN: Duration = Duration::from_secs(3);
-/// Every node is asked about a cell that has no leader, and each question takes a socket.
-const LOOKS_AT_ONCE: usize = 4000;
-
-/// Has no effect. But only a leader with a majority can commit it, and one without may stay for two election timeouts.
-const PROOF: Order = Order::Fence(Vec::new());
 
 /// A cell that cannot go on by itself.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,15 +28,9 @@ pub struct Wreck {
     pub is_whole: bool,
     /// etcd may have lost data, so the cell may have gone on with nodes that the map lacks, and that nobody has asked.
     pub is_doubted: bool,
-    origin: Origin,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Verdict {
-    /// These cells go on in the same world. None do, if there was nothing to recover.
-    InPlace(Vec<CellId>),
-    /// The world cannot go on, for these reasons. Salvage it, or restore a backup.
-    Torn(Vec<String>),
+    /// The nodes on which an earlier run has held it, from a log that is worse than a survivor's. They give way.
+    pub(super) outdone: Vec<NodeId>,
+    pub(super) origin: Origin,
 }
 
 /// Fails if a cell may yet recover by itself, or waits for a node that is not among the `lost`.
@@ -73,46 +52,54 @@ pub async fn survey(reach: &impl Reach, lost: &[NodeId], patience: Duration) -> 
     let judge = async |&cell: &CellId| {
         let began = reach.now();
         loop {
-            let (looked, busy) = look(&cluster, cell, &layout.nodes).await;
-            if has_leader(&looked) {
-                return cluster.order(cell, PROOF).await.map(|_| None);
-            }
-            if let Some(node) = busy {
-                ensure!(
-                    reach.now() < began + LEADERLESS_FOR,
-                    "{} answers, but cannot say yet what it has of cell {cell}. Try again",
-                    reach.name(node)
-                );
+            let looked = looks::look_everywhere(&cluster, cell).await?;
+            let is_patient = reach.now() < began + LEADERLESS_FOR;
+            let heard_of = looked.values().flatten().find_map(|looks| looks.leader);
+            let is_led = leaders(&looked).next().is_some();
+            if is_patient
+                && (looks::check_one_era(reach, cell, &looked).is_err() || heard_of.is_some() && !is_led)
+            {
                 reach.sleep(RETRY).await;
                 continue;
             }
-            match looked.values().flatten().find_map(|looks| looks.leader) {
-                None => return judge(reach, cell, &looked, lost, &layout).map(Some),
-                Some(_) if reach.now() < began + LEADERLESS_FOR => reach.sleep(RETRY).await,
-                Some(node) => {
-                    bail!("cell {cell} has a leader, {}, whose admin port does not answer", reach.name(node))
-                }
+            looks::check_one_era(reach, cell, &looked)?;
+            if let Some(node) = heard_of.filter(|_| !is_led) {
+                bail!("cell {cell} has a leader, {}, whose admin port does not answer", reach.name(node))
             }
+            if !is_led {
+                return judge(reach, cell, &looked, lost, &layout).map(Some);
+            }
+            let summary = cluster.order(cell, PROOF).await?;
+            let Some(held) = summary.filter(|it| it.held_at.is_some()) else { return Ok(None) };
+            // An earlier run has held it. Nodes may have returned since, and this run may name others.
+            let wreck = judge(reach, cell, &looked, lost, &layout)?;
+            if !wreck.outdone.is_empty() {
+                return Ok(Some(wreck));
+            }
+            return looks::check_none_is_ahead(reach, cell, &looked, &held).map(|()| None);
         }
     };
-    let at_once = (LOOKS_AT_ONCE / layout.nodes.len().max(1)).clamp(1, AT_ONCE);
+    let at_once = looks::cells_at_once(&layout);
     stream::iter(&suspects).map(judge).buffered(at_once).try_filter_map(async |it| Ok(it)).try_collect().await
 }
 
-/// Those of these cells that show no leader for [`LEADERLESS_FOR`]. A leader must commit, or else step down.
+/// Those of these cells that show no leader for [`LEADERLESS_FOR`], or one that is held. A leader must commit, or else step down.
 async fn leaderless<R: Reach>(cluster: &Cluster<'_, R>, mut cells: Vec<CellId>) -> Result<Vec<CellId>> {
     let reach = cluster.reach;
     let (mut until, give_up) = (reach.now() + LEADERLESS_FOR, reach.now() + cluster.patience);
     while !cells.is_empty() && reach.now() < until {
-        // Unless the cell commits: it, and any node that claims to lead it.
+        // Unless the cell serves: it, and any node that claims to lead it, and does not commit.
         let probe = async |&cell: &CellId| {
             let (looked, _) = look(cluster, cell, &cluster.replicas(cell)).await;
+            let (mut serves, mut is_held, mut claimant) = (false, false, None);
             for node in leaders(&looked) {
-                if let Some(Reply::Done(_)) = cluster.ask(node, cell, &Query::Order(PROOF)).await {
-                    return None;
+                match cluster.ask(node, cell, &Query::Order(PROOF)).await {
+                    Some(Reply::Done(summary)) if summary.held_at.is_some() => is_held = true,
+                    Some(Reply::Done(_)) => serves = true,
+                    _ => claimant = claimant.or(Some(node)),
                 }
             }
-            Some((cell, leaders(&looked).next()))
+            (is_held || !serves).then_some((cell, claimant))
         };
         let left: Vec<_> =
             stream::iter(&cells).map(probe).buffered(AT_ONCE).filter_map(future::ready).collect().await;
@@ -131,37 +118,6 @@ async fn leaderless<R: Reach>(cluster: &Cluster<'_, R>, mut cells: Vec<CellId>) 
     Ok(cells)
 }
 
-/// What each node that answers has of the cell.
-type Looked = BTreeMap<NodeId, Option<Looks>>;
-
-/// Also names a node that is there, and may have data, but cannot say.
-async fn look<R: Reach>(
-    cluster: &Cluster<'_, R>,
-    cell: CellId,
-    nodes: &[NodeId],
-) -> (Looked, Option<NodeId>) {
-    let replies = future::join_all(nodes.iter().map(|&node| cluster.ask(node, cell, &Query::Look))).await;
-    let (mut looked, mut busy) = (Looked::new(), None);
-    for (&node, reply) in nodes.iter().zip(replies) {
-        match reply {
-            Some(Reply::Looks(looks)) => _ = looked.insert(node, Some(looks)),
-            Some(Reply::Gone) => _ = looked.insert(node, None),
-            Some(_) => busy = Some(node),
-            None => {}
-        }
-    }
-    (looked, busy)
-}
-
-/// Only a leader's own word counts. A follower may have heard a packet that outlived its sender.
-fn leaders(looked: &Looked) -> impl Iterator<Item = NodeId> {
-    looked.iter().filter_map(|(&node, looks)| looks.as_ref()?.leader.filter(|&leader| leader == node))
-}
-
-fn has_leader(looked: &Looked) -> bool {
-    leaders(looked).next().is_some()
-}
-
 fn judge(
     reach: &impl Reach,
     cell: CellId,
@@ -172,16 +128,13 @@ fn judge(
     let wish = layout.cells.get(&cell);
     let wished =
         &Vec::from_iter(wish.into_iter().flat_map(|it| it.seats.iter().chain(&it.roll.nodes)).copied());
-    let replicas = looked.iter().filter_map(|(&node, looks)| Some((node, looks.as_ref()?)));
-    let best = replicas.clone().map(|(_, looks)| looks).max_by_key(|looks| looks.last);
+    looks::check_are_lost(reach, cell, looked, lost)?;
+    let best = looks::with_data(looked).map(|(_, looks)| looks).max_by_key(|looks| (looks.end, looks.last));
     // What is left of the replicas that an earlier recovery gave up does not count.
     let era = best.map_or(Era(0), |best| Era::of(best.last.term));
-    let survivors: BTreeMap<NodeId, &Looks> =
-        replicas.filter(|(_, looks)| looks.last.index > 0 && Era::of(looks.term) >= era).collect();
-    if let Some(node) = lost.iter().find(|node| survivors.contains_key(node)) {
-        bail!("{} is not lost: it answers, and has data of cell {cell}", reach.name(*node));
-    }
-    let seats: BTreeSet<NodeId> = match best.filter(|best| best.last.index > 0) {
+    let mut survivors: BTreeMap<NodeId, &Looks> =
+        looks::with_data(looked).filter(|(_, looks)| Era::of(looks.term) >= era).collect();
+    let seats: BTreeSet<NodeId> = match best {
         Some(best) => best.seats.iter().copied().collect(),
         None => wished.iter().copied().collect(),
     };
@@ -214,93 +167,58 @@ fn judge(
     let may_have_moved = doubted.is_some();
     // A muster counts the empty disks of learners too.
     let is_emptied = wish.is_some_and(|it| it.holders.iter().filter(is_blank).count() > it.seats.len() / 2);
+    let is_held = leaders(looked).next().is_some();
     ensure!(
-        !(is_whole && waits_for_none) || is_half_done || may_have_moved || is_emptied,
+        !(is_whole && waits_for_none) || is_held || is_half_done || may_have_moved || is_emptied,
         "cell {cell} has all the nodes that it needs, and should recover by itself. Can they reach each other, and etcd?"
     );
-    // If all are, the cell is found to be torn once it is held.
-    let is_ahead = |looks: &Looks| Some(looks.filled_to) > best.map(|best| best.last);
-    if let Some((&node, _)) = survivors.iter().find(|(_, looks)| is_ahead(looks)) {
-        ensure!(
-            survivors.values().all(|looks| is_ahead(looks)),
-            "{} was rebuilding cell {cell}, and may have parts of tasks that no survivor's log has. Stop it, copy its folder, \
-             since it may also have commits that the others lack, and name it in --lost",
-            reach.name(node)
-        );
-    }
     let newest =
         survivors.values().map(|looks| Era::of(looks.term)).chain(wish.map(|it| it.era)).fold(era, Era::max);
+    let outdone =
+        survivors.extract_if(.., |_, looks| Era::of(looks.last.term) > era).map(|(node, _)| node).collect();
+    if let Some(best) = best {
+        check_none_was_rebuilding(reach, cell, &survivors, best)?;
+    }
     let survivors = Vec::from_iter(survivors.into_keys());
     let era = newest.next(reach.unix_s(), survivors.first().copied().unwrap_or(NodeId(0)));
     let after = wish.iter().flat_map(|it| it.past_eras.iter().copied().chain([it.era])).collect();
     let mut origin = Origin { era, after, at: reach.uptime() };
     origin.give_up(lost);
-    Ok(Wreck { cell, survivors, is_whole, is_doubted: doubted.is_some(), origin })
+    Ok(Wreck { cell, survivors, is_whole, is_doubted: doubted.is_some(), outdone, origin })
 }
 
-/// Gives up the other replicas of these cells for good. It also finishes what an earlier run began.
-pub async fn recover(reach: &impl Reach, wrecks: &[Wreck], patience: Duration) -> Result<Verdict> {
-    let cluster = Cluster::find(reach, patience).await?;
-    let (gone, wrecks): (Vec<&Wreck>, Vec<&Wreck>) =
-        wrecks.iter().partition(|wreck| wreck.survivors.is_empty());
-    future::try_join_all(wrecks.iter().map(|wreck| refound(&cluster, wreck))).await?;
-    if !gone.is_empty() {
-        return Ok(Verdict::Torn(
-            gone.iter().map(|it| format!("no replica of cell {} is left", it.cell)).collect(),
-        ));
-    }
-
-    // The first round fences nothing, so that if it fails the lost replicas could still be of use, should they return.
-    let (mut held, mut eras) = (Vec::new(), Vec::new());
-    for _ in 0..2 {
-        let fences = Order::Fence(eras);
-        let (layout, summaries) = loop {
-            let (layout, cells) = (cluster.layout(), cluster.cells());
-            let summaries = cluster.order_all(&cells, fences.clone()).await?;
-            if cluster.refresh().await && cluster.cells() == cells {
-                break (layout, summaries);
-            }
-        };
-        let tears = tears(&layout, &summaries);
-        if !tears.is_empty() && !planted::is(Bug::TrustSurvivors) {
-            return Ok(Verdict::Torn(tears));
-        }
-        // Not only those of the held cells: survivors may have missed an earlier fence.
-        eras = summaries.iter().map(|(&cell, it)| (cell, it.era)).filter(|&(_, era)| era > Era(0)).collect();
-        let found = summaries.iter().filter(|(_, it)| it.held_at.is_some()).map(|(&cell, it)| (cell, it.era));
-        let fenced = std::mem::replace(&mut held, found.collect());
-        ensure!(
-            fenced.is_empty() || fenced == held,
-            "another `recover` is at work: let it finish, and run this again"
-        );
-        if held.is_empty() {
-            break;
-        }
-    }
-    // The survivors may die too, and whoever goes on from others must outrank what these have done meanwhile.
-    let give_up = reach.now() + MAP_FOLLOWS_IN;
-    let is_in_map =
-        |(cell, era): &(CellId, Era)| cluster.layout().cells.get(cell).is_none_or(|it| it.era >= *era);
-    while !held.iter().all(is_in_map) && reach.now() < give_up {
-        reach.sleep(RETRY).await;
-        cluster.refresh().await;
-    }
-    future::try_join_all(held.iter().map(|&(cell, era)| cluster.order(cell, Order::Release(era)))).await?;
-    Ok(Verdict::InPlace(held.into_iter().map(|(cell, _)| cell).collect()))
-}
-
-/// Returns when the cell has a leader, even if that is because its majority has come back.
-async fn refound<R: Reach>(cluster: &Cluster<'_, R>, wreck: &Wreck) -> Result<()> {
-    let query = Query::Refound(Decree { survivors: wreck.survivors.clone(), origin: wreck.origin.clone() });
-    let began = cluster.reach.now();
-    loop {
-        future::join_all(wreck.survivors.iter().map(|&node| cluster.ask(node, wreck.cell, &query))).await;
-        let nodes = [wreck.survivors.clone(), cluster.replicas(wreck.cell)].concat();
-        if has_leader(&look(cluster, wreck.cell, &nodes).await.0) {
-            return Ok(());
-        }
-        cluster.wait_for(wreck.cell, began).await?;
-    }
+/// If all survivors were, the cell is found to be torn once it is held.
+fn check_none_was_rebuilding(
+    reach: &impl Reach,
+    cell: CellId,
+    survivors: &BTreeMap<NodeId, &Looks>,
+    best: &Looks,
+) -> Result<()> {
+    let longest = |was_rebuilding: bool| {
+        let such = survivors.iter().filter(|(_, looks)| (looks.filled_to > best.last) == was_rebuilding);
+        such.max_by_key(|(_, looks)| looks.last).map(|(&node, looks)| (reach.name(node), looks.last))
+    };
+    let (Some((rebuilt, further)), Some((sound, end))) = (longest(true), longest(false)) else {
+        return Ok(());
+    };
+    let problem = format!(
+        "{rebuilt} was rebuilding cell {cell}, and may have parts of tasks that no survivor's log has"
+    );
+    ensure!(
+        further > end,
+        "{problem}. Its log has nothing that {sound}'s lacks. Stop it, and name it in --lost. When it is started \
+         again, it preserves what it has"
+    );
+    bail!(
+        "{problem}. BUT IT HAS THE LONGEST LOG: that ends at entry {} of term {}, and {sound}'s at entry {} of term {}. \
+         To keep the tasks in between, stop the cell's other survivors, name them in --lost, and salvage the world \
+         as this command then says. A salvage may hold the last tasks in part. To go on in place and LOSE THE \
+         TASKS IN BETWEEN, stop {rebuilt}, and name it in --lost. When it is started again, it preserves what it has",
+        further.index,
+        further.term,
+        end.index,
+        end.term
+    )
 }
 
 #[cfg(test)]
@@ -328,7 +246,14 @@ mod tests {
             let (last, seats) = (Position { term: 1, index: 9 }, [1, 2, 3].map(NodeId).into());
             match node.0 {
                 2 if self.now() < self.until => Some(Reply::Later { leader: None }),
-                1 | 2 => Some(Reply::Looks(Looks { leader: None, term: 1, last, filled_to: last, seats })),
+                1 | 2 => Some(Reply::Looks(Looks {
+                    leader: None,
+                    term: 1,
+                    last,
+                    end: last,
+                    filled_to: last,
+                    seats,
+                })),
                 _ => None,
             }
         }
@@ -359,6 +284,24 @@ mod tests {
         assert!(survivors(Duration::MAX).unwrap_err().contains("n2 answers, but cannot say"));
     }
 
+    #[test]
+    fn a_salvage_is_offered_if_the_survivor_that_was_rebuilding_has_the_longest_log() {
+        let refusal = |rebuilt_to| {
+            let nodes = Vec::from([1, 2, 3].map(NodeId));
+            let looks = |last, filled_to| {
+                let [last, filled_to] = [last, filled_to].map(|index| Position { term: 1, index });
+                Some(Looks { leader: None, term: 1, last, end: last, filled_to, seats: nodes.clone() })
+            };
+            let looked = Looked::from([(NodeId(3), looks(9, 0)), (NodeId(4), looks(rebuilt_to, 300))]);
+            let reach = Busy { until: Duration::ZERO, now: Cell::default() };
+            let layout = Layout::founded(nodes.clone(), vec![nodes.clone()], true);
+            judge(&reach, CellId(0), &looked, &nodes[..2], &layout).unwrap_err().to_string()
+        };
+        let said = refusal(240);
+        assert!(["entry 240", "n3's at entry 9", "salvage"].iter().all(|it| said.contains(it)), "{said}");
+        assert!(!refusal(8).contains("salvage"));
+    }
+
     /// One cell. n2 and n3 are dead, and n1 takes itself for the leader until this time.
     struct Bereft(Busy);
 
@@ -374,6 +317,7 @@ mod tests {
                 leader,
                 term: 1,
                 last,
+                end: last,
                 filled_to: last,
                 seats,
             }))
