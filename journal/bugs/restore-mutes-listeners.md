@@ -13,7 +13,7 @@ The restored channel gave out the lost world's numbers again, and a cursor is on
 ## Fix
 
 In a restored world, every channel and inbox skips its numbers to the world's *start*: the time of its founding in microseconds (`api/src/numbering.rs`). No channel gains a message in each microsecond, so that is above all that the lost world, or an earlier restore, gave out.
-If a wrong clock makes it too low for what the backup has, the skip is 2^32. A log stores its skips, so kept messages keep their numbers. A listener crosses a skip by a `gap` with `missed` 0.
+If a wrong clock makes it too low for what the backup has, the skip is 2^32, plus a part of the start. A log stores its skips, so kept messages keep their numbers. A listener crosses a skip by a `gap` with `missed` 0.
 Gateways apply the skip to what they see before any task has stored it, so a new listener gets no such gap.
 
 ## What we considered
@@ -29,6 +29,12 @@ Gateways apply the skip to what they see before any task has stored it, so a new
 ## What it cost
 
 About 45 bytes in each channel and inbox of a restored world. Numbers there need 64 bits, and stay below 2^53.
+
+## What the first fix got wrong
+
+- It skipped to the start or by 2^32, whichever was further. But 2^32 microseconds are 71 minutes, so two quick restores of a restored world both skipped by 2^32, to one place.
+- It took a later world's start to be higher. A cluster that has stood by has a lower one, and its listeners were mute for good, which was worse than the bug. A cursor that is far beyond the end is now taken back to the world's start.
+- A deleted channel's numbers all counted as skipped, so lost messages had `missed` 0.
 
 ## What remains
 

@@ -31,10 +31,10 @@ Clients needed no change, so those that have shipped are safe.
 A takeover needs two connections and two commits, where the first of a session needed one. A session that has been asked for stores up to ten more bytes. A program has 2^20 resumes, and then ends as `superseded`.
 The stage `takeovers` of the outside check never followed a `superseded` as the protocol says, and now does so once. Its demands are the same.
 
-## What remains
+## What the first fix missed
 
-A session that was taken over before the upgrade may be held in an odd block. Its holder may go on counting there, since refusing would end that session. So its next takeover can still go wrong, once.
-A restore forgets the offers that were made after its backup.
+It let the holder of a session that was taken over before the upgrade count on in its odd block, and a restored session offered the lost world's blocks again. We wrote both down as remote, and the independent test showed both within half an hour.
+Now offers lie above the restored world's start. An old odd block admits one more resume, so that its holder can fetch its answers, and that holder ends as `superseded` at its next.
 
 ## Tests
 

@@ -1,12 +1,14 @@
 //! Keeps a restored world from giving a message or an event a number that the lost world gave to another.
 //!
 //! Listeners and readers outlive a restore, with cursors that may be ahead of the backup. So each run of numbers skips to
-//! the world's *start*, which is above all that an earlier world can have reached. It is 0 if there was no restore.
+//! the world's *start*, which is far from all that another world can have reached. It is 0 if there was no restore.
 
 use serde::{Deserialize, Serialize};
 
-/// Serves if a wrong clock has put the start too low.
+/// Serves if the start is too low: a clock is wrong, or the cluster has stood by since before the backup's world began.
 const LEAST_SKIP: u64 = 1 << 32;
+/// No view of a run is so many numbers out of date.
+const FAR_AHEAD: u64 = 1 << 20;
 
 /// The numbers that a run has left out.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,18 +22,23 @@ pub(crate) struct Skips {
 impl Skips {
     /// Those of a run that this world makes, and that must follow `last`.
     pub fn of_new_run(last: &mut u64, start: u64) -> Skips {
+        let stretches = Vec::from_iter((*last < start).then_some((*last, start)));
         *last = start.max(*last);
-        Skips { start, stretches: Vec::from_iter((start > 0).then_some((0, start))) }
+        Skips { start, stretches }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.stretches.is_empty()
+        self.start == 0
     }
 
     /// Moves a run's `last` number on, once in each world.
     pub fn enter(&mut self, last: &mut u64, start: u64) {
         if start > 0 && start != self.start {
-            let until = start.max(last.saturating_add(LEAST_SKIP));
+            let until = if *last < start {
+                start
+            } else {
+                last.saturating_add(LEAST_SKIP + start % (LEAST_SKIP << 8))
+            };
             let after = self.stretches.pop_if(|(_, end)| end == last).map_or(*last, |(after, _)| after);
             self.stretches.push((after, until));
             (self.start, *last) = (start, until);
@@ -42,6 +49,12 @@ impl Skips {
     pub fn count(&self, after: u64, until: u64) -> u64 {
         let skipped = self.stretches.iter().map(|&(from, to)| to.min(until).saturating_sub(from.max(after)));
         skipped.fold(until.saturating_sub(after), u64::saturating_sub)
+    }
+
+    /// Where this world's numbers begin, if the cursor is of a world whose start was higher.
+    pub fn rewind(&self, cursor: u64, last: u64) -> Option<u64> {
+        let is_foreign = self.start > 0 && cursor > last.saturating_add(FAR_AHEAD);
+        is_foreign.then(|| self.stretches.last().map_or(self.start, |&(_, until)| until))
     }
 
     pub fn has(&self, number: u64) -> bool {
@@ -60,6 +73,24 @@ impl Skips {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn two_restores_of_one_backup_skip_to_different_numbers_whenever_their_worlds_began() {
+        let after_restore = |start| {
+            let mut last = (1 << 50) + 10;
+            Skips::default().enter(&mut last, start);
+            last
+        };
+        for start in [(1 << 50) + 5_000_000, 1 << 49] {
+            assert_eq!(after_restore(start + 5_000_000) - after_restore(start), 5_000_000);
+        }
+    }
+
+    #[test]
+    fn a_run_that_is_made_again_counts_the_numbers_that_its_namesake_gave() {
+        let mut last = 10;
+        assert_eq!(Skips::of_new_run(&mut last, 1 << 50).count(0, last), 10);
+    }
 
     #[test]
     fn a_run_skips_once_in_each_restored_world_even_if_that_ones_clock_is_behind() {

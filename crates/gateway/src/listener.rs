@@ -75,6 +75,11 @@ impl Listener {
     /// turn's. Any committed version of a channel will do.
     pub fn turn<'a>(&mut self, inbox: &InboxView, view: impl Fn(&str) -> Option<&'a ChannelView>) -> Turn {
         let mut turn = Turn::default();
+        if let Some(cursors) = &mut self.cursors
+            && let Some(number) = inbox.log.rewind(cursors.inbox)
+        {
+            turn.give(cursors, Delivery::Gap { channel: None, number, missed: 0 });
+        }
         // Such cursors are of another world, and would skip this one's messages in silence.
         self.cursors.take_if(|cursors| cursors.inbox > inbox.log.last());
         if self.cursors.is_none() {
@@ -101,13 +106,13 @@ impl Listener {
                     Delivery::Joined { channel, number, after }
                 }
                 Notice::Left(channel, _, until) => {
-                    if let Some(view) = view(&channel) {
+                    let is_missing =
+                        view(&channel).is_some_and(|view| view.log.count(0, view.log.last()) == 0);
+                    if let Some(view) = view(&channel).filter(|_| !is_missing) {
                         relay(&channel, &view.log, until, cursors, &mut turn);
                     }
                     if let Some(&cursor) = cursors.channels.get(&channel).filter(|&&cursor| cursor < until) {
                         if self.written_off != Some(number) {
-                            let is_missing =
-                                view(&channel).is_some_and(|view| view.log.count(0, view.log.last()) == 0);
                             turn.missing = is_missing.then_some((channel, number));
                             break;
                         }
@@ -152,6 +157,9 @@ fn reconcile(inbox: &InboxView, cursors: &mut Cursors, turn: &mut Turn) -> BTree
 
 /// Delivers a channel's messages, up to `until` at most.
 fn relay(channel: &SmolStr, log: &Window<Bytes>, until: u64, cursors: &mut Cursors, turn: &mut Turn) {
+    if let Some(number) = cursors.channels.get(channel).and_then(|&cursor| log.rewind(cursor)) {
+        turn.give(cursors, Delivery::Gap { channel: Some(channel.clone()), number, missed: 0 });
+    }
     while let Some(&cursor) =
         cursors.channels.get(channel).filter(|&&cursor| cursor < until && !turn.is_full())
     {

@@ -247,6 +247,8 @@ class Defaults(Stage):
             for key in highest:
                 highest[key] = highest[key] + 2**20 if fault != self.empty_disk else 2**63 + 1
                 got = await resume(*key, highest[key], False)
+                if got["is"] == "opened" and fault != self.empty_disk:
+                    wrong.append(got)
                 if got["is"] == "error superseded" and isinstance(offer := got.get("highest"), int) and offer > highest[key]:
                     highest[key] = offer + 2**20
                     got = await resume(*key, highest[key], False)

@@ -151,6 +151,11 @@ impl<T> Window<T> {
         self.skips.past(cursor.max(self.forgotten))
     }
 
+    /// Where this world's entries begin, if the cursor is of another world, whose numbers were higher.
+    pub fn rewind(&self, cursor: u64) -> Option<u64> {
+        self.skips.rewind(cursor, self.last)
+    }
+
     /// How many entries there have been after the first number, up to and including the second.
     pub fn count(&self, after: u64, until: u64) -> u64 {
         self.skips.count(after, until)

@@ -58,7 +58,7 @@ pub(crate) fn read(tx: &mut Tx<'_>, Read { topic, reader, part, done }: Read) ->
     }
     let (stored, events) = part_of(&topic, part);
     let last = tx.try_write(&stored)?.map_or(tx.handlers.start(), |mut it| it.enter_world(tx).last);
-    if done > last {
+    if done > last && tx.handlers.start() == 0 {
         return Err(reject!(
             code = code::BAD_ARGUMENTS,
             "part {part} of `{topic}` ends at {last}, so {done} is a number of another world: start with 0"
@@ -66,8 +66,9 @@ pub(crate) fn read(tx: &mut Tx<'_>, Read { topic, reader, part, done }: Read) ->
     }
     let Some(mut stored) = tx.try_write(&stored)? else { return Ok(Batch { events: Vec::new(), more: 0 }) };
     let cursor_of = |stored: &Part, reader: &str| stored.cursors.get(reader).copied().unwrap_or(0);
-    // A number that was skipped is of a world that has been lost, and says nothing of what was read of this one.
-    let cursor = cursor_of(&stored, &reader).max(if stored.skips.has(done) { 0 } else { done });
+    // A number that this part never gave is of a world that has been lost, and says nothing of what was read of this one.
+    let cursor =
+        cursor_of(&stored, &reader).max(if done > last || stored.skips.has(done) { 0 } else { done });
     // Both pages are fetched before any work is done on either, which a second attempt would do again.
     let unread = events.range(cursor + 1..).page(tx, EVENTS_PER_BATCH)?.entries;
     if cursor > cursor_of(&stored, &reader) {

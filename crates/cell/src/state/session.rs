@@ -187,11 +187,19 @@ impl Session {
     }
 
     /// If this resume asks to take the session over, reserves numbers for it, and returns the `highest` that leads to them.
-    pub fn offer(&mut self, connection: Connection, number: u64) -> Option<u64> {
-        (connection != self.connection && takeover::is_request(number, self.highest_resume)).then(|| {
-            self.last_offer = takeover::offer_above(number.max(self.highest_resume).max(self.last_offer));
-            self.last_offer
-        })
+    /// They are above the world's `start`, since a restore forgets the offers that were made after its backup.
+    pub fn offer(&mut self, connection: Connection, number: u64, start: u64) -> Option<u64> {
+        if connection == self.connection || !takeover::is_request(number, self.highest_resume) {
+            return None;
+        }
+        // The first to come gets in, so that a holder can fetch its answers after the upgrade. No second can follow it.
+        if self.last_offer == 0 && takeover::counts_on(number, self.highest_resume) {
+            self.last_offer = number;
+            return None;
+        }
+        self.last_offer =
+            takeover::offer_above(number.max(self.highest_resume).max(self.last_offer).max(start));
+        Some(self.last_offer)
     }
 
     /// Whether the player may have sent this resume before the last one, and given it up. The same resume may come twice.
@@ -386,10 +394,25 @@ mod tests {
     #[test]
     fn an_offer_is_stored_and_never_made_twice_and_leaves_the_holder_alone() {
         let mut session = after_tasks(1);
-        let first = session.offer(connection(2), 1 << 20).unwrap();
+        let first = session.offer(connection(2), 1 << 20, 0).unwrap();
         let mut session = Session::from_value(&session.to_value()).unwrap();
-        assert!(session.offer(connection(3), 1 << 20).unwrap() > first);
+        assert!(session.offer(connection(3), 1 << 20, 0).unwrap() > first);
         assert_eq!((session.epoch, session.is_late(connection(4), 1)), (1, false));
+    }
+
+    #[test]
+    fn a_restored_session_does_not_repeat_an_offer_of_the_lost_world() {
+        let [lost, restored] = [0, 1 << 50].map(|start| after_tasks(1).offer(connection(2), 1 << 20, start));
+        assert_ne!(lost, restored);
+    }
+
+    #[test]
+    fn a_session_that_was_taken_over_under_format_7_lets_only_one_more_resume_into_that_block() {
+        let (mut session, first) = (after_tasks(1), 1 << 20);
+        session.resume(connection(2), first);
+        assert_eq!(session.offer(connection(3), first + 1, 0), None);
+        session.resume(connection(3), first + 1);
+        assert!(session.offer(connection(4), first + 2, 0).is_some());
     }
 
     #[test]

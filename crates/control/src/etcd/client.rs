@@ -266,12 +266,18 @@ impl Client {
     /// Logs in if etcd asks for that. A call that is refused for its token has had no effect, so it can be sent again.
     async fn ask(&self, method: &str, request: &Value) -> Result<Result<Value, Refusal>, Hiccup> {
         let used = self.token.lock().await.clone();
-        let answer = self.send(method, request, &used).await?;
+        let answer = self.send(method, request, &used).await;
+        if answer.is_err() {
+            // An etcd that has lost data does not refuse a token from further on in its log. It waits to get there.
+            self.token.lock().await.take_if(|token| Some(&*token) == used.as_ref());
+        }
+        let answer = answer?;
         let is_wanted = answer.as_ref().is_err_and(|it| login::asks_for_a_token(&it.text));
         let login = self.credentials.as_ref().filter(|_| is_wanted).and_then(|it| it.borrow().login.clone());
         let Some(login) = login else { return Ok(answer) };
         let mut token = self.token.lock().await;
-        if *token == used {
+        if *token == used || token.is_none() {
+            *token = None;
             let granted = self.send("auth/authenticate", &json!(login), &None).await??;
             *token = granted["token"].as_str().and_then(|text| HeaderValue::from_str(text).ok());
         }

@@ -17,9 +17,9 @@ pub fn reader() -> impl Fn(Texts<'_>) -> anyhow::Result<ServerConfig> {
 fn server(texts: Texts<'_>, is_start: bool) -> anyhow::Result<ServerConfig> {
     let [Some(chain), Some(key)] = texts else { bail!("pass both --tls-cert-file and --tls-key-file") };
     let (chain, key) = security::chain_and_key(chain, key, "tls")?;
-    let own = chain.first().and_then(|it| x509_parser::parse_x509_certificate(it).ok());
-    if own.is_some_and(|(_, own)| !own.validity().is_valid()) {
-        let why = "the certificate in --tls-cert-file has expired, or is not valid yet";
+    let mut parsed = chain.iter().filter_map(|it| x509_parser::parse_x509_certificate(it).ok());
+    if parsed.any(|(_, it)| !it.validity().is_valid()) {
+        let why = "a certificate in --tls-cert-file has expired, or is not valid yet";
         ensure!(is_start, why);
         tracing::warn!("players cannot connect: {why}");
     }
@@ -40,11 +40,13 @@ mod tests {
     #[test]
     fn a_node_starts_with_an_expired_certificate_but_changes_only_to_a_valid_one() {
         let (key, read) = (KeyPair::generate().unwrap(), super::reader());
-        let taken = [2001, 4001, 2001].map(|year| {
+        let until = |year| {
             let mut terms = CertificateParams::default();
             terms.not_after = date_time_ymd(year, 1, 1);
-            read([Some(&terms.self_signed(&key).unwrap().pem()), Some(&key.serialize_pem())]).is_ok()
-        });
-        assert_eq!(taken, [true, true, false]);
+            terms.self_signed(&key).unwrap().pem()
+        };
+        let chains = [until(2001), until(4001), until(2001), until(4001) + &until(2001)];
+        let taken = chains.map(|chain| read([Some(&chain), Some(&key.serialize_pem())]).is_ok());
+        assert_eq!(taken, [true, true, false, false]);
     }
 }

@@ -1,6 +1,7 @@
 //! A restore begins a new history: no name, cursor or number of the lost one is taken for one of its own.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use unzoned_client::Client;
@@ -135,4 +136,28 @@ async fn events_that_cannot_be_synced_to_their_file_stay_unread() {
         .fails_saying(&["stay unread"])
         .await;
     assert_eq!(read(&world, &mut 0, 2).await, [0, 1, 2]);
+}
+
+#[tokio::test]
+async fn listeners_and_readers_miss_nothing_in_a_cluster_that_has_stood_by_since_before_the_last_restore() {
+    let standby = Cluster::new(SHOP);
+    let _up = standby.up_command(&["--nodes", "1", "--", "--await-restore"]).start(&standby.log("up"));
+    let status = || standby.command(&["status", "--cluster", "DIR", "--json"]).prints();
+    until("the cluster to wait", async || status().await.contains("`restore` to fill the world")).await;
+    let first = shop(&[]).await;
+    call::<()>(&first.client(0, "ann").await, "say", json!({"room": "inn", "text": "hello"})).await;
+    let backup = back_up(&first, &[]).await;
+    // Worlds are told apart by when they began, to about a second.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let (second, mut cursors, mut done) = (shop(&["--restore", &backup]).await, json!({}), 0);
+    talk(&second, 0..2, &["ann"]).await;
+    hear(&second, "ann", &mut cursors, 1, 2).await;
+    emit(&second, 0, 2).await;
+    read(&second, &mut done, 1).await;
+
+    standby.command(&["restore", "--cluster", "DIR", "--from", &backup]).succeeds().await;
+    talk(&standby, 10..12, &["ann"]).await;
+    assert_eq!(hear(&standby, "ann", &mut cursors, 11, 2).await, [10, 10, 11, 11]);
+    emit(&standby, 10, 2).await;
+    assert_eq!(read(&standby, &mut done, 11).await, [10, 11]);
 }

@@ -201,7 +201,7 @@ async fn a_redirect_is_followed_only_to_a_listed_host_and_gets_the_use_of_no_sec
     ] {
         assert!(matches!(buy(receipt).await, Purchase::Unknown(why) if why.contains(words)), "{receipt}");
     }
-    assert!(unlisted.charges().is_empty());
+    assert!(unlisted.charges().is_empty() && !mirror.charges()[0].idempotency_key.is_empty());
 }
 
 #[tokio::test]

@@ -144,7 +144,7 @@ impl Serving<'_> {
         key: Key,
         mut session: Session,
     ) -> Result<Outcome, Halt> {
-        if let Some(highest) = session.offer(request.connection, number) {
+        if let Some(highest) = session.offer(request.connection, number, self.cx.layout.start()) {
             self.write(key, &session);
             return Ok(Outcome::Superseded { highest });
         }

@@ -57,6 +57,21 @@ async fn a_node_with_a_login_plans_before_etcd_has_users_and_after_and_when_etcd
     assert!(node.control.map().cells[&CELL].doubted);
 }
 
+#[tokio::test]
+async fn a_client_logs_in_again_at_an_etcd_that_has_gone_back_to_before_its_login() {
+    let mut server = Server::start(1).await;
+    add_users(&server).await;
+    let copy = server.stop_and_copy();
+    server.resume().await;
+    let (writer, reader) = (client(&server, Some("game:word")), client(&server, Some("game:word")));
+    for number in 0..50 {
+        writer.put_if(&[], "/c/filler", &number, None).await.unwrap();
+    }
+    reader.last_changed(MAP).await.unwrap();
+    server.start_from(&copy).await;
+    until("a read", async || reader.last_changed(MAP).await.is_ok()).await;
+}
+
 /// As when a token has expired. A renewal is a stream, whose errors look different.
 #[tokio::test]
 async fn a_lease_is_renewed_by_a_client_that_has_no_good_token() {

@@ -35,7 +35,7 @@ export function showChat(client: Client<Game>, me: number, play: (task: Promise<
       sea.speak(Number(from), text);
     } else if (delivery.type === "joined") {
       write("aside", `The ${shipName(me)} enters ${SECTORS[Number(delivery.channel.split("/")[1])]?.name}.`);
-    } else if (delivery.type === "gap") {
+    } else if (delivery.type === "gap" && delivery.missed > 0) {
       write("aside", `${delivery.missed} lines were lost on the wind.`);
     }
   });
