@@ -122,7 +122,7 @@ pub struct Condition {
 
 impl Message {
     /// Or the answer to one.
-    pub(crate) fn is_heartbeat(&self) -> bool {
+    pub fn is_heartbeat(&self) -> bool {
         use eraftpb::MessageType::{MsgHeartbeat, MsgHeartbeatResponse};
         matches!(self, Message::Raft(it, _) if matches!(it.get_msg_type(), MsgHeartbeat | MsgHeartbeatResponse))
     }

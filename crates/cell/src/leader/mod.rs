@@ -326,6 +326,10 @@ impl Leader {
         self.objects.draft.has_nothing_in_flight()
     }
 
+    pub fn deaf_cell(&self, now: Time, lasted: Duration) -> Option<CellId> {
+        self.peers.deaf_cell(now, lasted)
+    }
+
     pub fn holds_back_checkpoints(&self) -> bool {
         self.mover.is_listing()
     }

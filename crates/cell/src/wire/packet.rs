@@ -105,6 +105,11 @@ impl CellMessage {
     pub fn is_replication(&self) -> bool {
         matches!(self.0, Message::Replication(_))
     }
+
+    /// Or the answer to one. It is short, and a leader is deposed if it is late.
+    pub fn is_heartbeat(&self) -> bool {
+        matches!(&self.0, Message::Replication(message) if message.is_heartbeat())
+    }
 }
 
 impl From<ToCell> for Packet {

@@ -6,14 +6,17 @@
 //!
 //! The header has a checksum of its own, so that a damaged length is never waited for.
 
+use std::collections::VecDeque;
+
 use anyhow::{Context, ensure};
 use bytes::{Buf, Bytes, BytesMut};
 use serde::Serialize;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
+use super::pieces::{self, Assembly};
+
 const HEADER_BYTES: usize = 16;
-/// Twice the largest packet.
-pub const MAX_BODY_BYTES: usize = 64 << 20;
+pub const MAX_BODY_BYTES: usize = pieces::HEAD_BYTES + pieces::PIECE_BYTES;
 const READ_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
@@ -30,7 +33,12 @@ pub enum Kind {
     Echo,
     /// If nothing follows this, the sender will hang up only because it has nothing to say.
     Idle,
+    /// One of a long packet's [`pieces`].
+    Piece,
 }
+
+/// The large parts of a frame, each with its place among the other bytes.
+pub type LeftOut = Vec<(usize, Bytes)>;
 
 /// Appends a frame whose body `encode` appends. False, with nothing appended, if it is too long.
 pub fn write(buffer: &mut Vec<u8>, kind: Kind, encode: impl FnOnce(&mut Vec<u8>)) -> bool {
@@ -38,23 +46,24 @@ pub fn write(buffer: &mut Vec<u8>, kind: Kind, encode: impl FnOnce(&mut Vec<u8>)
         encode(body);
         Vec::new()
     };
-    write_around(buffer, kind, whole).is_some()
+    write_around(buffer, kind, whole).is_ok()
 }
 
-/// The same for a body that leaves pieces out, to be sent at their places in `buffer`.
+/// The same for a body that leaves parts out, to be sent at their places in `buffer`. One that is too long is handed back.
 pub fn write_around(
     buffer: &mut Vec<u8>,
     kind: Kind,
-    encode: impl FnOnce(&mut Vec<u8>) -> Vec<(usize, Bytes)>,
-) -> Option<Vec<(usize, Bytes)>> {
+    encode: impl FnOnce(&mut Vec<u8>) -> LeftOut,
+) -> Result<LeftOut, VecDeque<Bytes>> {
     let start = buffer.len();
     buffer.extend([0; HEADER_BYTES]);
     let left_out = encode(buffer);
     let (mut checksum, mut from) = (crc32fast::Hasher::new(), start + HEADER_BYTES);
     let length = buffer.len() - from + left_out.iter().map(|(_, piece)| piece.len()).sum::<usize>();
     if length > MAX_BODY_BYTES {
+        let copied = Bytes::from(buffer.split_off(from));
         buffer.truncate(start);
-        return None;
+        return Err(parts(copied, left_out.into_iter().map(|(at, part)| (at - from, part))).collect());
     }
     for (at, piece) in &left_out {
         checksum.update(&buffer[std::mem::replace(&mut from, *at)..*at]);
@@ -65,7 +74,32 @@ pub fn write_around(
     let fields = [length as u32, kind as u32, checksum.finalize()].map(u32::to_le_bytes);
     header[..12].copy_from_slice(fields.as_flattened());
     header[12..].copy_from_slice(&crc32fast::hash(fields.as_flattened()).to_le_bytes());
-    Some(left_out)
+    Ok(left_out)
+}
+
+/// The frames for a packet that is too long for one.
+pub fn in_pieces(packet: VecDeque<Bytes>, is_urgent: bool) -> Vec<(Vec<u8>, LeftOut)> {
+    let frames = pieces::cut(packet, is_urgent).into_iter().map(|(head, stretch)| {
+        let mut frame = Vec::new();
+        let left_out = write_around(&mut frame, Kind::Piece, |body| {
+            body.extend(head);
+            stretch.into_iter().map(|part| (body.len(), part)).collect()
+        });
+        (frame, left_out.expect("a piece fits in a frame"))
+    });
+    frames.collect()
+}
+
+/// The `copied` bytes and what was left out of them, in order.
+pub fn parts(
+    copied: Bytes,
+    left_out: impl IntoIterator<Item = (usize, Bytes)>,
+) -> impl Iterator<Item = Bytes> {
+    let (mut from, end) = (0, (copied.len(), None));
+    let places = left_out.into_iter().map(|(at, part)| (at, Some(part))).chain([end]);
+    places.flat_map(move |(at, part)| {
+        [copied.slice(std::mem::replace(&mut from, at)..at)].into_iter().chain(part)
+    })
 }
 
 /// A whole frame, for the small messages of the transport itself.
@@ -78,6 +112,7 @@ pub fn of(kind: Kind, message: &impl Serialize) -> Vec<u8> {
 #[derive(Default)]
 pub struct Reader {
     buffer: BytesMut,
+    assembly: Assembly,
 }
 
 impl Reader {
@@ -90,8 +125,22 @@ impl Reader {
         Ok(stream.read_buf(&mut self.buffer).await? > 0)
     }
 
-    /// The next frame, if all of it has arrived. After an error the stream is of no more use.
-    pub fn next(&mut self, max_bytes: usize) -> anyhow::Result<Option<(Kind, BytesMut)>> {
+    /// The next frame or long packet, if all of it has arrived. After an error the stream is of no more use.
+    pub fn next(&mut self, max_frame_bytes: usize) -> anyhow::Result<Option<(Kind, BytesMut)>> {
+        loop {
+            match self.next_frame(max_frame_bytes)? {
+                Some((Kind::Piece, piece)) => {
+                    if let Some(packet) = self.assembly.add(&piece)? {
+                        return Ok(Some((Kind::Packet, packet)));
+                    }
+                }
+                other => return Ok(other),
+            }
+        }
+    }
+
+    /// The same without joining pieces, for a stranger, who must not make us hold more than `max_bytes`.
+    pub fn next_frame(&mut self, max_bytes: usize) -> anyhow::Result<Option<(Kind, BytesMut)>> {
         let Some(mut header) = self.buffer.get(..HEADER_BYTES) else { return Ok(None) };
         let expected = crc32fast::hash(&header[..12]);
         let [length, kind, body_checksum, checksum] = std::array::from_fn(|_| header.get_u32_le());
@@ -113,7 +162,7 @@ mod tests {
     use super::*;
 
     fn reader(bytes: &[u8]) -> Reader {
-        Reader { buffer: bytes.into() }
+        Reader { buffer: bytes.into(), ..Reader::default() }
     }
 
     #[test]

@@ -144,7 +144,7 @@ async fn write(
 async fn read(stream: &mut (impl AsyncRead + Unpin), expected: &[Kind]) -> anyhow::Result<(Kind, BytesMut)> {
     let mut reader = Reader::default();
     while reader.fill(stream).await? {
-        if let Some((kind, body)) = reader.next(MAX_BYTES)? {
+        if let Some((kind, body)) = reader.next_frame(MAX_BYTES)? {
             ensure!(expected.contains(&kind), "it skipped the handshake");
             return Ok((kind, body));
         }

@@ -199,6 +199,7 @@ async fn read_frames(
                 Kind::Probe => batch.add(Arrival::Probe(postcard::from_bytes(&body)?)),
                 Kind::Echo => batch.add(Arrival::Echo(postcard::from_bytes(&body)?)),
                 Kind::Offence => bans.learn(postcard::from_bytes(&body)?),
+                Kind::Piece => unreachable!("the reader joins pieces"),
                 Kind::Hello | Kind::Welcome | Kind::Relay => bail!("it repeated the handshake"),
             }
         }

@@ -14,6 +14,7 @@
 //! is closed, unless the two nodes have shared a cell.
 //! While a node cannot be reached directly, its connection runs through a third: see [`search`] and [`relay`].
 //! Replication's and gateways' packets are written by the thread that sends them: see [`wire`].
+//! A long packet goes in [`pieces`].
 //! [`arrivals`] measures the round trip, and can lengthen it on purpose.
 
 mod arrivals;
@@ -27,6 +28,7 @@ mod isolation;
 mod link;
 mod outbound;
 mod outbox;
+mod pieces;
 mod relay;
 mod search;
 mod stream;

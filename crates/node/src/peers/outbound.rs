@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::RwLock;
@@ -26,16 +25,6 @@ pub(super) type Outboxes = RwLock<SaltedMap<NodeId, Arc<Outbox>>>;
 thread_local! {
     /// Each sender encodes on its own thread, outside any lock.
     static SCRATCH: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
-}
-
-/// No packet should be too long, and one that is will be sent again in vain, many times a second.
-fn report_too_long(packet: &Packet) {
-    static COUNT: AtomicU64 = AtomicU64::new(0);
-    let count = COUNT.fetch_add(1, Relaxed) + 1;
-    if count.is_power_of_two() {
-        let cell = if let Body::Cell { cell, .. } = packet.body { Some(cell.0) } else { None };
-        tracing::error!(to = %packet.to, cell, count, "dropped a packet that is too long for a frame: this is a bug, so please report it");
-    }
 }
 
 /// Whose thread sends. That decides which writes it makes itself, and which it leaves to the links' thread.
@@ -95,11 +84,14 @@ impl Links {
         };
         SCRATCH.with_borrow_mut(|scratch| {
             let framed = frame::write_around(scratch, Kind::Packet, |body| self.births.encode(packet, body));
-            if framed.is_none() {
-                report_too_long(packet);
-            }
             outbox.leaders_here.store(self.board.leaders.load(Relaxed), Relaxed);
-            let queued = framed.is_some_and(|left_out| outbox.push_around(scratch, left_out, is_urgent));
+            let queued = match (framed, &packet.body) {
+                (Ok(_), Body::Cell { message, .. }) if message.is_heartbeat() => {
+                    outbox.push_heartbeat(scratch)
+                }
+                (Ok(left_out), _) => outbox.push_around(scratch, left_out, is_urgent),
+                (Err(long), _) => outbox.push_in_pieces(long, is_urgent),
+            };
             scratch.clear();
             scratch.shrink_to(1 << 20);
             queued

@@ -1,4 +1,7 @@
 //! The frames that wait to go to one node. Replication overtakes the rest, and neither lane starves.
+//!
+//! A heartbeat overtakes a backlog of replication too. Otherwise an entry that takes longer to send than an election timeout
+//! would depose every leader that proposed it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,12 +13,14 @@ use tokio::sync::{Notify, watch};
 use unzoned_api::host::MAX_OBJECT_BYTES;
 use unzoned_cell::feed::LINK_WINDOW_BYTES;
 
+use super::frame::{self, LeftOut};
 use super::wire::Wire;
 
-/// A lane that holds this much drops frames. So one frame always fits in an empty lane.
+/// A lane that holds this much drops packets. So one packet always fits in an empty lane.
+const OVERTAKING_BYTES: usize = 1 << 20;
 const URGENT_BYTES: usize = 64 << 20;
 const ORDINARY_BYTES: usize = 32 << 20;
-/// Frames are gathered in chunks of about this size. A heartbeat waits for one ordinary chunk at most.
+/// Frames are gathered in chunks of about this size. A heartbeat waits for one chunk of each lane at most.
 const CHUNK_BYTES: usize = 256 << 10;
 /// A chunk starts with this much room, which spares most of them from growing. The allocator is slow with much more.
 const FIRST_BYTES: usize = 8 << 10;
@@ -32,7 +37,7 @@ pub struct Outbox {
     pub is_vital: AtomicBool,
     /// How many cells this node leads.
     pub leaders_here: AtomicUsize,
-    lanes: Mutex<(Lane, Lane)>,
+    lanes: Mutex<Lanes>,
     arrival: Notify,
     sent: Mutex<Sent>,
     /// The connection in use, and whether it is in doubt.
@@ -57,6 +62,13 @@ pub struct Sent {
 }
 
 #[derive(Default)]
+struct Lanes {
+    overtaking: Lane,
+    urgent: Lane,
+    ordinary: Lane,
+}
+
+#[derive(Default)]
 struct Lane {
     chunks: VecDeque<Chunk>,
     bytes: usize,
@@ -66,14 +78,13 @@ struct Lane {
 #[derive(Default)]
 struct Chunk {
     copied: Vec<u8>,
-    /// Large pieces, each with its place among the copied bytes.
-    shared: Vec<(usize, Bytes)>,
+    shared: LeftOut,
     frames: u64,
     bytes: usize,
 }
 
 impl Lane {
-    fn push(&mut self, frame: &[u8], left_out: Vec<(usize, Bytes)>, limit: usize) -> bool {
+    fn push(&mut self, frame: &[u8], left_out: LeftOut, limit: usize) -> bool {
         if self.bytes >= limit {
             return false;
         }
@@ -98,11 +109,7 @@ impl Lane {
         sent.frames += frames;
         sent.bytes += bytes as u64;
         self.bytes -= bytes;
-        let (mut copied, mut taken) = (Bytes::from(copied), 0);
-        for (at, piece) in shared {
-            pieces.extend([copied.split_to(at - std::mem::replace(&mut taken, at)), piece]);
-        }
-        pieces.push_back(copied);
+        pieces.extend(frame::parts(copied.into(), shared));
     }
 }
 
@@ -117,13 +124,41 @@ impl Outbox {
         self.push_around(frame, Vec::new(), is_urgent)
     }
 
-    /// The same for a frame that has pieces left out.
-    pub fn push_around(&self, frame: &[u8], left_out: Vec<(usize, Bytes)>, is_urgent: bool) -> bool {
+    /// The same for a frame that has parts left out.
+    pub fn push_around(&self, frame: &[u8], left_out: LeftOut, is_urgent: bool) -> bool {
         let mut lanes = self.lanes.lock();
-        let (urgent, ordinary) = &mut *lanes;
-        let (lane, limit) =
-            if is_urgent { (urgent, URGENT_BYTES) } else { (ordinary, self.ordinary_limit()) };
+        let (lane, limit) = self.lane(&mut lanes, is_urgent);
         lane.push(frame, left_out, limit)
+    }
+
+    /// The same for a long packet, of whose frames all or none are dropped.
+    pub fn push_in_pieces(&self, packet: VecDeque<Bytes>, is_urgent: bool) -> bool {
+        let has_room = |lanes: &mut Lanes| {
+            let (lane, limit) = self.lane(lanes, is_urgent);
+            lane.bytes < limit
+        };
+        // Checksums take long, so they are made outside the lock, and not for a packet that is sure to be dropped.
+        if !has_room(&mut self.lanes.lock()) {
+            return false;
+        }
+        let (frames, mut lanes) = (frame::in_pieces(packet, is_urgent), self.lanes.lock());
+        let (fits, (lane, _)) = (has_room(&mut lanes), self.lane(&mut lanes, is_urgent));
+        fits && frames.into_iter().all(|(frame, left_out)| lane.push(&frame, left_out, usize::MAX))
+    }
+
+    /// The same for a heartbeat, or the answer to one.
+    pub fn push_heartbeat(&self, frame: &[u8]) -> bool {
+        let Lanes { overtaking, urgent, .. } = &mut *self.lanes.lock();
+        let lane = if urgent.bytes < CHUNK_BYTES { urgent } else { overtaking };
+        lane.push(frame, Vec::new(), OVERTAKING_BYTES)
+    }
+
+    fn lane<'a>(&self, lanes: &'a mut Lanes, is_urgent: bool) -> (&'a mut Lane, usize) {
+        if is_urgent {
+            (&mut lanes.urgent, URGENT_BYTES)
+        } else {
+            (&mut lanes.ordinary, self.ordinary_limit())
+        }
     }
 
     /// Each leader's feeds may go beyond their window by one value. If that were dropped, its feed would begin again.
@@ -168,16 +203,16 @@ impl Outbox {
 
     fn bytes(&self) -> usize {
         let lanes = self.lanes.lock();
-        lanes.0.bytes + lanes.1.bytes
+        lanes.overtaking.bytes + lanes.urgent.bytes + lanes.ordinary.bytes
     }
 
-    /// One write's worth: a chunk of urgent frames, and a chunk of ordinary ones. Either may be empty.
+    /// One write's worth: a chunk of each lane that has one.
     pub fn take(&self) -> VecDeque<Bytes> {
         let (mut lanes, mut sent) = (self.lanes.lock(), self.sent.lock());
         sent.writes += 1;
         let mut pieces = VecDeque::new();
-        lanes.0.pop(&mut pieces, &mut sent);
-        lanes.1.pop(&mut pieces, &mut sent);
+        let Lanes { overtaking, urgent, ordinary } = &mut *lanes;
+        [overtaking, urgent, ordinary].into_iter().for_each(|lane| lane.pop(&mut pieces, &mut sent));
         pieces
     }
 
@@ -193,7 +228,7 @@ impl Outbox {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::peers::frame::{self, Kind};
+    use crate::peers::frame::Kind;
 
     #[test]
     fn a_heartbeat_goes_in_the_next_write_however_much_else_is_waiting() {
@@ -203,6 +238,16 @@ mod tests {
         let [urgent, ordinary] = Vec::from(outbox.take()).try_into().unwrap();
         assert_eq!(urgent, "heartbeat");
         assert!((1..=CHUNK_BYTES).contains(&ordinary.len()));
+    }
+
+    #[test]
+    fn a_heartbeat_overtakes_a_long_entry() {
+        let outbox = Outbox::default();
+        assert!(outbox.push_in_pieces([vec![0; URGENT_BYTES].into()].into(), true));
+        assert!(!outbox.push_in_pieces(["another".into()].into(), true));
+        assert!(outbox.push_heartbeat(b"heartbeat"));
+        let write = Vec::from(outbox.take()).concat();
+        assert!(write.starts_with(b"heartbeat") && write.len() < 2 * CHUNK_BYTES);
     }
 
     #[test]

@@ -198,3 +198,19 @@ fn timers_wait_while_checkpoints_are_far_behind_and_all_run_afterwards() {
         assert!(ran < 150, "{ran} timers ran");
     });
 }
+
+#[test]
+fn a_leader_whose_heartbeats_are_answered_and_whose_entries_do_not_commit_reports_trouble() {
+    play_with(Config::default(), 3, 3, |stage| {
+        let (player, list) = (stage.player_in(A), stage.list_in(A, "x"));
+        let trouble = |world: &World| world.cluster.leader(A).and_then(|(_, status)| status.trouble);
+        for follower in stage.others(stage.leader(A)) {
+            stage.apply(Fault::DiskHang(follower, Hang::Log, 4 * SECOND));
+        }
+        let mark = stage.send(player, &[], &[&list], None);
+        stage.run_for(3500 * MS);
+        assert!(trouble(stage).is_some_and(|it| it.contains("commits nothing")), "{:?}", trouble(stage));
+        stage.await_answer(mark);
+        stage.until("the trouble to pass", |world| trouble(world).is_none());
+    });
+}

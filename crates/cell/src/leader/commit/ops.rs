@@ -18,7 +18,8 @@ use crate::state::overlay::ChangeRef;
 use crate::state::session::Session;
 
 /// The whole value is logged again after this many times its size in deltas, so that no replica has a
-/// long chain of them to apply when it takes over. Held writes are not counted, and at most double the chain.
+/// long chain of them to apply when it takes over. Held writes at most double the number of deltas.
+/// Their bytes count only for a loan, whose chain no checkpoint ends.
 const DELTAS_PER_PUT: usize = 8;
 /// Held writes could come to this much before they are logged, which bounds an entry.
 const MAX_HELD_BYTES: usize = 2 * MAX_OBJECT_BYTES;
@@ -70,6 +71,13 @@ pub(crate) struct Logged {
     run: u32,
     /// Where in [`Ops::held`] it was last.
     held_at: u32,
+}
+
+impl Logged {
+    /// For an object with so many bytes of deltas.
+    pub fn after(patched: usize) -> Logged {
+        Logged { patched: patched.try_into().unwrap_or(u32::MAX), ..Logged::default() }
+    }
 }
 
 impl Ops {

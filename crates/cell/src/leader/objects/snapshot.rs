@@ -12,7 +12,7 @@ use crate::leader::commit::Logged;
 use crate::state::books::{Books, Tenure};
 
 /// Where an object is in the cache, or after that among the loans. It holds until an object comes or goes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Place(usize);
 
 /// The numbers that batches have given an object's last uses. A batch's threads take turns with these.

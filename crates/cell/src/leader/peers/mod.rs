@@ -265,6 +265,16 @@ impl Peers {
         })
     }
 
+    /// A cell that writes to us, and yet has taken none of our letters for this long.
+    pub fn deaf_cell(&self, now: Time, lasted: Duration) -> Option<CellId> {
+        let since = |cell| Some(self.peers.get(&cell)?.unanswered.as_ref()?.since);
+        let writes = |cell| self.heard(cell).is_some_and(|(at, load)| now - at < DEAF_AFTER && !load.stuck);
+        self.unsettled
+            .iter()
+            .copied()
+            .find(|&cell| since(cell).is_some_and(|it| now - it >= lasted) && writes(cell))
+    }
+
     pub fn may_lend_to(&self, now: Time, draft: &Draft, cell: CellId) -> bool {
         !self.is_quiet(now, cell) && draft.may_send(cell)
     }

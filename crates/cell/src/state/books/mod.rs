@@ -159,6 +159,14 @@ impl Books {
             .map(|(key, _)| key)
     }
 
+    /// The size of the changes that would go back with the object, if it is borrowed.
+    pub fn bytes_to_return(&self, key: &Key) -> usize {
+        match self.claims.get(key).and_then(|claim| claim.loan.as_ref()) {
+            Some(Loan::In { changes, .. }) => changes.iter().map(Change::len).sum(),
+            _ => 0,
+        }
+    }
+
     /// The objects that this cell has granted another a copy of.
     pub fn copied_to(&self, cell: CellId) -> impl Iterator<Item = &Key> {
         let copied =

@@ -193,3 +193,38 @@ async fn a_node_that_takes_seconds_over_every_handshake_is_reached() {
     }
     panic!("the sender has given up every call");
 }
+
+#[tokio::test]
+async fn a_packet_of_any_length_arrives_whole() {
+    use unzoned_cell::packet::CellMessage;
+    use unzoned_cell::request::{Header, Requests, TaskRef};
+
+    let stage = Stage::new(1).await;
+    let mut requests = Requests::new(unzoned_cell::GatewayId { node: SENDER, shard: 0 });
+    let header = Header { connection: 1, ticket: 1, born_us: 0, session: "$s/~0.1", epoch: 1, ack: 0 };
+    let args = &b"0123456789a".repeat(7 << 20);
+    requests.push_tasks(header, [TaskRef { seq: 1, name: "long", args, id: None }]);
+    let body = Body::Cell { cell: CellId(0), message: CellMessage::requests(Default::default(), requests) };
+    let (packet, mut sent) = (Packet { from: SENDER, to: stage.nodes[0].0, body }, Vec::new());
+    packet.encode(&mut sent);
+    // On a slow machine the sender may give a connection up, and with it the packet.
+    let received = loop {
+        let stage = Stage::new(1).await;
+        assert_eq!(stage.links.send([&packet], Sender::Replica), 0, "it was dropped");
+        let (mut stream, mut reader) = (stage.accept(0).await, frame::Reader::default());
+        let receive = async {
+            hello::hear(&mut stream, &stage.card, packet.to).await.ok()?;
+            while reader.fill(&mut stream).await.ok()? {
+                stream.write_all(&[0]).await.ok()?;
+                if let Some((_, body)) = reader.next(frame::MAX_BODY_BYTES).unwrap() {
+                    return Some(body);
+                }
+            }
+            None
+        };
+        if let Some(body) = receive.await {
+            break body;
+        }
+    };
+    assert!(received == sent);
+}

@@ -6,7 +6,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use unzoned_api::host::Value;
+use unzoned_api::host::{SaltedSet, Value};
 
 use super::trial::Use;
 use crate::leader::objects::{Place, Snapshot};
@@ -28,6 +28,8 @@ pub(super) struct Order<'a> {
     pub bytes: &'a AtomicUsize,
     /// What the lane whose turn it is has to add.
     turn_bytes: usize,
+    /// The objects that have been written more than once.
+    rewritten: SaltedSet<Place>,
     /// How long the turns have taken.
     pub serial: Duration,
 }
@@ -42,6 +44,7 @@ impl<'a> Order<'a> {
             next: last + 1,
             bytes,
             turn_bytes: 0,
+            rewritten: SaltedSet::default(),
             serial: Duration::ZERO,
         }
     }
@@ -95,9 +98,12 @@ impl<'a> Order<'a> {
             let (object, number) = (self.objects.at(it.place), self.next + (start + nth) as u64);
             if nth == 0 || it.value.is_some() {
                 it.is_first = !self.is_written(it.place);
-                // Later writes are logged as one, so they count only for what the object has grown by.
-                self.turn_bytes +=
-                    it.bytes.saturating_sub(if it.is_first { 0 } else { object.logged.len }) as usize;
+                // Later writes are logged as one, which may be the whole value however little the first has changed.
+                self.turn_bytes += match it.is_first {
+                    true => it.bytes,
+                    false if self.rewritten.insert(it.place) => it.bytes.max(object.logged.len),
+                    false => it.bytes.saturating_sub(object.logged.len),
+                } as usize;
                 object.marks.written.store(number, Relaxed);
             } else if object.marks.read.load(Relaxed) < self.first {
                 object.marks.read.store(number, Relaxed);

@@ -65,8 +65,13 @@ fn play(tasks: &[(u64, u64, [u8; 2])]) -> (Vec<u8>, u64) {
 }
 
 fn play_with(counter_bytes: usize, tasks: &[(u64, u64, [u8; 2])]) -> (Vec<u8>, u64) {
+    replies_of(run_on(|_| vec![0; counter_bytes], tasks))
+}
+
+/// Runs the tasks on counters that begin with these values, and commits nothing.
+fn run_on(value_of: impl Fn(u8) -> Vec<u8>, tasks: &[(u64, u64, [u8; 2])]) -> Bench {
     let (mut bench, mut requests) = (Bench::new(A), Requests::new(GATEWAY));
-    let Bench { cx, objects, peers } = &mut bench;
+    let Bench { cx, objects, .. } = &mut bench;
     cx.workers = Some(Box::new(Counters));
     cx.config.thread_work = Duration::ZERO;
     for &(connection, seq, ref args) in tasks {
@@ -75,12 +80,13 @@ fn play_with(counter_bytes: usize, tasks: &[(u64, u64, [u8; 2])]) -> (Vec<u8>, u
         let value =
             Session::new(identity, Connection { gateway: GATEWAY, number: connection }, 0, 1).to_value();
         objects.write(cx.now.time, session[..].into(), Some(value));
-        args.iter().for_each(|&it| {
-            objects.write(cx.now.time, counter(it), Some(Value::new(vec![0; counter_bytes].into())))
-        });
+        args.iter()
+            .for_each(|&it| objects.write(cx.now.time, counter(it), Some(Value::new(value_of(it).into()))));
         let header = Header { connection, ticket: 1, born_us: seq, session, epoch: 1, ack: 0 };
         requests.push_tasks(header, [TaskRef { seq, name: "count", args, id: None }]);
     }
+    bench.commit();
+    let Bench { cx, objects, peers } = &mut bench;
     let jobs = &mut Scheduler::new(cx, &objects.draft, Arc::new(Counters), 1);
     let (placement, broker) = (&mut Default::default(), &mut Default::default());
     let mut dispatch = Dispatch { cx, objects, peers, placement, broker, jobs };
@@ -88,6 +94,10 @@ fn play_with(counter_bytes: usize, tasks: &[(u64, u64, [u8; 2])]) -> (Vec<u8>, u
     while dispatch.jobs.has_work(&dispatch.objects.draft) {
         dispatch.work();
     }
+    bench
+}
+
+fn replies_of(mut bench: Bench) -> (Vec<u8>, u64) {
     bench.commit();
     bench.peers.send(&mut bench.cx, Default::default(), Default::default());
     let mut replies = Vec::new();
@@ -112,6 +122,17 @@ fn requests_that_share_only_what_they_read_all_count() {
 fn large_objects_with_small_changes_do_not_fill_a_batch() {
     let tasks = Vec::from_iter((1..=200).map(|n| (n.into(), 1, [0, n])));
     assert_eq!(play_with(48 << 10, &tasks), (vec![1; 200], 200));
+}
+
+#[test]
+fn a_batch_that_changes_large_objects_a_little_and_then_replaces_them_makes_no_long_entry() {
+    let touch_and_replace = |n: u8| [(2 * u64::from(n), 1, [n, n]), (2 * u64::from(n) + 1, 1, [0, n])];
+    let tasks = Vec::from_iter((1..=250).flat_map(touch_and_replace));
+    let mut draft = run_on(|n| vec![n; 100 << 10], &tasks).objects.draft;
+    draft.seal();
+    let entries = std::iter::from_fn(|| draft.poll_entry(Default::default()));
+    let longest = entries.map(|(_, entry)| entry.len()).max().unwrap();
+    assert!(longest < 10 << 20, "an entry has {longest} bytes");
 }
 
 #[test]
