@@ -6,7 +6,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use unzoned_api::host::{SaltedSet, Value};
+use unzoned_api::host::{SaltedMap, Value};
 
 use super::trial::Use;
 use crate::leader::objects::{Place, Snapshot};
@@ -28,8 +28,8 @@ pub(super) struct Order<'a> {
     pub bytes: &'a AtomicUsize,
     /// What the lane whose turn it is has to add.
     turn_bytes: usize,
-    /// The objects that have been written more than once.
-    rewritten: SaltedSet<Place>,
+    /// The objects that have been written more than once, each with a bound on those later values.
+    rewritten: SaltedMap<Place, u32>,
     /// How long the turns have taken.
     pub serial: Duration,
 }
@@ -44,7 +44,7 @@ impl<'a> Order<'a> {
             next: last + 1,
             bytes,
             turn_bytes: 0,
-            rewritten: SaltedSet::default(),
+            rewritten: SaltedMap::default(),
             serial: Duration::ZERO,
         }
     }
@@ -98,16 +98,23 @@ impl<'a> Order<'a> {
             let (object, number) = (self.objects.at(it.place), self.next + (start + nth) as u64);
             if nth == 0 || it.value.is_some() {
                 it.is_first = !self.is_written(it.place);
-                // Later writes are logged as one, which may be the whole value however little the first has changed.
-                self.turn_bytes += match it.is_first {
-                    true => it.bytes,
-                    false if self.rewritten.insert(it.place) => it.bytes.max(object.logged.len),
-                    false => it.bytes.saturating_sub(object.logged.len),
-                } as usize;
+                if it.is_first {
+                    self.turn_bytes += it.bytes as usize;
+                } else {
+                    self.count_later_write(it);
+                }
                 object.marks.written.store(number, Relaxed);
             } else if object.marks.read.load(Relaxed) < self.first {
                 object.marks.read.store(number, Relaxed);
             }
+        }
+    }
+
+    /// An object's later writes are logged as one, which may be the whole value. No lane learns better, so none takes this off.
+    fn count_later_write(&mut self, it: &Use) {
+        let counted = self.rewritten.entry(it.place).or_default();
+        if it.bytes > *counted {
+            self.bytes.fetch_add((it.bytes - std::mem::replace(counted, it.bytes)) as usize, Relaxed);
         }
     }
 
