@@ -5,6 +5,8 @@ use std::time::Duration;
 /// The defaults suit a data centre. Tests shrink them to reach rare paths sooner.
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// What tasks' random numbers are derived from. All of a world's cells have the same, and no player may learn it.
+    pub secret: u128,
     /// A follower that hears nothing for between one and two of these stands for election.
     pub election_timeout: Duration,
     /// The most that a leader keeps in memory of objects that it could read back from disk.
@@ -93,6 +95,7 @@ impl Config {
 impl Default for Config {
     fn default() -> Config {
         Config {
+            secret: 0,
             election_timeout: Duration::from_millis(300),
             cache_bytes: 256 << 20,
             checkpoint_bytes: 96 << 20,

@@ -308,7 +308,8 @@ impl Leader {
     pub fn wake_at(&self, cx: &Context, is_quiescent: bool) -> Time {
         let draft = &self.objects.draft;
         let alarm = self.jobs.next_alarm(cx, draft).filter(|_| !orders::awaits_restore(cx, draft));
-        let jobs = (self.jobs.has_work(draft) || !self.unread.is_empty()).then_some(cx.now.time);
+        let jobs = (self.jobs.has_work(draft) || !self.unread.is_empty() || self.broker.is_behind())
+            .then_some(cx.now.time);
         let loans = self.broker.wake_at().map(|at| at.max(self.listens_from(cx.now)));
         let pass = self.publisher.wake_at(&self.objects).map(|at| at.max(self.listens_from(cx.now)));
         let moves = self.mover.wake_at(cx).map(|at| at.max(self.listens_from(cx.now)));

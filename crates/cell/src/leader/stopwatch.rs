@@ -9,6 +9,8 @@ use crate::Time;
 
 /// A commit that comes in meanwhile waits, and so do all the tasks that it would answer.
 const SLICE: Duration = Duration::from_micros(700);
+/// For each other loop of a turn whose length the game or its players decide.
+const CHORE: Duration = Duration::from_millis(10);
 
 /// The default has no clock, and is never up.
 #[derive(Default)]
@@ -52,5 +54,10 @@ impl Stopwatch {
     /// For work that would cost more if it were put off.
     pub fn is_long_up(&self) -> bool {
         self.clock.is_some_and(|clock| clock() >= self.up_at + 2 * SLICE)
+    }
+
+    /// For a chore, whose rest can wait for a later turn.
+    pub fn is_up_for_chore(&self) -> bool {
+        self.clock.is_some_and(|clock| clock() >= self.up_at + (CHORE - SLICE))
     }
 }

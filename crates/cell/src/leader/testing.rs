@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use unzoned_api::Key;
-use unzoned_api::host::{Access, Value};
+use unzoned_api::host::{Access, Call, Effects, Host, Logic, Patience, Rejection, Value};
 
 use super::Context;
 use super::commit::Draft;
@@ -28,6 +28,48 @@ pub struct Bench {
 /// A key whose home is [`A`].
 pub fn x() -> Key {
     Key::from("x/~0.1")
+}
+
+thread_local! {
+    static WORKED: std::cell::Cell<Duration> = const { std::cell::Cell::new(Duration::ZERO) };
+}
+
+/// A clock for a stopwatch. It begins at a new bench's time, and only [`work_for`] moves it.
+pub fn clock() -> Time {
+    Time(10_000_000) + WORKED.get()
+}
+
+pub fn work_for(millis: u64) {
+    WORKED.set(WORKED.get() + Duration::from_millis(millis));
+}
+
+/// A game whose every handler is this.
+pub struct Game<F>(pub F);
+
+impl<F: Fn(&Call, &mut dyn Host) -> Result<Effects, Rejection> + Send + Sync> Logic for Game<F> {
+    fn run(&self, call: &Call<'_>, host: &mut dyn Host) -> Result<Effects, Rejection> {
+        self.0(call, host)
+    }
+
+    fn references(&self, _: &str, _: &[u8]) -> Vec<Key> {
+        Vec::new()
+    }
+
+    fn has_task(&self, _: &str) -> bool {
+        true
+    }
+
+    fn patience(&self) -> Option<Patience> {
+        None
+    }
+}
+
+pub fn commit(cx: &Context, Objects { draft, .. }: &mut Objects, peers: &mut Peers) {
+    draft.seal();
+    while draft.poll_entry(cx.now.time).is_some() {}
+    while let Some((released, _)) = draft.release(u64::MAX) {
+        peers.release(cx.now.time, released);
+    }
 }
 
 impl Bench {
@@ -58,12 +100,7 @@ impl Bench {
     }
 
     pub fn commit(&mut self) {
-        let draft = &mut self.objects.draft;
-        draft.seal();
-        while draft.poll_entry(self.cx.now.time).is_some() {}
-        while let Some((released, _)) = draft.release(u64::MAX) {
-            self.peers.release(self.cx.now.time, released);
-        }
+        commit(&self.cx, &mut self.objects, &mut self.peers);
     }
 
     pub fn pass(&mut self, millis: u64) {

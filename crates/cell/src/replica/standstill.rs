@@ -16,7 +16,7 @@ pub(super) struct Standstill {
 impl Replica {
     pub(super) fn note_standstill(&mut self) {
         let (committed, since) = (self.replication.committed(), self.cx.now.time);
-        let waits = self.replication.leader() == Some(self.node) && self.replication.last_index() > committed;
+        let waits = self.is_elected() && self.replication.last_index() > committed;
         let lasting = self.standstill.filter(|it| it.committed == committed);
         self.standstill = waits.then(|| lasting.unwrap_or(Standstill { committed, since }));
     }

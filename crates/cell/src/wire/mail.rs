@@ -208,8 +208,8 @@ pub(crate) struct Visit {
     pub born_us: u64,
     pub needs: Needs,
     pub travels: u8,
-    /// That of its random numbers, once it has made an attempt.
-    pub seed: Option<u64>,
+    /// The names that its attempts have been given.
+    pub minted: Vec<Key>,
     pub path: Path,
     /// How many attempts it has made, for the diary.
     pub retries: u8,
@@ -238,7 +238,7 @@ impl Parcel {
 impl Unnumbered {
     pub fn size(&self) -> usize {
         match self {
-            Unnumbered::Visit(visit) => visit.errand.size() + 64 * visit.needs.len(),
+            Unnumbered::Visit(visit) => visit.errand.size() + 64 * (visit.needs.len() + visit.minted.len()),
             Unnumbered::Hint(Hint::Forward(forward)) => forward.errand.size(),
             Unnumbered::Hint(Hint::Read(read)) => 128 + read.args.len(),
             Unnumbered::ReadAnswer(_, answer) => 64 + answer_size(answer),

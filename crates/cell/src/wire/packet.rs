@@ -67,6 +67,9 @@ pub(crate) enum Message {
         keys: Vec<Key>,
         next: Option<usize>,
     },
+    /// From the leader's node, but not from its thread: see [`CellMessage::excuse`].
+    Excuse,
+    LeaderLost,
 }
 
 /// What a leader takes in.
@@ -96,6 +99,17 @@ impl CellMessage {
         CellMessage(Message::TakeCensus { number })
     }
 
+    /// Tells a follower that its leader sends no heartbeats because it is at work, and will be done or stopped in a bounded
+    /// time. Any successor would have to do the same work, so nobody stands for election while this is repeated.
+    pub fn excuse() -> CellMessage {
+        CellMessage(Message::Excuse)
+    }
+
+    /// Tells a follower that its leader's thread has been stopped, so there is no use in waiting for it.
+    pub fn leader_lost() -> CellMessage {
+        CellMessage(Message::LeaderLost)
+    }
+
     pub(crate) fn for_leader(input: Input) -> CellMessage {
         CellMessage(Message::ForLeader { input, passed_on: false })
     }
@@ -103,12 +117,13 @@ impl CellMessage {
     /// Whether this passes between the replicas of one cell. Such messages keep the cell alive, so a
     /// driver that must drop or delay something should pick the others.
     pub fn is_replication(&self) -> bool {
-        matches!(self.0, Message::Replication(_))
+        matches!(self.0, Message::Replication(_) | Message::Excuse | Message::LeaderLost)
     }
 
-    /// Or the answer to one. It is short, and a leader is deposed if it is late.
+    /// Or the answer to one, or an excuse for one. It is short, and a leader is deposed if it is late.
     pub fn is_heartbeat(&self) -> bool {
         matches!(&self.0, Message::Replication(message) if message.is_heartbeat())
+            || matches!(self.0, Message::Excuse)
     }
 }
 

@@ -12,6 +12,7 @@ use unzoned_host::{Fate, Roster, Surroundings, keeps_its_lead};
 use unzoned_store::{Disk, Progress};
 
 use super::Shared;
+use super::excuses::Turn;
 use super::inbox::{Inbox, Input};
 use super::pool::Pool;
 use super::questions::Questions;
@@ -47,6 +48,7 @@ pub struct Driver {
     pub probe: &'static Probe,
     pub threads: Arc<Mutex<Vec<Watched>>>,
     pub progress: Arc<Progress>,
+    pub turn: Arc<Turn>,
 }
 
 impl Driver {
@@ -58,7 +60,8 @@ impl Driver {
         let guard = Arc::new(shared.guard(probe, &cell.to_string())?);
         let (disk, mut recovered) =
             shared.store.recover(cell, move |reply| inbox.push_certain(Input::Disk(reply)))?;
-        let config = shared.config.cell(self.layout.cells_on(id).count());
+        let mut config = shared.config.cell(self.layout.cells_on(id).count());
+        config.secret = shared.control.map().cluster.0.into();
         let (seed, layout) = (rand::random(), self.layout.clone());
         let ending = Label::peel(cell, &mut recovered).and_then(|label| {
             let mut replica =
@@ -111,6 +114,7 @@ impl Driver {
                 now = clock::now();
             }
 
+            self.turn.set(replica.is_elected().then_some(now.time));
             let oldest = self.inbox.take(&mut batch).unwrap_or(now.time);
             replica.set_inbox_delay(now.time - oldest);
             self.surroundings().tell(&mut replica);
@@ -191,6 +195,7 @@ impl Driver {
             if starvation.awake >= POST_INTERVAL {
                 replica.note_starved(starvation.take());
             }
+            self.turn.set(None);
             (wake_at, listens_from) = (poll_at, replica.listens_from(now));
         }
     }

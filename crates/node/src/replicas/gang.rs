@@ -59,7 +59,7 @@ impl Gang {
         let Gang(Contract(hall)) = self;
         let _ending = Ending(hall);
         let mut call = hall.lock();
-        *call = Call { work: Some(work), places: members, unwoken: members, is_over: false };
+        *call = Call { work: Some(work), places: members, unwoken: members, ..*call };
         hall.wake_some(call);
         own();
     }
@@ -107,7 +107,9 @@ impl Drop for Ending<'_> {
     fn drop(&mut self) {
         let (Ending(hall), began) = (self, Instant::now());
         let is_busy = || hall.working.load(Relaxed) > 0;
-        *hall.lock() = Call::default();
+        let mut call = hall.lock();
+        *call = Call { is_over: call.is_over, ..Call::default() };
+        drop(call);
         while is_busy() && began.elapsed() < SPINS_FOR {
             std::hint::spin_loop();
         }
@@ -146,6 +148,15 @@ mod tests {
         let member = thread::spawn(gang.member(0));
         drop(gang.contract());
         member.join().unwrap();
+    }
+
+    #[test]
+    fn a_gang_that_was_sent_away_is_not_called_back_by_the_beginning_or_the_end_of_a_run() {
+        let mut gang = Gang::default();
+        drop(gang.contract());
+        gang.run(1, &|_| {}, || {});
+        assert!(gang.0.0.lock().is_over);
+        gang.member(0)();
     }
 
     #[test]

@@ -97,6 +97,19 @@ fn dawdle(_tx: &mut Tx, begun: String, may_end: String) -> Result<()> {
     Ok(())
 }
 
+/// Blocks for several election timeouts, and then counts.
+#[task]
+fn doze(tx: &mut Tx) -> Result<()> {
+    std::thread::sleep(Duration::from_secs(2));
+    tx.write(counter())?.0 += 1_000_000;
+    Ok(())
+}
+
+#[task]
+fn doze_later(tx: &mut Tx) -> Result<()> {
+    tx.schedule_after(Duration::from_millis(200), doze()).map(drop)
+}
+
 /// Stands for contents that take 10 ms to decode.
 #[derive(Serialize, Deserialize, Clone)]
 #[serde(from = "u8")]
@@ -380,7 +393,8 @@ fn node() {
         Handlers::default().task(count).task(shout).task(misbehave).task(misbehave_later).task(allocate);
     let game = game.on_new_world(|tx| tx.create(counter(), Counter(0)).map(drop));
     let config: unzoned_node::NodeConfig = serde_json::from_str(&settings).unwrap();
-    let game = game.task(dawdle).task(echo).task(greet).operator(reset).scheduled(tick);
+    let game =
+        game.task(dawdle).task(doze).task(doze_later).task(echo).task(greet).operator(reset).scheduled(tick);
     let game = game.task(count_later).scheduled(count_unless_cursed).task(grumble_later).scheduled(grumble);
     let game = game.task(strike_deal).task(read_deal).task(delete_deal);
     let game = game.task(write_tome).task(read_tomes).task(refuse_all).task(groups_of).scheduled(light);

@@ -59,6 +59,8 @@ pub(crate) struct Broker {
     /// Our own wants and recalls that are under way.
     asked: SaltedMap<Key, Asked>,
     untended: Vec<Key>,
+    /// There was no time to tend them all.
+    is_behind: bool,
     /// Keys to tend at a later time, soonest first.
     later: BinaryHeap<Reverse<(Time, Key)>>,
 }
@@ -170,12 +172,18 @@ impl Broker {
         self.asked.retain(|key, asked| {
             now - asked.at < ASK_AGAIN_AFTER || demands.is_pinned(key) || self.wants.contains_key(key)
         });
-        self.untended.extend(self.wants.keys().chain(demands.pinned_keys()).cloned());
+        if !self.is_behind {
+            self.untended.extend(self.wants.keys().chain(demands.pinned_keys()).cloned());
+        }
     }
 
     /// A cell has a new leader, which knows nothing of what the last one was asked.
     pub fn ask_again(&mut self) {
         self.untended.extend(self.asked.drain().map(|(key, _)| key));
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.is_behind
     }
 
     pub fn wake_at(&self) -> Option<Time> {

@@ -25,6 +25,7 @@ const REST: Duration = Duration::from_millis(22);
 /// One letter lends no more than this.
 const MAX_TOGETHER: usize = 16;
 const MAX_TOGETHER_BYTES: usize = 256 << 10;
+const KEYS_BETWEEN_CLOCK_READINGS: usize = 16;
 
 /// The broker at work.
 pub(crate) struct Tending<'a, D> {
@@ -37,7 +38,7 @@ pub(crate) struct Tending<'a, D> {
 }
 
 impl<D: Demands> Tending<'_, D> {
-    /// Tends every key about which something may have changed. Call it only between tasks.
+    /// Tends every key about which something may have changed, as far as there is time. Call it only between tasks.
     pub fn tend_all(&mut self) {
         let (now, broker) = (self.cx.now.time, &mut *self.broker);
         while broker.wake_at().is_some_and(|at| at <= now) {
@@ -48,10 +49,16 @@ impl<D: Demands> Tending<'_, D> {
             let is_retiring = self.cx.layout.stage(self.objects.here()) >= Some(Stage::Retiring);
             broker.give(now, key, to, is_retiring);
         }
-        while let Some(key) = self.broker.untended.pop() {
+        let chore = self.cx.stopwatch.started();
+        for tended in 1.. {
+            let Some(key) = self.broker.untended.pop() else { break };
             self.tend(key);
             self.objects.draft.seal_if_full();
+            if tended % KEYS_BETWEEN_CLOCK_READINGS == 0 && chore.is_up_for_chore() {
+                break;
+            }
         }
+        self.broker.is_behind = !self.broker.untended.is_empty();
         let is_awaited = |key: &Key| {
             self.broker.asked.contains_key(key)
                 || self.objects.cached(key).is_some_and(|it| it.value().is_none())

@@ -68,6 +68,7 @@ fn fire(serving: &mut Serving, alarm: &Alarm, timer: Timer, now_ms: u64) -> Resu
     let (Timer { name, args, caller, .. }, origin, key) = (&timer, Origin::Timer, &alarm.key);
     let assignment =
         Assignment { name, args, caller, origin, now_ms, anchor: key, id: None, timer: Some(&timer) };
+    serving.turn.start(serving.cx.now.time, timer.due_ms);
     let verdict = runner::run(serving, assignment)?.answer.err();
     if let Some(rejection) = &verdict {
         if !rejection.is_verdict() {
@@ -118,7 +119,9 @@ pub(super) fn begin(serving: &mut Serving) -> Result<(), Needs> {
             id: None,
             timer: None,
         };
+        serving.turn.start(serving.cx.now.time, serving.runner.false_starts);
         if let Err(rejection) = runner::run(serving, assignment)?.answer {
+            serving.runner.false_starts += 1;
             tracing::error!(
                 "nobody can log in until the new world's handler succeeds: {}",
                 rejection.message
@@ -135,31 +138,11 @@ pub(super) fn begin(serving: &mut Serving) -> Result<(), Needs> {
 mod tests {
     use std::sync::Arc;
 
-    use unzoned_api::host::{Call, Effects, Host, Logic, Patience, TIMER_KIND};
+    use unzoned_api::host::{Call, Effects, Host, TIMER_KIND};
 
     use super::super::{Dispatch, Scheduler};
     use super::*;
-    use crate::leader::testing::{A, Bench};
-
-    struct Idle;
-
-    impl Logic for Idle {
-        fn run(&self, _: &Call<'_>, _: &mut dyn Host) -> Result<Effects, Rejection> {
-            Ok(Effects::default())
-        }
-
-        fn references(&self, _: &str, _: &[u8]) -> Vec<Key> {
-            Vec::new()
-        }
-
-        fn has_task(&self, _: &str) -> bool {
-            true
-        }
-
-        fn patience(&self) -> Option<Patience> {
-            None
-        }
-    }
+    use crate::leader::testing::{A, Bench, Game};
 
     /// At 10 s, a timer of 1 ms has been due from the start, and another is due once, at 9 s. After a few turns,
     /// returns when each is next due, and the lateness that is reported.
@@ -173,7 +156,8 @@ mod tests {
             objects.draft.set_alarm(Alarm { due_ms, key: key.clone() });
             key
         });
-        let jobs = &mut Scheduler::new(cx, &objects.draft, Arc::new(Idle), 1);
+        let idle = Game(|_: &Call, _: &mut dyn Host| Ok(Effects::default()));
+        let jobs = &mut Scheduler::new(cx, &objects.draft, Arc::new(idle), 1);
         let (placement, broker) = (&mut Default::default(), &mut Default::default());
         let mut dispatch = Dispatch { cx, objects, peers, placement, broker, jobs };
         for _ in 0..5 {

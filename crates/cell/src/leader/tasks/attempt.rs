@@ -60,6 +60,12 @@ impl Mint {
     }
 }
 
+/// Whether a minted key may be written without asking anybody. Since it was minted, its task may have travelled, its slot may
+/// have gone, or somebody may have come to rely on its absence.
+pub(super) fn is_unclaimed(books: &Books, key: &Key) -> bool {
+    books.is_home(key) && !books.has_record(key)
+}
+
 impl<'a> Attempt<'a> {
     /// `touched` is what the runtime has already used for this task.
     pub fn new(

@@ -15,6 +15,7 @@ use unzoned_api::Key;
 use unzoned_api::host::{Access, Call, Host, Missing, Origin, Value};
 
 use super::Dispatch;
+use super::dice::Throw;
 use super::job::{Job, Phase, Remote};
 use crate::leader::commit::Released;
 use crate::leader::objects::Objects;
@@ -64,6 +65,8 @@ impl Dispatch<'_> {
         if !self.peers.is_awake(now, to) || !self.placement.prefetch.may_read_remotely(&task.name) {
             return None;
         }
+        let origin = if *operator { Origin::Operator } else { Origin::Player };
+        let throw = Throw { anchor: session, seq: task.seq, name: &task.name, args: &task.args };
         let read = Read {
             by: objects.here(),
             ticket: ReadTicket { session: session.clone(), number: self.jobs.runner.rng.random() },
@@ -72,8 +75,8 @@ impl Dispatch<'_> {
             name: task.name.clone(),
             args: task.args.to_bytes(),
             caller: account.clone(),
-            origin: if *operator { Origin::Operator } else { Origin::Player },
-            seed: turn.luck.seed?,
+            origin,
+            seed: throw.seed(self.cx.config.secret, origin),
         };
         Some((to, read))
     }

@@ -4,6 +4,7 @@ use unzoned_api::host::{Access, Call, Origin, Permit, Rejection};
 use unzoned_api::{Key, code};
 
 use super::attempt::Attempt;
+use super::dice::Throw;
 use super::serving::Serving;
 use crate::Event;
 use crate::feed::{Verdict, call_name};
@@ -18,14 +19,11 @@ pub(super) fn judge(
     key: &Key,
 ) -> Result<Verdict, Needs> {
     let Serving { cx, objects, waiting, runner, age, turn, .. } = serving;
-    let call = Call {
-        name: &call_name(key),
-        args: key.as_str().as_bytes(),
-        caller: &who.account,
-        origin: Origin::Watcher { operator: who.operator },
-        now_ms: cx.now.wall_ms(),
-        seed: *turn.luck.seed.get_or_insert_with(|| rand::Rng::random(&mut runner.rng)),
-    };
+    let (name, args, origin) =
+        (&call_name(key), key.as_str().as_bytes(), Origin::Watcher { operator: who.operator });
+    // Rules that draw numbers are asked again and again, and each question has its own time.
+    let seed = Throw { anchor: session, seq: age.born_us, name, args }.seed(cx.config.secret, origin);
+    let call = Call { name, args, caller: &who.account, origin, now_ms: cx.now.wall_ms(), seed };
     let mut attempt = Attempt::new(
         objects,
         waiting,

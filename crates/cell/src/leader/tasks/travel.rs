@@ -5,6 +5,7 @@ use unzoned_api::Key;
 use unzoned_api::host::Access;
 
 use super::Dispatch;
+use super::attempt::is_unclaimed;
 use super::job::Job;
 use crate::leader::lending::{Demands, Tending};
 use crate::leader::objects::heat::{HEAVY, HOT};
@@ -40,9 +41,16 @@ impl Dispatch<'_> {
 }
 
 /// Sends a job to another cell, with those of its objects that are light and free.
-pub(super) fn travel(here: &mut Tending<impl Demands>, job: Job, to: CellId, drawn_by: (Key, f32)) {
+pub(super) fn travel(here: &mut Tending<impl Demands>, mut job: Job, to: CellId, drawn_by: (Key, f32)) {
     let now = here.cx.now.time;
     here.cx.counters.count(Event::TasksTravelled);
+    // The names that it has been given are this cell's, so elsewhere it needs loans of them.
+    for key in &job.turn.luck.minted {
+        if is_unclaimed(here.objects.draft.books(), key) && job.needs.iter().all(|need| need.key != *key) {
+            here.objects.note_absent(now, key);
+            job.needs.push(Need { sure: false, ..Need::sure(key, Access::Write) });
+        }
+    }
     let anchor = job.errand.anchor().expect("only a job with an anchor travels");
     let is_heading_home = job.needs.iter().any(|need| need.own && need.key == drawn_by.0);
     let vote = (to, if is_heading_home { 1.0 } else { drawn_by.1 });
@@ -72,7 +80,8 @@ pub(super) fn travel(here: &mut Tending<impl Demands>, job: Job, to: CellId, dra
     let loans = here.lend_along(luggage, to);
     here.placement.send_away(belongings, to);
     let Job { errand, age, needs, turn, path, .. } = job;
-    let (travels, seed, retries) = (turn.travels + 1, turn.luck.seed, turn.story.retries);
-    let visit = Visit { errand, born_us: age.born_us, needs, travels, seed, retries, path, drawn_by, loans };
+    let (travels, minted, retries) = (turn.travels + 1, turn.luck.minted, turn.story.retries);
+    let visit =
+        Visit { errand, born_us: age.born_us, needs, travels, minted, retries, path, drawn_by, loans };
     here.objects.draft.send(to, Unnumbered::Visit(Box::new(visit)));
 }

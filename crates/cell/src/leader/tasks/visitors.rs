@@ -54,7 +54,15 @@ impl Dispatch<'_> {
 
     fn welcome(&mut self, from: CellId, visit: Visit) -> Option<Box<Job>> {
         let Visit {
-            errand, born_us, needs, travels, seed, retries, mut path, drawn_by: (key, believed), ..
+            errand,
+            born_us,
+            needs,
+            travels,
+            minted,
+            retries,
+            mut path,
+            drawn_by: (key, believed),
+            ..
         } = visit;
         let story = Story::of_visitor(retries, travels, &key);
         if let Some(location) =
@@ -70,8 +78,8 @@ impl Dispatch<'_> {
         }
         path.enter(self.cx.now.time, Step::Queued);
         let mut job = Box::new(Job { needs, path, ..self.job(errand, born_us) });
-        (job.turn.travels, job.turn.waited, job.turn.story, job.turn.luck.seed) =
-            (travels, true, story, seed);
+        (job.turn.travels, job.turn.waited, job.turn.story, job.turn.luck.minted) =
+            (travels, true, story, minted);
         Some(job)
     }
 }

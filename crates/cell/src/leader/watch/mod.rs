@@ -22,6 +22,7 @@ use super::objects::Objects;
 use super::objects::subjects::{Absence, Subject, Subjects};
 use super::peers::Peers;
 use super::placement::Placement;
+use super::stopwatch::Stopwatch;
 use crate::feed::{
     Content, Delta, LEASE, LINK_WINDOW_BYTES, Lens, NODE_WINDOW_BYTES, Order, Orders, Push, Round,
     SubscriptionId, TICK, Update, WINDOW_BYTES,
@@ -39,7 +40,7 @@ const PASS_INTERVAL: Duration = Duration::from_millis(10);
 const BACKLOG_PARTS: u32 = 4;
 /// A space's tiles change all the time, so every step in one waits for its next update. See journal/200.
 const TILE_TICK: Duration = Duration::from_millis(20);
-/// A pass ends at either of these, and leaves the rest for the next.
+/// A pass ends at either of these, or once it has had the time of a chore, and leaves the rest for the next.
 const PASS_UPDATES: usize = 4096;
 const PASS_BYTES: usize = 1 << 20;
 /// A subject that stays lent for this long is recalled, and again as often.
@@ -54,6 +55,8 @@ pub(crate) struct Publisher {
     next_pass: Time,
     /// The updates and the bytes of this pass so far.
     spent: (usize, usize),
+    /// Since this half of the pass began.
+    stopwatch: Stopwatch,
     /// That of the feed which went last. One that has been idle goes on from here.
     turn: u64,
     node_window_bytes: usize,
@@ -87,6 +90,7 @@ impl Publisher {
             has_orders,
             next_pass,
             spent,
+            stopwatch: Stopwatch::default(),
             turn,
             node_window_bytes: NODE_WINDOW_BYTES,
         }
@@ -161,6 +165,7 @@ impl Publisher {
         (self.has_orders, self.spent) = (false, (0, 0));
         let mut subjects = std::mem::take(objects.subjects_mut());
         // Half of a pass is left for the feeds that keep up.
+        self.stopwatch = cx.stopwatch.started();
         while self.has_spent_less(2)
             && let Some((gateway, key)) = self.release(&mut subjects)
         {
@@ -170,6 +175,7 @@ impl Publisher {
             let turn = self.turn + (self.spent.1 - before) as u64;
             self.feeds.entry(gateway).and_modify(|feed| feed.turn = turn);
         }
+        self.stopwatch.start();
         for _ in 0..subjects.due.len() {
             let Some(key) = subjects.due.pop_front_if(|_| self.has_spent_less(1)) else { break };
             let subject = subjects.all.get_mut(&key).expect("a subject is dropped only here");
@@ -184,13 +190,18 @@ impl Publisher {
         *objects.subjects_mut() = subjects;
         self.push(cx, objects, peers);
         let has_backlog = self.spent.1 >= PASS_BYTES || self.feeds.values().any(|feed| !feed.held.is_empty());
-        let soon = (BACKLOG_PARTS * ((cx.work_clock)() - began)).clamp(PERIOD, PASS_INTERVAL);
-        self.next_pass = cx.now.time + if has_backlog { soon } else { PASS_INTERVAL };
+        let took = (cx.work_clock)() - began;
+        let pause =
+            if has_backlog { (BACKLOG_PARTS * took).clamp(PERIOD, PASS_INTERVAL) } else { PASS_INTERVAL };
+        // However slow the views are, tasks get as much time.
+        self.next_pass = cx.now.time + pause.max(2 * took);
     }
 
     /// Than one in so many parts of what a pass may.
     fn has_spent_less(&self, parts: usize) -> bool {
-        self.spent.0 < PASS_UPDATES / parts && self.spent.1 < PASS_BYTES / parts
+        self.spent.0 < PASS_UPDATES / parts
+            && self.spent.1 < PASS_BYTES / parts
+            && !self.stopwatch.is_up_for_chore()
     }
 
     /// Whether the feed's own window has room, and so has the one that it shares with the others to its node.
@@ -367,10 +378,11 @@ fn recall_if_late(
 #[cfg(test)]
 mod tests {
     use unzoned_api::Handlers;
+    use unzoned_api::host::{Call, Effects, Host, ViewId};
 
     use super::*;
     use crate::NodeId;
-    use crate::leader::testing::{A, B, Bench, x};
+    use crate::leader::testing::{A, B, Bench, Game, clock, work_for, x};
     use crate::packet::Body;
 
     /// The updates that a new subscriber gets before the commit, and after it.
@@ -404,6 +416,34 @@ mod tests {
         let mut owner = Bench::owner("value");
         owner.objects.lend(&mut owner.cx, &x(), B, false);
         assert_eq!(updates(owner), [0, 0]);
+    }
+
+    #[test]
+    fn slow_views_are_spread_over_short_passes_which_leave_tasks_half_of_the_time() {
+        let mut bench = Bench::new(A);
+        bench.cx.stopwatch = crate::leader::Stopwatch::new(clock);
+        bench.cx.work_clock = clock;
+        let slow = Game(|_: &Call, _: &mut dyn Host| {
+            work_for(1);
+            Ok(Effects::default())
+        });
+        let (mut publisher, began) = (Publisher::new(Arc::new(slow), 1), clock());
+        let from = Connection { gateway: GatewayId { node: NodeId(1), shard: 0 }, number: 1 };
+        let orders = Vec::from_iter((0..500).map(|it| {
+            bench.objects.write(began, blob(it), Some(Value::new("small".into())));
+            Order::Subscribe { id: SubscriptionId(it), key: blob(it), lens: Lens::View(ViewId(0)) }
+        }));
+        let orders = Orders { round: Round(1), confirms: 0, orders };
+        publisher.handle_orders(began, bench.objects.subjects_mut(), from, orders);
+        while let Some(at) = publisher.wake_at(&bench.objects) {
+            work_for((at - clock()).as_millis() as u64);
+            bench.cx.now.time = clock();
+            publisher.work(&mut bench.cx, &mut bench.objects, &mut bench.peers, &Placement::default());
+            assert!(clock() - bench.cx.now.time <= Duration::from_millis(20));
+            bench.commit();
+        }
+        assert_eq!(bench.cx.counters.get(Event::UpdatesPushed), 500);
+        assert!(clock() - began >= Duration::from_millis(980));
     }
 
     const BLOBS: u64 = 20;

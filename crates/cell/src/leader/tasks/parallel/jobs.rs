@@ -59,23 +59,18 @@ impl Dispatch<'_> {
     }
 
     /// A lane has found what the request's first task lacks.
-    pub(super) fn begin_job(
-        &mut self,
-        since: Time,
-        request: Request,
-        Lack { mut needs, caller, seed }: Lack,
-    ) {
+    pub(super) fn begin_job(&mut self, since: Time, request: Request, Lack { mut needs, caller }: Lack) {
         let Some(mut job) = self.job_of_arrival(since, request) else { return };
         let (now, task) = (self.cx.now, job.errand.next_task().expect("a lane has tried it"));
         let (name, args, now_ms) = (&*task.name, &*task.args, now.wall_ms());
-        let call = Call { name, args, caller: &caller, origin: Origin::Player, now_ms, seed };
+        // No handler runs, so no number is drawn.
+        let call = Call { name, args, caller: &caller, origin: Origin::Player, now_ms, seed: 0 };
         self.cx.counters.count(Event::AttemptsAbandoned);
         self.placement.prefetch.learn(name, &needs, false);
         runner::guess_the_rest(self.placement, &*self.jobs.runner.logic, &call, &mut needs);
         job.turn.start(now.time, task.seq);
-        job.turn.luck.seed = Some(seed);
         job.turn.remote = Remote::Untried(Some(Identity { account: caller, operator: false }));
-        job.revise_needs(now.time, needs);
+        job.revise_needs(self.cx.fresh_time(), needs);
         self.wait(job);
     }
 }

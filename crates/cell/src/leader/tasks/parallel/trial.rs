@@ -13,6 +13,7 @@ use super::order::Order;
 use super::{Scene, Source};
 use crate::leader::objects::Place;
 use crate::leader::placement::is_own;
+use crate::leader::tasks::dice::Throw;
 use crate::leader::tasks::serving::TASKS_AT_A_TIME;
 use crate::request::{Answer, Header, TaskRef, answer_size};
 use crate::state::session::{Presence, Session};
@@ -53,6 +54,7 @@ pub(super) struct Finished {
 pub(super) struct Traces<'a> {
     pub uses: &'a mut Vec<Use>,
     pub tasks: &'a mut Vec<Finished>,
+    /// Picks the tasks that are sampled.
     pub rng: SmallRng,
 }
 
@@ -69,7 +71,6 @@ pub(super) struct Run {
 pub(super) struct Lack {
     pub needs: Needs,
     pub caller: SmolStr,
-    pub seed: u64,
 }
 
 impl Use {
@@ -139,15 +140,15 @@ impl<'r> Ordinary<'r> {
             let caller = &session.identity.account;
             let anchor = || Need::sure(&self.key, Access::Write);
             trial.touched = (count > 0).then(|| vec![anchor()]);
-            let (now_ms, seed) = (scene.now.wall_ms(), rng.random());
-            let call =
-                Call { name: task.name, args: task.args, caller, origin: Origin::Player, now_ms, seed };
+            let (&TaskRef { seq, name, args, .. }, origin) = (task, Origin::Player);
+            let seed = Throw { anchor: &self.key, seq, name, args }.seed(scene.secret, origin);
+            let call = Call { name, args, caller, origin, now_ms: scene.now.wall_ms(), seed };
             let began = (count > 0).then(scene.clock);
             let mut result = logic.run(&call, &mut trial);
             let took = began.map_or(Duration::ZERO, |began| (scene.clock)() - began);
             let writes = result.as_mut().map_or(Vec::new(), |effects| std::mem::take(&mut effects.writes));
             if nth == 0 && !trial.missing.is_empty() && !trial.is_odd {
-                return Err(Some(Box::new(Lack { needs: trial.needs(&call), caller: caller.clone(), seed })));
+                return Err(Some(Box::new(Lack { needs: trial.needs(&call), caller: caller.clone() })));
             }
             let Some(bytes) = trial.write(writes) else { break };
             written_bytes += bytes;
