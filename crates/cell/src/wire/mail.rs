@@ -166,6 +166,11 @@ pub(crate) enum Hint {
     Report(Report),
     Read(Box<Read>),
     ReadDeclined(ReadTicket),
+    /// Answers the want of a task of this age: too much is waiting to be sent to its cell before the object could be.
+    Crowded {
+        key: Key,
+        age: Age,
+    },
 }
 
 /// Asks for a loan or a copy. Passed on until it finds the owner.
@@ -230,8 +235,11 @@ impl Parcel {
             Letter::Alarms(alarms) => 64 * alarms.len(),
             _ => 0,
         };
-        let values = self.cargo.iter().flat_map(|cargo| &cargo.value).map(Bytes::len);
-        32 + changes + self.letter.keys().map(|key| key.as_str().len()).chain(values).sum::<usize>()
+        32 + changes + self.letter.keys().map(|key| key.as_str().len()).sum::<usize>() + self.cargo_bytes()
+    }
+
+    pub fn cargo_bytes(&self) -> usize {
+        self.cargo.iter().flat_map(|cargo| &cargo.value).map(Bytes::len).sum()
     }
 }
 

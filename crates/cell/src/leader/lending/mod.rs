@@ -4,23 +4,25 @@
 //! and takes the next step. The oldest job wins every conflict, so there is no deadlock. Hints may be lost,
 //! so whatever is still wanted is tended again on each sweep.
 
+mod backlog;
 mod tending;
 mod upkeep;
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Duration;
 
 use unzoned_api::Key;
 use unzoned_api::host::{Access, SaltedMap};
 
+use self::backlog::Backlog;
 pub(crate) use self::tending::Tending;
 pub(crate) use self::upkeep::Upkeep;
 use super::Context;
 use super::objects::Objects;
 use super::peers::Peers;
 use super::placement::{MARGIN, Placement};
-use crate::state::books::Tenure;
+use crate::state::books::{CopyState, Tenure};
 use crate::wire::errand::Age;
 use crate::wire::mail::{Hint, Want};
 use crate::{CellId, Time};
@@ -56,6 +58,8 @@ pub(crate) struct Demand {
 pub(crate) struct Broker {
     /// Other cells' wants of our objects, oldest first, one for each cell.
     wants: SaltedMap<Key, Vec<Queued>>,
+    /// Those that wait for room, by the cell that has them.
+    backlogs: BTreeMap<CellId, Backlog>,
     /// Our own wants and recalls that are under way.
     asked: SaltedMap<Key, Asked>,
     untended: Vec<Key>,
@@ -71,6 +75,8 @@ struct Queued {
     at: Time,
     /// Nobody asked: we want to be rid of the object.
     gift: bool,
+    /// It has come to the front of its [`Backlog`].
+    has_turn: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -114,16 +120,27 @@ impl Broker {
         if !matches!(objects.tenure(key), Tenure::Owned | Tenure::Lent { .. }) {
             return pass_on(now, objects, peers, placement, want);
         }
-        if want.by == objects.here() {
+        if want.by == objects.here() || is_met(objects, &want) {
             return;
         }
         if placement.reach(now, objects, peers).is_lost(key, want.access) {
             return turn_down(peers, want);
         }
-        objects.load(cx, key).heat.note_uses(now, want.access, 1);
-        if !outweighs(now, objects, peers, placement, &want) {
-            self.enqueue(Queued { want, at: now, gift: false });
+        let deferred_bytes = self.backlogs.get(&want.by).and_then(|backlog| backlog.bytes_of(key));
+        let queued = Queued { want, at: now, gift: false, has_turn: false };
+        if let Some(bytes) = deferred_bytes {
+            return self.backlogs.entry(queued.want.by).or_default().push(queued, bytes);
         }
+        objects.load(cx, &queued.want.key).heat.note_uses(now, queued.want.access, 1);
+        if !outweighs(now, objects, peers, placement, &queued.want) {
+            self.enqueue(queued);
+        }
+    }
+
+    /// The cell may have acknowledged some values, which makes room for others.
+    pub fn handle_room(&mut self, objects: &Objects, cell: CellId) {
+        let due = self.backlogs.get_mut(&cell).map(|it| it.take(objects.draft.cargo().room_bytes(cell)));
+        due.into_iter().flatten().for_each(|queued| self.enqueue(queued));
     }
 
     /// Hands one of our objects to another cell for good, when nobody needs it. A cell that is retiring cannot wait
@@ -140,7 +157,7 @@ impl Broker {
                 hops: 0,
                 overdue: false,
             };
-            self.enqueue(Queued { want, at: now, gift: true });
+            self.enqueue(Queued { want, at: now, gift: true, has_turn: false });
         }
     }
 
@@ -153,9 +170,10 @@ impl Broker {
         self.wants.contains_key(key)
     }
 
-    fn enqueue(&mut self, queued: Queued) {
+    fn enqueue(&mut self, mut queued: Queued) {
         self.touch(queued.want.key.clone());
         let queue = self.wants.entry(queued.want.key.clone()).or_default();
+        queued.has_turn |= queue.iter().any(|other| other.has_turn && other.want.by == queued.want.by);
         queue.retain(|other| match other.gift {
             true => other.want.age == Age::OLDEST && !queued.gift,
             false => other.want.by != queued.want.by,
@@ -164,7 +182,17 @@ impl Broker {
     }
 
     /// Drops what has lapsed, and has everything else looked at again.
-    pub fn sweep(&mut self, now: Time, demands: &impl Demands) {
+    pub fn sweep(&mut self, now: Time, objects: &Objects, peers: &mut Peers, demands: &impl Demands) {
+        self.backlogs.retain(|_, backlog| {
+            backlog.drop_lapsed(now);
+            for Queued { want, .. } in backlog.shed(now) {
+                peers.hint(want.by, Hint::Crowded { key: want.key, age: want.age });
+            }
+            !backlog.is_empty()
+        });
+        Vec::from_iter(self.backlogs.keys().copied())
+            .into_iter()
+            .for_each(|cell| self.handle_room(objects, cell));
         self.wants.retain(|_, queue| {
             queue.retain(|queued| now - queued.at < WANT_LASTS);
             !queue.is_empty()
@@ -189,6 +217,17 @@ impl Broker {
     pub fn wake_at(&self) -> Option<Time> {
         self.later.peek().map(|Reverse((at, _))| *at)
     }
+}
+
+/// Whether it is for a copy that is on its way. Once that is acknowledged, a want means that the copy has been lost.
+fn is_met(objects: &Objects, Want { key, by, access, .. }: &Want) -> bool {
+    let is_unacknowledged =
+        |letter| objects.draft.books().channel(*by).is_some_and(|it| it.acknowledged < letter);
+    *access == Access::Read
+        && objects.holders(key).iter().any(|holder| {
+            holder.cell == *by
+                && matches!(holder.copy, CopyState::Granted(letter) if is_unacknowledged(letter))
+        })
 }
 
 /// Whether our object is so heavy that the job should come to it instead. If so, its cell is told.

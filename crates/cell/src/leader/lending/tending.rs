@@ -6,8 +6,9 @@ use std::time::Duration;
 use unzoned_api::Key;
 use unzoned_api::host::Access;
 
-use super::{ASK_AGAIN_AFTER, Asked, Broker, Demand, Demands, Queued, outweighs, pass_on};
+use super::{ASK_AGAIN_AFTER, Asked, Backlog, Broker, Demand, Demands, Queued, is_met, outweighs, pass_on};
 use crate::leader::Context;
+use crate::leader::commit::SMALL_BYTES;
 use crate::leader::objects::Objects;
 use crate::leader::objects::heat::HEAVY;
 use crate::leader::peers::Peers;
@@ -169,23 +170,45 @@ impl<D: Demands> Tending<'_, D> {
         let rests_until = last_lent.map_or(now, |(at, _)| at.min(wants[0].at) + REST);
         if is_loaded && (is_copied || read_mostly) && (!writer_waits || stuck) {
             for reader in wants.extract_if(.., |queued| queued.want.access == Access::Read) {
-                self.cx.counters.add(Event::CopiesGrantedPastWriter, writer_waits.into());
-                self.objects.copy(self.cx, &key, reader.want.by);
+                if !is_met(self.objects, &reader.want)
+                    && let Some(reader) = self.find_room(reader)
+                {
+                    self.cx.counters.add(Event::CopiesGrantedPastWriter, writer_waits.into());
+                    self.objects.copy(self.cx, &key, reader.want.by);
+                }
             }
         } else if now < rests_until {
             self.cx.counters.count(Event::LoansDelayed);
             self.broker.later.push(Reverse((rests_until, key.clone())));
         } else if is_loaded && !is_copied && demand.is_none_or(|demand| wants[0].want.age < demand.oldest) {
             // A reader that competes with a writer gets a loan too, because only a loan can be pinned.
-            let Queued { want, gift, .. } = wants.remove(0);
-            self.cx.counters.add(Event::PinsBroken, demand.is_some().into());
-            let why = if gift { Lending::Gift } else { Lending::Asked { follows: want.follows } };
-            let keep = self.note_loan(&key, want.by, why);
-            self.objects.lend(self.cx, &key, want.by, keep);
+            if let Some(Queued { want, gift, .. }) = self.find_room(wants.remove(0)) {
+                self.cx.counters.add(Event::PinsBroken, demand.is_some().into());
+                let why = if gift { Lending::Gift } else { Lending::Asked { follows: want.follows } };
+                let keep = self.note_loan(&key, want.by, why);
+                self.objects.lend(self.cx, &key, want.by, keep);
+            } else {
+                self.broker.touch(key.clone());
+            }
         }
         if !wants.is_empty() {
             self.broker.wants.insert(key, wants);
         }
+    }
+
+    /// Hands the want back if its object, which is in memory, can be sent now.
+    fn find_room(&mut self, queued: Queued) -> Option<Queued> {
+        let Want { ref key, by, .. } = queued.want;
+        let bytes = self.objects.size(key).unwrap_or(0);
+        let is_next = || queued.has_turn || self.broker.backlogs.get(&by).is_none_or(Backlog::is_empty);
+        // Gifts have a pace of their own.
+        if queued.gift
+            || self.objects.draft.cargo().has_room(by, bytes) && (bytes <= SMALL_BYTES || is_next())
+        {
+            return Some(queued);
+        }
+        self.broker.backlogs.entry(by).or_default().push(queued, bytes);
+        None
     }
 
     /// The object is lent: tell the borrower who is waiting for it.

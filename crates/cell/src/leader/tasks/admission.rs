@@ -7,7 +7,7 @@
 //! follows the share of loans that somebody else is waiting for.
 //!
 //! A watch that needs no other cell takes no place. Renewals never end, and those that wait for the disk could
-//! keep the queue shut for good.
+//! keep the queue shut for good. Nor does a job that is in line behind a reservation.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -106,8 +106,8 @@ impl Admission {
     }
 
     fn gathering(&self, waiting: &Waiting) -> usize {
-        let placeless = waiting.stalled() + waiting.behind() + waiting.woken() + waiting.local_watches();
-        waiting.len().saturating_sub(placeless + self.overdue)
+        let others = waiting.stalled() + waiting.behind() + waiting.woken() + waiting.placeless();
+        waiting.len().saturating_sub(others + self.overdue)
     }
 
     pub fn push(&mut self, job: Box<Job>) {

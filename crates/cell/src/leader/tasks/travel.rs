@@ -66,6 +66,8 @@ pub(super) fn travel(here: &mut Tending<impl Demands>, mut job: Job, to: CellId,
     let mut luggage = SmallVec::<[_; 4]>::new();
     for Need { key, access, .. } in &job.needs {
         let is_free = here.objects.can_lend(key)
+            && (key == anchor
+                || here.objects.draft.cargo().has_room(to, here.objects.size(key).unwrap_or(0)))
             && !here.broker.is_wanted(key)
             && here.placement.holds(now, key).is_none()
             && here.demands.demand(key).is_none_or(|demand| job.age < demand.oldest);

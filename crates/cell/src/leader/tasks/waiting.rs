@@ -2,7 +2,8 @@
 //!
 //! A waiting job pins every key that it needs, whether the object is here yet or not. A pin stops an object
 //! from leaving for a younger job. It never stops another job in this cell from using the object; only a
-//! reservation does that.
+//! reservation does that. Writers that are no older than the job which has it wait *in line*. When it ends, they are woken only
+//! as far as the next that has one, so a line of any length costs a few attempts for each job.
 
 use std::collections::VecDeque;
 
@@ -14,7 +15,7 @@ use super::job::{Job, Phase, Turn};
 use crate::Time;
 use crate::leader::lending::{Demand, Demands};
 use crate::leader::objects::Objects;
-use crate::wire::errand::{Age, Errand, ErrandId};
+use crate::wire::errand::{Age, Errand, ErrandId, Need};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct JobId(u64);
@@ -26,19 +27,22 @@ pub(crate) struct Waiting {
     pins: SaltedMap<Key, Pins>,
     /// The jobs whose objects have changed hands, and since when.
     woken: VecDeque<(Time, JobId)>,
+    /// The reservations of jobs that have been taken out, which have ended unless those have been parked again.
+    released: Vec<(Time, Key, Age)>,
     next_id: u64,
     stalled: usize,
     behind: usize,
     reserving: usize,
-    local_watches: usize,
+    placeless: usize,
 }
 
 #[derive(Debug)]
 struct Parked {
     job: Box<Job>,
     woken: bool,
-    /// It is counted in [`Waiting::local_watches`].
-    is_local_watch: bool,
+    reserves: bool,
+    /// It is counted in [`Waiting::placeless`].
+    is_placeless: bool,
 }
 
 /// Those who wait for one key, oldest first. Nearly always there is one.
@@ -61,6 +65,10 @@ struct Pin {
 impl Pins {
     fn place(&self, age: Age, job: JobId) -> usize {
         self.queue.partition_point(|pin| (pin.age, pin.job) < (age, job))
+    }
+
+    fn first_reservation(&self) -> Option<&Pin> {
+        (self.reservations > 0).then(|| self.queue.iter().find(|pin| pin.reserves))?
     }
 
     fn insert(&mut self, pin: Pin) {
@@ -91,14 +99,23 @@ impl Waiting {
         self.behind
     }
 
-    /// How many watches have needed no other cell, and are not stalled or woken. Most wait for the disk.
-    pub fn local_watches(&self) -> usize {
-        self.local_watches
+    /// How many are in line, or are watches that have needed no other cell, and are not stalled or woken.
+    pub fn placeless(&self) -> usize {
+        self.placeless
     }
 
     pub(super) fn park(&mut self, job: Box<Job>) -> JobId {
         self.next_id += 1;
-        let (id, reserving) = (JobId(self.next_id), job.turn.is_reserving());
+        // Two reservations of one age would hold each other up.
+        let is_tied = |need: &Need| {
+            self.pins.get(&need.key).filter(|pins| pins.reservations > 0).is_some_and(|pins| {
+                let mut same_age =
+                    pins.queue[pins.place(job.age, JobId(0))..].iter().take_while(|pin| pin.age == job.age);
+                same_age.any(|pin| pin.reserves)
+            })
+        };
+        let (id, reserving) =
+            (JobId(self.next_id), job.turn.is_reserving() && !job.needs.iter().any(is_tied));
         for need in &job.needs {
             let (reserves, follows) = (reserving && need.sure, need.own && job.lives_here);
             let pin = Pin { age: job.age, job: id, access: need.access, reserves, follows };
@@ -108,28 +125,25 @@ impl Waiting {
         self.behind += usize::from(job.turn.phase == Phase::Behind);
         self.reserving += usize::from(reserving);
         self.by_errand.insert(job.errand.id(), id);
-        let is_local_watch =
-            job.errand.is_watch() && !job.turn.waited && matches!(job.turn.phase, Phase::Gathering { .. });
-        self.local_watches += usize::from(is_local_watch);
-        self.jobs.insert(id, Parked { job, woken: false, is_local_watch });
+        let is_placeless = matches!(job.turn.phase, Phase::Gathering { .. })
+            && (job.errand.is_watch() && !job.turn.waited || self.is_in_line(id, &job));
+        self.placeless += usize::from(is_placeless);
+        self.jobs.insert(id, Parked { job, woken: false, reserves: reserving, is_placeless });
         id
     }
 
-    /// Takes a job out, and drops its pins. Those that its reservations held up are woken.
+    /// Takes a job out, and drops its pins. Those that its reservations held up are woken, unless it is parked again first.
     pub(super) fn take(&mut self, now: Time, id: JobId) -> Box<Job> {
-        let Parked { job, is_local_watch, .. } = self.jobs.remove(&id).expect("only a waiting job is taken");
-        self.local_watches -= usize::from(is_local_watch);
-        let reserving = job.turn.is_reserving();
+        let Parked { job, is_placeless, reserves: reserving, .. } =
+            self.jobs.remove(&id).expect("only a waiting job is taken");
+        self.placeless -= usize::from(is_placeless);
         for need in &job.needs {
             let pins = self.pins.get_mut(&need.key).expect("its pins are on record, each key once");
             pins.remove(job.age, id);
             if pins.queue.is_empty() {
                 self.pins.remove(&need.key);
-            } else if reserving {
-                // Only those, or two jobs that both reserve would wake each other for as long as they wait.
-                for pin in pins.queue.iter().filter(|pin| pin.age > job.age && pin.access == Access::Write) {
-                    wake(&mut self.jobs, &mut self.woken, &mut self.local_watches, now, pin.job);
-                }
+            } else if reserving && need.sure {
+                self.released.push((now, need.key.clone(), job.age));
             }
         }
         self.stalled -= usize::from(job.turn.phase == Phase::Stalled);
@@ -151,9 +165,9 @@ impl Waiting {
         self.jobs.iter().map(|(&id, parked)| (id, &*parked.job))
     }
 
-    /// All but those that [`Waiting::stalled`], [`Waiting::behind`] and [`Waiting::local_watches`] count.
+    /// All but those that [`Waiting::stalled`], [`Waiting::behind`] and [`Waiting::placeless`] count.
     pub(super) fn with_places(&self) -> impl Iterator<Item = &Job> {
-        let jobs = self.jobs.values().filter(|parked| !parked.is_local_watch).map(|parked| &*parked.job);
+        let jobs = self.jobs.values().filter(|parked| !parked.is_placeless).map(|parked| &*parked.job);
         jobs.filter(|job| !matches!(job.turn.phase, Phase::Stalled | Phase::Behind))
     }
 
@@ -182,10 +196,45 @@ impl Waiting {
     /// Whether a job of this age must wait its turn to use the key so.
     #[inline]
     pub(super) fn is_reserved(&self, key: &Key, access: Access, age: Age) -> bool {
-        let reserved = || self.pins.get(key).filter(|pins| pins.reservations > 0);
-        let by_older =
-            |pins: &Pins| pins.queue.iter().take_while(|pin| pin.age < age).any(|pin| pin.reserves);
-        self.reserving > 0 && access == Access::Write && reserved().is_some_and(by_older)
+        self.reserving > 0
+            && access == Access::Write
+            && self.reservation(key).is_some_and(|pin| pin.age <= age)
+    }
+
+    fn reservation(&self, key: &Key) -> Option<&Pin> {
+        self.pins.get(key)?.first_reservation()
+    }
+
+    /// Whether another job's reservation holds this parked one up.
+    pub(super) fn is_in_line(&self, id: JobId, job: &Job) -> bool {
+        self.reserved_needs(job).any(|key| self.reservation(key).is_some_and(|pin| pin.job != id))
+    }
+
+    /// How many jobs would be in line before this one, which is not parked.
+    pub(super) fn line_before(&self, job: &Job) -> usize {
+        self.reserved_needs(job).map(|key| self.pins[key].place(job.age, JobId(u64::MAX))).max().unwrap_or(0)
+    }
+
+    fn reserved_needs<'a>(&self, job: &'a Job) -> impl Iterator<Item = &'a Key> {
+        job.needs
+            .iter()
+            .filter(|it| it.sure && self.is_reserved(&it.key, it.access, job.age))
+            .map(|it| &it.key)
+    }
+
+    fn wake_the_released(&mut self) {
+        for (since, key, age) in self.released.drain(..) {
+            let Some(pins) = self.pins.get(&key) else { continue };
+            let next = pins.first_reservation();
+            if next.is_some_and(|next| next.age <= age) {
+                continue;
+            }
+            let held_up = pins.queue[pins.place(age, JobId(0))..].iter();
+            let free = held_up.take_while(|pin| next.is_none_or(|next| pin.age < next.age)).chain(next);
+            for pin in free.filter(|pin| pin.access == Access::Write) {
+                wake(&mut self.jobs, &mut self.woken, &mut self.placeless, since, pin.job);
+            }
+        }
     }
 
     pub fn note_copy_lost(&mut self, key: &Key) {
@@ -196,14 +245,20 @@ impl Waiting {
     }
 
     pub(super) fn wake(&mut self, now: Time, id: JobId) {
-        wake(&mut self.jobs, &mut self.woken, &mut self.local_watches, now, id);
+        wake(&mut self.jobs, &mut self.woken, &mut self.placeless, now, id);
     }
 
     pub fn wake_all(&mut self, now: Time, key: &Key) {
         let Some(pins) = self.pins.get(key) else { return };
         for pin in &pins.queue {
-            wake(&mut self.jobs, &mut self.woken, &mut self.local_watches, now, pin.job);
+            wake(&mut self.jobs, &mut self.woken, &mut self.placeless, now, pin.job);
         }
+    }
+
+    /// The jobs that have pinned the key and are `chosen`, oldest first.
+    pub(super) fn pinning(&self, key: &Key, chosen: impl Fn(&Job) -> bool) -> impl Iterator<Item = JobId> {
+        let pins = self.pins.get(key).into_iter().flat_map(|pins| &pins.queue);
+        pins.map(|pin| pin.job).filter(move |id| chosen(&self.jobs[id].job))
     }
 
     /// Wakes the first job that has pinned the key and is `chosen`.
@@ -213,7 +268,7 @@ impl Waiting {
         key: &Key,
         chosen: impl Fn(&Job) -> bool,
     ) -> Option<&mut Turn> {
-        let id = self.pins.get(key)?.queue.iter().map(|pin| pin.job).find(|id| chosen(&self.jobs[id].job))?;
+        let id = self.pinning(key, chosen).next()?;
         self.wake(now, id);
         self.jobs.get_mut(&id).map(|parked| &mut parked.job.turn)
     }
@@ -222,13 +277,14 @@ impl Waiting {
     pub(super) fn wake_behind(&mut self, now: Time, session: &Key) {
         for pin in self.pins.get(session).into_iter().flat_map(|pins| &pins.queue) {
             if self.jobs[&pin.job].job.turn.phase == Phase::Behind {
-                wake(&mut self.jobs, &mut self.woken, &mut self.local_watches, now, pin.job);
+                wake(&mut self.jobs, &mut self.woken, &mut self.placeless, now, pin.job);
             }
         }
     }
 
     /// The next job to look at, and when it was woken.
     pub(super) fn poll_woken(&mut self) -> Option<(Time, JobId)> {
+        self.wake_the_released();
         loop {
             let (since, id) = self.woken.pop_front()?;
             if let Some(parked) = self.jobs.get_mut(&id) {
@@ -244,7 +300,7 @@ impl Waiting {
 
     /// When the job that is next to be looked at was woken.
     pub fn woken_since(&self) -> Option<Time> {
-        self.woken.front().map(|(since, _)| *since)
+        self.woken.front().map(|(since, _)| *since).or(self.released.first().map(|(since, ..)| *since))
     }
 }
 
@@ -269,12 +325,12 @@ impl Demands for Waiting {
 fn wake(
     jobs: &mut SaltedMap<JobId, Parked>,
     woken: &mut VecDeque<(Time, JobId)>,
-    local_watches: &mut usize,
+    placeless: &mut usize,
     now: Time,
     id: JobId,
 ) {
     let parked = jobs.get_mut(&id).expect("only a waiting job is woken");
-    *local_watches -= usize::from(std::mem::take(&mut parked.is_local_watch));
+    *placeless -= usize::from(std::mem::take(&mut parked.is_placeless));
     if !std::mem::replace(&mut parked.woken, true) {
         woken.push_back((now, id));
     }
@@ -285,7 +341,6 @@ mod tests {
     use super::*;
     use crate::CellId;
     use crate::state::books::Alarm;
-    use crate::wire::errand::Need;
 
     /// A job whose needs have changed often enough that it reserves `root`.
     fn reserving(born_us: u64) -> Box<Job> {
@@ -306,7 +361,7 @@ mod tests {
     fn two_jobs_that_reserve_one_object_do_not_keep_waking_each_other() {
         let mut waiting = Waiting::default();
         let older = waiting.park(reserving(1));
-        waiting.park(reserving(2));
+        let younger = waiting.park(reserving(2));
         waiting.wake(Time(0), older);
         let looks = std::iter::from_fn(|| {
             let (_, id) = waiting.poll_woken()?;
@@ -315,6 +370,8 @@ mod tests {
             waiting.park(job);
             Some(born_us)
         });
-        assert_eq!(Vec::from_iter(looks.take(5)), [1, 2]);
+        assert_eq!(Vec::from_iter(looks.take(5)), [1]);
+        waiting.take(Time(0), JobId(waiting.next_id));
+        assert_eq!(waiting.poll_woken(), Some((Time(0), younger)));
     }
 }
