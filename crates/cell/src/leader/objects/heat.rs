@@ -118,6 +118,11 @@ impl Heat {
         self.uses_per_s = self.uses_per_s.max(USES_PER_WEIGHT * (waiters as f32 - HEAVY));
     }
 
+    /// Its tasks take much of the cell's time. If they are slow, they can never be so many that it would be [`HOT`] by its uses.
+    pub fn note_hot(&mut self, now: Time) {
+        self.note_waiters(now, 2 * HOT as usize);
+    }
+
     /// Reads of a copy add no weight: they were not made here, and need not be.
     pub fn note_copied_reads(&mut self, count: u32) {
         self.reads = (self.reads + count as f32).min(MOST_READS);

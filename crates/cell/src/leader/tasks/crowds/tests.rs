@@ -180,6 +180,18 @@ fn a_storm_on_an_object_that_only_handlers_can_find_holds_up_nobody_else_once_ea
 }
 
 #[test]
+fn an_object_whose_tasks_are_few_and_slow_is_hot_to_other_cells_too() {
+    let mut stage = Stage::new(Game { shows_references: true }, 100);
+    for player in 0..100 {
+        stage.send(player, 1, "hit", HOT);
+        stage.work();
+        CLOCK.set(CLOCK.get() + Duration::from_millis(7));
+    }
+    let weight = stage.bench.objects.weight(CLOCK.get(), &HOT.into());
+    assert!(weight >= crate::leader::objects::heat::HOT, "it weighs {weight}");
+}
+
+#[test]
 fn only_a_windowful_of_tasks_sets_out_for_another_cells_hot_object_and_the_rest_hold_nothing() {
     let mut stage = Stage::new(Game { shows_references: true }, 200);
     let mut host = Bench::new(B);
