@@ -63,6 +63,9 @@ pub(crate) struct Broker {
     /// Our own wants and recalls that are under way.
     asked: SaltedMap<Key, Asked>,
     untended: Vec<Key>,
+    /// Placement counts tasks, and so takes this object for a small part of the load. But it is most of it, and to give it away
+    /// would only pass a storm from cell to cell.
+    pub immovable: Option<Key>,
     /// There was no time to tend them all.
     is_behind: bool,
     /// Keys to tend at a later time, soonest first.

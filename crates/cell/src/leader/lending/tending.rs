@@ -48,7 +48,9 @@ impl<D: Demands> Tending<'_, D> {
         broker.untended.extend(self.placement.take_released());
         for (key, to) in self.placement.take_gifts() {
             let is_retiring = self.cx.layout.stage(self.objects.here()) >= Some(Stage::Retiring);
-            broker.give(now, key, to, is_retiring);
+            if is_retiring || broker.immovable.as_ref() != Some(&key) {
+                broker.give(now, key, to, is_retiring);
+            }
         }
         let chore = self.cx.stopwatch.started();
         for tended in 1.. {

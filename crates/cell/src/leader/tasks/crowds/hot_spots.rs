@@ -15,6 +15,8 @@ const FADING: f32 = 0.8;
 const HOT: Duration = Duration::from_millis(6);
 /// What a task costs beside its handler.
 const OVERHEAD: Duration = Duration::from_micros(3);
+/// A task that takes this long is far dearer than the number of such tasks suggests.
+const SLOW: Duration = Duration::from_micros(500);
 const MAX_SPOTS: usize = 16;
 const MAX_WRITERS: usize = 1 << 17;
 
@@ -61,6 +63,12 @@ impl HotSpots {
     /// Whether they take a third of all tasks' time. With less, to sort their tasks out costs the others more than it saves them.
     pub fn are_to_blame(&self) -> bool {
         3 * self.keys().filter_map(|key| self.times.get(key)).sum::<Duration>() >= self.all_time
+    }
+
+    /// One whose slow tasks take most of all tasks' time.
+    pub fn heaviest(&self) -> Option<&Key> {
+        let takes_most = |key| self.times.get(key).is_some_and(|time| 3 * *time > 2 * self.all_time);
+        self.spots.iter().find(|spot| spot.cost >= SLOW && takes_most(&spot.key)).map(|spot| &spot.key)
     }
 
     /// About what one task for this hot object takes.

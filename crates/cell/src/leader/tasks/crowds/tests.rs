@@ -14,7 +14,8 @@ use crate::leader::testing::{A, B, Bench};
 use crate::packet::Body;
 use crate::request::{Connection, Header, Identity, Outcome, Requests, TaskRef};
 use crate::state::session::Session;
-use crate::wire::mail::{Location, Mail};
+use crate::wire::errand::{Errand, Need};
+use crate::wire::mail::{Location, Mail, Visit};
 use crate::{Event, GatewayId, NodeId, Time};
 
 const GATEWAY: GatewayId = GatewayId { node: NodeId(1), shard: 0 };
@@ -189,6 +190,41 @@ fn an_object_whose_tasks_are_few_and_slow_is_hot_to_other_cells_too() {
     }
     let weight = stage.bench.objects.weight(CLOCK.get(), &HOT.into());
     assert!(weight >= crate::leader::objects::heat::HOT, "it weighs {weight}");
+}
+
+#[test]
+fn a_storm_of_visitors_has_no_bystander_refused() {
+    let (mut stage, began) = (Stage::new(Game { shows_references: true }, 2000), CLOCK.get());
+    let mut finished = [0, 0];
+    for ms in 0..500 {
+        for number in 3 * ms..3 * ms + 3 {
+            let session = Key::from(&*format!("$s/~0.{number}"));
+            let needs = vec![Need::sure(&session, Access::Write), Need::sure(&HOT.into(), Access::Write)];
+            let (mut requests, born_us) = (Requests::new(GATEWAY), number);
+            let header = Header {
+                connection: number,
+                ticket: 1,
+                born_us,
+                session: session.as_str(),
+                epoch: 1,
+                ack: 0,
+            };
+            requests.push_tasks(header, [TaskRef { seq: 1, name: "hit", args: HOT.as_bytes(), id: None }]);
+            let errand = Errand::Request(requests.owned().next().unwrap());
+            let ((minted, path, retries, loans), drawn_by) = (Default::default(), (HOT.into(), 100.0));
+            let visit = Visit { errand, born_us, needs, travels: 1, minted, path, retries, drawn_by, loans };
+            stage.with(|dispatch| dispatch.handle_visit(B, visit));
+        }
+        stage.send(1500 + ms, 1, "hit", &format!("counter/~0.{}", 1500 + ms));
+        while CLOCK.get() - began <= Duration::from_millis(ms) {
+            for (player, outcome) in stage.work() {
+                let has_finished = matches!(outcome, Outcome::Finished { .. });
+                assert!(has_finished || player < 1500, "a bystander was refused at {ms} ms");
+                finished[usize::from(player >= 1500)] += u64::from(has_finished);
+            }
+        }
+    }
+    assert!(finished.iter().all(|&count| count > 400), "{finished:?} visitors and bystanders were served");
 }
 
 #[test]
