@@ -1,48 +1,120 @@
 //! The runtime's own tasks. Their names start with `$`, which no game's can, and a cell runs them like any other.
+//!
+//! Other work waits for each of them, so they differ from a game's in three ways. A quota counts what they store, but
+//! refuses none. A timer whose task fails stays pending, whatever the error. And [`ALL`] says what `cancel` does.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::host::{Call, Effects, Host, MAX_OBJECT_BYTES, Origin};
+use self::OnCancel::{EndsCall, FindsNothing, Refused};
+use self::Start::{ByNode, ByOperator, ByTimer};
+use crate::host::{Call, Effects, Host, MAX_OBJECT_BYTES, Origin, Rejection, Timer};
 use crate::outside::calls;
-use crate::{Handlers, Result, TimerHandle, Tx, accounts, code, encoding, events, reject, timers};
+use crate::{Error, Handlers, Result, TimerHandle, Tx};
+use crate::{accounts, channels, code, encoding, events, mend, reject, timers};
 
-/// Those that sessions send.
-pub(crate) const SENT: &[&str] = &[accounts::TRACK_IDS, calls::CLAIM, calls::REPORT, events::READ];
+type Run = fn(Attempt<'_>) -> Result<Effects>;
 
-/// `None` if the call is not for one of them, or may not start it.
+const ALL: &[(&str, Start, Run)] = &[
+    // The cell has done the work, in the same entry.
+    (accounts::END_SESSION, ByTimer(Refused), |it| it.run(|_, _: accounts::Ending| Ok(()))),
+    (accounts::ERASE, ByTimer(Refused), |it| it.run(accounts::erase)),
+    (accounts::EXPIRE_IDS, ByTimer(Refused), |it| it.run(accounts::expire_ids)),
+    (accounts::UNLIST_TIMER, ByTimer(FindsNothing), |it| {
+        let timer = it.host.task_id();
+        it.run(|tx, account: String| timer.map_or(Ok(()), |timer| tx.unlist_timer(&account, &timer)))
+    }),
+    (accounts::TRACK_IDS, ByOperator, |it| it.run(accounts::track_ids)),
+    (calls::DUE, ByTimer(EndsCall), |it| it.run(calls::fall_due)),
+    (calls::CLAIM, ByNode, |it| it.run(calls::claim)),
+    (calls::REPORT, ByNode, |it| it.run(calls::report)),
+    (channels::SWEEP, ByTimer(Refused), |Attempt { handlers, call, host }| {
+        Tx::attempt(handlers, call, host, |tx| tx.sweep(str::from_utf8(call.args)?))
+    }),
+    (events::FORWARD, ByTimer(Refused), |it| it.run(events::forward)),
+    (events::RELIST_KEYS, ByTimer(Refused), |it| it.run(events::relist_keys)),
+    (events::TRIM, ByTimer(Refused), |it| it.run(events::trim)),
+    (events::UNLIST_KEY, ByTimer(Refused), |it| it.run(events::unlist_key)),
+    (events::READ, ByOperator, |it| it.run(events::read)),
+    (mend::MEND, ByOperator, |it| it.run(mend::mend)),
+];
+
+#[derive(Clone, Copy)]
+enum Start {
+    ByTimer(OnCancel),
+    ByOperator,
+    /// Through a session of its own.
+    ByNode,
+}
+
+/// What an operator's `cancel` comes to. A game's finds nothing.
+#[derive(Clone, Copy)]
+enum OnCancel {
+    /// Nothing else would ever do its work.
+    Refused,
+    /// It has the key of a game's timer that has run.
+    FindsNothing,
+    /// As `Unknown`. That is the remedy for a call to a service that has been removed.
+    EndsCall,
+}
+
+/// Whether this is the name of one of the runtime's own tasks, or of a hook.
+#[inline]
+pub fn is_builtin(task: &str) -> bool {
+    task.starts_with('$')
+}
+
+fn find(task: &str) -> Option<(Start, Run)> {
+    ALL.iter().find(|(name, ..)| *name == task).map(|&(_, start, run)| (start, run))
+}
+
+/// Whether sessions send it.
+pub(crate) fn is_sent(task: &str) -> bool {
+    matches!(find(task), Some((ByOperator | ByNode, _)))
+}
+
+/// `None` if the call is not for one of them, or may not know of it.
 pub(crate) fn attempt(handlers: &Handlers, call: &Call<'_>, host: &mut dyn Host) -> Option<Result<Effects>> {
-    let builtin = Builtin { handlers, call, host };
-    Some(match (call.origin, call.name) {
-        // The cell has done the work, in the same entry.
-        (Origin::Timer, accounts::END_SESSION) => builtin.run(|_, _: accounts::Ending| Ok(())),
-        (Origin::Timer, accounts::ERASE) => builtin.run(accounts::erase).map_err(accounts::keep_pending),
-        (Origin::Timer, accounts::EXPIRE_IDS) => builtin.run(accounts::expire_ids),
-        (Origin::Timer, accounts::UNLIST_TIMER) => {
-            let timer = builtin.host.task_id()?;
-            builtin.run(|tx, account: String| tx.unlist_timer(&account, &timer))
-        }
-        (Origin::Operator, accounts::TRACK_IDS) => builtin.run(accounts::track_ids),
-        (Origin::Timer, calls::DUE) => builtin.run(calls::fall_due),
-        (Origin::Operator, calls::CLAIM) if call.caller == calls::CALLER => builtin.run(calls::claim),
-        (Origin::Operator, calls::REPORT) if call.caller == calls::CALLER => builtin.run(calls::report),
-        (Origin::Timer, events::FORWARD) => builtin.run(events::forward),
-        (Origin::Timer, events::UNLIST_KEY) => builtin.run(events::unlist_key),
-        (Origin::Operator, events::READ) => builtin.run(events::read),
-        (Origin::Player | Origin::Operator, name) if SENT.contains(&name) => {
-            Err(reject!(code = code::FORBIDDEN, "`{name}` is not open to this caller"))
+    let ((start, run), attempt) = (find(call.name)?, Attempt { handlers, call, host });
+    Some(match (start, call.origin) {
+        (ByTimer(_), Origin::Timer) => run(attempt).map_err(keep_pending),
+        (ByOperator, Origin::Operator) => run(attempt),
+        (ByNode, Origin::Operator) if call.caller == calls::CALLER => run(attempt),
+        (ByOperator | ByNode, Origin::Player | Origin::Operator) => {
+            Err(reject!(code = code::FORBIDDEN, "`{}` is not open to this caller", call.name))
         }
         _ => return None,
     })
 }
 
-struct Builtin<'a> {
+fn keep_pending(error: Error) -> Error {
+    if error == Error::MISSING || !Rejection::new(error.code(), "").is_verdict() {
+        return error;
+    }
+    reject!(code = code::UNFINISHED, "it cannot be finished for now: {error} ({})", error.code())
+}
+
+/// For an operator. Says whether the timer was pending.
+pub(crate) fn cancel(tx: &Tx<'_>, timer: &Timer) -> Result<bool> {
+    match find(&timer.name) {
+        Some((ByTimer(FindsNothing), _)) => Ok(false),
+        Some((ByTimer(EndsCall), _)) => calls::cancel(tx, timer),
+        _ => Err(reject!(
+            code = code::FORBIDDEN,
+            "`{}` is the runtime's own task, and other work waits for it, so it cannot be cancelled. It runs by \
+             itself once the cause that `stuck` gives has gone",
+            timer.name
+        )),
+    }
+}
+
+struct Attempt<'a> {
     handlers: &'a Handlers,
     call: &'a Call<'a>,
     host: &'a mut dyn Host,
 }
 
-impl Builtin<'_> {
+impl Attempt<'_> {
     fn run<A: DeserializeOwned, R: Serialize>(
         self,
         task: impl FnOnce(&mut Tx<'_>, A) -> Result<R>,

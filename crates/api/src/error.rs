@@ -39,7 +39,7 @@ pub mod code {
     pub const UNSETTLED: &str = "unsettled";
     /// The handler has looped, blocked or ended its process, and the call or the whole task is barred.
     pub const RUNAWAY: &str = "runaway";
-    /// A step of an erasure has failed. It is tried again, and no client sees this.
+    /// One of the runtime's own tasks, such as a step of an erasure, has failed. It is tried again, and no client sees this.
     pub const UNFINISHED: &str = "unfinished";
 }
 

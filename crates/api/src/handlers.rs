@@ -21,7 +21,7 @@ use crate::schema::{Dropped, dropping};
 use crate::shape::{Shape, Signature};
 use crate::watch::Views;
 use crate::{Handler, Key, Object, Ref, Result, Task, Tx};
-use crate::{builtin, channels, code, encoding, panics, reference, reject, timers};
+use crate::{builtin, code, encoding, panics, reference, reject, timers};
 
 type NewWorld = dyn Fn(&mut Tx<'_>) -> Result<()> + Send + Sync;
 
@@ -290,9 +290,6 @@ impl Handlers {
                 return outcome;
             }
             return match call.origin {
-                Origin::Timer if name == channels::SWEEP => {
-                    Tx::attempt(self, call, host, |tx| tx.sweep(str::from_utf8(call.args)?))
-                }
                 Origin::Operator if name == CANCEL_TASK => {
                     Tx::attempt(self, call, host, |tx| timers::cancel_by_name(tx, call.args))
                 }
@@ -362,7 +359,7 @@ impl Logic for Handlers {
     }
 
     fn has_task(&self, name: &str) -> bool {
-        self.tasks.contains_key(name) || name == CANCEL_TASK || builtin::SENT.contains(&name)
+        self.tasks.contains_key(name) || name == CANCEL_TASK || builtin::is_sent(name)
     }
 
     fn enter_world(&self, start: u64) {

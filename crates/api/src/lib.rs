@@ -42,6 +42,7 @@ mod handlers;
 mod hooks;
 pub mod host;
 mod key;
+mod mend;
 mod nesting;
 mod numbering;
 mod object;

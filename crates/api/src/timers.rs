@@ -10,7 +10,7 @@ use smol_str::SmolStr;
 use crate::codec::{Codec, Input, Sink};
 use crate::host::{CANCEL_TASK, MAX_NAME_BYTES, MAX_OBJECT_BYTES, SESSION_KIND, TIMER_KIND, Timer, Value};
 use crate::schema::{Reading, STAMP_BYTES, Stamp, Stored};
-use crate::{Error, Key, Result, Storable, Task, Tx, code, encoding, reject, schema};
+use crate::{Error, Key, Result, Storable, Task, Tx, builtin, code, encoding, reject, schema};
 
 /// Names a scheduled task. Store it in an object, to [`cancel`](crate::Tx::cancel) the task later.
 ///
@@ -109,6 +109,26 @@ pub(crate) fn once(name: &'static str, args: Bytes, caller: &str, due_ms: u64) -
     Timer { name, args, caller, due_ms, period_ms: None, skips: false }
 }
 
+impl Tx<'_> {
+    /// Cancels a game's timer, and says whether it was pending. One of the runtime's own is left to `if_builtin`.
+    pub(crate) fn cancel_or(
+        &self,
+        timer: &TimerHandle,
+        if_builtin: impl FnOnce(&Timer) -> Result<bool>,
+    ) -> Result<bool> {
+        match self.timer(&timer.0)? {
+            Some(stored) if builtin::is_builtin(&stored.name) => if_builtin(&stored),
+            _ => self.delete_timer(timer),
+        }
+    }
+
+    /// A game's or the runtime's. Says whether there was one.
+    pub(crate) fn delete_timer(&self, timer: &TimerHandle) -> Result<bool> {
+        self.track_cancellation(&timer.0)?;
+        self.remove(&timer.0)
+    }
+}
+
 pub(crate) fn cancel_by_name(tx: &Tx<'_>, args: &[u8]) -> Result<bool> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
@@ -120,8 +140,8 @@ pub(crate) fn cancel_by_name(tx: &Tx<'_>, args: &[u8]) -> Result<bool> {
         reject!(code = code::BAD_ARGUMENTS, "`{CANCEL_TASK}` takes one `timer` or one `session`: {why}")
     };
     match rmp_serde::from_slice(args).map_err(|error| misuse(&error))? {
-        Cancel { timer: Some(timer), session: None } => tx.cancel(&timer),
-        Cancel { timer: None, session: Some(name) } => tx.cancel(&TimerHandle(Key::new(SESSION_KIND, &name))),
+        Cancel { timer: Some(timer), session: None } => tx.cancel_or(&timer, |it| builtin::cancel(tx, it)),
+        Cancel { timer: None, session: Some(name) } => tx.remove(&Key::new(SESSION_KIND, &name)),
         _ => Err(misuse(&"name exactly one")),
     }
 }

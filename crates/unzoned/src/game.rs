@@ -98,6 +98,14 @@ impl Game {
         Game(self.0.topic(name, readers))
     }
 
+    /// Keeps no more events for a reader that the topic once had. Without this, they are kept for every reader that has
+    /// ever read it, since a build cannot tell one that has been removed from one that a newer build has added.
+    /// Panics unless the topic has been declared, without that reader.
+    #[track_caller]
+    pub fn retire_reader(self, topic: &str, reader: &'static str) -> Game {
+        Game(self.0.retire_reader(topic, reader))
+    }
+
     /// Does what the command line says: `dev`, `node`, `cluster` and so on. Return the result from `main`.
     ///
     /// A release build needs `overflow-checks = true` under `[profile.release]`. Without it, this says so and fails.
@@ -240,6 +248,13 @@ impl Game {
     /// The default is 5 s. This also [tracks accounts](Game::track_accounts).
     pub fn erase_events_after(self, patience: Duration) -> Game {
         Game(self.0.erase_events_after(patience))
+    }
+
+    /// Declares that all of a topic's keys are accounts. An erasure then also deletes the events that others have emitted
+    /// there with its account as their key. This also [tracks accounts](Game::track_accounts). Panics unless the topic has been declared.
+    #[track_caller]
+    pub fn erase_events_by_key(self, topic: &str) -> Game {
+        Game(self.0.erase_events_by_key(topic))
     }
 
     /// Forgets each task's id, and its reply, once it is this old. A task that is sent again after that runs again.

@@ -16,7 +16,7 @@ pub enum Purchase {
 
 pub fn add_to(game: Handlers, payments: Service) -> Handlers {
     let game = game.service("payments", payments).topic("sales", &["warehouse", "audit"]);
-    game.task(buy).scheduled(deliver).task(purchase).task(standing).task(report)
+    game.task(buy).task(buy_with_note).scheduled(deliver).task(purchase).task(standing).task(report)
 }
 
 /// The richest first.
@@ -29,6 +29,12 @@ pub fn buy(tx: &mut Tx, receipt: Ref<Purchase>) -> Result<()> {
     tx.create(&receipt, Purchase::Pending)?;
     let request = Request::post("payments", "/charge").segment(receipt.name()).json(tx.caller())?;
     tx.call(request, deliver(receipt))
+}
+
+#[task]
+pub fn buy_with_note(tx: &mut Tx, receipt: Ref<Purchase>, note: String) -> Result<()> {
+    tx.create(&receipt, Purchase::Pending)?;
+    tx.call(Request::post("payments", "/charge").json(&note)?, deliver(receipt))
 }
 
 /// It would deliver twice if it ran twice.

@@ -9,7 +9,7 @@
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use super::Account;
+use super::{Account, Terms};
 use crate::channels::Inbox;
 use crate::events::{Found, Search};
 use crate::host::USAGE_KIND;
@@ -30,6 +30,9 @@ pub(crate) struct Erasure {
     account: SmolStr,
     pause_ms: u64,
     stage: Stage,
+    /// See [`Terms::chain`].
+    #[serde(default)]
+    chain: SmolStr,
 }
 
 /// What is next to be erased, once there are no sessions.
@@ -49,13 +52,16 @@ impl Tx<'_> {
     pub fn erase_account(&self, account: impl Name) -> Result<()> {
         let account = self.tracked(account, "erase_account")?;
         self.update_account(&account, |stored| {
-            if !std::mem::replace(&mut stored.is_being_erased, true) {
-                self.check_room(stored.sessions.len() + 1)?;
+            let mut terms = stored.terms.clone().unwrap_or_default();
+            if terms.widen(self.handlers) || stored.terms.is_none() {
+                self.check_room(stored.sessions.len() + 2)?;
                 self.end_all(stored, REASON)?;
+                terms.chain = self.unique_key(Account::KIND)?.name().into();
                 let erasure = Erasure {
                     account: account.name().into(),
                     pause_ms: FIRST_PAUSE_MS,
                     stage: Stage::Timers,
+                    chain: terms.chain.clone(),
                 };
                 self.schedule_builtin(
                     ERASE,
@@ -64,6 +70,7 @@ impl Tx<'_> {
                     if stored.sessions.is_empty() { 0 } else { FIRST_PAUSE_MS },
                 )?;
             }
+            (stored.is_being_erased, stored.terms) = (true, Some(terms));
             Ok(())
         })
     }
@@ -74,7 +81,7 @@ impl Tx<'_> {
     }
 
     /// Says whether nothing is left.
-    fn erase_some(&self, account: &Ref<Account>) -> Result<bool> {
+    fn erase_some(&self, account: &Ref<Account>, terms: &Terms) -> Result<bool> {
         let name = account.name();
         let channels = self.channels_of(name)?;
         for channel in channels.iter().take(CHANNELS_PER_STEP) {
@@ -82,9 +89,9 @@ impl Tx<'_> {
         }
         let is_done = channels.is_empty() && self.unsend(name, CHANNELS_PER_STEP)? && self.erase_ids(name)?;
         if is_done {
-            self.read(account)?.id_expiry.iter().try_for_each(|timer| self.cancel(timer).map(drop))?;
-            let eyes =
-                self.handlers.views().map(|it| it.0).filter(|kind| kind.starts_with(crate::space::Eye::KIND));
+            let stored = self.read(account)?;
+            stored.id_expiry.iter().try_for_each(|timer| self.delete_timer(timer).map(drop))?;
+            let eyes = stored.eyes.union(&terms.eyes).map(SmolStr::as_str);
             for kind in [Inbox::KIND, USAGE_KIND, Account::KIND].into_iter().chain(eyes) {
                 self.remove(&Key::new(kind, name))?;
             }
@@ -95,33 +102,54 @@ impl Tx<'_> {
 
 /// The handler of [`ERASE`].
 pub(crate) fn erase(tx: &mut Tx<'_>, mut erasure: Erasure) -> Result<()> {
-    let account = Ref::named(&*erasure.account);
-    let sessions = tx.update_account(&account, |stored| {
+    let account = Ref::<Account>::named(&*erasure.account);
+    tx.prefetch([account.for_write()])?;
+    let is_its_chain = |it: &Account| it.terms.as_ref().is_none_or(|terms| terms.chain == erasure.chain);
+    if !tx.try_read(&account)?.is_some_and(|it| it.is_being_erased && is_its_chain(&it)) {
+        return Ok(());
+    }
+    if !tx.handlers.accounts.are_tracked {
+        return Err(lacks("`track_accounts`"));
+    }
+    let (sessions, terms) = tx.update_account(&account, |stored| {
         tx.unlist_the_gone(stored)?;
-        tx.end_all(stored, REASON)
+        let (sessions, had_terms) = (tx.end_all(stored, REASON)?, stored.terms.is_some());
+        let terms = stored.terms.get_or_insert_default();
+        if terms.widen(tx.handlers) && had_terms {
+            erasure.stage = Stage::Timers;
+        }
+        terms.has_reached_on_erase |=
+            terms.has_on_erase && matches!(erasure.stage, Stage::Game | Stage::Rest);
+        Ok((sessions, terms.clone()))
     })?;
     let delay_ms = if sessions > 0 {
         (erasure.pause_ms, erasure.stage) = (LONGEST_PAUSE_MS.min(2 * erasure.pause_ms), Stage::Timers);
         Some(erasure.pause_ms)
     } else {
-        erasure.stage.step(tx, &account)?
+        erasure.stage.step(tx, &account, &terms)?
     };
     delay_ms.map_or(Ok(()), |delay_ms| tx.schedule_builtin(ERASE, &erasure, "", delay_ms).map(drop))
 }
 
 impl Stage {
     /// Returns the delay until the next step, unless this was the last.
-    fn step(&mut self, tx: &mut Tx<'_>, account: &Ref<Account>) -> Result<Option<u64>> {
+    fn step(&mut self, tx: &mut Tx<'_>, account: &Ref<Account>, terms: &Terms) -> Result<Option<u64>> {
         let (name, settings) = (account.name(), &tx.handlers.accounts);
         match self {
-            Stage::Timers if tx.erase_timers(name)? => {
+            Stage::Timers if tx.erase_timers(name, terms)? => {
                 *self = Stage::Events { search: Search::begin(tx, name)?, since_ms: tx.now_ms() };
             }
             Stage::Events { search, since_ms } => {
                 let waited_ms = tx.now_ms().saturating_sub(*since_ms);
-                let left_ms = settings.wait_for_readers_ms().saturating_sub(waited_ms);
-                match search.step(tx, name, left_ms == 0)? {
-                    Found::Unread => {
+                let left_ms = terms.wait_for_readers_ms.saturating_sub(waited_ms);
+                match search.step(tx, name, &terms.topics, left_ms == 0)? {
+                    // No read in this build deletes it, so the wait may have no end.
+                    Found::Unread { topic }
+                        if left_ms > LONGEST_PAUSE_MS && !tx.handlers.topics.has(&topic) =>
+                    {
+                        return Err(lacks(&format!("the topic `{topic}`")));
+                    }
+                    Found::Unread { .. } => {
                         return Ok(Some(
                             left_ms.min((waited_ms / 8).clamp(READING_PAUSE_MS, LONGEST_PAUSE_MS)),
                         ));
@@ -130,17 +158,22 @@ impl Stage {
                     Found::NoMore => *self = Stage::Game,
                 }
             }
+            Stage::Game if terms.has_on_erase && settings.on_erase.is_none() => {
+                return Err(lacks("`on_erase`"));
+            }
             Stage::Game if settings.on_erase.as_ref().map_or(Ok(true), |run| run(tx, name))? => {
                 *self = Stage::Rest
             }
-            Stage::Rest if tx.erase_some(account)? => return Ok(None),
+            Stage::Rest if tx.erase_some(account, terms)? => return Ok(None),
             Stage::Timers | Stage::Game | Stage::Rest => {}
         }
         Ok(Some(0))
     }
 }
 
-/// If `on_erase` says no or panics, the erasure must not end there, as another timer would.
-pub(crate) fn keep_pending(error: Error) -> Error {
-    reject!(code = code::UNFINISHED, "an account cannot be erased for now: {error} ({})", error.code())
+fn lacks(what: &str) -> Error {
+    reject!(
+        code = code::OUTDATED,
+        "an erasure needs {what}, which another build had and this one lacks: keep it until erasures have ended"
+    )
 }

@@ -5,7 +5,7 @@
 //!
 //! | object | lists | written by |
 //! |---|---|---|
-//! | `@account/ann` | its sessions | its logins and leaves |
+//! | `@account/ann` | its sessions and eyes | its logins and leaves, and the tasks that open or close an eye |
 //! | `@kept_ids/ann` | its ids | its tasks that have one |
 //! | `@timers/ann` | its pending timers | the tasks that set, cancel or use up one |
 //! | `@emitted/ann` | its events' keys, besides its own name | the first event |
@@ -15,18 +15,21 @@ mod erasure;
 mod id_clock;
 mod ids;
 mod sessions;
+mod terms;
 mod timers;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-pub(crate) use self::erasure::{ERASE, erase, keep_pending};
+pub(crate) use self::erasure::{ERASE, erase};
 pub(crate) use self::ids::{EXPIRE_IDS, expire_ids, track_ids};
 pub use self::ids::{TRACK_IDS, key_of_id};
 pub(crate) use self::sessions::END_SESSION;
 pub use self::sessions::Ending;
+use self::terms::Terms;
 pub(crate) use self::timers::UNLIST_TIMER;
 use crate::host::{Call, Origin, is_player};
 use crate::timers::whole_ms;
@@ -34,6 +37,8 @@ use crate::{Handler, Handlers, Key, Name, Object, Ref, Result, Task, TimerHandle
 
 /// The caller of a scheduled task whose account has been erased. No player or operator has this name.
 pub const ERASED: &str = "#erased";
+
+pub(crate) const KIND: &str = "@account";
 
 /// So that a reader which keeps up misses none of an erased account's events.
 const WAIT_FOR_READERS: Duration = Duration::from_secs(5);
@@ -62,12 +67,18 @@ struct Account {
     /// Set while the search for ids that have expired is under way.
     #[serde(default)]
     last_searched_id: Option<String>,
+    /// Their kinds.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    eyes: BTreeSet<SmolStr>,
     is_being_erased: bool,
+    /// Of that erasure. One that format 7 began has none before its next step.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    terms: Option<Terms>,
 }
 
 #[diagnostic::do_not_recommend]
 impl Object for Account {
-    const KIND: &'static str = "@account";
+    const KIND: &'static str = KIND;
 }
 
 /// Accounts. `unzoned::Game` documents these.
@@ -143,6 +154,22 @@ impl Tx<'_> {
         if self.call.origin == Origin::Timer { self.track_run(id) } else { self.track_id(self.caller(), id) }
     }
 
+    /// The eye is about to be made or deleted.
+    pub(crate) fn track_eye(&self, eye: &Key, is_open: bool) -> Result<()> {
+        if !self.tracks(eye.name()) {
+            return Ok(());
+        }
+        self.update_account(&Ref::named(eye.name()), |Account { eyes, .. }| {
+            _ = if is_open { eyes.insert(eye.kind().into()) } else { eyes.remove(eye.kind()) };
+            Ok(())
+        })
+    }
+
+    /// Whether this build keeps lists for the account.
+    pub(crate) fn tracks(&self, account: &str) -> bool {
+        self.handlers.accounts.are_tracked && is_player(account)
+    }
+
     /// For a method that a game has called.
     fn check_tracked(&self, method: &str) -> Result<()> {
         if !self.handlers.accounts.are_tracked {
@@ -179,5 +206,17 @@ impl Tx<'_> {
             *self.write_or_create(account)? = after;
         }
         Ok(outcome)
+    }
+}
+
+/// See [`crate::mend`].
+pub(crate) fn mend(tx: &Tx<'_>, name: &str) -> Result<()> {
+    let Some(account) = tx.try_read(Ref::<Account>::named(name))? else { return Ok(()) };
+    match &account.id_expiry {
+        _ if account.is_being_erased => tx.erase_account(name),
+        Some(timer) if tx.timer(&timer.0)?.is_none() => {
+            tx.schedule_builtin(EXPIRE_IDS, &name, "", 0).map(drop)
+        }
+        _ => Ok(()),
     }
 }

@@ -3,7 +3,7 @@
 //! A player's task often sets a timer that the world depends on, such as the end of an auction. So an erasure cancels
 //! only the tasks that the game has named. The others go on with [`ERASED`] as their caller.
 
-use super::ERASED;
+use super::{ERASED, Terms};
 use crate::collections::SortedMap;
 use crate::host::{Access, HookSet, MAX_WRITTEN_BYTES, Rejection, TIMER_KIND, Timer, is_player};
 use crate::outside::calls;
@@ -35,19 +35,15 @@ impl Timer {
 }
 
 impl Tx<'_> {
-    fn lists_timers_of(&self, caller: &str) -> bool {
-        self.handlers.accounts.are_tracked && is_player(caller)
-    }
-
     pub(crate) fn list_timer(&self, caller: &str, timer: &Key) -> Result<()> {
-        if self.lists_timers_of(caller) {
+        if self.tracks(caller) {
             timers_of(caller).insert(self, &timer.name().into(), ())?;
         }
         Ok(())
     }
 
     pub(crate) fn unlist_timer(&self, caller: &str, timer: &Key) -> Result<()> {
-        if self.lists_timers_of(caller) {
+        if is_player(caller) {
             timers_of(caller).discard(self, &timer.name().into())?;
         }
         Ok(())
@@ -72,11 +68,11 @@ impl Tx<'_> {
     }
 
     /// Cancels or disowns some of the account's timers, and says whether those were the last.
-    pub(super) fn erase_timers(&self, account: &str) -> Result<bool> {
+    pub(super) fn erase_timers(&self, account: &str, terms: &Terms) -> Result<bool> {
         let names = timers_of(account).range(..).page(self, TIMERS_PER_STEP)?.entries;
         let keys = Vec::from_iter(names.iter().map(|(name, ())| Key::new(TIMER_KIND, name)));
         self.prefetch(keys.iter().map(|key| Need { key, access: Access::Write }))?;
-        let is_cancelled = |task: &str| self.handlers.accounts.cancelled_on_erase.contains(&task);
+        let is_cancelled = |task: &str| terms.cancelled.contains(task);
         let mut written_bytes = 0;
         for key in keys {
             if written_bytes > MAX_WRITTEN_BYTES / 2 {
@@ -94,7 +90,7 @@ impl Tx<'_> {
             if goes_on {
                 self.replace_timer(&key, &Timer { caller: ERASED.into(), ..timer })?;
             } else {
-                self.cancel(&TimerHandle(key))?;
+                self.delete_timer(&TimerHandle(key))?;
             }
         }
         timers_of(account).is_empty(self)

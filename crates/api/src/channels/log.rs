@@ -1,10 +1,12 @@
 //! The latest of a run of numbered entries.
 
+use std::iter::{repeat, repeat_n};
 use std::marker::PhantomData;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use super::WINDOW_BYTES;
 use crate::Result;
@@ -30,6 +32,11 @@ const SENDER_BYTES: usize = 8;
 
 impl Sender {
     pub fn of(account: &str) -> Sender {
+        Sender(*Sha256::digest(account).first_chunk().expect("a digest is longer"))
+    }
+
+    /// A name can be chosen so that this is the same as another's.
+    fn of_format_7(account: &str) -> Sender {
         Sender(xxhash_rust::xxh3::xxh3_64(account.as_bytes()).max(1).to_le_bytes())
     }
 }
@@ -46,6 +53,9 @@ pub struct Log<T> {
     /// A [`Sender`] for each of the last entries, from the first that had one.
     #[serde(default, skip_serializing_if = "Bytes::is_empty")]
     senders: Bytes,
+    /// How many of those, from the last one back, are not of format 7.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    newer_senders: Option<usize>,
     #[serde(default, skip_serializing_if = "Skips::is_empty")]
     skips: Skips,
     #[serde(skip)]
@@ -64,8 +74,8 @@ pub struct Window<T> {
 
 impl<T> Default for Log<T> {
     fn default() -> Self {
-        let (kept, senders, skips) = Default::default();
-        Log { forgotten: 0, last: 0, bytes: 0, kept, senders, skips, entry: PhantomData }
+        let (kept, senders, newer_senders, skips) = Default::default();
+        Log { forgotten: 0, last: 0, bytes: 0, kept, senders, newer_senders, skips, entry: PhantomData }
     }
 }
 
@@ -110,14 +120,19 @@ impl<T: Entry> Log<T> {
             let others = (self.skips.count(self.forgotten, self.last) - 1) as usize;
             let earlier = &self.senders[self.senders.len().saturating_sub(others * SENDER_BYTES)..];
             self.senders = [earlier, &sender.unwrap_or_default().0].concat().into();
+            self.newer_senders = Some(self.newer_senders.unwrap_or(0).min(others) + 1);
         }
         Ok(())
     }
 
-    /// Takes back all of the sender's messages.
-    pub(super) fn unsend(&mut self, sender: Sender) -> Result<()> {
+    /// Takes back all of the account's messages.
+    pub(super) fn unsend(&mut self, account: &str) -> Result<()> {
         let (mut entries, mut senders, mut kept) = (self.window()?.kept, self.senders.to_vec(), Vec::new());
-        for (entry, mark) in entries.iter_mut().rev().zip(senders.rchunks_exact_mut(SENDER_BYTES)) {
+        let its = repeat_n(Sender::of(account), self.newer_senders.unwrap_or(0));
+        let its = its.chain(repeat(Sender::of_format_7(account)));
+        for ((entry, mark), sender) in
+            entries.iter_mut().rev().zip(senders.rchunks_exact_mut(SENDER_BYTES)).zip(its)
+        {
             if *mark == sender.0 {
                 mark.fill(0);
                 self.bytes -= std::mem::replace(entry, T::unsent()).bytes();

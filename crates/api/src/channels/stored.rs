@@ -24,6 +24,9 @@ pub struct Channel {
     /// When it last lost its last member. Set while a timer is pending that may delete it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub emptied_ms: Option<u64>,
+    /// How long the build that emptied it would keep it. No other deletes it sooner.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_until_ms: Option<u64>,
 }
 
 /// All that concerns one account.

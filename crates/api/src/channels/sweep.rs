@@ -38,13 +38,18 @@ impl Tx<'_> {
 
     /// The last member is about to leave. However often that happens, one timer is enough.
     pub(super) fn note_emptied(&self, name: &str, channel: &mut Channel) -> Result<()> {
-        if let Some(due_ms) = self.end_of_keeping(self.now_ms()) {
-            if channel.emptied_ms.is_none() {
-                self.sweep_at(name, due_ms)?;
-            }
-            channel.emptied_ms = Some(self.now_ms());
+        channel.kept_until_ms = self.end_of_keeping(self.now_ms());
+        if let (Some(due_ms), None) = (channel.kept_until_ms, channel.emptied_ms) {
+            self.sweep_at(name, due_ms)?;
         }
+        channel.emptied_ms = channel.kept_until_ms.and(Some(self.now_ms()));
         Ok(())
+    }
+
+    /// A second timer does no harm.
+    pub(crate) fn mend_channel(&self, name: &str) -> Result<()> {
+        let is_owed = self.try_read(Ref::<Channel>::named(name))?.is_some_and(|it| it.emptied_ms.is_some());
+        if is_owed { self.sweep_at(name, self.now_ms()) } else { Ok(()) }
     }
 
     /// The handler of [`SWEEP`].
@@ -52,8 +57,9 @@ impl Tx<'_> {
         let channel = Ref::<Channel>::named(name);
         let Some(mut stored) = self.try_write(&channel)? else { return Ok(()) };
         let emptied_ms = stored.emptied_ms.filter(|_| stored.members.is_empty());
-        match emptied_ms.and_then(|emptied_ms| self.end_of_keeping(emptied_ms)) {
-            None => stored.emptied_ms = None,
+        let due_ms = emptied_ms.and_then(|emptied_ms| self.end_of_keeping(emptied_ms));
+        match due_ms.map(|due_ms| due_ms.max(stored.kept_until_ms.unwrap_or(0))) {
+            None => (stored.emptied_ms, stored.kept_until_ms) = (None, None),
             Some(due_ms) if self.now_ms() < due_ms => self.sweep_at(name, due_ms)?,
             Some(_) => {
                 drop(stored);

@@ -8,7 +8,7 @@
 use super::log::Sender;
 use super::{Channel, Inbox};
 use crate::collections::SortedMap;
-use crate::host::{Access, is_player};
+use crate::host::Access;
 use crate::{Key, Need, Object, Ref, Result, Tx};
 
 const KIND: &str = "@sent";
@@ -25,7 +25,7 @@ fn inbox_of(account: &str) -> String {
 impl Tx<'_> {
     /// The caller is about to send to this channel or inbox. Returns its mark, if the game tracks accounts.
     pub(super) fn track_sender(&self, place: &Key) -> Result<Option<Sender>> {
-        if !self.handlers.accounts.are_tracked || !is_player(self.caller()) {
+        if !self.tracks(self.caller()) {
             return Ok(None);
         }
         let is_new = places_of(self.caller()).insert(self, &place.to_string(), ())?.is_none();
@@ -39,7 +39,7 @@ impl Tx<'_> {
 
     /// Takes back what the account has sent to `most` places, and says whether those were the last.
     pub(crate) fn unsend(&self, account: &str, most: usize) -> Result<bool> {
-        let (places, sender) = (places_of(account), Sender::of(account));
+        let places = places_of(account);
         let page = places.range(..).page(self, most)?;
         let keys = Vec::from_iter(page.entries.iter().map(|(key, ())| Key::from(&**key)));
         self.prefetch(keys.iter().map(|key| Need { key, access: Access::Write }))?;
@@ -48,10 +48,10 @@ impl Tx<'_> {
             if key.kind() == Inbox::KIND {
                 places_of(key.name()).discard(self, &inbox_of(account))?;
                 self.try_write(Ref::<Inbox>::from_key(key))?
-                    .map_or(Ok(()), |mut it| it.log.unsend(sender))?;
+                    .map_or(Ok(()), |mut it| it.log.unsend(account))?;
             } else {
                 self.try_write(Ref::<Channel>::from_key(key))?
-                    .map_or(Ok(()), |mut it| it.log.unsend(sender))?;
+                    .map_or(Ok(()), |mut it| it.log.unsend(account))?;
             }
         }
         places.is_empty(self)

@@ -152,11 +152,6 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
         crate::Need { key: &self.handle.key, access: crate::host::Access::Write }
     }
 
-    pub(crate) fn last_key(&self, tx: &Tx) -> Result<Option<K>> {
-        let span = Span { from: Bound::Unbounded, to: Bound::Unbounded, is_reversed: true };
-        Ok(scan::page(&self.tree(tx, |_| true)?, span, 1)?.entries.pop().map(|(key, _)| key))
-    }
-
     /// The tree, for work on the entries whose keys are needed. Fails if one of those is being updated.
     pub(super) fn tree<'t, 'a>(
         &self,

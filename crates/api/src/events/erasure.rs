@@ -1,27 +1,32 @@
-//! Removing the events of an account that is being erased: those that its tasks emitted, and those with its name as key.
+//! Removing the events of an account that is being erased: those that its tasks emitted, and those with its name as key
+//! in a topic whose keys are accounts.
 //!
 //! The account lists the other keys in whose outboxes it may have events. An event only goes from an outbox to a part, so
 //! a search of those outboxes and then of all parts misses none.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
+use super::PARTS;
 use super::outbox::outbox_of;
-use super::parts::{Record, part_of};
-use super::{PARTS, mark_of};
+use super::parts::{Emitter, Record, part_of, stored_topics};
 use crate::collections::{MAX_PAGE_ENTRIES, SortedMap};
-use crate::host::is_player;
 use crate::{Result, Storable, TimerHandle, Tx};
 
 /// Each may take a leaf, its neighbour and their branches.
 const REMOVALS_PER_STEP: usize = 256;
 
+pub(crate) const KEYS_KIND: &str = "@emitted";
 pub(crate) const UNLIST_KEY: &str = "$unlist_key";
+pub(crate) const RELIST_KEYS: &str = "$relist_keys";
+const KEYS_PER_STEP: usize = 128;
 /// A key may be another account's name, so it stays on a list only a little longer than its events stay in their outbox.
 const LISTED_MS: u64 = 5000;
 
 /// Each with the timer that takes it off the list.
 fn keys_of(account: &str) -> SortedMap<String, Option<TimerHandle>> {
-    SortedMap::of_kind("@emitted", account)
+    SortedMap::of_kind(KEYS_KIND, account)
 }
 
 /// How far the search for an account's events has got.
@@ -39,21 +44,23 @@ pub(crate) struct Search {
 #[derive(PartialEq)]
 pub(crate) enum Found {
     /// An event of the account's, which was left for its readers.
-    Unread,
+    Unread {
+        topic: String,
+    },
     MoreToSearch,
     NoMore,
 }
 
 impl Tx<'_> {
-    /// The caller is about to emit an event with this key. Returns its mark, if the game tracks accounts.
-    pub(super) fn track_emitter(&self, key: &str) -> Result<Option<u64>> {
-        if !self.handlers.accounts.are_tracked || !is_player(self.caller()) {
+    /// The caller is about to emit an event with this key. Returns what the event keeps of it, if the game tracks accounts.
+    pub(super) fn track_emitter(&self, key: &str) -> Result<Option<Emitter>> {
+        if !self.tracks(self.caller()) {
             return Ok(None);
         }
         if key != self.caller() && !keys_of(self.caller()).contains_key(self, &key.into())? {
             self.list_key(self.caller(), key.into())?;
         }
-        Ok(Some(mark_of(self.caller())))
+        Ok(Some(Emitter::Named(self.caller().into())))
     }
 
     fn list_key(&self, account: &str, key: String) -> Result<()> {
@@ -64,12 +71,36 @@ impl Tx<'_> {
 
 /// The handler of [`UNLIST_KEY`].
 pub(crate) fn unlist_key(tx: &mut Tx<'_>, (account, key): (String, String)) -> Result<()> {
-    let (page, mark) = (outbox_of(&key).range(..).page(tx, MAX_PAGE_ENTRIES)?, Some(mark_of(&account)));
-    if page.next.is_some() || page.entries.iter().any(|(_, (_, (.., emitter)))| *emitter == mark) {
+    let page = outbox_of(&key).range(..).page(tx, MAX_PAGE_ENTRIES)?;
+    if page.next.is_some() || page.entries.iter().any(|(_, (_, record))| is_by(record, &account)) {
         tx.list_key(&account, key)
     } else {
         keys_of(&account).discard(tx, &key).map(drop)
     }
+}
+
+fn is_by((.., emitter): &Record, account: &str) -> bool {
+    emitter.as_ref().is_some_and(|emitter| emitter.is(account))
+}
+
+pub(crate) fn mend_keys(tx: &Tx<'_>, account: &str) -> Result<()> {
+    tx.schedule_builtin(RELIST_KEYS, &(account, None::<String>), "", 0).map(drop)
+}
+
+/// The handler of [`RELIST_KEYS`]. It gives a new timer to each of the account's keys that has lost its own.
+pub(crate) fn relist_keys(tx: &mut Tx<'_>, (account, after): (String, Option<String>)) -> Result<()> {
+    let page = keys_of(&account).range(..).after(after).page(tx, KEYS_PER_STEP)?;
+    for (key, timer) in page.entries {
+        if let Some(timer) = timer
+            && tx.timer(&timer.0)?.is_none()
+        {
+            tx.list_key(&account, key)?;
+        }
+    }
+    if page.next.is_some() {
+        tx.schedule_builtin(RELIST_KEYS, &(account, page.next), "", 0)?;
+    }
+    Ok(())
 }
 
 impl Search {
@@ -79,47 +110,61 @@ impl Search {
     }
 
     /// Searches one page. Unless it `may_remove` events, it gets no further than the first that it finds.
-    pub fn step(&mut self, tx: &Tx<'_>, account: &str, may_remove: bool) -> Result<Found> {
-        let (keys, mark) = (keys_of(account), Some(mark_of(account)));
-        let is_its = |(key, _, _, emitter): &Record| key == account || *emitter == mark;
+    /// `topics` are searched besides the stored ones, and say whether their keys are accounts.
+    pub fn step(
+        &mut self,
+        tx: &Tx<'_>,
+        account: &str,
+        topics: &BTreeMap<String, bool>,
+        may_remove: bool,
+    ) -> Result<Found> {
+        let keys = keys_of(account);
+        let topic_if_its = |topic: &String, record: &Record| {
+            let is_its_key = record.0 == account && topics.get(topic) == Some(&true);
+            (is_its_key || is_by(record, account)).then(|| topic.clone())
+        };
         let found;
         if let Some((key, timer)) = keys.range(..).page(tx, 1)?.entries.pop() {
             self.after.take_if(|_| self.outbox != key);
-            found = self.search(tx, &outbox_of(&key), |(_, record)| is_its(record), may_remove)?;
+            found = self.search(tx, &outbox_of(&key), |(topic, it)| topic_if_its(topic, it), may_remove)?;
             if found == Found::NoMore {
-                timer.iter().try_for_each(|timer| tx.cancel(timer).map(drop))?;
+                timer.iter().try_for_each(|timer| tx.delete_timer(timer).map(drop))?;
                 keys.discard(tx, &key)?;
             }
             self.outbox = key;
-        } else if let Some((topic, part)) = self.next_part(tx) {
-            // Another build may have had other topics.
-            self.after.take_if(|_| self.at != Some((topic.into(), part)));
-            found = self.search(tx, &part_of(topic, part).1, is_its, may_remove)?;
-            self.at = Some((topic.into(), part + u32::from(found == Found::NoMore)));
+        } else if let Some(at) = self.next_part(tx, topics)? {
+            self.after.take_if(|_| self.at.as_ref() != Some(&at));
+            let (topic, part) = at;
+            found = self.search(tx, &part_of(&topic, part).1, |it| topic_if_its(&topic, it), may_remove)?;
+            self.at = Some((topic, part + u32::from(found == Found::NoMore)));
         } else {
             return Ok(Found::NoMore);
         }
         Ok(if found == Found::NoMore { Found::MoreToSearch } else { found })
     }
 
-    fn next_part(&self, tx: &Tx<'_>) -> Option<(&'static str, u32)> {
-        let from = self.at.as_ref().map_or(("", 0), |(topic, part)| (topic, *part));
-        let mut all =
-            tx.handlers.topics.0.keys().flat_map(|&topic| (0..PARTS).map(move |part| (topic, part)));
-        all.find(|&at| at >= from)
+    fn next_part(&self, tx: &Tx<'_>, topics: &BTreeMap<String, bool>) -> Result<Option<(String, u32)>> {
+        let searched = match self.at.clone() {
+            Some(at) if at.1 < PARTS => return Ok(Some(at)),
+            at => at.map(|(topic, _)| topic),
+        };
+        let named = topics.keys().find(|&topic| Some(topic) > searched.as_ref()).cloned();
+        let stored = stored_topics().range(..).after(searched).page(tx, 1)?.entries.pop();
+        Ok(stored.map(|(topic, ())| topic).into_iter().chain(named).min().map(|topic| (topic, 0)))
     }
 
     fn search<V: Storable>(
         &mut self,
         tx: &Tx<'_>,
         events: &SortedMap<u64, V>,
-        is_its: impl Fn(&V) -> bool,
+        topic_if_its: impl Fn(&V) -> Option<String>,
         may_remove: bool,
     ) -> Result<Found> {
         let page = events.range(..).after(self.after).page(tx, MAX_PAGE_ENTRIES)?;
-        let its = Vec::from_iter(page.entries.iter().filter(|(_, it)| is_its(it)).map(|&(place, _)| place));
-        if !its.is_empty() && !may_remove {
-            return Ok(Found::Unread);
+        let (its, mut topics): (Vec<_>, Vec<_>) =
+            page.entries.iter().filter_map(|(place, it)| Some((*place, topic_if_its(it)?))).unzip();
+        if let Some(topic) = topics.pop().filter(|_| !may_remove) {
+            return Ok(Found::Unread { topic });
         }
         let (removed, left) = its.split_at(its.len().min(REMOVALS_PER_STEP));
         events.prefetch(tx, removed)?;

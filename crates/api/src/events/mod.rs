@@ -10,14 +10,18 @@
 mod erasure;
 mod outbox;
 mod parts;
+mod readers;
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::erasure::{Found, Search, UNLIST_KEY, unlist_key};
-pub(crate) use self::outbox::{FORWARD, forward};
-pub(crate) use self::parts::read;
+pub(crate) use self::erasure::{
+    Found, KEYS_KIND, RELIST_KEYS, Search, UNLIST_KEY, mend_keys, relist_keys, unlist_key,
+};
+pub(crate) use self::outbox::{FORWARD, OUTBOX_KIND, forward, mend_outbox};
+pub(crate) use self::parts::{PART_KIND, TRIM, mend_part, trim};
+pub(crate) use self::readers::read;
 use crate::{Handlers, Result, code, reject};
 
 /// A topic has this many parts, each with its own order. Stored events depend on it, so it never changes.
@@ -68,18 +72,37 @@ pub struct Event<T> {
     pub body: T,
 }
 
-/// What an event keeps of the account whose task emitted it.
-fn mark_of(account: &str) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(account.as_bytes())
+/// The topics that this build declares.
+#[derive(Default)]
+pub(crate) struct Topics(BTreeMap<&'static str, Topic>);
+
+#[derive(Default)]
+struct Topic {
+    readers: &'static [&'static str],
+    retired: Vec<&'static str>,
+    is_keyed_by_account: bool,
 }
 
-/// Each topic's readers.
-#[derive(Default)]
-pub(crate) struct Topics(BTreeMap<&'static str, &'static [&'static str]>);
-
 impl Topics {
-    fn readers(&self, topic: &str) -> Result<&'static [&'static str]> {
-        self.0.get(topic).copied().ok_or_else(|| {
+    pub fn has(&self, topic: &str) -> bool {
+        self.0.contains_key(topic)
+    }
+
+    /// Each topic, and whether its keys are accounts.
+    pub fn keyings(&self) -> impl Iterator<Item = (&'static str, bool)> {
+        self.0.iter().map(|(&name, topic)| (name, topic.is_keyed_by_account))
+    }
+
+    #[track_caller]
+    fn declared(&mut self, topic: &str) -> &mut Topic {
+        let Some(declared) = self.0.get_mut(topic) else {
+            panic!("the game has no topic `{topic}`: first declare it with `.topic(name, readers)`")
+        };
+        declared
+    }
+
+    fn get(&self, topic: &str) -> Result<&Topic> {
+        self.0.get(topic).ok_or_else(|| {
             reject!(
                 code = code::BAD_NAME,
                 "the game has no topic `{topic}`: it declares one with `.topic(name, readers)`"
@@ -101,9 +124,25 @@ impl Handlers {
             "the topic `{name}` needs a reader, or its events would be kept for ever"
         );
         assert!(
-            self.topics.0.insert(name, readers).is_none(),
+            self.topics.0.insert(name, Topic { readers, ..Topic::default() }).is_none(),
             "the topic `{name}` is declared twice: remove one"
         );
         self
+    }
+
+    /// Keeps no more events for a reader that the topic once had.
+    #[track_caller]
+    pub fn retire_reader(mut self, topic: &str, reader: &'static str) -> Handlers {
+        let declared = self.topics.declared(topic);
+        assert!(!declared.readers.contains(&reader), "`{topic}` still lists `{reader}`: remove it there too");
+        declared.retired.push(reader);
+        self
+    }
+
+    /// Declares that all of a topic's keys are accounts, so that an erasure deletes the events with its account as key.
+    #[track_caller]
+    pub fn erase_events_by_key(mut self, topic: &str) -> Handlers {
+        self.topics.declared(topic).is_keyed_by_account = true;
+        self.track_accounts()
     }
 }

@@ -1,4 +1,4 @@
-//! Where a key's events wait to be forwarded. An outbox has one timer for as long as it has any.
+//! Where a key's events wait to be forwarded. An outbox has a timer for as long as it has any. A second does no harm.
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -10,14 +10,16 @@ use crate::host::Access;
 use crate::{Key, Name, Need, Result, Tx, code, encoding, reject};
 
 pub(crate) const FORWARD: &str = "$forward_events";
-const KIND: &str = "@outbox";
+pub(crate) const OUTBOX_KIND: &str = "@outbox";
 /// A busy key's events share a task.
 const GATHER_MS: u64 = 100;
+/// The first event in each such span sets a timer in any case, since format 7 may have lost the last.
+const RENEWAL_MS: u64 = 10_000;
 const EVENTS_PER_STEP: usize = 256;
 
 /// Each with its topic.
 pub(super) fn outbox_of(key: &str) -> SortedMap<u64, (String, Record)> {
-    SortedMap::of_kind(KIND, name_for(key))
+    SortedMap::of_kind(OUTBOX_KIND, name_for(key))
 }
 
 /// Stored outboxes depend on this, so it never changes. It does no harm if two keys share an outbox.
@@ -32,8 +34,8 @@ impl Tx<'_> {
     ///
     /// Fails with `bad_name` if the game has not declared the topic, and with `too_large` above 16 KiB.
     pub fn emit(&self, topic: &str, key: impl Name, event: &(impl Serialize + ?Sized)) -> Result<()> {
-        self.handlers.topics.readers(topic)?;
-        let (whole, body) = (key.key(KIND), encode(event)?);
+        self.handlers.topics.get(topic)?;
+        let (whole, body) = (key.key(OUTBOX_KIND), encode(event)?);
         let key = whole.name();
         if key.len() > MAX_KEY_BYTES {
             return Err(reject!(
@@ -42,10 +44,11 @@ impl Tx<'_> {
             ));
         }
         let (name, outbox) = (name_for(key), outbox_of(key));
-        self.prefetch([Need { key: &Key::new(KIND, name), access: Access::Write }])?;
+        self.prefetch([Need { key: &Key::new(OUTBOX_KIND, name), access: Access::Write }])?;
         let emitter = self.track_emitter(key)?;
-        let last = outbox.last_key(self)?;
-        if last.is_none() {
+        let last = outbox.range(..).rev().page(self, 1)?.entries.pop();
+        let (last, last_ms) = last.map(|(place, (_, (_, at_ms, ..)))| (place, at_ms)).unzip();
+        if last_ms.is_none_or(|last_ms| last_ms / RENEWAL_MS != self.now_ms() / RENEWAL_MS) {
             self.schedule_builtin(FORWARD, &name, "", GATHER_MS)?;
         }
         let record = (key.into(), self.now_ms(), body, emitter);
@@ -67,7 +70,12 @@ pub(crate) fn forward(tx: &mut Tx<'_>, name: String) -> Result<()> {
         parts::append(tx, &topic, record)?;
         outbox.discard(tx, &place)?;
     }
-    if !outbox.is_empty(tx)? {
+    mend_outbox(tx, &name)
+}
+
+/// Sets a timer, if there are events.
+pub(crate) fn mend_outbox(tx: &Tx<'_>, name: &str) -> Result<()> {
+    if !outbox_of(name).is_empty(tx)? {
         tx.schedule_builtin(FORWARD, &name, "", 0)?;
     }
     Ok(())

@@ -1,38 +1,65 @@
-//! One part of a topic: its numbered events, and its readers' cursors. An event is kept until all have passed it.
+//! One part of a topic: its numbered events, and the deletion of those that all readers have passed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, Event, PARTS, Read};
+use super::PARTS;
 use crate::collections::SortedMap;
 use crate::numbering::Skips;
-use crate::{Object, Ref, Result, Tx, code, reject};
+use crate::{Object, Ref, Result, Tx, WriteGuard};
 
-const EVENTS_PER_BATCH: usize = 256;
+pub(crate) const PART_KIND: &str = "@topic";
+pub(crate) const TRIM: &str = "$trim_events";
+const DELETIONS_PER_STEP: usize = 256;
 
-/// An event's key, time and body, and the mark of its account.
-pub(super) type Record = (String, u64, Bytes, Option<u64>);
+/// An event's key, time and body, and its account if that was tracked.
+pub(super) type Record = (String, u64, Bytes, Option<Emitter>);
+
+/// The account whose task emitted an event.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+pub(super) enum Emitter {
+    Named(String),
+    /// As format 7 stored it. A name can be chosen so that its hash is the same as another's.
+    Hashed(u64),
+}
+
+impl Emitter {
+    pub fn is(&self, account: &str) -> bool {
+        match self {
+            Emitter::Named(name) => name == account,
+            Emitter::Hashed(hash) => *hash == xxhash_rust::xxh3::xxh3_64(account.as_bytes()),
+        }
+    }
+}
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Part {
-    last: u64,
-    cursors: BTreeMap<String, u64>,
+    pub last: u64,
+    pub cursors: BTreeMap<String, u64>,
     #[serde(default, skip_serializing_if = "Skips::is_empty")]
-    skips: Skips,
-}
-
-impl Part {
-    fn enter_world(&mut self, tx: &Tx<'_>) -> &mut Part {
-        self.skips.enter(&mut self.last, tx.handlers.start());
-        self
-    }
+    pub skips: Skips,
+    /// Those who have read the topic, and have not been retired.
+    #[serde(default)]
+    pub readers: BTreeSet<String>,
+    /// Nobody is given an event up to this number. While any is left, a [`TRIM`] is pending.
+    #[serde(default)]
+    pub spent: u64,
+    /// The topic is among the [`stored_topics`].
+    #[serde(default)]
+    is_listed: bool,
 }
 
 #[diagnostic::do_not_recommend]
 impl Object for Part {
-    const KIND: &'static str = "@topic";
+    const KIND: &'static str = PART_KIND;
+}
+
+/// All that may have events, whichever build declared them.
+pub(super) fn stored_topics() -> SortedMap<String, ()> {
+    SortedMap::of_kind("@topics", "all")
 }
 
 pub(super) fn part_of(topic: &str, part: u32) -> (Ref<Part>, SortedMap<u64, Record>) {
@@ -40,47 +67,61 @@ pub(super) fn part_of(topic: &str, part: u32) -> (Ref<Part>, SortedMap<u64, Reco
     (Ref::named(&name), SortedMap::of_kind("@events", &name))
 }
 
-pub(super) fn append(tx: &Tx<'_>, topic: &str, record: Record) -> Result<()> {
-    let (part, events) = part_of(topic, xxhash_rust::xxh3::xxh3_64(record.0.as_bytes()) as u32 % PARTS);
-    let mut part = tx.write_or_create(&part)?;
-    part.enter_world(tx).last += 1;
-    events.insert(tx, &part.last, record).map(drop)
+/// The part, ready to be changed. It is made if there is none.
+pub(super) fn open<'t>(tx: &'t Tx<'_>, topic: &str, part: u32) -> Result<WriteGuard<'t, Part>> {
+    let mut guard = tx.write_or_create(&part_of(topic, part).0)?;
+    let stored = &mut *guard;
+    stored.skips.enter(&mut stored.last, tx.handlers.start());
+    if !std::mem::replace(&mut stored.is_listed, true) && !stored_topics().contains_key(tx, &topic.into())? {
+        stored_topics().insert(tx, &topic.into(), ())?;
+    }
+    Ok(guard)
 }
 
-/// The handler of [`READ`](super::READ).
-pub(crate) fn read(tx: &mut Tx<'_>, Read { topic, reader, part, done }: Read) -> Result<Batch<rmpv::Value>> {
-    let readers = tx.handlers.topics.readers(&topic)?;
-    if !readers.contains(&&*reader) {
-        return Err(reject!(code = code::BAD_NAME, "`{topic}` has no reader `{reader}`, only {readers:?}"));
-    }
-    if part >= PARTS {
-        return Err(reject!(code = code::BAD_ARGUMENTS, "a topic's parts are 0 to {}", PARTS - 1));
-    }
-    let (stored, events) = part_of(&topic, part);
-    let last = tx.try_write(&stored)?.map_or(tx.handlers.start(), |mut it| it.enter_world(tx).last);
-    if done > last {
-        return Err(reject!(
-            code = code::BAD_ARGUMENTS,
-            "part {part} of `{topic}` ends at {last}, so {done} is a number of another world: start with 0"
-        ));
-    }
-    let Some(mut stored) = tx.try_write(&stored)? else { return Ok(Batch { events: Vec::new(), more: 0 }) };
-    let cursor_of = |stored: &Part, reader: &str| stored.cursors.get(reader).copied().unwrap_or(0);
-    // A number that was skipped is of a world that has been lost, and says nothing of what was read of this one.
-    let cursor = cursor_of(&stored, &reader).max(if stored.skips.has(done) { 0 } else { done });
-    // Both pages are fetched before any work is done on either, which a second attempt would do again.
-    let unread = events.range(cursor + 1..).page(tx, EVENTS_PER_BATCH)?.entries;
-    if cursor > cursor_of(&stored, &reader) {
-        stored.cursors.insert(reader, cursor);
-    }
-    let passed = readers.iter().map(|reader| cursor_of(&stored, reader)).min().unwrap_or(0);
-    let spent = events.range(..=passed).page(tx, EVENTS_PER_BATCH)?.entries;
-    events.prefetch(tx, spent.iter().map(|(number, _)| number))?;
-    spent.iter().try_for_each(|(number, _)| events.discard(tx, number).map(drop))?;
+pub(super) fn append(tx: &Tx<'_>, topic: &str, record: Record) -> Result<()> {
+    let part = xxhash_rust::xxh3::xxh3_64(record.0.as_bytes()) as u32 % PARTS;
+    let mut stored = open(tx, topic, part)?;
+    stored.last += 1;
+    part_of(topic, part).1.insert(tx, &stored.last, record).map(drop)
+}
 
-    let more = unread.last().map_or(0, |(number, _)| stored.skips.count(*number, last));
-    let event = |(number, (key, at_ms, body, _)): (u64, Record)| {
-        Ok(Event { part, number, key, at_ms, body: rmp_serde::from_slice(&body)? })
-    };
-    Ok(Batch { events: unread.into_iter().map(event).collect::<Result<_>>()?, more })
+impl Part {
+    /// Sees to it that the events up to `passed` are deleted.
+    pub fn spend(&mut self, tx: &Tx<'_>, topic: &str, part: u32, passed: u64) -> Result<()> {
+        if passed <= self.spent {
+            return Ok(());
+        }
+        delete(tx, (topic.into(), part, std::mem::replace(&mut self.spent, passed) + 1, passed))
+    }
+}
+
+/// A topic and a part, and the first and the last of some numbers there.
+type Stretch = (String, u32, u64, u64);
+
+/// The handler of [`TRIM`].
+pub(crate) fn trim(tx: &mut Tx<'_>, stretch: Stretch) -> Result<()> {
+    delete(tx, stretch)
+}
+
+/// Deletes some of the events, and sets a timer for the rest.
+fn delete(tx: &Tx<'_>, stretch: Stretch) -> Result<()> {
+    let (ref topic, part, first, last) = stretch;
+    let events = part_of(topic, part).1;
+    let some = events.range(first..=last).page(tx, DELETIONS_PER_STEP)?;
+    events.prefetch(tx, some.entries.iter().map(|(number, _)| number))?;
+    some.entries.iter().try_for_each(|(number, _)| events.discard(tx, number).map(drop))?;
+    if some.next.is_some_and(|deleted| deleted < last) {
+        tx.schedule_builtin(TRIM, &stretch, "", 0)?;
+    }
+    Ok(())
+}
+
+/// Format 7 kept no list of topics.
+pub(crate) fn mend_part(tx: &Tx<'_>, name: &str) -> Result<()> {
+    match name.split_once('/') {
+        Some((_, topic)) if tx.exists(Ref::<Part>::named(name))? => {
+            stored_topics().insert(tx, &topic.into(), ()).map(drop)
+        }
+        _ => Ok(()),
+    }
 }

@@ -6,19 +6,23 @@
 //!                  └────────────────────── REPORT of a failure ────────────────────┘
 //! ```
 //!
-//! The node that runs `DUE` takes it as a hint to claim the call. Only the claim's reply has the request, and a reply
+//! The node that runs `DUE` takes it as a hint to claim the call. It sends the request only on the claim's reply, which
 //! leaves only after a commit, so nothing is sent for a task that is undone. Only one task can delete the call.
+//!
+//! The request is in the hint and not in that reply, since a session stores its replies, where no erasure finds them.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+pub use super::message::Hint;
 use super::{MAX_REQUEST_BYTES, Outcome, Request, Response, Service, Try};
 use crate::accounts::ERASED;
 use crate::host::{Origin, Timer};
 use crate::timers::{self, whole_ms};
 use crate::{Key, Object, Ref, Result, Task, TimerHandle, Tx, code, reject};
 
+pub(crate) const KIND: &str = "@call";
 pub const DUE: &str = "$call_due";
 pub const CLAIM: &str = "$claim_call";
 pub const REPORT: &str = "$report_call";
@@ -48,18 +52,66 @@ struct Pending {
     /// How often it has been due since it was last claimed.
     hints: u32,
     first_tried_ms: Option<u64>,
+    /// From then until the last try began or failed.
+    #[serde(default)]
+    tried_for_ms: u64,
+    /// Of the try that is under way.
+    #[serde(default)]
+    claimant: Option<u64>,
     last_failure: String,
 }
 
 #[diagnostic::do_not_recommend]
 impl Object for Pending {
-    const KIND: &'static str = "@call";
+    const KIND: &'static str = KIND;
 }
 
-/// The arguments of [`DUE`] and [`CLAIM`]. The reply to a claim is an `Option<Try>`.
+/// The arguments of [`DUE`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Due {
+    call: Key,
+    /// About how large the call is.
+    #[serde(default)]
+    bytes: usize,
+}
+
+impl Due {
+    fn of(timer: &Timer) -> Option<Due> {
+        (timer.name == DUE).then(|| rmp_serde::from_slice(&timer.args).ok())?
+    }
+}
+
+impl Timer {
+    /// What it holds, for its caller's quota: its arguments, and its call if it has one.
+    pub fn held_bytes(&self) -> usize {
+        self.args.len() + Due::of(self).map_or(0, |due| due.bytes)
+    }
+
+    fn call(&self) -> Option<Ref<Pending>> {
+        Due::of(self).map(|due| Ref::from_key(due.call))
+    }
+}
+
+impl Hint {
+    /// For the test kit. `None` unless this is the timer of a call that is pending.
+    pub fn of(tx: &Tx<'_>, timer: &Timer) -> Result<Option<Hint>> {
+        let Some(call) = timer.call() else { return Ok(None) };
+        Ok(tx.try_read(&call)?.map(|pending| pending.hint(&call)))
+    }
+
+    /// `claimant` must differ from that of the call's last claim.
+    pub fn claim(&self, claimant: u64) -> Claim {
+        Claim { call: self.call.clone(), idempotency_key: self.tried.idempotency_key.clone(), claimant }
+    }
+}
+
+/// The arguments of [`CLAIM`]. The reply is the try's number, or `None` if nothing is to be sent. If that is lost, the claim
+/// may be sent again, in any session.
 #[derive(Serialize, Deserialize)]
 pub struct Claim {
-    pub call: Key,
+    call: Key,
+    idempotency_key: String,
+    claimant: u64,
 }
 
 /// The arguments of [`REPORT`].
@@ -101,14 +153,14 @@ impl Tx<'_> {
     ///
     /// Fails with `forbidden` if the game has not listed the service.
     pub fn call<T: Task>(&self, request: Request, then: T) -> Result<()> {
-        if !self.handlers.services.by_name.contains_key(&*request.service) {
+        let Some(service) = self.handlers.services.by_name.get(&*request.service) else {
             return Err(reject!(
                 code = code::FORBIDDEN,
                 "the game lists no service `{}`: add it with `.service(name, Service::at(url))`",
                 request.service
             ));
-        }
-        request.check()?;
+        };
+        request.check(service)?;
         self.handlers.check_registered::<T>()?;
         let then = timers::encode(then, self.handlers.stamp, "", 0, None)?.bytes().clone();
         if then.len() > MAX_REQUEST_BYTES {
@@ -118,17 +170,28 @@ impl Tx<'_> {
                 T::NAME
             ));
         }
-        self.check_room(2)?;
         let tried = Try { request, idempotency_key: String::new(), number: 0 };
-        let (caller, (timer, hints, first_tried_ms, last_failure)) =
+        let (caller, (timer, hints, first_tried_ms, tried_for_ms, claimant, last_failure)) =
             (self.caller().into(), Default::default());
-        let call =
-            self.insert(Pending { tried, then, timer, caller, hints, first_tried_ms, last_failure })?;
+        let call = self.insert(Pending {
+            tried,
+            then,
+            timer,
+            caller,
+            hints,
+            first_tried_ms,
+            tried_for_ms,
+            claimant,
+            last_failure,
+        })?;
         let mut pending = self.write(&call)?;
         // The name is unique in this world, and the rest tells worlds apart.
         let unique = format!("{call} {} {}", self.call.now_ms, self.call.seed);
         pending.tried.idempotency_key = format!("{:032x}", xxhash_rust::xxh3::xxh3_128(unique.as_bytes()));
-        pending.wake_after(self, &call, 0)
+        let woken = pending.wake_after(self, &call, 0);
+        drop(pending);
+        // The handler may catch the error, and commit.
+        woken.or_else(|error| self.delete(call).and(Err(error)))
     }
 
     /// How the call has ended that this task answers. Fails with `forbidden` in any other task, so no client can forge it.
@@ -156,8 +219,21 @@ pub(crate) fn without_outcome(args: &[u8]) -> &[u8] {
 impl Pending {
     /// The timer is the caller's, so an account's quota of timers bounds its calls too.
     fn wake_after(&mut self, tx: &Tx<'_>, call: &Ref<Pending>, delay_ms: u64) -> Result<()> {
-        let next = tx.schedule_builtin(DUE, &Claim { call: call.key().clone() }, &self.caller, delay_ms)?;
-        self.timer.replace(next).map_or(Ok(()), |earlier| tx.cancel(&earlier).map(drop))
+        let due = Due { call: call.key().clone(), bytes: self.tried.request.bytes() + self.then.len() };
+        let next = tx.schedule_builtin(DUE, &due, &self.caller, delay_ms)?;
+        self.timer.replace(next).map_or(Ok(()), |earlier| tx.delete_timer(&earlier).map(drop))
+    }
+
+    fn hint(&self, call: &Ref<Pending>) -> Hint {
+        Hint { call: call.key().clone(), caller: self.caller.clone(), tried: self.tried.clone() }
+    }
+
+    fn since_first_try_ms(&self, tx: &Tx<'_>) -> u64 {
+        self.first_tried_ms.map_or(0, |first_ms| tx.now_ms().saturating_sub(first_ms))
+    }
+
+    fn is_given_up(&self, service: &Service) -> bool {
+        self.first_tried_ms.is_some() && self.tried_for_ms >= whole_ms(service.give_up_after)
     }
 
     fn service<'t>(&self, tx: &'t Tx<'_>) -> Result<&'t Service> {
@@ -180,7 +256,7 @@ impl Pending {
 
 fn finish(tx: &Tx<'_>, call: &Ref<Pending>, outcome: &Outcome) -> Result<()> {
     let pending = tx.read(call)?;
-    pending.timer.iter().try_for_each(|timer| tx.cancel(timer).map(drop))?;
+    pending.timer.iter().try_for_each(|timer| tx.delete_timer(timer).map(drop))?;
     let then: Timer = rmp_serde::from_slice(&pending.then)?;
     let args = [&[HAS_OUTCOME], &*rmp_serde::to_vec_named(outcome)?, &then.args].concat().into();
     let then = Timer { args, due_ms: tx.now_ms(), caller: pending.caller.clone(), ..then };
@@ -191,7 +267,7 @@ fn finish(tx: &Tx<'_>, call: &Ref<Pending>, outcome: &Outcome) -> Result<()> {
 /// The caller of the call that has this timer is being erased. Deletes the call if its task `is_cancelled`, and says
 /// whether it goes on.
 pub(crate) fn erase_caller(tx: &Tx<'_>, due: &Timer, is_cancelled: impl Fn(&str) -> bool) -> Result<bool> {
-    let call = Ref::<Pending>::from_key(rmp_serde::from_slice::<Claim>(&due.args)?.call);
+    let Some(call) = due.call() else { return Ok(false) };
     let Some(mut pending) = tx.try_write(&call)? else { return Ok(false) };
     if is_cancelled(&rmp_serde::from_slice::<Timer>(&pending.then)?.name) {
         drop(pending);
@@ -201,12 +277,32 @@ pub(crate) fn erase_caller(tx: &Tx<'_>, due: &Timer, is_cancelled: impl Fn(&str)
     Ok(true)
 }
 
-/// The handler of [`DUE`].
-pub(crate) fn fall_due(tx: &mut Tx<'_>, Claim { call }: Claim) -> Result<()> {
+/// An operator has cancelled this timer. Says whether its call was pending.
+pub(crate) fn cancel(tx: &Tx<'_>, due: &Timer) -> Result<bool> {
+    match due.call() {
+        Some(call) if tx.try_write(&call)?.is_some() => {
+            finish(tx, &call, &Outcome::Unknown("an operator has cancelled it".into())).map(|()| true)
+        }
+        _ => Ok(false),
+    }
+}
+
+/// Deletes a call that has no timer. It was cancelled for good, or its task was told that it had failed.
+pub(crate) fn mend(tx: &Tx<'_>, name: &str) -> Result<()> {
+    let call = Ref::<Pending>::named(name);
+    let Some(pending) = tx.try_read(&call)? else { return Ok(()) };
+    match &pending.timer {
+        Some(timer) if tx.timer(&timer.0)?.is_some() => Ok(()),
+        _ => tx.delete(call),
+    }
+}
+
+/// The handler of [`DUE`]. It gives up only after a try that was late enough, and never by the clock alone: the world may
+/// have been down, or in a backup.
+pub(crate) fn fall_due(tx: &mut Tx<'_>, Due { call, .. }: Due) -> Result<()> {
     let call = Ref::<Pending>::from_key(call);
     let Some(mut pending) = tx.try_write(&call)? else { return Ok(()) };
-    let patience_ms = whole_ms(pending.service(tx)?.give_up_after);
-    if pending.first_tried_ms.is_some_and(|first_ms| tx.now_ms().saturating_sub(first_ms) >= patience_ms) {
+    if pending.is_given_up(pending.service(tx)?) {
         let why = format!("gave up after try {}: {}", pending.tried.number, pending.last_failure);
         drop(pending);
         return finish(tx, &call, &Outcome::Unknown(why));
@@ -215,21 +311,29 @@ pub(crate) fn fall_due(tx: &mut Tx<'_>, Claim { call }: Claim) -> Result<()> {
     pending.hints = pending.hints.saturating_add(1);
     pending.wake_after(tx, &call, pause_ms)?;
     if let Some(on_due) = tx.handlers.services.on_due.get() {
-        on_due(&pending.tried.request.service, call.key());
+        on_due(pending.hint(&call));
     }
     Ok(())
 }
 
 /// The handler of [`CLAIM`].
-pub(crate) fn claim(tx: &mut Tx<'_>, Claim { call }: Claim) -> Result<Option<Try>> {
+pub(crate) fn claim(
+    tx: &mut Tx<'_>,
+    Claim { call, idempotency_key, claimant }: Claim,
+) -> Result<Option<u32>> {
     let call = Ref::<Pending>::from_key(call);
-    let Some(mut pending) = tx.try_write(&call)?.filter(|pending| pending.hints > 0) else { return Ok(None) };
+    let Some(mut pending) = tx.try_write(&call)? else { return Ok(None) };
+    let is_repeat = pending.claimant == Some(claimant);
+    if pending.tried.idempotency_key != idempotency_key || pending.hints == 0 && !is_repeat {
+        return Ok(None);
+    }
     let timeout_ms = whole_ms(pending.service(tx)?.timeout);
     pending.wake_after(tx, &call, timeout_ms + PATIENCE_MS)?;
     pending.first_tried_ms.get_or_insert(tx.now_ms());
+    (pending.tried_for_ms, pending.claimant) = (pending.since_first_try_ms(tx), Some(claimant));
     (pending.hints, pending.last_failure) = (0, "its node did not report".into());
-    pending.tried.number += 1;
-    Ok(Some(pending.tried.clone()))
+    pending.tried.number += u32::from(!is_repeat);
+    Ok(Some(pending.tried.number))
 }
 
 /// The handler of [`REPORT`]. An answer counts whichever try it is to, and a failure only if no other try has begun.
@@ -242,7 +346,11 @@ pub(crate) fn report(tx: &mut Tx<'_>, Report { call, number, result }: Report) -
             finish(tx, &call, &outcome)
         }
         Err(Failure { why, retry_after_ms }) if number == pending.tried.number => {
-            (pending.hints, pending.last_failure) = (0, why);
+            (pending.hints, pending.claimant, pending.last_failure) = (0, None, why);
+            pending.tried_for_ms = pending.since_first_try_ms(tx);
+            if pending.service(tx).is_ok_and(|service| pending.is_given_up(service)) {
+                return pending.wake_after(tx, &call, 0);
+            }
             let pause_ms = pending.pause_ms(FIRST_PAUSE_MS, number.saturating_sub(1));
             pending.wake_after(tx, &call, pause_ms.max(retry_after_ms.min(LONGEST_RETRY_AFTER_MS)))
         }

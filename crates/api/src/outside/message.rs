@@ -5,10 +5,12 @@ use std::fmt::Display;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+use url::Url;
 
 use super::MAX_REQUEST_BYTES;
-use super::service::parse_header;
-use crate::{Result, code, encoding, reject};
+use super::service::{Service, parse_header};
+use crate::{Key, Result, code, encoding, reject};
 
 /// The node sets these.
 const RESERVED_HEADERS: [&str; 5] =
@@ -80,9 +82,36 @@ impl Request {
         Ok(self.body("application/json", serde_json::to_vec(body).map_err(no_json)?))
     }
 
+    /// Where it goes, at this service.
+    #[doc(hidden)]
+    pub fn url(&self, service: &Service) -> Url {
+        let mut url = service.url.clone();
+        if !self.path.is_empty() {
+            url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(&self.path);
+        }
+        if !self.query.is_empty() {
+            url.query_pairs_mut().extend_pairs(&self.query);
+        }
+        url
+    }
+
+    /// The length of its path, query, headers and body together.
+    #[doc(hidden)]
+    pub fn bytes(&self) -> usize {
+        let pairs = self.query.iter().chain(&self.headers).flat_map(|(name, value)| [name, value]);
+        self.path.iter().chain(pairs).map(String::len).sum::<usize>() + self.body.len()
+    }
+
     /// What could never be sent is refused while there is a caller to tell.
-    pub(super) fn check(&self) -> Result<()> {
+    pub(super) fn check(&self, service: &Service) -> Result<()> {
         encoding::encode(self, format_args!("a request to `{}`", self.service), MAX_REQUEST_BYTES)?;
+        if let Err(why) = self.url(service).as_str().parse::<http::Uri>() {
+            return Err(reject!(
+                code = code::TOO_LARGE,
+                "a request to `{}` cannot be sent once its path and query are escaped: {why}",
+                self.service
+            ));
+        }
         let is_allowed = |(name, value): &(String, String)| {
             parse_header(name, value).is_some_and(|(name, _)| !RESERVED_HEADERS.contains(&name.as_str()))
         };
@@ -110,6 +139,16 @@ pub struct Try {
     pub idempotency_key: String,
     /// From 1.
     pub number: u32,
+}
+
+/// A call that seems to be due. It comes from an attempt that may never commit.
+#[doc(hidden)]
+#[derive(Clone, Debug)]
+pub struct Hint {
+    pub call: Key,
+    pub caller: SmolStr,
+    /// Its number is yet to come, as the reply to a claim.
+    pub tried: Try,
 }
 
 /// A service's answer.

@@ -7,7 +7,8 @@ use std::time::Duration;
 use http::{HeaderMap, HeaderName, HeaderValue};
 use url::Url;
 
-use crate::{Handlers, Key};
+use super::message::Hint;
+use crate::Handlers;
 
 /// Where a service is, and how patiently it is called. None of this is stored, so it may differ between worlds.
 #[derive(Clone, Debug)]
@@ -66,15 +67,14 @@ pub(super) fn parse_header(name: &str, value: &str) -> Option<(HeaderName, Heade
     Some((name.parse().ok()?, value.parse().ok()?))
 }
 
-type OnDue = Box<dyn Fn(&str, &Key) + Send + Sync>;
+type OnDue = Box<dyn Fn(Hint) + Send + Sync>;
 
 /// A game's services.
 #[derive(Default)]
 pub struct Services {
     /// As listed.
     pub by_name: BTreeMap<&'static str, Service>,
-    /// Set by whoever makes this process's calls. It is told a service and a call, from within an attempt that may never
-    /// commit, so that is only a hint. It must not block.
+    /// Set by whoever makes this process's calls. It is called within an attempt, so it must not block.
     pub on_due: OnceLock<OnDue>,
 }
 

@@ -134,7 +134,10 @@ impl<L> Space<L> {
         let (name, eye) = (self.eye(account), eye.checked(self.reach)?);
         match tx.try_write(&name)? {
             Some(mut old) => *old = eye,
-            None => tx.put(name.key(), eye)?,
+            None => {
+                tx.track_eye(name.key(), true)?;
+                tx.put(name.key(), eye)?;
+            }
         }
         Ok(())
     }
@@ -143,7 +146,7 @@ impl<L> Space<L> {
     pub fn close_eye(&self, tx: &Tx<'_>, account: impl Name) -> Result<()> {
         let name = self.eye(account);
         let exists = tx.try_write(&name)?.is_some();
-        if exists { tx.delete(name) } else { Ok(()) }
+        if exists { tx.track_eye(name.key(), false).and_then(|()| tx.delete(name)) } else { Ok(()) }
     }
 
     pub(crate) fn eye_kind(&self) -> SmolStr {

@@ -7,6 +7,7 @@ mod channels;
 mod collections;
 mod dated_ids;
 mod exactness;
+mod format7_duties;
 mod heroes;
 mod limits;
 mod models;

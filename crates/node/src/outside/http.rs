@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use reqwest::header::{AUTHORIZATION, COOKIE, LOCATION, RETRY_AFTER};
 use reqwest::{Certificate, Client, Method, Url, redirect};
 use unzoned_api::outside::calls::{Failure, judge};
-use unzoned_api::outside::{MAX_RESPONSE_BYTES, Outcome, Request, Response, Service, Try};
+use unzoned_api::outside::{MAX_RESPONSE_BYTES, Outcome, Response, Service, Try};
 
 const MAX_REDIRECTS: usize = 5;
 
@@ -39,7 +39,7 @@ impl Http {
         first: &Service,
         Try { request, idempotency_key, .. }: &Try,
     ) -> Result<Outcome, Failure> {
-        let asked = url_of(first, request);
+        let asked = request.url(first);
         let (mut url, mut body) = (asked.clone(), request.body.clone());
         let mut method: Method = request.method.parse().map_err(|why| format!("{why}"))?;
         // Once the call has been led away, it is another service that chooses where it goes next.
@@ -69,7 +69,11 @@ impl Http {
             if method != Method::GET || !body.is_empty() {
                 next = next.header("content-length", body.len()).body(body.clone());
             }
-            let response = next.send().await.map_err(failure)?;
+            let response = match next.send().await {
+                // No later try could be built either.
+                Err(error) if error.is_builder() => return Ok(Outcome::Unknown(failure(error).why)),
+                sent => sent.map_err(failure)?,
+            };
             let status @ (301..=303 | 307 | 308) = response.status().as_u16() else {
                 return Ok(match read(response).await? {
                     Outcome::Answered(answer) if is_in_doubt && !answer.is_success() => {
@@ -108,17 +112,6 @@ fn claim(service: &Service, url: &Url) -> Option<usize> {
 /// Of the headers that a task has set.
 fn is_credential(header: &str) -> bool {
     [AUTHORIZATION, COOKIE].iter().any(|name| name == header)
-}
-
-fn url_of(service: &Service, request: &Request) -> Url {
-    let mut url = service.url.clone();
-    if !request.path.is_empty() {
-        url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(&request.path);
-    }
-    if !request.query.is_empty() {
-        url.query_pairs_mut().extend_pairs(&request.query);
-    }
-    url
 }
 
 async fn read(mut response: reqwest::Response) -> Result<Outcome, Failure> {

@@ -1,4 +1,6 @@
 //! The node's own sessions, through which it sends tasks. They have a gateway and a thread to themselves, and no sockets.
+//!
+//! A session that loses its connection is never resumed, since its cell may be gone for good. The next task opens another.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::ErrorKind;
@@ -63,7 +65,7 @@ impl Inside {
         (Inside { jobs, mailbox: mailbox.clone() }, move || driver.run(poll, &mailbox, &queued, &router))
     }
 
-    /// Each lane is a session, opened at its first task. `None` if it has ended meanwhile.
+    /// Each lane is a session, opened at its first task. `None` if it has been lost, so the task may or may not have run.
     pub async fn send(&self, lane: u32, call: Call) -> Option<Answer> {
         let (waiter, answer) = oneshot::channel();
         self.jobs.send((lane, call, waiter)).ok()?;
@@ -132,14 +134,9 @@ impl Driver {
                     (Action::Answer { answer, .. }, _) => {
                         _ = lane.waiting.pop_front().map(|it| it.send(answer))
                     }
-                    (last @ (Action::Disconnect | Action::End(_)), _) => {
-                        lane.connection
-                            .take()
-                            .into_iter()
-                            .for_each(|id| self.gateway.handle_disconnected(now, id));
-                        if last != Action::Disconnect {
-                            return false;
-                        }
+                    (Action::Disconnect | Action::End(_), connection) => {
+                        connection.into_iter().for_each(|id| self.gateway.handle_disconnected(now, id));
+                        return false;
                     }
                     _ => {}
                 }
@@ -152,11 +149,38 @@ impl Driver {
         let Some(lane) = self.lanes.values_mut().find(|lane| lane.connection == Some(id)) else { return };
         match what {
             ToClient::Message(message) => lane.session.handle_message(since_start(now), message),
-            ToClient::Close => lane.session.handle_disconnected(since_start(now)),
+            ToClient::Close => self.lanes.retain(|_, lane| lane.connection != Some(id)),
         }
     }
 }
 
 fn since_start(now: Now) -> Duration {
     Duration::from_micros(now.time.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::oneshot::error::TryRecvError;
+    use unzoned_cell::{GatewayId, Layout, NodeId, Time};
+
+    use super::*;
+
+    #[test]
+    fn a_session_whose_cell_never_answers_is_given_up_and_its_tasks_are_told() {
+        let (node, account) = (NodeId(0), "operator##test");
+        let (id, layout) =
+            (GatewayId { node, shard: 0 }, Layout::founded(vec![node], vec![vec![node]], true));
+        let gateway = Gateway::new(id, Default::default(), Arc::new(layout), Box::new(OwnTokens), 1);
+        let mut driver = Driver { account, gateway, lanes: BTreeMap::new(), last_id: 0 };
+        let (waiter, mut answer) = oneshot::channel();
+        driver.submit((0, Call::new("task", &()).unwrap(), waiter));
+        let mut output = Output::default();
+        for us in (0..30_000_000).step_by(100_000) {
+            let now = Now { time: Time(us), wall_us: us };
+            driver.act(now);
+            driver.gateway.poll(now, &mut output);
+            output.clients.drain(..).for_each(|(id, what)| driver.deliver(now, id, what));
+        }
+        assert_eq!((answer.try_recv(), driver.lanes.len()), (Err(TryRecvError::Closed), 0));
+    }
 }

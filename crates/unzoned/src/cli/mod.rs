@@ -12,6 +12,7 @@ mod disaster;
 mod drain;
 mod events;
 mod export;
+mod exported;
 mod folder;
 mod found;
 mod inspect;
@@ -26,7 +27,6 @@ mod stuck;
 mod target;
 mod token;
 mod top;
-mod track_ids;
 mod turn;
 mod types;
 mod watch;
@@ -94,7 +94,9 @@ enum Command {
     /// Print a topic's events as lines of JSON, from where a reader left off
     Events(events::Events),
     /// Let older ids expire and be erased. It reads what `export --kind '$id'` prints
-    TrackIds(track_ids::TrackIds),
+    TrackIds(exported::WithExported),
+    /// Take up the runtime's own work, where an earlier release has lost it. It reads what `export` prints
+    Mend(exported::WithExported),
     /// Sign a token with the nodes' shared secret
     Token(token::Token),
     /// Make the certificates and tokens that a real cluster needs
@@ -143,7 +145,8 @@ fn run(command: Command, logic: Handlers) -> anyhow::Result<()> {
         Command::AcceptLoss(accept) => accept.run(),
         Command::Watch(watch) => watch.run(),
         Command::Events(events) => events.run(),
-        Command::TrackIds(track) => track.run(),
+        Command::TrackIds(exported) => exported.track_ids(),
+        Command::Mend(exported) => exported.mend(),
         Command::Token(token) => token.run(),
         Command::Certs(command) => command.run(),
         Command::Types(types) => types.run(&logic),

@@ -56,7 +56,7 @@ impl ListStuck {
         } else {
             let table = output::table(HEADER, listing.stuck.iter().map(|it| row(it, now_ms).into()));
             format!(
-                "{table}\n\nEach is tried again and again. `cancel` deletes timers, by name or by --task."
+                "{table}\n\nEach is tried again and again. `cancel` deletes the game's timers, by name or by --task."
             )
         });
         listing.check_whole()

@@ -3,7 +3,7 @@
 use serde::Serialize;
 use unzoned_api::Bytes;
 use unzoned_api::host::{Logic, Origin, Timer};
-use unzoned_api::outside::calls::{CALLER, CLAIM, Claim, DUE, REPORT, Report, judge};
+use unzoned_api::outside::calls::{CALLER, CLAIM, DUE, Hint, REPORT, Report, judge};
 use unzoned_api::outside::{Response, Try};
 
 use super::World;
@@ -28,9 +28,10 @@ impl Stage {
     /// If the timer that has just fired is a call's, does what a node would.
     #[track_caller]
     pub(super) fn try_call(&mut self, timer: &Timer) -> Option<()> {
-        let Claim { call } = (timer.name == DUE).then(|| rmp_serde::from_slice(&timer.args).ok())??;
-        let claimed = self.run_as_node(CLAIM, &Claim { call: call.clone() })?;
-        let tried = rmp_serde::from_slice::<Option<Try>>(&claimed).ok()??;
+        let hint = (timer.name == DUE).then(|| self.improvise(|tx| Hint::of(tx, timer)).ok())???;
+        let claimed = self.run_as_node(CLAIM, &hint.claim(hint.tried.number.into()))?;
+        let Hint { call, mut tried, .. } = hint;
+        tried.number = rmp_serde::from_slice::<Option<u32>>(&claimed).ok()??;
         let result = match self.servers.get_mut(&tried.request.service).and_then(|server| server(&tried)) {
             Some(response) => judge(response, 0),
             None => Err(String::from("the connection was lost").into()),

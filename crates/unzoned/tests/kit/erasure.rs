@@ -97,7 +97,7 @@ fn an_erased_accounts_call_is_still_answered_unless_the_game_has_it_cancelled() 
 
 #[test]
 fn an_erasure_waits_for_readers_and_then_deletes_the_accounts_events_and_no_others() {
-    let world = World::new(shop());
+    let world = World::new(shop().erase_events_by_key("sales"));
     let (annabel, bob) = (world.player("annabel"), world.player("bob"));
     for round in 0..6 {
         annabel.call(report("market".into(), -200, 200, true)).unwrap();
@@ -133,6 +133,7 @@ fn an_erasure_that_waits_for_ever_ends_once_every_reader_has_had_the_events() {
 fn an_erasure_that_does_not_wait_finds_events_in_outboxes_and_spares_those_of_on_erase() {
     let game =
         Game::new().topic("sales", &["audit"]).task(report).task(quit).erase_events_after(Duration::ZERO);
+    let game = game.erase_events_by_key("sales");
     let world = World::new(game.on_erase(|tx, account| tx.emit("sales", account, &0).map(|()| true)));
     let ann = world.player("ann");
     ["ann", "market"].iter().for_each(|&key| ann.call(report(key.into(), 1, 300, true)).unwrap());

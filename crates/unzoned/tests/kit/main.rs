@@ -2,6 +2,7 @@
 
 mod accounts;
 mod clock;
+mod duties;
 mod elsewhere;
 mod erasure;
 mod events;
@@ -15,4 +16,5 @@ mod ranks;
 mod rehearsal;
 mod spaces;
 mod stuck;
+mod terms;
 mod watching;

@@ -71,6 +71,9 @@ fn a_task_that_is_rejected_calls_nobody_and_nor_does_a_request_that_could_not_be
         (good().header("x", "a\r\nb: c"), "bad_arguments"),
         (good().header("Host", "other"), "bad_arguments"),
         (good().body("text/plain", vec![0; 70_000]), "too_large"),
+        (good().segment("%".repeat(22_000)), "too_large"),
+        (good().query("q", "%".repeat(22_000)), "too_large"),
+        (good().segment("%".repeat(21_000)), "rejected"),
     ] {
         let call = |tx: &mut Tx| tx.call(request, deliver(Ref::named(1))).and(Err::<(), _>(reject!("no")));
         assert_eq!(world.run(call).unwrap_err().code, code);
@@ -99,4 +102,37 @@ fn a_call_waits_while_the_build_does_not_list_its_service() {
     world.deploy(unzoned_shop::game(Service::at("https://payments.invalid")));
     world.settle();
     assert_eq!(ann.call(standing()), Ok((5, 0)));
+}
+
+#[test]
+fn a_call_is_tried_once_more_after_an_outage_that_outlasts_its_patience() {
+    for (statuses, is_delivered) in [(&[200], true), (&[503], false)] {
+        let world = world();
+        world.player("ann").call(buy(Ref::named(1))).unwrap();
+        world.advance(MINUTE);
+        let tries = serve(&world, statuses);
+        world.outage(60 * MINUTE);
+        world.advance(60 * MINUTE);
+        let purchase: Purchase = world.read(Ref::named(1));
+        assert_eq!((purchase == Purchase::Delivered, tries.borrow().len()), (is_delivered, 1));
+        assert_ne!(purchase, Purchase::Pending);
+    }
+}
+
+#[test]
+fn a_call_that_fails_for_lack_of_room_leaves_nothing_though_its_task_commits() {
+    #[task]
+    fn buy_late(tx: &mut Tx, touched: u32) -> Result<bool> {
+        let others = Vec::from_iter((0..touched).map(Ref::<Purchase>::named));
+        tx.prefetch(others.iter().map(Ref::for_write))?;
+        Ok(tx.call(Request::post("payments", "/charge"), deliver(Ref::named(1))).is_ok())
+    }
+    let game = || unzoned_shop::game(Service::at("https://payments.invalid")).task(buy_late);
+    let calls = Vec::from_iter((1000..1024).map(|touched| {
+        let world = World::new(game());
+        let has_called = world.player("ann").call(buy_late(touched)).unwrap();
+        assert_eq!(world.traces_of("charge").len(), usize::from(has_called), "{touched}");
+        has_called
+    }));
+    assert!(calls.contains(&true) && calls.contains(&false));
 }

@@ -3,6 +3,7 @@
 mod backups;
 mod bad_input;
 mod buckets;
+mod calls;
 mod changing_types;
 mod collections;
 mod commands;

@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use serde::de::DeserializeOwned;
 use unzoned_api::events::{Batch, PARTS, READ, Read};
 use unzoned_api::host::{self, Effects, HookSet, Host, Logic, Patience, Rejection};
-use unzoned_api::outside::calls::{CALLER, CLAIM, Claim, REPORT, Report, judge};
+use unzoned_api::outside::calls::{CALLER, CLAIM, Hint, REPORT, Report, judge};
 use unzoned_api::outside::{Response, Service, Try};
 use unzoned_api::{Handlers, Key, Leaving, Ref, Task};
 use unzoned_client::{Call, Error};
@@ -44,7 +44,7 @@ impl Logic for Game {
 struct Shop {
     world: World,
     rng: SmallRng,
-    hints: mpsc::Receiver<Key>,
+    hints: mpsc::Receiver<Hint>,
     has_faults: bool,
     /// When the next fault begins, or this one is mended.
     turn: (Micros, Option<Fault>),
@@ -57,7 +57,7 @@ fn play(has_faults: bool, scenario: impl Fn(&mut Shop)) {
         println!("seed {seed}");
         let game = unzoned_shop::game(Service::at("https://payments.invalid"));
         let (hint, hints) = mpsc::channel();
-        game.services().unwrap().on_due.get_or_init(|| Box::new(move |_, call| _ = hint.send(call.clone())));
+        game.services().unwrap().on_due.get_or_init(|| Box::new(move |it| _ = hint.send(it)));
         let mut world = World::of_game(Setup::quiet(seed, 3 + seed as usize % 3, 3), Arc::new(Game(game)));
         world.settle();
         scenario(&mut Shop { world, rng: SmallRng::seed_from_u64(seed), hints, has_faults, turn: (0, None) });
@@ -230,11 +230,10 @@ fn each_purchase_has_one_key_one_delivery_and_one_event_through_failovers() {
                 .pop()
                 .into_iter()
                 .for_each(|buyer| shop.run(buyer, purchases::buy(Ref::named(unsent.len()))));
-            let Ok(call) = shop.hints.try_recv() else { continue };
-            let claim = Call::new(CLAIM, &Claim { call: call.clone() }).unwrap();
-            let Some(Try { request, idempotency_key, number }) = shop.try_send(node, claim).unwrap() else {
-                continue;
-            };
+            let Ok(hint) = shop.hints.try_recv() else { continue };
+            let claim = Call::new(CLAIM, &hint.claim(shop.world.now())).unwrap();
+            let Some(number) = shop.try_send::<Option<u32>>(node, claim).unwrap() else { continue };
+            let Hint { call, tried: Try { request, idempotency_key, .. }, .. } = hint;
             assert_eq!(*keys.entry(request.path).or_insert(idempotency_key.clone()), idempotency_key);
             // With 0, the node dies before it reports. The pauses between more than 16 tries can outlast the scenario.
             let drawn = [0, 503, 200][shop.rng.random_range(0..3)];

@@ -102,7 +102,7 @@ impl Bill {
     }
 
     pub fn add_timer(&mut self, timer: &Timer, sign: i64) {
-        self.line(&timer.caller).timers += sign * units(timer.args.len()) as i64;
+        self.line(&timer.caller).timers += sign * units(timer.held_bytes()) as i64;
     }
 
     pub fn add_id(&mut self, account: &str, reply: &[u8]) {
@@ -141,6 +141,8 @@ impl Bill {
 impl Line {
     fn charge(&self, before: Usage, limits: Option<&Config>, day: u64) -> Result<Usage, String> {
         let (account, timers) = (&self.account, before.timers.saturating_add_signed(self.timers));
+        // Around midnight another node's clock may be in the next day already.
+        let day = if before.day == day + 1 { before.day } else { day };
         let ids_that_day = self.ids + if before.day == day { before.ids_that_day } else { 0 };
         let dead_alarms_that_day =
             self.dead_alarms + if before.day == day { before.dead_alarms_that_day } else { 0 };
@@ -193,6 +195,16 @@ mod tests {
         assert_eq!(usage, Usage { timers: 3, day: 9, ids_that_day: 5, dead_alarms_that_day: 0 });
         usage.dead_alarms_that_day = 300;
         assert_eq!(Usage::from_value(&usage.to_value().unwrap()), Some(usage));
+    }
+
+    #[test]
+    fn a_clock_that_has_yet_to_reach_midnight_does_not_start_the_count_again() {
+        let config = Config { account_ids_per_day: 5, ..Config::default() };
+        let charge_on = |day| {
+            let before = Usage { day: 9, ids_that_day: 5, ..Usage::default() };
+            Line { ids: 1, ..Line::default() }.charge(before, Some(&config), day).is_ok()
+        };
+        assert_eq!([7, 8, 9, 10].map(charge_on), [true, false, false, true]);
     }
 
     #[test]

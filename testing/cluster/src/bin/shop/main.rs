@@ -1,5 +1,5 @@
 //! The game of `unzoned-shop`. `SHOP_PAYMENTS` and `SHOP_MIRROR` are the URLs of the services that it lists.
-//! With `SHOP_UNTRACKED` it has only the tasks to be timed, and tracks no accounts.
+//! With `SHOP_UNTRACKED` it has only the tasks to be timed, and tracks no accounts. With `SHOP_PATIENT` a try may take minutes.
 
 mod loads;
 mod measure;
@@ -15,9 +15,10 @@ fn main() -> ExitCode {
         measure::main();
         return ExitCode::SUCCESS;
     }
+    let timeout = Duration::from_secs(if std::env::var_os("SHOP_PATIENT").is_some() { 300 } else { 1 });
     let service = |variable: &str| {
         let url = std::env::var(variable).unwrap_or("http://unset.invalid".into());
-        Service::at(url).header("x-secret", variable).timeout(Duration::from_secs(1))
+        Service::at(url).header("x-secret", variable).timeout(timeout)
     };
     let shop =
         Game::from(unzoned_shop::game(service("SHOP_PAYMENTS"))).service("mirror", service("SHOP_MIRROR"));

@@ -1,0 +1,54 @@
+//! `track-ids` and `mend`: each gives one of the runtime's tasks the keys of the objects that `export` has printed.
+
+use std::io::BufRead;
+
+use anyhow::Context;
+use serde_json::json;
+use unzoned_api::host::{MEND, TRACK_IDS};
+use unzoned_client::Client;
+
+use super::login::Login;
+
+/// Each may be another account's, whose list has to be fetched.
+const KEYS_PER_TASK: usize = 32;
+const BOM: &[u8] = "\u{feff}".as_bytes();
+
+#[derive(clap::Args)]
+pub(super) struct WithExported {
+    #[command(flatten)]
+    login: Login,
+}
+
+#[derive(serde::Deserialize)]
+struct Exported {
+    key: String,
+}
+
+impl WithExported {
+    pub fn track_ids(self) -> anyhow::Result<()> {
+        self.run(TRACK_IDS, "$id", |count| println!("Tracked {count} ids"))
+    }
+
+    pub fn mend(self) -> anyhow::Result<()> {
+        self.run(MEND, "@outbox", |count| println!("Checked {count} objects, and mended any that needed it"))
+    }
+
+    fn run(self, task: &str, usual_kind: &str, report: fn(usize)) -> anyhow::Result<()> {
+        let mut input = std::io::stdin().lock();
+        if input.fill_buf()?.starts_with(BOM) {
+            input.consume(BOM.len());
+        }
+        let lines = serde_json::Deserializer::from_reader(input).into_iter::<Exported>();
+        let keys = lines.map(|line| line.map(|it| it.key)).collect::<Result<Vec<_>, _>>();
+        let keys =
+            keys.with_context(|| format!("the input must be what `export --kind '{usual_kind}'` prints"))?;
+        self.login.of_operator().play(async |client: &Client| {
+            for (done, keys) in keys.chunks(KEYS_PER_TASK).enumerate() {
+                let tracked = client.call::<(), _>(task, &json!({"keys": keys})).await;
+                tracked.with_context(|| format!("stopped after the first {} lines", done * KEYS_PER_TASK))?;
+            }
+            report(keys.len());
+            Ok(())
+        })
+    }
+}

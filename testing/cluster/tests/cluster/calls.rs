@@ -1,0 +1,125 @@
+//! An outside call's steps, among quotas, sessions that expire, and operators.
+
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::response::IntoResponse;
+use serde_json::{Value, json};
+use unzoned_client::Client;
+use unzoned_e2e::payments::Payments;
+use unzoned_e2e::{Cluster, Program, until};
+
+use crate::{call, is_unavailable};
+
+const SHOP: &str = env!("CARGO_BIN_EXE_shop");
+
+/// No try times out within a test.
+async fn shop(payments: &Payments, flags: &[&str]) -> Cluster {
+    let cluster = Cluster::new(SHOP);
+    let up = cluster.up_command(&[&["--nodes", "1", "--cells-per-node", "2"], flags].concat());
+    up.env("SHOP_PAYMENTS", Some(&payments.url)).env("SHOP_PATIENT", Some("1")).succeeds().await;
+    cluster
+}
+
+async fn export(cluster: &Cluster, kind: &str) -> String {
+    cluster.command(&["export", "--cluster", "DIR", "--kind", kind]).succeeds().await
+}
+
+async fn is_in_a_backup(cluster: &Cluster, text: &str) -> bool {
+    let to = cluster.dir().join("backup");
+    _ = std::fs::remove_dir_all(&to);
+    cluster.command(&["backup", "--cluster", "DIR", "--to", to.to_str().unwrap()]).succeeds().await;
+    let mut files = std::fs::read_dir(to).unwrap().map(|file| std::fs::read(file.unwrap().path()).unwrap());
+    files.any(|file| String::from_utf8_lossy(&file).contains(text))
+}
+
+#[tokio::test]
+async fn an_answer_is_taken_though_it_is_larger_than_its_callers_quota() {
+    let payments = Payments::start(|_| Some(format!("{}1", " ".repeat(100_000)).into_response()));
+    let cluster = shop(&payments.await, &["--", "--account-timers", "20"]).await;
+    let ann = cluster.client(0, "ann").await;
+    call::<()>(&ann, "buy", json!({"receipt": "first"})).await;
+    until("the delivery", async || export(&cluster, "purchase").await.contains("Delivered")).await;
+}
+
+#[tokio::test]
+async fn a_call_counts_against_the_quota_by_its_size() {
+    let cluster = shop(&Payments::start(|_| None).await, &["--", "--account-timers", "20"]).await;
+    let ann = cluster.client(0, "ann").await;
+    let large = json!({"receipt": "second", "note": "x".repeat(30_000)});
+    until("an answer", async || match ann.call::<(), _>("buy_with_note", &large).await {
+        Err(error) if is_unavailable(&error) => false,
+        answer => {
+            answer.is_err_and(|error| error.to_string().contains("over_quota")) || panic!("it was let in")
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_answer_is_taken_though_it_comes_after_a_sessions_time_to_live() {
+    let payments = Payments::start(|_| {
+        let late = async {
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            std::io::Result::Ok("1")
+        };
+        Some(Body::from_stream(futures_util::stream::once(late)).into_response())
+    });
+    let cluster = shop(&payments.await, &["--", "--session-ttl-ms", "1000"]).await;
+    until("the delivery", async || {
+        let purchases = export(&cluster, "purchase").await;
+        // The player's session is as short-lived.
+        if !purchases.contains("first")
+            && let Ok(ann) = Client::open(cluster.options(0, "dev:ann")).await
+        {
+            _ = ann.call::<(), _>("buy", &json!({"receipt": "first"})).await;
+        }
+        purchases.contains("Delivered")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_call_that_is_cancelled_during_a_try_leaves_nothing_of_an_erased_account_in_the_nodes_session() {
+    let payments = Payments::start(|_| None).await;
+    let cluster = shop(&payments, &[]).await;
+    call::<()>(&cluster.client(0, "annabel").await, "buy", json!({"receipt": "first"})).await;
+    until("the try", async || !payments.charges().is_empty()).await;
+
+    let script = r#""$0" export --cluster "$1" --kind @call | "$0" mend --cluster "$1" --as op"#;
+    let mend = Program::new(["sh", "-c", script, SHOP, cluster.dir().to_str().unwrap()]);
+    assert!(mend.succeeds().await.contains("Checked 1 objects"));
+
+    let timers = export(&cluster, "$timer").await;
+    let due: Value =
+        serde_json::from_str(timers.lines().find(|it| it.contains("$call_due")).unwrap()).unwrap();
+    let cancel = cluster.command(&["cancel", "--cluster", "DIR", "--as", "op", due["key"].as_str().unwrap()]);
+    assert!(cancel.succeeds().await.contains(": cancelled"));
+    let op = Client::open(cluster.options(0, "dev-operator:op")).await.unwrap();
+    call::<()>(&op, "erase", json!({"account": "annabel"})).await;
+    until("a backup without the account", async || !is_in_a_backup(&cluster, "annabel").await).await;
+}
+
+/// A session must repeat an answer until that is acknowledged.
+#[tokio::test]
+#[should_panic(expected = "a reader's session has an erased account's event")]
+async fn known_bug_an_erasure_leaves_an_event_in_the_last_batch_of_a_reader_that_has_stopped() {
+    let cluster = shop(&Payments::start(|_| None).await, &[]).await;
+    let event = json!({"key": "stall of annabel", "from": 0, "count": 1, "commits": true});
+    call::<()>(&cluster.client(0, "annabel").await, "report", event).await;
+    let reader = Client::open(cluster.options(0, "dev-operator:reader")).await.unwrap();
+    let read = json!({"topic": "sales", "reader": "audit", "part": 8});
+    until("the event", async || {
+        call::<Value>(&reader, "$read_events", read.clone()).await["events"] != json!([])
+    })
+    .await;
+
+    let (op, account) =
+        (Client::open(cluster.options(0, "dev-operator:op")).await.unwrap(), json!({"account": "annabel"}));
+    call::<()>(&op, "erase", account.clone()).await;
+    until("the erasure", async || !call::<bool>(&op, "is_being_erased", account.clone()).await).await;
+    assert!(
+        !is_in_a_backup(&cluster, "stall of annabel").await,
+        "a reader's session has an erased account's event"
+    );
+}
