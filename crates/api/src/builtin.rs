@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use self::OnCancel::{EndsCall, FindsNothing, Refused};
-use self::Start::{ByNode, ByOperator, ByTimer};
+use self::Start::{FromNode, FromOperator, Scheduled};
 use crate::host::{Call, Effects, Host, MAX_OBJECT_BYTES, Origin, Rejection, Timer};
 use crate::outside::calls;
 use crate::{Error, Handlers, Result, TimerHandle, Tx};
@@ -17,34 +17,34 @@ type Run = fn(Attempt<'_>) -> Result<Effects>;
 
 const ALL: &[(&str, Start, Run)] = &[
     // The cell has done the work, in the same entry.
-    (accounts::END_SESSION, ByTimer(Refused), |it| it.run(|_, _: accounts::Ending| Ok(()))),
-    (accounts::ERASE, ByTimer(Refused), |it| it.run(accounts::erase)),
-    (accounts::EXPIRE_IDS, ByTimer(Refused), |it| it.run(accounts::expire_ids)),
-    (accounts::UNLIST_TIMER, ByTimer(FindsNothing), |it| {
+    (accounts::END_SESSION, Scheduled(Refused), |it| it.run(|_, _: accounts::Ending| Ok(()))),
+    (accounts::ERASE, Scheduled(Refused), |it| it.run(accounts::erase)),
+    (accounts::EXPIRE_IDS, Scheduled(Refused), |it| it.run(accounts::expire_ids)),
+    (accounts::UNLIST_TIMER, Scheduled(FindsNothing), |it| {
         let timer = it.host.task_id();
         it.run(|tx, account: String| timer.map_or(Ok(()), |timer| tx.unlist_timer(&account, &timer)))
     }),
-    (accounts::TRACK_IDS, ByOperator, |it| it.run(accounts::track_ids)),
-    (calls::DUE, ByTimer(EndsCall), |it| it.run(calls::fall_due)),
-    (calls::CLAIM, ByNode, |it| it.run(calls::claim)),
-    (calls::REPORT, ByNode, |it| it.run(calls::report)),
-    (channels::SWEEP, ByTimer(Refused), |Attempt { handlers, call, host }| {
+    (accounts::TRACK_IDS, FromOperator, |it| it.run(accounts::track_ids)),
+    (calls::DUE, Scheduled(EndsCall), |it| it.run(calls::fall_due)),
+    (calls::CLAIM, FromNode, |it| it.run(calls::claim)),
+    (calls::REPORT, FromNode, |it| it.run(calls::report)),
+    (channels::SWEEP, Scheduled(Refused), |Attempt { handlers, call, host }| {
         Tx::attempt(handlers, call, host, |tx| tx.sweep(str::from_utf8(call.args)?))
     }),
-    (events::FORWARD, ByTimer(Refused), |it| it.run(events::forward)),
-    (events::RELIST_KEYS, ByTimer(Refused), |it| it.run(events::relist_keys)),
-    (events::TRIM, ByTimer(Refused), |it| it.run(events::trim)),
-    (events::UNLIST_KEY, ByTimer(Refused), |it| it.run(events::unlist_key)),
-    (events::READ, ByOperator, |it| it.run(events::read)),
-    (mend::MEND, ByOperator, |it| it.run(mend::mend)),
+    (events::FORWARD, Scheduled(Refused), |it| it.run(events::forward)),
+    (events::RELIST_KEYS, Scheduled(Refused), |it| it.run(events::relist_keys)),
+    (events::TRIM, Scheduled(Refused), |it| it.run(events::trim)),
+    (events::UNLIST_KEY, Scheduled(Refused), |it| it.run(events::unlist_key)),
+    (events::READ, FromOperator, |it| it.run(events::read)),
+    (mend::MEND, FromOperator, |it| it.run(mend::mend)),
 ];
 
 #[derive(Clone, Copy)]
 enum Start {
-    ByTimer(OnCancel),
-    ByOperator,
+    Scheduled(OnCancel),
+    FromOperator,
     /// Through a session of its own.
-    ByNode,
+    FromNode,
 }
 
 /// What an operator's `cancel` comes to. A game's finds nothing.
@@ -70,17 +70,17 @@ fn find(task: &str) -> Option<(Start, Run)> {
 
 /// Whether sessions send it.
 pub(crate) fn is_sent(task: &str) -> bool {
-    matches!(find(task), Some((ByOperator | ByNode, _)))
+    matches!(find(task), Some((FromOperator | FromNode, _)))
 }
 
 /// `None` if the call is not for one of them, or may not know of it.
 pub(crate) fn attempt(handlers: &Handlers, call: &Call<'_>, host: &mut dyn Host) -> Option<Result<Effects>> {
     let ((start, run), attempt) = (find(call.name)?, Attempt { handlers, call, host });
     Some(match (start, call.origin) {
-        (ByTimer(_), Origin::Timer) => run(attempt).map_err(keep_pending),
-        (ByOperator, Origin::Operator) => run(attempt),
-        (ByNode, Origin::Operator) if call.caller == calls::CALLER => run(attempt),
-        (ByOperator | ByNode, Origin::Player | Origin::Operator) => {
+        (Scheduled(_), Origin::Timer) => run(attempt).map_err(keep_pending),
+        (FromOperator, Origin::Operator) => run(attempt),
+        (FromNode, Origin::Operator) if call.caller == calls::CALLER => run(attempt),
+        (FromOperator | FromNode, Origin::Player | Origin::Operator) => {
             Err(reject!(code = code::FORBIDDEN, "`{}` is not open to this caller", call.name))
         }
         _ => return None,
@@ -97,8 +97,8 @@ fn keep_pending(error: Error) -> Error {
 /// For an operator. Says whether the timer was pending.
 pub(crate) fn cancel(tx: &Tx<'_>, timer: &Timer) -> Result<bool> {
     match find(&timer.name) {
-        Some((ByTimer(FindsNothing), _)) => Ok(false),
-        Some((ByTimer(EndsCall), _)) => calls::cancel(tx, timer),
+        Some((Scheduled(FindsNothing), _)) => Ok(false),
+        Some((Scheduled(EndsCall), _)) => calls::cancel(tx, timer),
         _ => Err(reject!(
             code = code::FORBIDDEN,
             "`{}` is the runtime's own task, and other work waits for it, so it cannot be cancelled. It runs by \
