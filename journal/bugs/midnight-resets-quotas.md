@@ -1,0 +1,23 @@
+# Two clocks astride midnight kept resetting a day's quotas
+
+Found by an AI model that tested the system and had not written it, by reading. The fix's author reproduced it.
+
+## How it showed
+
+Only in a unit test. An account that had used up the new day's ids was let in by a clock that was still in the day before.
+
+## Cause
+
+A count began afresh whenever the clock's day differed from the stored one, in either direction.
+
+## Fix
+
+A clock that is one day behind the count goes on with it. One that is further behind still begins afresh, so a clock that was once far ahead blocks nobody for long.
+
+## What it cost
+
+Nothing.
+
+## Tests
+
+`a_clock_that_has_yet_to_reach_midnight_does_not_start_the_count_again` fails with the fix taken out.

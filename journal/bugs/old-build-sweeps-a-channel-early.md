@@ -1,0 +1,23 @@
+# An older build deleted an empty channel before its time
+
+Found by an AI model that tested the system and had not written it, by reading. The fix's author reproduced it.
+
+## How it showed
+
+In the test kit, a build that keeps empty channels for two hours emptied one. A build that keeps them for a second deleted it within the first hour.
+
+## Cause
+
+The sweep went by the period of the build that ran it.
+
+## Fix
+
+A channel stores until when the build that emptied it would keep it. The sweep takes that or its own build's time, whichever is later.
+
+## What it cost
+
+A shorter period holds only for channels that are emptied later.
+
+## Tests
+
+`an_empty_channel_is_kept_as_long_as_the_build_which_emptied_it_would` failed before the fix.
