@@ -4,6 +4,7 @@ mod accepted_losses;
 mod backups;
 mod bad_input;
 mod buckets;
+mod calls;
 mod changing_types;
 mod collections;
 mod commands;
