@@ -15,7 +15,7 @@ const PAUSE: Duration = Duration::from_millis(250);
 
 /// Has the node whose folder is `dir` make a world once so many nodes have joined, unless etcd has one.
 pub fn order_world(dir: &Path, nodes: NonZeroUsize) -> Result<(), ControlError> {
-    if has_joined(dir) {
+    if has_joined(dir)? {
         Err(ControlError::HasWorld { dir: dir.into() })
     } else {
         files::write(&path(dir), &nodes)

@@ -68,16 +68,25 @@ impl Memory {
     /// Keeps a damaged map from being written over. Call it only once the folder has been accepted.
     pub fn set_aside_if_damaged(settings: &Settings) -> Result<(), ControlError> {
         let path = path(&settings.dir);
-        let Err(ControlError::Damaged { .. }) = read(&path, &settings.profile.build) else { return Ok(()) };
-        std::fs::rename(&path, path.with_extension(ASIDE)).map_err(|cause| ControlError::File { path, cause })
+        match read(&path, &settings.profile.build) {
+            Err(ControlError::Damaged { .. }) => std::fs::rename(&path, path.with_extension(ASIDE))
+                .map_err(|cause| ControlError::File { path, cause }),
+            other => other.map(drop),
+        }
     }
 
     /// The copy, if it is sound, and goes with the data in the folder.
-    pub fn load_copy(settings: &Settings) -> Option<Memory> {
-        let copy = read(&path(&settings.dir).with_extension(COPY), &settings.profile.build);
-        let copy = copy.inspect_err(|error| warn!("the cluster map's copy is of no use: {error}")).ok()??;
-        let owner = settings.owner.as_ref()?;
-        (copy.name == owner.name && copy.map.cluster == owner.cluster).then_some(copy)
+    pub fn load_copy(settings: &Settings) -> Result<Option<Memory>, ControlError> {
+        let Some(owner) = &settings.owner else { return Ok(None) };
+        match read(&path(&settings.dir).with_extension(COPY), &settings.profile.build) {
+            Ok(copy) => Ok(copy.filter(|it| it.name == owner.name && it.map.cluster == owner.cluster)),
+            // It may be sound, and newer than etcd's, which would be saved over it.
+            Err(error @ ControlError::File { .. }) => Err(error),
+            Err(error) => {
+                warn!("the cluster map's copy is of no use: {error}");
+                Ok(None)
+            }
+        }
     }
 
     /// Otherwise it would be written only when the map next changes. Call it only once the folder has been accepted.
@@ -119,8 +128,9 @@ impl Memory {
 }
 
 /// Whether a node has joined a cluster from this folder, even if its map is damaged now.
-pub fn has_joined(dir: &Path) -> bool {
-    path(dir).exists() || path(dir).with_extension(ASIDE).exists()
+pub fn has_joined(dir: &Path) -> Result<bool, ControlError> {
+    let exists = |path: PathBuf| path.try_exists().map_err(|cause| ControlError::File { path, cause });
+    Ok(exists(path(dir))? || exists(path(dir).with_extension(ASIDE))?)
 }
 
 /// The latest map in a node's folder, if it has one that this build can read.
@@ -185,12 +195,15 @@ mod tests {
     async fn a_damaged_copy_is_mended_at_a_start() {
         let dir = tempfile::tempdir().unwrap();
         let settings = saved(dir.path(), Backend::Etcd { endpoints: Vec::new(), prefix: "/".into() }).await;
-        assert!(Memory::load_copy(&settings).is_some());
+        assert!(Memory::load_copy(&settings).unwrap().is_some());
         fs::write(path(dir.path()).with_extension(COPY), "rot").unwrap();
         let memory = Memory::load(&settings).unwrap().unwrap();
-        assert!(Memory::load_copy(&settings).is_none(), "a folder that may yet be refused was written to");
+        assert!(
+            Memory::load_copy(&settings).unwrap().is_none(),
+            "a folder that may yet be refused was written to"
+        );
         memory.mend_copy(&settings);
-        assert!(Memory::load_copy(&settings).is_some(), "the copy stays damaged");
+        assert!(Memory::load_copy(&settings).unwrap().is_some(), "the copy stays damaged");
     }
 
     #[tokio::test]

@@ -50,7 +50,7 @@ impl Contents {
                 Ok(Contents::Owned(Owner { cluster: ClusterId(id), name: node }))
             }
             Err(OpenError::Unidentified(_) | OpenError::NotOurs { .. })
-                if is_replicated && unzoned_control::has_joined(&config.data) =>
+                if is_replicated && unzoned_control::has_joined(&config.data)? =>
             {
                 Ok(Contents::Nameless(store))
             }

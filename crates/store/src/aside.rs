@@ -16,10 +16,10 @@ pub fn set_aside(folder: &Path, aside: &Path) -> io::Result<()> {
     if_present(fs::remove_file(folder.join(REPLACED)))?;
     sync_dir(folder)?;
     let mut innermost = folder.to_owned();
-    while innermost.join(EARLIER).exists() {
+    while innermost.join(EARLIER).try_exists()? {
         innermost.push(EARLIER);
     }
-    if aside.join(REPLACED).exists() {
+    if aside.join(REPLACED).try_exists()? {
         fs::remove_dir_all(aside)?;
     } else if if_present(fs::rename(aside, innermost.join(EARLIER)))?.is_some() {
         sync_dir(&innermost)?;

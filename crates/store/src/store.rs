@@ -36,7 +36,7 @@ pub struct Options {
     pub generation: u64,
     /// The pause before each scrub, which reads every file of objects to find damage that nobody has met yet.
     pub scrub_pause: Duration,
-    /// How far the log grows before its files are reused. Entries that are still needed by then are
+    /// How far the log grows before its oldest files are deleted. Entries that are still needed by then are
     /// written a second time, so it should exceed the log that the cells keep.
     pub log_bytes: u64,
     /// The memory for objects that followers keep [warm](unzoned_wire::Warm).

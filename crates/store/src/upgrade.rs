@@ -16,7 +16,11 @@ type Read = fn(&Recovered) -> Result<(), Damaged>;
 
 /// Fails if the store in `dir` is of format 6, and has entries or books that `read` refuses. It must not be open.
 pub fn check_upgrade(dir: &Path, read: Read) -> Result<(), OpenError> {
-    let Ok(Some(identity)) = Identity::read(dir) else { return Ok(()) };
+    let identity = match Identity::read(dir) {
+        Ok(Some(identity)) => identity,
+        Err(error @ OpenError::Io { .. }) => return Err(error),
+        Ok(None) | Err(_) => return Ok(()),
+    };
     match contain(|| first_unreadable(&Options::new(dir, identity), read)) {
         Ok(Some(cause)) => Err(OpenError::Unreadable { dir: dir.into(), cause }),
         Err(Trouble::Io(cause)) => Err(OpenError::io(dir, cause)),

@@ -115,7 +115,7 @@ async fn stay(
     link: &mut Link,
     orders: &mut mpsc::Receiver<Order>,
 ) -> Result<Infallible, ControlError> {
-    let mut registry = Registry::new(etcd, settings, memory);
+    let mut registry = Registry::new(etcd, settings, memory)?;
     let mut failures = 0;
     loop {
         let Err(setback) = attend(etcd, settings, &mut registry, link, orders, &mut failures).await;

@@ -22,11 +22,18 @@ const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// Removes a node's note, as a reboot would. Its next start cannot prove its disk.
 pub fn drop_proof(proof_dir: &Path, identity: &Identity) -> io::Result<()> {
     let path = note_path(proof_dir, identity);
+    let may_be_ours = || match fs::symlink_metadata(&path) {
+        Ok(it) => it.is_file() && it.uid() == user(),
+        Err(error) => !matches!(
+            error.kind(),
+            ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::PermissionDenied
+        ),
+    };
     match fs::remove_file(&path) {
         // If there is one by now, a twin has made it since.
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         // Another user's file would never be believed.
-        Err(error) if fs::symlink_metadata(&path).is_ok_and(|it| it.is_file() && it.uid() == user()) => {
+        Err(error) if may_be_ours() => {
             Err(about(&path, format_args!("must be removed, and cannot be: {error}")))
         }
         _ => Ok(()),

@@ -34,7 +34,10 @@ impl Cuts {
     /// False if the caller is to cut the file itself.
     pub(super) fn hold(&self, path: &Path, at: u64) -> bool {
         let mut cuts = self.0.lock();
-        cuts.as_mut().map(|cuts| cuts.entry(path.into()).or_insert(Cut { at, written: Vec::new() })).is_some()
+        let Some(cuts) = cuts.as_mut() else { return false };
+        let cut = cuts.entry(path.into()).or_insert(Cut { at, written: Vec::new() });
+        cut.at = cut.at.min(at);
+        true
     }
 
     /// Takes a write to the end of a file that is to be cut. False for any other file.

@@ -4,6 +4,7 @@
 //! the log there, and panics on a failed sync, even while it is being dropped. With dead files it can do
 //! no harm. The price is that its results mean nothing until [`Meter::check`] has passed.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::{Range, RangeInclusive};
@@ -30,6 +31,8 @@ pub(super) struct Meter {
     syncs: AtomicU64,
     pub(super) latencies: Mutex<Latencies>,
     pub(super) cuts: Cuts,
+    /// The files that the folder has, and the engine has yet to open.
+    unopened: Mutex<BTreeSet<PathBuf>>,
     failure: OnceLock<String>,
     sync_delay: Option<RangeInclusive<Duration>>,
 }
@@ -46,6 +49,16 @@ impl Meter {
 
     pub(super) fn check(&self) -> Result<()> {
         self.failure.get().map_or(Ok(()), |cause| Err(Trouble::Io(cause.clone())))
+    }
+
+    pub(super) fn expect(&self, files: Vec<PathBuf>) {
+        self.unopened.lock().extend(files);
+    }
+
+    /// The engine lists the folder itself, and passes over a file whose `stat` fails.
+    pub(super) fn check_all_opened(&self) -> io::Result<()> {
+        let skipped = |path: &PathBuf| Err(io::Error::other(format!("no status of {}", path.display())));
+        self.attempt("finding", || self.unopened.lock().first().map_or(Ok(()), skipped))
     }
 
     fn attempt<T>(&self, verb: &str, call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
@@ -79,10 +92,13 @@ impl FileSystem for Files {
     type Writer = Cursor;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
+        // It would begin a new log over the one that it has missed.
+        self.0.check_all_opened()?;
         self.open_with(path.as_ref(), true, true)
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
+        self.0.unopened.lock().remove(path.as_ref());
         self.open_with(path.as_ref(), permission == Permission::ReadWrite, false)
     }
 

@@ -25,6 +25,8 @@ const SEAL_REGION: u64 = 0;
 const SEAL: &[u8] = b"z";
 const HEAD: &[u8] = b"h";
 const STATE: &[u8] = b"s";
+/// More than [`seal_at_end`] looks at.
+pub(super) const MAX_SEAL_BYTES: u64 = 256;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Seal {
@@ -172,6 +174,17 @@ impl Ledger {
         }
         Ok(outline)
     }
+}
+
+/// The seal is the last item of every write, and only the engine's checksum follows it.
+pub(super) fn seal_at_end(write: &[u8]) -> Option<Pairing> {
+    let (items, _checksum) = write.split_last_chunk::<4>()?;
+    // A value follows its key and its length, which is one byte for a seal.
+    (0..0x80).find_map(|length: u8| {
+        let (before, seal) = items.split_at(items.len().checked_sub(length.into())?);
+        before.strip_suffix(&[length])?.strip_suffix(SEAL)?;
+        Some(record::decode::<Seal>(SEAL, seal).ok()?.pairing)
+    })
 }
 
 fn put_head(batch: &mut LogBatch, cell: CellId, outline: &Outline) -> Result<()> {

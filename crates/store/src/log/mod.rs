@@ -4,9 +4,8 @@ mod cuts;
 mod files;
 pub(crate) mod ledger;
 mod outline;
+mod survey;
 
-use std::io::Read;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -32,10 +31,6 @@ type Engine = raft_engine::Engine<Files>;
 
 /// How many files [`Options::log_bytes`] is divided into.
 const FILES: u64 = 32;
-/// How the engine's files begin, and where their version and alignment are.
-const MAGIC: &[u8] = b"RAFT-LOG-FILE-HEADER-";
-const VERSION: Range<usize> = 53..61;
-const ALIGNMENT: Range<usize> = 61..69;
 
 pub(crate) enum Change {
     Append(Append),
@@ -74,13 +69,16 @@ impl Log {
             // Never: LZ4 saved a sixth of the bytes, for half of this thread's time. See journal 150.
             batch_compression_threshold: ReadableSize(0),
             recovery_threads: 1,
+            // A file that is written over has players' bytes past its end. See `survey`.
+            enable_log_recycle: false,
             ..raft_engine::Config::default()
         };
-        check_headers(dir)?;
         let meter = Arc::new(Meter::new(options.sync_delay.clone()));
+        meter.expect(survey::survey(dir, &meter.cuts)?);
         let (engine, ledger) = checked(&meter, || {
             let files = Arc::new(Files(meter.clone()));
-            let engine = contain_with_pool(|| Ok(Engine::open_with_file_system(config, files)?))?;
+            let engine = contain_with_pool(|| Ok(Engine::open_with_file_system(config, files)?));
+            let engine = meter.check_all_opened().map_err(Trouble::from).and(engine)?;
             let ledger = match start {
                 Start::New(pairing) => Ledger::new(pairing),
                 Start::Existing => on_fresh_thread(|| Ledger::audit(&engine))?,
@@ -141,7 +139,7 @@ impl Log {
         };
         let indexes = outline.first().map_or(0..0, |first| first..outline.end());
         let read = |index| ledger::entry(&self.engine, outline.region, index);
-        // A purge could recycle a file between the engine's finding an entry and its reading it.
+        // A purge could delete a file between the engine's finding an entry and its reading it.
         let _no_purge = self.purging.lock();
         let entries = checked(&self.meter, || on_fresh_thread(|| indexes.map(read).collect()))?;
         Ok((outline.state, entries))
@@ -152,7 +150,7 @@ impl Log {
         self.current_file() != self.purged_at.load(Ordering::Relaxed)
     }
 
-    /// Frees old files for reuse, after copying forward what idle cells still have in them.
+    /// Deletes old files, after copying forward what idle cells still have in them.
     pub(crate) fn purge(&self) -> Result<()> {
         let _no_reads = self.purging.lock();
         if self.wants_purge() {
@@ -184,22 +182,7 @@ fn on_fresh_thread<T: Send>(read: impl FnOnce() -> Result<T> + Send) -> Result<T
     })
 }
 
-/// A file's header has no checksum. It ends in an alignment, which we leave at 0, and the engine allocates
-/// as much as that says. An allocation that fails cannot be caught, so no start would ever get past it.
-fn check_headers(dir: &Path) -> Result<()> {
-    for file in if_present(fs::read_dir(dir))?.into_iter().flatten() {
-        let mut header = Vec::new();
-        fs::File::open(file?.path())?.take(ALIGNMENT.end as u64).read_to_end(&mut header)?;
-        // The engine gives a file that never got its header one of version 1, which ends before the alignment.
-        let has_alignment = header.starts_with(MAGIC) && header.get(VERSION) != Some(&1u64.to_be_bytes());
-        if has_alignment && header.get(ALIGNMENT).is_some_and(|alignment| alignment != [0; 8]) {
-            return Err(Trouble::damaged("the header of a log file has changed"));
-        }
-    }
-    Ok(())
-}
-
-/// A crash can strand files that were waiting to be reused. The engine ignores them from then on.
+/// A power cut can bring back a file that was deleted. The engine ignores all before a gap.
 fn delete_forgotten_files(dir: &Path, engine: &Engine) -> Result<()> {
     let (first, _) = engine.file_span(LogQueue::Append);
     for file in fs::read_dir(dir)? {

@@ -19,7 +19,7 @@ pub(super) fn open(dir: &Path) -> Result<(Database, Keyspace)> {
     let (trees, doubtful) = (dir.join("keyspaces"), dir.join("doubtful"));
     for tree in if_present(fs::read_dir(&trees))?.into_iter().flatten() {
         let tree = tree?.path();
-        if !tree.is_dir() {
+        if !fs::metadata(&tree)?.is_dir() {
             continue;
         }
         check_manifest(&tree)?;
