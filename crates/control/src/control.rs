@@ -117,12 +117,14 @@ impl Control {
 
     /// Whether the node holds its lease in etcd, or needs none.
     pub fn is_in_touch(&self) -> bool {
-        self.contact().is_some()
+        self.contact.borrow().is_some()
     }
 
-    /// Names the present spell of being in touch. After any hiccup it is another.
+    /// Names the present spell of being in touch. After any hiccup it is another. There is none while etcd has a
+    /// milestone that the node has yet to judge.
     pub fn contact(&self) -> Option<u64> {
-        *self.contact.borrow()
+        let contact = *self.contact.borrow();
+        contact.filter(|_| self.milestones.are_judged())
     }
 
     /// Says how this node's cells are doing. Never blocks, works from any thread, and costs nothing if

@@ -136,6 +136,9 @@ impl Engines {
         log.finish_recovery()?;
         objects.finish_recovery()?;
         let mut loss = Loss::read(folder.root())?;
+        if options.awaits_check {
+            synced.witness.await_check(&folder.data(), log.pairing().own)?;
+        }
         let verdict = synced.witness.begin(
             options,
             log.pairing().position(),

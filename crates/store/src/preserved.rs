@@ -58,8 +58,13 @@ fn copy(engines: &Engines, options: &Options, cell: CellId, to: &Path) -> Result
         Trouble::Io(format!("cell {cell} needs room for a copy ({ADVICE}): {}", cause.to_string()))
     };
     // A store that does not prove its disk removes the note in its `proof_dir`, which must not be this node's.
-    let options =
-        Options { dir: to.into(), proof_dir: to.join("no-proof"), proves: false, ..options.clone() };
+    let options = Options {
+        dir: to.into(),
+        proof_dir: to.join("no-proof"),
+        proves: false,
+        awaits_check: false,
+        ..options.clone()
+    };
     let (answer, answers) = unbounded();
     let report = answer.clone();
     let store = Store::open_quietly(options, move |fault| drop(report.send(Err(fault))));

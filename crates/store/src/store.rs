@@ -30,6 +30,8 @@ pub struct Options {
     pub proof_dir: PathBuf,
     /// Without this, any note in that folder is removed, and every start has a new lineage.
     pub proves: bool,
+    /// etcd keeps its milestones. Until [`Store::note_checked`], it remembers how far it had got, through restarts.
+    pub awaits_check: bool,
     /// The size of a file of objects. Garbage is collected, and the scrub reads, this much at a time.
     pub file_bytes: u64,
     /// The hypervisor's count of the times that this machine was resumed. To the note, each is a reboot.
@@ -58,6 +60,7 @@ impl Options {
             identity,
             proof_dir: DEFAULT_PROOF_DIR.into(),
             proves: true,
+            awaits_check: false,
             file_bytes: 32 << 20,
             generation: 0,
             scrub_pause: Duration::from_secs(600),
@@ -133,22 +136,36 @@ impl Store {
         self.engines.synced.witness.lineage()
     }
 
-    /// How far the disk has got, for somebody else to remember. `None` if no note is kept.
+    /// How far the disk has got, for somebody else to remember. `None` if no note is kept, or while it [awaits a
+    /// check](Options::awaits_check).
     pub fn milestone(&self) -> Option<Milestone> {
         self.engines.synced.witness.milestone()
     }
 
-    /// Withdraws the lineage if this milestone, which the store does not remember giving, is not from its past.
+    /// Judges a milestone that the store does not remember giving. One that is not from its past shows a loss, and ends a
+    /// proof. A lineage that has only just been drawn has nothing to be withdrawn for.
     pub fn hear_of(&self, witnessed: Milestone) -> Result<(), Fault> {
-        let witness = &self.engines.synced.witness;
-        if witness.is_refuted_by(witnessed) {
-            self.withdraw(self.lineage())
-        } else if witness.is_behind(witnessed) && self.engines.loss.lock().cells() != ALL_CELLS {
-            // A reboot has taken the note that would have shown this, and the lineage with it.
-            self.alarm.guard(|| Ok(self.engines.loss.lock().record(ALL_CELLS)?))
-        } else {
+        let (witness, mut loss) = (&self.engines.synced.witness, self.engines.loss.lock());
+        // A process that was resumed with its machine may find a milestone of its own successors.
+        let has_a_past =
+            self.doubt().is_none() || witness.has_testified() || witnessed.lineage == self.lineage();
+        let is_refuted = has_a_past && witness.is_refuted_by(witnessed);
+        self.alarm.guard(|| {
+            if witness.is_behind(witnessed) && (is_refuted || loss.cells() != ALL_CELLS) {
+                loss.record(ALL_CELLS)?;
+            }
+            if is_refuted {
+                witness.withdraw(self.lineage())?;
+            }
+            witness.count_on_from(witnessed);
             Ok(())
-        }
+        })
+    }
+
+    /// Says that etcd has been asked, and that [`Store::hear_of`] has been given whatever it had. It waits for the disk the
+    /// first time.
+    pub fn note_checked(&self) -> Result<(), Fault> {
+        self.alarm.guard(|| self.engines.synced.witness.note_checked())
     }
 
     /// The disk has lost something that it answered for under this lineage.

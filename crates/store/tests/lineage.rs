@@ -460,3 +460,81 @@ fn the_folder_from_before_a_loss_that_has_been_made_good_is_an_old_copy() {
     machine.put_back(&right);
     assert!(machine.start().store.has_lost_writes(CellId(1)));
 }
+
+#[test]
+fn a_clock_that_has_gone_back_is_no_sign_of_a_loss() {
+    for restarts in [false, true] {
+        let machine = Machine::new();
+        let reached = machine.start().store.milestone().unwrap();
+        drop_proof(machine.memory.path(), &machine.options().identity).unwrap();
+        if restarts {
+            machine.run();
+        }
+        let node = machine.start();
+        node.store.hear_of(Milestone { at_ms: reached.at_ms + 3_600_000, ..reached }).unwrap();
+        assert_eq!(node.store.loss_code(), None);
+    }
+}
+
+/// Starts, hears what etcd has, and logs so many writes. Returns what etcd then has.
+fn run_after(machine: &Machine, witnessed: Option<Milestone>, writes: usize) -> Option<Milestone> {
+    let node = machine.start();
+    witnessed.into_iter().for_each(|it| node.store.hear_of(it).unwrap());
+    (0..writes).for_each(|_| write_log(&node));
+    node.store.review_loss(Some(lineage(&node))).unwrap();
+    node.store.milestone()
+}
+
+fn shows_a_loss_after_a_reboot(machine: &Machine, witnessed: Option<Milestone>) -> bool {
+    drop_proof(machine.memory.path(), &machine.options().identity).unwrap();
+    let node = machine.start();
+    node.store.hear_of(Milestone { at_ms: 0, ..witnessed.unwrap() }).unwrap();
+    node.store.loss_code().is_some()
+}
+
+#[test]
+fn a_new_disk_counts_on_from_the_old_one_even_if_it_is_restarted_before_its_first_entry() {
+    for idle_runs in [0, 2] {
+        let (old, new) = (Machine::new(), Machine::new());
+        let of_old = run_after(&old, None, 30);
+        // etcd never hears of these.
+        run_after(&old, of_old, 30);
+        let idle = (0..idle_runs).fold(of_old, |witnessed, _| run_after(&new, witnessed, 0));
+        let of_new = run_after(&new, idle, 1);
+        assert!(!shows_a_loss_after_a_reboot(&new, of_old) && !shows_a_loss_after_a_reboot(&new, of_new));
+        assert!(shows_a_loss_after_a_reboot(&old, of_new));
+    }
+}
+
+/// As when a volume did not mount, and a reboot has mended that.
+#[test]
+fn a_run_on_an_empty_folder_that_logged_no_entry_is_not_held_against_the_right_one() {
+    let (right, empty) = (Machine::new(), Machine::new());
+    let witnessed = run_after(&empty, run_after(&right, None, 30), 0);
+    assert!(!shows_a_loss_after_a_reboot(&right, witnessed));
+}
+
+#[test]
+fn what_an_old_disk_writes_before_it_hears_from_etcd_does_not_hide_its_loss() {
+    for is_old in [false, true] {
+        let machine = Machine::new();
+        let (_, copy, witnessed) = (machine.run(), machine.copy(), run_after(&machine, None, 5));
+        if is_old {
+            machine.put_back(&copy);
+        }
+        drop_proof(machine.memory.path(), &machine.options().identity).unwrap();
+        let start = || Node::with(Options { awaits_check: true, ..machine.options() }).unwrap();
+        (0..9).for_each(|_| write_log(&start()));
+        let node = start();
+        assert_eq!(node.store.milestone(), None);
+        node.store.hear_of(witnessed.unwrap()).and_then(|()| node.store.note_checked()).unwrap();
+        assert_eq!(node.store.loss_code().is_some(), is_old);
+
+        node.store.review_loss(Some(lineage(&node))).unwrap();
+        let reached = node.store.milestone().unwrap();
+        drop(node);
+        let node = start();
+        node.store.hear_of(reached).unwrap();
+        assert_eq!(node.store.loss_code(), None);
+    }
+}

@@ -1,7 +1,7 @@
 //! Keeps in etcd how far this node's disk has got, so that a machine which goes back in time can be told.
 //!
 //! A milestone that this process does not remember writing is handed to the node, and is overwritten only when the node
-//! has judged it. The first is read before the node is admitted, and so before any replica starts. A process that is resumed
+//! has judged it. The first is read before the node is in touch, though it may have started without etcd. A process that is resumed
 //! with its machine has no start, so the node can also ask for a [`Milestones::check`].
 
 use std::convert::Infallible;
@@ -64,6 +64,11 @@ impl Milestones {
                 != (witnessed, reached)
         });
         Ok(())
+    }
+
+    pub fn are_judged(&self) -> bool {
+        let State { witnessed, judged, .. } = *self.0.borrow();
+        witnessed == judged
     }
 
     /// Returns when etcd has been read afresh and the node has judged what it had, or else when etcd cannot be had.
@@ -141,7 +146,7 @@ mod tests {
     use super::super::packing::pack;
     use super::*;
 
-    const SENT: Milestone = Milestone { lineage: 1, run: 2, write: 3, at_ms: 4 };
+    const SENT: Milestone = Milestone { lineage: 1, run: 2, write: 3, skips_to: 0, at_ms: 4 };
 
     fn in_touch() -> Milestones {
         Milestones(watch::Sender::new(State { written: Some(SENT), ..State::default() }))

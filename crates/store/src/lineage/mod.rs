@@ -10,12 +10,14 @@
 //! The note proves too much if the machine's memory has gone back with its disk, or the node has run elsewhere since.
 //! Only others can know that. When they say so, the lineage is *withdrawn*, and the run goes on under a new one.
 
+mod count;
 mod folder;
 mod loss;
 
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -25,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use tracing::{error, info, warn};
 use unzoned_wire::disk::Milestone;
 
+use self::count::{Count, Unchecked};
 pub use self::folder::{DEFAULT_PROOF_DIR, drop_proof};
 pub use self::loss::accept_loss;
 pub(crate) use self::loss::{ALL_CELLS, Cells, Loss, bit};
@@ -108,8 +111,9 @@ impl Note {
         file.write_all_at(&[record::encode(NOTE, self), earlier].concat(), 0)
     }
 
-    fn milestone(&self) -> Milestone {
-        Milestone { lineage: self.lineage, run: self.run, write: self.log.write, at_ms: self.written_ms }
+    fn milestone(&self, count: Count) -> Milestone {
+        let (write, skips_to) = (count.at(self.log.write), count.skips_to);
+        Milestone { lineage: self.lineage, run: self.run, write, skips_to, at_ms: self.written_ms }
     }
 
     fn vouch(&self, boot: u64, log: Position, objects: Position) -> Result<u64, Doubt> {
@@ -198,6 +202,11 @@ pub(crate) struct Witness {
     began: OnceLock<Milestone>,
     /// The right folder is back, so what others have seen of the runs in between tells nothing new.
     is_put_back: AtomicBool,
+    /// This run has given a milestone.
+    has_testified: AtomicBool,
+    count: Mutex<Count>,
+    /// With the count that the first run which has not heard from etcd had found.
+    unchecked: Mutex<Option<(Unchecked, u64)>>,
     kept: Mutex<Option<(File, Note, Option<Earlier>)>>,
 }
 
@@ -208,6 +217,9 @@ impl Default for Witness {
             lineage: AtomicU64::new(0),
             began: OnceLock::new(),
             is_put_back: AtomicBool::new(false),
+            has_testified: AtomicBool::new(false),
+            count: Mutex::default(),
+            unchecked: Mutex::new(None),
             kept: Mutex::new(None),
         }
     }
@@ -216,6 +228,20 @@ impl Default for Witness {
 impl Witness {
     pub(crate) fn run(&self) -> u64 {
         self.run
+    }
+
+    /// Gives no milestone until [`Witness::note_checked`]. Call it before [`Witness::begin`], with the log's last write.
+    pub(crate) fn await_check(&self, data: &Path, write: u64) -> Result<()> {
+        let found = self.count.lock().at(write);
+        *self.unchecked.lock() = Some(Unchecked::keep(data, found)?);
+        Ok(())
+    }
+
+    pub(crate) fn note_checked(&self) -> Result<()> {
+        let mut unchecked = self.unchecked.lock();
+        unchecked.iter().try_for_each(|(file, _)| file.remove())?;
+        *unchecked = None;
+        Ok(())
     }
 
     /// Judges what the engines were found to hold, and takes over the note. Call it before the run's first
@@ -264,7 +290,9 @@ impl Witness {
         let mut note = Note { boot, lineage, run: self.run, log, objects, written_ms: 0 };
         note.write_to(&file, earlier)?;
         let at_ms = proved.as_ref().map_or(note.written_ms, |&(_, at_ms)| at_ms);
-        self.began.get_or_init(|| Milestone { at_ms, ..note.milestone() });
+        let found = note.milestone(*self.count.lock());
+        let write = self.unchecked.lock().as_ref().map_or(found.write, |&(_, count)| count);
+        self.began.get_or_init(|| Milestone { at_ms, write, ..found });
         *self.kept.lock() = Some((file, note, earlier));
         Ok(Verdict { lineage, doubt: proved.err() })
     }
@@ -274,22 +302,44 @@ impl Witness {
     }
 
     pub(crate) fn milestone(&self) -> Option<Milestone> {
-        self.kept.lock().as_ref().map(|(_, note, _)| note.milestone())
+        let (count, is_checked) = (*self.count.lock(), self.unchecked.lock().is_none());
+        self.has_testified.fetch_or(is_checked, Ordering::AcqRel);
+        self.kept.lock().as_ref().filter(|_| is_checked).map(|(_, note, _)| note.milestone(count))
     }
 
-    /// Whether this node has been further than this run knows. `witnessed` is not one that this run remembers giving.
+    pub(crate) fn has_testified(&self) -> bool {
+        self.has_testified.load(Ordering::Acquire)
+    }
+
+    pub(crate) fn count_on_from(&self, witnessed: Milestone) {
+        self.count.lock().hear_of(witnessed, self.lineage());
+    }
+
+    /// What the log is to record as skipped, if this write of it has entries.
+    pub(crate) fn skip_due(&self, write: u64) -> Option<u64> {
+        self.count.lock().skip_due(write)
+    }
+
+    /// Only once the log has that durably.
+    pub(crate) fn set_skipped(&self, skipped: u64) {
+        self.count.lock().skipped = skipped;
+    }
+
+    /// Whether this node may have been further than this run knows. `witnessed` is not one that this run remembers giving.
     pub(crate) fn is_refuted_by(&self, witnessed: Milestone) -> bool {
         self.began.get().is_some_and(|began| match witnessed.lineage == began.lineage {
             _ if witnessed.run == self.run => true,
             true => witnessed.write > began.write,
-            false => witnessed.at_ms > began.at_ms,
+            // The other disk has counted from 0, if etcd had lost its data by then.
+            false => self.is_behind(witnessed) || witnessed.at_ms > began.at_ms,
         })
     }
 
     /// Whether this node has written more than this run found on the disk, under whichever lineage.
     pub(crate) fn is_behind(&self, witnessed: Milestone) -> bool {
-        !self.is_put_back.load(Ordering::Acquire)
-            && self.began.get().is_some_and(|began| witnessed.write > began.write)
+        witnessed.run == self.run
+            || !self.is_put_back.load(Ordering::Acquire)
+                && self.began.get().is_some_and(|began| witnessed.write > began.write)
     }
 
     /// Draws a new lineage, unless this one has been withdrawn already.

@@ -23,6 +23,8 @@ use crate::record;
 
 const SEAL_REGION: u64 = 0;
 const SEAL: &[u8] = b"z";
+/// Beside the seal: how far the node's count of its writes is ahead of the log's.
+const SKIPPED: &[u8] = b"k";
 const HEAD: &[u8] = b"h";
 const STATE: &[u8] = b"s";
 /// More than [`seal_at_end`] looks at.
@@ -174,6 +176,14 @@ impl Ledger {
         }
         Ok(outline)
     }
+}
+
+pub(super) fn skipped(engine: &Engine) -> Result<u64> {
+    engine.get(SEAL_REGION, SKIPPED).map_or(Ok(0), |bytes| record::decode(SKIPPED, &bytes))
+}
+
+pub(super) fn put_skipped(batch: &mut LogBatch, skipped: u64) -> Result<()> {
+    Ok(batch.put(SEAL_REGION, SKIPPED.into(), record::encode(SKIPPED, &skipped))?)
 }
 
 /// The seal is the last item of every write, and only the engine's checksum follows it.

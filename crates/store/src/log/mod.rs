@@ -86,6 +86,7 @@ impl Log {
             Ok((engine, ledger))
         })?;
         ledger.check_tear(&meter.cuts.tails()?)?;
+        synced.witness.set_skipped(ledger::skipped(&engine)?);
         let (purged_at, purging) = Default::default();
         Ok(Log { engine, dir: dir.into(), meter, ledger: Mutex::new(ledger), synced, purged_at, purging })
     }
@@ -124,11 +125,14 @@ impl Log {
                 touched |= bit(cell);
             }
         }
+        let skipped = self.synced.witness.skip_due(ledger.pairing().own + 1).filter(|_| touched != 0);
+        skipped.map(|it| ledger::put_skipped(&mut batch, it)).transpose()?;
         ledger.seal(&mut batch, &self.synced)?;
         let began = Instant::now();
         checked(&self.meter, || Ok(self.engine.write(&mut batch, true)?))?;
         self.meter.latencies.lock().record(began.elapsed());
         self.synced.log.store(ledger.pairing().own, Ordering::Release);
+        skipped.into_iter().for_each(|it| self.synced.witness.set_skipped(it));
         self.synced.witness.log_synced(ledger.pairing().own, touched)
     }
 

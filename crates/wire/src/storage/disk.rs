@@ -119,8 +119,11 @@ pub struct Milestone {
     pub lineage: u64,
     /// Names the process.
     pub run: u64,
-    /// The number of the log's last write. It orders the milestones of one lineage.
+    /// The node's count of its writes to the log. It goes on across lineages and disks, so it orders their milestones.
     pub write: u64,
-    /// By the machine's clock. Nothing else orders those of different lineages.
+    /// Where the count is to go on at the node's next entry, if that is further.
+    #[serde(default)]
+    pub skips_to: u64,
+    /// By the machine's clock. It may cast doubt on a proof, but never shows a loss.
     pub at_ms: i64,
 }
