@@ -40,6 +40,15 @@ pub fn waiting_for(
     Some(trouble.map_or(what.clone(), |trouble| format!("{what} ({trouble})")))
 }
 
+/// `None` unless a cell is short of replicas, and this node, which is no spare, could hold one.
+///
+/// It is the newcomer that waits. The cell's own nodes cannot tell whether it is alive, and would wait for a dead one for ever.
+pub fn waiting_for_a_seat(layout: &Layout, node: NodeId, wanted: usize) -> Option<String> {
+    let mut cells = layout.cells.iter().filter(|(_, wish)| wish.stage < Stage::Closing);
+    let (cell, wish) = cells.find(|(_, wish)| wish.seats.len() < wanted && !wish.seats.contains(&node))?;
+    Some(format!("cell {cell} to be given more replicas: it has {} of {wanted}", wish.seats.len()))
+}
+
 #[cfg(test)]
 mod tests {
     use serde_json::json;

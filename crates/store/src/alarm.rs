@@ -55,6 +55,10 @@ impl Alarm {
         let dir = self.folder.root().to_owned();
         let (fault, mark) = match trouble {
             Trouble::Io(cause) => (Fault::Io { dir, cause }, None),
+            Trouble::Unreadable(ref file) => {
+                crate::sectors::note_unreadable(&self.folder, file);
+                (Fault::Io { dir, cause: trouble.to_string() }, None)
+            }
             Trouble::Damaged(cause) => (Fault::Damaged { dir, cause }, Some(Mark::Damaged)),
             Trouble::Unexplained(cause) => (Fault::Unexplained { dir, cause }, Some(Mark::Suspect)),
         };

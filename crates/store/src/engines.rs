@@ -2,20 +2,20 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use unzoned_wire::CellId;
 
-use crate::Options;
 use crate::error::{Result, Trouble, contain};
 use crate::folder::{Folder, Mark};
 use crate::lineage::{Loss, Position, Verdict, Witness};
 use crate::log::{Change, Log};
 use crate::objects::Objects;
 use crate::record::{self, sync_dir};
+use crate::{Options, sectors};
 
 /// Goes into every write of each engine, to show later that the two come from the same moment.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -80,6 +80,8 @@ pub(crate) struct Engines {
     pub(crate) verdict: Verdict,
     /// Also held while the lineage changes.
     pub(crate) loss: Mutex<Loss>,
+    /// A scrub has ended since the start.
+    pub(crate) is_scrubbed: AtomicBool,
 }
 
 impl Engines {
@@ -88,8 +90,15 @@ impl Engines {
             match contain(|| Engines::reopen(folder, options)) {
                 Ok(engines) => return Ok(engines),
                 Err(Trouble::Io(cause)) => return Err(Trouble::Io(cause)),
+                Err(Trouble::Unreadable(file)) => {
+                    sectors::note_unreadable(folder, &file);
+                    return Err(Trouble::Unreadable(file));
+                }
                 // Only the engines have run so far, and only on what they read: a panic means bad data.
                 Err(Trouble::Damaged(cause) | Trouble::Unexplained(cause)) => {
+                    if options.is_only_copy {
+                        return Err(Trouble::Damaged(cause));
+                    }
                     let aside = folder.set_aside()?;
                     tracing::error!(
                         "THIS NODE'S DATA IS DAMAGED: {cause}. It has been moved to {}. The node starts \
@@ -112,15 +121,12 @@ impl Engines {
     }
 
     fn reopen(folder: &Folder, options: &Options) -> Result<Engines> {
-        if folder.has(Mark::Damaged)? {
+        // An operator may have mended the only copy.
+        if folder.has(Mark::Damaged)? && !options.is_only_copy {
             return Err(Trouble::damaged("the last run found damage, and said what it was"));
         }
+        sectors::read_again(folder)?;
         let engines = Engines::start(folder, options, Start::Existing)?;
-        if folder.has(Mark::Suspect)? {
-            tracing::warn!("verifying every object, because the last run stopped without knowing why");
-            engines.objects.verify()?;
-            folder.unmark(Mark::Suspect)?;
-        }
         for cell in engines.objects.half_erased() {
             engines.erase(cell)?;
         }
@@ -133,6 +139,13 @@ impl Engines {
         let dir = folder.data().join("objects");
         let objects = Objects::open(&dir, options, start, log.pairing().id, synced.clone())?;
         check_pair(log.pairing(), objects.pairing())?;
+        for (mark, why) in [(Mark::Suspect, "stopped without knowing why"), (Mark::Damaged, "found damage")] {
+            if folder.has(mark)? {
+                tracing::warn!("verifying every object, because the last run {why}");
+                objects.verify()?;
+                folder.unmark(mark)?;
+            }
+        }
         log.finish_recovery()?;
         objects.finish_recovery()?;
         let mut loss = Loss::read(folder.root())?;
@@ -147,7 +160,7 @@ impl Engines {
         )?;
         // If the last process was killed before its sync, the log's tail is so far only in memory.
         log.write([])?;
-        Ok(Engines { log, objects, synced, verdict, loss: Mutex::new(loss) })
+        Ok(Engines { log, objects, synced, verdict, loss: Mutex::new(loss), is_scrubbed: false.into() })
     }
 
     pub(crate) fn cells(&self) -> Vec<CellId> {

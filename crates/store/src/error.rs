@@ -6,7 +6,7 @@
 use std::cell::Cell;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
@@ -45,6 +45,11 @@ pub enum OpenError {
     )]
     Unidentified(PathBuf),
     #[error(
+        "the data in {dir} is damaged: {cause}. There is no other replica to mend it from, so it is left as it is. \
+         Put back a sound copy of what is damaged, or keep the folder and restore a backup: see docs/backup.md"
+    )]
+    OnlyCopyDamaged { dir: PathBuf, cause: String },
+    #[error(
         "cannot open the data folder {dir}: {cause}. Check its permissions, the free space and the \
          limit on open files"
     )]
@@ -67,7 +72,7 @@ pub enum Fault {
     Io { dir: PathBuf, cause: String },
     #[error(
         "the data in {dir} is damaged: {cause}. Start the node again: it will set the data aside and \
-         catch up from the others"
+         catch up from the others, unless there is no other replica"
     )]
     Damaged { dir: PathBuf, cause: String },
     #[error(
@@ -83,6 +88,9 @@ pub(crate) enum Trouble {
     /// The operating system refused. The data may be perfectly good.
     #[error("{0}")]
     Io(String),
+    /// The disk could not read this file. If it still cannot at the next start, and can read others, that is damage.
+    #[error("reading {0}: Input/output error (os error 5)")]
+    Unreadable(PathBuf),
     /// The files hold something that was never written, or lack something that was.
     #[error("{0}")]
     Damaged(String),
@@ -98,6 +106,15 @@ impl Trouble {
         Trouble::Damaged(what.into())
     }
 
+    /// Notes which file it was, if the disk is to blame for a failed read. `judge` is for any other error.
+    pub(crate) fn in_file(
+        path: &Path,
+        error: io::Error,
+        judge: impl FnOnce(io::Error) -> Trouble,
+    ) -> Trouble {
+        if is_disks_error(&error) { Trouble::Unreadable(path.into()) } else { judge(error) }
+    }
+
     /// Judges an error met while following one file's word about another file, or about itself.
     pub(crate) fn reading(what: &str, error: &io::Error) -> Trouble {
         use io::ErrorKind::{AlreadyExists, InvalidData, InvalidInput, NotFound, UnexpectedEof};
@@ -108,6 +125,10 @@ impl Trouble {
             _ => Trouble::Io(cause),
         }
     }
+}
+
+pub(crate) fn is_disks_error(error: &io::Error) -> bool {
+    rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
 }
 
 impl From<io::Error> for Trouble {

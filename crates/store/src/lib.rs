@@ -35,6 +35,7 @@ mod preserved;
 mod progress;
 mod record;
 mod scrub;
+mod sectors;
 mod store;
 mod turns;
 mod upgrade;

@@ -63,6 +63,7 @@ fn copy(engines: &Engines, options: &Options, cell: CellId, to: &Path) -> Result
         proof_dir: to.join("no-proof"),
         proves: false,
         awaits_check: false,
+        scrubs_at_once: false,
         ..options.clone()
     };
     let (answer, answers) = unbounded();

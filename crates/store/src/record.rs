@@ -54,6 +54,11 @@ pub(crate) fn sync_dir(dir: &Path) -> io::Result<()> {
     File::open(dir)?.sync_all()
 }
 
+/// `None` if there is no such file.
+pub(crate) fn read_file(path: &Path) -> Result<Option<Vec<u8>>> {
+    if_present(fs::read(path)).map_err(|error| Trouble::in_file(path, error, Trouble::from))
+}
+
 /// Treats "not found" as an answer.
 pub(crate) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {

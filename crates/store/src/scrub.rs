@@ -1,7 +1,9 @@
-//! Reads all stored objects now and then. Otherwise damage to those that nobody uses could gather on every replica.
+//! Reads all stored objects after a start, and then now and again. Otherwise damage to those that nobody uses could
+//! gather on every replica.
 
 use std::time::{Duration, Instant};
 
+use crate::Options;
 use crate::error::Result;
 use crate::objects::Objects;
 
@@ -10,32 +12,35 @@ const BYTES_PER_S: f64 = (8 << 20) as f64;
 
 pub(crate) struct Scrub {
     pause: Duration,
-    next_at: Instant,
+    /// The node is not ready until this pass has ended.
+    is_awaited: bool,
     /// The id of the file that this pass has read last. New files with lower ones are left to the next.
     reached: Option<u64>,
 }
 
 impl Scrub {
-    pub(crate) fn new(pause: Duration) -> Scrub {
-        Scrub { pause, next_at: Instant::now() + pause, reached: None }
+    pub(crate) fn new(options: &Options) -> Scrub {
+        Scrub { pause: options.scrub_pause, is_awaited: options.scrubs_at_once, reached: None }
     }
 
-    pub(crate) fn due_in(&self) -> Duration {
-        self.next_at.saturating_duration_since(Instant::now())
+    pub(crate) fn first_pause(&self) -> Duration {
+        if self.is_awaited { Duration::ZERO } else { self.pause }
     }
 
-    /// Checks one file, if it is time to.
-    pub(crate) fn step(&mut self, objects: &Objects) -> Result<()> {
-        if Instant::now() < self.next_at {
-            return Ok(());
-        }
-        match objects.check_file(self.reached)? {
-            Some((id, bytes)) => {
-                self.reached = Some(id);
-                self.next_at = Instant::now() + Duration::from_secs_f64(bytes as f64 / BYTES_PER_S);
+    /// Checks one file, or else calls `on_end`. Returns how long to wait before the next step.
+    pub(crate) fn step(&mut self, objects: &Objects, on_end: impl FnOnce()) -> Result<Duration> {
+        let began = Instant::now();
+        let checked = objects.check_file(self.reached)?;
+        self.reached = checked.map(|(id, _)| id);
+        Ok(match checked {
+            // Half of the disk's time is left to the replicas.
+            Some(_) if self.is_awaited => began.elapsed(),
+            Some((_, bytes)) => Duration::from_secs_f64(bytes as f64 / BYTES_PER_S),
+            None => {
+                self.is_awaited = false;
+                on_end();
+                self.pause
             }
-            None => *self = Scrub::new(self.pause),
-        }
-        Ok(())
+        })
     }
 }

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use unzoned_wire::{CellId, Latencies};
 use crate::alarm::Alarm;
 use crate::disk::Tenant;
 use crate::engines::Engines;
+use crate::error::Trouble;
 use crate::folder::Folder;
 use crate::lineage::{ALL_CELLS, bit};
 use crate::workers::{self, Queues, Thread};
@@ -38,6 +40,10 @@ pub struct Options {
     pub generation: u64,
     /// The pause before each scrub, which reads every file of objects to find damage that nobody has met yet.
     pub scrub_pause: Duration,
+    /// The first scrub has no pause before it, and takes half of the disk's time.
+    pub scrubs_at_once: bool,
+    /// Some of its data has no other replica. A damaged store is then refused, and not set aside.
+    pub is_only_copy: bool,
     /// How far the log grows before its oldest files are deleted. Entries that are still needed by then are
     /// written a second time, so it should exceed the log that the cells keep.
     pub log_bytes: u64,
@@ -64,6 +70,8 @@ impl Options {
             file_bytes: 32 << 20,
             generation: 0,
             scrub_pause: Duration::from_secs(600),
+            scrubs_at_once: false,
+            is_only_copy: false,
             log_bytes: 1 << 30,
             warm_bytes: 256 << 20,
             readers: 3,
@@ -96,7 +104,7 @@ pub struct Store {
 }
 
 impl Store {
-    /// Blocks. Damaged data is set aside, and the store then starts empty.
+    /// Blocks. Damaged data is set aside, and the store then starts empty, unless it [is the only copy](Options::is_only_copy).
     ///
     /// `on_fault` is called at most once, from any thread; after it nothing more is answered.
     pub fn open(
@@ -116,8 +124,12 @@ impl Store {
         on_fault: impl Fn(Fault) + Send + Sync + 'static,
     ) -> Result<Store, OpenError> {
         let folder = Arc::new(Folder::claim(&options.dir, &options.identity)?);
-        let engines =
-            Engines::open(&folder, &options).map_err(|error| OpenError::io(folder.root(), error))?;
+        let engines = Engines::open(&folder, &options).map_err(|error| match error {
+            Trouble::Damaged(cause) if options.is_only_copy => {
+                OpenError::OnlyCopyDamaged { dir: folder.root().into(), cause }
+            }
+            other => OpenError::io(folder.root(), other),
+        })?;
         let engines = Arc::new(engines);
         let alarm = Arc::new(Alarm::new(folder.clone(), engines.synced.clone(), on_fault));
         let (queues, threads) = workers::start(&engines, &alarm, &options)
@@ -201,6 +213,11 @@ impl Store {
             }
             Ok(())
         })
+    }
+
+    /// Whether every file of objects that this start found has since been read, or is no longer in use.
+    pub fn is_scrubbed(&self) -> bool {
+        self.engines.is_scrubbed.load(Ordering::Acquire)
     }
 
     /// The cells that have data here, in order.

@@ -23,7 +23,7 @@ pub fn check_upgrade(dir: &Path, read: Read) -> Result<(), OpenError> {
     };
     match contain(|| first_unreadable(&Options::new(dir, identity), read)) {
         Ok(Some(cause)) => Err(OpenError::Unreadable { dir: dir.into(), cause }),
-        Err(Trouble::Io(cause)) => Err(OpenError::io(dir, cause)),
+        Err(cause @ (Trouble::Io(_) | Trouble::Unreadable(_))) => Err(OpenError::io(dir, cause)),
         // Damage is for the start to deal with, as in any format.
         Ok(None) | Err(Trouble::Damaged(_) | Trouble::Unexplained(_)) => Ok(()),
     }

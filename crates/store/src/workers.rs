@@ -6,6 +6,7 @@
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use std::{io, iter};
@@ -143,7 +144,7 @@ pub(crate) fn start(
     let (upkeep, written) = bounded(1);
     let (garbage, to_free) = unbounded();
     let (_open, closed) = bounded(0);
-    let scrub = Scrub::new(options.scrub_pause);
+    let (scrub, closed_for_scrub) = (Scrub::new(options), closed.clone());
     let queues = Queues {
         log,
         loads,
@@ -168,8 +169,8 @@ pub(crate) fn start(
         })?,
         worker.spawn("store-warm", None, move |worker| worker.warm(&waiting_warmings))?,
         worker.spawn("store-tidy", None, move |worker| worker.tidy(&woken))?,
-        worker
-            .spawn("store-compact", None, move |worker| worker.compact_and_scrub(&written, &closed, scrub))?,
+        worker.spawn("store-compact", None, move |worker| worker.compact(&written, &closed))?,
+        worker.spawn("store-scrub", None, move |worker| worker.scrub(&closed_for_scrub, scrub))?,
         worker.spawn("store-free", None, move |_| {
             to_free.into_iter().for_each(drop);
             Ok(())
@@ -324,18 +325,22 @@ impl Worker {
         Ok(())
     }
 
-    fn compact_and_scrub(
-        &self,
-        written: &Receiver<()>,
-        closed: &Receiver<Infallible>,
-        mut scrub: Scrub,
-    ) -> Result<(), Fault> {
+    fn scrub(&self, closed: &Receiver<Infallible>, mut scrub: Scrub) -> Result<(), Fault> {
+        let Engines { objects, is_scrubbed, .. } = &*self.engines;
+        let mut pause = scrub.first_pause();
+        while closed.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
+            pause =
+                self.alarm.guard(|| scrub.step(objects, || is_scrubbed.store(true, Ordering::Release)))?;
+        }
+        Ok(())
+    }
+
+    fn compact(&self, written: &Receiver<()>, closed: &Receiver<Infallible>) -> Result<(), Fault> {
         let (objects, mut pause) = (&self.engines.objects, Duration::ZERO);
         let is_open = || closed.try_recv().is_err_and(|error| error.is_empty());
         while written.recv_timeout(pause) != Err(RecvTimeoutError::Disconnected) && is_open() {
-            let has_more =
-                self.alarm.guard(|| scrub.step(objects).and_then(|()| objects.keep_up(is_open)))?;
-            pause = if has_more { Duration::ZERO } else { UPKEEP_INTERVAL.min(scrub.due_in()) };
+            let has_more = self.alarm.guard(|| objects.keep_up(is_open))?;
+            pause = if has_more { Duration::ZERO } else { UPKEEP_INTERVAL };
         }
         Ok(())
     }

@@ -4,6 +4,7 @@
 
 mod support;
 
+use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
@@ -320,6 +321,67 @@ fn a_damaged_length_in_a_journal_of_format_6_reserves_no_memory() {
 #[ignore = "run as a child"]
 fn child_opens() {
     childs_dir().iter().for_each(|dir| drop(Node::unproved(dir)));
+}
+
+/// Whether the store in `dir` opens while `strace` makes these system calls fail on this path.
+fn opens_despite(calls: &str, when: &str, path: &Path, dir: &Path) -> bool {
+    let (trace, inject) = (format!("--trace={calls}"), format!("--inject={calls}:error=EIO:when={when}"));
+    let launcher = ["strace", "-f", "-o", "/dev/null", "-P", path.to_str().unwrap(), &trace, &inject];
+    let output = child(&launcher, "child_opens", dir).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("test result"), "{output:?}");
+    output.status.success()
+}
+
+/// It has three files of the log, and a checkpoint that is older than the last two.
+fn small_store() -> Image {
+    let dir = tempdir().unwrap();
+    let node = Node::unproved(dir.path());
+    for request in
+        [checkpoint(1, &["a"], &[1; 600]), append(1..=20, 1), append(21..=40, 1), append(41..=60, 1)]
+    {
+        node.replica(1).unwrap().ask(request).unwrap();
+    }
+    drop(node);
+    Image::of(dir.path())
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_stat_that_fails_during_a_start_costs_no_data() {
+    let _turn = TURN.lock();
+    for image in [small_store(), Image::of(&support::format6::unpack(tempdir().unwrap().path()))] {
+        let world = Node::unproved(image.restore().path()).contents().unwrap();
+        let mut refusals = 0;
+        for path in BTreeSet::from_iter(image.0.keys().flat_map(|path| path.ancestors())) {
+            for when in ["1", "2"] {
+                let dir = image.restore();
+                refusals += u32::from(!opens_despite("statx", when, &dir.path().join(path), dir.path()));
+                assert!(Node::unproved(dir.path()).contents().unwrap() == world, "stat {when} of {path:?}");
+            }
+        }
+        assert!(refusals > 3);
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_file_is_taken_for_damaged_if_it_stays_unreadable_while_others_can_be_read() {
+    let _turn = TURN.lock();
+    let image = small_store();
+    for file in
+        ["data/log/0000000000000001.raftlog", "data/log/0000000000000003.raftlog", "data/objects/manifest"]
+    {
+        let dir = image.restore();
+        let opens = || opens_despite("read,pread64", "1+", &dir.path().join(file), dir.path());
+        assert!(!opens());
+        assert_eq!(
+            Node::unproved(dir.path()).store.cells().len(),
+            1,
+            "an error that has passed is no damage"
+        );
+        assert!(!opens() && !dir.path().join("damaged").exists());
+        assert!(opens() && dir.path().join("damaged").exists(), "{file} would stop every start");
+    }
 }
 
 /// `UNZONED_POWER_SEEDS=100` tries more.

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod closing;
+mod damage;
 mod discretion;
 mod disks;
 mod game;

@@ -85,6 +85,11 @@ impl World {
         node_command(config).stdout(Stdio::null()).stderr(log).spawn().unwrap().into()
     }
 
+    pub async fn kill(&mut self, node: usize) {
+        self.nodes[node].signal("KILL");
+        self.nodes[node].ending().await;
+    }
+
     pub async fn ready(&self) {
         for node in 0..self.nodes.len() {
             until(async || self.get(node, "readyz").await.is_some()).await;

@@ -50,7 +50,7 @@ pub(super) struct Unchecked(PathBuf);
 impl Unchecked {
     /// Also returns that count, which is `found` unless an earlier run has left one.
     pub(super) fn keep(dir: &Path, found: u64) -> Result<(Unchecked, u64)> {
-        let count = match if_present(fs::read(dir.join(UNCHECKED)))? {
+        let count = match record::read_file(&dir.join(UNCHECKED))? {
             Some(bytes) => record::decode(UNCHECKED.as_bytes(), &bytes)?,
             None => {
                 replace_file(dir, UNCHECKED, &record::encode(UNCHECKED.as_bytes(), &found)).map(|()| found)?

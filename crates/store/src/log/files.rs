@@ -20,7 +20,7 @@ use unzoned_wire::Latencies;
 
 use super::cuts::Cuts;
 use crate::Stats;
-use crate::error::{Result, Trouble};
+use crate::error::{Result, Trouble, is_disks_error};
 
 /// A file grows by this many zeros at a time, so that most syncs find its size and its blocks on disk already.
 static ZEROS: [u8; 256 << 10] = [0; 256 << 10];
@@ -33,7 +33,7 @@ pub(super) struct Meter {
     pub(super) cuts: Cuts,
     /// The files that the folder has, and the engine has yet to open.
     unopened: Mutex<BTreeSet<PathBuf>>,
-    failure: OnceLock<String>,
+    failure: OnceLock<Trouble>,
     sync_delay: Option<RangeInclusive<Duration>>,
 }
 
@@ -48,7 +48,7 @@ impl Meter {
     }
 
     pub(super) fn check(&self) -> Result<()> {
-        self.failure.get().map_or(Ok(()), |cause| Err(Trouble::Io(cause.clone())))
+        self.failure.get().cloned().map_or(Ok(()), Err)
     }
 
     pub(super) fn expect(&self, files: Vec<PathBuf>) {
@@ -65,7 +65,7 @@ impl Meter {
         self.check().map_err(io::Error::other)?;
         call().inspect_err(|error| {
             if error.kind() != io::ErrorKind::Interrupted {
-                self.failure.get_or_init(|| format!("{verb} a log file: {error}"));
+                self.failure.get_or_init(|| Trouble::Io(format!("{verb} a log file: {error}")));
             }
         })
     }
@@ -181,8 +181,13 @@ impl Cursor {
 
 impl Read for Cursor {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let LogFile { file, meter, .. } = &*self.file;
-        let count = meter.attempt("reading", || file.read_at(buffer, self.offset))?;
+        let LogFile { file, path, meter, .. } = &*self.file;
+        let blame_file = |error: &io::Error| {
+            if is_disks_error(error) {
+                meter.failure.get_or_init(|| Trouble::Unreadable(path.clone()));
+            }
+        };
+        let count = meter.attempt("reading", || file.read_at(buffer, self.offset).inspect_err(blame_file))?;
         self.offset += count as u64;
         Ok(count)
     }

@@ -101,5 +101,5 @@ fn read(path: &Path, part: impl FnOnce(u64) -> Range<u64>) -> Result<Vec<u8>> {
         file.seek(SeekFrom::Start(part.start))?;
         file.take(part.end - part.start).read_to_end(&mut bytes).map(|_| bytes)
     };
-    Ok(read()?)
+    read().map_err(|error| Trouble::in_file(path, error, Trouble::from))
 }

@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -19,6 +19,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::error::{Result, Trouble};
 use crate::record::{self, if_present, sync_dir};
+use crate::sectors::read_from_disk;
 
 /// A file is synced after each piece of this size, so the log's syncs never queue behind much.
 const PIECE_BYTES: usize = 1 << 20;
@@ -81,18 +82,9 @@ impl DataFile {
 
     /// Reads all of it, from the disk.
     pub(super) fn check(&self) -> Result<()> {
-        let checksum = || {
-            let (mut file, mut hasher, mut buffer) =
-                (File::open(&self.path)?, Xxh3::new(), vec![0; 256 << 10]);
-            // A sound copy in the kernel's cache would hide a bad one on the disk.
-            #[cfg(target_os = "linux")]
-            let _only_advice = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
-            while let count @ 1.. = file.read(&mut buffer)? {
-                hasher.update(&buffer[..count]);
-            }
-            Ok(hasher.digest())
-        };
-        let is_sound = checksum().map_err(unreadable(&self.path))? == self.listed.checksum;
+        let mut hasher = Xxh3::new();
+        read_from_disk(&self.path, |piece| hasher.update(piece)).map_err(unreadable(&self.path))?;
+        let is_sound = hasher.digest() == self.listed.checksum;
         if is_sound { Ok(()) } else { Err(damaged(&self.path, "fails its checksum")) }
     }
 }
@@ -279,5 +271,5 @@ fn damaged(path: &Path, how: &str) -> Trouble {
 }
 
 fn unreadable(path: &Path) -> impl Fn(io::Error) -> Trouble {
-    move |error| Trouble::reading(&path.to_string_lossy(), &error)
+    move |error| Trouble::in_file(path, error, |error| Trouble::reading(&path.to_string_lossy(), &error))
 }

@@ -2,7 +2,6 @@
 //! the log and in the proof of the disk.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -12,7 +11,7 @@ use super::files::Files;
 use super::shelf::{Listing, Shelf};
 use crate::engines::Pairing;
 use crate::error::{Result, Trouble};
-use crate::record::{self, if_present, replace_file, sync_dir};
+use crate::record::{self, replace_file, sync_dir};
 
 pub(super) const MANIFEST: &str = "manifest";
 
@@ -34,7 +33,7 @@ pub(crate) struct Written {
 impl Manifest {
     /// `None` if there is none.
     pub(super) fn read(files: &Arc<Files>) -> Result<Option<Manifest>> {
-        let Some(bytes) = if_present(fs::read(files.dir.join(MANIFEST)))? else { return Ok(None) };
+        let Some(bytes) = record::read_file(&files.dir.join(MANIFEST))? else { return Ok(None) };
         // The last process may have been killed before this.
         sync_dir(&files.dir)?;
         let Written { pairing, shelves, erasing } = record::decode(MANIFEST.as_bytes(), &bytes)?;

@@ -172,3 +172,18 @@ async fn a_node_that_has_started_takes_no_players_before_all_of_its_replicas_vot
     let status = page(&cluster, 2, "status").await;
     assert!((0..3).all(|cell| votes(replica(&status, cell))), "a rollout would have gone on at {status}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_join_a_world_of_one_are_not_all_ready_before_it_has_three_replicas() {
+    let cluster = Cluster::new(TESTBED);
+    cluster.up(&["--nodes", "1", "--cells-per-node", "1"]).await;
+    crate::append(&cluster.client(0, 1).await, "l", 7).await;
+    cluster.command(&["cluster", "add", "--dir", "DIR", "--nodes", "2"]).succeeds().await;
+    for node in 0..3 {
+        let status = until_ready(&cluster, node).await;
+        assert!(votes(replica(&status, 0)), "a node was ready with no replica of the world: {status}");
+    }
+    cluster.kill(0).await;
+    let _n1 = start_empty(&cluster, 0);
+    assert_eq!(crate::entries(&cluster.client(1, 1).await, "l").await, [7]);
+}
