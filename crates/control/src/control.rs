@@ -159,8 +159,8 @@ impl Control {
         tokio::time::timeout(ORDER_TIMEOUT, asking).await.unwrap_or(Err(DrainError::NoAnswer))
     }
 
-    /// Returns only if the node must stop: it has been drained, or while it was out of touch another process
-    /// took its name.
+    /// Returns only if the node must stop: it has been drained, it cannot save the map, or while it was out of touch
+    /// another process took its name.
     pub async fn expelled(&self) -> Arc<ControlError> {
         let error = self.expulsion.clone().wait_for(Option::is_some).await.ok().and_then(|seen| seen.clone());
         match error {

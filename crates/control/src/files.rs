@@ -4,11 +4,15 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::ControlError;
+
+/// Odd while a file is being written.
+static STEPS: AtomicU64 = AtomicU64::new(0);
 
 /// `None` if there is no such file.
 pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, ControlError> {
@@ -32,6 +36,11 @@ pub(crate) fn write(path: &Path, value: &impl Serialize) -> Result<(), ControlEr
     )
 }
 
+/// A number that changes with each file that this process writes, such as the map. `None` while it writes none.
+pub fn write_progress() -> Option<u64> {
+    Some(STEPS.load(Relaxed)).filter(|steps| steps % 2 == 1)
+}
+
 /// In order, and with no other write between them.
 pub(crate) fn write_each(paths: &[PathBuf], bytes: &[u8]) -> Result<(), ControlError> {
     // A write goes on after its caller has given up, and the next one would use the same draft.
@@ -47,7 +56,10 @@ pub(crate) fn write_each(paths: &[PathBuf], bytes: &[u8]) -> Result<(), ControlE
         fs::rename(draft, path)?;
         File::open(folder)?.sync_all()
     };
-    paths
-        .iter()
-        .try_for_each(|path| replace(path).map_err(|cause| ControlError::File { path: path.into(), cause }))
+    paths.iter().try_for_each(|path| {
+        STEPS.fetch_add(1, Relaxed);
+        let replaced = replace(path);
+        STEPS.fetch_add(1, Relaxed);
+        replaced.map_err(|cause| ControlError::File { path: path.into(), cause })
+    })
 }

@@ -33,6 +33,7 @@ pub use etcd::login::EtcdLogin;
 #[doc(hidden)]
 pub use etcd::map_in_etcd;
 pub use etcd_term::EtcdTerm;
+pub use files::write_progress;
 pub use founding::order_world;
 pub use map::{ClusterId, ClusterMap, Member, Profile};
 pub use memory::{has_joined, saved_map};

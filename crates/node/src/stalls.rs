@@ -57,6 +57,7 @@ pub fn watch(board: &Board, store: &Store) -> anyhow::Result<()> {
         let watched = board.stalls.watched.lock().clone();
         let own = watched.iter().map(|(duty, progress)| (duty.as_str(), progress.read()));
         let mut threads: Vec<(&str, Option<u64>)> = store.progress().collect();
+        threads.push(("saving the cluster map", unzoned_control::write_progress()));
         threads.extend(own);
         let stalled = judge.tick(threads)?.map(String::from);
         // Before the log is written, which may be on the same disk.

@@ -130,12 +130,19 @@ async fn stay(
                 | ControlError::OtherId { .. }
                 | ControlError::Forked { .. }),
             ) => return Err(error),
+            // It may not act on a map that it could forget, and on the old one it would hold up every cell that it is given.
+            Setback::Refused(error @ ControlError::File { .. }) => return Err(error),
             Setback::Refused(error) if !link.is_admitted() => return Err(error),
             Setback::Refused(error) if complain => error!("ignoring etcd: {error}"),
             Setback::Hiccup(hiccup) if complain => {
                 warn!("out of touch with etcd, and trying again: {hiccup}")
             }
             _ => {}
+        }
+        if complain && registry.is_upgrading() {
+            warn!(
+                "the first start of this release waits for etcd, to see that no node of the last one still runs"
+            );
         }
         // Every endpoint gets its chance to object to this node before the node goes ahead without etcd.
         if failures >= endpoints.len() as u64 {

@@ -14,12 +14,16 @@ static void hold(const char *name) {
     while (strstr(name, getenv("HANG_PATH")) && !access(getenv("HANG_WHILE"), F_OK)) usleep(20000);
 }
 
-int fdatasync(int fd) {
+static int sync_by(const char *call, int fd) {
     char link[32], path[512] = {0};
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
     if (readlink(link, path, sizeof path - 1) > 0) hold(path);
-    return ((__typeof__(&fdatasync))dlsym(RTLD_NEXT, "fdatasync"))(fd);
+    return ((__typeof__(&fsync))dlsym(RTLD_NEXT, call))(fd);
 }
+
+int fdatasync(int fd) { return sync_by("fdatasync", fd); }
+
+int fsync(int fd) { return sync_by("fsync", fd); }
 
 int epoll_wait(int fd, struct epoll_event *events, int count, int timeout_ms) {
     char thread[16] = {0};

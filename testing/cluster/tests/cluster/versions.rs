@@ -56,6 +56,31 @@ async fn nodes_of_another_wire_version_that_have_just_been_stopped_keep_nobody_o
     assert_eq!(entries(&cluster.client(0, 1).await, "l").await, [7]);
 }
 
+/// Only etcd knows whether nodes of the earlier release still run.
+#[tokio::test]
+async fn the_first_start_after_an_upgrade_leaves_the_store_alone_until_etcd_has_admitted_the_node() {
+    let cluster = cluster(&[]).await;
+    append(&cluster.client(0, 1).await, "l", 7).await;
+    cluster.kill(2).await;
+    cluster.kill_etcd().await;
+    let [map, store] = ["map.json", "store"].map(|name| cluster.node(2).data.join(name));
+    let mut saved: Value = serde_json::from_slice(&fs::read(&map).unwrap()).unwrap();
+    saved["map"]["nodes"][2]["profile"]["build"]["wire"] = json!([1, 1]);
+    saved.as_object_mut().unwrap().remove("crc32");
+    fs::write(map, saved.to_string()).unwrap();
+
+    let before = contents(&store);
+    let _n3 = Program::new(cluster.node(2).command).start(&cluster.log("upgraded"));
+    until("the node to wait for etcd", async || {
+        assert!(contents(&store) == before, "the store was opened");
+        fs::read_to_string(cluster.log("upgraded")).unwrap().contains("first start of this release")
+    })
+    .await;
+    let _etcd = crate::control_plane::start_etcd(&cluster).await;
+    cluster.until_logged("upgraded", "is ready").await;
+    assert_eq!(entries(&cluster.client(2, 1).await, "l").await, [7]);
+}
+
 #[tokio::test]
 async fn another_game_is_refused_by_the_folder_and_by_the_cluster_and_changes_nothing() {
     let cluster = cluster(&[]).await;
