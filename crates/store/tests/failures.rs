@@ -394,7 +394,13 @@ fn a_power_cut_loses_nothing_even_where_a_name_is_kept_only_if_its_folder_was_sy
 #[test]
 #[cfg(target_os = "linux")]
 fn a_folder_of_format_6_comes_forward_whole_through_a_power_cut_at_any_point() {
-    cut_the_power(Trial::Upgrade, 2);
+    cut_the_power(Trial::Upgrade(support::format6::unpack), 2);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_folder_of_format_7_comes_forward_whole_through_a_power_cut_at_any_point() {
+    cut_the_power(Trial::Upgrade(support::format7::unpack), 2);
 }
 
 #[test]

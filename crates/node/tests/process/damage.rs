@@ -59,7 +59,9 @@ async fn a_node_with_a_damaged_object_is_not_ready_before_it_has_mended_itself()
 async fn a_lone_node_with_damage_stops_and_moves_nothing_and_goes_on_once_the_file_is_mended() {
     let mut world = world_with_diaries(1).await;
     let store = world.configs[0].data.join("store");
-    for files in [vec![store.join("data/objects/manifest")], large_files(&world)] {
+    for is_found_at_once in [true, false] {
+        let files =
+            if is_found_at_once { vec![store.join("data/objects/manifest")] } else { large_files(&world) };
         let flip = || files.iter().filter(|path| path.exists()).for_each(|path| flip_a_bit(path));
         flip();
         for _ in 0..2 {

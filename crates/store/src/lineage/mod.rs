@@ -426,12 +426,13 @@ mod tests {
 
     #[test]
     fn only_a_milestone_from_after_the_last_run_refutes_the_proof() {
-        let began = Milestone { lineage: 9, run: 2, write: 100, at_ms: 5000 };
+        let began = Milestone { lineage: 9, run: 2, write: 100, skips_to: 0, at_ms: 5000 };
         let witness = Witness { run: 2, began: began.into(), ..Witness::default() };
-        let refutes =
-            |lineage, write, at_ms| witness.is_refuted_by(Milestone { lineage, run: 1, write, at_ms });
+        let refutes = |lineage, write, at_ms| {
+            witness.is_refuted_by(Milestone { lineage, run: 1, write, at_ms, ..began })
+        };
         assert!(!refutes(9, 100, 9000) && refutes(9, 101, 1000));
-        assert!(!refutes(8, 900, 5000) && refutes(8, 1, 5001));
+        assert!(!refutes(8, 100, 5000) && refutes(8, 101, 1000) && refutes(8, 1, 5001));
         assert!(witness.is_refuted_by(began));
     }
 

@@ -24,7 +24,7 @@ use self::ledger::Ledger;
 use crate::engines::{Pairing, Start, Synced};
 use crate::error::{Result, Trouble, contain, contain_with_pool};
 use crate::lineage::bit;
-use crate::record::{if_present, sync_dir};
+use crate::record::sync_dir;
 use crate::{Options, Stats};
 
 type Engine = raft_engine::Engine<Files>;

@@ -2,6 +2,7 @@
 #![allow(dead_code, reason = "each test program uses a part of this")]
 
 pub mod format6;
+pub mod format7;
 pub mod growth;
 pub mod image;
 pub mod power;
@@ -10,6 +11,7 @@ pub mod workload;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::Path;
+use std::process::Command;
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, select, unbounded};
@@ -24,6 +26,11 @@ use unzoned_wire::disk::{
 pub fn options(dir: &Path) -> Options {
     let identity = Identity { cluster: "atlantis".into(), node: "n1".into() };
     Options { file_bytes: 16 << 10, log_bytes: 64 << 10, ..Options::new(dir, identity) }
+}
+
+fn unpack(fixture: &str, into: &Path) {
+    let packed = format!("{}/tests/fixtures/{fixture}", env!("CARGO_MANIFEST_DIR"));
+    assert!(Command::new("tar").args(["-xzf", &packed, "-C"]).arg(into).status().unwrap().success());
 }
 
 pub struct Node {

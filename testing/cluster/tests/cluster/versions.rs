@@ -1,5 +1,7 @@
 //! Builds that may share a cluster, and builds that may not.
 
+mod format7;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};

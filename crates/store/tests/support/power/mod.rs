@@ -7,7 +7,7 @@
 mod model;
 
 use std::collections::HashMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::{env, fs};
 
@@ -17,7 +17,7 @@ use rand::{Rng, SeedableRng};
 pub use self::model::Folders;
 use self::model::Model;
 use super::workload::Workload;
-use super::{Node, World, format6};
+use super::{Node, World};
 
 const ROUNDS: usize = 2;
 const STEPS: usize = 150;
@@ -28,11 +28,11 @@ const CALLS: &str = "openat,write,pwrite64,lseek,ftruncate,fsync,fdatasync,mkdir
 pub const STRACE: [&str; 8] = ["-f", "--seccomp-bpf", "-qq", "-xx", "-s", "9000000", "-e", CALLS];
 
 /// What is tried.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug)]
 pub enum Trial {
     Workload,
-    /// A start on a folder of format 6, and no more. It is cut at every sync.
-    Upgrade,
+    /// A start on the older folder that this unpacks, and no more. It is cut at every sync.
+    Upgrade(fn(&Path) -> PathBuf),
     /// A planted fault: the workload, but as if no file or folder whose name ends like this were ever synced.
     Unsynced(&'static str),
 }
@@ -71,11 +71,12 @@ pub fn explore(trial: Trial, folders: Folders, seed: u64, child: impl Fn(&[&str]
         ["live", "cut", "opened", "next", "trace"].map(|name| scratch.path().join(name));
     fs::create_dir(&live).unwrap();
     let (mut random, mut world) = (StdRng::seed_from_u64(seed), World::new());
-    let (steps, first_round) = if trial == Trial::Upgrade { (0, 1) } else { (STEPS, 0) };
-    if trial == Trial::Upgrade {
-        let old = format6::unpack(scratch.path());
+    let (steps, first_round) = if matches!(trial, Trial::Upgrade(_)) { (0, 1) } else { (STEPS, 0) };
+    if let Trial::Upgrade(unpack) = trial {
+        let old = unpack(scratch.path());
         copy(&old, &live);
         world = Node::unproved(&old).contents().unwrap();
+        assert!(!world.is_empty());
     }
     for round in first_round..first_round + ROUNDS {
         let mut model = Model::of(folders, &live);
