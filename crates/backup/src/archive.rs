@@ -16,7 +16,7 @@ use crate::frames::{Cursor, Part, Reader};
 use crate::{Folder, InMemory};
 
 /// Raise it when the files change, or the encoding of a session, a timer, a collection or a channel does.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const MANIFEST: &str = "backup.json";
 
 /// Whose backup it is.
@@ -115,8 +115,8 @@ impl Manifest {
         let damaged = || format!("it is damaged: {MANIFEST} is not as it was written");
         let Versioned { format } = serde_json::from_slice(&text).with_context(damaged)?;
         ensure!(
-            format == FORMAT,
-            "it has format {format}, and this program reads format {FORMAT}: use a build as new as the one that made it"
+            (1..=FORMAT).contains(&format),
+            "it has format {format}, and this program reads formats 1 to {FORMAT}: use a build as new as the one that made it"
         );
         let manifest: Manifest = serde_json::from_slice(&text).with_context(damaged)?;
         ensure!(manifest.checksum == manifest.reckon(), damaged());
@@ -203,7 +203,14 @@ mod tests {
 
     #[test]
     fn a_newer_format_is_named_as_such_whatever_else_has_changed() {
-        let complaint = complaint(MANIFEST, |file| *file = br#"{"format": 2, "shelves": []}"#.into());
-        assert!(complaint.unwrap().contains("format 2"));
+        let complaint = complaint(MANIFEST, |file| *file = br#"{"format": 3, "shelves": []}"#.into());
+        assert!(complaint.unwrap().contains("format 3"));
+    }
+
+    /// They read only format 1, and could not read what this release stores.
+    #[test]
+    fn a_new_backup_has_a_format_that_earlier_releases_refuse() {
+        let manifest: serde_json::Value = serde_json::from_slice(&backup().0.borrow()[MANIFEST]).unwrap();
+        assert!(manifest["format"].as_u64() > Some(1));
     }
 }
