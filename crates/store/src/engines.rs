@@ -152,14 +152,12 @@ impl Engines {
         if options.awaits_check {
             synced.witness.await_check(&folder.data(), log.pairing().own)?;
         }
-        let verdict = synced.witness.begin(
-            options,
-            log.pairing().position(),
-            objects.pairing().position(),
-            &mut loss,
-        )?;
+        let (mut arrivals, of_log, of_objects) =
+            (log.arrivals()?, log.pairing().position(), objects.pairing().position());
+        let verdict = synced.witness.begin(options, of_log, of_objects, &arrivals, &mut loss)?;
+        arrivals.push(of_log, of_objects);
         // If the last process was killed before its sync, the log's tail is so far only in memory.
-        log.write([])?;
+        log.begin_run(verdict.doubt.is_some().then_some(&arrivals))?;
         Ok(Engines { log, objects, synced, verdict, loss: Mutex::new(loss), is_scrubbed: false.into() })
     }
 

@@ -538,3 +538,26 @@ fn what_an_old_disk_writes_before_it_hears_from_etcd_does_not_hide_its_loss() {
         assert_eq!(node.store.loss_code(), None);
     }
 }
+
+/// As a pod does that has a network volume.
+#[test]
+fn a_folder_that_returns_to_a_machine_has_lost_nothing_unless_it_left_as_an_old_copy() {
+    for is_old in [false, true] {
+        let (here, there) = (Machine::new(), Machine::new());
+        let (_, copy) = (here.run(), here.copy());
+        if is_old {
+            here.run();
+        }
+        there.put_back(&copy);
+        for _ in 0..4 {
+            there.run();
+            drop_proof(there.memory.path(), &there.options().identity).unwrap();
+        }
+        here.put_back(&there.copy());
+        let node = here.start();
+        assert_eq!(
+            (node.store.doubt(), node.store.loss_code().is_some()),
+            (Some(&Doubt::OtherHistory), is_old)
+        );
+    }
+}

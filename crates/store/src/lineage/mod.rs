@@ -52,6 +52,25 @@ pub(crate) struct Position {
     pub(crate) write: u64,
 }
 
+/// Where the log and the objects were at each of the last starts that could not prove the disk. The folder may have come
+/// from another machine then, whose note still names that place.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Arrivals(Vec<(Position, Position)>);
+
+impl Arrivals {
+    const KEPT: usize = 1024;
+
+    pub(crate) fn push(&mut self, log: Position, objects: Position) {
+        self.0.insert(0, (log, objects));
+        self.0.truncate(Arrivals::KEPT);
+    }
+
+    /// Whether the folder once had all that this note knows of, and has only been written since.
+    fn have_passed(&self, note: &Note) -> bool {
+        self.0.iter().any(|&(log, objects)| note.vouch(note.boot, log, objects).is_ok())
+    }
+}
+
 /// Always the same size, so that one small write replaces it. A kill cannot tear that.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Note {
@@ -144,7 +163,7 @@ struct Reading {
 }
 
 impl Reading {
-    fn of(options: &Options, log: Position, objects: Position) -> io::Result<Reading> {
+    fn of(options: &Options, log: Position, objects: Position, arrivals: &Arrivals) -> io::Result<Reading> {
         let boot = folder::boot()? ^ options.generation;
         let (file, was_in_use) = folder::claim(&options.proof_dir, &options.identity)?;
         let mut bytes = Vec::new();
@@ -165,7 +184,9 @@ impl Reading {
         };
         let earlier = match (&proved, both) {
             (Ok(_), Ok((_, earlier))) => earlier,
-            (Err(Doubt::Behind(_) | Doubt::OtherHistory), Ok((note, earlier))) => {
+            (Err(Doubt::Behind(_) | Doubt::OtherHistory), Ok((note, earlier)))
+                if !arrivals.have_passed(&note) =>
+            {
                 earlier.or(Some(Earlier { note, touched: 0 }))
             }
             _ => None,
@@ -251,11 +272,12 @@ impl Witness {
         options: &Options,
         log: Position,
         objects: Position,
+        arrivals: &Arrivals,
         loss: &mut Loss,
     ) -> Result<Verdict> {
         let no_place = |error: io::Error| Doubt::NoPlace(error.to_string());
         let mut reading = if options.proves {
-            Reading::of(options, log, objects).map_err(no_place)
+            Reading::of(options, log, objects, arrivals).map_err(no_place)
         } else {
             Err(Doubt::TurnedOff)
         };

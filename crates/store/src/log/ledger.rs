@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use raft_engine::{Command, LogBatch, MessageExt};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use unzoned_wire::CellId;
 use unzoned_wire::disk::{Append, Entry};
@@ -24,7 +25,8 @@ use crate::record;
 const SEAL_REGION: u64 = 0;
 const SEAL: &[u8] = b"z";
 /// Beside the seal: how far the node's count of its writes is ahead of the log's.
-const SKIPPED: &[u8] = b"k";
+pub(super) const SKIPPED: &[u8] = b"k";
+pub(super) const ARRIVALS: &[u8] = b"a";
 const HEAD: &[u8] = b"h";
 const STATE: &[u8] = b"s";
 /// More than [`seal_at_end`] looks at.
@@ -116,7 +118,7 @@ impl Ledger {
 
     pub(super) fn seal(&mut self, batch: &mut LogBatch, synced: &Synced) -> Result<()> {
         self.seal.pairing = self.seal.pairing.next(synced.witness.run(), &synced.objects);
-        Ok(batch.put(SEAL_REGION, SEAL.into(), record::encode(SEAL, &self.seal))?)
+        put(batch, SEAL, &self.seal)
     }
 
     fn append(
@@ -178,12 +180,13 @@ impl Ledger {
     }
 }
 
-pub(super) fn skipped(engine: &Engine) -> Result<u64> {
-    engine.get(SEAL_REGION, SKIPPED).map_or(Ok(0), |bytes| record::decode(SKIPPED, &bytes))
+/// A record that is kept beside the seal, and is not in every write.
+pub(super) fn get<T: DeserializeOwned + Default>(engine: &Engine, name: &[u8]) -> Result<T> {
+    engine.get(SEAL_REGION, name).map_or(Ok(T::default()), |bytes| record::decode(name, &bytes))
 }
 
-pub(super) fn put_skipped(batch: &mut LogBatch, skipped: u64) -> Result<()> {
-    Ok(batch.put(SEAL_REGION, SKIPPED.into(), record::encode(SKIPPED, &skipped))?)
+pub(super) fn put(batch: &mut LogBatch, name: &[u8], value: &impl Serialize) -> Result<()> {
+    Ok(batch.put(SEAL_REGION, name.into(), record::encode(name, value))?)
 }
 
 /// The seal is the last item of every write, and only the engine's checksum follows it.

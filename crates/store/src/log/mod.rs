@@ -20,10 +20,10 @@ use unzoned_wire::CellId;
 use unzoned_wire::disk::{Append, Entry};
 
 use self::files::{Files, Meter};
-use self::ledger::Ledger;
+use self::ledger::{ARRIVALS, Ledger, SKIPPED};
 use crate::engines::{Pairing, Start, Synced};
 use crate::error::{Result, Trouble, contain, contain_with_pool};
-use crate::lineage::bit;
+use crate::lineage::{Arrivals, bit};
 use crate::record::sync_dir;
 use crate::{Options, Stats};
 
@@ -86,7 +86,7 @@ impl Log {
             Ok((engine, ledger))
         })?;
         ledger.check_tear(&meter.cuts.tails()?)?;
-        synced.witness.set_skipped(ledger::skipped(&engine)?);
+        synced.witness.set_skipped(ledger::get(&engine, SKIPPED)?);
         let (purged_at, purging) = Default::default();
         Ok(Log { engine, dir: dir.into(), meter, ledger: Mutex::new(ledger), synced, purged_at, purging })
     }
@@ -117,8 +117,26 @@ impl Log {
 
     /// Makes all the changes durable, with one write and one sync.
     pub(crate) fn write<'a>(&self, changes: impl IntoIterator<Item = (CellId, &'a Change)>) -> Result<()> {
-        let mut ledger = self.ledger.lock();
-        let (mut batch, mut touched) = (LogBatch::default(), 0);
+        self.write_after(LogBatch::default(), changes)
+    }
+
+    pub(crate) fn arrivals(&self) -> Result<Arrivals> {
+        ledger::get(&self.engine, ARRIVALS)
+    }
+
+    /// A run's first write.
+    pub(crate) fn begin_run(&self, changed: Option<&Arrivals>) -> Result<()> {
+        let mut batch = LogBatch::default();
+        changed.map(|arrivals| ledger::put(&mut batch, ARRIVALS, arrivals)).transpose()?;
+        self.write_after(batch, [])
+    }
+
+    fn write_after<'a>(
+        &self,
+        mut batch: LogBatch,
+        changes: impl IntoIterator<Item = (CellId, &'a Change)>,
+    ) -> Result<()> {
+        let (mut ledger, mut touched) = (self.ledger.lock(), 0);
         for (cell, change) in changes {
             ledger.record(&mut batch, cell, change)?;
             if matches!(change, Change::Append(append) if !append.entries.is_empty()) {
@@ -126,7 +144,7 @@ impl Log {
             }
         }
         let skipped = self.synced.witness.skip_due(ledger.pairing().own + 1).filter(|_| touched != 0);
-        skipped.map(|it| ledger::put_skipped(&mut batch, it)).transpose()?;
+        skipped.map(|it| ledger::put(&mut batch, SKIPPED, &it)).transpose()?;
         ledger.seal(&mut batch, &self.synced)?;
         let began = Instant::now();
         checked(&self.meter, || Ok(self.engine.write(&mut batch, true)?))?;
