@@ -185,7 +185,7 @@ impl Reading {
         let earlier = match (&proved, both) {
             (Ok(_), Ok((_, earlier))) => earlier,
             (Err(Doubt::Behind(_) | Doubt::OtherHistory), Ok((note, earlier)))
-                if !arrivals.have_passed(&note) =>
+                if earlier.is_some() || !arrivals.have_passed(&note) =>
             {
                 earlier.or(Some(Earlier { note, touched: 0 }))
             }
