@@ -846,3 +846,51 @@ fn the_lowest_number_of_replicas_that_a_node_names_counts_and_a_world_never_shri
     assert_eq!(ask([Some(4), Some(4), Some(4), None]), 4);
     assert_eq!(ask([Some(1); 4]), 4);
 }
+
+/// A world of four, after its third node has made these reports, one a second.
+fn after_reports_of_n3(reports: impl IntoIterator<Item = Option<Report>>) -> ClusterMap {
+    let mut world = World::opened("abcd", 3);
+    for report in reports {
+        world.now = world.now + Duration::from_secs(1);
+        world.lose(&[3]);
+        let mut health = world.health();
+        health.extend(report.map(|it| (NodeId(3), it)));
+        world.map = world.planner.plan(world.now, &world.map, &health).unwrap_or(world.map);
+        world.catch_up();
+    }
+    world.map
+}
+
+fn starting() -> Option<Report> {
+    Some(Report { is_starting: true, ..Report::default() })
+}
+
+fn running(lineage: u64) -> Option<Report> {
+    Some(Report { lineage: Some(lineage), ..Report::default() })
+}
+
+#[test]
+fn a_node_that_never_gets_past_its_start_leaves_the_rolls() {
+    let map = after_reports_of_n3(vec![starting(); 10]);
+    assert!(map.cells.values().all(|wish| !wish.roll.nodes.contains(&NodeId(3))));
+}
+
+#[test]
+fn a_node_whose_disk_fails_at_or_soon_after_every_start_is_replaced() {
+    let lives: [fn(u64) -> _; 3] = [
+        |_| [starting(), starting(), starting()],
+        |_| [None, starting(), None],
+        |life| [starting(), running(life), running(life)],
+    ];
+    for life in lives {
+        let map = after_reports_of_n3((0..30).flat_map(life));
+        assert!(map.cells.values().all(|wish| !wish.seats.contains(&NodeId(3))));
+    }
+}
+
+/// It says that it is starting whenever it takes a new lease.
+#[test]
+fn a_node_that_keeps_losing_touch_with_etcd_for_a_moment_is_not_away() {
+    let map = after_reports_of_n3((0..50).flat_map(|_| [running(7), starting()]));
+    assert!(map.needs(NodeId(3)) && map.cells.values().all(|wish| wish.away.is_empty()));
+}

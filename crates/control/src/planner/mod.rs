@@ -15,6 +15,7 @@ mod balance;
 mod leads;
 mod lives;
 mod rebuilds;
+mod relapses;
 mod replicas;
 mod rolls;
 mod slots;
@@ -25,6 +26,7 @@ use std::time::Duration;
 
 use unzoned_wire::{CellId, Era, Layout, NodeId, Stage, Time, Wish};
 
+use self::relapses::Relapses;
 use self::survey::Survey;
 use crate::map::MAX_CELLS;
 use crate::placement;
@@ -73,6 +75,7 @@ pub struct Planner {
     policy: Policy,
     /// With the time that an earlier planner had counted.
     away_since: BTreeMap<NodeId, (Time, Duration)>,
+    relapses: Relapses,
     last_called: Time,
     /// The live nodes' shares, and since when they have been these.
     shares: (Vec<(NodeId, usize)>, Time),
@@ -86,6 +89,7 @@ impl Planner {
         Planner {
             policy,
             away_since: BTreeMap::new(),
+            relapses: Relapses::default(),
             last_called: Time(0),
             shares: Default::default(),
             leader_moved_at: Time(0),
@@ -97,6 +101,7 @@ impl Planner {
     ///
     /// Call this when either input changes and at least once a second, but only with fresh `health`.
     pub fn plan(&mut self, now: Time, map: &ClusterMap, health: &Health) -> Option<ClusterMap> {
+        let health = &*self.relapses.sift(now, map, health);
         self.take_attendance(now, map, health);
         let (survey, mut next) = (Survey::new(map, health), map.clone());
         if !map.is_founded() {
@@ -172,6 +177,7 @@ impl Planner {
         // When most nodes seem gone the fault is more likely in what we see, and they will all be back.
         if now - self.last_called > LONGEST_BLINK || away.len() > health.len() {
             self.away_since.clear();
+            self.relapses.forgive();
         }
         self.last_called = now;
         let live = map.nodes.iter().filter(|member| health.contains_key(&member.id));
@@ -183,7 +189,9 @@ impl Planner {
         if away.len() <= health.len() {
             for id in away {
                 let before = Duration::from_millis(map.member(id).map_or(0, |member| member.away_ms));
-                self.away_since.entry(id).or_insert((now, before));
+                // A life that was cut short has not ended the absence before it.
+                let since = self.relapses.unsteady_since(id).filter(|_| before.is_zero());
+                self.away_since.entry(id).or_insert((since.unwrap_or(now), before));
             }
         }
     }

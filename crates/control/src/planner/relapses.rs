@@ -1,0 +1,65 @@
+//! Nodes that a supervisor starts again and again, and that never stay up, as on a disk that is full.
+//!
+//! A node takes its lease before it opens its store, and each start takes another. So a lease alone is no sign of life.
+//! A node is *unsteady* from when it is missing or starting, until it is back with the lineage that it had, or has run
+//! for a while under a new one. A fault of the disk ends the lineage, and a hiccup of etcd does not.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use unzoned_wire::{NodeId, Time};
+
+use crate::{ClusterMap, Health};
+
+/// A node that is starting counts as present for as long as a dead one's lease would last.
+const GRACE: Duration = Duration::from_secs(5);
+/// Longer than the report of a process that has stopped stays in etcd.
+const STEADY_AFTER: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Default)]
+pub(super) struct Relapses(BTreeMap<NodeId, Course>);
+
+#[derive(Debug, Default)]
+struct Course {
+    /// The last that it has reported.
+    lineage: Option<u64>,
+    unsteady_since: Option<Time>,
+    running_since: Option<Time>,
+}
+
+impl Relapses {
+    /// Returns the reports without those of the nodes that are away, though they have leases.
+    pub fn sift<'a>(&mut self, now: Time, map: &ClusterMap, health: &'a Health) -> Cow<'a, Health> {
+        let mut present = Cow::Borrowed(health);
+        self.0.retain(|&id, _| map.member(id).is_some());
+        // Founders are starting for as long as they wait for each other.
+        for member in map.nodes.iter().filter(|_| map.opened) {
+            let (course, report) = (self.0.entry(member.id).or_default(), health.get(&member.id));
+            if let Some(report) = report.filter(|it| !it.is_starting) {
+                let is_as_before = course.running_since.is_none() && course.lineage == report.lineage;
+                if now - *course.running_since.get_or_insert(now) >= STEADY_AFTER || is_as_before {
+                    course.unsteady_since = None;
+                }
+                course.lineage = report.lineage.or(course.lineage);
+                continue;
+            }
+            course.running_since = None;
+            let has_lasted = now - *course.unsteady_since.get_or_insert(now) >= GRACE;
+            // An earlier planner may have seen it go.
+            if report.is_some() && (has_lasted || member.away_ms > 0) {
+                present.to_mut().remove(&member.id);
+            }
+        }
+        present
+    }
+
+    pub fn unsteady_since(&self, id: NodeId) -> Option<Time> {
+        self.0.get(&id)?.unsteady_since
+    }
+
+    /// For a planner that cannot trust what it has seen.
+    pub fn forgive(&mut self) {
+        self.0.values_mut().for_each(|course| course.unsteady_since = None);
+    }
+}
