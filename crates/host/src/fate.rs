@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tracing::{error, info, warn};
 use unzoned_cell::disk::Damaged;
-use unzoned_cell::{CellId, Era, Layout, NodeId, Status};
+use unzoned_cell::{CellId, Era, Layout, NodeId, Status, Wish};
 use unzoned_control::ClusterMap;
 
 /// The status with which a replica was dismissed, or the damage that it found.
@@ -57,6 +57,11 @@ impl Pasts {
     }
 }
 
+/// Whether no other node has the cell's data. One that is growing has seats whose nodes have nothing yet.
+pub fn has_only_copy(wish: &Wish, node: NodeId) -> bool {
+    wish.holders.iter().eq([&node]) || wish.seats == [node]
+}
+
 pub(crate) fn of_damaged(
     layout: &Layout,
     node: NodeId,
@@ -70,9 +75,7 @@ pub(crate) fn of_damaged(
         );
         return Ok(Fate::Keep);
     }
-    // A cell that is growing has seats whose nodes have nothing yet.
-    let is_alone = layout.cells.get(&cell).is_some_and(|it| it.holders.iter().eq([&node]));
-    if is_alone || layout.replicas(cell).iter().all(|&other| other == node) {
+    if layout.cells.get(&cell).is_some_and(|wish| has_only_copy(wish, node)) {
         return Err(OnlyCopyDamaged(cell, damaged));
     }
     error!("{damaged}. Erasing it, to catch up from the other replicas. Check this node's disk");

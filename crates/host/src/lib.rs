@@ -9,7 +9,7 @@ mod leads;
 mod roster;
 mod surroundings;
 
-pub use fate::{Ending, Fate, OnlyCopyDamaged};
+pub use fate::{Ending, Fate, OnlyCopyDamaged, has_only_copy};
 pub use hiccups::Hiccups;
 pub use leads::keeps_its_lead;
 pub use roster::Roster;

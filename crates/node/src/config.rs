@@ -490,7 +490,6 @@ impl NodeConfig {
             proof_dir: self.proof_dir.clone(),
             proves: !self.no_proof,
             scrubs_at_once: true,
-            is_only_copy: self.etcd.is_empty(),
             awaits_check: !self.etcd.is_empty(),
             generation: unzoned_control::generation::current().unwrap_or(0),
             // Half as much again, so that a busy cell's entries are truncated before their file is wanted.

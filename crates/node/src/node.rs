@@ -313,6 +313,8 @@ async fn open_store(config: &NodeConfig, control: &Control, fatal: Fatal) -> any
     let replicas = map.layout().cells_on(control.id()).count();
     let options =
         config.store(Identity { cluster: map.cluster.to_string(), node: config.name.clone() }, replicas);
+    let is_only_copy = map.cells.values().any(|wish| unzoned_host::has_only_copy(wish, control.id()));
+    let options = unzoned_store::Options { is_only_copy, ..options };
     Ok(tokio::task::spawn_blocking(|| Store::open(options, move |fault| fatal.raise(fault))).await??)
 }
 

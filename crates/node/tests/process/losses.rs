@@ -7,12 +7,12 @@ use std::process::Command;
 
 use unzoned_node::{accept_loss, drop_proof};
 
+use crate::proof::milestone_of;
 use crate::world::{World, count, until};
 
 async fn kill(world: &mut World) {
-    for node in &mut world.nodes {
-        node.signal("KILL");
-        node.ending().await;
+    for node in 0..world.nodes.len() {
+        world.kill(node).await;
     }
 }
 
@@ -124,4 +124,33 @@ async fn a_world_goes_on_by_itself_once_the_right_folders_are_put_back() {
     start(&mut world);
     world.ready().await;
     assert_eq!(count(&world.player().await).await, 2);
+}
+
+/// The machines have rebooted, so only etcd knows how far the disks had got.
+#[tokio::test]
+async fn a_muster_that_was_called_before_etcd_told_of_a_loss_founds_nothing() {
+    let mut world = World::start(3).await;
+    let stores = Vec::from_iter(world.configs.iter().map(|config| config.data.join("store")));
+    kill(&mut world).await;
+    stores.iter().for_each(|store| copy(store, &store.with_extension("old")));
+    start(&mut world);
+    world.ready().await;
+    let player = world.player().await;
+    for node in 0..3 {
+        let before = milestone_of(&world, node).await;
+        until(async || count(&player).await > 0 && milestone_of(&world, node).await != before).await;
+    }
+    kill(&mut world).await;
+    stores.iter().for_each(|store| copy(&store.with_extension("old"), store));
+    world.configs.iter().for_each(|config| drop_proof(config).unwrap());
+
+    world.etcd.as_ref().unwrap().pause().await;
+    // So that a muster waits long enough for its grant.
+    world.configs.iter_mut().for_each(|config| config.election_timeout_ms = Some(800));
+    start(&mut world);
+    until(async || world.get(0, "status").await.is_some_and(|it| it.contains("needs etcd"))).await;
+    world.etcd.as_ref().unwrap().signal("CONT");
+    until(async || world.nodes[0].log().contains("its disk has lost")).await;
+    refusal(&world).await;
+    assert!(world.status(0).await.replicas.iter().all(|replica| replica.leader.is_none()));
 }

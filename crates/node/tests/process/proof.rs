@@ -1,6 +1,8 @@
 //! A restarted node proves that its disk is current, unless its machine has lost power.
 #![cfg(target_os = "linux")]
 
+use base64::prelude::{BASE64_STANDARD, Engine};
+
 use crate::world::{World, count, until};
 
 /// Returns what the new process says of its disk.
@@ -30,8 +32,12 @@ async fn a_node_says_at_each_start_whether_its_disk_is_proved_and_why_not() {
 
 /// What etcd has of the second node's disk, as it is stored.
 async fn milestone(world: &World) -> serde_json::Value {
-    // `/unzoned/disk/n2`, in base 64.
-    let request = r#"{"key": "L3Vuem9uZWQvZGlzay9uMg=="}"#;
+    milestone_of(world, 1).await
+}
+
+pub async fn milestone_of(world: &World, node: usize) -> serde_json::Value {
+    let key = BASE64_STANDARD.encode(format!("/unzoned/disk/{}", world.configs[node].name));
+    let request = serde_json::json!({"key": key}).to_string();
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     let reply = http.post(format!("{}/v3/kv/range", world.configs[0].etcd[0])).body(request).send().await;
     let reply: serde_json::Value = serde_json::from_str(&reply.unwrap().text().await.unwrap()).unwrap();
@@ -69,7 +75,6 @@ async fn etcd_tells_a_node_that_has_run_elsewhere_that_its_proof_is_false() {
 /// does not remember. The node is idle, and shares no cell, so only a new connection makes it look.
 #[tokio::test]
 async fn a_running_node_asks_etcd_whether_it_has_gone_back_when_another_connects() {
-    use base64::prelude::{BASE64_STANDARD, Engine};
     let world = World::start_with(3, |config| config.replicas = Some(1)).await;
     // It also looks 1.5 s after each milestone. If this wait is too short, the test only proves less.
     until(async || {

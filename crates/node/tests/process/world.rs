@@ -22,7 +22,7 @@ pub async fn until(condition: impl AsyncFnMut() -> bool) {
 pub struct World {
     pub nodes: Vec<Process>,
     pub configs: Vec<NodeConfig>,
-    _etcd: Option<Process>,
+    pub etcd: Option<Process>,
     _subnet: Subnet,
     dir: TempDir,
 }
@@ -57,7 +57,7 @@ impl World {
         let mut world = World {
             nodes: Vec::new(),
             configs: (1..=nodes).map(config).collect(),
-            _etcd: etcd,
+            etcd,
             _subnet: subnet,
             dir,
         };

@@ -277,6 +277,14 @@ pub(crate) fn check_losses_can_be_made_good(wish: &Wish, hellos: &Reports) -> Re
     Ok(())
 }
 
+/// The same for the reports on which a cell is about to be founded. A muster may be called before its nodes reach etcd, which
+/// may then tell them of a loss. So until it has heard, each counts as having one.
+pub(crate) fn is_loss_ruled_out(wish: &Wish, reports: &Reports) -> bool {
+    let mut at_worst = reports.clone();
+    at_worst.values_mut().for_each(|it| it.has_lost_writes |= !it.has_heard_etcd);
+    check_losses_can_be_made_good(wish, &at_worst).is_ok()
+}
+
 /// An earlier muster may have let a recovered cell grow, though its voters missed the outcome. This goes by the hellos,
 /// since the grant of the present muster would look like one.
 pub(crate) fn check_no_growth_is_unseen(wish: &Wish, hellos: &Reports) -> Result<(), String> {
@@ -366,6 +374,7 @@ mod tests {
                     id,
                     lineage: 0,
                     has_lost_writes: false,
+                    has_heard_etcd: true,
                     has_accepted_loss: false,
                     term: last.term,
                     last,

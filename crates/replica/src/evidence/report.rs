@@ -15,6 +15,8 @@ pub struct Report {
     pub lineage: u64,
     /// Its disk is known to lack writes that it had synced.
     pub has_lost_writes: bool,
+    /// Its node has heard from etcd how far its disk had got. Until then it may have lost writes, and not know.
+    pub has_heard_etcd: bool,
     /// Its disk lacks writes that an operator has given up, and it has not caught up since.
     pub has_accepted_loss: bool,
     pub term: u64,

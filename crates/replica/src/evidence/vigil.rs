@@ -14,6 +14,7 @@ const LONGEST_BLINK: Duration = Duration::from_secs(5);
 pub struct Vigil {
     /// Names the node's present spell of contact with etcd.
     contact: Option<u64>,
+    has_had_contact: bool,
     /// The first tick of that spell.
     since: Option<Time>,
     /// A leader has counted the replica as caught up since then.
@@ -24,6 +25,8 @@ pub struct Vigil {
 impl Vigil {
     /// Returns whether that is news.
     pub fn set_contact(&mut self, contact: Option<u64>) -> bool {
+        // One call late, so that any loss which the contact has shown has been told by then.
+        self.has_had_contact |= self.contact.is_some();
         let is_news = contact != self.contact;
         if is_news {
             (self.contact, self.since, self.is_led) = (contact, None, false);
@@ -42,6 +45,10 @@ impl Vigil {
     /// Whether etcd has the node registered, under the id that it goes by.
     pub fn is_in_touch(&self) -> bool {
         self.contact.is_some()
+    }
+
+    pub fn has_been_in_touch(&self) -> bool {
+        self.has_had_contact
     }
 
     /// Whether it lacks nothing but a leader's word.

@@ -77,6 +77,7 @@ impl Setting<'_> {
             id: group.id,
             lineage: group.lineage,
             has_lost_writes: group.has_lost_writes,
+            has_heard_etcd: group.vigil.has_been_in_touch(),
             has_accepted_loss: group.has_accepted_loss,
             term: log.state.term,
             last: log.last(),

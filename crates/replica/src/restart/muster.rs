@@ -213,8 +213,11 @@ impl Caller {
             None => return Vec::new(),
         };
         let is_vouched_for = round.vouchers.iter().all(|node| round.reports[node].vouches_for_etcd);
-        let Some(founding) = founding.ok().filter(|_| is_vouched_for) else {
-            // The grant may not yet have reached the replica that is to vouch for etcd.
+        let may_lose_commits = round.decree.is_none()
+            && setting.world_opened
+            && !founding::is_loss_ruled_out(setting.wish, &round.reports);
+        let Some(founding) = founding.ok().filter(|_| is_vouched_for && !may_lose_commits) else {
+            // The grant may not yet have reached the replica that is to vouch for etcd, nor the others have reached etcd.
             round.deadline = former;
             round.tell_all(Message::Muster { nonce, of: None, edition: None });
             return Vec::new();

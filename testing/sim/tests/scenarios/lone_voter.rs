@@ -101,24 +101,44 @@ fn it_is_not_once_they_have() {
     }
 }
 
-/// The survivor is the third node. It never hears that a muster has given the other two their votes.
+/// The survivor is the third node. The others have caught up, and are learners until the cut that this returns is healed.
+fn alone_and_cut_off_from_etcd(seed: u64) -> (Stage, u64) {
+    let mut setup = with_a_spare(seed);
+    setup.policy.replace_after = Duration::from_secs(600);
+    let mut stage = Stage::new(setup);
+    all(&mut stage, [N1, N2].map(|it| Fault::Damage(it, Damage::Empty)));
+    let unheard = stage.cut(Cut::between(&[N3], &[ETCD]));
+    assert!(stage.recovers_in_place(vec![N1, N2]));
+    all(&mut stage, [N1, N2].map(Fault::Start));
+    stage.run_for(5 * SECOND);
+    (stage, unheard)
+}
+
+/// See journal/bugs/known-loss-served-when-etcd-is-late.md.
+#[test]
+fn a_muster_waits_until_a_lone_voter_that_has_rebooted_has_heard_from_etcd() {
+    let (mut stage, unheard) = alone_and_cut_off_from_etcd(0);
+    reboot(&mut stage, N3);
+    stage.run_for(20 * SECOND);
+    assert!(!learner_has_a_vote(&stage), "it went on from a disk that etcd may know to be old");
+    stage.apply(Fault::Heal(unheard));
+    must_go_on(&mut stage, A, N1);
+}
+
+/// It never hears that a muster has given the other two their votes.
 #[test]
 fn two_empty_disks_are_noticed_though_the_survivor_still_takes_itself_for_the_only_voter() {
     for seed in 0..4 {
-        let mut setup = with_a_spare(seed);
-        setup.policy.replace_after = Duration::from_secs(600);
-        let stage = &mut Stage::new(setup);
-        all(stage, [N1, N2].map(|it| Fault::Damage(it, Damage::Empty)));
-        stage.cut(Cut::between(&[N3], &[ETCD]));
-        assert!(stage.recovers_in_place(vec![N1, N2]));
-        all(stage, [N1, N2].map(Fault::Start));
-        stage.run_for(5 * SECOND);
+        let (ref mut stage, unheard) = alone_and_cut_off_from_etcd(seed);
         let _cuts = ["Found", "Raft"].map(|it| cut_only(stage, it, &[N1, N2], &[N3]));
         reboot(stage, N3);
+        stage.apply(Fault::Heal(unheard));
         stage.until("a muster", learner_has_a_vote);
+        stage.cut(Cut::between(&[N3], &[ETCD]));
         stage.run_for(2 * SECOND);
         let player = stage.add_player(Some(N1));
         assert!(commits(stage, player));
+        assert_eq!(status(stage, N3, A).unwrap().voters, [N3]);
         all(stage, [N1, N2].map(|it| Fault::Damage(it, Damage::Empty)));
         stage.heal_all();
         all(stage, [N1, N2].map(Fault::Start));

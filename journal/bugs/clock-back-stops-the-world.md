@@ -1,0 +1,27 @@
+# A clock that went back condemned sound disks
+
+Found by an AI model that tested the system and had not written it.
+
+## How it showed
+
+The power failed on three nodes whose clocks had been a minute fast. After the boot each marked its disk as having lost writes, and the world waited for `accept-loss`.
+
+## Cause
+
+Milestones of different lineages were ordered by the wall clock, and every reboot begins a new lineage.
+
+## Fix
+
+Only the count of writes shows a loss. That count now [goes on across a node's disks](old-etcd-condemns-new-disks.md), so it also notices a return to an old folder after a short run on a new one, which only the clock did before.
+
+A later time can still end a lineage that was proved, for the case that etcd had lost its data when the other disk began. That costs what a reboot does. A lineage that has just been drawn is left alone.
+
+## What it cost
+
+Nothing.
+
+## Tests
+
+`a_clock_that_has_gone_back_is_no_sign_of_a_loss` failed before. The script that showed it passes.
+
+One assertion of `only_a_milestone_from_after_the_last_run_refutes_the_proof` said that a higher count of another lineage refutes nothing. It now says that it does.

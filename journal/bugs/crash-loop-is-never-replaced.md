@@ -1,0 +1,33 @@
+# A node that failed at every start was never replaced
+
+Found by an AI model that tested the system and had not written it.
+
+## How it showed
+
+A node's disk filled, and its supervisor started it every 2 s. It stayed on every roll, and the spare got nothing. A minute later another node's reboot stopped the world.
+
+## Cause
+
+A node takes its lease before it opens its store, and the planner took any lease for the end of an absence.
+
+## Fix
+
+A node that is still starting after five seconds is left out of all that the planner sees (`control/src/planner/relapses.rs`). So it leaves the rolls, is given no seats, and is replaced.
+
+A node may also fail just after its start. Its absence is therefore counted on through any life of under ten seconds, unless it came back with the lineage that it had. A fault of the disk ends the lineage, and a hiccup of etcd does not.
+
+## What we considered
+
+| option | why not |
+|---|---|
+| Count every node that is starting as away | A running node says that too, for a moment, whenever it takes a new lease |
+
+## What it cost
+
+A node that takes over five seconds to open its store leaves the rolls meanwhile. One that takes over `--replace-after-ms` is replaced.
+
+## Tests
+
+`a_node_that_never_gets_past_its_start_leaves_the_rolls` and `a_node_whose_disk_fails_at_or_soon_after_every_start_is_replaced` failed before. `a_node_that_keeps_losing_touch_with_etcd_for_a_moment_is_not_away` guards what worked.
+
+The script that showed it passes.

@@ -1,0 +1,36 @@
+# An old etcd condemned disks that were newer than it
+
+Found by an AI model that tested the system and had not written it.
+
+## How it showed
+
+Two disks were replaced, one at a time. After a power cut, etcd came back from a copy that was older than both. They marked themselves as having lost writes, though they had every commit.
+
+## Cause
+
+A new store counted its writes from 0, so the old disk's milestone looked like its future.
+
+## Fix
+
+Under a new lineage a node skips its count to 2^36 past etcd's last milestone (`store/src/lineage/count.rs`). That is also past whatever the old disk wrote unseen. The log keeps how much has been skipped.
+
+It skips only with its first entry. Otherwise a short run on an empty folder, as when a volume has not mounted, would condemn the right one. Until then its milestones carry the number that it will skip to.
+
+## What we considered
+
+| option | why not |
+|---|---|
+| Compare only milestones of the same store | A return to the old disk would go unnoticed |
+| Skip the log's own numbers | A start tells a tear from damage by their being consecutive |
+
+## What it cost
+
+A milestone has one more field.
+
+## What remains
+
+A disk that was new while etcd had no milestone of its node counts from 0. If an earlier etcd is then restored, it is still suspected, which errs on the safe side.
+
+## Tests
+
+`a_new_disk_counts_on_from_the_old_one_even_if_it_is_restarted_before_its_first_entry` failed before. `a_run_on_an_empty_folder_that_logged_no_entry_is_not_held_against_the_right_one` guards what worked. The script that showed it passes.
