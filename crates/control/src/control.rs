@@ -117,12 +117,14 @@ impl Control {
 
     /// Whether the node holds its lease in etcd, or needs none.
     pub fn is_in_touch(&self) -> bool {
-        self.contact().is_some()
+        self.contact.borrow().is_some()
     }
 
-    /// Names the present spell of being in touch. After any hiccup it is another.
+    /// Names the present spell of being in touch. After any hiccup it is another. There is none while etcd has a
+    /// milestone that the node has yet to judge.
     pub fn contact(&self) -> Option<u64> {
-        *self.contact.borrow()
+        let contact = *self.contact.borrow();
+        contact.filter(|_| self.milestones.are_judged())
     }
 
     /// Says how this node's cells are doing. Never blocks, works from any thread, and costs nothing if
@@ -157,8 +159,8 @@ impl Control {
         tokio::time::timeout(ORDER_TIMEOUT, asking).await.unwrap_or(Err(DrainError::NoAnswer))
     }
 
-    /// Returns only if the node must stop: it has been drained, or while it was out of touch another process
-    /// took its name.
+    /// Returns only if the node must stop: it has been drained, it cannot save the map, or while it was out of touch
+    /// another process took its name.
     pub async fn expelled(&self) -> Arc<ControlError> {
         let error = self.expulsion.clone().wait_for(Option::is_some).await.ok().and_then(|seen| seen.clone());
         match error {

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use unzoned_wire::{CellId, Latencies};
 use crate::alarm::Alarm;
 use crate::disk::Tenant;
 use crate::engines::Engines;
+use crate::error::Trouble;
 use crate::folder::Folder;
 use crate::lineage::{ALL_CELLS, bit};
 use crate::workers::{self, Queues, Thread};
@@ -30,13 +32,19 @@ pub struct Options {
     pub proof_dir: PathBuf,
     /// Without this, any note in that folder is removed, and every start has a new lineage.
     pub proves: bool,
+    /// etcd keeps its milestones. Until [`Store::note_checked`], it remembers how far it had got, through restarts.
+    pub awaits_check: bool,
     /// The size of a file of objects. Garbage is collected, and the scrub reads, this much at a time.
     pub file_bytes: u64,
     /// The hypervisor's count of the times that this machine was resumed. To the note, each is a reboot.
     pub generation: u64,
     /// The pause before each scrub, which reads every file of objects to find damage that nobody has met yet.
     pub scrub_pause: Duration,
-    /// How far the log grows before its files are reused. Entries that are still needed by then are
+    /// The first scrub has no pause before it, and takes half of the disk's time.
+    pub scrubs_at_once: bool,
+    /// Some of its data has no other replica. A damaged store is then refused, and not set aside.
+    pub is_only_copy: bool,
+    /// How far the log grows before its oldest files are deleted. Entries that are still needed by then are
     /// written a second time, so it should exceed the log that the cells keep.
     pub log_bytes: u64,
     /// The memory for objects that followers keep [warm](unzoned_wire::Warm).
@@ -58,9 +66,12 @@ impl Options {
             identity,
             proof_dir: DEFAULT_PROOF_DIR.into(),
             proves: true,
+            awaits_check: false,
             file_bytes: 32 << 20,
             generation: 0,
             scrub_pause: Duration::from_secs(600),
+            scrubs_at_once: false,
+            is_only_copy: false,
             log_bytes: 1 << 30,
             warm_bytes: 256 << 20,
             readers: 3,
@@ -93,7 +104,7 @@ pub struct Store {
 }
 
 impl Store {
-    /// Blocks. Damaged data is set aside, and the store then starts empty.
+    /// Blocks. Damaged data is set aside, and the store then starts empty, unless it [is the only copy](Options::is_only_copy).
     ///
     /// `on_fault` is called at most once, from any thread; after it nothing more is answered.
     pub fn open(
@@ -113,8 +124,12 @@ impl Store {
         on_fault: impl Fn(Fault) + Send + Sync + 'static,
     ) -> Result<Store, OpenError> {
         let folder = Arc::new(Folder::claim(&options.dir, &options.identity)?);
-        let engines =
-            Engines::open(&folder, &options).map_err(|error| OpenError::io(folder.root(), error))?;
+        let engines = Engines::open(&folder, &options).map_err(|error| match error {
+            Trouble::Damaged(cause) if options.is_only_copy => {
+                OpenError::OnlyCopyDamaged { dir: folder.root().into(), cause }
+            }
+            other => OpenError::io(folder.root(), other),
+        })?;
         let engines = Arc::new(engines);
         let alarm = Arc::new(Alarm::new(folder.clone(), engines.synced.clone(), on_fault));
         let (queues, threads) = workers::start(&engines, &alarm, &options)
@@ -133,22 +148,36 @@ impl Store {
         self.engines.synced.witness.lineage()
     }
 
-    /// How far the disk has got, for somebody else to remember. `None` if no note is kept.
+    /// How far the disk has got, for somebody else to remember. `None` if no note is kept, or while it [awaits a
+    /// check](Options::awaits_check).
     pub fn milestone(&self) -> Option<Milestone> {
         self.engines.synced.witness.milestone()
     }
 
-    /// Withdraws the lineage if this milestone, which the store does not remember giving, is not from its past.
+    /// Judges a milestone that the store does not remember giving. One that is not from its past shows a loss, and ends a
+    /// proof. A lineage that has only just been drawn has nothing to be withdrawn for.
     pub fn hear_of(&self, witnessed: Milestone) -> Result<(), Fault> {
-        let witness = &self.engines.synced.witness;
-        if witness.is_refuted_by(witnessed) {
-            self.withdraw(self.lineage())
-        } else if witness.is_behind(witnessed) && self.engines.loss.lock().cells() != ALL_CELLS {
-            // A reboot has taken the note that would have shown this, and the lineage with it.
-            self.alarm.guard(|| Ok(self.engines.loss.lock().record(ALL_CELLS)?))
-        } else {
+        let (witness, mut loss) = (&self.engines.synced.witness, self.engines.loss.lock());
+        // A process that was resumed with its machine may find a milestone of its own successors.
+        let has_a_past =
+            self.doubt().is_none() || witness.has_testified() || witnessed.lineage == self.lineage();
+        let is_refuted = has_a_past && witness.is_refuted_by(witnessed);
+        self.alarm.guard(|| {
+            if witness.is_behind(witnessed) && (is_refuted || loss.cells() != ALL_CELLS) {
+                loss.record(ALL_CELLS)?;
+            }
+            if is_refuted {
+                witness.withdraw(self.lineage())?;
+            }
+            witness.count_on_from(witnessed);
             Ok(())
-        }
+        })
+    }
+
+    /// Says that etcd has been asked, and that [`Store::hear_of`] has been given whatever it had. It waits for the disk the
+    /// first time.
+    pub fn note_checked(&self) -> Result<(), Fault> {
+        self.alarm.guard(|| self.engines.synced.witness.note_checked())
     }
 
     /// The disk has lost something that it answered for under this lineage.
@@ -199,6 +228,11 @@ impl Store {
             }
             Ok(())
         })
+    }
+
+    /// Whether every file of objects that this start found has since been read, or is no longer in use.
+    pub fn is_scrubbed(&self) -> bool {
+        self.engines.is_scrubbed.load(Ordering::Acquire)
     }
 
     /// The cells that have data here, in order.

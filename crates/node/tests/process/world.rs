@@ -22,7 +22,7 @@ pub async fn until(condition: impl AsyncFnMut() -> bool) {
 pub struct World {
     pub nodes: Vec<Process>,
     pub configs: Vec<NodeConfig>,
-    _etcd: Option<Process>,
+    pub etcd: Option<Process>,
     _subnet: Subnet,
     dir: TempDir,
 }
@@ -57,7 +57,7 @@ impl World {
         let mut world = World {
             nodes: Vec::new(),
             configs: (1..=nodes).map(config).collect(),
-            _etcd: etcd,
+            etcd,
             _subnet: subnet,
             dir,
         };
@@ -83,6 +83,11 @@ impl World {
 
     pub fn spawn_logging_to(&self, config: &NodeConfig, log: PipeWriter) -> Process {
         node_command(config).stdout(Stdio::null()).stderr(log).spawn().unwrap().into()
+    }
+
+    pub async fn kill(&mut self, node: usize) {
+        self.nodes[node].signal("KILL");
+        self.nodes[node].ending().await;
     }
 
     pub async fn ready(&self) {

@@ -10,12 +10,14 @@
 //! The note proves too much if the machine's memory has gone back with its disk, or the node has run elsewhere since.
 //! Only others can know that. When they say so, the lineage is *withdrawn*, and the run goes on under a new one.
 
+mod count;
 mod folder;
 mod loss;
 
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -25,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use tracing::{error, info, warn};
 use unzoned_wire::disk::Milestone;
 
+use self::count::{Count, Unchecked};
 pub use self::folder::{DEFAULT_PROOF_DIR, drop_proof};
 pub use self::loss::accept_loss;
 pub(crate) use self::loss::{ALL_CELLS, Cells, Loss, bit};
@@ -47,6 +50,25 @@ pub(crate) struct Position {
     pub(crate) run: u64,
     #[serde(with = "fixint::le")]
     pub(crate) write: u64,
+}
+
+/// Where the log and the objects were at each of the last starts that could not prove the disk. The folder may have come
+/// from another machine then, whose note still names that place.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Arrivals(Vec<(Position, Position)>);
+
+impl Arrivals {
+    const KEPT: usize = 1024;
+
+    pub(crate) fn push(&mut self, log: Position, objects: Position) {
+        self.0.insert(0, (log, objects));
+        self.0.truncate(Arrivals::KEPT);
+    }
+
+    /// Whether the folder once had all that this note knows of, and has only been written since.
+    fn have_passed(&self, note: &Note) -> bool {
+        self.0.iter().any(|&(log, objects)| note.vouch(note.boot, log, objects).is_ok())
+    }
 }
 
 /// Always the same size, so that one small write replaces it. A kill cannot tear that.
@@ -108,8 +130,9 @@ impl Note {
         file.write_all_at(&[record::encode(NOTE, self), earlier].concat(), 0)
     }
 
-    fn milestone(&self) -> Milestone {
-        Milestone { lineage: self.lineage, run: self.run, write: self.log.write, at_ms: self.written_ms }
+    fn milestone(&self, count: Count) -> Milestone {
+        let (write, skips_to) = (count.at(self.log.write), count.skips_to);
+        Milestone { lineage: self.lineage, run: self.run, write, skips_to, at_ms: self.written_ms }
     }
 
     fn vouch(&self, boot: u64, log: Position, objects: Position) -> Result<u64, Doubt> {
@@ -140,7 +163,7 @@ struct Reading {
 }
 
 impl Reading {
-    fn of(options: &Options, log: Position, objects: Position) -> io::Result<Reading> {
+    fn of(options: &Options, log: Position, objects: Position, arrivals: &Arrivals) -> io::Result<Reading> {
         let boot = folder::boot()? ^ options.generation;
         let (file, was_in_use) = folder::claim(&options.proof_dir, &options.identity)?;
         let mut bytes = Vec::new();
@@ -161,7 +184,9 @@ impl Reading {
         };
         let earlier = match (&proved, both) {
             (Ok(_), Ok((_, earlier))) => earlier,
-            (Err(Doubt::Behind(_) | Doubt::OtherHistory), Ok((note, earlier))) => {
+            (Err(Doubt::Behind(_) | Doubt::OtherHistory), Ok((note, earlier)))
+                if earlier.is_some() || !arrivals.have_passed(&note) =>
+            {
                 earlier.or(Some(Earlier { note, touched: 0 }))
             }
             _ => None,
@@ -198,6 +223,11 @@ pub(crate) struct Witness {
     began: OnceLock<Milestone>,
     /// The right folder is back, so what others have seen of the runs in between tells nothing new.
     is_put_back: AtomicBool,
+    /// This run has given a milestone.
+    has_testified: AtomicBool,
+    count: Mutex<Count>,
+    /// With the count that the first run which has not heard from etcd had found.
+    unchecked: Mutex<Option<(Unchecked, u64)>>,
     kept: Mutex<Option<(File, Note, Option<Earlier>)>>,
 }
 
@@ -208,6 +238,9 @@ impl Default for Witness {
             lineage: AtomicU64::new(0),
             began: OnceLock::new(),
             is_put_back: AtomicBool::new(false),
+            has_testified: AtomicBool::new(false),
+            count: Mutex::default(),
+            unchecked: Mutex::new(None),
             kept: Mutex::new(None),
         }
     }
@@ -218,6 +251,20 @@ impl Witness {
         self.run
     }
 
+    /// Gives no milestone until [`Witness::note_checked`]. Call it before [`Witness::begin`], with the log's last write.
+    pub(crate) fn await_check(&self, data: &Path, write: u64) -> Result<()> {
+        let found = self.count.lock().at(write);
+        *self.unchecked.lock() = Some(Unchecked::keep(data, found)?);
+        Ok(())
+    }
+
+    pub(crate) fn note_checked(&self) -> Result<()> {
+        let mut unchecked = self.unchecked.lock();
+        unchecked.iter().try_for_each(|(file, _)| file.remove())?;
+        *unchecked = None;
+        Ok(())
+    }
+
     /// Judges what the engines were found to hold, and takes over the note. Call it before the run's first
     /// write to an existing store, which the old note would take for a stranger's.
     pub(crate) fn begin(
@@ -225,11 +272,12 @@ impl Witness {
         options: &Options,
         log: Position,
         objects: Position,
+        arrivals: &Arrivals,
         loss: &mut Loss,
     ) -> Result<Verdict> {
         let no_place = |error: io::Error| Doubt::NoPlace(error.to_string());
         let mut reading = if options.proves {
-            Reading::of(options, log, objects).map_err(no_place)
+            Reading::of(options, log, objects, arrivals).map_err(no_place)
         } else {
             Err(Doubt::TurnedOff)
         };
@@ -264,7 +312,9 @@ impl Witness {
         let mut note = Note { boot, lineage, run: self.run, log, objects, written_ms: 0 };
         note.write_to(&file, earlier)?;
         let at_ms = proved.as_ref().map_or(note.written_ms, |&(_, at_ms)| at_ms);
-        self.began.get_or_init(|| Milestone { at_ms, ..note.milestone() });
+        let found = note.milestone(*self.count.lock());
+        let write = self.unchecked.lock().as_ref().map_or(found.write, |&(_, count)| count);
+        self.began.get_or_init(|| Milestone { at_ms, write, ..found });
         *self.kept.lock() = Some((file, note, earlier));
         Ok(Verdict { lineage, doubt: proved.err() })
     }
@@ -274,22 +324,44 @@ impl Witness {
     }
 
     pub(crate) fn milestone(&self) -> Option<Milestone> {
-        self.kept.lock().as_ref().map(|(_, note, _)| note.milestone())
+        let (count, is_checked) = (*self.count.lock(), self.unchecked.lock().is_none());
+        self.has_testified.fetch_or(is_checked, Ordering::AcqRel);
+        self.kept.lock().as_ref().filter(|_| is_checked).map(|(_, note, _)| note.milestone(count))
     }
 
-    /// Whether this node has been further than this run knows. `witnessed` is not one that this run remembers giving.
+    pub(crate) fn has_testified(&self) -> bool {
+        self.has_testified.load(Ordering::Acquire)
+    }
+
+    pub(crate) fn count_on_from(&self, witnessed: Milestone) {
+        self.count.lock().hear_of(witnessed, self.lineage());
+    }
+
+    /// What the log is to record as skipped, if this write of it has entries.
+    pub(crate) fn skip_due(&self, write: u64) -> Option<u64> {
+        self.count.lock().skip_due(write)
+    }
+
+    /// Only once the log has that durably.
+    pub(crate) fn set_skipped(&self, skipped: u64) {
+        self.count.lock().skipped = skipped;
+    }
+
+    /// Whether this node may have been further than this run knows. `witnessed` is not one that this run remembers giving.
     pub(crate) fn is_refuted_by(&self, witnessed: Milestone) -> bool {
         self.began.get().is_some_and(|began| match witnessed.lineage == began.lineage {
             _ if witnessed.run == self.run => true,
             true => witnessed.write > began.write,
-            false => witnessed.at_ms > began.at_ms,
+            // The other disk has counted from 0, if etcd had lost its data by then.
+            false => self.is_behind(witnessed) || witnessed.at_ms > began.at_ms,
         })
     }
 
     /// Whether this node has written more than this run found on the disk, under whichever lineage.
     pub(crate) fn is_behind(&self, witnessed: Milestone) -> bool {
-        !self.is_put_back.load(Ordering::Acquire)
-            && self.began.get().is_some_and(|began| witnessed.write > began.write)
+        witnessed.run == self.run
+            || !self.is_put_back.load(Ordering::Acquire)
+                && self.began.get().is_some_and(|began| witnessed.write > began.write)
     }
 
     /// Draws a new lineage, unless this one has been withdrawn already.
@@ -376,12 +448,13 @@ mod tests {
 
     #[test]
     fn only_a_milestone_from_after_the_last_run_refutes_the_proof() {
-        let began = Milestone { lineage: 9, run: 2, write: 100, at_ms: 5000 };
+        let began = Milestone { lineage: 9, run: 2, write: 100, skips_to: 0, at_ms: 5000 };
         let witness = Witness { run: 2, began: began.into(), ..Witness::default() };
-        let refutes =
-            |lineage, write, at_ms| witness.is_refuted_by(Milestone { lineage, run: 1, write, at_ms });
+        let refutes = |lineage, write, at_ms| {
+            witness.is_refuted_by(Milestone { lineage, run: 1, write, at_ms, ..began })
+        };
         assert!(!refutes(9, 100, 9000) && refutes(9, 101, 1000));
-        assert!(!refutes(8, 900, 5000) && refutes(8, 1, 5001));
+        assert!(!refutes(8, 100, 5000) && refutes(8, 101, 1000) && refutes(8, 1, 5001));
         assert!(witness.is_refuted_by(began));
     }
 
