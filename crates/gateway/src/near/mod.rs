@@ -2,6 +2,7 @@
 //!
 //! Nothing is queued. A watcher who must wait is later sent the difference from what it was last told.
 
+mod hops;
 mod tiles;
 
 use std::collections::BTreeSet;
@@ -16,6 +17,7 @@ use unzoned_protocol::near::{Member, Told};
 use unzoned_wire::Time;
 use unzoned_wire::feed::{Lens, Round, SubscriptionId, Update};
 
+use self::hops::Hops;
 use self::tiles::Tiles;
 use crate::config::{LEASE, RENEW_AFTER};
 use crate::context::Context;
@@ -54,6 +56,7 @@ struct Watcher {
     allowed_until: Time,
     tiles: Vec<SubscriptionId>,
     told: Told,
+    hops: Hops,
     next_at: Time,
     is_due: bool,
 }
@@ -86,6 +89,7 @@ impl Near {
                 allowed_until,
                 tiles,
                 told,
+                hops: Hops::default(),
                 next_at,
                 is_due,
             }
@@ -181,7 +185,7 @@ impl Near {
             watcher.is_due = false;
             if watcher.eye_asked_at.is_some_and(|at| now < watcher.allowed_until.min(at + LEASE))
                 && !is_stalled(watcher.who)
-                && let value @ Some(_) = watcher.look(&self.tiles)
+                && let value @ Some(_) = watcher.look(now, &self.tiles)
             {
                 watcher.next_at = now + INTERVAL;
                 context.counters.count(Event::ChangesSent);
@@ -193,13 +197,14 @@ impl Near {
 }
 
 impl Watcher {
-    fn look(&mut self, tiles: &Tiles) -> Option<Bytes> {
+    fn look(&mut self, now: Time, tiles: &Tiles) -> Option<Bytes> {
         let around = || self.tiles.iter().map(|&id| tiles.figures(id, self.needs));
         // A client that has resumed would take the rest to have left.
         if !self.told.has_begun() && around().any(|tile| tile.is_none()) {
             return None;
         }
-        let seen = self.eye.as_ref().map_or(Vec::new(), |eye| eye.sees(around().flatten().flatten()));
+        let mut seen = self.eye.as_ref().map_or(Vec::new(), |eye| eye.sees(around().flatten().flatten()));
+        self.hops.drop_older(now, &mut seen);
         self.told.update(seen.into_iter().map(|(it, look)| Member { id: it.id, at: it.at, look }))
     }
 }

@@ -29,8 +29,8 @@ struct Tile {
     round: Option<Round>,
     /// By id, each with whether it is outdated.
     figures: Vec<(Figure, bool)>,
-    /// With the counts that the neighbours must reach.
-    lingering: Vec<(Figure, Crossings)>,
+    /// With the counts that the neighbours must reach, and the round in which it was last there.
+    lingering: Vec<(Figure, Crossings, Option<Round>)>,
     crossings: Crossings,
     /// By the subscriptions to their eyes.
     watchers: BTreeSet<SubscriptionId>,
@@ -85,7 +85,9 @@ impl Tiles {
     pub fn figures(&self, id: SubscriptionId, needs: Round) -> Option<impl Iterator<Item = &Figure>> {
         let Tile { figures, lingering, round, .. } = &self.all[&id];
         let current = figures.iter().filter_map(|(figure, is_outdated)| (!is_outdated).then_some(figure));
-        (*round >= Some(needs)).then(|| current.chain(lingering.iter().map(|(figure, _)| figure)))
+        let lingering =
+            lingering.iter().filter_map(move |(figure, _, round)| (*round >= Some(needs)).then_some(figure));
+        (*round >= Some(needs)).then(|| current.chain(lingering))
     }
 
     /// Returns the watchers for whom there may be news. `None` if the update cannot be read.
@@ -124,7 +126,7 @@ impl Tiles {
                 known.map_or(u64::MAX, |it| it.crossings[8 - side])
             });
             let lingering = &mut self.tile(id).lingering;
-            lingering.retain(|(_, awaited)| reached.iter().zip(awaited).any(|(has, must)| has < must));
+            lingering.retain(|(_, awaited, _)| reached.iter().zip(awaited).any(|(has, must)| has < must));
             if lingering.len() < before && !changed.contains(&id) {
                 changed.push(id);
             }
@@ -160,14 +162,14 @@ impl Tile {
             self.figures.push((figure, was_outdated == Some(true)));
         }
         let gone = gone.into_iter().chain(before).filter(|(_, is_outdated)| !is_outdated);
-        self.lingering.extend(gone.map(|(figure, _)| (figure, awaited)));
-        self.lingering.retain(|(it, _)| self.figures.binary_search_by_key(&it.id, |(it, _)| it.id).is_err());
+        self.lingering.extend(gone.map(|(figure, _)| (figure, awaited, self.round)));
+        self.lingering.retain(|(it, ..)| self.figures.binary_search_by_key(&it.id, |(it, _)| it.id).is_err());
         Some(arrivals)
     }
 
     /// A neighbour has the member with these hops. If this tile has it too, says whether its own copy is the older.
     fn outdate(&mut self, id: u64, hops: u64) -> Option<bool> {
-        if let Some(place) = self.lingering.iter().position(|(it, _)| it.id == id) {
+        if let Some(place) = self.lingering.iter().position(|(it, ..)| it.id == id) {
             let is_older = self.lingering[place].0.hops < hops;
             is_older.then(|| self.lingering.swap_remove(place));
             return Some(is_older);

@@ -5,10 +5,12 @@ use unzoned_protocol::{ClientMessage, near};
 
 use super::at_ms;
 use super::listening::{ANN, Scene};
+use crate::ConnectionId;
 
 const ROAD: Space<()> = Space::new("road", 10);
 const WEST: &str = "@tile/road.10.-1.0";
 const EAST: &str = "@tile/road.10.0.0";
+const FAR_EAST: &str = "@tile/road.10.1.0";
 
 /// Ann stands between two tiles, and sees one member in the western.
 fn watching() -> (Scene, Spot) {
@@ -75,4 +77,33 @@ fn an_eye_that_has_not_been_confirmed_for_five_seconds_is_shown_nothing_until_it
     scene.commit(|tx| ROAD.close_eye(tx, "ann").and(ROAD.move_to(tx, &mut spot, (-2, 0))));
     scene.now_ms += 5000;
     assert_eq!(scene.publish(WEST), "[]");
+}
+
+#[test]
+fn a_member_that_has_jumped_over_a_tile_and_gone_does_not_come_back_from_an_old_tile() {
+    let (mut scene, mut spot) = watching();
+    scene.commit(|tx| ROAD.set_eye(tx, "ann", Eye::new((5, 0), 10)));
+    assert_eq!(after_a_tick(&mut scene, "@eye"), "");
+    scene.commit(|tx| ROAD.move_to(tx, &mut spot, (12, 0)));
+    assert_eq!(after_a_tick(&mut scene, FAR_EAST), "[12]");
+    scene.commit(|tx| ROAD.move_to(tx, &mut spot, (1000, 0)));
+    assert_eq!(after_a_tick(&mut scene, FAR_EAST), "[]");
+    scene.commit(|tx| ROAD.enter(tx, (13, 0), ()).map(drop));
+    assert_eq!(after_a_tick(&mut scene, FAR_EAST), "[13]");
+    scene.commit(|tx| ROAD.move_to(tx, &mut spot, (-2, 0)));
+    assert!(after_a_tick(&mut scene, WEST).contains("-2"));
+}
+
+#[test]
+fn a_member_that_lingers_from_before_a_watch_began_is_not_shown_to_it() {
+    let (mut scene, mut spot) = watching();
+    // At another gateway, Bob may see both of these steps.
+    scene.commit(|tx| ROAD.move_to(tx, &mut spot, (-2, 0)).and(ROAD.move_to(tx, &mut spot, (1, 0))));
+    assert_eq!(after_a_tick(&mut scene, WEST), "");
+    scene.commit(|tx| ROAD.set_eye(tx, "bob", Eye::new((-5, 0), 4)));
+    let (now, bob) = (at_ms(scene.now_ms), ConnectionId(2));
+    scene.gateway.handle_connected(now, bob);
+    scene.gateway.handle_message(now, bob, ClientMessage::Open { token: "dev:bob".into(), moves: false });
+    scene.gateway.handle_message(now, bob, ClientMessage::Watch { key: near::key("road", "bob") });
+    assert_eq!(scene.settle(), "[]");
 }
