@@ -164,6 +164,9 @@ impl Encoding {
             ClientMessage::Unwatch { key } => frame.kind("unwatch").field("key", key),
             ClientMessage::Task(task) => {
                 payload::check(&task.args, MAX_DEPTH)?;
+                if self == Encoding::Json {
+                    payload::check_for_json(&task.args)?;
+                }
                 let frame = frame.kind("task").field("seq", &task.seq).field("name", &task.name);
                 frame.payload("args", &task.args).field("ack", &task.ack).optional("id", task.id.as_ref())
             }

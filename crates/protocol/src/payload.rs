@@ -1,5 +1,8 @@
 //! Arguments and replies: any value at all, held as MessagePack. No tree of values is ever built.
 
+use std::fmt::Display;
+use std::io;
+
 use bytes::Bytes;
 use rmp::Marker;
 use rmp_serde::decode::ReadReader;
@@ -80,13 +83,45 @@ pub(crate) fn check(bytes: &[u8], max_depth: usize) -> Result<(), Malformed> {
     }
 }
 
+/// Checks that JSON would carry this whole value unchanged.
+pub(crate) fn check_for_json(value: &[u8]) -> Result<(), Malformed> {
+    let refuse = |why: &dyn Display| {
+        Malformed::new(format!("JSON cannot carry these arguments: {why}. Use MessagePack"))
+    };
+    transcode_to_json(value, io::sink()).map_err(|error| refuse(&error))?;
+    if has_only_finite_floats(value) == Some(true) {
+        Ok(())
+    } else {
+        Err(refuse(&"a float is NaN or infinite"))
+    }
+}
+
+/// The items of a list or a map follow its header, so nesting can be ignored. `None` if the value is not whole.
+fn has_only_finite_floats(mut bytes: &[u8]) -> Option<bool> {
+    while let Some((&first, rest)) = bytes.split_first() {
+        bytes = match Marker::from_u8(first) {
+            Marker::F32 if !f32::from_be_bytes(*rest.first_chunk()?).is_finite() => return Some(false),
+            Marker::F64 if !f64::from_be_bytes(*rest.first_chunk()?).is_finite() => return Some(false),
+            Marker::FixArray(_) | Marker::FixMap(_) => rest,
+            Marker::Array16 | Marker::Map16 => rest.get(2..)?,
+            Marker::Array32 | Marker::Map32 => rest.get(4..)?,
+            _ => &bytes[skip(&mut reader(bytes, USUAL_DEPTH)).ok()?.len()..],
+        };
+    }
+    Some(true)
+}
+
+fn transcode_to_json(value: &[u8], json: impl io::Write) -> serde_json::Result<()> {
+    let mut from = rmp_serde::Deserializer::from_read_ref(value);
+    from.set_max_depth(MAX_JSON_DEPTH + 1);
+    serde_transcode::transcode(&mut from, &mut serde_json::Serializer::new(json))
+}
+
 /// Appends MessagePack as JSON. This cannot fail, since a task that has committed must be answered: what
 /// JSON has no way to say is sent as its bytes.
 pub fn write_json(value: &[u8], json: &mut Vec<u8>) {
     let start = json.len();
-    let mut from = rmp_serde::Deserializer::from_read_ref(value);
-    from.set_max_depth(MAX_JSON_DEPTH + 1);
-    if serde_transcode::transcode(&mut from, &mut serde_json::Serializer::new(&mut *json)).is_err() {
+    if transcode_to_json(value, &mut *json).is_err() {
         json.truncate(start);
         serde_json::to_writer(json, &serde_json::json!({ "$msgpack": value })).expect("bytes are plain data");
     }

@@ -288,3 +288,21 @@ fn cursors_may_be_absent_or_partial_but_not_endless() {
     let channels = Value::from_iter((0..65).map(|n| (n.to_string(), 1)));
     assert!(listen(json!({"channels": channels})).unwrap_err().message.contains("64 channels"));
 }
+
+#[test]
+fn arguments_that_json_would_change_are_refused_in_json_only() {
+    let sendable = |args: Bytes| {
+        let task = ClientMessage::Task(Task { seq: 1, name: "aim".into(), args, ack: 0, id: None });
+        [Encoding::Json, Encoding::MessagePack].map(|it| it.encode_client(&task).is_ok())
+    };
+    fn args(value: impl Serialize) -> Bytes {
+        msgpack(&BTreeMap::from([("at", ("text", vec![7; 70_000], value))]))
+    }
+    for float in [f64::INFINITY, f64::NEG_INFINITY, f64::NAN] {
+        assert_eq!(sendable(args(Some(float))), [false, true]);
+        assert_eq!(sendable(args([float as f32; 20])), [false, true]);
+    }
+    assert_eq!(sendable(args(BTreeMap::from([((1, 2), 3)]))), [false, true]);
+    // The last has the bytes of an infinite `f32` in it.
+    assert_eq!(sendable(args((f64::MAX, None::<f64>, 0xca_7f80_0000_u64))), [true, true]);
+}
