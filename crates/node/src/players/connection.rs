@@ -8,6 +8,7 @@
 //! and then the client may never see the error that says why.
 
 use std::net::IpAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use mio::event::Event;
@@ -28,6 +29,8 @@ use crate::login::Seat;
 const MAX_BACKLOG_BYTES: usize = 16 << 20;
 /// So is one that takes nothing of its backlog for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// How often the kernel is asked what such a client has taken. It offers room only once a third of its buffer is free.
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// This much is written without waiting for the end of the round.
 const WRITE_BYTES: usize = 64 << 10;
 /// Room for a few answers, so that the buffer seldom has to grow.
@@ -42,17 +45,27 @@ pub enum Received<'a> {
     Ended,
 }
 
+/// Output waits for room in the socket.
+#[derive(Clone, Copy)]
+struct Stall {
+    /// Since when the client has taken nothing, and what it had taken by then.
+    since: Time,
+    delivered_bytes: u64,
+    checked_at: Time,
+}
+
 pub struct Connection {
     socket: Socket,
     reader: FromClient,
     encoding: Encoding,
     unsent: Vec<u8>,
-    /// Since when the client has taken nothing, and what it had taken by then.
-    stalled: Option<(Time, u64)>,
+    stalled: Option<Stall>,
     closing_since: Option<Time>,
     /// What a close would say now. It follows the last message, since that gives its reason.
     close_code: CloseCode,
     silence: Silence,
+    /// The part of its output that was on its way at the last look.
+    undelivered: Range<u64>,
     /// Until it has logged in.
     pub place: Option<Place>,
     /// How much more it may send before that.
@@ -79,6 +92,7 @@ impl Connection {
             closing_since: None,
             close_code: CloseCode::Normal,
             silence: Silence::default(),
+            undelivered: 0..0,
             place: Some(place),
             ration_bytes: strangers::MAX_BYTES,
             conduct: Conduct::default(),
@@ -158,7 +172,8 @@ impl Connection {
     /// Queues a ping if it has been quiet. If it has vanished, it is closing.
     pub fn look_in(&mut self, now: Time, pings: &Pings) -> Finding {
         // Input that waits for its turn is a sign of life. Strangers and backlogs have limits of their own.
-        if self.is_readable() || self.place.is_some() || self.deadline().is_some() {
+        if self.is_reading_slowly() || self.is_readable() || self.place.is_some() || self.deadline().is_some()
+        {
             self.silence = Silence::default();
         }
         let finding = pings.look(&mut self.silence);
@@ -174,6 +189,13 @@ impl Connection {
             }
         }
         finding
+    }
+
+    /// Whether it has taken some, but not all, of what was on its way at the last look. A ping would be behind that.
+    fn is_reading_slowly(&mut self) -> bool {
+        let delivered = self.socket.delivered_bytes();
+        let before = std::mem::replace(&mut self.undelivered, delivered..self.socket.written_bytes());
+        before.start < delivered && delivered < before.end
     }
 
     /// Queues a message, for the next [`Connection::flush`].
@@ -215,8 +237,11 @@ impl Connection {
             if self.place.is_some() {
                 return Err(Gone);
             }
-            let written = self.socket.written_bytes();
-            self.stalled = self.stalled.filter(|&(_, then)| then == written).or(Some((now, written)));
+            self.stalled.get_or_insert_with(|| Stall {
+                since: now,
+                delivered_bytes: self.socket.delivered_bytes(),
+                checked_at: now,
+            });
             return Ok(());
         }
         // The next connection to be answered gets this buffer, while it is in the processor's cache.
@@ -244,10 +269,20 @@ impl Connection {
         if self.place.is_some() { 0 } else { bytes }
     }
 
+    /// Whether its deadline has passed. Call it several times a second while it has one.
+    pub fn is_overdue(&mut self, now: Time) -> bool {
+        if let Some(stall) = self.stalled.as_mut().filter(|it| it.checked_at + STALL_CHECK_INTERVAL <= now) {
+            let delivered_bytes = self.socket.delivered_bytes();
+            let since = if delivered_bytes > stall.delivered_bytes { now } else { stall.since };
+            *stall = Stall { since, delivered_bytes, checked_at: now };
+        }
+        self.deadline().is_some_and(|at| at <= now)
+    }
+
     /// When to give up on a connection that is closing or stalled.
     pub fn deadline(&self) -> Option<Time> {
         let closed_by = self.closing_since.map(|since| since + CLOSE_TIMEOUT);
-        closed_by.or(self.stalled.map(|(since, _)| since + STALL_TIMEOUT))
+        closed_by.or(self.stalled.map(|stall| stall.since + STALL_TIMEOUT))
     }
 }
 
@@ -271,3 +306,6 @@ fn wrong_type(encoding: Encoding, expected: &str) -> Received<'static> {
     let message = format!("{} takes {expected} frames", encoding.subprotocol());
     Received::Malformed(Malformed { code: code::MALFORMED, message })
 }
+
+#[cfg(test)]
+mod tests;

@@ -412,9 +412,9 @@ impl Shard {
     fn shed_laggards(&mut self, now: Now) {
         let mut late = Vec::new();
         self.lagging.retain(|id| {
-            let deadline = self.connections.get(id).and_then(Connection::deadline);
-            late.extend(deadline.filter(|&at| at <= now.time).map(|_| *id));
-            deadline.is_some()
+            let Some(connection) = self.connections.get_mut(id) else { return false };
+            late.extend(connection.is_overdue(now.time).then_some(*id));
+            connection.deadline().is_some()
         });
         self.shed(now, late);
     }

@@ -3,6 +3,7 @@
 use std::io::ErrorKind::{Interrupted, WouldBlock};
 use std::io::{self, IoSlice, Read, Write};
 use std::net::Shutdown;
+use std::os::fd::AsRawFd;
 
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -64,6 +65,15 @@ impl Socket {
 
     pub fn written_bytes(&self) -> u64 {
         self.wire.written_bytes
+    }
+
+    /// How many of the written bytes the other end has acknowledged. This takes a system call.
+    #[allow(unsafe_code, reason = "no library that we use wraps SIOCOUTQ")]
+    pub fn delivered_bytes(&self) -> u64 {
+        let mut queued: libc::c_int = 0;
+        // SAFETY: the socket is open, and this request writes one `int`. If it fails, all counts as delivered.
+        unsafe { libc::ioctl(self.wire.stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut queued) };
+        self.wire.written_bytes.saturating_sub(queued as u64)
     }
 
     /// Returns the part of `buffer` that it has filled, which may be none.
