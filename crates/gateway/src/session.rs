@@ -98,6 +98,7 @@ impl Session {
                 name,
                 args: args.to_bytes(),
                 id,
+                ack: self.line.ack(),
             });
         }
     }

@@ -1,9 +1,11 @@
 //! A recorded task, and the buffer in which a gateway notes it.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
-use unzoned_protocol::Seq;
+use unzoned_protocol::{STAND_IN, Seq};
 
 /// A tape is collected many times a second, so this is far more than a gateway can admit of usual tasks.
 const MAX_BYTES: usize = 4 << 20;
@@ -24,6 +26,8 @@ pub struct Sent {
     /// A MessagePack map.
     pub args: Bytes,
     pub id: Option<SmolStr>,
+    /// The session's tasks up to this one had been answered, so no others can take their numbers.
+    pub ack: Seq,
 }
 
 impl Sent {
@@ -31,6 +35,13 @@ impl Sent {
     pub(crate) fn weight(&self) -> usize {
         let texts = [&self.session, &self.account, &self.name].into_iter().chain(&self.id);
         3 * size_of::<Sent>() + self.args.len() + texts.map(|text| text.len()).sum::<usize>()
+    }
+
+    /// Tells it from another task of the same number. `None` if it only fetches an answer or gives a task up, and so
+    /// stands for whichever has that number.
+    pub(crate) fn fingerprint(&self) -> Option<u64> {
+        let hash = || BuildHasherDefault::<DefaultHasher>::new().hash_one((&self.name, &self.args, &self.id));
+        (!self.had_run && self.name != STAND_IN).then(hash)
     }
 
     /// Appends its line of a trace.

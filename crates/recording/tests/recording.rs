@@ -34,6 +34,7 @@ fn sent(at_us: u64, session: &str, seq: u64, args: Bytes) -> Sent {
         name: "hit".into(),
         args,
         id: None,
+        ack: 0,
     }
 }
 
@@ -281,4 +282,31 @@ fn a_pause_is_not_taken_for_a_round_trip_and_times_are_as_good_as_the_quickest()
     tape.as_mut().unwrap().note(&sent(1_950 * MS, "s", 1, unzoned_protocol::NO_ARGS));
     assert_eq!(exchange(&mut tape, 2_000 * MS..3_900 * MS), 2 * MS);
     assert!(recorder.drain().unwrap().at_us.abs_diff(1_950 * MS) <= 2 * MS);
+}
+
+#[test]
+fn a_task_that_takes_the_number_of_one_that_never_ran_is_recorded_too_and_once() {
+    for pause_us in [0, 60_000 * MS] {
+        let (mut rig, other) = (Rig::new(), Bytes::from_static(b"\x81\xa1a\x01"));
+        (1..=3).for_each(|seq| rig.admit(0, "x", seq));
+        for node in [1, 0] {
+            rig.pass(pause_us);
+            (2..=4).for_each(|seq| rig.admit_with(node, "x", seq, other.clone()));
+        }
+        assert_eq!(rig.finish(), ("x1 x2 x3 x2 x3 x4".into(), Losses::default()));
+    }
+}
+
+#[test]
+fn what_is_sent_in_place_of_an_expired_task_is_a_copy_of_it() {
+    for (node, pause_us) in [(0, 0), (1, 0), (0, 60_000 * MS)] {
+        let mut rig = Rig::new();
+        rig.admit(1 - node, "x", 1);
+        rig.pass(pause_us);
+        let Node { tape, ahead_us, .. } = &mut rig.nodes[node];
+        let copy = sent(rig.now_us + *ahead_us + 1, "x", 1, unzoned_protocol::NO_ARGS);
+        tape.as_mut().unwrap().note(&Sent { name: unzoned_protocol::STAND_IN.into(), ..copy });
+        rig.pass(3_000 * MS);
+        assert_eq!(Vec::from_iter(rig.trace.iter().map(|it| it.name.as_str())), ["hit"]);
+    }
 }

@@ -28,8 +28,17 @@ pub fn seed() -> Vec<Vec<u8>> {
     let (mut spool, mut tape, ask) = (Spool::default(), None, Recorder::new(1).ask(0, "a"));
     let batch = |seq| {
         let (at_us, session, account, name) = (seq * SECOND_US, "s".into(), "7".into(), "gather".into());
-        let sent =
-            Sent { at_us, session, seq, had_run: seq % 3 == 0, account, name, args: NO_ARGS, id: None };
+        let sent = Sent {
+            at_us,
+            session,
+            seq,
+            had_run: seq % 3 == 0,
+            account,
+            name,
+            args: NO_ARGS,
+            id: None,
+            ack: seq / 2,
+        };
         spool.collect(at_us, 0, &mut tape);
         tape.iter_mut().for_each(|tape| tape.note(&sent));
         spool.handle_ask(at_us, ask, 1).expect("there is one recorder")()
