@@ -32,7 +32,7 @@ pub(crate) struct Farewells {
 
 impl Farewells {
     pub fn begin(&mut self, now: Now, id: ConnectionId, farewell: Farewell, cells: &mut Cells) {
-        if self.resends.len() < MAX_PENDING {
+        if self.resends.len() < MAX_PENDING && !self.pending.contains_key(&id) {
             self.pending.insert(id, (farewell, now.wall_us, 0));
             self.send(now.time, id, cells);
         }

@@ -17,7 +17,7 @@ use crate::cells::Cells;
 use crate::connection::Connection;
 use crate::context::{Context, Load};
 use crate::discretion::Discretion;
-use crate::farewells::Farewells;
+use crate::farewells::{Farewell, Farewells};
 use crate::feeds::Feeds;
 use crate::leaving::{self, Leaving};
 use crate::limiter::Limiter;
@@ -265,6 +265,19 @@ impl Gateway {
                     }
                 }
                 _ if is_anothers() => {}
+                // It closed during its login. A farewell that was sent then could have overtaken the resume.
+                Outcome::Opened { session, heartbeat: Some(_), .. }
+                    if !self.connections.contains_key(&id) =>
+                {
+                    let connection = request::Connection { gateway: self.id, number: response.connection };
+                    let farewell = Farewell {
+                        connection,
+                        last_ticket: response.ticket,
+                        session,
+                        at: response.session_at,
+                    };
+                    self.farewells.begin(now, id, farewell, &mut context.cells);
+                }
                 Outcome::Verdict(verdict) => {
                     // If another cell passed the ask on, the answer says nothing of our own route.
                     if self.watches.last_asked(id, response.ticket) == Some(response.session_at) {

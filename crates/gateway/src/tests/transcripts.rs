@@ -465,6 +465,12 @@ transcripts! {
         #2 alive, wait 500      => c0 #4 drop
         #3 dropped, wait 500    =>"
 
+    check with_hooks_a_session_hears_of_the_end_of_a_connection_that_closed_before_it_was_opened "
+        resume                  => c0 #1 resume
+        disconnect              =>
+        #1 entered 3000         => c0 #2 drop
+        #2 dropped, wait 500    =>"
+
     check_open a_logout_follows_the_tasks_before_it_and_may_be_sent_twice "
         task 1, logout, task 2  => error not_open, c0 #2 [1]
         #2 finished 1           => committed 1, c0 #3 logout
