@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use unzoned_protocol::ClientMessage;
 
 use crate::call::check;
-use crate::driver::{Driver, IDLE, Waiter, Wish};
+use crate::driver::{Driver, IDLE, Submission, Waiter, Wish};
 use crate::watch::Interest;
 use crate::{Answer, Call, Delivery, Encoding, Error, Options, Reply, Seq, Sight, Watch};
 
@@ -26,7 +26,7 @@ pub struct Client {
     session: Arc<str>,
     opened_at: usize,
     /// Not tokio's channels, which touch more memory: with thousands of sessions, all of it is cold (journal 158).
-    calls: mpsc::UnboundedSender<(Call, Waiter)>,
+    calls: mpsc::UnboundedSender<Submission>,
     wishes: mpsc::UnboundedSender<Wish>,
     shared: Arc<Shared>,
 }
@@ -49,7 +49,7 @@ impl Shared {
 
 /// The other ends of a client's channels.
 struct Orders {
-    calls: mpsc::UnboundedReceiver<(Call, Waiter)>,
+    calls: mpsc::UnboundedReceiver<Submission>,
     wishes: mpsc::UnboundedReceiver<Wish>,
 }
 
@@ -197,7 +197,7 @@ impl Client {
         let queued = if ahead >= self.shared.max_backlog {
             Err(Error::Backlog(ahead))
         } else {
-            self.calls.unbounded_send((call, waiter)).map_err(|_| self.shared.ending())
+            self.calls.unbounded_send(Submission::new(call, waiter)).map_err(|_| self.shared.ending())
         };
         queued.inspect_err(|_| _ = self.shared.unanswered.fetch_sub(1, Ordering::Relaxed))
     }
@@ -223,8 +223,8 @@ impl Orders {
         shared.ending.get_or_init(|| error.clone());
         self.take_last_calls(&mut driver);
         // One may have been accepted just before that, and not be in the queue yet.
-        while let Some((call, waiter)) = self.calls.next().await {
-            driver.submit(call, waiter);
+        while let Some(submission) = self.calls.next().await {
+            driver.submit(submission);
         }
         driver.end(&error, &mut listener);
     }
@@ -238,16 +238,16 @@ impl Orders {
             driver.handle_wish(wish);
         }
         while let Poll::Ready(next) = self.calls.poll_next_unpin(cx) {
-            let Some((call, waiter)) = next else { return true };
-            driver.submit(call, waiter);
+            let Some(submission) = next else { return true };
+            driver.submit(submission);
         }
         false
     }
 
     fn take_last_calls(&mut self, driver: &mut Driver) {
         self.calls.close();
-        while let Ok((call, waiter)) = self.calls.try_recv() {
-            driver.submit(call, waiter);
+        while let Ok(submission) = self.calls.try_recv() {
+            driver.submit(submission);
         }
     }
 }

@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 use unzoned_protocol::{ClientMessage, ServerMessage};
 
+use crate::keep_alive::Step;
 use crate::link;
 use crate::session::{Action, Session, Ticket};
 use crate::watch::{Interest, Watchers};
@@ -29,6 +30,21 @@ pub(crate) type Opened = Result<(Arc<str>, usize), Error>;
 pub(crate) enum Waiter {
     Future(oneshot::Sender<Answer>),
     Listener { tag: u64 },
+}
+
+/// A task on its way to the session.
+#[derive(Debug)]
+pub(crate) struct Submission {
+    call: Call,
+    waiter: Waiter,
+    /// When its time to live began, if it has one.
+    made_at: Option<Instant>,
+}
+
+impl Submission {
+    pub fn new(call: Call, waiter: Waiter) -> Submission {
+        Submission { made_at: call.time_to_live.map(|_| Instant::now()), call, waiter }
+    }
 }
 
 /// What a handle asks of the session itself.
@@ -107,8 +123,9 @@ impl Driver {
     }
 
     /// The call must have been [checked](Call::check).
-    pub fn submit(&mut self, call: Call, waiter: Waiter) {
-        self.waiters.push_back((self.session.submit(call), waiter));
+    pub fn submit(&mut self, Submission { call, waiter, made_at }: Submission) {
+        let made_at = made_at.map(|at| at - self.started);
+        self.waiters.push_back((self.session.submit_made_at(call, made_at), waiter));
     }
 
     pub fn handle_wish(&mut self, wish: Wish) {
@@ -149,7 +166,7 @@ impl Driver {
             // Input comes before timeouts: after a pause of this process, the answers may be there already.
             let had_input = self.take_input(cx);
             let now = self.started.elapsed();
-            let mut has_acted = self.heed_lookout(now);
+            let mut has_acted = self.heed_lookout(now) | self.keep_alive(now);
             while let Some(action) = self.session.poll(now) {
                 has_acted = true;
                 self.act(cx, now, action, listener)?;
@@ -169,7 +186,8 @@ impl Driver {
             if open_by.is_some_and(|deadline| now >= deadline) {
                 return Err(Error::CannotOpen(self.last_failure.clone()));
             }
-            let wake_at = self.session.wake_at().into_iter().chain(open_by).fold(now + IDLE, Duration::min);
+            let wakes = [self.session.wake_at(), self.wire.as_ref().and_then(Wire::wake_at), open_by];
+            let wake_at = wakes.into_iter().flatten().fold(now + IDLE, Duration::min);
             return Ok(self.started + wake_at);
         }
     }
@@ -192,6 +210,16 @@ impl Driver {
             self.session.handle_sign_of_life(now);
         }
         wire.ping_if_asked() || pings_spare
+    }
+
+    /// True if it has done anything.
+    fn keep_alive(&mut self, now: Duration) -> bool {
+        let has_tasks = self.session.unanswered() > 0;
+        let step = self.wire.as_mut().and_then(|wire| wire.keep_alive(now, has_tasks));
+        if let Some(Step::Leave) = step {
+            self.lose_wire(&"it has answered no ping");
+        }
+        step.is_some()
     }
 
     fn lose_wire(&mut self, failure: &dyn Display) {

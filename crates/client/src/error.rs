@@ -25,7 +25,8 @@ pub enum Error {
     /// No node let the client in, for the reason given.
     #[error("no session could be opened: {0}")]
     CannotOpen(String),
-    /// The game's login hook said no, with this message.
+    /// The game's login hook said no, with this message. Or the game has ended a session that was open, whose unanswered
+    /// tasks may or may not have committed.
     #[error("the game refused the login: {0}")]
     Refused(String),
     /// The account has opened too many sessions of late. The client does not try again by itself, since that is

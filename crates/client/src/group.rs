@@ -16,7 +16,7 @@ use tokio::time::{Instant, Sleep};
 use unzoned_protocol::ClientMessage;
 
 use crate::call::check;
-use crate::driver::{Driver, IDLE, Waiter, Wish};
+use crate::driver::{Driver, IDLE, Submission, Waiter, Wish};
 use crate::lookout::lock;
 use crate::watch::Interest;
 use crate::{Call, Error, Event, Options};
@@ -100,7 +100,7 @@ impl Group {
         if driver.backlog() >= driver.options.max_backlog {
             return Err(Error::Backlog(driver.backlog()));
         }
-        driver.submit(call, Waiter::Listener { tag });
+        driver.submit(Submission::new(call, Waiter::Listener { tag }));
         self.unanswered.fetch_add(1, Ordering::Relaxed);
         Ok(())
     }

@@ -23,6 +23,7 @@ mod error;
 #[doc(hidden)]
 pub mod frames;
 mod group;
+mod keep_alive;
 mod link;
 mod listening;
 mod lookout;

@@ -88,6 +88,7 @@ impl Options {
 pub struct Timeouts {
     /// A node that owes an answer and gives none for this long is left for the next. The wait doubles,
     /// up to four times this, while no node does better, and further for a task that is large enough to explain it.
+    /// A connection with no tasks is pinged after 3 s of quiet, and has this long to answer, plus what its handshake took.
     pub silence: Duration,
     /// The same for a node that shows signs of life, and so is probably no slower than the next would be.
     /// Each session waits between one and two of these, so that a crowd does not leave at once. It doubles

@@ -8,6 +8,7 @@ use tokio::time::Instant;
 use unzoned_protocol::{ClientMessage, ServerMessage};
 
 use crate::Options;
+use crate::keep_alive::{KeepAlive, Step};
 use crate::link::{Failure, Link};
 use crate::lookout::Visit;
 
@@ -22,8 +23,8 @@ pub(crate) struct Wire {
 }
 
 enum State {
-    Connecting { link: BoxFuture<'static, Result<Link, Failure>>, since: Instant },
-    Up(Link),
+    Connecting { link: BoxFuture<'static, Result<Link, Failure>>, since: Instant, silence: Duration },
+    Up(Link, KeepAlive),
 }
 
 pub(crate) enum Input {
@@ -40,32 +41,55 @@ impl Wire {
         let link = Box::pin(Link::connect(url.into(), *encoding, *bind, trust.clone()));
         Wire {
             visit: lookout.visit(url, cx.waker()),
-            state: State::Connecting { link, since: Instant::now() },
+            state: State::Connecting {
+                link,
+                since: Instant::now(),
+                silence: options.timeouts.workable().silence,
+            },
             frame_since: None,
         }
     }
 
     pub fn send(&mut self, message: &ClientMessage) {
-        if let State::Up(link) = &mut self.state {
+        if let State::Up(link, _) = &mut self.state {
             link.send(message);
         }
     }
 
     /// True if the lookout wanted a ping, which is now to be written.
     pub fn ping_if_asked(&mut self) -> bool {
-        let State::Up(link) = &mut self.state else { return false };
+        let State::Up(link, _) = &mut self.state else { return false };
         self.visit.takes_ping().then(|| link.ping()).is_some()
+    }
+
+    /// A ping that it returns is now to be written. Tasks have their own deadlines, and may hold a ping up.
+    pub fn keep_alive(&mut self, now: Duration, has_tasks: bool) -> Option<Step> {
+        let State::Up(link, keep_alive) = &mut self.state else { return None };
+        if has_tasks {
+            keep_alive.start_afresh();
+        }
+        let step = keep_alive.poll(now);
+        if let Some(Step::Ping) = step {
+            link.ping();
+        }
+        step
+    }
+
+    pub fn wake_at(&self) -> Option<Duration> {
+        let State::Up(_, keep_alive) = &self.state else { return None };
+        Some(keep_alive.wake_at())
     }
 
     pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Result<Input, Failure>> {
         let input = match &mut self.state {
-            State::Connecting { link, since } => {
+            State::Connecting { link, since, silence } => {
                 let link = ready!(link.as_mut().poll(cx))?;
                 self.visit.connected(since.elapsed());
-                self.state = State::Up(link);
+                // The handshake shows how slow the link is.
+                self.state = State::Up(link, KeepAlive::new(*silence + since.elapsed()));
                 Input::Connected
             }
-            State::Up(link) => match (link.poll(cx)?, link.take_has_read()) {
+            State::Up(link, _) => match (link.poll(cx)?, link.take_has_read()) {
                 (Poll::Ready(message), _) => {
                     self.frame_since = None;
                     message.map_or(Input::SignOfLife, Input::Message)
@@ -78,6 +102,9 @@ impl Wire {
             },
         };
         self.visit.heard();
+        if let State::Up(_, keep_alive) = &mut self.state {
+            keep_alive.start_afresh();
+        }
         Poll::Ready(Ok(input))
     }
 }

@@ -268,3 +268,37 @@ async fn a_ping_that_comes_in_one_packet_with_the_handshakes_answer_gets_its_pon
     let frames = [socket.next().await, socket.next().await].map(|frame| frame.unwrap().unwrap());
     assert!(frames.contains(&Message::Pong("there?".into())), "{frames:?}");
 }
+
+#[tokio::test]
+async fn a_client_with_one_address_and_no_tasks_leaves_a_connection_that_has_died() {
+    let (listener, url) = listen().await;
+    let (options, (resumes, mut resumed)) = (Options::new([url], "dev:1"), mpsc::unbounded_channel());
+    let encoding = options.encoding;
+    tokio::spawn(async move {
+        loop {
+            let (stream, resumes) = (listener.accept().await.unwrap().0, resumes.clone());
+            tokio::spawn(async move {
+                let (_frozen, login) = Peer::greet(stream, encoding, 1).await;
+                matches!(login, ClientMessage::Resume { .. }).then(|| resumes.send(()));
+                std::future::pending::<()>().await
+            });
+        }
+    });
+    let client = Client::open(options).await.unwrap();
+    client.follow("ship/1").unwrap();
+    tokio::time::timeout(Duration::from_secs(60), resumed.recv()).await.expect("it has not resumed");
+}
+
+#[tokio::test]
+async fn a_task_is_not_sent_if_its_time_ran_out_while_the_thread_was_busy() {
+    let (listener, url) = listen().await;
+    let mut options = Options::new([url], "dev:1");
+    options.timeouts.silence = Duration::from_secs(600);
+    let encoding = options.encoding;
+    let (client, (mut peer, _)) = tokio::join!(Client::open(options), Peer::log_in(&listener, encoding, 1));
+    tokio::spawn(async move { peer.echo().await });
+    let reply =
+        client.unwrap().send(Call::new("echo", &()).unwrap().with_time_to_live(Duration::from_millis(100)));
+    std::thread::sleep(Duration::from_millis(500));
+    assert!(matches!(reply.await, Err(Error::Rejected(why)) if why.code == "expired"));
+}

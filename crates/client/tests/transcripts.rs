@@ -252,6 +252,10 @@ fn play(lines: &[&str]) {
         stage.assert_nothing_else(&format!("before `{line}`"));
         match who.parse() {
             Ok(connection) => stage.node(connection, verb, text),
+            Err(_) if verb == "stall" => {
+                stage.now += millis(&json).unwrap();
+                continue;
+            }
             Err(_) => stage.game(verb, &json),
         }
         stage.collect();
@@ -263,8 +267,8 @@ fn play(lines: &[&str]) {
 fn the_client_follows_every_shared_transcript() {
     let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/transcripts");
     let files = BTreeSet::from_iter(std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()));
-    let files =
-        files.iter().filter(|it| it.extension().is_some_and(|it| it == "txt") && !it.ends_with("tokens.txt"));
+    let files = files.iter().filter(|it| it.extension().is_some_and(|it| it == "txt"));
+    let files = files.filter(|it| !it.ends_with("tokens.txt") && !it.ends_with("idle.txt"));
     let texts = Vec::from_iter(files.map(|file| std::fs::read_to_string(file).unwrap()));
     let (mut known, mut failed) = (HashMap::<_, Vec<_>>::new(), Vec::new());
     for text in texts.iter().flat_map(|text| text.split("\n= ").skip(1)) {

@@ -162,7 +162,12 @@ impl Session {
 
     /// Queues a task, at any time.
     pub fn submit(&mut self, call: Call) -> Ticket {
-        let (ticket, replaced) = self.tasks.push(call);
+        self.submit_made_at(call, None)
+    }
+
+    /// Its time to live counts from `made_at`, or else from the next poll.
+    pub(crate) fn submit_made_at(&mut self, call: Call, made_at: Option<Duration>) -> Ticket {
+        let (ticket, replaced) = self.tasks.push(call, made_at);
         self.actions.extend(replaced.map(|(ticket, rejection)| Action::Withdrawn { ticket, rejection }));
         ticket
     }
@@ -366,8 +371,9 @@ impl Session {
         // A resume starts a long task afresh, so it must get longer each time.
         let patience = patience * (1 << self.silences.min(4));
         let (since, silence) = match &self.state {
-            // A node that is up accepts a connection at once, however slow its cells are.
-            State::Connecting { since } => (*since, silence),
+            // A node that is up accepts a connection at once, however slow its cells are. So a few dead ones are passed
+            // quickly, before the link is suspected.
+            State::Connecting { since } => (*since, silence * (1 << (self.silences / 3).min(2))),
             State::LoggingIn { since, .. } => (*since, doubled),
             State::Open { .. } if self.is_resuming_on_spare() => return None,
             State::Open { sending } => (sending.owed_since?, doubled),

@@ -11,6 +11,9 @@ use unzoned_protocol::{NO_ARGS, STAND_IN, Seq, Task};
 use super::Ticket;
 use crate::{Answer, Call, Rejection};
 
+/// A task that reaches the session within this long of its call has one chance to be sent, however short its time.
+const HANDOVER: Duration = Duration::from_millis(100);
+
 #[derive(Debug, Default)]
 pub(super) struct Tasks {
     /// Every task up to this one has been answered.
@@ -20,8 +23,8 @@ pub(super) struct Tasks {
     /// From `ack + 1` on.
     queue: VecDeque<Entry>,
     last_ticket: Ticket,
-    /// Those whose time to live starts when the time is next known.
-    untimed: Vec<Ticket>,
+    /// Those whose time to live is reckoned when the time is next known, with when they were made, if that was earlier.
+    untimed: Vec<(Ticket, Option<Duration>)>,
     deadlines: BTreeSet<(Duration, Ticket)>,
     latest_by_slot: HashMap<SmolStr, Ticket>,
 }
@@ -60,11 +63,11 @@ impl Tasks {
     }
 
     /// Returns its ticket, and that of the task which it has replaced.
-    pub fn push(&mut self, call: Call) -> (Ticket, Option<(Ticket, Rejection)>) {
+    pub fn push(&mut self, call: Call, made_at: Option<Duration>) -> (Ticket, Option<(Ticket, Rejection)>) {
         self.last_ticket += 1;
         let ticket = self.last_ticket;
         let older = call.slot.clone().and_then(|slot| self.latest_by_slot.insert(slot, ticket));
-        self.untimed.extend(call.time_to_live.map(|_| ticket));
+        self.untimed.extend(call.time_to_live.map(|_| (ticket, made_at)));
         self.queue.push_back(Entry { ticket, call, deadline: None, is_expired: false, answer: None });
         let why = || Rejection {
             code: "replaced".into(),
@@ -112,9 +115,11 @@ impl Tasks {
 
     /// A task that has expired unsent. One whose time is only just up still has its chance to be sent.
     pub fn pop_expired(&mut self, now: Duration) -> Option<(Ticket, Rejection)> {
-        while let Some(ticket) = self.untimed.pop() {
+        while let Some((ticket, made_at)) = self.untimed.pop() {
             let Some(entry) = self.position(ticket).map(|index| &mut self.queue[index]) else { continue };
-            entry.deadline = entry.call.time_to_live.and_then(|time| now.checked_add(time));
+            let made_at = made_at.unwrap_or(now);
+            let deadline = entry.call.time_to_live.and_then(|time| made_at.checked_add(time));
+            entry.deadline = deadline.map(|at| if now <= made_at + HANDOVER { at.max(now) } else { at });
             self.deadlines.extend(entry.deadline.map(|deadline| (deadline, ticket)));
         }
         while self.deadlines.first()?.0 < now {
