@@ -11,8 +11,8 @@ namespace Unzoned
         readonly Host host;
         readonly Session session;
         readonly Watches watches;
-        readonly TaskCompletionSource<Client> opened;
-        readonly TaskCompletionSource<SessionException> ended;
+        readonly Promise<Client> opened;
+        readonly Promise<SessionException> ended;
         readonly Alarm openDeadline;
         Listener? listener;
         volatile bool isDisposed;
@@ -22,7 +22,7 @@ namespace Unzoned
             host = new Host(options, platform);
             session = new Session(host, this);
             watches = new Watches(host, session);
-            (opened, ended) = (host.Promise<Client>(), host.Promise<SessionException>());
+            (opened, ended) = (new Promise<Client>(host.Options), new Promise<SessionException>(host.Options));
             lock (host.Gate)
             {
                 openDeadline = host.After(options.OpenTimeout.TotalMilliseconds,
@@ -61,7 +61,7 @@ namespace Unzoned
         /// <summary>The same, for generated code.</summary>
         public Task<T> Call<T>(string name, Func<Writer, Writer> writeArgs, Func<Reader, T> readReply, CallOptions? options = null)
         {
-            var promise = host.Promise<T>();
+            var promise = new Promise<T>(host.Options);
             try
             {
                 var call = new Call(name, writeArgs, options, (reply, error) => host.Tell(() => Settle(reply, error)));
@@ -74,7 +74,7 @@ namespace Unzoned
             }
             catch (RejectionException rejection)
             {
-                promise.SetException(rejection);
+                promise.Reject(rejection);
             }
             return promise.Task;
 
@@ -82,12 +82,12 @@ namespace Unzoned
             {
                 try
                 {
-                    if (error == null) promise.SetResult(WrongTypeException.Decode(reply, readReply, "the reply of a task that committed"));
-                    else promise.SetException(error);
+                    if (error == null) promise.Resolve(WrongTypeException.Decode(reply, readReply, "the reply of a task that committed"));
+                    else promise.Reject(error);
                 }
                 catch (WrongTypeException wrong)
                 {
-                    promise.SetException(wrong);
+                    promise.Reject(wrong);
                 }
             }
         }
@@ -187,7 +187,7 @@ namespace Unzoned
             openDeadline.Cancel();
             watches.Opened();
             if (listener != null) session.Send(listener.Request());
-            host.Tell(() => opened.TrySetResult(this));
+            host.Tell(() => opened.Resolve(this));
         }
 
         void ISessionOwner.Pushed(Message message)
@@ -202,9 +202,9 @@ namespace Unzoned
             var started = listener?.Started;
             host.Tell(() =>
             {
-                opened.TrySetException(error);
-                started?.TrySetException(error);
-                ended.SetResult(error);
+                opened.Reject(error);
+                started?.Reject(error);
+                ended.Resolve(error);
             });
         }
     }

@@ -10,10 +10,17 @@ namespace Unzoned
     public sealed class GameLoop : SynchronizationContext
     {
         readonly Queue<(SendOrPostCallback Run, object? State)> posted = new Queue<(SendOrPostCallback, object?)>();
+        /// <summary>While this thread completes a task: for which loop, and what that has posted to it.</summary>
+        [ThreadStatic] static (GameLoop? Loop, Action? Posted) completing;
 
         /// <inheritdoc/>
         public override void Post(SendOrPostCallback callback, object? state)
         {
+            if (completing.Loop == this && Current == null)
+            {
+                completing.Posted += () => callback(state);
+                return;
+            }
             lock (posted)
             {
                 posted.Enqueue((callback, state));
@@ -42,6 +49,29 @@ namespace Unzoned
                 SetSynchronizationContext(before);
             }
             return due > 0;
+        }
+
+        /// <summary>
+        /// Completes a task so that all who await it go on at once, on this thread. An <c>await</c> that began outside a poll has no
+        /// context, and .NET sends it to the thread pool if the completing thread has one. To leave the loop installed between polls
+        /// would hang a game that awaits its next frame.
+        /// </summary>
+        internal void CompleteHere(Action complete)
+        {
+            var (context, outer) = (Current, completing);
+            Action? awaiters;
+            completing = (this, null);
+            SetSynchronizationContext(null);
+            try
+            {
+                complete();
+            }
+            finally
+            {
+                (awaiters, completing) = (completing.Posted, outer);
+                SetSynchronizationContext(context);
+            }
+            awaiters?.Invoke();
         }
 
         bool Take(out (SendOrPostCallback Run, object? State) next)

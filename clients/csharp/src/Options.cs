@@ -21,7 +21,7 @@ namespace Unzoned
         /// <summary>What logs the player in. If tokens expire, give <see cref="GetToken"/> instead.</summary>
         public string? Token { get; set; }
 
-        /// <summary>Called on the game's thread for each connection, and again if it fails or takes over 10 s.</summary>
+        /// <summary>Called on the game's thread for each connection, and again if it fails or takes over 10 s. While that thread is busy, the last token is tried.</summary>
         public Func<Task<string>>? GetToken { get; set; }
 
         /// <summary>A session of the same account to take from the device that has it, in place of opening a new one.</summary>

@@ -19,14 +19,16 @@ namespace Unzoned.Tests
         readonly List<string> seen = new List<string>();
         readonly Client client;
 
-        ClientTests(int maxBacklog = 65_536)
+        ClientTests(int maxBacklog = 65_536, Func<Task<string>>? getToken = null)
         {
             var options = new Options
             {
-                Urls = new[] { "ws://a", "ws://b" }, Token = "t", Context = loop, OnError = error => seen.Add(error.GetType().Name),
+                Urls = new[] { "ws://a", "ws://b" }, Token = getToken == null ? "t" : null, GetToken = getToken,
+                Context = loop, OnError = error => seen.Add(error.GetType().Name),
                 MaxBacklog = maxBacklog, OpenTimeout = Timeout.InfiniteTimeSpan, Silence = TimeSpan.MaxValue,
             };
             var connecting = Client.Connect(options, platform);
+            loop.Poll();
             Accept();
             loop.Poll();
             client = connecting.Result;
@@ -38,6 +40,11 @@ namespace Unzoned.Tests
         {
             Node.Listener.Opened();
             Node.Say("{'type': 'opened', 'session': 's', 'next': 1}");
+        }
+
+        void Pass(int ms)
+        {
+            for (; ms > 0; ms -= 10) platform.Advance(10);
         }
 
         static string Refusal(Task call) => ((RejectionException)call.Exception!.InnerException!).Code;
@@ -56,6 +63,41 @@ namespace Unzoned.Tests
                 it.loop.Poll();
                 Assert.Equal((int)reply.Result, 5);
             } },
+            { "a session recovers with its last token while the game's thread is busy, unless that is refused", () =>
+            {
+                int asks = 0;
+                var it = new ClientTests(getToken: () => Task.FromResult($"t{++asks}"));
+                it.Node.Listener.Closed("lost");
+                it.Pass(1_000);
+                Assert.Equal(it.platform.Sockets.Count, 2);
+                it.Node.Listener.Opened();
+                Assert.Equal((string?)it.Node.Frames[0]["token"], "t1");
+                it.Node.Say("{'type': 'error', 'code': 'bad_token'}");
+                it.Pass(5_000);
+                Assert.Equal(it.platform.Sockets.Count, 2);
+                it.loop.Poll();
+                it.Accept();
+                Assert.Equal(((string?)it.Node.Frames[0]["token"], asks, it.client.Status.State), ("t2", 2, State.Connected));
+            } },
+            { "awaits go on in order on the thread that polls, whether or not they began inside a poll", () => Task.Run(() =>
+            {
+                var (it, thread) = (new ClientTests(), Thread.CurrentThread);
+                async Task Note(int n, Task task)
+                {
+                    await task;
+                    if (Thread.CurrentThread == thread) it.seen.Add($"{n}");
+                }
+                _ = Note(1, it.client.Call("go"));
+                it.loop.Post(state => _ = Note(2, it.client.Call("go")), null);
+                it.loop.Poll();
+                _ = Note(3, it.client.Call("go"));
+                _ = Note(4, it.client.LogOut());
+                foreach (int n in new[] { 1, 2, 3 }) it.Node.Say($"{{'type': 'committed', 'seq': {n}, 'reply': 0}}");
+                it.Node.Say("{'type': 'logged_out'}");
+                it.loop.Poll();
+                Assert.Same(it.seen, new[] { "1", "2", "3", "4" });
+                Assert.Equal(SynchronizationContext.Current, null);
+            }) },
             { "a busy game gets only a watch's latest value, and none after it has stopped the watch", () =>
             {
                 var it = new ClientTests();

@@ -26,7 +26,15 @@ namespace Unzoned.Tests
     {
         public readonly List<MockSocket> Sockets = new List<MockSocket>();
         readonly List<Timer> timers = new List<Timer>();
+        /// <summary>Time that no timer has noticed.</summary>
+        public long StalledMs;
         long nowMs;
+
+        public Func<TimeSpan> StartStopwatch()
+        {
+            long startMs = nowMs + StalledMs;
+            return () => TimeSpan.FromMilliseconds(nowMs + StalledMs - startMs);
+        }
 
         public IDisposable After(int ms, Action action)
         {

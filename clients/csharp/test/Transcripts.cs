@@ -89,6 +89,7 @@ namespace Unzoned.Tests
                 case "logout": _ = client.LogOut(); break;
                 case "token" when json.Kind == ValueKind.Nil: askers.Dequeue().SetException(new IOException("none")); break;
                 case "token": askers.Dequeue().SetResult((string)json!); break;
+                case "stall": platform.StalledMs += (int)json; break;
                 case "wait" or "await": Assert.True(Wait((int)json, verb == "await") || verb == "wait", "the client did nothing"); break;
                 default: throw new Exception($"what is `{verb}`?");
             }

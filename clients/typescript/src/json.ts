@@ -44,7 +44,11 @@ function isPlain(value: unknown, depth: number): boolean {
 function disguise(this: Record<string, unknown>, key: string, value: unknown): unknown {
   // Node's `Buffer` has a `toJSON`, which has made `value` something else.
   if (this[key] instanceof Uint8Array) return Array.from(this[key]);
-  if (typeof value === "bigint") return `${MARK}${value}`;
+  if (typeof value === "bigint") {
+    if (!Number.isFinite(Number(2n * value)))
+      throw new TypeError(`\`${key}\` is too large for a node to read`);
+    return `${MARK}${value}`;
+  }
   if (typeof value === "number") {
     if (!Number.isFinite(value)) throw new TypeError(`\`${key}\` is ${value}, which JSON cannot carry`);
     // It may have been rounded already. As a float, it is refused by a parameter that wants an integer.

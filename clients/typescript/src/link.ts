@@ -19,6 +19,8 @@ export type Loss = "closed" | "silent" | "stalled";
 export interface LinkOwner {
   /** Whether the node owes a final answer. `busy` is none. */
   isWaiting(): boolean;
+  /** Since the last answer. Each doubles the patience, since a resume starts a long task afresh. */
+  stalls?(): number;
   connected(): void;
   received(message: ServerMessage): void;
   /** The last call. */
@@ -111,7 +113,7 @@ export class Link {
     this.ageMs += TICK_MS;
     this.#quietMs += TICK_MS;
     this.#stalledMs = isWaiting ? this.#stalledMs + TICK_MS : 0;
-    if (this.#stalledMs >= Math.max(this.#patienceMs, this.leastWaitMs)) {
+    if (this.#stalledMs >= Math.max(this.#patienceMs * 2 ** (this.owner.stalls?.() ?? 0), this.leastWaitMs)) {
       return this.#lose("it answers no task", "stalled");
     }
     if (this.#unheardMs !== undefined) {

@@ -6,7 +6,7 @@ import { Rejection } from "./errors.js";
 import type { CallOptions } from "./game.js";
 import { MAX_UNACKNOWLEDGED } from "./protocol.js";
 import { type Answer, Task } from "./task.js";
-import { type Timer, after } from "./time.js";
+import type { Timer } from "./time.js";
 
 /** How many tasks are sent at first after `busy`, and after a resume. */
 const WINDOW_AFTER_BUSY = 1;
@@ -59,9 +59,10 @@ export class Outbox {
         this.#ticketsBySlot.set(task.slot, ticket);
       }
       this.#unsent.set(ticket, task);
-      const { timeToLiveMs } = options;
-      if (timeToLiveMs != null) task.expiry = after(timeToLiveMs, () => this.#expire(task, ticket));
+      // However short its time, it has this one chance.
       this.#flush();
+      const { timeToLiveMs } = options;
+      if (timeToLiveMs != null) task.expireAfter(timeToLiveMs, () => this.#expire(task, ticket));
     });
   }
 
@@ -120,7 +121,9 @@ export class Outbox {
     this.#pause ??= setTimeout(() => {
       this.#pause = undefined;
       this.#pauses += 1;
+      const before = this.unanswered;
       this.#flush();
+      if (this.unanswered < before) this.onExpired();
     }, pauseMs);
   }
 
@@ -151,7 +154,9 @@ export class Outbox {
       this.#next <= this.ack + this.#window;
       this.#next += 1
     ) {
-      const task = this.#sent[this.#next - this.ack - 1] ?? this.#oldestUnsent();
+      const sent = this.#sent[this.#next - this.ack - 1];
+      sent?.checkClock();
+      const task = sent ?? this.#oldestUnsent();
       // A large one would get `busy` behind a resume, which costs more than waiting.
       if (!task || (this.#isEarly && !task.mayGoEarly)) return;
       if (this.#next > this.lastSent) this.#sent.push(this.#dequeue(this.#oldest)!);
@@ -159,8 +164,15 @@ export class Outbox {
     }
   }
 
+  /** Gives up those before it whose time has run out. */
   #oldestUnsent(): Task | undefined {
-    while (this.#oldest <= this.#calls && !this.#unsent.has(this.#oldest)) this.#oldest += 1;
-    return this.#unsent.get(this.#oldest);
+    for (; this.#oldest <= this.#calls; this.#oldest += 1) {
+      const task = this.#unsent.get(this.#oldest);
+      if (!task) continue;
+      task.checkClock();
+      if (!task.isExpired) return task;
+      this.#dequeue(this.#oldest)!.finish(task.expired());
+    }
+    return undefined;
   }
 }

@@ -41,9 +41,10 @@ export class Session {
   #url = "";
   #move: Move | undefined;
   #isLoggingOut = false;
-  /** Connections lost, and nodes left for their silence, since the last answer. */
+  /** Connections lost, and nodes left for their silence or for answering no task, since the last answer. */
   #failures = 0;
   #silences = 0;
+  #stalls = 0;
   /**
    * How long the next connection may be silent once it is open. A browser shows nothing of a frame until it is
    * whole, so a slow link looks like a dead node. This doubles with each that is left, until one has kept up.
@@ -130,6 +131,7 @@ export class Session {
 
   readonly #linkOwner: LinkOwner = {
     isWaiting: () => this.#state !== "open" || this.outbox.unanswered > 0 || this.#isLoggingOut,
+    stalls: () => this.#stalls,
     connected: () => {
       this.#state = "logging in";
       this.#link?.send(this.login.next());
@@ -137,6 +139,7 @@ export class Session {
     received: (message) => this.#receive(message),
     lost: (reason, how) => {
       this.#silences += Number(how === "silent");
+      this.#stalls += Number(how === "stalled");
       if (how !== "closed" && this.#state === "open") {
         const waitedMs = Math.max(this.#slowFrameMs, this.settings.silenceMs);
         this.#slowFrameMs = Math.min(2 * waitedMs, MAX_SLOW_FRAME_MS);
@@ -200,9 +203,9 @@ export class Session {
   }
 
   #receive(message: ServerMessage): void {
-    // An earlier one may only have been ahead of the large frame, and a push shows nothing of the way to the node.
-    const isReply = message.type === "pong" || "seq" in message;
-    if (isReply && this.#link && this.#link.ageMs > this.#slowFrameMs) this.#slowFrameMs = 0;
+    // An earlier one may only have been ahead of the large frame, and a push shows nothing of a task's way to the node.
+    const hasKeptUp = message.type === "pong" || "seq" in message || this.outbox.unanswered === 0;
+    if (hasKeptUp && this.#link && this.#link.ageMs > this.#slowFrameMs) this.#slowFrameMs = 0;
     switch (message.type) {
       case "opened":
         return this.#opened(message.session, message.next);
@@ -247,7 +250,7 @@ export class Session {
     this.#state = "open";
     this.#link?.progressed();
     if (this.#link) this.#link.leastWaitMs = this.#slowFrameMs;
-    if (this.outbox.unanswered === 0) this.#failures = this.#silences = 0;
+    if (this.outbox.unanswered === 0) this.#failures = this.#silences = this.#stalls = 0;
     this.owner.opened();
     this.outbox.opened(isResume);
     this.#actIfIdle();
@@ -256,7 +259,7 @@ export class Session {
 
   #answered(seq: number, answer: { reply: unknown } | Rejection): void {
     if (!this.outbox.answered(seq, answer)) return;
-    this.#failures = this.#silences = 0;
+    this.#failures = this.#silences = this.#stalls = 0;
     this.#link?.progressed();
     this.#actIfIdle();
   }

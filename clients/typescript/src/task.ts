@@ -4,7 +4,7 @@ import { Rejection } from "./errors.js";
 import type { CallOptions } from "./game.js";
 import { stringify } from "./json.js";
 import { MAX_DEPTH, MAX_EARLY_TASK_BYTES, MAX_FRAME_BYTES, MAX_NAME_BYTES, byteLength } from "./protocol.js";
-import { type Timer, isWait } from "./time.js";
+import { type Timer, after, isWait, startStopwatch } from "./time.js";
 
 /** Room in a frame for `type`, `seq` and `ack`. */
 const HEADER_BYTES = 80;
@@ -16,11 +16,12 @@ export type Answer = { reply: unknown } | Rejection;
 export class Task {
   /** An answer that overtakes an earlier task's waits here. */
   answer: Answer | undefined;
-  expiry: Timer | undefined;
   isExpired = false;
   readonly slot: string | undefined;
   /** The frame's other fields. They are encoded once, since every copy of a task must be the same. */
   readonly #fields: string;
+  #expiry: Timer | undefined;
+  #isLate: (() => boolean) | undefined;
 
   constructor(
     private readonly name: string,
@@ -32,6 +33,17 @@ export class Task {
     if (!isWait(timeToLiveMs ?? 0)) throw new Rejection("bad_arguments", "`timeToLiveMs` is 0 or more");
     this.#fields = encode(name, args, id?.toString());
     this.slot = slot ?? undefined;
+  }
+
+  expireAfter(ms: number, onExpired: () => void): void {
+    const elapsedMs = startStopwatch();
+    this.#isLate = () => elapsedMs() > ms;
+    this.#expiry = after(ms, onExpired);
+  }
+
+  /** Call it before each send: input may be handled before a timer that is long overdue. */
+  checkClock(): void {
+    if (this.#isLate?.()) this.isExpired = true;
   }
 
   get mayGoEarly(): boolean {
@@ -49,7 +61,7 @@ export class Task {
   /** Hands out its answer, or this error if it has none. */
   finish(otherwise?: Error): void {
     const { answer } = this;
-    clearTimeout(this.expiry);
+    clearTimeout(this.#expiry);
     if (!answer) this.reject(otherwise!);
     else if (!(answer instanceof Rejection)) this.resolve(answer.reply);
     else this.reject(this.isExpired && answer.code === "unknown_task" ? this.expired() : answer);

@@ -1,4 +1,4 @@
-// Timers that can be given any wait.
+// Timers that can be given any wait, and a stopwatch for when they are late.
 
 export type Timer = ReturnType<typeof setTimeout>;
 
@@ -9,4 +9,10 @@ export function after(ms: number, action: () => void): Timer {
 
 export function isWait(ms: unknown): boolean {
   return typeof ms === "number" && ms >= 0;
+}
+
+/** Returns what tells the milliseconds since. One clock stops while the machine sleeps, and the other may be put back. */
+export function startStopwatch(): () => number {
+  const [steadyMs, dateMs] = [performance.now(), Date.now()];
+  return () => Math.max(performance.now() - steadyMs, Date.now() - dateMs);
 }

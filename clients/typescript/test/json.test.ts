@@ -25,7 +25,15 @@ test("bytes are sent as an array", () => {
 });
 
 test("what JSON would mangle is refused", () => {
-  for (const value of [NaN, Infinity, new Map(), new Set(), "⛵🐙".slice(0, 2)]) {
+  for (const value of [
+    NaN,
+    Infinity,
+    10n ** 400n,
+    -(10n ** 400n),
+    new Map(),
+    new Set(),
+    "⛵🐙".slice(0, 2),
+  ]) {
     assert.throws(() => stringify({ value }), TypeError);
   }
 });

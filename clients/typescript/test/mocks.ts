@@ -43,15 +43,20 @@ export function mockSockets() {
   return { sockets, WebSocket };
 }
 
-/** Returns the function that moves it, 10 ms at a time. */
+/** Returns the function that moves it, 10 ms at a time. In a stall only the date moves, as when a machine sleeps. */
 export function mockClock(t: TestContext) {
   t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
   // Node 20's mock goes on with an interval that is cleared by its own callback.
   const [clear, cleared] = [clearInterval, [] as NodeJS.Timeout[]];
   globalThis.clearInterval = (interval) => void cleared.push(interval as NodeJS.Timeout);
-  return async (ms: number) => {
+  let [awakeMs, stalledMs] = [0, 0];
+  t.mock.method(performance, "now", () => awakeMs);
+  t.mock.method(Date, "now", () => awakeMs + stalledMs);
+  return async (ms: number, isStall = false) => {
+    if (isStall) return void (stalledMs += ms);
     for (let passed = 0; passed < ms; passed += 10) {
       cleared.splice(0).forEach((interval) => clear(interval));
+      awakeMs += 10;
       t.mock.timers.tick(10);
       await new Promise(setImmediate);
     }

@@ -96,6 +96,8 @@ class Stage {
         return void this.#client.logout().catch(() => {});
       case "token":
         return this.#askers.shift()!(json);
+      case "stall":
+        return this.#wait(json, true);
       case "wait":
       case "await":
         for (let ms = 0; ms < json; ms += 10) {

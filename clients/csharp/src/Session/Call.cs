@@ -17,6 +17,8 @@ namespace Unzoned
         /// <summary>Its place among the tasks that have never been sent.</summary>
         public LinkedListNode<Call>? Place;
         public Alarm? Expiry;
+        /// <summary>Only one with a time to live has this.</summary>
+        public Func<TimeSpan>? Age;
         public bool IsExpired;
         /// <summary>An answer that overtakes an earlier task's waits here.</summary>
         public Message? Answer;
@@ -50,6 +52,13 @@ namespace Unzoned
         }
 
         public bool MayGoEarly => IsExpired || args.Bytes.Count <= Protocol.MaxEarlyTaskBytes;
+
+        /// <summary>Call it before each send: input may be handled before a timer that is long overdue.</summary>
+        public Call CheckClock()
+        {
+            IsExpired |= Age?.Invoke() > TimeToLive;
+            return this;
+        }
 
         public Value Frame(ulong seq, ulong ack)
         {

@@ -8,7 +8,6 @@ using System;
 using System.Collections.Generic;
 using System.Runtime.ExceptionServices;
 using System.Threading;
-using System.Threading.Tasks;
 
 namespace Unzoned
 {
@@ -16,6 +15,9 @@ namespace Unzoned
     internal interface IPlatform
     {
         IDisposable After(int ms, Action action);
+
+        /// <summary>Returns what tells the time since, which counts a sleep of the machine.</summary>
+        Func<TimeSpan> StartStopwatch();
 
         /// <summary>The listener is not called before this returns.</summary>
         ISocket Dial(string url, ISocketListener listener);
@@ -60,10 +62,6 @@ namespace Unzoned
             });
             return alarm;
         }
-
-        /// <summary>On the thread pool, whoever awaits it must not hold up the callbacks behind it.</summary>
-        public TaskCompletionSource<T> Promise<T>() => new TaskCompletionSource<T>(
-            Options.Context == null ? TaskCreationOptions.RunContinuationsAsynchronously : TaskCreationOptions.None);
 
         /// <summary>Queues code for the game's thread. Call it under the lock.</summary>
         public void Tell(Action callback)

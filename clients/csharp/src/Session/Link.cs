@@ -13,6 +13,9 @@ namespace Unzoned
         /// <summary>Whether the node owes a final answer. <c>busy</c> is none.</summary>
         bool IsWaiting { get; }
 
+        /// <summary>Since the last answer. Each doubles the patience, since a resume starts a long task afresh.</summary>
+        int Stalls { get; }
+
         void Connected();
 
         void Received(Message message);
@@ -121,7 +124,7 @@ namespace Unzoned
             quietMs += TickMs;
             unheardMs += TickMs;
             stalledMs = Owner.IsWaiting ? stalledMs + TickMs : 0;
-            if (stalledMs >= Math.Max(patienceMs, LeastWaitMs)) Lose("it answers no task", Loss.Stalled);
+            if (stalledMs >= Math.Max(patienceMs * Math.Pow(2, Owner.Stalls), LeastWaitMs)) Lose("it answers no task", Loss.Stalled);
             else if (unheardMs >= Math.Max(silenceMs, LeastWaitMs)) Lose("it is silent", Loss.Silent);
             else if (unheardMs == null && quietMs >= (stalledMs >= PingWhenWaitingMs ? PingWhenWaitingMs : PingWhenIdleMs))
             {

@@ -1,14 +1,13 @@
 // A session's part in channels and direct messages: it keeps the cursors, and gives them to each new node.
 
 using System;
-using System.Threading.Tasks;
 
 namespace Unzoned
 {
     internal sealed class Listener
     {
         /// <summary>Done once nothing that is sent can be missed.</summary>
-        public readonly TaskCompletionSource<bool> Started;
+        public readonly Promise<bool> Started;
         /// <summary>How far the game has been told. It must not store cursors that are ahead of that.</summary>
         public Cursors? Told;
         readonly Host host;
@@ -19,9 +18,9 @@ namespace Unzoned
 
         public Listener(Host host, Cursors? cursors, Func<bool> isWanted, Action<DeliveryType, Message> deliver)
         {
-            (this.host, this.isWanted, this.deliver, Started) = (host, isWanted, deliver, host.Promise<bool>());
+            (this.host, this.isWanted, this.deliver, Started) = (host, isWanted, deliver, new Promise<bool>(host.Options));
             (received, Told) = (cursors?.Copy(), cursors?.Copy());
-            if (cursors != null) Started.SetResult(true);
+            if (cursors != null) Started.Resolve(true);
         }
 
         public Value Request() => Cursors.Request(received);
@@ -44,7 +43,7 @@ namespace Unzoned
             host.Tell(() =>
             {
                 lock (host.Gate) Told = cursors;
-                Started.TrySetResult(true);
+                Started.Resolve(true);
             });
         }
 

@@ -10,6 +10,10 @@ namespace Unzoned
     {
         /// <summary>So many tokens in a row, which is about 20 s of trying, show that the game's function has no better.</summary>
         const int MaxRefusedTokens = 30;
+        /// <summary>After this long the game's function is asked for a token again, and the first to come is used.</summary>
+        public const double TokenWaitMs = 10_000;
+        /// <summary>A game's thread that runs no callback for this long is busy with more than a frame.</summary>
+        const double BusyAfterMs = 250;
 
         public string? Session;
         /// <summary>Whether any node has let this client in.</summary>
@@ -31,11 +35,48 @@ namespace Unzoned
             if (Session != null) number = Protocol.TakeoverStep - 1;
         }
 
-        /// <summary>Calls one of these under the lock, perhaps at once. If the game's function hangs, it calls neither.</summary>
+        /// <summary>
+        /// Calls one of these under the lock, perhaps at once. If the game's function hangs, it calls neither. If the game's thread is
+        /// busy, it gives the last token, and the function's outcome may still follow.
+        /// </summary>
         public void FetchToken(Action<string> onToken, Action<string> onFailure)
         {
-            if (host.Options.GetToken == null) onToken(host.Options.Token!);
-            else host.Tell(() => _ = Ask(onToken, onFailure));
+            if (host.Options.GetToken == null)
+            {
+                onToken(host.Options.Token!);
+                return;
+            }
+            bool isOver = false;
+            host.Tell(() =>
+            {
+                lock (host.Gate)
+                {
+                    if (isOver) return;
+                }
+                _ = Ask(token => End(onToken, token), reason => End(onFailure, reason));
+            });
+            if (HasOpened) WatchThread(TokenWaitMs);
+
+            void End(Action<string> tell, string outcome)
+            {
+                isOver = true;
+                tell(outcome);
+            }
+
+            void WatchThread(double leftMs)
+            {
+                bool isBusy = true;
+                host.Tell(() =>
+                {
+                    lock (host.Gate) isBusy = false;
+                });
+                host.After(BusyAfterMs, () =>
+                {
+                    if (isOver) return;
+                    if (isBusy && Token != null) End(onToken, Token);
+                    else if (leftMs > BusyAfterMs) WatchThread(leftMs - BusyAfterMs);
+                });
+            }
         }
 
         public Value Next(ulong? cell)

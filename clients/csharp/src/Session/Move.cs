@@ -36,6 +36,8 @@ namespace Unzoned
 
         bool ILinkOwner.IsWaiting => IsResuming;
 
+        int ILinkOwner.Stalls => 0;
+
         /// <summary>Whether this URL is at this <c>host:port</c>.</summary>
         public static bool IsAt(string url, string address)
         {

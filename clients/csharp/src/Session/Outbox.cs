@@ -48,8 +48,10 @@ namespace Unzoned
                 unsentBySlot[call.Slot] = call;
             }
             call.Place = unsent.AddLast(call);
-            if (call.TimeToLive is TimeSpan time) call.Expiry = host.After(time.TotalMilliseconds, () => Expire(call));
+            // However short its time, it has this one chance.
             Flush();
+            if (call.TimeToLive is TimeSpan time)
+                (call.Age, call.Expiry) = (host.Platform.StartStopwatch(), host.After(time.TotalMilliseconds, () => Expire(call)));
         }
 
         /// <summary>Starts again from the first unanswered task. One that has finished is sent like the others, since that fetches its answer.</summary>
@@ -101,7 +103,9 @@ namespace Unzoned
             {
                 pause = null;
                 pauses++;
+                int before = Unanswered;
                 Flush();
+                if (Unanswered < before) onExpired();
             });
         }
 
@@ -128,12 +132,19 @@ namespace Unzoned
             return call;
         }
 
+        /// <summary>Gives up those before it whose time has run out.</summary>
+        Call? OldestUnsent()
+        {
+            while (unsent.First?.Value.CheckClock() is { IsExpired: true } late) Dequeue(late).Finish(late.Expired());
+            return unsent.First?.Value;
+        }
+
         void Flush()
         {
             if (pause != null) return;
             for (next = Math.Max(next, Ack + 1); next <= Ack + window; next++)
             {
-                var call = next <= LastSent ? sent[next] : unsent.First?.Value;
+                var call = next <= LastSent ? sent[next].CheckClock() : OldestUnsent();
                 // A large one would get `busy` behind a resume, which costs more than waiting.
                 if (call == null || (isEarly && !call.MayGoEarly)) return;
                 if (call.Place != null) sent[next] = Dequeue(call);

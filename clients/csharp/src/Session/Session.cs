@@ -26,8 +26,6 @@ namespace Unzoned
     {
         /// <summary>The pause after a lost connection. It doubles with each further loss.</summary>
         const double MinBackoffMs = 20, MaxBackoffMs = 1_000;
-        /// <summary>After this long the game's function is asked for a token again, and the first to come is used.</summary>
-        const double TokenWaitMs = 10_000;
         /// <summary>The longest frame takes about this long at 2 kbit/s.</summary>
         const double MaxSlowFrameMs = 1_024_000;
 
@@ -45,8 +43,8 @@ namespace Unzoned
         Move? move;
         int node = -1;
         string url = "";
-        /// <summary>Connections lost, and nodes left for their silence, since the last answer.</summary>
-        int failures, silences;
+        /// <summary>Connections lost, and nodes left for their silence or for answering no task, since the last answer.</summary>
+        int failures, silences, stalls;
         /// <summary>
         /// How long the next connection may be silent once it is open. Nothing shows how far a large task has got, so a slow link
         /// looks like a dead node. This doubles with each that is left, until one has kept up.
@@ -67,6 +65,8 @@ namespace Unzoned
         bool IsResumingOnSpare => move != null && move.IsResuming;
 
         bool ILinkOwner.IsWaiting => phase != Phase.Open || Outbox.Unanswered > 0 || IsLoggingOut;
+
+        int ILinkOwner.Stalls => stalls;
 
         /// <summary>Does nothing unless the session is open. What matters is sent again when it is.</summary>
         public void Send(Value frame)
@@ -108,7 +108,7 @@ namespace Unzoned
             // After a move, the next in turn may be the very node that has been lost.
             if (urls[node] == url) node = (node + 1) % urls.Count;
             url = urls[node];
-            var wait = retry = host.After(TokenWaitMs, () => GoDown("no token has come"));
+            var wait = retry = host.After(Login.TokenWaitMs, () => GoDown("no token has come"));
             Login.FetchToken(
                 token =>
                 {
@@ -157,6 +157,7 @@ namespace Unzoned
         void ILinkOwner.Lost(string reason, Loss how)
         {
             if (how == Loss.Silent) silences++;
+            if (how == Loss.Stalled) stalls++;
             if (how != Loss.Closed && phase == Phase.Open)
                 slowFrameMs = Math.Min(2 * Math.Max(slowFrameMs, host.Options.Silence.TotalMilliseconds), MaxSlowFrameMs);
             if (IsResumingOnSpare) HangUp();
@@ -165,8 +166,8 @@ namespace Unzoned
 
         void ILinkOwner.Received(Message message)
         {
-            // An earlier one may only have been ahead of the large frame, and a push shows nothing of the way to the node.
-            if ((message.Type == "pong" || message.Seq > 0) && link!.AgeMs > slowFrameMs) slowFrameMs = 0;
+            // An earlier one may only have been ahead of the large frame, and a push shows nothing of a task's way to the node.
+            if ((message.Type == "pong" || message.Seq > 0 || Outbox.Unanswered == 0) && link!.AgeMs > slowFrameMs) slowFrameMs = 0;
             switch (message.Type)
             {
                 case "opened": Opened(message); break;
@@ -192,7 +193,7 @@ namespace Unzoned
             phase = Phase.Open;
             link!.Progressed();
             link.LeastWaitMs = slowFrameMs;
-            if (Outbox.Unanswered == 0) failures = silences = 0;
+            if (Outbox.Unanswered == 0) failures = silences = stalls = 0;
             Report(State.Connected, "");
             owner.Opened();
             Outbox.Restart(isResume);
@@ -210,7 +211,7 @@ namespace Unzoned
         void Answered(Message answer)
         {
             if (!Outbox.Answered(answer)) return;
-            failures = silences = 0;
+            failures = silences = stalls = 0;
             link!.Progressed();
             ActIfIdle();
         }
@@ -219,6 +220,7 @@ namespace Unzoned
         {
             // Only of a task that was sent twice, and whose answer has come.
             if (error.Code == "forgotten") return;
+            if (error.Code == "bad_token") Login.Token = null;
             bool mayGoOn = error.Code switch
             {
                 "unavailable" or "login_timeout" or "too_many_connections" => true,

@@ -2,6 +2,7 @@
 
 using System;
 using System.Collections.Concurrent;
+using System.Diagnostics;
 using System.Net.Security;
 using System.Net.WebSockets;
 using System.Threading;
@@ -36,6 +37,13 @@ namespace Unzoned
         public Network(RemoteCertificateValidationCallback? checkCertificate) => this.checkCertificate = checkCertificate;
 
         public IDisposable After(int ms, Action action) => new Timer(_ => action(), null, ms, Timeout.Infinite);
+
+        /// <summary>One clock stops while the machine sleeps, and the other may be put back.</summary>
+        public Func<TimeSpan> StartStopwatch()
+        {
+            var (steady, date) = (Stopwatch.StartNew(), DateTime.UtcNow);
+            return () => new TimeSpan(Math.Max(steady.Elapsed.Ticks, (DateTime.UtcNow - date).Ticks));
+        }
 
         public ISocket Dial(string url, ISocketListener listener)
         {
