@@ -19,4 +19,4 @@ One `ioctl` at each look at a connection, which is every 15 s without hooks, and
 ## Tests
 
 `a_player_is_not_shed_while_it_reads_however_slowly` and `a_player_has_not_vanished_while_it_reads_what_is_ahead_of_the_ping` failed without the fix.
-In the first case nobody is shed now. C# had its answer after 89 s, and Rust after 146 s. TypeScript had none within the case's 150 s: it sees no part of a frame, so it doubles its own wait until that suffices.
+In the first case nobody is shed now. C# had its answer after 89 s, and Rust after 146 s. TypeScript had none within the case's 150 s: it sees no part of a frame, so it doubles its own wait until that suffices. Given longer, it had the answer after 218 s.
