@@ -105,19 +105,38 @@ impl World {
         self.outcome_of("backup", run).map(drop)
     }
 
+    /// Restores a backup of this world into another, with no faults but those of `meanwhile`. `None` if the tool fails.
+    pub fn restored_while(&mut self, meanwhile: impl FnOnce(&mut World)) -> Option<World> {
+        let (folder, mut setup) = (self.take_backup(), self.cluster.setup.clone());
+        setup.policy.restored = true;
+        let mut world = World::new(setup);
+        world.run_while(MS, |world| (!world.cluster.etcd.map.opened).then(|| "no opening".into()));
+        world.run_for(SECOND);
+        let run = world.start_tool(async move |terminal| {
+            restore(&terminal, &Source::Here(&Archive::open(folder).await?), Duration::from_secs(30)).await
+        });
+        meanwhile(&mut world);
+        world.outcome_of("restore", run).ok().map(|_| world)
+    }
+
+    /// How many a backup has.
+    pub fn count_objects(&mut self) -> u64 {
+        let archive = Archive::open(self.take_backup()).now_or_never().expect("memory never waits");
+        archive.expect("a finished backup is whole").manifest.objects()
+    }
+
     fn take_backup(&mut self) -> InMemory {
         let run = self.start_usual_backup();
         self.await_tool("backup", run)
     }
 
     fn start_usual_backup(&mut self) -> Run<anyhow::Result<InMemory>> {
-        self.start_backup_at(u64::MAX)
+        self.start_backup_at(u64::MAX, InMemory::default())
     }
 
-    fn start_backup_at(&mut self, bytes_per_s: u64) -> Run<anyhow::Result<InMemory>> {
+    fn start_backup_at(&mut self, bytes_per_s: u64, folder: InMemory) -> Run<anyhow::Result<InMemory>> {
         self.start_tool(async move |terminal| {
-            let (folder, origin) =
-                (InMemory::default(), Origin { id: terminal.new_run(), ..Origin::default() });
+            let origin = Origin { id: terminal.new_run(), ..Origin::default() };
             let plan = Plan {
                 shared: Some(terminal.share(&folder)),
                 bytes_per_s,
@@ -128,9 +147,19 @@ impl World {
         })
     }
 
+    /// Starts two backups into one folder, this far apart. Returns how many succeed, and fails unless it then holds a whole one.
+    pub fn back_up_twice(&mut self, apart: Micros) -> anyhow::Result<usize> {
+        let folder = InMemory::default();
+        let first = self.start_backup_at(u64::MAX, folder.clone());
+        self.run_for(apart);
+        let runs = [first, self.start_backup_at(u64::MAX, folder.clone())];
+        let made = runs.into_iter().filter_map(|run| self.outcome_of("backup", run).ok()).count();
+        Archive::open(folder).now_or_never().expect("memory never waits").map(|_| made)
+    }
+
     /// Starts a backup, for [`World::finish_backup`].
     pub fn begin_backup(&mut self, bytes_per_s: u64) {
-        let backup = (self.start_backup_at(bytes_per_s), self.now());
+        let backup = (self.start_backup_at(bytes_per_s, InMemory::default()), self.now());
         self.backups.push(backup);
     }
 

@@ -77,3 +77,53 @@ impl Drop for Upload {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
+    use tokio::net::TcpSocket;
+
+    use super::*;
+
+    const FILE_MIB: usize = 15;
+
+    /// To a store that takes three seconds for each MiB, and falls silent after so many.
+    async fn upload(taken_mib: usize) -> io::Result<()> {
+        // While this thread lives, the clock moves only when it is told to.
+        let (_keeps_it_alive, ended) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || ended.recv());
+        let socket = TcpSocket::new_v4()?;
+        socket.set_recv_buffer_size(128 << 10).and(socket.bind(([127, 0, 0, 1], 0).into()))?;
+        let [region, name, prefix, key_id, secret] = ["word"; 5].map(String::from);
+        let (endpoint, port) = (format!("http://{}", socket.local_addr()?), socket.listen(1)?);
+        let store = open(&Bucket { endpoint, region, name, prefix, key_id, secret, session_token: None });
+        tokio::spawn(async move {
+            let (mut link, mut head) = (BufReader::new(port.accept().await?.0), String::new());
+            while link.read_line(&mut head).await? > 2 {}
+            for _ in 0..taken_mib {
+                link.read_exact(&mut vec![0; 1 << 20]).await?;
+                tokio::time::advance(Duration::from_secs(3)).await;
+            }
+            match taken_mib {
+                FILE_MIB => link.write_all(b"HTTP/1.1 200 OK\r\nETag: 1\r\nContent-Length: 0\r\n\r\n").await?,
+                _ => loop {
+                    tokio::time::advance(Duration::from_secs(1)).await;
+                },
+            }
+            io::Result::Ok(())
+        });
+        let mut upload = Upload::new(store.unwrap(), "0.objects");
+        upload.append(vec![0; FILE_MIB << 20].into()).await?;
+        upload.finish().await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_takes_as_long_as_it_needs_while_the_store_takes_its_bytes() {
+        upload(FILE_MIB).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_fails_if_the_store_falls_silent() {
+        assert!(upload(2).await.unwrap_err().to_string().contains("timed out"));
+    }
+}

@@ -94,3 +94,24 @@ impl NewFile for Writer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_file_that_is_written_in_one_go_is_never_there_in_part() {
+        const BYTES: usize = 32 << 20;
+        let folder = tempfile::tempdir().unwrap();
+        let storage = Storage::Disk(folder.path().into());
+        let writer = std::thread::spawn(move || storage.write("backup.json", vec![7; BYTES].into()).now_or_never());
+        while !writer.is_finished() {
+            let size = folder.path().join("backup.json").metadata().map_or(BYTES as u64, |it| it.len());
+            assert_eq!(size, BYTES as u64);
+        }
+        writer.join().unwrap().unwrap().unwrap();
+        assert_eq!(folder.path().read_dir().unwrap().count(), 1);
+    }
+}

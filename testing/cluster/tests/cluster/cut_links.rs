@@ -12,17 +12,22 @@ use unzoned_e2e::{Cluster, until};
 use crate::load::Load;
 use crate::{append, cluster};
 
+/// A stopped node goes by this map for as long as it has no etcd.
+pub fn edit_map(cluster: &Cluster, node: usize, edit: impl FnOnce(&mut Value)) {
+    let path = cluster.node(node).data.join("map.json");
+    let mut memory: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    edit(&mut memory["map"]);
+    memory.as_object_mut().unwrap().remove("crc32");
+    fs::write(path, memory.to_string()).unwrap();
+}
+
 /// Makes the stopped node `from` call `to` through a proxy, which swallows everything while `is_cut`.
 /// This lasts while etcd is down, as the node then goes by the map in its folder.
 async fn tap(cluster: &Cluster, from: usize, to: usize, is_cut: watch::Receiver<bool>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let path = cluster.node(from).data.join("map.json");
-    let mut memory: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-    let peer = &mut memory["map"]["nodes"][to]["profile"]["peer"];
-    let target = peer.as_str().unwrap().to_string();
-    *peer = listener.local_addr().unwrap().to_string().into();
-    memory.as_object_mut().unwrap().remove("crc32");
-    fs::write(path, memory.to_string()).unwrap();
+    let target = cluster.saved_map(from)["nodes"][to]["profile"]["peer"].as_str().unwrap().to_string();
+    let proxy = listener.local_addr().unwrap().to_string();
+    edit_map(cluster, from, |map| map["nodes"][to]["profile"]["peer"] = proxy.into());
     tokio::spawn(async move {
         while let Ok((caller, _)) = listener.accept().await {
             tokio::spawn(carry(caller, target.clone(), is_cut.clone()));

@@ -53,6 +53,31 @@ async fn keys_are_listed_in_order_and_in_pages_by_kind_and_prefix() {
 }
 
 #[tokio::test]
+async fn a_kind_includes_its_singleton() {
+    let cluster = cluster(&["--nodes", "1"]).await;
+    append(&cluster.client(0, 1).await, "", 1).await;
+    assert_eq!(run(&cluster, "list", &["--kind", "list"]).await, ["list", "list/foundings"]);
+    assert_eq!(run(&cluster, "export", &["--kind", "list"]).await.len(), 2);
+    assert_eq!(run(&cluster, "list", &["--kind", "list", "--prefix", "f"]).await, ["list/foundings"]);
+}
+
+#[tokio::test]
+async fn each_key_that_is_printed_names_its_object_and_the_page_after_it() {
+    let cluster = cluster(&["--nodes", "1"]).await;
+    let (client, names) = (cluster.client(0, 1).await, ["a\n", "a0", "a\\", "a\\u000a", "a\u{202e}", "a\u{3000}"]);
+    for name in names {
+        append(&client, name, 1).await;
+    }
+    let printed = run(&cluster, "list", &["--prefix", "list/a"]).await;
+    assert_eq!(printed.len(), names.len());
+    for (at, key) in printed.iter().enumerate() {
+        assert_eq!(run(&cluster, "list", &["--prefix", "list/a", "--after", key]).await, printed[at + 1..]);
+        let found = parse(vec![run(&cluster, "inspect", &[key, "--json"]).await.concat()]);
+        assert_eq!(found[0]["key"], format!("list/{}", names[at]));
+    }
+}
+
+#[tokio::test]
 async fn an_export_under_load_is_one_moment_of_the_world() {
     let cluster = cluster(&["--", "--checkpoint-after", "64KiB"]).await;
     let load = Load::start(&cluster).await;

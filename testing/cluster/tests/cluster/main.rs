@@ -16,6 +16,7 @@ mod etcd_copies;
 mod exporting;
 mod faults;
 mod load;
+mod mistakes;
 mod moving;
 mod names;
 mod observing;

@@ -27,6 +27,7 @@ mod one_death;
 mod outages;
 #[cfg(debug_assertions)]
 mod packing;
+mod overlapping;
 mod planted;
 mod quiescence;
 mod reseating;
