@@ -15,6 +15,7 @@ mod dormant;
 mod etcd_copies;
 mod exporting;
 mod faults;
+mod histories;
 mod load;
 mod mistakes;
 mod moving;
