@@ -96,6 +96,10 @@ impl Manifest {
     /// The parts must have been synced.
     pub(crate) async fn publish(&self, folder: &impl Folder) -> Result<()> {
         let written = folder.write(MANIFEST, serde_json::to_vec_pretty(self)?.into()).await;
+        if written.is_err() {
+            // Only the last sync may have failed, or the store's answer have been lost.
+            _ = folder.remove(MANIFEST).await;
+        }
         written.with_context(|| format!("cannot write {MANIFEST}"))
     }
 

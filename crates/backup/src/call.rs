@@ -85,10 +85,20 @@ pub(crate) struct Load {
     pub patience: Duration,
 }
 
+/// Which objects are listed or exported.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub enum Keys {
+    #[default]
+    All,
+    WithPrefix(String),
+    /// That includes its singleton, whose key has no slash.
+    OfKind(String),
+}
+
 /// Which objects go into a part.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Selection {
-    pub prefix: String,
+    pub keys: Keys,
     /// In a salvage: keys that another cell has too.
     pub except: BTreeSet<Key>,
     pub page: Option<Page>,
@@ -105,6 +115,10 @@ pub(crate) struct Page {
 pub enum Answer {
     /// Send the same call again.
     Working,
+    /// The same, and the node is in the middle of a request to a bucket, which ends by itself if it gets no further.
+    Transferring,
+    /// The node works for as many other runs as it can.
+    Full,
     /// The replica has not come that far.
     Later,
     /// The job does not have what the step builds on, and never will.
@@ -165,27 +179,33 @@ impl<'a, D: Dispatch> Caller<'a, D> {
         };
         let (Either::Left((outcome, _)) | Either::Right((outcome, _))) =
             select(pin!(work), pin!(renew)).await;
-        self.tell_all(What::End(None)).await;
+        self.end_all().await;
         outcome
     }
 
-    /// Never `Working`. `None` if the node is silent.
+    /// Never `Working` or `Transferring`. `None` if the node is silent.
     pub async fn step(&self, node: NodeId, job: u32, step: Step) -> Option<Answer> {
         self.last_number.update(|number| number + 1);
         let what = What::Step { job, number: self.last_number.get(), step: Box::new(step) };
-        let (call, began) = (Call { run: self.run, what }, self.reach.now());
+        let (call, mut began) = (Call { run: self.run, what }, self.reach.now());
         self.employed.borrow_mut().insert(node);
         while self.reach.now() < began + self.patience {
             match self.reach.call(node, &call).await {
-                Some(Answer::Working) => self.reach.sleep(RETRY).await,
+                Some(Answer::Working) => {}
+                Some(Answer::Transferring) => began = self.reach.now(),
                 answer => return answer,
             }
+            self.reach.sleep(RETRY).await;
         }
         Some(Answer::Failed(format!("it has got no further for {} s", self.patience.as_secs())))
     }
 
     pub async fn end(&self, node: NodeId, job: u32) {
         self.reach.call(node, &Call { run: self.run, what: What::End(Some(job)) }).await;
+    }
+
+    pub async fn end_all(&self) {
+        self.tell_all(What::End(None)).await;
     }
 
     async fn tell_all(&self, what: What) {

@@ -12,42 +12,45 @@ use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 use unzoned_cell::flatten::Dealings;
 use unzoned_cell::{CellId, NodeId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::audit::Audit;
-use crate::call::{Answer, Caller, Copied, Page, Selection, Step};
+use crate::call::{Answer, Caller, Copied, Keys, Page, Selection, Step};
+use crate::claim;
 use crate::cut::make_cut;
-use crate::folder::{CLAIM, check_claim, claim};
 use crate::frames::Part;
-use crate::holders::{Holders, MomentLost, Tool};
+use crate::holders::{Holders, MomentLost, NoRoom, Tool};
 use crate::reach::Cluster;
 use crate::{Archive, Dispatch, Folder, InMemory, Manifest, NewFile, Plan};
 
 /// A node takes at least this many steps a second, so that a low rate is an even one.
 const STEPS_PER_S: u64 = 16;
 const LEAST_STEP_BYTES: u64 = 16 << 10;
+const ASK_FOR_ROOM_EVERY: Duration = Duration::from_secs(1);
 const OTHER_BUILD: &str = "a node's answer makes no sense: use the same build as the nodes";
 
 /// Backs the world up into an empty folder. After an error, what is in the folder does not pass for a backup.
 pub async fn back_up(reach: &impl Dispatch, folder: &impl Folder, plan: &Plan) -> Result<Manifest> {
-    claim(folder, plan.origin.id).await?;
-    let copied = copy(reach, folder, plan, Selection::default()).await;
-    let is_ours = check_claim(folder, plan.origin.id).await;
-    if is_ours.is_ok() {
-        folder.remove(CLAIM).await.with_context(|| format!("cannot remove the file `{CLAIM}`"))?;
-    }
-    let ((manifest, _), ()) = (copied?, is_ours?);
-    manifest.publish(folder).await.map(|()| manifest)
+    claim::make(reach, folder, plan.origin.id).await?;
+    let make = async {
+        let (manifest, _) = copy(reach, folder, plan, Selection::default(), true).await?;
+        claim::check(folder, plan.origin.id).await?;
+        manifest.publish(folder).await.map(|()| manifest)
+    };
+    let outcome = make.await;
+    claim::withdraw(folder, plan.origin.id).await;
+    outcome
 }
 
-/// Copies the objects whose keys begin with `prefix` into an empty folder, where they do not pass for a backup.
+/// Copies the objects that have these keys into an empty folder, where they do not pass for a backup.
 pub async fn export<F: Folder>(
     reach: &impl Dispatch,
     folder: F,
     plan: &Plan,
-    prefix: &str,
+    keys: Keys,
 ) -> Result<Archive<F>> {
-    let selection = Selection { prefix: prefix.into(), ..Selection::default() };
-    let (manifest, _) = copy(reach, &folder, plan, selection).await?;
+    let selection = Selection { keys, ..Selection::default() };
+    let (manifest, _) = copy(reach, &folder, plan, selection, false).await?;
     Ok(Archive { manifest, folder })
 }
 
@@ -61,18 +64,17 @@ pub struct Listing {
     pub more: bool,
 }
 
-/// The first keys after `after` that begin with `prefix`, at one moment.
+/// The first of these keys after `after`, at one moment.
 pub async fn list(
     reach: &impl Dispatch,
     plan: &Plan,
-    prefix: &str,
+    keys: Keys,
     after: Option<Key>,
     limit: usize,
 ) -> Result<Listing> {
     let page = Some(Page { after, limit: limit.saturating_add(1) });
-    let (folder, selection) =
-        (InMemory::default(), Selection { prefix: prefix.into(), page, ..Selection::default() });
-    let (manifest, total) = copy(reach, &folder, plan, selection).await?;
+    let (folder, selection) = (InMemory::default(), Selection { keys, page, ..Selection::default() });
+    let (manifest, total) = copy(reach, &folder, plan, selection, false).await?;
     let mut keys = Vec::new();
     let gather = |key, _| {
         keys.push(key);
@@ -91,6 +93,7 @@ async fn copy(
     folder: &impl Folder,
     plan: &Plan,
     selection: Selection,
+    is_claimed: bool,
 ) -> Result<(Manifest, u64)> {
     let (cluster, caller) =
         (Cluster::find(reach, plan.patience).await?, Caller::new(reach, plan.origin.id, plan.patience));
@@ -103,22 +106,14 @@ async fn copy(
         copied_bytes: Cell::new(0),
         next_step_at: Cell::default(),
     };
-    let attempts = async {
-        for _ in 0..plan.max_restarts {
-            match copier.attempt().await {
-                Err(lost) if lost.is::<MomentLost>() => {
-                    reach.tell(&format!("{lost}, so a later moment is taken"))
-                }
-                outcome => return outcome,
-            }
-            copier.tool.cluster.back_off().await;
-        }
-        copier.attempt().await
-    };
-    let outcome = copier.tool.caller.during(attempts).await;
+    let outcome = copier.tool.caller.during(copier.attempts()).await;
     let is_used =
         |number| outcome.as_ref().is_ok_and(|(it, _)| it.parts.iter().any(|it| it.number == number));
     for number in (0..copier.parts_begun.get()).filter(|&number| !is_used(number)) {
+        // Somebody may have emptied the folder while this stalled, and begun another backup there.
+        if is_claimed && claim::check(folder, plan.origin.id).await.is_err() {
+            break;
+        }
         // No manifest names it, so one that stays only takes room.
         _ = folder.remove(&Part::new(number).file()).await;
     }
@@ -166,6 +161,30 @@ impl Shares {
 }
 
 impl<D: Dispatch, F: Folder> Copier<'_, D, F> {
+    async fn attempts(&self) -> Result<(Manifest, u64)> {
+        let (Tool { cluster, caller, plan }, mut restarts, mut waits) = (&self.tool, 0, 0_u64);
+        loop {
+            match self.attempt().await {
+                Err(lost) if lost.is::<MomentLost>() && restarts < plan.max_restarts => {
+                    restarts += 1;
+                    cluster.reach.tell(&format!("{lost}, so a later moment is taken"));
+                }
+                // If it kept its places on other nodes, two tools could wait for each other.
+                Err(full) if full.is::<NoRoom>() => {
+                    if waits == 0 {
+                        cluster.reach.tell(&format!("{full}, so this one waits"));
+                    }
+                    waits += 1;
+                    caller.end_all().await;
+                    let jitter = xxh3_64_with_seed(&waits.to_le_bytes(), plan.origin.id) % 100;
+                    cluster.reach.sleep(ASK_FOR_ROOM_EVERY * (50 + jitter as u32) / 100).await;
+                }
+                outcome => return outcome,
+            }
+            cluster.back_off().await;
+        }
+    }
+
     async fn attempt(&self) -> Result<(Manifest, u64)> {
         let (tool, plan) = (&self.tool, self.tool.plan);
         self.copied_bytes.set(0);

@@ -21,10 +21,14 @@ pub(crate) struct Tool<'a, D> {
     pub plan: &'a Plan,
 }
 
-/// No node holds the moment of this cell any more. It is the one error after which another moment is tried.
+/// No node holds the moment of this cell any more. Another moment is then tried.
 #[derive(Debug, thiserror::Error)]
 #[error("every node that held cell {} has restarted, fallen behind or fallen silent", .0.cell)]
 pub(crate) struct MomentLost(Moment);
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0} works for as many backups and exports as it can")]
+pub(crate) struct NoRoom(String);
 
 pub(crate) struct Holders {
     pub moment: Moment,
@@ -53,6 +57,7 @@ impl Holders {
                 match answer {
                     Some(Answer::Done) => holders.nodes.push_back((node, 0)),
                     Some(Answer::Failed(why)) => holders.note_failure(tool, node, &why),
+                    Some(Answer::Full) => return Err(NoRoom(cluster.reach.name(node)).into()),
                     answer => is_past |= matches!(answer, Some(Answer::Lost)),
                 }
             }
@@ -100,7 +105,7 @@ impl Holders {
                     reach.sleep(tool.plan.poll).await;
                     continue;
                 }
-                Some(Answer::Lost) => {}
+                Some(Answer::Lost | Answer::Full) => {}
                 Some(Answer::Failed(why)) => self.note_failure(tool, node, &why),
                 answer => {
                     self.vain_turns = 0;

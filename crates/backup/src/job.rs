@@ -10,7 +10,7 @@ use futures_util::future::{Either, select};
 use unzoned_cell::flatten::Rerun;
 
 use crate::call::{Answer, Call, Copied, LEASE, Moment, Step, What};
-use crate::folder::check_claim;
+use crate::claim;
 use crate::frames::Part;
 use crate::hold::{Hold, Progress};
 use crate::load::read_stretch;
@@ -37,6 +37,7 @@ impl Jobs {
         self.0.retain(|_, jobs| !jobs.is_empty());
         let ((asker, answer), mut new) = (oneshot::channel(), None);
         if self.0.len() >= MAX_RUNS && !self.0.contains_key(&run) {
+            _ = asker.send(Answer::Full);
             return (answer, None);
         }
         let jobs = self.0.entry(run).or_default();
@@ -156,7 +157,7 @@ impl<S: Site> Work<'_, S> {
                 if let Some(place) = shared {
                     let folder = site.open(&place)?;
                     let unseen = || format!("it does not see the backup in {place}, as every node must");
-                    check_claim(&folder, run).await.with_context(unseen)?;
+                    claim::check(&folder, run).await.with_context(unseen)?;
                     let created = folder.create(&packer.part.file()).await;
                     file = Some(created.with_context(|| format!("it cannot write in {place}"))?);
                 }

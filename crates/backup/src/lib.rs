@@ -16,6 +16,7 @@
 mod archive;
 mod audit;
 mod call;
+mod claim;
 mod copy;
 mod cut;
 mod folder;
@@ -33,7 +34,7 @@ mod site;
 mod tears;
 
 pub use archive::{Archive, Manifest, Origin};
-pub use call::{Answer, Call, Dispatch};
+pub use call::{Answer, Call, Dispatch, Keys};
 pub use copy::{Listing, back_up, export, list};
 pub use folder::{Bucket, Folder, InMemory, NewFile, Place};
 pub use job::{Job, Jobs};

@@ -8,7 +8,7 @@ use unzoned_api::Key;
 use unzoned_cell::flatten::Rerun;
 
 use crate::Snapshot;
-use crate::call::{Copied, Selection};
+use crate::call::{Copied, Keys, Selection};
 use crate::frames::{FULL_FRAME_BYTES, Objects, Part};
 
 const KEYS_IN_A_FRAME: usize = 4096;
@@ -33,7 +33,12 @@ enum Next {
 
 impl Selection {
     fn has(&self, key: &Key) -> bool {
-        key.as_str().starts_with(&self.prefix) && !self.except.contains(key)
+        let is_wanted = match &self.keys {
+            Keys::All => true,
+            Keys::WithPrefix(prefix) => key.as_str().starts_with(prefix),
+            Keys::OfKind(kind) => key.kind() == kind,
+        };
+        is_wanted && !self.except.contains(key)
     }
 }
 

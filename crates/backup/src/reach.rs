@@ -154,7 +154,15 @@ impl<'a, R: Reach> Cluster<'a, R> {
 
     /// The same order to each of these cells. Those that have been retired are left out of the result.
     pub async fn order_all(&self, cells: &[CellId], order: Order) -> Result<BTreeMap<CellId, Summary>> {
-        let one = async |&cell: &CellId| Ok(self.order(cell, order.clone()).await?.map(|it| (cell, it)));
+        self.order_each(cells, |_| order.clone()).await
+    }
+
+    pub async fn order_each(
+        &self,
+        cells: &[CellId],
+        order: impl Fn(CellId) -> Order,
+    ) -> Result<BTreeMap<CellId, Summary>> {
+        let one = async |&cell: &CellId| Ok(self.order(cell, order(cell)).await?.map(|it| (cell, it)));
         stream::iter(cells)
             .map(one)
             .buffer_unordered(AT_ONCE)

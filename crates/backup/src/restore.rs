@@ -3,6 +3,9 @@
 //! Each object goes through the log of its home, so it is as durable as any commit. No cell serves a player or
 //! rings an alarm until the world has begun, and that is one write in one cell, after every cell is sealed.
 //! Every step may be taken twice, so the cure for a crash anywhere is to run the restore again.
+//!
+//! `recover` may take a cell back meanwhile. So it is sealed only in the era in which its load began, and is otherwise
+//! loaded again. A cell that is sealed thus has all of its objects.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,8 +13,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use unzoned_cell::NodeId;
-use unzoned_cell::query::{Order, Restore, Step};
+use unzoned_cell::query::{Order, Restore, Step, Summary};
+use unzoned_cell::{Era, NodeId};
 
 use crate::call::{self, Answer, Caller, Load};
 use crate::frames::{Cursor, Part};
@@ -56,14 +59,11 @@ pub async fn restore(
     ensure!(
         cluster.layout().restored,
         "this cluster holds a live world, and a restore never writes over one. Start new nodes, with empty \
-         folders and --await-restore"
+         folders, --await-restore and another --cluster-name. Nodes that have joined this world may hold part of it: \
+         `drain` them before you empty their folders"
     );
     // No slot moves until the world has begun, so cells that are born meanwhile have no part in this.
     let cells = Vec::from_iter(BTreeSet::from_iter(cluster.layout().homes.runs().map(|run| run.holder)));
-    let slot_version = source.manifest().slot_version;
-    let advance = async |cells, step| {
-        cluster.order_all(cells, Order::Restore(Restore { backup, slot_version, step })).await
-    };
     let looks = cluster.order_all(&cells, Order::Cut(0)).await?;
     if looks.values().any(|summary| summary.begun) {
         let is_ours = looks.values().any(|summary| summary.restore.is_some_and(|it| it.backup == backup));
@@ -82,29 +82,58 @@ pub async fn restore(
             Loader::Nodes(nodes)
         }
     };
-    // Of two restores at once, the one that has the first cell has them all.
-    advance(&cells[..1], Step::Loading).await?;
-    let summaries = advance(&cells, Step::Loading).await?;
-    if summaries.values().all(|summary| summary.restore.is_some_and(|it| it.step == Step::Loading)) {
-        let loaded = match loader {
-            Loader::Tool(archive) => load_here(&cluster, archive).await,
-            Loader::Nodes(nodes) => nodes.read_all(Some(Load { backup, patience })).await,
+    let (slot_version, mut summaries) = (source.manifest().slot_version, looks);
+    let mut waits_since = reach.now();
+    loop {
+        let step_of = |summary: &Summary| summary.restore.filter(|it| it.backup == backup).map(|it| it.step);
+        let least = summaries.values().map(step_of).min().flatten();
+        ensure!(
+            least >= Some(Step::Sealed) || summaries.values().all(|it| step_of(it) < Some(Step::Open)),
+            "a cell has lost part of the backup, and others have been opened. Restore it into a new cluster"
+        );
+        let step = match least {
+            None => Step::Loading,
+            Some(Step::Loading) => {
+                loader.load(&cluster).await.context("cannot go on with the backup")?;
+                reach.tell("all objects are loaded");
+                Step::Sealed
+            }
+            Some(Step::Sealed) => {
+                waits_since = reach.now();
+                Step::Open
+            }
+            Some(Step::Open) => match summaries.iter().find(|(_, summary)| !summary.begun) {
+                Some((&cell, _)) => cluster.wait_for(cell, waits_since).await.map(|()| Step::Open)?,
+                None => return Ok(Restored::Now),
+            },
         };
-        loaded.context("cannot go on with the backup")?;
-        reach.tell("all objects are loaded");
+        let restore = Restore { backup, slot_version, step };
+        let order = |cell| Order::Restore(restore, summaries.get(&cell).map_or(Era(0), |it| it.era));
+        // Of two restores at once, the one that has the first cell has them all.
+        if step == Step::Loading {
+            cluster.order(cells[0], order(cells[0])).await?;
+        }
+        summaries = cluster.order_each(&cells, order).await?;
     }
-    advance(&cells, Step::Sealed).await?;
-    let opened_at = reach.now();
-    while let Some((&cell, _)) = advance(&cells, Step::Open).await?.iter().find(|(_, summary)| !summary.begun)
-    {
-        cluster.wait_for(cell, opened_at).await?;
-    }
-    Ok(Restored::Now)
 }
 
 enum Loader<'a, D, F> {
     Tool(&'a Archive<F>),
     Nodes(Readers<'a, D>),
+}
+
+impl<D: Dispatch, F: Folder> Loader<'_, D, F> {
+    /// Cells that are sealed ignore their share.
+    async fn load(&self, cluster: &Cluster<'_, D>) -> Result<()> {
+        match self {
+            Loader::Tool(archive) => load_here(cluster, archive).await,
+            Loader::Nodes(nodes) => {
+                nodes
+                    .read_all(Some(Load { backup: nodes.manifest.origin.id, patience: cluster.patience }))
+                    .await
+            }
+        }
+    }
 }
 
 async fn load_here<D: Dispatch>(cluster: &Cluster<'_, D>, archive: &Archive<impl Folder>) -> Result<()> {
@@ -165,6 +194,10 @@ impl<D: Dispatch> Readers<'_, D> {
             match answer {
                 Some(Answer::Read(cursor)) => (next, answered_at) = (cursor, reach.now()),
                 Some(Answer::Failed(why)) => bail!("as {} reads it, {why}", reach.name(node)),
+                Some(Answer::Full) => {
+                    answered_at = reach.now();
+                    self.cluster.back_off().await;
+                }
                 _ => {
                     ensure!(
                         reach.now() < answered_at + self.cluster.patience,

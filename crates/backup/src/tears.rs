@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use unzoned_cell::query::Summary;
+use unzoned_cell::query::{Step, Summary};
 use unzoned_cell::{CellId, Era, Layout};
 
 /// In words, all that a held cell has forgotten and the world has not.
@@ -15,11 +15,16 @@ pub(crate) fn tears(layout: &Layout, summaries: &BTreeMap<CellId, Summary>) -> V
         .flat_map(|summary| summary.tallies.peers())
         .chain((0..layout.founders).map(CellId));
     let retired: BTreeSet<CellId> = known.filter(|&cell| layout.is_gone(cell)).collect();
+    let step = |summary: &Summary| summary.restore.map(|it| it.step);
+    let is_opened = summaries.values().any(|it| step(it) == Some(Step::Open));
     let mut tears = Vec::new();
     for (&cell, summary) in summaries {
         let Some(end) = summary.held_at else { continue };
         if summary.filled_to > end && Era::of(summary.filled_to.term) < summary.era {
             tears.push(format!("cell {cell} was being rebuilt, and may have some tasks only in part"));
+        }
+        if is_opened && cell.0 < layout.founders && step(summary) < Some(Step::Sealed) {
+            tears.push(format!("cell {cell} lacks part of the backup from which the world was restored"));
         }
         for (&peer, theirs) in summaries {
             let (ours, theirs) = (summary.tallies.with(peer), theirs.tallies.with(cell));

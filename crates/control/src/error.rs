@@ -79,6 +79,11 @@ pub enum ControlError {
          `cluster up` or `dev`, or addresses like ws://host:7001/play,http://host:7002"
     )]
     NoCluster(String),
+
+    #[error(
+        "{0} has been moved or copied, and names another cluster's nodes: run `cluster up` or `dev` on it first"
+    )]
+    Copied(PathBuf),
 }
 
 /// Why an order to drain nodes was not taken.

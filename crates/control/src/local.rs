@@ -1,11 +1,12 @@
 //! How tools find a cluster: `cluster.json` in the folder of one on this machine, or a list of addresses.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ControlError, files};
+use crate::{ControlError, Profile, files};
 
 /// Of `cluster.json`. Raise it if an older command would do harm by ignoring or dropping a new field.
 const FORMAT: u32 = 1;
@@ -68,6 +69,15 @@ impl ClusterFile {
         files::read(&path)
     }
 
+    /// Whether the nodes that it names run on other folders than those in `dir`.
+    fn is_copied_to(&self, dir: &Path) -> bool {
+        let identity = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+        let is_copied = |node: &NodeEntry| {
+            identity(&dir.join(&node.name)).is_some_and(|here| Some(here) != identity(&node.data))
+        };
+        self.nodes.iter().any(is_copied)
+    }
+
     /// Replaces the file in one step, so a reader never sees half of it.
     pub fn save(&self, dir: &Path) -> Result<(), ControlError> {
         files::write(&ClusterFile::path(dir), &Stamped { format: FORMAT, file: self })
@@ -126,6 +136,8 @@ pub struct Addresses {
     pub play: Vec<String>,
     /// Like `http://host:7002`, with no slash at the end.
     pub admin: Vec<String>,
+    /// If a folder was given, the name of the node at each admin address.
+    pub names: Vec<String>,
     /// If a folder was given, and its cluster is a secured one.
     pub secrets: Option<SecretsFolder>,
 }
@@ -133,7 +145,19 @@ pub struct Addresses {
 impl From<&ClusterFile> for Addresses {
     fn from(file: &ClusterFile) -> Addresses {
         let (play, admin) = file.nodes.iter().map(|node| (node.url.clone(), node.admin.clone())).unzip();
-        Addresses { play, admin, secrets: None }
+        Addresses {
+            play,
+            admin,
+            names: file.nodes.iter().map(|node| node.name.clone()).collect(),
+            secrets: None,
+        }
+    }
+}
+
+impl Addresses {
+    /// A folder knows better than the map. That of a copy has the original's address, until the node has registered.
+    pub fn admin_of<'a>(&'a self, profile: &'a Profile) -> &'a str {
+        self.names.iter().position(|name| *name == profile.name).map_or(&profile.admin, |at| &self.admin[at])
     }
 }
 
@@ -144,6 +168,9 @@ impl FromStr for Addresses {
         let no_cluster = || ControlError::NoCluster(text.into());
         if Path::new(text).is_dir() {
             let file = ClusterFile::load(Path::new(text))?.ok_or_else(no_cluster)?;
+            if file.is_copied_to(Path::new(text)) {
+                return Err(ControlError::Copied(text.into()));
+            }
             let secrets = SecretsFolder::find(Path::new(text));
             return Ok(Addresses { secrets, ..Addresses::from(&file) });
         }

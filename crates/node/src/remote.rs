@@ -12,6 +12,7 @@ use tokio::runtime::{Builder, Runtime};
 use unzoned_backup::{Answer, Call, Dispatch, Origin, Reach};
 use unzoned_cell::query::{Query, Reply};
 use unzoned_cell::{CellId, Layout, NodeId, Uptime};
+use unzoned_control::local::Addresses;
 use unzoned_control::{Build, ClusterId, ClusterMap, Control};
 
 use crate::{AdminClient, AdminError, WorldView, process};
@@ -79,6 +80,14 @@ impl Remote {
             .map_err(|why| anyhow!("this build cannot work on {here}: {why}"))?;
         let given = found.into_iter().map(|(address, view)| (view.node, address.clone())).collect();
         Ok(Remote { given, is_watched: true, ..Remote::new(client, runtime, map) })
+    }
+
+    /// Looks for the nodes of a cluster's folder where that says.
+    pub fn within(mut self, cluster: &Addresses) -> Remote {
+        for member in self.map().nodes.iter().filter(|it| cluster.names.contains(&it.profile.name)) {
+            self.given.insert(member.id, cluster.admin_of(&member.profile).into());
+        }
+        self
     }
 
     pub fn quiet(self) -> Remote {

@@ -6,6 +6,9 @@ use tokio::time::{Instant, timeout_at};
 use super::{Etcd, Setback, presence};
 use crate::{ClusterMap, ControlError, Profile, Settings, Terms, admission};
 
+const LIVE_WORLD: &str = "it has --await-restore, and this etcd holds a live world. To restore a backup beside that, give \
+                          the new nodes another --cluster-name. To add a node to the live world, leave the flag out";
+
 /// The node's profile, with what its certificates say now.
 pub(super) fn profile(settings: &Settings) -> Result<Profile, ControlError> {
     let trust = settings.credentials.as_ref().map(|it| it.borrow().trust.clone()).transpose();
@@ -28,6 +31,14 @@ pub(super) fn check_terms(terms: &Terms, settings: &Settings) -> Result<(), Cont
 pub(super) async fn check(etcd: &Etcd, settings: &Settings, map: &ClusterMap) -> Result<(), Setback> {
     let profile = profile(settings)?;
     check_terms(&map.terms, settings)?;
+    if settings.policy.restored
+        && map.is_founded()
+        && !map.restored
+        && map.named(&profile.name).is_none()
+        && settings.owner.is_none()
+    {
+        return Err(ControlError::Unwelcome(LIVE_WORLD.into()).into());
+    }
     if admission::is_like_all(map, &profile) {
         return Ok(());
     }

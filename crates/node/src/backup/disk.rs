@@ -1,6 +1,6 @@
 //! A backup's files in a folder of this machine. All of it blocks.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -38,6 +38,16 @@ impl Appender {
         self.file.sync_all()?;
         File::open(self.folder)?.sync_all()
     }
+}
+
+/// The file gets its name only once all of it is durable.
+pub fn write(folder: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
+    let draft = format!("{name}.draft");
+    let mut file = Appender::create(folder, &draft)?;
+    let written = file.append(bytes).and_then(|()| file.finish());
+    let named = written.and_then(|()| fs::rename(folder.join(&draft), folder.join(name)));
+    named.inspect_err(|_| drop(fs::remove_file(folder.join(draft))))?;
+    File::open(folder)?.sync_all()
 }
 
 pub fn read(path: &Path, range: Range<u64>) -> io::Result<Bytes> {

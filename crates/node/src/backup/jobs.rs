@@ -32,8 +32,9 @@ pub async fn serve(
             runtime.block_on(job.run(&ThisNode::new(node, control, store, runtime.clone())))
         })
     });
+    let not_yet = || if super::transfer::is_under_way() { Answer::Transferring } else { Answer::Working };
     let answer = match started {
-        Ok(()) => timeout(ANSWER_WITHIN, answer).await.ok().and_then(Result::ok).unwrap_or(Answer::Working),
+        Ok(()) => timeout(ANSWER_WITHIN, answer).await.ok().and_then(Result::ok).unwrap_or_else(not_yet),
         Err(error) => Answer::Failed(format!("{error:#}")),
     };
     Ok(postcard::to_stdvec(&answer).expect("an answer is plain data"))

@@ -9,7 +9,7 @@ use axum::http::StatusCode;
 use serde::Deserialize;
 use tokio::sync::oneshot;
 use unzoned_api::Key;
-use unzoned_backup::{InMemory, Listing, Plan, export, list};
+use unzoned_backup::{InMemory, Keys, Listing, Plan, export, list};
 
 use crate::admin::Admin;
 use crate::observe::{Refusal, not_joined};
@@ -33,7 +33,7 @@ pub async fn serve_keys(
 ) -> Result<Json<Listing>, Refusal> {
     let after = after.as_deref().map(Key::from);
     run_tool(&admin, async move |cluster, plan| {
-        list(cluster, &plan, &prefix, after, PAGE_KEYS).await.map(Json)
+        list(cluster, &plan, Keys::WithPrefix(prefix), after, PAGE_KEYS).await.map(Json)
     })
     .await
 }
@@ -48,7 +48,10 @@ pub async fn serve_export(
             lines.extend([&json_line(&key, &bytes), "\n"]);
             Ok(())
         };
-        export(cluster, InMemory::default(), &plan, &wanted.prefix).await?.for_each(add).await?;
+        export(cluster, InMemory::default(), &plan, Keys::WithPrefix(wanted.prefix))
+            .await?
+            .for_each(add)
+            .await?;
         Ok(lines)
     };
     run_tool(&admin, tool).await

@@ -6,6 +6,7 @@ mod jobs;
 mod listing;
 mod site;
 mod storage;
+mod transfer;
 
 use std::sync::{Arc, OnceLock};
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_util::TryStreamExt;
+use futures_util::{StreamExt, TryStreamExt};
 use object_store::{ObjectStore, ObjectStoreExt};
 use unzoned_backup::{Folder, NewFile, Place};
 
@@ -35,13 +35,10 @@ impl Storage {
 
     /// Makes the folder if there is none. Returns whether it is empty.
     pub async fn prepare(&self) -> io::Result<bool> {
-        match self {
-            Storage::Disk(folder) => {
-                unzoned_store::create_folder(folder)?;
-                Ok(std::fs::read_dir(folder)?.next().is_none())
-            }
-            Storage::Bucket(store) => Ok(store.list(None).try_next().await?.is_none()),
+        if let Storage::Disk(folder) = self {
+            unzoned_store::create_folder(folder)?;
         }
+        Ok(self.list(1).await?.is_empty())
     }
 }
 
@@ -52,6 +49,25 @@ impl Folder for Storage {
         match self {
             Storage::Disk(folder) => Appender::create(folder, name).map(Writer::Disk),
             Storage::Bucket(store) => Ok(Writer::Bucket(Upload::new(store.clone(), name))),
+        }
+    }
+
+    async fn write(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        match self {
+            Storage::Disk(folder) => disk::write(folder, name, &bytes),
+            Storage::Bucket(store) => Ok(store.put(&name.into(), bytes.into()).await.map(drop)?),
+        }
+    }
+
+    async fn list(&self, limit: usize) -> io::Result<Vec<String>> {
+        match self {
+            Storage::Disk(folder) => std::fs::read_dir(folder)?
+                .take(limit)
+                .map(|it| Ok(it?.file_name().to_string_lossy().into()))
+                .collect(),
+            Storage::Bucket(store) => {
+                Ok(store.list(None).take(limit).map_ok(|it| String::from(it.location)).try_collect().await?)
+            }
         }
     }
 
@@ -106,7 +122,8 @@ mod tests {
         const BYTES: usize = 32 << 20;
         let folder = tempfile::tempdir().unwrap();
         let storage = Storage::Disk(folder.path().into());
-        let writer = std::thread::spawn(move || storage.write("backup.json", vec![7; BYTES].into()).now_or_never());
+        let writer =
+            std::thread::spawn(move || storage.write("backup.json", vec![7; BYTES].into()).now_or_never());
         while !writer.is_finished() {
             let size = folder.path().join("backup.json").metadata().map_or(BYTES as u64, |it| it.len());
             assert_eq!(size, BYTES as u64);

@@ -114,7 +114,12 @@ impl Caller {
     /// Called at intervals while the cell has no leader. Returns what to send. `own` is this replica's
     /// report, if it is free to take part in a new muster.
     pub fn poll(&mut self, setting: &Setting, own: Option<Report>, nonce: u64) -> Vec<(NodeId, Message)> {
-        let is_lost = |round: &Round| round.decree.is_none() && round.petition.is_lost(setting.wish);
+        // Without etcd it would wait for its grant for ever, and keep an operator's decree waiting.
+        let is_decreed = self.decree.as_ref().is_some_and(|(_, until)| setting.now < *until);
+        let is_lost = |round: &Round| {
+            round.decree.is_none()
+                && (round.petition.is_lost(setting.wish) || round.awaits_grant && is_decreed)
+        };
         self.round.take_if(|round| setting.now >= round.deadline || is_lost(round));
         if let (None, Some(own)) = (&self.round, own) {
             self.round = self.call(setting, own, nonce);

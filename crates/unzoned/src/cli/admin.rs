@@ -12,7 +12,7 @@ use unzoned_control::ClusterMap;
 use unzoned_control::local::{Addresses, SecretsFolder};
 use unzoned_node::{AdminAccess, AdminClient, AdminError, NodeStatus};
 
-const TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(2);
 /// For a node that must ask others first.
 const LONG_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -35,11 +35,6 @@ impl Admin {
             &AdminAccess::default(),
             &Addresses { secrets: SecretsFolder::find(dir), ..Addresses::default() },
         )
-    }
-
-    /// For each address, whether its node is ready.
-    pub fn readiness<'a>(&self, addresses: impl Iterator<Item = &'a String>) -> Vec<bool> {
-        self.serving("readyz", addresses)
     }
 
     /// For each address, whether its node serves this page.

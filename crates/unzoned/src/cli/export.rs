@@ -5,10 +5,10 @@ use std::io::{BufWriter, ErrorKind, Write, stdout};
 use anyhow::{Context, ensure};
 use clap::value_parser;
 use unzoned_api::Key;
-use unzoned_backup::{Plan, export, list};
+use unzoned_backup::{Keys, Plan, export, list};
 use unzoned_node::{Remote, Storage, json_line};
 
-use super::output::harmless;
+use super::output::{harmless, parse_key, printable_key};
 use super::target::Target;
 
 /// The flags that say which objects.
@@ -28,21 +28,24 @@ struct Selection {
 }
 
 impl Selection {
-    /// With the prefix of the keys.
-    fn find(self) -> anyhow::Result<(Remote, Plan, String)> {
-        let prefix = match self.kind {
-            None => self.prefix,
+    fn find(self) -> anyhow::Result<(Remote, Plan, Keys)> {
+        let keys = match self.kind {
+            None => Keys::WithPrefix(self.prefix),
             Some(kind) => {
                 ensure!(
                     !kind.is_empty() && !kind.contains('/'),
                     "a kind is what comes before a key's slash: ship, for ship/7"
                 );
-                format!("{kind}/{}", self.prefix)
+                if self.prefix.is_empty() {
+                    Keys::OfKind(kind)
+                } else {
+                    Keys::WithPrefix(format!("{kind}/{}", self.prefix))
+                }
             }
         };
         let remote = self.target.find(&self.cluster)?.quiet();
         let plan = Plan { patience: self.target.patience(), ..Plan::new(remote.origin()) };
-        Ok((remote, plan, prefix))
+        Ok((remote, plan, keys))
     }
 }
 
@@ -53,7 +56,7 @@ pub(super) struct List {
     /// Print at most this many keys
     #[arg(long, default_value_t = 1000, value_name = "N", value_parser = value_parser!(u32).range(..=1_000_000))]
     limit: u32,
-    /// Begin after this key, which is the last of the page before
+    /// Begin after this key, which is the last of the page before: as it was printed, or with --json, the key itself
     #[arg(long, value_name = "KEY")]
     after: Option<String>,
     /// Print JSON: the keys, how many there are on all pages, and whether there are more
@@ -63,16 +66,14 @@ pub(super) struct List {
 
 impl List {
     pub fn run(self) -> anyhow::Result<()> {
-        let (remote, plan, prefix) = self.selection.find()?;
-        let after = self.after.as_deref().map(Key::from);
+        let (remote, plan, keys) = self.selection.find()?;
+        let after = self.after.as_deref().map(|key| if self.json { Key::from(key) } else { parse_key(key) });
         let listing =
-            remote.run(list(&remote, &plan, &prefix, after, self.limit as usize)).context("cannot list")?;
+            remote.run(list(&remote, &plan, keys, after, self.limit as usize)).context("cannot list")?;
         if self.json {
             return print(|out| Ok(writeln!(out, "{}", harmless(&serde_json::to_string(&listing)?))?));
         }
-        print(|out| {
-            Ok(listing.keys.iter().try_for_each(|key| writeln!(out, "{}", harmless(key.as_str())))?)
-        })?;
+        print(|out| Ok(listing.keys.iter().try_for_each(|key| writeln!(out, "{}", printable_key(key)))?))?;
         let advice =
             if listing.more { ". For more, raise --limit, or give the last one to --after" } else { "" };
         eprintln!("{} of {} keys{advice}", listing.keys.len(), listing.total);
@@ -91,11 +92,11 @@ pub(super) struct Export {
 
 impl Export {
     pub fn run(self) -> anyhow::Result<()> {
-        let (remote, plan, prefix) = self.selection.find()?;
+        let (remote, plan, keys) = self.selection.find()?;
         let plan = Plan { bytes_per_s: u64::from(self.mib_per_s) << 20, ..plan };
         // A part that a node fails in is made again, so nothing is printed until all are here.
         let scratch = tempfile::tempdir().context("cannot make a temporary folder: set TMPDIR")?;
-        let fetched = export(&remote, Storage::Disk(scratch.path().into()), &plan, &prefix);
+        let fetched = export(&remote, Storage::Disk(scratch.path().into()), &plan, keys);
         let archive = remote.run(fetched).context("cannot export")?;
         print(|out| {
             remote.run(

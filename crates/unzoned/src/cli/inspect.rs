@@ -26,8 +26,9 @@ pub(super) struct Inspect {
 impl Inspect {
     pub fn run(self) -> anyhow::Result<()> {
         let cluster = self.cluster.parse()?;
+        let key = output::parse_key(&self.key);
         let answer =
-            Admin::new(&self.access, &cluster)?.ask_any(&cluster, "api/object", &[("key", &self.key)])?;
+            Admin::new(&self.access, &cluster)?.ask_any(&cluster, "api/object", &[("key", key.as_str())])?;
         let inspection: Inspection = serde_json::from_str(&answer)?;
         output::print(&if self.json { output::pretty(&answer) } else { describe(&inspection) });
         ensure!(
@@ -57,7 +58,8 @@ fn describe(inspection: &Inspection) -> String {
     ];
     let size = |bytes, version| format!("{}, as version {version} of its type", ByteSize(bytes as u64));
     facts.extend(stored.iter().map(|stored| ["size".into(), size(stored.bytes, stored.version)]));
-    let mut parts = vec![output::table(["object", key.as_str()], facts.into_iter().map(Vec::from))];
+    let mut parts =
+        vec![output::table(["object", &output::printable_key(key)], facts.into_iter().map(Vec::from))];
     parts.extend(
         may_lag.then(|| "The borrower did not answer. This is the committed value that it was lent.".into()),
     );

@@ -3,6 +3,7 @@
 use std::io::Write;
 
 use comfy_table::{Table, presets};
+use unzoned_api::Key;
 
 pub(super) fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = Vec<String>>) -> String {
     let rows = rows.map(|row| Vec::from_iter(row.iter().map(|text| harmless(text))));
@@ -23,15 +24,46 @@ pub(super) fn print(text: &str) {
     let _ = writeln!(std::io::stdout(), "{text}");
 }
 
-/// Escapes as JSON does, so JSON stays JSON. Besides controls, there are marks that turn a line round.
+/// Besides controls, there are marks that end a line, or turn it round.
+fn steers(c: char) -> bool {
+    c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+/// Escapes as JSON does, so JSON stays JSON.
 pub(super) fn harmless(text: &str) -> String {
-    let steers = |c: char| c.is_control() || matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
     let (mut safe, mut done) = (String::with_capacity(text.len()), 0);
     for (at, c) in text.char_indices().filter(|&(_, c)| steers(c)) {
         safe.extend([&text[done..at], &format!("\\u{:04x}", c as u32)]);
         done = at + c.len_utf8();
     }
     safe + &text[done..]
+}
+
+/// The character that an escape of ours stands for, and what follows it. `text` comes after a backslash.
+fn unescape(text: &str) -> Option<(char, &str)> {
+    let (digits, rest) = text.strip_prefix('u')?.split_at_checked(4)?;
+    let c = char::from_u32(u32::from_str_radix(digits, 16).ok()?)?;
+    (steers(c) || c == '\\').then_some((c, rest))
+}
+
+/// Replaces each backslash, and the text up to the next, by what `change` makes of that text.
+fn map_backslashes(text: &str, change: impl Fn(&str) -> String) -> String {
+    let mut pieces = text.split('\\');
+    pieces.next().map(String::from).into_iter().chain(pieces.map(change)).collect()
+}
+
+/// Harmless, and [`parse_key`] gets it back: a backslash is escaped too, where it would pass for an escape.
+pub(super) fn printable_key(key: &Key) -> String {
+    let escape = |rest: &str| format!("\\{}{rest}", if unescape(rest).is_some() { "u005c" } else { "" });
+    harmless(&map_backslashes(key.as_str(), escape))
+}
+
+pub(super) fn parse_key(printed: &str) -> Key {
+    let restore = |text: &str| {
+        let (c, rest) = unescape(text).unwrap_or(('\\', text));
+        format!("{c}{rest}")
+    };
+    Key::from(map_backslashes(printed, restore).as_str())
 }
 
 #[cfg(test)]

@@ -46,6 +46,6 @@ impl Target {
 
     pub fn find(&self, cluster: &str) -> anyhow::Result<Remote> {
         let addresses: Addresses = cluster.parse()?;
-        Remote::find(self.access.client(&addresses)?, &addresses.admin)
+        Ok(Remote::find(self.access.client(&addresses)?, &addresses.admin)?.within(&addresses))
     }
 }

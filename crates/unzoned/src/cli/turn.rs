@@ -1,13 +1,15 @@
 //! `next-turn`: which nodes a rolling restart may stop together.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use unzoned_control::ClusterMap;
+use futures_util::future::join_all;
 use unzoned_control::local::Addresses;
-use unzoned_node::AdminAccess;
+use unzoned_control::{ClusterId, ClusterMap, Member};
+use unzoned_node::{AdminAccess, NodeStatus};
 
-use super::admin::Admin;
+use super::admin::{Admin, TIMEOUT};
 
 #[derive(clap::Args)]
 pub(super) struct NextTurn {
@@ -42,20 +44,58 @@ pub(super) fn await_turn(
     patience: Duration,
 ) -> anyhow::Result<Vec<String>> {
     let give_up = Instant::now() + patience;
+    let mut map: ClusterMap = serde_json::from_str(&admin.ask_any(cluster, "map", &[])?)?;
     loop {
-        let map: ClusterMap = serde_json::from_str(&admin.ask_any(cluster, "map", &[])?)?;
+        let words =
+            admin.runtime.block_on(join_all(map.nodes.iter().map(|it| ask(admin, cluster, &map, it))));
+        let words =
+            BTreeMap::from_iter(map.nodes.iter().zip(words).filter_map(|(it, word)| Some((it.id, word?))));
+        // The node that was asked first may have lost touch with etcd.
+        let newest = words.values().max_by_key(|word| word.version).filter(|word| word.version > map.version);
+        let fetched = newest.map(|word| admin.map(&word.address)).transpose();
+        let is_current = fetched.map(|newer| newer.into_iter().for_each(|newer| map = newer)).is_ok();
+
         let member = |name: &String| map.named(name).with_context(|| format!("no node is named {name}"));
         let turn = map.next_turn(waiting.iter().map(member).collect::<Result<Vec<_>, _>>()?);
         let names = Vec::from_iter(turn.iter().map(|member| member.profile.name.clone()));
-        let others = Vec::from_iter(map.nodes.iter().filter(|it| map.needs(it.id) && !turn.contains(it)));
-        let ready = admin.readiness(others.iter().map(|member| &member.profile.admin));
-        let Some((late, _)) = others.iter().zip(ready).find(|(_, ready)| !ready) else { return Ok(names) };
+        let others = map.nodes.iter().filter(|it| map.needs(it.id) && !turn.contains(it));
+        let late = others.filter(|it| !words.get(&it.id).is_some_and(|word| word.is_ready));
+        let obstacle = match late.min_by_key(|it| words.contains_key(&it.id)) {
+            None if is_current => return Ok(names),
+            None => "the newest map cannot be fetched".into(),
+            Some(Member { id, profile, .. }) if words.contains_key(id) => {
+                format!("{} is not ready", profile.name)
+            }
+            Some(Member { profile, .. }) => {
+                format!(
+                    "{} is not ready, or is not to be found at {}",
+                    profile.name,
+                    cluster.admin_of(profile)
+                )
+            }
+        };
         ensure!(
             Instant::now() < give_up,
-            "{} is not ready, so stopping {} could cost a cell its majority. Start it, or see `status`",
-            late.profile.name,
+            "{obstacle}, so stopping {} could cost a cell its majority. Start it, or see `status`",
             names.join(", ")
         );
         std::thread::sleep(Duration::from_millis(250));
     }
+}
+
+/// What a node says of itself.
+struct Word {
+    address: String,
+    /// Of its map.
+    version: u64,
+    is_ready: bool,
+}
+
+/// `None` unless that very node answers. Nodes on different machines may all announce one loopback address.
+async fn ask(admin: &Admin, cluster: &Addresses, map: &ClusterMap, member: &Member) -> Option<Word> {
+    let address = cluster.admin_of(&member.profile);
+    let status: NodeStatus = admin.client.fetch(address, "status", TIMEOUT).await.ok()?;
+    let (id, version): (ClusterId, u64) = admin.client.fetch(address, "world/version", TIMEOUT).await.ok()?;
+    let is_it = (id, status.id, &status.name) == (map.cluster, member.id, &member.profile.name);
+    is_it.then(|| Word { address: address.into(), version, is_ready: status.ready })
 }

@@ -37,12 +37,10 @@ pub enum Order {
     Fence(Vec<(CellId, Era)>),
     /// Lets a cell that was founded again in this era go on.
     Release(Era),
-    Restore(Restore),
+    /// Takes a step of a restore, unless the cell is no longer in this era. It may then have lost the steps before.
+    Restore(Restore, Era),
     /// Puts objects of this backup into their home.
-    Load {
-        backup: u64,
-        objects: Vec<(Key, Bytes)>,
-    },
+    Load { backup: u64, objects: Vec<(Key, Bytes)> },
 }
 
 /// An operator's word that the cell's other replicas are gone for good.

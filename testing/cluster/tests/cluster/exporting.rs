@@ -64,7 +64,8 @@ async fn a_kind_includes_its_singleton() {
 #[tokio::test]
 async fn each_key_that_is_printed_names_its_object_and_the_page_after_it() {
     let cluster = cluster(&["--nodes", "1"]).await;
-    let (client, names) = (cluster.client(0, 1).await, ["a\n", "a0", "a\\", "a\\u000a", "a\u{202e}", "a\u{3000}"]);
+    let (client, names) =
+        (cluster.client(0, 1).await, ["a\n", "a0", "a\\", "a\\u000a", "a\u{202e}", "a\u{3000}"]);
     for name in names {
         append(&client, name, 1).await;
     }

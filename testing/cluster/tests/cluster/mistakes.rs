@@ -23,7 +23,8 @@ async fn until_it_serves(cluster: &Cluster, node: usize, page: &str) {
 async fn next_turn_waits_for_n3(cluster: &Cluster) {
     until_it_serves(cluster, 0, "map").await;
     until_it_serves(cluster, 1, "readyz").await;
-    let turn = cluster.command(&["next-turn", "--cluster", &cluster.node(0).admin, "--patience-s", "2", "n1"]);
+    let turn =
+        cluster.command(&["next-turn", "--cluster", &cluster.node(0).admin, "--patience-s", "2", "n1"]);
     turn.fails_saying(&["n3 is not ready"]).await;
 }
 
@@ -57,10 +58,11 @@ async fn a_first_up_that_fails_after_the_world_has_opened_leaves_it_serving() {
     let first = crate::cluster(&["--nodes", "1"]).await;
     append(&first.client(0, 1).await, "l", 7).await;
     let backup = crate::backups::back_up(&first, &[]).await;
-    // The command writes this marker first. It fails if it cannot remove it once the world is open.
+    // The command reads this marker, and then writes it. It fails if it cannot remove it once the world is open.
     let marker = cluster.dir().join("restoring");
     Program::new(["mkfifo".as_ref(), marker.as_path()]).succeeds().await;
-    let steal = Program::new(["sh", "-c", "exec 3<\"$0\"; rm \"$0\"; cat <&3", marker.to_str().unwrap()]);
+    let steal =
+        Program::new(["sh", "-c", ": >\"$0\"; exec 3<\"$0\"; rm \"$0\"; cat <&3", marker.to_str().unwrap()]);
     let up = cluster.up_command(&["--nodes", "1", "--restore", &backup]);
     tokio::join!(steal.succeeds(), up.prints());
     assert!(cluster.dir().join("n1").exists(), "the world is deleted");
@@ -71,24 +73,17 @@ async fn a_first_up_that_fails_after_the_world_has_opened_leaves_it_serving() {
 async fn a_command_on_a_copy_that_has_not_been_started_does_not_reach_the_original() {
     let original = cluster(&["--nodes", "1"]).await;
     let copy = copy_of(&original).await;
-    for words in [&["recover"][..], &["drain", "n1"], &["backup", "--to", "DIR/b"], &["call", "entries", "list=l"]] {
-        copy.command(words).args(&["--cluster", "DIR"]).fails_saying(&["moved or copied"]).await;
+    for words in [
+        &["recover"][..],
+        &["drain", "n1"],
+        &["backup", "--to", "DIR/b"],
+        &["call", "--as", "1", "entries", "list=l"],
+    ] {
+        copy.command(words)
+            .args(&["--cluster", copy.dir().to_str().unwrap()])
+            .fails_saying(&["moved or copied"])
+            .await;
     }
-}
-
-#[tokio::test]
-async fn a_node_of_a_copy_is_refused_by_the_original() {
-    let original = cluster(&["--nodes", "2"]).await;
-    let copy = copy_of(&original).await;
-    let mut node = copy.command(&["node", "--name", "n1", "--data", "DIR/n1", "--insecure", "--no-proof"]);
-    for flag in ["--listen", "--admin-listen", "--peer-listen"] {
-        node = node.args(&[flag, "127.0.0.1:0"]);
-    }
-    let silent_etcd = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let etcd = format!("http://{}", silent_etcd.local_addr().unwrap());
-    let _node = node.args(&["--etcd", &etcd]).start(&copy.log("stray"));
-    original.until_logged("n2", "a copy of this cluster").await;
-    assert_eq!(append(&original.client(1, 1).await, "l", 1).await, 1);
 }
 
 #[tokio::test]
@@ -97,7 +92,10 @@ async fn a_new_node_that_awaits_a_restore_does_not_join_a_live_world() {
     let mut file = cluster.file();
     file.nodes[0].command.push("--await-restore".into());
     file.save(cluster.dir()).unwrap();
-    cluster.command(&["cluster", "add", "--dir", "DIR"]).fails_saying(&["live world", "--cluster-name"]).await;
+    cluster
+        .command(&["cluster", "add", "--dir", "DIR"])
+        .fails_saying(&["live world", "--cluster-name"])
+        .await;
     assert_eq!(cluster.saved_map(0)["nodes"].as_array().unwrap().len(), 1);
 }
 

@@ -137,10 +137,11 @@ fn a_recovery_includes_a_cell_whose_leader_is_slow_to_step_down() {
 }
 
 /// Two nodes of three are given up, and only the `spares` are started. The survivor commits, and reboots a minute later.
-fn reboot_after_recover(seed: u64, spares: &[NodeId]) -> Stage {
+fn reboot_after_recover(seed: u64, spares: &[NodeId], has_etcd: bool) -> Stage {
     let mut stage = Stage::new(Setup { nodes: 3 + spares.len(), ..Setup::quiet(seed, 3, 3) });
     let x = &stage.list_in(A, "x");
     stage.run_for(500 * MS);
+    all(&mut stage, (!has_etcd).then_some(Fault::EtcdDown(true)));
     all(&mut stage, [N2, N3].map(Fault::PowerCut));
     assert!(stage.recovers_in_place(vec![N2, N3]));
     all(&mut stage, spares.iter().copied().map(Fault::Start));
@@ -149,27 +150,43 @@ fn reboot_after_recover(seed: u64, spares: &[NodeId]) -> Stage {
     stage.run_for(60 * SECOND);
     stage.commit(player, &[], &[x]);
     reboot(&mut stage, N1);
+    all(&mut stage, (!has_etcd).then_some(Fault::EtcdDown(false)));
     stage
 }
 
-/// A known bug: `journal/bugs/reboot-after-recover.md`.
 #[test]
-#[should_panic(expected = "waits for the nodes with ids [2, 3]")]
-fn known_bug_a_survivor_that_reboots_does_not_wait_for_the_nodes_that_were_given_up() {
-    must_go_on(&mut reboot_after_recover(0, &[]), A, N1);
-}
-
-#[test]
-fn it_does_not_if_as_many_nodes_have_run_as_are_away() {
+fn a_survivor_that_reboots_does_not_wait_for_the_nodes_that_were_given_up() {
     for seed in 0..4 {
-        must_go_on(&mut reboot_after_recover(seed, &[N4]), A, N1);
+        let mut stage = reboot_after_recover(seed, &[], true);
+        must_go_on(&mut stage, A, N1);
+        all(&mut stage, [N2, N3].map(Fault::Start));
+        must_go_on(&mut stage, A, N2);
+        stage.finish();
     }
 }
 
 #[test]
-fn a_second_recovery_or_empty_nodes_end_that_wait_and_lose_nothing() {
+fn a_survivor_whose_disk_goes_back_to_before_the_recovery_waits_for_them() {
+    let mut stage = Stage::new(Setup::quiet(0, 3, 3));
+    stage.run_for(500 * MS);
+    all(&mut stage, [Fault::BackUp(N1), Fault::PowerCut(N2), Fault::PowerCut(N3)]);
+    assert!(stage.recovers_in_place(vec![N2, N3]));
+    must_go_on(&mut stage, A, N1);
+    all(&mut stage, [Fault::Damage(N1, Damage::OldCopy), Fault::Start(N1)]);
+    must_wait(&mut stage, "an old disk has gone on alone");
+}
+
+#[test]
+fn a_survivor_that_reboots_does_not_wait_if_as_many_nodes_have_run_as_are_away() {
+    for seed in 0..4 {
+        must_go_on(&mut reboot_after_recover(seed, &[N4], true), A, N1);
+    }
+}
+
+#[test]
+fn it_waits_if_etcd_was_down_and_a_second_recovery_or_empty_nodes_end_that_and_lose_nothing() {
     for (seed, recovers) in (0..4).flat_map(|seed| [(seed, true), (seed, false)]) {
-        let mut stage = reboot_after_recover(seed, &[]);
+        let mut stage = reboot_after_recover(seed, &[], false);
         must_wait(&mut stage, "the survivor has not waited");
         if recovers {
             assert!(stage.recovers_in_place(vec![N2, N3]));

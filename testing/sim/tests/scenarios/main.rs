@@ -25,9 +25,9 @@ mod observing;
 mod old_maps;
 mod one_death;
 mod outages;
+mod overlapping;
 #[cfg(debug_assertions)]
 mod packing;
-mod overlapping;
 mod planted;
 mod quiescence;
 mod reseating;

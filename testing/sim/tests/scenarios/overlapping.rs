@@ -42,14 +42,16 @@ fn a_restore_opens_no_world_from_which_recover_has_taken_objects() {
     let (player, [x, y, z]) = (stage.add_player(None), &[A, B, C].map(|cell| stage.list_in(cell, "x")));
     stage.commit(player, &[], &[x, y, z]);
     let objects = stage.count_objects();
-    for delay in (0..60).map(|step| step * MS / 2) {
+    for delay in (0..40).map(|step| step * 4 * MS) {
         let mut had_opened = false;
         let restored = stage.restored_while(|world| {
             world.run_for(delay);
             world.cluster.apply(Fault::Cut(u64::MAX, Cut::between(&[N1], &[N2, N3])));
-            world.run_for(3 * MS);
+            world.run_for(25 * MS);
             had_opened = world.cluster.statuses().any(|(_, it)| it.begun);
-            [Fault::Crash(N2), Fault::Crash(N3), Fault::Heal(u64::MAX)].into_iter().for_each(|it| world.cluster.apply(it));
+            [Fault::Crash(N2), Fault::Crash(N3), Fault::Heal(u64::MAX)]
+                .into_iter()
+                .for_each(|it| world.cluster.apply(it));
             drop(world.tries_to_recover(vec![N2, N3]));
         });
         if let Some(mut world) = restored.filter(|_| !had_opened) {

@@ -101,3 +101,48 @@ fn a_node_that_was_given_up_preserves_the_commits_that_its_cells_lack() {
         assert_eq!(stage.coverage().times("replicas_preserved"), 3);
     }
 }
+
+#[test]
+fn probe_votes() {
+    let mut bad = 0;
+    for seed in 0..192u64 {
+        let r = std::panic::catch_unwind(|| {
+            let bit = |n: u64| seed >> n & 1 == 1;
+            let mut stage = Stage::new(Setup::quiet(seed, 3, 3));
+            stage.run_for(SECOND);
+            stage.apply(Fault::EtcdDown(bit(0)));
+            let first = if bit(1) { vec![N3] } else { vec![N2, N3] };
+            all(&mut stage, [N1, N2, N3].map(Fault::PowerCut));
+            all(&mut stage, [N1, N2].into_iter().filter(|it| !first.contains(it)).map(Fault::Start));
+            assert!(stage.recovers_in_place(first));
+            if bit(2) {
+                all(&mut stage, [N2, N3].map(Fault::Start));
+            }
+            stage.run_for(if bit(6) { 10 * SECOND } else { SECOND / 2 });
+            stage.apply(Fault::EtcdDown(bit(3)));
+            let second = if bit(4) {
+                vec![N3]
+            } else if bit(7) {
+                vec![N1, N3]
+            } else {
+                vec![N2, N3]
+            };
+            all(&mut stage, [N1, N2, N3].map(Fault::PowerCut));
+            all(&mut stage, [N1, N2].into_iter().filter(|it| !second.contains(it)).map(Fault::Start));
+            assert!(stage.recovers_in_place(second));
+            if bit(5) {
+                stage.apply(Fault::Damage(N3, unzoned_sim::Damage::Empty));
+            }
+            stage.apply(Fault::EtcdDown(false));
+            all(&mut stage, [N1, N2, N3].map(Fault::Start));
+            stage.run_for(30 * SECOND);
+            let out =
+                Vec::from_iter(stage.cluster.statuses().filter(|(_, it)| !it.is_counted).map(|(n, it)| {
+                    (n.0, it.cell.0, it.term, it.leader, it.trouble.map(|t| t[..60].to_string()))
+                }));
+            assert!(out.is_empty(), "{seed:08b} {:?}", &out[..1]);
+        });
+        bad += r.is_err() as u32;
+    }
+    assert_eq!(bad, 0);
+}

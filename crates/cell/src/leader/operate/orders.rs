@@ -38,14 +38,15 @@ pub(crate) fn notes(order: &Order, term: u64) -> Option<Vec<Note>> {
             Some(cells.iter().map(|&(cell, era)| Note::Fence(cell, era)).chain([Note::Cut(0)]).collect())
         }
         Order::Release(era) => Some(vec![Note::Release(era.min(Era::of(term)))]),
-        Order::Restore(_) | Order::Load { .. } => None,
+        Order::Restore(..) | Order::Load { .. } => None,
     }
 }
 
 /// Logs at least one op, or says why not. `None` means later.
 pub(crate) fn record(cx: &Context, draft: &mut Draft, term: u64, order: Order) -> Result<(), Option<Reply>> {
     let notes = match order {
-        Order::Restore(restore) => {
+        Order::Restore(_, era) if era != Era::of(term) => vec![Note::Cut(0)],
+        Order::Restore(restore, _) => {
             step_of(cx, draft, restore.backup)?;
             vec![Note::Restore(restore)]
         }

@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{bail, ensure};
 use unzoned_api::host::Logic;
+use unzoned_control::ControlError;
 use unzoned_control::local::ClusterFile;
 
 use super::folder::Folder;
@@ -60,11 +61,7 @@ fn open(dir: &Path) -> anyhow::Result<(Folder, ClusterFile)> {
 /// The same, for a command that acts on the running cluster.
 fn open_in_place(dir: &Path) -> anyhow::Result<(Folder, ClusterFile)> {
     let (folder, mut file) = open(dir)?;
-    ensure!(
-        !commands::relocate(&mut file, &folder.path),
-        "{} has been moved or copied, and names another cluster's nodes: run `cluster up` on it first",
-        folder.path.display()
-    );
+    ensure!(!commands::relocate(&mut file, &folder.path), ControlError::Copied(folder.path));
     Ok((folder, file))
 }
 

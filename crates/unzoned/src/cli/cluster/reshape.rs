@@ -1,6 +1,8 @@
 //! `cluster add`, `cluster drain` and `cluster restart`: changes to a local cluster while it serves.
 
-use std::path::PathBuf;
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -96,11 +98,24 @@ impl Drain {
         process::stop(&drained)?;
         file.nodes.retain(|node| !self.names.contains(&node.name));
         file.save(&folder.path)?;
-        for Service { data, .. } in drained.iter().filter(|service| service.data.exists()) {
-            std::fs::remove_dir_all(data).with_context(|| format!("cannot remove {}", data.display()))?;
-        }
-        Ok(())
+        drained.iter().filter(|service| service.data.exists()).try_for_each(|service| remove(&service.data))
     }
+}
+
+/// Removes the folder of a drained node, unless it may have the last copy of tasks.
+fn remove(data: &Path) -> anyhow::Result<()> {
+    let preserved = data.join(unzoned_node::PRESERVED);
+    match fs::read_dir(&preserved).map(Iterator::count).map_err(|error| error.kind()) {
+        Ok(0) | Err(ErrorKind::NotFound) => {
+            fs::remove_dir_all(data).with_context(|| format!("cannot remove {}", data.display()))?
+        }
+        _ => println!(
+            "The folder {} stays, for the copies in {}. See \"Data that is preserved\" in docs/recovery.md",
+            data.display(),
+            preserved.display()
+        ),
+    }
+    Ok(())
 }
 
 impl Restart {

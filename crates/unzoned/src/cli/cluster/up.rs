@@ -232,13 +232,20 @@ fn start_missing(
     Ok(())
 }
 
-/// Ends what we started. Of a cluster that never came up, only the logs are left.
+/// Ends what we started, unless it is a new world that may have opened. Of one that was never founded, only the logs are left.
 fn undo(folder: &Folder, file: &ClusterFile, started: Vec<Started>, is_new: bool) {
+    let is_founded = || file.nodes.iter().any(|node| unzoned_control::has_joined(&node.data));
+    if is_new && is_founded() {
+        return eprintln!(
+            "The world has been founded, so its nodes are left running. Run `cluster up` again, or `cluster down --dir {}`",
+            folder.path.display()
+        );
+    }
     // The error that brought us here is the one to report.
     for mut process in started {
         let _ = process.child.kill().and_then(|()| process.child.wait());
     }
-    if is_new {
+    if is_new && !is_founded() {
         Service::all(file).iter().for_each(|service| drop(fs::remove_dir_all(&service.data)));
         let _ = fs::remove_file(ClusterFile::path(&folder.path));
     }

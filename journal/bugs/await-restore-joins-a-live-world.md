@@ -1,0 +1,23 @@
+# await-restore-joins-a-live-world: nodes that waited for a restore took a live world's cells
+
+Found by an AI model that tested the system and had not written it.
+
+## How it showed
+
+Three nodes were started with `--await-restore`, and without `--cluster-name`. They joined the live world, and got all replicas of three new cells. `restore` advised empty folders, and those cells were lost.
+
+## Cause
+
+The flag counted only when a world was founded.
+
+## Fix
+
+A new node with the flag is refused by a world that was not restored, before it writes anything to etcd. `restore` says to drain nodes that have joined.
+
+## What it cost
+
+A world that was itself restored still admits such nodes, since the manual lets the flag stay. There only the advice has changed.
+
+## Tests
+
+`a_new_node_that_awaits_a_restore_does_not_join_a_live_world`, in `cluster/tests/cluster/mistakes.rs`, failed before.

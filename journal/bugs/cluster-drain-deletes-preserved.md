@@ -1,0 +1,23 @@
+# cluster-drain-deletes-preserved: `cluster drain` deleted preserved data
+
+Found by an AI model that tested the system and had not written it.
+
+## How it showed
+
+A node that had preserved a replica was drained by `cluster drain`. The copy went with its folder, without a word.
+
+## Cause
+
+The command removed the folder whatever was in it.
+
+## Fix
+
+It leaves a folder whose `preserved/` has anything in it, or cannot be read, and says so.
+
+## What it cost
+
+That folder must be removed by hand.
+
+## Tests
+
+`cluster_drain_leaves_a_folder_that_has_preserved_data`, in `cluster/tests/cluster/mistakes.rs`, failed before.

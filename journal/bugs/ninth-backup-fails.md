@@ -1,0 +1,23 @@
+# ninth-backup-fails: a backup failed where it should have waited
+
+Found by an AI model that tested the system and had not written it.
+
+## How it showed
+
+Beside eight slow exports, a backup failed after its `--patience-s`.
+
+## Cause
+
+A full node gave the same answer as a job that gets no further.
+
+## Fix
+
+It says that it is full. The tool then gives up its places on all nodes, and asks again about once a second, for as long as it takes. If it kept them, two tools could wait for each other for ever.
+
+## What it cost
+
+Those that wait are let in in no order.
+
+## Tests
+
+`a_ninth_backup_waits_for_longer_than_its_patience`, in `sim/tests/scenarios/overlapping.rs`, failed before. `backups_that_wait_do_not_wait_for_each_other` runs twenty at once.

@@ -1,0 +1,24 @@
+# slow-link-fails-a-backup: a backup to a bucket timed out on a slow link
+
+Found by an AI model that tested the system and had not written it.
+
+## How it showed
+
+A backup of 40 MB over a steady link of 0.8 MB/s failed after 31 s.
+
+## Cause
+
+The library allows 30 s for a whole request, and two pieces of 16 MiB were sent at once.
+
+## Fix
+
+A request now fails only if it stands still, for 30 s plus as long as it had been moving. That allows for the last bytes, which wait unseen in buffers.
+While one is under way the node says so, and the command's own patience does not run out.
+
+## What it cost
+
+A store that dies late in a slow upload is noticed later.
+
+## Tests
+
+`an_upload_takes_as_long_as_it_needs_while_the_store_takes_its_bytes`, in `node/src/backup/bucket.rs`, failed before. `an_upload_fails_if_the_store_falls_silent` is beside it.
