@@ -15,6 +15,8 @@ The library allows 30 s for a whole request, and two pieces of 16 MiB were sent 
 A request now fails only if it stands still, for 30 s plus as long as it had been moving. That allows for the last bytes, which wait unseen in buffers.
 While one is under way the node says so, and the command's own patience does not run out.
 
+At first the library's own client was kept, and a chunk counted as sent when it was dropped. The test showed that it drops none until the end.
+
 ## What it cost
 
 A store that dies late in a slow upload is noticed later.

@@ -10,7 +10,7 @@ use object_store::aws::{AmazonS3Builder, AwsCredential};
 use object_store::buffered::BufWriter;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, ObjectStore, RetryConfig, StaticCredentialProvider};
+use object_store::{ObjectStore, RetryConfig, StaticCredentialProvider};
 use reqwest::Url;
 use tokio::io::AsyncWriteExt;
 use unzoned_backup::Bucket;
@@ -46,7 +46,7 @@ pub fn open(bucket: &Bucket) -> anyhow::Result<Arc<dyn ObjectStore>> {
         .with_endpoint(url)
         .with_region(region)
         .with_bucket_name(name)
-        .with_client_options(ClientOptions::new().with_allow_http(true))
+        .with_allow_http(true)
         .with_http_connector(super::transfer::Connector)
         .with_retry(RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() });
     Ok(Arc::new(PrefixStore::new(store.build()?, prefix)))

@@ -9,16 +9,18 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures_util::TryStreamExt;
+use futures_util::{TryStreamExt, stream};
 use http_body_util::BodyExt;
+use object_store::ClientOptions;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-    ReqwestConnector,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse,
+    HttpService,
 };
-use object_store::{ClientOptions, PutPayload};
 use parking_lot::Mutex;
+use reqwest_of_object_store as http;
 use tokio::time::{Instant, sleep_until};
 
+const CONNECT_WITHIN: Duration = Duration::from_secs(5);
 const SILENCE: Duration = Duration::from_secs(30);
 const CHUNK_BYTES: usize = 32 << 10;
 
@@ -32,14 +34,16 @@ pub fn is_under_way() -> bool {
 pub struct Connector;
 
 impl HttpConnector for Connector {
-    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = ReqwestConnector::default().connect(&options.clone().with_timeout_disabled())?;
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        let client = http::Client::builder().connect_timeout(CONNECT_WITHIN).http1_only().no_gzip().build();
+        let client =
+            client.map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
         Ok(HttpClient::new(Watched(client)))
     }
 }
 
 #[derive(Debug)]
-struct Watched(HttpClient);
+struct Watched(http::Client);
 
 #[async_trait]
 impl HttpService for Watched {
@@ -66,26 +70,30 @@ impl Transfer {
         Transfer { began: Instant::now(), moved_at: Arc::new(Instant::now().into()) }
     }
 
-    async fn exchange(
-        &self,
-        client: &HttpClient,
-        mut request: HttpRequest,
-    ) -> Result<HttpResponse, HttpError> {
-        if request.body().content_length() > CHUNK_BYTES {
-            let pieces: Vec<Bytes> = request.body().clone().into_data_stream().try_collect().await?;
-            let chunks =
-                pieces.iter().flat_map(|piece| piece.chunks(CHUNK_BYTES).map(|it| piece.slice_ref(it)));
-            let chunks =
-                chunks.map(|bytes| Bytes::from_owner(Chunk { bytes, moved_at: self.moved_at.clone() }));
-            *request.body_mut() = PutPayload::from_iter(chunks).into();
-        }
-        let ((head, body), mut bytes) = (client.execute(request).await?.into_parts(), Vec::new());
-        let mut body = body.bytes_stream();
-        while let Some(piece) = body.try_next().await? {
+    async fn exchange(&self, client: &http::Client, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let request = request.map(|body| self.watch(body)).try_into().map_err(classify)?;
+        let (mut answer, mut bytes) = (client.execute(request).await.map_err(classify)?, Vec::new());
+        while let Some(chunk) = answer.chunk().await.map_err(classify)? {
             *self.moved_at.lock() = Instant::now();
-            bytes.extend_from_slice(&piece);
+            bytes.extend_from_slice(&chunk);
         }
-        Ok(HttpResponse::from_parts(head, bytes.into()))
+        let mut response = HttpResponse::new(bytes.into());
+        (*response.status_mut(), *response.headers_mut()) = (answer.status(), answer.headers().clone());
+        Ok(response)
+    }
+
+    /// The connection asks for another chunk only when the socket has taken the earlier ones.
+    fn watch(&self, body: HttpRequestBody) -> http::Body {
+        if let Some(small) = body.as_bytes() {
+            return small.clone().into();
+        }
+        let split = |piece: Bytes| {
+            stream::iter(Vec::from_iter(
+                piece.chunks(CHUNK_BYTES).map(|it| Ok::<_, HttpError>(piece.slice_ref(it))),
+            ))
+        };
+        let (chunks, moved_at) = (body.into_data_stream().map_ok(split).try_flatten(), self.moved_at.clone());
+        http::Body::wrap_stream(chunks.inspect_ok(move |_| *moved_at.lock() = Instant::now()))
     }
 
     /// The last bytes wait in buffers where nobody sees them move, and for the longer, the slower the link has been.
@@ -106,20 +114,13 @@ impl Drop for Transfer {
     }
 }
 
-/// The connection drops it once the socket has taken it.
-struct Chunk {
-    bytes: Bytes,
-    moved_at: Arc<Mutex<Instant>>,
-}
-
-impl AsRef<[u8]> for Chunk {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
-impl Drop for Chunk {
-    fn drop(&mut self) {
-        *self.moved_at.lock() = Instant::now();
-    }
+/// The kind tells the library whether to try again.
+fn classify(error: http::Error) -> HttpError {
+    let kind = match &error {
+        it if it.is_builder() => HttpErrorKind::InvalidRequest,
+        it if it.is_connect() => HttpErrorKind::Connect,
+        it if it.is_request() => HttpErrorKind::Request,
+        _ => HttpErrorKind::Interrupted,
+    };
+    HttpError::new(kind, error.without_url())
 }
