@@ -21,3 +21,5 @@ Those that wait are let in in no order.
 ## Tests
 
 `a_ninth_backup_waits_for_longer_than_its_patience`, in `sim/tests/scenarios/overlapping.rs`, failed before. `backups_that_wait_do_not_wait_for_each_other` runs twenty at once.
+
+The script that first showed the bug also demands that all eight exports outlast the backup, which a backup that waits cannot meet. It passes without that line.
