@@ -18,6 +18,7 @@ mod exporting;
 mod faults;
 mod histories;
 mod load;
+mod mistakes;
 mod moving;
 mod names;
 mod observing;
