@@ -234,7 +234,7 @@ fn start_missing(
 
 /// Ends what we started, unless it is a new world that may have opened. Of one that was never founded, only the logs are left.
 fn undo(folder: &Folder, file: &ClusterFile, started: Vec<Started>, is_new: bool) {
-    let is_founded = || file.nodes.iter().any(|node| unzoned_control::has_joined(&node.data));
+    let is_founded = || file.nodes.iter().any(|node| unzoned_control::has_joined(&node.data).unwrap_or(true));
     if is_new && is_founded() {
         return eprintln!(
             "The world has been founded, so its nodes are left running. Run `cluster up` again, or `cluster down --dir {}`",
