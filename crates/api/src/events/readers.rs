@@ -23,14 +23,14 @@ pub(crate) fn read(tx: &mut Tx<'_>, Read { topic, reader, part, done }: Read) ->
     }
     let mut stored = open(tx, &topic, part)?;
     let last = stored.last;
-    if done > last {
+    if done > last && tx.handlers.start() == 0 {
         return Err(reject!(
             code = code::BAD_ARGUMENTS,
             "part {part} of `{topic}` ends at {last}, so {done} is a number of another world: start with 0"
         ));
     }
-    // A number that was skipped is of a world that has been lost, and says nothing of what was read of this one.
-    let cursor = stored.cursor_of(&reader).max(if stored.skips.has(done) { 0 } else { done });
+    // A number that this part never gave is of a world that has been lost, and says nothing of what was read of this one.
+    let cursor = stored.cursor_of(&reader).max(if done > last || stored.skips.has(done) { 0 } else { done });
     let unread = events.range(cursor + 1..).page(tx, EVENTS_PER_BATCH)?.entries;
     stored.cursors.insert(reader, cursor);
     if let Some(declared) = declared {

@@ -166,6 +166,11 @@ pub(crate) enum Hint {
     Report(Report),
     Read(Box<Read>),
     ReadDeclined(ReadTicket),
+    /// Answers the want of a task of this age: too much is waiting to be sent to its cell before the object could be.
+    Crowded {
+        key: Key,
+        age: Age,
+    },
 }
 
 /// Asks for a loan or a copy. Passed on until it finds the owner.
@@ -208,8 +213,8 @@ pub(crate) struct Visit {
     pub born_us: u64,
     pub needs: Needs,
     pub travels: u8,
-    /// That of its random numbers, once it has made an attempt.
-    pub seed: Option<u64>,
+    /// The names that its attempts have been given.
+    pub minted: Vec<Key>,
     pub path: Path,
     /// How many attempts it has made, for the diary.
     pub retries: u8,
@@ -230,15 +235,18 @@ impl Parcel {
             Letter::Alarms(alarms) => 64 * alarms.len(),
             _ => 0,
         };
-        let values = self.cargo.iter().flat_map(|cargo| &cargo.value).map(Bytes::len);
-        32 + changes + self.letter.keys().map(|key| key.as_str().len()).chain(values).sum::<usize>()
+        32 + changes + self.letter.keys().map(|key| key.as_str().len()).sum::<usize>() + self.cargo_bytes()
+    }
+
+    pub fn cargo_bytes(&self) -> usize {
+        self.cargo.iter().flat_map(|cargo| &cargo.value).map(Bytes::len).sum()
     }
 }
 
 impl Unnumbered {
     pub fn size(&self) -> usize {
         match self {
-            Unnumbered::Visit(visit) => visit.errand.size() + 64 * visit.needs.len(),
+            Unnumbered::Visit(visit) => visit.errand.size() + 64 * (visit.needs.len() + visit.minted.len()),
             Unnumbered::Hint(Hint::Forward(forward)) => forward.errand.size(),
             Unnumbered::Hint(Hint::Read(read)) => 128 + read.args.len(),
             Unnumbered::ReadAnswer(_, answer) => 64 + answer_size(answer),

@@ -6,8 +6,9 @@ use std::time::Duration;
 use unzoned_api::Key;
 use unzoned_api::host::Access;
 
-use super::{ASK_AGAIN_AFTER, Asked, Broker, Demand, Demands, Queued, outweighs, pass_on};
+use super::{ASK_AGAIN_AFTER, Asked, Backlog, Broker, Demand, Demands, Queued, is_met, outweighs, pass_on};
 use crate::leader::Context;
+use crate::leader::commit::SMALL_BYTES;
 use crate::leader::objects::Objects;
 use crate::leader::objects::heat::HEAVY;
 use crate::leader::peers::Peers;
@@ -25,6 +26,7 @@ const REST: Duration = Duration::from_millis(22);
 /// One letter lends no more than this.
 const MAX_TOGETHER: usize = 16;
 const MAX_TOGETHER_BYTES: usize = 256 << 10;
+const KEYS_BETWEEN_CLOCK_READINGS: usize = 16;
 
 /// The broker at work.
 pub(crate) struct Tending<'a, D> {
@@ -37,7 +39,7 @@ pub(crate) struct Tending<'a, D> {
 }
 
 impl<D: Demands> Tending<'_, D> {
-    /// Tends every key about which something may have changed. Call it only between tasks.
+    /// Tends every key about which something may have changed, as far as there is time. Call it only between tasks.
     pub fn tend_all(&mut self) {
         let (now, broker) = (self.cx.now.time, &mut *self.broker);
         while broker.wake_at().is_some_and(|at| at <= now) {
@@ -46,12 +48,20 @@ impl<D: Demands> Tending<'_, D> {
         broker.untended.extend(self.placement.take_released());
         for (key, to) in self.placement.take_gifts() {
             let is_retiring = self.cx.layout.stage(self.objects.here()) >= Some(Stage::Retiring);
-            broker.give(now, key, to, is_retiring);
+            if is_retiring || broker.immovable.as_ref() != Some(&key) {
+                broker.give(now, key, to, is_retiring);
+            }
         }
-        while let Some(key) = self.broker.untended.pop() {
+        let chore = self.cx.stopwatch.started();
+        for tended in 1.. {
+            let Some(key) = self.broker.untended.pop() else { break };
             self.tend(key);
             self.objects.draft.seal_if_full();
+            if tended % KEYS_BETWEEN_CLOCK_READINGS == 0 && chore.is_up_for_chore() {
+                break;
+            }
         }
+        self.broker.is_behind = !self.broker.untended.is_empty();
         let is_awaited = |key: &Key| {
             self.broker.asked.contains_key(key)
                 || self.objects.cached(key).is_some_and(|it| it.value().is_none())
@@ -162,23 +172,45 @@ impl<D: Demands> Tending<'_, D> {
         let rests_until = last_lent.map_or(now, |(at, _)| at.min(wants[0].at) + REST);
         if is_loaded && (is_copied || read_mostly) && (!writer_waits || stuck) {
             for reader in wants.extract_if(.., |queued| queued.want.access == Access::Read) {
-                self.cx.counters.add(Event::CopiesGrantedPastWriter, writer_waits.into());
-                self.objects.copy(self.cx, &key, reader.want.by);
+                if !is_met(self.objects, &reader.want)
+                    && let Some(reader) = self.find_room(reader)
+                {
+                    self.cx.counters.add(Event::CopiesGrantedPastWriter, writer_waits.into());
+                    self.objects.copy(self.cx, &key, reader.want.by);
+                }
             }
         } else if now < rests_until {
             self.cx.counters.count(Event::LoansDelayed);
             self.broker.later.push(Reverse((rests_until, key.clone())));
         } else if is_loaded && !is_copied && demand.is_none_or(|demand| wants[0].want.age < demand.oldest) {
             // A reader that competes with a writer gets a loan too, because only a loan can be pinned.
-            let Queued { want, gift, .. } = wants.remove(0);
-            self.cx.counters.add(Event::PinsBroken, demand.is_some().into());
-            let why = if gift { Lending::Gift } else { Lending::Asked { follows: want.follows } };
-            let keep = self.note_loan(&key, want.by, why);
-            self.objects.lend(self.cx, &key, want.by, keep);
+            if let Some(Queued { want, gift, .. }) = self.find_room(wants.remove(0)) {
+                self.cx.counters.add(Event::PinsBroken, demand.is_some().into());
+                let why = if gift { Lending::Gift } else { Lending::Asked { follows: want.follows } };
+                let keep = self.note_loan(&key, want.by, why);
+                self.objects.lend(self.cx, &key, want.by, keep);
+            } else {
+                self.broker.touch(key.clone());
+            }
         }
         if !wants.is_empty() {
             self.broker.wants.insert(key, wants);
         }
+    }
+
+    /// Hands the want back if its object, which is in memory, can be sent now.
+    fn find_room(&mut self, queued: Queued) -> Option<Queued> {
+        let Want { ref key, by, .. } = queued.want;
+        let bytes = self.objects.size(key).unwrap_or(0);
+        let is_next = || queued.has_turn || self.broker.backlogs.get(&by).is_none_or(Backlog::is_empty);
+        // Gifts have a pace of their own.
+        if queued.gift
+            || self.objects.draft.cargo().has_room(by, bytes) && (bytes <= SMALL_BYTES || is_next())
+        {
+            return Some(queued);
+        }
+        self.broker.backlogs.entry(by).or_default().push(queued, bytes);
+        None
     }
 
     /// The object is lent: tell the borrower who is waiting for it.
