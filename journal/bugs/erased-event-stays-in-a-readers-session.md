@@ -17,7 +17,7 @@ None of these was built.
 
 - Storing no batch, and reading again for a repeat, breaks the promise that each repeat gets the same answer.
 - Ending the sessions that have the event cuts off a reader that is only slow.
-- Having the erasure wait for those sessions keeps both promises, and looks right. Each read must then record its session and its batch's accounts, and a task must be able to ask what a session has acknowledged. A handler's host offers neither.
+- Having the erasure wait for those sessions keeps both promises, but a reader that is only idle would then keep the account locked. Each read would have to record its session and its batch's accounts, and a task to ask what a session has acknowledged. A handler's host offers neither.
 
 ## Test
 
