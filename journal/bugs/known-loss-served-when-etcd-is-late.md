@@ -30,6 +30,6 @@ After a reboot, a muster needs a majority of its nodes to have reached etcd once
 
 `a_muster_that_was_called_before_etcd_told_of_a_loss_founds_nothing` failed before with "it serves without the lost writes". `a_muster_waits_until_a_lone_voter_that_has_rebooted_has_heard_from_etcd` and `what_an_old_disk_writes_before_it_hears_from_etcd_does_not_hide_its_loss` came with the fix.
 
-`two_empty_disks_are_noticed_though_the_survivor_still_takes_itself_for_the_only_voter` reached its case by a muster that this fix forbids: the only voter had rebooted, and was cut off from etcd. That cut is now lifted for the muster. The test also asserts the premise in its name, and its demand is the same.
+`two_empty_disks_are_noticed_though_the_survivor_still_takes_itself_for_the_only_voter` reached its case by a muster that this fix forbids: the only voter had rebooted, and was cut off from etcd. That cut is now lifted for the muster. The test also asserts the premise in its name, and its demand is the same. It still fails if `check_no_growth_is_unseen` is disabled.
 
 The script that showed it passes.

@@ -122,3 +122,30 @@ async fn an_old_disk_and_an_old_copy_of_etcd_lose_no_commit() {
 async fn an_old_disk_and_old_copies_of_three_etcd_members_lose_no_commit() {
     lose_nothing_to_a_copy_of_etcd(3).await;
 }
+
+/// A known bug: `journal/bugs/founder-is-a-world-of-one.md`.
+#[tokio::test]
+#[should_panic(expected = "the founder serves the world as it was before it grew")]
+async fn known_bug_a_founder_that_goes_back_with_etcd_to_before_the_world_grew_serves_nothing_old() {
+    let cluster = Cluster::new(crate::TESTBED);
+    cluster.up(&["--nodes", "1", "--cells-per-node", "1"]).await;
+    append(&cluster.client(0, 1).await, "l", 1).await;
+    cluster.down().await;
+    let folders = [cluster.node(0).data, cluster.etcd().data];
+    for folder in &folders {
+        copy(folder, &folder.with_extension("old")).await;
+    }
+    cluster.up(&[]).await;
+    cluster.command(&["cluster", "add", "--dir", "DIR", "--nodes", "2"]).succeeds().await;
+    append(&cluster.client(1, 1).await, "l", 2).await;
+
+    cluster.crash(&[0, 1, 2], unzoned_e2e::Crash::PowerCut).await;
+    cluster.kill_etcd().await;
+    for folder in &folders {
+        std::fs::remove_dir_all(folder).unwrap();
+        copy(&folder.with_extension("old"), folder).await;
+    }
+    let _running = (crate::control_plane::start_etcd(&cluster).await, cluster.start_by_hand(0));
+    let found = entries(&cluster.client(0, 1).await, "l").await;
+    assert_eq!(found, [1, 2], "the founder serves the world as it was before it grew");
+}

@@ -1,0 +1,34 @@
+# A founder that goes back with etcd takes itself for the whole world
+
+Found by an AI model that tested the system and had not written it. **It is open.**
+
+## How it showed
+
+A world was founded on n1, and grew to three replicas. Then n1's folder and etcd's went back to a copy from before the growth, and both started while the other nodes were down.
+n1 committed on the old state: 10 gold became 11, where there had been 110. When the others returned, n1 panicked.
+
+## Cause
+
+Nothing that n1 can reach knows of the growth.
+
+## Why no rule can fix it
+
+Take two histories from the moment of the copy. In one the world never grows, and its machine only loses power. In the other it grows, and the machine is restored from the copy.
+In both, n1 and etcd boot with the same bytes, and hear from nobody. So they do the same. [The guarantees](../../docs/guarantees.md#what-keeps-working) say that the first goes on by itself, and promise 1 needs the second to wait.
+
+None of these was built:
+
+| option | why not |
+|---|---|
+| A world of one waits for an operator after a power cut with etcd | It breaks the first promise, for every such world |
+| Only one that has asked for more replicas than it has | Three is the default. And `--replicas` can be raised after the copy |
+| It waits some seconds for other nodes to reach etcd | That only narrows the case: they may be down |
+| Growth leaves a mark | Every place that n1 can see goes back with it |
+
+## What has changed
+
+The panic went with [accept-loss-tears-the-world](accept-loss-tears-the-world.md). In one run of the script since, n1 still answered 11. When the others returned it reported that the logs had forked, both were kept, and all three nodes answered 110.
+
+## Test
+
+`known_bug_a_founder_that_goes_back_with_etcd_to_before_the_world_grew_serves_nothing_old`
