@@ -14,7 +14,7 @@ At a lone node's boot, one `statx` of the newest log file failed with EIO. The n
 
 The store lists the folder first, and the start fails unless the engine opens each of those files. It may create none before that, or it would begin a new log over the one that it had missed.
 
-These took a failure for absence too, and now fail: the check of a tree of format 6, the look at a folder before an upgrade, setting data aside, removing a note from memory, the guard of `found`, and reading the map's copy or a damaged map.
+These took a failure for absence too, and now fail: the check of a tree of format 6, the look at a folder before an upgrade, setting data aside, removing a note from memory, the guard of `found`, the guards of `certs`, which would write over keys and secrets, and reading the map's copy or a damaged map.
 
 ## What it cost
 
@@ -22,6 +22,6 @@ Such a start stops and says why. The next one opens the store.
 
 ## Tests
 
-`a_stat_that_fails_during_a_start_costs_no_data` fails the first and the second `stat` of every path in a store, of today's format and of format 6. It failed before. The places outside the store have no test of their own.
+`a_stat_that_fails_during_a_start_costs_no_data` fails the first and the second `stat` of every path in a store, of today's format and of format 6. It failed before, as did `a_secret_whose_stat_fails_is_not_written_over`. The other places have no test of their own.
 
 The script that showed it waits for the node to be ready, so it now ends without a verdict. With one more start added, every task was there.

@@ -392,11 +392,13 @@ class Disks(Stage):
         [node] = self.pick(1)
         await asyncio.sleep(10)
         await node.stop()
+        node.start()
+        start = time.monotonic()
+        await self.settle()  # The scrub that follows a start has ended, so only the next can find the damage.
         files = [path for path in pathlib.Path(node.data).glob("store/data/objects/**/*") if path.suffix in (".heads", ".bulks")]
         path = max(files, key=lambda path: path.stat().st_size)
         self.flip(node, path, path.stat().st_size // 3, self.rng)
-        node.start()
-        process, node.process, start = node.process, None, time.monotonic()  # So that its end is not taken for a fault of its own.
+        process, node.process = node.process, None  # So that its end is not taken for a fault of its own.
         status, seconds = await until(process.poll, 660), time.monotonic() - start
         process.kill()
         self.say(f"after {seconds:.0f} s it has said:", node.last_words())

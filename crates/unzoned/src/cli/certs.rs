@@ -87,14 +87,14 @@ pub(super) fn init(dir: &Path, cluster_name: &str) -> anyhow::Result<()> {
     let folder = SecretsFolder(dir.into());
     cluster_host(cluster_name)?;
     ensure!(
-        !folder.authorities().exists() && !folder.key(AUTHORITY).exists(),
+        !exists(&folder.authorities())? && !exists(&folder.key(AUTHORITY))?,
         "{} holds an authority already, and a cluster may depend on it: choose another --dir",
         dir.display()
     );
     let made = DirBuilder::new().recursive(true).mode(0o700).create(dir);
     made.with_context(|| format!("cannot make {}: choose another --dir", dir.display()))?;
     for file in [folder.admin_token(), folder.metrics_token(), folder.login_secret()] {
-        if !file.exists() {
+        if !exists(&file)? {
             write(&file, &format!("{:032x}{:032x}\n", rand::random::<u128>(), rand::random::<u128>()))?;
         }
     }
@@ -135,7 +135,7 @@ impl Leaf {
         };
         let issuer = issuer(&read(&folder.authorities())?, key_in(&folder.key(AUTHORITY))?)?;
         // So a renewal replaces one file, and a node never sees half of it.
-        if !folder.key(name).exists() {
+        if !exists(&folder.key(name))? {
             write(&folder.key(name), &new_key()?.serialize_pem())?;
         }
         let hosts = cluster_host.into_iter().chain(self.hosts.iter().map(String::as_str)).chain(LOOPBACK);
@@ -177,6 +177,10 @@ fn write(path: &Path, text: &str) -> anyhow::Result<()> {
     let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft);
     let written = file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()));
     written.and_then(|()| fs::rename(draft, path)).with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn exists(path: &Path) -> anyhow::Result<bool> {
+    path.try_exists().with_context(|| format!("cannot look for {}", path.display()))
 }
 
 /// P-256 is as strong as the exchange of keys. With the library's default, P-384, a handshake takes milliseconds at each end.

@@ -213,3 +213,15 @@ async fn a_node_does_not_listen_beyond_loopback_unlocked() {
         node.args(&["--listen", "0.0.0.0:0", "--admin-listen", "0.0.0.0:0", "--peer-listen", "0.0.0.0:0"]);
     node.fails_saying(&["--tls-cert-file", "--admin-token-file", "--insecure-ports peers"]).await;
 }
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn a_secret_whose_stat_fails_is_not_written_over() {
+    let dir = tempfile::tempdir().unwrap();
+    let secret = unzoned_control::local::SecretsFolder(dir.path().into()).login_secret();
+    std::fs::write(&secret, "ours").unwrap();
+    let strace = ["strace", "-f", "-P", secret.to_str().unwrap(), "--inject=statx:error=EIO"];
+    let init = Program::new(strace).args(&[TESTBED, "certs", "init", "--dir", dir.path().to_str().unwrap()]);
+    init.fails_saying(&["cannot look for"]).await;
+    assert_eq!(std::fs::read_to_string(secret).unwrap(), "ours");
+}
