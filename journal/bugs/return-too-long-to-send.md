@@ -25,3 +25,5 @@ A borrowed object that is written often is logged whole more often. That was not
 `a_return_is_only_a_few_times_as_long_as_its_object_however_often_that_was_written`, in `crates/cell/src/leader/objects/mod.rs`, failed before the fix, with a letter 68 times as long as its object.
 
 The case that showed it now passes: 30,000 timers in three tries, after which the object could be used and none of 60 other tasks failed.
+
+The old build was also run until it had such a letter, and killed. The new one started on its folders, with links of 300 Mbit/s. All nodes were ready in 7 s, and 18 s later the object could be used and none of 60 other tasks failed.
