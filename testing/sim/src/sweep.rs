@@ -44,4 +44,5 @@ pub const LEFT_TO_SCENARIOS: &[Bug] = &[
     Bug::HeedOldWish,
     Bug::StrikeOnOldReport,
     Bug::ReadRemotelyWithoutConfirming,
+    Bug::CutBeforeWrites,
 ];

@@ -85,6 +85,11 @@ const GUARDS: &[(Bug, fn(), Words)] = &[
         single_rules::a_task_that_was_under_way_on_the_old_connection_does_not_run_after_a_resume,
         VERDICT,
     ),
+    (
+        Bug::CutBeforeWrites,
+        single_rules::a_backup_that_is_cut_in_the_middle_of_an_entry_has_all_of_a_hot_objects_writes,
+        &["is before the cut, but its hot"],
+    ),
     (Bug::TaskOutOfTurn, single_rules::a_task_does_not_overtake_one_that_was_refused, VERDICT),
     (Bug::ForgetIds, single_rules::an_id_that_comes_again_in_another_session_does_not_run_again, VERDICT),
     (
