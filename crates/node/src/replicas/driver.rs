@@ -100,6 +100,7 @@ impl Driver {
         let sending =
             Stage::new(format!("send-{}", self.cell), move |mut it| router.send(&mut it, Sender::Replica));
         let filing = Stage::new(format!("file-{}", self.cell), |filing: Filing| filing.run());
+        let freeing = Stage::new(format!("free-{}", self.cell), drop);
         replica.set_warm(disk.warm());
         replica.set_stopwatch(clock::time);
         replica.set_work_clock(clock::time);
@@ -152,6 +153,7 @@ impl Driver {
                 self.shared.router.send(&mut output.packets, Sender::Replica);
             }
             output.filing.take().filter(|_| filing.is_idle()).into_iter().for_each(|it| filing.push(it));
+            output.former_leader.take().into_iter().for_each(|it| freeing.push(it));
             output.findings.drain(..).for_each(|finding| questions.answer(finding));
             askers.answer(&mut output.replies);
 

@@ -9,6 +9,9 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 const ENDS_AFTER: Duration = Duration::from_secs(5);
 /// With this many items queued, the replica waits.
 const MAX_QUEUED: usize = 64;
+/// A former leader's objects are dropped on one of these threads. An object of 1 MiB may be a list of a million links, each of
+/// which takes a frame. Only what is touched takes memory.
+const STACK_BYTES: usize = 256 << 20;
 
 pub struct Stage<T>(Arc<Shared<T>>);
 
@@ -41,7 +44,12 @@ impl<T: Send + 'static> Stage<T> {
     pub fn push(&self, item: T) {
         let (shared, mut state) = (self.0.clone(), self.0.state.lock());
         self.0.change.wait_while(&mut state, |state| state.queue.len() >= MAX_QUEUED);
-        let spawn = || std::thread::Builder::new().name(self.0.name.clone()).spawn(move || shared.serve());
+        let spawn = || {
+            std::thread::Builder::new()
+                .name(self.0.name.clone())
+                .stack_size(STACK_BYTES)
+                .spawn(move || shared.serve())
+        };
         state.has_thread = state.has_thread || spawn().is_ok();
         if !state.has_thread {
             return (self.0.work)(item);
@@ -79,5 +87,17 @@ mod tests {
         let stage = Stage::new("test".into(), move |item| sender.send(item).unwrap());
         (0..10 * MAX_QUEUED).for_each(|item| stage.push(item));
         assert!(done.iter().take(10 * MAX_QUEUED).eq(0..10 * MAX_QUEUED));
+    }
+
+    #[test]
+    fn a_long_linked_list_can_be_dropped() {
+        struct Link(#[expect(dead_code)] Option<Arc<Link>>);
+        let (sender, done) = std::sync::mpsc::channel();
+        let stage = Stage::new("test".into(), move |list: Link| {
+            drop(list);
+            sender.send(()).unwrap()
+        });
+        stage.push((0..500_000).fold(Link(None), |rest, _| Link(Some(Arc::new(rest)))));
+        assert_eq!(done.recv(), Ok(()));
     }
 }

@@ -60,6 +60,17 @@ impl Mint {
     }
 }
 
+/// Names for an attempt that cannot mint, and is thrown away once it has asked to. No object ever has one of them.
+#[derive(Default)]
+pub(super) struct Placeholders(u64);
+
+impl Placeholders {
+    pub fn key(&mut self, kind: &str) -> Key {
+        self.0 += 1;
+        Key::minted(kind, Slot(0), format_args!(".{:x}", self.0))
+    }
+}
+
 /// Whether a minted key may be written without asking anybody. Since it was minted, its task may have travelled, its slot may
 /// have gone, or somebody may have come to rely on its absence.
 pub(super) fn is_unclaimed(books: &Books, key: &Key) -> bool {
@@ -113,16 +124,24 @@ impl Host for Attempt<'_> {
     }
 
     fn mint(&mut self, kind: &str) -> Key {
-        // Since the last attempt the slot may have gone, or somebody may have come to rely on the key's absence.
-        let books = self.objects.draft.books();
-        let is_free = |key: &Key| key.kind() == kind && books.is_home(key) && !books.has_record(key);
+        let (objects, books) = (self.objects, self.objects.draft.books());
+        let is_at_hand =
+            |key: &Key| matches!(self.waiting.get(objects, key, Access::Write, self.age), Some(None));
+        let key = match self.minted.get(self.mints).filter(|earlier| earlier.kind() == kind).cloned() {
+            Some(key) if is_unclaimed(books, &key) => key,
+            Some(key) if is_at_hand(&key) => {
+                let new = Need::raise(&mut self.touched, &key, Access::Write);
+                self.touched.extend(new);
+                key
+            }
+            _ => self.mint.key(books, kind),
+        };
         match self.minted.get_mut(self.mints) {
-            Some(earlier) if is_free(earlier) => {}
-            Some(earlier) => *earlier = self.mint.key(books, kind),
-            None => self.minted.push(self.mint.key(books, kind)),
+            Some(earlier) => *earlier = key.clone(),
+            None => self.minted.push(key.clone()),
         }
         self.mints += 1;
-        self.minted[self.mints - 1].clone()
+        key
     }
 
     fn task_id(&self) -> Option<Key> {

@@ -15,6 +15,7 @@ use unzoned_api::Key;
 use unzoned_api::host::{Access, Call, Host, Missing, Origin, Value};
 
 use super::Dispatch;
+use super::attempt::Placeholders;
 use super::dice::Throw;
 use super::job::{Job, Phase, Remote};
 use crate::leader::commit::Released;
@@ -100,7 +101,12 @@ impl Dispatch<'_> {
     pub(super) fn serve_read(&mut self, read: Read) {
         let (now, Read { name, args, caller, origin, seed, .. }) = (self.cx.now, &read);
         let call = Call { name, args, caller, origin: *origin, now_ms: now.wall_ms(), seed: *seed };
-        let mut reader = Reader { objects: self.objects, read: Vec::new(), failed: false };
+        let mut reader = Reader {
+            objects: self.objects,
+            read: Vec::new(),
+            failed: false,
+            placeholders: Placeholders::default(),
+        };
         // What is read this often should be copied instead.
         let is_popular = self.objects.cached(&read.key).is_some_and(|entry| entry.heat.is_read_mostly());
         let result = (!is_popular).then(|| self.jobs.runner.logic.run(&call, &mut reader));
@@ -152,6 +158,7 @@ struct Reader<'a> {
     objects: &'a Objects,
     read: Vec<Key>,
     failed: bool,
+    placeholders: Placeholders,
 }
 
 impl Host for Reader<'_> {
@@ -164,7 +171,7 @@ impl Host for Reader<'_> {
 
     fn mint(&mut self, kind: &str) -> Key {
         self.failed = true;
-        Key::new(kind, "~0.")
+        self.placeholders.key(kind)
     }
 
     fn pause(&mut self) -> Result<(), Missing> {

@@ -13,6 +13,7 @@ use super::order::Order;
 use super::{Scene, Source};
 use crate::leader::objects::Place;
 use crate::leader::placement::is_own;
+use crate::leader::tasks::attempt::Placeholders;
 use crate::leader::tasks::dice::Throw;
 use crate::leader::tasks::serving::TASKS_AT_A_TIME;
 use crate::request::{Answer, Header, TaskRef, answer_size};
@@ -125,6 +126,7 @@ impl<'r> Ordinary<'r> {
             touched: None,
             missing: Vec::new(),
             is_odd: false,
+            placeholders: Placeholders::default(),
         };
         let (mut written_bytes, mut reply_bytes) = (0, 0);
         for (nth, task) in self.tasks.iter().enumerate() {
@@ -179,6 +181,7 @@ struct Trial<'a> {
     missing: Needs,
     /// It has asked for what only a job can have.
     is_odd: bool,
+    placeholders: Placeholders,
 }
 
 impl Trial<'_> {
@@ -245,7 +248,7 @@ impl Host for Trial<'_> {
 
     fn mint(&mut self, kind: &str) -> Key {
         self.is_odd = true;
-        Key::new(kind, "~0.")
+        self.placeholders.key(kind)
     }
 
     fn pause(&mut self) -> Result<(), Missing> {

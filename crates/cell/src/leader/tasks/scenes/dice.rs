@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use unzoned_api::host::{Call, Host, Logic, Rejection, TIMER_KIND, Timer};
-use unzoned_api::{Key, code};
+use unzoned_api::host::{Access, Call, Effects, Host, Logic, Origin, Rejection, TIMER_KIND, Timer, Value};
+use unzoned_api::{Handlers, Key, code};
 
 use super::{lead, send};
 use crate::leader::inbox::Inbox;
-use crate::leader::testing::{A, Bench, Game};
+use crate::leader::testing::{A, B, Bench, Game};
 use crate::state::books::Alarm;
 use crate::wire::errand::Errand;
+use crate::wire::mail::{Hint, Location, Read, ReadTicket};
 use crate::{Event, Workers};
 
 struct OneThread(Arc<dyn Logic>);
@@ -91,4 +92,77 @@ fn a_timer_that_is_put_off_keeps_its_dice_and_its_next_run_has_others() {
     });
     let [first, again, next] = seeds.lock()[..] else { panic!("it runs three times") };
     assert!(first == again && again != next);
+}
+
+#[derive(unzoned_api::Object, serde::Serialize, serde::Deserialize, Clone)]
+struct Sword;
+
+/// A game that inserts two swords, and notes their names whenever it has been given the first.
+fn forging() -> (Arc<dyn Logic>, Arc<Mutex<Vec<Option<Key>>>>) {
+    let names = Arc::<Mutex<Vec<_>>>::default();
+    let noted = names.clone();
+    let handlers = Handlers::new().on_new_world(move |tx| {
+        let swords = [Ok(tx.insert(Sword)?), tx.insert(Sword)];
+        noted.lock().extend(swords.map(|it| Some(it.ok()?.key().clone())));
+        Ok(())
+    });
+    let game = move |call: &Call, host: &mut dyn Host| {
+        handlers.run(&Call { origin: Origin::NewWorld, ..*call }, host)
+    };
+    (Arc::new(Game(game)), names)
+}
+
+#[track_caller]
+fn assert_all_differ(names: &[Option<Key>]) {
+    assert!(
+        names.len() >= 2 && BTreeSet::from_iter(names.iter().flatten()).len() == names.len(),
+        "{names:?}"
+    );
+}
+
+#[test]
+fn a_task_in_a_batch_is_given_no_name_twice() {
+    let (game, names) = forging();
+    lead(&mut in_batches(&game), &game, 1, |it| send(it, (1, 1, "forge", b"")));
+    assert_all_differ(&names.lock());
+}
+
+#[test]
+fn a_remote_read_is_given_no_name_twice() {
+    let ((game, names), key) = (forging(), Key::from("x/~0.1"));
+    let (ticket, (name, args, caller)) = (ReadTicket { session: key.clone(), number: 1 }, Default::default());
+    let read = Read { by: B, ticket, key, hops: 0, name, args, caller, origin: Origin::Player, seed: 1 };
+    lead(&mut Bench::new(A), &game, 1, |it| it.0.serve_read(read));
+    assert_all_differ(&names.lock());
+}
+
+#[test]
+fn a_task_that_travels_keeps_the_name_that_it_was_given() {
+    let (mut home, mut host, names) = (Bench::new(A), Bench::new(B), Arc::<Mutex<Vec<Key>>>::default());
+    let boss =
+        (0..).map(|n| Key::new("boss", &n.to_string())).find(|it| home.objects.draft.home(it) == B).unwrap();
+    let (noted, key) = (names.clone(), boss.clone());
+    let game: Arc<dyn Logic> = Arc::new(Game(move |_: &Call, cell: &mut dyn Host| {
+        let sword = cell.mint("sword");
+        noted.lock().push(sword.clone());
+        drop(cell.get(&key, Access::Write));
+        Ok(Effects { writes: vec![(sword, Some(Value::new("sharp".into())))], ..Effects::default() })
+    }));
+    let deliver = |from: &mut Bench, to: &mut Inbox| {
+        from.commit();
+        from.sent().into_iter().for_each(|(_, mail)| to.handle_mail(mail));
+    };
+    host.objects.write(host.cx.now.time, boss.clone(), Some(Value::new("heavy".into())));
+    let location = Location { owner: B, weight: 1000.0, read_mostly: false };
+    host.peers.hint(A, Hint::Location { key: boss, location });
+    lead(&mut home, &game, 1, |it| {
+        deliver(&mut host, it);
+        send(it, (1, 1, "hit", b""));
+    });
+    lead(&mut host, &game, 1, |it| deliver(&mut home, it));
+    lead(&mut home, &game, 1, |it| deliver(&mut host, it));
+    assert_eq!(host.cx.counters.get(Event::VisitsServedAtOnce), 1);
+    let names = names.lock();
+    assert_eq!(names[..], [names[0].clone(), names[0].clone()]);
+    assert!(home.objects.get(&names[0], Access::Write).is_some_and(Option::is_some));
 }
