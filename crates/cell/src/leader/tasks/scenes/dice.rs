@@ -16,6 +16,8 @@ use crate::wire::errand::Errand;
 use crate::wire::mail::{Hint, Location, Read, ReadTicket};
 use crate::{Event, Workers};
 
+type Noted<T> = Arc<Mutex<Vec<T>>>;
+
 struct OneThread(Arc<dyn Logic>);
 
 impl Workers for OneThread {
@@ -36,7 +38,7 @@ fn in_batches(game: &Arc<dyn Logic>) -> Bench {
 }
 
 /// A game that notes its seeds, and is refused by the runtime.
-fn noting_seeds() -> (Arc<dyn Logic>, Arc<Mutex<Vec<u64>>>) {
+fn noting_seeds() -> (Arc<dyn Logic>, Noted<u64>) {
     let seeds = Arc::<Mutex<Vec<u64>>>::default();
     let noted = seeds.clone();
     let game = Game(move |call: &Call, _: &mut dyn Host| {
@@ -98,7 +100,7 @@ fn a_timer_that_is_put_off_keeps_its_dice_and_its_next_run_has_others() {
 struct Sword;
 
 /// A game that inserts two swords, and notes their names whenever it has been given the first.
-fn forging() -> (Arc<dyn Logic>, Arc<Mutex<Vec<Option<Key>>>>) {
+fn forging() -> (Arc<dyn Logic>, Noted<Option<Key>>) {
     let names = Arc::<Mutex<Vec<_>>>::default();
     let noted = names.clone();
     let handlers = Handlers::new().on_new_world(move |tx| {
