@@ -45,7 +45,7 @@ async fn try_cut(tool: &Tool<'_, impl Dispatch>) -> Result<Option<(Cut, Vec<Hold
     let cells_now =
         || Vec::from_iter(cluster.cells().into_iter().filter(|cell| !plan.without.contains(cell)));
     let (first, cells) = (cluster.layout(), cells_now());
-    ensure!(!cells.is_empty(), "--without names every cell of the map, so nothing would be copied");
+    ensure!(!cells.is_empty(), "--without names every cell of the map, so there is nothing to back up");
     let before = cluster.order_all(&cells, Order::Cut(0)).await?;
     for (&cell, _) in before.iter().filter(|(_, summary)| summary.held_at.is_some()) {
         check_no_majority_is_back(cluster, cell).await?;
