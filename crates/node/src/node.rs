@@ -243,6 +243,8 @@ async fn serve(
     spawn("losses".into(), &fatal, move || crate::loss::watch(&watched, &reviewed))?;
     let (watched, map) = (admin.clone(), control.clone());
     spawn("comparison".into(), &fatal, move || crate::comparison::watch(&watched, &map))?;
+    let data = config.data.clone();
+    spawn("preserved".into(), &fatal, move || crate::preserved::watch(&data))?;
     let store_dir = config.store_dir();
     let shared = replicas::Shared {
         config,

@@ -110,18 +110,26 @@ async fn lists(client: &Client) -> Vec<Vec<u64>> {
     lists
 }
 
-/// As "Data that is preserved" in docs/recovery.md says.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_salvage_of_no_cell_is_refused() {
+    let cluster = cluster(&["--nodes", "1"]).await;
+    let backup = cluster.command(&["backup", "--cluster", "DIR", "--to", "DIR/found", "--salvage"]);
+    backup.args(&["--without", "0,1"]).fails_saying(&["nothing to back up"]).await;
+}
+
+/// As "Data that is preserved" in docs/recovery.md says. It needs nothing but the copy, whatever has become of its cell.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_objects_in_a_copy_are_salvaged_into_a_world_of_their_own() {
     let cluster = cluster_with_copies().await;
     assert_eq!(lists(&cluster.client(2, "reader").await).await, vec![[1, 2]; LISTS]);
     let (node, copies) = (cluster.node(2), copies(&cluster, 2));
+    let chosen = copies.iter().min().unwrap();
+    until("the copy to have a map", async || chosen.join("map.json").exists()).await;
     cluster.down().await;
 
     let scratch = cluster.dir().join("scratch");
     fs::create_dir(&scratch).unwrap();
-    copy(&node.data.join("map.json"), &scratch).await;
-    let chosen = copies.iter().min().unwrap();
+    copy(&chosen.join("map.json"), &scratch).await;
     copy(chosen, &scratch.join("store")).await;
     let is_data = |word: &String| Path::new(word) == node.data;
     let command =
