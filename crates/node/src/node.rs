@@ -24,6 +24,7 @@ use crate::folder::Contents;
 use crate::logging::{self, LogFormat};
 use crate::login::{Checker, Login};
 use crate::observe::{self, Observer};
+use crate::peers::copies::{CopyGuard, Location};
 use crate::peers::{self, Arrivals, Caller, Links, Lock};
 use crate::players::{self, Door, Greeters, Inside, Mailbox, OwnTokens, Shard};
 use crate::process::{self, Fatal};
@@ -172,7 +173,12 @@ async fn serve(
     // The last is for the node's own sessions, if it needs any.
     let mailboxes = 0..shards + usize::from(logic.services().is_some());
     let (gateways, mut polls) = mailboxes.map(|_| Mailbox::new()).collect::<Result<(Vec<_>, Vec<_>), _>>()?;
+    let etcd = xxhash_rust::xxh3::xxh3_64(format!("{:?}", (&config.etcd, &config.cluster_name)).as_bytes());
     let caller = Caller {
+        guard: Some(CopyGuard {
+            ours: Location { peer: profile.peer.clone(), etcd },
+            control: control.clone(),
+        }),
         id: control.id(),
         build: profile.build.clone(),
         lock: Lock(certificate),

@@ -9,6 +9,7 @@ use tracing::debug;
 use unzoned_cell::NodeId;
 use unzoned_control::{Build, ClusterMap};
 
+use super::copies::CopyGuard;
 use super::frame::Kind;
 use super::hello::{self, Accord, Call, Card};
 use super::stream::{self, Lock, Stream};
@@ -17,6 +18,7 @@ pub struct Caller {
     pub id: NodeId,
     pub build: Build,
     pub lock: Lock,
+    pub guard: Option<CopyGuard>,
     pub maps: watch::Receiver<Arc<ClusterMap>>,
 }
 
@@ -26,7 +28,7 @@ impl Caller {
     }
 
     pub fn card(&self) -> Card {
-        Card::new(&self.map(), &self.build)
+        Card::new(&self.map(), &self.build).guarded_by(self.guard.clone())
     }
 
     /// A link to `to`, ready for frames.

@@ -12,6 +12,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use unzoned_cell::NodeId;
 use unzoned_control::{Build, ClusterId, ClusterMap, Span, Terms};
 
+use super::copies::CopyGuard;
 use super::frame::{self, Kind, Reader};
 
 const MAX_BYTES: usize = 4096;
@@ -32,7 +33,7 @@ struct Hello {
 type Welcome = Result<Card, String>;
 
 /// What a node says of itself.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Card {
     cluster: ClusterId,
     wire: Span,
@@ -41,6 +42,8 @@ pub struct Card {
     format: u32,
     game: String,
     build: String,
+    #[serde(skip)]
+    guard: Option<CopyGuard>,
 }
 
 /// Who is calling, and for whom. If that is not the node that was called, it is asked to be a relay.
@@ -60,7 +63,11 @@ pub struct Accord {
 impl Card {
     pub fn new(map: &ClusterMap, build: &Build) -> Card {
         let Build { game, id, wire, formats, .. } = build.clone();
-        Card { cluster: map.cluster, wire, formats, format: map.terms.format, game, build: id }
+        Card { cluster: map.cluster, wire, formats, format: map.terms.format, game, build: id, guard: None }
+    }
+
+    pub fn guarded_by(self, guard: Option<CopyGuard>) -> Card {
+        Card { guard, ..self }
     }
 
     fn build(&self) -> Build {
@@ -90,7 +97,10 @@ pub async fn say(
     Call { from, to }: Call,
 ) -> anyhow::Result<Accord> {
     let hello = Hello { newest_wire: card.wire.newest, cluster: card.cluster, from, to };
-    write(stream, kind, &(hello, card)).await?;
+    match &card.guard {
+        Some(guard) => write(stream, kind, &(hello, card, &guard.ours)).await?,
+        None => write(stream, kind, &(hello, card)).await?,
+    }
     let (_, body) = read(stream, &[Kind::Welcome]).await?;
     let welcome: Welcome = postcard::from_bytes(&body).context("its handshake is malformed")?;
     card.agree(&welcome.map_err(|reason| anyhow!("it refused: {reason}"))?).map_err(anyhow::Error::msg)
@@ -105,8 +115,11 @@ pub async fn hear(
     let (kind, body) = read(stream, &[Kind::Hello, Kind::Relay]).await?;
     let (hello, rest) = postcard::take_from_bytes::<Hello>(&body).context("its handshake is malformed")?;
     let Hello { newest_wire, from, to, .. } = hello;
-    let verdict = match postcard::from_bytes::<Card>(rest) {
-        Ok(theirs) => card.agree(&theirs),
+    let verdict = match postcard::take_from_bytes::<Card>(rest) {
+        Ok((theirs, rest)) => card.agree(&theirs).and_then(|accord| {
+            let both = card.guard.as_ref().zip(postcard::from_bytes(rest).ok());
+            both.map_or(Ok(()), |(guard, location)| guard.check(from, &location)).map(|()| accord)
+        }),
         Err(_) => Err(format!("one speaks wire version {}, and the other {newest_wire}", card.wire)),
     };
     let why = match verdict {

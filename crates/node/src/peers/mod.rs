@@ -19,6 +19,7 @@
 mod arrivals;
 mod caller;
 mod connection;
+pub mod copies;
 mod delay;
 pub(crate) mod frame;
 pub(crate) mod hello;

@@ -87,6 +87,21 @@ async fn a_command_on_a_copy_that_has_not_been_started_does_not_reach_the_origin
 }
 
 #[tokio::test]
+async fn a_node_of_a_copy_is_refused_by_the_original() {
+    let original = cluster(&["--nodes", "2"]).await;
+    let copy = copy_of(&original).await;
+    let mut node = copy.command(&["node", "--name", "n1", "--data", "DIR/n1", "--insecure", "--no-proof"]);
+    for flag in ["--listen", "--admin-listen", "--peer-listen"] {
+        node = node.args(&[flag, "127.0.0.1:0"]);
+    }
+    let silent_etcd = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let etcd = format!("http://{}", silent_etcd.local_addr().unwrap());
+    let _node = node.args(&["--etcd", &etcd]).start(&copy.log("stray"));
+    original.until_logged("n2", "a copy of this cluster").await;
+    assert_eq!(append(&original.client(1, 1).await, "l", 1).await, 1);
+}
+
+#[tokio::test]
 async fn a_new_node_that_awaits_a_restore_does_not_join_a_live_world() {
     let cluster = cluster(&["--nodes", "1"]).await;
     let mut file = cluster.file();

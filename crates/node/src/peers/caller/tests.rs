@@ -60,6 +60,7 @@ async fn meet(calling: Option<Certificate>, called: Option<Certificate>) -> [Str
         id,
         build: Build::default(),
         lock: Lock(certificate.map(Renewed::fixed)),
+        guard: None,
         maps: maps.clone(),
     });
     let answer = async { called.answer(listener.accept().await?.0).await.map(drop) };
@@ -92,7 +93,7 @@ async fn a_call_that_is_dropped_is_told_from_one_that_is_refused() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let maps = watch::channel(Arc::new(ClusterMap::new(ClusterId(1)))).1;
         let lock = Lock(certificate.map(Renewed::fixed));
-        let called = Caller { id: NodeId(1), build: Build::default(), lock, maps };
+        let called = Caller { id: NodeId(1), build: Build::default(), lock, guard: None, maps };
         drop(TcpStream::connect(listener.local_addr().unwrap()).await.unwrap());
         let error = called.answer(listener.accept().await.unwrap().0).await.err().unwrap();
         assert!(stream::is_hang_up(&error), "{error}");

@@ -34,7 +34,8 @@ impl Stage {
         }
         map.opened = true;
         let maps = watch::channel(Arc::new(map)).1;
-        let caller = Caller { id: SENDER, build: Default::default(), lock: Default::default(), maps };
+        let caller =
+            Caller { id: SENDER, build: Default::default(), lock: Default::default(), guard: None, maps };
         Stage { card: caller.card(), links: Links::new(caller, Handle::current(), Arc::default()), nodes }
     }
 
