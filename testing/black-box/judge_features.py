@@ -5,11 +5,15 @@ import collections
 import itertools
 import math
 import re
+import types
 
 from features import CLERKS, FORBIDDEN
 from history import mix
 
 TICK, CHANNEL_WINDOW, INBOX_WINDOW = 0.05, 1024, 256
+# Stands among a channel's or an inbox's entries for all the numbers that a restore leaves out. Only a gap may pass it.
+SKIP = types.SimpleNamespace(sent=-math.inf), "skip", None
+FAR = 1 << 32
 
 
 def deeds(h, name):
@@ -101,16 +105,17 @@ def forbidden_watches(h):
 
 
 class Post:
-    """Every channel's messages and every inbox's entries. A membership is [after, until, joined, left]."""
+    """Every channel's messages and every inbox's entries. A membership is [after, until, joined, left], as places among those."""
 
     def __init__(self, h):
         self.entries, self.terms, self.wrong = collections.defaultdict(list), collections.defaultdict(list), []
+        self.is_restored = any(kind == "backup" for _, kind, _ in h.events["origin"])
         changes = {}
         for channel in filter(re.compile(r"talk\d").fullmatch, h.lists):
             sent, members = self.entries[channel], {}
-            for task, verb, what in deeds(h, channel):
-                if verb == "send":
-                    sent.append((task, "message", task.tag))
+            for task, verb, what in self.deeds(h, channel):
+                if verb in ("send", "skip"):
+                    sent.append(SKIP if verb == "skip" else (task, "message", task.tag))
                     continue
                 account = what[1]
                 if verb == "join" and account not in members:
@@ -121,14 +126,54 @@ class Post:
                     changes[task.tag][1] = len(sent)
                 if task.ran and found(task) != [task.tag in changes]:
                     self.wrong.append(f"the {verb} of {task} returned {found(task)}")
-        for name in (name for name in h.lists if name.startswith("in-")):
+        for name in {name for name in h.lists if name.startswith("in-")} | {f"in-{link.account}" for link in h.links.values()}:
             inbox = self.entries[name]
-            for task, verb, what in deeds(h, name):
-                if verb == "tell":
+            for task, verb, what in self.deeds(h, name):
+                if verb == "skip":
+                    inbox.append(SKIP)
+                elif verb == "tell":
                     inbox.append((task, "message", task.tag))
                 elif task.tag in changes:
                     inbox.append((task, "joined" if verb == "join" else "left", what[0]))
                     changes[task.tag][2 if verb == "join" else 3] = len(inbox)
+        self.held = {name: entries.index(SKIP) for name, entries in self.entries.items() if self.is_restored}
+        self.start = next(self.starts(h), FAR)
+
+    def deeds(self, h, name):
+        """In a restored world, the skip follows those that the backup held."""
+        done = list(deeds(h, name))
+        if self.is_restored:
+            done.insert(sum(task.tag in h.past.by_tag for task, *_ in done), SKIP)
+        return done
+
+    def starts(self, h):
+        """The number that the world skipped to, as each new message implies it. All else is then held to the first one's."""
+        for link in h.links.values() if self.is_restored else []:
+            for _, message in link.messages:
+                if message["type"] == "message" and message["number"] > FAR:
+                    name = message.get("channel") or f"in-{link.account}"
+                    for later, entry in enumerate(self.entries[name][self.held.get(name, 0) :]):
+                        if entry[1:] == ("message", message["body"]):
+                            yield message["number"] - later
+
+    def placed(self, account, message):
+        """The message, with places in place of its numbers. A number that was skipped has none."""
+
+        def place(channel, number):
+            held = self.held.get(channel or f"in-{account}", 0)
+            return number if number <= held else held + 1 + number - self.start if number >= self.start else math.inf
+
+        if not self.is_restored:
+            return message
+        kind, channel, placed = message["type"], message.get("channel"), dict(message)
+        if cursors := message.get("cursors"):
+            channels = {name: place(name, number) for name, number in cursors.get("channels", {}).items()}
+            placed["cursors"] = {"inbox": place(None, cursors.get("inbox", 0)), "channels": channels}
+        if kind in ("message", "gap", "joined", "left"):
+            placed["number"] = place(channel if kind in ("message", "gap") else None, message["number"])
+        if kind == "joined":
+            placed["after"] = place(channel, message["after"])
+        return placed
 
     def memberships(self, account, number):
         """Those that hold once `number` entries of the inbox have been read."""
@@ -150,7 +195,7 @@ class Post:
         kind, channel, number = message["type"], message.get("channel"), message["number"]
         own = channel if kind in ("message", "gap") else None
         entries, before = self.entries[own or f"in-{account}"], at.get(own)
-        if before is None or not 0 < number <= len(entries):
+        if before in (None, math.inf) or not 0 < number <= len(entries):
             return "it is not in that channel, or there is no such entry"
         at[own] = number
         if own and not any(term[0] <= before and number <= term[1] for term in self.terms[account, own]):
@@ -158,10 +203,10 @@ class Post:
         if own and any(t[2] <= at[None] < t[3] and number > t[1] for t in self.terms[account, own]):
             return "that is beyond the membership which it has been told of"
         if kind == "gap":
-            pushers = entries[number + (CHANNEL_WINDOW if own else INBOX_WINDOW) - 1 :]
-            if number - message["missed"] != before or number <= before:
+            pushers = [entry for entry in entries[number:] if entry is not SKIP][(CHANNEL_WINDOW if own else INBOX_WINDOW) - 1 :]
+            if number <= before or message["missed"] != sum(entry is not SKIP for entry in entries[before:number]):
                 return f"it had {before}"
-            return None if pushers and pushers[0][0].sent < time else "that is within the window"
+            return None if not message["missed"] or pushers and pushers[0][0].sent < time else "that is within the window"
         repair = kind != "message" and number == before
         if not repair and (number != before + 1 or entries[number - 1][1:] != (kind, message.get("body", channel))):
             return f"it had {before}, and the next is {entries[before : before + 1]}"
@@ -185,7 +230,8 @@ def messages(h):
     yield from post.wrong
     for link in h.links.values():
         at, account, asked = {}, link.account, None
-        for time, message in link.messages:
+        for time, heard in link.messages:
+            message = post.placed(account, heard)
             kind, cursors, wrong = message["type"], message.get("cursors"), None
             asked = time if kind == "listen" else asked
             if kind in ("listen", "listening") and cursors is not None:
@@ -201,7 +247,7 @@ def messages(h):
             elif kind in ("message", "gap", "joined", "left"):
                 wrong = post.follow(account, at, time, message)
             if wrong:
-                yield f"{account} at {time:.3f} s got {message}, but {wrong}"
+                yield f"{account} at {time:.3f} s got {heard}, but {wrong}"
                 break
         else:
             if link in last_links:

@@ -11,6 +11,7 @@ import os
 import sys
 
 import judge
+import judge_features
 import judge_operations as checks
 from history import History, load
 
@@ -102,6 +103,23 @@ def list_reordered(s, events):
 
 def from_the_future(s, events):
     events[[event[1] for event in events].index("origin")][3]["ended"] = held(s, lambda _: True).sent - 0.001
+
+
+def skip(events):
+    return next(event for event in events if event[1] == "get" and event[3].get("missed") == 0)
+
+
+def skip_untold(s, events):
+    events.remove(skip(events))
+
+
+def skip_counted(s, events):
+    skip(events)[3]["missed"] = 1
+
+
+def skip_hides_a_message(s, events):
+    new = (detail for _, kind, _, detail in events if kind == "get" and detail.get("number", 0) > judge_features.FAR)
+    next(message for message in new if message["type"] == "message").update(type="gap", missed=0)
 
 
 def half_restored(s, events):
@@ -205,6 +223,7 @@ SEQUEL_PLANTS = {
     judge.one_past: [what_it_saw_is_missing],
     judge.timers: [pending_timer_lost, timer_fires_again],
     judge.ids: [id_forgotten],
+    judge_features.messages: [skip_untold, skip_counted, skip_hides_a_message],
 }
 
 
