@@ -1,6 +1,6 @@
 # Each target first installs what it needs. See scripts/.
 
-.PHONY: audit chaos demo demo-check lint-scripts play promises publish-dry-run quick rehearse sweep test test-csharp test-deploy test-new-project test-web fuzz
+.PHONY: audit chaos demo demo-check lint-scripts play promises publish-dry-run quick rehearse sweep test test-csharp test-deploy test-new-project test-open-bugs test-web fuzz
 
 # The next two, one after the other.
 demo: demo-check
@@ -34,6 +34,15 @@ lint-scripts:
 # The tutorial's game outside this checkout, with no lock file, from a git URL and from packaged crates.
 test-new-project:
 	scripts/tools.sh scripts/new-project.sh
+
+# The cases of open bugs, which are expected to fail. It builds what `cargo test` did, and no more. FLAGS may name bugs.
+test-open-bugs:
+ifeq ($(shell uname) $(shell id -u),Linux 0)
+	cargo build --workspace --bins --tests --locked
+	scripts/tools.sh --etcdctl --promises --websockets python3 testing/open-bugs/run.py $(FLAGS)
+else
+	@echo "The cases of open bugs are skipped: they need Linux and root."
+endif
 
 # All that publishing the crates and the clients would do, but the upload.
 publish-dry-run:

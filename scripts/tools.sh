@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
-# Usage: tools.sh [--lints] [--node] [--deploy] [--scripts] [--etcdctl] [--strace] [--minio] [--promises] COMMAND...
+# Usage: tools.sh [--lints] [--node] [--deploy] [--scripts] [--etcdctl] [--strace] [--minio] [--promises] [--websockets] COMMAND...
 #
 # Runs a command with the project's tools at hand. What is missing is installed without root: etcd into
 # .tools/, with --node Node.js too, with --deploy Prometheus and the validators of deploy/, with --scripts the
 # linters of Python and TypeScript, with --etcdctl or --strace
 # that, the last on Linux, with --minio that S3 server, by micromamba, and with --lints, rustfmt and clippy through rustup. With --promises, root gets the system's
-# packages that the check from outside needs. Otherwise it says what to install.
+# packages that the check from outside needs. --websockets fetches that library of Python. Otherwise it says what to install.
 set -euo pipefail
 
 tools="$(cd "$(dirname "$0")/.." && pwd)/.tools"
@@ -120,6 +120,13 @@ if [[ ${1:-} == --promises ]]; then
     export PYTHONPATH="$tools/python"
     python3 -c 'import msgpack' 2>/dev/null || python3 -m pip install --quiet --target "$tools/python" 'msgpack==1.*' ||
         fail "the check from outside needs Python 3.11, with pip"
+fi
+
+if [[ ${1:-} == --websockets ]]; then
+    shift
+    export PYTHONPATH="$tools/websockets${PYTHONPATH:+:$PYTHONPATH}"
+    [[ -d $tools/websockets/websockets ]] || python3 -m pip install --quiet --target "$tools/websockets" 'websockets==15.*' ||
+        fail "the cases of open bugs need Python 3.10 or later, with pip"
 fi
 
 [[ -n ${UNZONED_ETCD_BIN:-} ]] || have etcd || unpack etcd etcd-server ||

@@ -96,6 +96,7 @@ def everything(runner: Runner, beside: ThreadPoolExecutor, targets: list[str]) -
         doctests = Stage("doctests", ["cargo", "test", *WORKSPACE, "--doc", "--no-fail-fast"])
         found = programs.find(["cargo", "test", *WORKSPACE, "--tests"])
         run_tests(runner, found, [make(target) for target in targets], beside, [doctests])
+        runner.run(make("test-open-bugs"))  # It starts many clusters, and so has the machine to itself.
 
 
 def main() -> int:

@@ -1,0 +1,70 @@
+//! The game that the cases of open bugs play. With `HOOKS` set, it counts each account's logins and drops.
+
+use std::time::Duration;
+
+use unzoned::prelude::*;
+
+#[derive(Object, Codec, Clone, Default)]
+struct Counter {
+    value: u64,
+}
+
+#[derive(Object, Codec, Clone)]
+struct Blob {
+    data: Bytes,
+}
+
+fn increment(tx: &Tx, counter: Ref<Counter>) -> Result<()> {
+    if tx.try_write(&counter)?.is_none() {
+        tx.create(&counter, Counter::default())?;
+    }
+    tx.write(counter)?.value += 1;
+    Ok(())
+}
+
+#[task]
+fn add(tx: &mut Tx, counter: Ref<Counter>) -> Result<()> {
+    increment(tx, counter)
+}
+
+#[task]
+fn count(tx: &mut Tx, counter: Ref<Counter>) -> Result<u64> {
+    Ok(tx.try_read(counter)?.map_or(0, |it| it.value))
+}
+
+/// The bytes are random, so that nothing can compress them.
+#[task]
+fn fill(tx: &mut Tx, blob: Ref<Blob>, bytes: u32) -> Result<()> {
+    let data = Vec::from_iter((0..bytes / 8).flat_map(|_| tx.rng().random::<u64>().to_le_bytes()));
+    tx.create(blob, Blob { data: data.into() })
+}
+
+#[task]
+fn start_ticks(tx: &mut Tx, counter: Ref<Counter>) -> Result<()> {
+    tx.tick_every(Duration::from_millis(100), tick(counter)).map(drop)
+}
+
+/// Notes the time by the node's clock.
+#[task]
+fn tick(tx: &mut Tx, counter: Ref<Counter>) -> Result<()> {
+    tx.write(counter)?.value = tx.now_ms();
+    Ok(())
+}
+
+/// Adds on a thread of its own, as a parallel iterator would.
+#[task]
+fn sum(_tx: &mut Tx, first: u8, second: u8) -> Result<u8> {
+    Ok(std::thread::scope(|scope| scope.spawn(|| first + second).join().expect("the sum fits")))
+}
+
+fn main() -> std::process::ExitCode {
+    let game = Game::new().task(add).task(count).task(fill).task(sum).task(start_ticks).scheduled(tick);
+    if std::env::var_os("HOOKS").is_none() {
+        return game.main();
+    }
+    game.drop_after(Duration::from_secs(6))
+        .grace_period(Duration::from_secs(3))
+        .on_login(|tx, _| increment(tx, Ref::named(format!("logins-{}", tx.caller()))))
+        .on_drop(|tx, _| increment(tx, Ref::named(format!("drops-{}", tx.caller()))))
+        .main()
+}
