@@ -1,4 +1,6 @@
-//! The game that the cases of open bugs play. With `HOOKS` set, it counts each account's logins and drops.
+//! The game that the cases of open bugs play. Variables choose its variants: see `main`.
+
+mod badges;
 
 use std::time::Duration;
 
@@ -58,8 +60,14 @@ fn sum(_tx: &mut Tx, first: u8, second: u8) -> Result<u8> {
 }
 
 fn main() -> std::process::ExitCode {
-    let game = Game::new().task(add).task(count).task(fill).task(sum).task(start_ticks).scheduled(tick);
-    if std::env::var_os("HOOKS").is_none() {
+    let mut game = Game::new().task(add).task(count).task(fill).task(sum).task(start_ticks).scheduled(tick);
+    let is_set = |name| std::env::var_os(name).is_some();
+    game =
+        if is_set("NEW_BADGES") { game.task(badges::new::read_badge) } else { game.task(badges::old::award) };
+    if is_set("IDS_EXPIRE") {
+        game = game.expire_ids_after(Duration::from_secs(1280));
+    }
+    if !is_set("HOOKS") {
         return game.main();
     }
     game.drop_after(Duration::from_secs(6))
