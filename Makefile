@@ -39,7 +39,7 @@ test-new-project:
 test-open-bugs:
 ifeq ($(shell uname) $(shell id -u),Linux 0)
 	cargo build --workspace --bins --tests --locked
-	scripts/tools.sh --etcdctl --promises --websockets python3 testing/open-bugs/run.py $(FLAGS)
+	scripts/tools.sh --promises --websockets python3 testing/open-bugs/run.py $(FLAGS)
 else
 	@echo "The cases of open bugs are skipped: they need Linux and root."
 endif
