@@ -64,9 +64,6 @@ fn main() -> std::process::ExitCode {
     let is_set = |name| std::env::var_os(name).is_some();
     game =
         if is_set("NEW_BADGES") { game.task(badges::new::read_badge) } else { game.task(badges::old::award) };
-    if is_set("IDS_EXPIRE") {
-        game = game.expire_ids_after(Duration::from_secs(1280));
-    }
     if !is_set("HOOKS") {
         return game.main();
     }
