@@ -114,7 +114,12 @@ impl Caller {
     /// Called at intervals while the cell has no leader. Returns what to send. `own` is this replica's
     /// report, if it is free to take part in a new muster.
     pub fn poll(&mut self, setting: &Setting, own: Option<Report>, nonce: u64) -> Vec<(NodeId, Message)> {
-        let is_lost = |round: &Round| round.decree.is_none() && round.petition.is_lost(setting.wish);
+        // Without etcd it would wait for its grant for ever, and keep an operator's decree waiting.
+        let is_decreed = self.decree.as_ref().is_some_and(|(_, until)| setting.now < *until);
+        let is_lost = |round: &Round| {
+            round.decree.is_none()
+                && (round.petition.is_lost(setting.wish) || round.awaits_grant && is_decreed)
+        };
         self.round.take_if(|round| setting.now >= round.deadline || is_lost(round));
         if let (None, Some(own)) = (&self.round, own) {
             self.round = self.call(setting, own, nonce);
@@ -213,8 +218,11 @@ impl Caller {
             None => return Vec::new(),
         };
         let is_vouched_for = round.vouchers.iter().all(|node| round.reports[node].vouches_for_etcd);
-        let Some(founding) = founding.ok().filter(|_| is_vouched_for) else {
-            // The grant may not yet have reached the replica that is to vouch for etcd.
+        let may_lose_commits = round.decree.is_none()
+            && setting.world_opened
+            && !founding::is_loss_ruled_out(setting.wish, &round.reports);
+        let Some(founding) = founding.ok().filter(|_| is_vouched_for && !may_lose_commits) else {
+            // The grant may not yet have reached the replica that is to vouch for etcd, nor the others have reached etcd.
             round.deadline = former;
             round.tell_all(Message::Muster { nonce, of: None, edition: None });
             return Vec::new();

@@ -4,6 +4,7 @@
 //! the log there, and panics on a failed sync, even while it is being dropped. With dead files it can do
 //! no harm. The price is that its results mean nothing until [`Meter::check`] has passed.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::{Range, RangeInclusive};
@@ -19,7 +20,7 @@ use unzoned_wire::Latencies;
 
 use super::cuts::Cuts;
 use crate::Stats;
-use crate::error::{Result, Trouble};
+use crate::error::{Result, Trouble, is_disks_error};
 
 /// A file grows by this many zeros at a time, so that most syncs find its size and its blocks on disk already.
 static ZEROS: [u8; 256 << 10] = [0; 256 << 10];
@@ -30,7 +31,9 @@ pub(super) struct Meter {
     syncs: AtomicU64,
     pub(super) latencies: Mutex<Latencies>,
     pub(super) cuts: Cuts,
-    failure: OnceLock<String>,
+    /// The files that the folder has, and the engine has yet to open.
+    unopened: Mutex<BTreeSet<PathBuf>>,
+    failure: OnceLock<Trouble>,
     sync_delay: Option<RangeInclusive<Duration>>,
 }
 
@@ -45,14 +48,24 @@ impl Meter {
     }
 
     pub(super) fn check(&self) -> Result<()> {
-        self.failure.get().map_or(Ok(()), |cause| Err(Trouble::Io(cause.clone())))
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    pub(super) fn expect(&self, files: Vec<PathBuf>) {
+        self.unopened.lock().extend(files);
+    }
+
+    /// The engine lists the folder itself, and passes over a file whose `stat` fails.
+    pub(super) fn check_all_opened(&self) -> io::Result<()> {
+        let skipped = |path: &PathBuf| Err(io::Error::other(format!("no status of {}", path.display())));
+        self.attempt("finding", || self.unopened.lock().first().map_or(Ok(()), skipped))
     }
 
     fn attempt<T>(&self, verb: &str, call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
         self.check().map_err(io::Error::other)?;
         call().inspect_err(|error| {
             if error.kind() != io::ErrorKind::Interrupted {
-                self.failure.get_or_init(|| format!("{verb} a log file: {error}"));
+                self.failure.get_or_init(|| Trouble::Io(format!("{verb} a log file: {error}")));
             }
         })
     }
@@ -79,10 +92,13 @@ impl FileSystem for Files {
     type Writer = Cursor;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
+        // It would begin a new log over the one that it has missed.
+        self.0.check_all_opened()?;
         self.open_with(path.as_ref(), true, true)
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
+        self.0.unopened.lock().remove(path.as_ref());
         self.open_with(path.as_ref(), permission == Permission::ReadWrite, false)
     }
 
@@ -165,8 +181,13 @@ impl Cursor {
 
 impl Read for Cursor {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let LogFile { file, meter, .. } = &*self.file;
-        let count = meter.attempt("reading", || file.read_at(buffer, self.offset))?;
+        let LogFile { file, path, meter, .. } = &*self.file;
+        let blame_file = |error: &io::Error| {
+            if is_disks_error(error) {
+                meter.failure.get_or_init(|| Trouble::Unreadable(path.clone()));
+            }
+        };
+        let count = meter.attempt("reading", || file.read_at(buffer, self.offset).inspect_err(blame_file))?;
         self.offset += count as u64;
         Ok(count)
     }

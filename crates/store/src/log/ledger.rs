@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use raft_engine::{Command, LogBatch, MessageExt};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use unzoned_wire::CellId;
 use unzoned_wire::disk::{Append, Entry};
@@ -23,8 +24,13 @@ use crate::record;
 
 const SEAL_REGION: u64 = 0;
 const SEAL: &[u8] = b"z";
+/// Beside the seal: how far the node's count of its writes is ahead of the log's.
+pub(super) const SKIPPED: &[u8] = b"k";
+pub(super) const ARRIVALS: &[u8] = b"a";
 const HEAD: &[u8] = b"h";
 const STATE: &[u8] = b"s";
+/// More than [`seal_at_end`] looks at.
+pub(super) const MAX_SEAL_BYTES: u64 = 256;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Seal {
@@ -112,7 +118,7 @@ impl Ledger {
 
     pub(super) fn seal(&mut self, batch: &mut LogBatch, synced: &Synced) -> Result<()> {
         self.seal.pairing = self.seal.pairing.next(synced.witness.run(), &synced.objects);
-        Ok(batch.put(SEAL_REGION, SEAL.into(), record::encode(SEAL, &self.seal))?)
+        put(batch, SEAL, &self.seal)
     }
 
     fn append(
@@ -172,6 +178,26 @@ impl Ledger {
         }
         Ok(outline)
     }
+}
+
+/// A record that is kept beside the seal, and is not in every write.
+pub(super) fn get<T: DeserializeOwned + Default>(engine: &Engine, name: &[u8]) -> Result<T> {
+    engine.get(SEAL_REGION, name).map_or(Ok(T::default()), |bytes| record::decode(name, &bytes))
+}
+
+pub(super) fn put(batch: &mut LogBatch, name: &[u8], value: &impl Serialize) -> Result<()> {
+    Ok(batch.put(SEAL_REGION, name.into(), record::encode(name, value))?)
+}
+
+/// The seal is the last item of every write, and only the engine's checksum follows it.
+pub(super) fn seal_at_end(write: &[u8]) -> Option<Pairing> {
+    let (items, _checksum) = write.split_last_chunk::<4>()?;
+    // A value follows its key and its length, which is one byte for a seal.
+    (0..0x80).find_map(|length: u8| {
+        let (before, seal) = items.split_at(items.len().checked_sub(length.into())?);
+        before.strip_suffix(&[length])?.strip_suffix(SEAL)?;
+        Some(record::decode::<Seal>(SEAL, seal).ok()?.pairing)
+    })
 }
 
 fn put_head(batch: &mut LogBatch, cell: CellId, outline: &Outline) -> Result<()> {

@@ -25,6 +25,7 @@ mod observing;
 mod old_maps;
 mod one_death;
 mod outages;
+mod overlapping;
 #[cfg(debug_assertions)]
 mod packing;
 mod planted;
