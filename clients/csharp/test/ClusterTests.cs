@@ -24,9 +24,19 @@ namespace Unzoned.Tests
                 Assert.Equal((back.Luck, back.Note, back.Tally, back.Large.Item4), (7U, null, "7", ulong.MaxValue));
                 var (options, colour, _, name) = await tasks.Dispose(new Sampler.Value(), "x", @class: Colour.Red);
                 Assert.Equal((options, colour, name.Name), (0U, Colour.Red, "x"));
+                var address = new byte[] { 10, 0, 0, 200 };
+                Assert.Same((await tasks.Trace(address)).Item1, address);
                 var numbers = Enumerable.Range(0, 50_000).Select(n => (uint)n << 15).ToList();
                 Assert.Same(await tasks.Repeat(numbers), numbers);
                 Assert.Equal((await Assert.Fails<RejectionException>(tasks.Refuse())).Code, "rejected");
+            } },
+            { "an option with a default can be left out, set to null, or given", async () =>
+            {
+                using var client = await Client.Connect(cluster.For("seller"));
+                var tasks = new GameClient(client).Tasks;
+                Assert.Equal(await tasks.Sell(new Offer()), "Some(100) Some(1) Some(100)");
+                Assert.Equal(await tasks.Sell(new Offer { Price = 5, Colours = new() }, floor: 6), "Some(5) Some(0) Some(6)");
+                Assert.Equal(await tasks.Sell(new Offer { Price = null, Colours = null }, floor: null), "None None None");
             } },
             { "a walker enters a watcher's sight, moves and leaves it", async () =>
             {

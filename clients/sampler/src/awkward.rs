@@ -1,6 +1,7 @@
 //! Every form that serde gives a type, under names that collide with C#'s own.
 
 use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr};
 
 use unzoned::prelude::*;
 
@@ -116,4 +117,31 @@ pub fn dispose(
     client: Ref<Tally>,
 ) -> Result<(u32, Option<Colour>, Value, Ref<Tally>)> {
     Ok((options, class, w, client))
+}
+
+#[derive(Serialize, Deserialize, JsonSchema)]
+pub struct Offer {
+    #[serde(default = "hundred")]
+    price: Option<u32>,
+    #[serde(default = "red")]
+    colours: Option<Vec<Colour>>,
+}
+
+fn hundred() -> Option<u32> {
+    Some(100)
+}
+
+fn red() -> Option<Vec<Colour>> {
+    Some(vec![Colour::Red])
+}
+
+/// To leave out an option that has a default is not to send `None`.
+#[task]
+pub fn sell(_tx: &mut Tx, offer: Offer, #[serde(default = "hundred")] floor: Option<u32>) -> Result<String> {
+    Ok(format!("{:?} {:?} {floor:?}", offer.price, offer.colours.map(|it| it.len())))
+}
+
+#[task]
+pub fn trace(_tx: &mut Tx, address: Ipv4Addr) -> Result<(Ipv4Addr, IpAddr)> {
+    Ok((address, address.into()))
 }

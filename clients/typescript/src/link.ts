@@ -1,7 +1,7 @@
 // One connection to one node, and the judgement of whether that node is still there.
 
 import { parse } from "./json.js";
-import { unpack } from "./msgpack.js";
+import { unpack, unwrap } from "./msgpack.js";
 import type { Options } from "./options.js";
 import { SUBPROTOCOL, type ServerMessage } from "./protocol.js";
 
@@ -97,7 +97,7 @@ export class Link {
     let message;
     try {
       message = (
-        typeof data === "string" ? parse(data) : unpack(new Uint8Array(data as ArrayBuffer))
+        typeof data === "string" ? unwrap(parse(data)) : unpack(new Uint8Array(data as ArrayBuffer))
       ) as ServerMessage | null;
     } catch {}
     if (!message?.type) return this.#lose("it does not speak the protocol", "closed");

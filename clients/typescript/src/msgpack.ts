@@ -1,5 +1,7 @@
 // Reads MessagePack into the values that a node's JSON would have given.
 
+import { stringify } from "./json.js";
+
 const utf8 = new TextDecoder("utf-8", { ignoreBOM: true });
 
 /** Throws a `RangeError` if the bytes are cut short, or hold an extension value. */
@@ -32,7 +34,7 @@ export function unpack(bytes: Uint8Array): unknown {
 
   function map(count: number): object {
     const entries = [];
-    while (entries.length < count) entries.push([value(), value()]);
+    while (entries.length < count) entries.push([asKey(value()), value()]);
     return Object.fromEntries(entries);
   }
 
@@ -60,4 +62,20 @@ export function unpack(bytes: Uint8Array): unknown {
   }
 
   return value();
+}
+
+/** A tuple of numbers is `"1,2"`. Any other key that has parts is JSON, so that no two become the same. */
+function asKey(key: unknown): unknown {
+  const isNumber = (part: unknown) => typeof part === "number" || typeof part === "bigint";
+  return typeof key !== "object" || (Array.isArray(key) && key.every(isNumber)) ? key : stringify(key);
+}
+
+/** A message in JSON carries a value that JSON cannot say as `{"$msgpack": [bytes]}`. This unpacks it. */
+export function unwrap(message: any): unknown {
+  for (const field of ["reply", "value", "body"]) {
+    const bytes = message[field]?.$msgpack;
+    if (Array.isArray(bytes) && Object.keys(message[field]).length === 1)
+      message[field] = unpack(Uint8Array.from(bytes));
+  }
+  return message;
 }

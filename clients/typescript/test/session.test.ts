@@ -364,3 +364,14 @@ test("a hint to an address that is not listed is ignored, and with one address n
   const { first, hint } = await scene(t, { urls: ["ws://a"] });
   assert.deepEqual([first.login.moves, hint("b:80"), hint("a:81")], [undefined, undefined, undefined]);
 });
+
+test("a reply that JSON carries as bytes is unpacked, and no two of its keys become one", async (t) => {
+  const { first, call, fates, wait } = await scene(t);
+  const packed = (hex: string) => ({ $msgpack: [...Buffer.from(hex, "hex")] });
+  const replies = [packed("8192010203"), packed("8281a178010281a1780203"), { ...packed("07"), more: 1 }];
+  call(replies.length);
+  await wait(10);
+  replies.forEach((reply, nth) => first.say("committed", { seq: nth + 1, reply }));
+  await wait(10);
+  assert.deepEqual(fates, [{ "1,2": 3 }, { '{"x":1}': 2, '{"x":2}': 3 }, replies[2]]);
+});

@@ -77,13 +77,13 @@ macro_rules! count {
 /// The decoder would cast these two. So they ask for whatever is there, in the one way to which a missing field's zero
 /// has an answer too.
 macro_rules! read_wide {
-    () => {
+    (may_be_list: $may_be_list:literal) => {
         fn deserialize_i128<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, Self::Error> {
-            self.inner.deserialize_ignored_any(Wide { inner, is_signed: true })
+            self.inner.deserialize_ignored_any(Wide { inner, is_signed: true, may_be_list: $may_be_list })
         }
 
         fn deserialize_u128<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, Self::Error> {
-            self.inner.deserialize_ignored_any(Wide { inner, is_signed: false })
+            self.inner.deserialize_ignored_any(Wide { inner, is_signed: false, may_be_list: $may_be_list })
         }
     };
 }
@@ -112,7 +112,7 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Shallow<'_, D> {
         self.inner.deserialize_f32(Narrow { inner })
     }
 
-    read_wide!();
+    read_wide!(may_be_list: true);
 
     fn is_human_readable(&self) -> bool {
         self.inner.is_human_readable()

@@ -62,6 +62,10 @@ pub trait Object: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
     /// Stored with each value, so that it is never taken for another version. See [above](Object#changing-a-type).
     const VERSION: u16 = 1;
 
+    /// See [`StoredType::omitted`](crate::host::probe::StoredType::omitted).
+    #[doc(hidden)]
+    const OMITTED: Option<&'static [usize]> = None;
+
     #[doc(hidden)]
     fn upgrade_stored(older: Reading<'_>) -> crate::Result<Self> {
         older.refuse()

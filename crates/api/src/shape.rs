@@ -32,6 +32,13 @@ impl Shape {
     }
 }
 
+/// A type's or a function's name without its path and its parameters, which is the same if it moves to another module.
+#[doc(hidden)]
+pub fn bare_name(rust: &str) -> &str {
+    let path = if rust.ends_with('>') { rust.split('<').next().unwrap_or(rust) } else { rust };
+    path.rsplit("::").next().unwrap_or(path)
+}
+
 /// What a task takes and returns.
 #[derive(Clone, Debug)]
 pub struct Signature {
@@ -52,6 +59,8 @@ pub struct Parameter {
     pub shape: Shape,
     /// Whether it is marked `#[serde(default)]`.
     pub has_default: bool,
+    /// Whether a function gives that default, which for an `Option` then need not be `None`.
+    pub has_own_default: bool,
 }
 
 /// `(&Probe::<T>::NEW).shape()` is [`Shape::of`] where that compiles, and otherwise [`Shape::unknown`],

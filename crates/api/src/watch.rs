@@ -20,12 +20,12 @@
 //!     .watch(same_fleet, |ship| (ship.x, ship.y));
 //! ```
 
-use std::any::type_name;
+use std::any::{type_name, type_name_of_val};
 
 use serde::Serialize;
 
 use crate::host::{Call, Effects, Host, MAX_NAME_BYTES, Origin, Permit, ViewId};
-use crate::shape::Shape;
+use crate::shape::{Shape, bare_name};
 use crate::space::{Eye, Space};
 use crate::{Handlers, Key, Object, Ref, Result, Tx, code, reject};
 
@@ -53,7 +53,8 @@ pub(crate) struct Views(Vec<View>);
 
 struct View {
     kind: &'static str,
-    id: ViewId,
+    /// What is known of it in every build: its rule's name, its function's, and its type.
+    names: [&'static str; 3],
     shape: Shape,
     rule: Box<Rule>,
     look: Box<Look>,
@@ -65,12 +66,9 @@ impl Views {
         rule: impl Fn(&Tx<'_>, &Ref<T>) -> Result<bool> + Send + Sync + 'static,
         view: impl Fn(&T) -> V + Send + Sync + 'static,
     ) {
-        // The type is part of the id, so that a node with another build does not show one view for another.
-        let place = self.of(T::KIND).count() as u64;
-        let id = ViewId(xxhash_rust::xxh3::xxh3_64_with_seed(type_name::<V>().as_bytes(), place) as u32);
         self.0.push(View {
             kind: T::KIND,
-            id,
+            names: [bare_name(type_name_of_val(&rule)), bare_name(type_name_of_val(&view)), type_name::<V>()],
             shape: if type_name::<V>() == type_name::<T>() { T::shape() } else { Shape::unknown::<V>() },
             rule: Box::new(move |tx, key| rule(tx, &Ref::from_key(key.clone()))),
             look: Box::new(move |handlers, call, host, key| {
@@ -98,11 +96,19 @@ impl Views {
         self.0.iter().filter(move |view| view.kind == kind)
     }
 
+    /// One build may give a permit and another show the view. So each id depends on the kind's whole list of views, and
+    /// if that has changed, none is taken for another.
+    fn with_ids(&self, kind: &str) -> impl Iterator<Item = (ViewId, &View)> {
+        let names = self.of(kind).flat_map(|view| view.names);
+        let list = names.fold(0, |hash, name| xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), hash));
+        (0..).map(move |place| ViewId((list as u32).wrapping_add(place))).zip(self.of(kind))
+    }
+
     /// For [`Origin::Watcher`] and [`Origin::View`].
     pub fn attempt(&self, handlers: &Handlers, call: &Call<'_>, host: &mut dyn Host) -> Result<Effects> {
         let key = Key::from(&*String::from_utf8_lossy(call.args));
         let Origin::View(id) = call.origin else { return self.choose(handlers, call, host, &key) };
-        let view = self.of(key.kind()).find(|view| view.id == id).ok_or_else(|| {
+        let (_, view) = self.with_ids(key.kind()).find(|it| it.0 == id).ok_or_else(|| {
             reject!(code = code::FORBIDDEN, "the game no longer has this view of {key}: watch it again")
         })?;
         (view.look)(handlers, call, host, &key)
@@ -132,9 +138,9 @@ impl Views {
             return Err(reject!(code = code::BAD_NAME, "a name may have at most {MAX_NAME_BYTES} bytes"));
         }
         let effects = Tx::attempt(handlers, call, host, |tx| {
-            for view in self.of(kind) {
+            for (id, view) in self.with_ids(kind) {
                 if (view.rule)(tx, key)? {
-                    return Ok(Permit { view: view.id, is_fickle: tx.is_fickle.get() });
+                    return Ok(Permit { view: id, is_fickle: tx.is_fickle.get() });
                 }
             }
             Err(reject!(code = code::FORBIDDEN, "the game does not let this account watch {key}"))

@@ -5,7 +5,9 @@ use proc_macro2::TokenStream;
 use quote::{quote, quote_spanned};
 use syn::ext::IdentExt;
 use syn::spanned::Spanned;
-use syn::{Data, DeriveInput, Error, Field, Ident, LitInt, LitStr, Path, Result};
+use syn::{
+    Attribute, Data, DataStruct, DeriveInput, Error, Field, Fields, Ident, LitInt, LitStr, Path, Result,
+};
 
 const MAX_KIND_BYTES: usize = 64;
 
@@ -26,11 +28,13 @@ pub fn expand(item: DeriveInput) -> Result<TokenStream> {
     let (api, name, options) = (crate::api_path(), &item.ident, Options::parse(&item)?);
     let (kind, (versioning, check)) = (options.kind()?, options.versioning(name)?.unzip());
     let (shape, proof) = (crate::shape::of(&api, name), crate::codec::proof(&api, name));
+    let omitted = omitted(&item);
     Ok(quote! {
         #[automatically_derived]
         impl #api::Object for #name {
             const KIND: &'static str = #kind;
             #versioning
+            #omitted
 
             #[inline]
             fn proof() -> ::core::option::Option<#api::__private::codec::Proof<Self>> {
@@ -43,6 +47,20 @@ pub fn expand(item: DeriveInput) -> Result<TokenStream> {
         }
         #api::__private::inventory::submit!(#api::host::probe::StoredType::object::<#name>());
         #check
+    })
+}
+
+/// Which fields may be left out. Nothing, unless the fields that are stored are those that stand here.
+fn omitted(item: &DeriveInput) -> Option<TokenStream> {
+    let has = |attributes: &[Attribute], names: &[&str]| {
+        crate::codec::serde_options(attributes)
+            .flatten()
+            .any(|it| names.iter().any(|name| it.path().is_ident(name)))
+    };
+    let Data::Struct(DataStruct { fields: Fields::Named(fields), .. }) = &item.data else { return None };
+    let places = (0..fields.named.len()).filter(|&at| has(&fields.named[at].attrs, &["skip_serializing_if"]));
+    (!has(&item.attrs, &["transparent", "from", "try_from", "into"])).then(|| {
+        quote!(const OMITTED: ::core::option::Option<&'static [usize]> = ::core::option::Option::Some(&[#(#places),*]);)
     })
 }
 

@@ -28,7 +28,10 @@ pub fn parameter(api: &Path, name: &Ident, ty: &Type, serde: &[Attribute]) -> To
         None => of(api, ty),
     };
     let has_default = find("default").is_some();
-    quote!(#api::shape::Parameter { name: #name, shape: #shape, has_default: #has_default })
+    let has_own_default = matches!(find("default"), Some(Meta::NameValue(_)));
+    quote!(#api::shape::Parameter {
+        name: #name, shape: #shape, has_default: #has_default, has_own_default: #has_own_default
+    })
 }
 
 /// An expression for the lines of a doc comment.

@@ -52,10 +52,13 @@ impl Fields {
         if !frame.trim_ascii_start().starts_with(b"{") {
             return Err(Malformed::new("a frame must be one JSON object"));
         }
-        let fields: Fields = serde_json::from_slice(frame)
+        let mut fields: Fields = serde_json::from_slice(frame)
             .map_err(|error| Malformed::new(format!("the frame is not a message in JSON: {error}")))?;
         if let Some(args) = &fields.args {
             payload::check(&args.0, max_depth)?;
+        }
+        for payload in [&mut fields.reply, &mut fields.value, &mut fields.body].into_iter().flatten() {
+            payload.unwrap_bytes(max_depth);
         }
         Ok(fields)
     }

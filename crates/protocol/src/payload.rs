@@ -17,6 +17,9 @@ const USUAL_DEPTH: usize = 8;
 /// MessagePack's `nil`.
 pub(crate) const NIL: &[u8] = &[0xc0];
 
+/// The start of a map whose only key is `$msgpack`.
+const WRAPPER: &[u8] = b"\x81\xa8$msgpack";
+
 /// Reads MessagePack, and can tell what is left.
 pub(crate) type Reader<'a> = rmp_serde::Deserializer<ReadReader<&'a [u8]>>;
 
@@ -30,6 +33,21 @@ impl<'de> Deserialize<'de> for Payload {
             .map_err(serde::de::Error::custom)?;
         Ok(Payload(bytes.into()))
     }
+}
+
+impl Payload {
+    /// Undoes what [`write_json`] does to a value that JSON cannot say.
+    pub fn unwrap_bytes(&mut self, max_depth: usize) {
+        let inner = self.0.strip_prefix(WRAPPER).and_then(|list| rmp_serde::from_slice::<Vec<u8>>(list).ok());
+        if let Some(inner) = inner.filter(|it| check(it, max_depth).is_ok()) {
+            self.0 = inner.into();
+        }
+    }
+}
+
+fn is_like_wrapper(value: &[u8]) -> bool {
+    let is_list_or_bytes = |rest: &[u8]| matches!(rest, [0x90..=0x9f | 0xdc | 0xdd | 0xc4..=0xc6, ..]);
+    value.strip_prefix(WRAPPER).is_some_and(is_list_or_bytes)
 }
 
 pub(crate) fn reader(bytes: &[u8], max_depth: usize) -> Reader<'_> {
@@ -81,12 +99,14 @@ pub(crate) fn check(bytes: &[u8], max_depth: usize) -> Result<(), Malformed> {
 }
 
 /// Appends MessagePack as JSON. This cannot fail, since a task that has committed must be answered: what
-/// JSON has no way to say is sent as its bytes.
+/// JSON has no way to say is sent as its bytes. So is a value that would look like those, since a player may choose a map's key.
 pub fn write_json(value: &[u8], json: &mut Vec<u8>) {
     let start = json.len();
     let mut from = rmp_serde::Deserializer::from_read_ref(value);
     from.set_max_depth(MAX_JSON_DEPTH + 1);
-    if serde_transcode::transcode(&mut from, &mut serde_json::Serializer::new(&mut *json)).is_err() {
+    if is_like_wrapper(value)
+        || serde_transcode::transcode(&mut from, &mut serde_json::Serializer::new(&mut *json)).is_err()
+    {
         json.truncate(start);
         serde_json::to_writer(json, &serde_json::json!({ "$msgpack": value })).expect("bytes are plain data");
     }

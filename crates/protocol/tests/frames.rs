@@ -288,3 +288,16 @@ fn cursors_may_be_absent_or_partial_but_not_endless() {
     let channels = Value::from_iter((0..65).map(|n| (n.to_string(), 1)));
     assert!(listen(json!({"channels": channels})).unwrap_err().message.contains("64 channels"));
 }
+
+#[test]
+fn a_value_that_json_carries_as_bytes_is_read_back_and_no_other_is_taken_for_one() {
+    let lookalike = msgpack(&json!({"$msgpack": [7]}));
+    assert_eq!(reply_in_json(lookalike.clone()), json!({"$msgpack": lookalike}));
+    let inner = msgpack(&json!([{"$msgpack": [7]}]));
+    for reply in [msgpack(&BTreeMap::from([((1, 2), 3)])), lookalike, inner] {
+        let message = ServerMessage::Committed { seq: 1, reply };
+        for encoding in Encoding::ALL {
+            assert_eq!(encoding.decode_server(&encoding.encode_server(&message)), Ok(message.clone()));
+        }
+    }
+}

@@ -99,6 +99,9 @@ namespace Unzoned
         /// <summary>Writes a key and its value, unless that is null.</summary>
         public Writer Field<T>(string key, T? value, Func<Writer, T, Writer> write) where T : struct => value is null ? this : write(String(key), value.Value);
 
+        /// <summary>Writes a key and its value, even null, if that has been set.</summary>
+        public Writer FieldIfSet<T>(string key, Optional<T> value, Func<Writer, T, Writer> write) => value.IsSet ? write(String(key), value.Value) : this;
+
         /// <summary>Writes one of the game's classes.</summary>
         public Writer Object<T>(T value, Func<Writer, T, Writer> write) where T : class
         {

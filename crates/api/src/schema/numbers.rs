@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::fmt;
 
 use rmpv::ValueRef;
-use serde::de::{Error, Visitor};
+use serde::de::{Error, SeqAccess, Unexpected, Visitor};
 use smallvec::SmallVec;
 
 use super::within::{Plain, walk};
@@ -104,6 +104,8 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Narrow<V> {
 pub(crate) struct Wide<V> {
     pub inner: V,
     pub is_signed: bool,
+    /// JSON spells bytes as a list of numbers. A stored list is never such an integer.
+    pub may_be_list: bool,
 }
 
 impl<'de, V: Visitor<'de>> Visitor<'de> for Wide<V> {
@@ -122,6 +124,18 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Wide<V> {
 
     fn visit_u64<E: Error>(self, stored: u64) -> Result<V::Value, E> {
         self.visit_bytes(&u128::from(stored).to_be_bytes())
+    }
+
+    /// The decoder refuses a list that has more.
+    fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<V::Value, A::Error> {
+        if !self.may_be_list {
+            return Err(Error::invalid_type(Unexpected::Seq, &self));
+        }
+        let mut bytes = [0; 16];
+        for (at, byte) in bytes.iter_mut().enumerate() {
+            *byte = list.next_element()?.ok_or_else(|| Error::invalid_length(at, &self))?;
+        }
+        self.visit_bytes(&bytes)
     }
 
     fn visit_bytes<E: Error>(self, stored: &[u8]) -> Result<V::Value, E> {

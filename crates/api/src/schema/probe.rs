@@ -25,8 +25,10 @@ pub struct StoredType {
     pub name: &'static str,
     /// A task's is 1.
     pub version: u16,
-    /// The types in it that may describe themselves.
-    pub shapes: fn() -> Vec<Shape>,
+    /// The object's own, or each argument's under its name.
+    pub shapes: fn() -> Vec<(Option<&'static str>, Shape)>,
+    /// The places of those of the object's own fields that it does not always write. `None` if that is not known.
+    pub omitted: fn() -> Option<&'static [usize]>,
     /// What the type asks for at the end of a path. `None` if it cannot be led there.
     pub probe: fn(&[Step]) -> Option<Asked>,
 }
@@ -36,12 +38,18 @@ inventory::collect!(StoredType);
 impl StoredType {
     /// For the derive's output only.
     pub const fn object<T: Object>() -> StoredType {
-        StoredType { name: T::KIND, version: T::VERSION, shapes: || vec![T::shape()], probe: probe::<T> }
+        StoredType {
+            name: T::KIND,
+            version: T::VERSION,
+            shapes: || vec![(None, T::shape())],
+            omitted: || T::OMITTED.or(T::proof().map(|_| &[][..])),
+            probe: probe::<T>,
+        }
     }
 
     pub(crate) fn task<T: crate::Task>() -> StoredType {
-        let shapes = || T::signature().parameters.iter().map(|it| it.shape).collect();
-        StoredType { name: T::NAME, version: 1, shapes, probe: probe::<T> }
+        let shapes = || T::signature().parameters.iter().map(|it| (Some(it.name), it.shape)).collect();
+        StoredType { name: T::NAME, version: 1, shapes, omitted: || Some(&[]), probe: probe::<T> }
     }
 
     /// Every type in this program that derives `Object`, in no order.
@@ -62,14 +70,20 @@ pub enum Step {
 }
 
 /// What a type has asked for. `rust` is the name of the type that asked, and is empty for a variant's contents.
+/// `within` is the type of the field or item, which may be made from that one.
 #[derive(Debug)]
 #[expect(missing_docs, reason = "these are serde's words")]
 pub enum Asked {
-    Plain(&'static str),
+    Plain {
+        word: &'static str,
+        within: &'static str,
+    },
     Option,
-    List,
+    List {
+        within: &'static str,
+    },
     Map {
-        rust: &'static str,
+        within: &'static str,
     },
     Tuple(usize),
     Newtype {
@@ -83,10 +97,10 @@ pub enum Asked {
         rust: &'static str,
         names: Names,
     },
-    /// It takes whatever is stored, as a tagged enum does. `within` is the type of the field or item.
+    /// It takes whatever is stored, as a tagged enum does.
     Anything {
         rust: &'static str,
-        within: &'static str,
+        expected: String,
     },
     /// The answer to [`Step::Identify`]. A name and its aliases have the same.
     Identity(u64),
@@ -126,6 +140,12 @@ impl Probe<'_> {
             None if self.depth > MAX_SAMPLE_DEPTH => Err(Stop(None)),
             _ => Ok(self),
         }
+    }
+
+    /// The type of the field or item. Where serde hides that, it is `Asker`.
+    fn within<Asker>(self) -> &'static str {
+        let is_hidden = self.within.is_empty() || self.within.contains("::__DeserializeWith");
+        if is_hidden { type_name::<Asker>() } else { self.within }
     }
 
     fn inside(self, part: usize) -> Self {
@@ -179,7 +199,7 @@ impl Probe<'_> {
 macro_rules! plain {
     ($($($method:ident $word:literal)|+ => $visit:ident $sample:tt,)*) => {$($(
         fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Stop> {
-            self.stop_if_there(Asked::Plain($word))?;
+            self.stop_if_there(Asked::Plain { word: $word, within: self.within::<V::Value>() })?;
             visitor.$visit $sample
         }
     )+)*};
@@ -202,24 +222,29 @@ impl<'de> Deserializer<'de> for Probe<'_> {
     }
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Stop> {
-        self.stop_if_there(Asked::Anything { rust: type_name::<V::Value>(), within: self.within })?;
+        let expected = (&visitor as &dyn de::Expected).to_string();
+        self.stop_if_there(Asked::Anything { rust: type_name::<V::Value>(), expected })?;
         visitor.visit_u64(1)
     }
 
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Stop> {
+        let some = type_name::<V::Value>().strip_prefix("core::option::Option<");
+        let within = some.and_then(|it| it.strip_suffix('>')).unwrap_or_default();
         match self.stop_if_there(Asked::Option)?.path {
-            Some(_) => visitor.visit_some(self.inside(0)),
+            Some(_) => visitor.visit_some(Probe { within, ..self.inside(0) }),
             None => visitor.visit_none(),
         }
     }
 
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Stop> {
-        visitor.visit_seq(self.stop_if_there(Asked::List)?.with_one_on_the_path())
+        visitor.visit_seq(
+            self.stop_if_there(Asked::List { within: self.within::<V::Value>() })?.with_one_on_the_path(),
+        )
     }
 
     fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Stop> {
         visitor.visit_map(
-            self.stop_if_there(Asked::Map { rust: type_name::<V::Value>() })?.with_one_on_the_path(),
+            self.stop_if_there(Asked::Map { within: self.within::<V::Value>() })?.with_one_on_the_path(),
         )
     }
 
@@ -242,9 +267,12 @@ impl<'de> Deserializer<'de> for Probe<'_> {
     }
 
     fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: &str, visitor: V) -> Result<V::Value, Stop> {
-        visitor.visit_newtype_struct(
-            self.stop_if_there(Asked::Newtype { rust: type_name::<V::Value>() })?.inside(0),
-        )
+        self.stop_if_there(Asked::Newtype { rust: type_name::<V::Value>() })?;
+        // A derived visitor takes a list of one too, and only that shows the type inside.
+        match type_name::<V>().contains("::__Visitor") {
+            true => visitor.visit_seq(self.with_parts(1)),
+            false => visitor.visit_newtype_struct(Probe { within: "", ..self.inside(0) }),
+        }
     }
 
     fn deserialize_struct<V: Visitor<'de>>(

@@ -221,3 +221,16 @@ fn a_number_beyond_its_parameters_range_is_rejected_and_not_cast() {
     let reply = World::new().attempt(&game, call("grant", &widest)).unwrap().reply;
     assert_eq!(reply, pack(&json!(format!("{} {} inf", u128::MAX, i128::MIN))));
 }
+
+#[test]
+fn an_integer_of_128_bits_is_taken_as_json_shows_it_which_is_sixteen_numbers() {
+    #[task]
+    fn owe(_tx: &mut Tx, debt: i128) -> Result<String> {
+        Ok(debt.to_string())
+    }
+    let send = |bytes: &[u8]| World::new().send(&Handlers::new().task(owe), "owe", json!({"debt": bytes}));
+    assert_eq!(send(&[255; 16]).unwrap(), "-1");
+    for length in [0, 15, 17] {
+        assert_rejected(send(&vec![0; length]), "bad_arguments", "`debt`");
+    }
+}

@@ -19,4 +19,5 @@ mod renames;
 mod revisions;
 mod timers;
 mod untagged;
+mod views;
 mod world;

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde_json::{Map, Value};
+use serde_json::{Map, Value, json};
 use unzoned_api::Handlers;
-use unzoned_api::schemars::SchemaGenerator;
 use unzoned_api::schemars::generate::SchemaSettings;
+use unzoned_api::schemars::transform::{RecursiveTransform, Transform};
+use unzoned_api::schemars::{Schema, SchemaGenerator};
 use unzoned_api::shape::{Parameter, Shape};
 
 /// The named types that a `$ref` may point to.
@@ -34,6 +35,7 @@ pub(super) struct Task {
 pub(super) struct Argument {
     pub name: &'static str,
     pub is_optional: bool,
+    pub has_own_default: bool,
     pub schema: Value,
 }
 
@@ -43,14 +45,17 @@ impl Schemas {
         let mut received = SchemaSettings::draft2020_12().for_serialize().into_generator();
         let mut undescribed = BTreeSet::new();
         let mut schema = |generator: &mut SchemaGenerator, shape: Shape| {
-            undescribed.extend(shape.schema.is_none().then_some(shape.rust));
-            shape.schema.map_or(Value::Bool(true), |schema| schema(generator).to_value())
+            // Its schema is that of any string, so it cannot be found and put right.
+            let schema = shape.schema.filter(|_| !shape.rust.contains("::net::socket_addr::"));
+            undescribed.extend(schema.is_none().then_some(shape.rust));
+            schema.map_or(Value::Bool(true), |schema| as_it_travels(schema(generator)))
         };
         let mut tasks = Vec::new();
         for (name, signature) in handlers.signatures(for_operators) {
-            let argument = |&Parameter { name, shape, has_default }| Argument {
+            let argument = |&Parameter { name, shape, has_default, has_own_default }| Argument {
                 name,
                 is_optional: has_default || shape.rust.starts_with("core::option::Option<"),
+                has_own_default,
                 schema: schema(&mut sent, shape),
             };
             let arguments = signature.parameters.iter().map(argument).collect();
@@ -62,9 +67,37 @@ impl Schemas {
         for (kind, shape) in handlers.views() {
             views.entry(kind).or_default().push(schema(&mut received, shape));
         }
-        let (inputs, outputs) = (sent.definitions().clone(), received.definitions().clone());
+        let definition = |(name, schema): (String, Value)| match Schema::try_from(schema) {
+            // A unit struct travels as an empty list, and a struct around `()`, which has the same schema, as null.
+            Ok(schema) if schema.as_value()["type"] != "null" => (name, as_it_travels(schema)),
+            _ => (name, Value::Bool(true)),
+        };
+        let [inputs, outputs] =
+            [sent, received].map(|mut it| it.take_definitions(false).into_iter().map(definition).collect());
         Schemas { tasks, views, messages, inputs, outputs, undescribed }
     }
+}
+
+/// `schemars` describes what serde writes for people. In MessagePack, addresses and UUIDs are bytes and not text.
+fn as_it_travels(mut schema: Schema) -> Value {
+    let correct = |part: &mut Schema| {
+        let (types, byte) = (list(part.as_value(), "type"), json!({"type": "integer", "format": "uint8"}));
+        let is_optional = types.contains(&"null".into());
+        let version = |name: &str| json!({"type": "object", "properties": {name: {"type": "array", "items": byte}}, "required": [name]});
+        let right = match part.as_value()["format"].as_str().filter(|_| types.contains(&"string".into())) {
+            Some("ipv4" | "ipv6" | "uuid") if is_optional => {
+                json!({"type": ["array", "null"], "items": byte})
+            }
+            Some("ipv4" | "ipv6" | "uuid") => json!({"type": "array", "items": byte}),
+            Some("ip") if is_optional => json!({"anyOf": [version("V4"), version("V6"), {"type": "null"}]}),
+            Some("ip") => json!({"anyOf": [version("V4"), version("V6")]}),
+            _ => return,
+        };
+        part.ensure_object().retain(|keyword, _| keyword == "description");
+        part.ensure_object().extend(right.as_object().cloned().unwrap_or_default());
+    };
+    RecursiveTransform(correct).transform(&mut schema);
+    schema.to_value()
 }
 
 /// The name and the schema of the definition that this schema points to.

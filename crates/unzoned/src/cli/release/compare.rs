@@ -109,6 +109,15 @@ impl Walk<'_> {
         let Some(both) = self.old.resolve(old).zip(self.new.resolve(new)) else {
             return self.note(Effect::Unknown, path, "has no form");
         };
+        let [was, is] = [self.old.restriction(old), self.new.restriction(new)];
+        if self.old.is_detailed && was != is && word(both.0) == word(both.1) {
+            let [was, is] = [was, is].map(|it| it.map_or_else(|| word(both.0), String::from));
+            self.note(
+                Effect::Unknown,
+                path,
+                format!("changes from {was} to {is}, which may not take the same values"),
+            );
+        }
         match both {
             (Form::Plain(old), Form::Plain(new)) if old == new => {}
             (Form::Option(old), Form::Option(new)) => self.forms(path, old, new, nested),
@@ -123,7 +132,14 @@ impl Walk<'_> {
                 }
             }
             (Form::Struct { fields: old, denies_unknown }, Form::Struct { fields: new, .. }) => {
-                self.members(path, [old, new], "field", if *denies_unknown { nested } else { added }, nested)
+                // A struct that lacks a field and has an unknown one looks renamed.
+                let (noun, added) = match added {
+                    Effect::Kept if self.may_lack_a_field(old, new) => {
+                        ("field beside one that may be left out", nested)
+                    }
+                    _ => ("field", if *denies_unknown { nested } else { added }),
+                };
+                self.members(path, [old, new], noun, added, nested)
             }
             (Form::Enum(old), Form::Enum(new)) => {
                 self.members(path, [old, new], "variant", Effect::OneWay, nested)
@@ -145,6 +161,17 @@ impl Walk<'_> {
                 self.note(Effect::OneWay, path, format!("changes from {} to {}", word(old), word(new)))
             }
         }
+    }
+
+    /// Whether either build may leave out one of the object's own fields that the older one has.
+    fn may_lack_a_field(&self, old: &[Member], new: &[Member]) -> bool {
+        let is_old = |field: &Member| old.iter().flat_map(|it| &it.names).any(|it| field.names.contains(it));
+        self.old.omitted.as_ref().is_none_or(|places| !places.is_empty())
+            || self
+                .new
+                .omitted
+                .as_ref()
+                .is_none_or(|places| places.iter().any(|&at| new.get(at).is_none_or(is_old)))
     }
 
     fn members(&mut self, path: &str, [old, new]: [&[Member]; 2], noun: &str, added: Effect, nested: Effect) {
@@ -177,7 +204,7 @@ impl Walk<'_> {
 
 fn word(form: &Form) -> String {
     match form {
-        Form::Plain(word) => word,
+        Form::Plain(word) | Form::Only(word, _) => word,
         Form::Option(_) => "an option",
         Form::List(_) => "a list",
         Form::Map(..) => "a map",

@@ -3,6 +3,7 @@
 mod compare;
 mod dropped;
 mod outline;
+mod schema;
 #[cfg(test)]
 mod tests;
 
@@ -36,6 +37,13 @@ impl CheckRelease {
             return Ok(());
         };
         let old = read(&path).with_context(|| format!("cannot learn what {} stores", path.display()))?;
+        if old.objects.values().any(|it| !it.is_detailed) {
+            eprintln!(
+                "warning: {} is from an earlier release of Unzoned, which does not tell a set from a list, or one kind of \
+                 reference from another: build its source with this release",
+                path.display()
+            );
+        }
         let changes = compare::releases(&old, &new);
         if !changes.is_empty() {
             let row = |it: &Change| vec![format!("{} {}", it.path, it.what), meaning(it.effect).into()];

@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use unzoned_api::Handlers;
 use unzoned_api::host::probe::{Asked, Step, StoredType};
-use unzoned_api::schemars::transform::RecursiveTransform;
-use unzoned_api::schemars::{Schema, generate::SchemaSettings};
+use unzoned_api::shape::bare_name;
+
+use super::schema::{Description, Place};
 
 /// Only a type that holds itself through `#[serde(transparent)]` gets this deep.
 const MAX_STEPS: usize = 100;
@@ -25,6 +26,16 @@ pub(super) struct Outline {
     pub form: Form,
     /// Each struct and enum stands here once, since it may hold itself.
     types: Vec<Form>,
+    /// See [`StoredType::omitted`].
+    #[serde(default = "none_omitted")]
+    pub omitted: Option<Vec<usize>>,
+    /// Earlier releases printed no [`Form::Only`].
+    #[serde(default)]
+    pub is_detailed: bool,
+}
+
+fn none_omitted() -> Option<Vec<usize>> {
+    Some(Vec::new())
 }
 
 #[derive(Serialize, Deserialize)]
@@ -40,6 +51,8 @@ pub(super) enum Form {
         denies_unknown: bool,
     },
     Enum(Vec<Member>),
+    /// A type that takes only some values of its form, as a set takes only lists without repeats.
+    Only(String, Box<Form>),
     /// A place in [`Outline::types`].
     Type(usize),
     /// Serde reads it out of our sight. `schemas` is empty unless it derives `JsonSchema`.
@@ -70,67 +83,105 @@ impl Outlines {
 
 impl Outline {
     pub fn of(stored: StoredType) -> Outline {
-        let without_comments = RecursiveTransform(|schema: &mut Schema| {
-            schema.remove("title");
-            schema.remove("description");
-        });
-        let mut generator = SchemaSettings::default().with_transform(without_comments).into_generator();
-        (stored.shapes)().into_iter().filter_map(|it| it.schema).for_each(|add| drop(add(&mut generator)));
-        let schemas = generator.take_definitions(true);
-        let mut explorer =
-            Explorer { stored, schemas, path: Vec::new(), types: Vec::new(), seen: BTreeMap::new() };
-        Outline { version: stored.version, form: explorer.form(""), types: explorer.types }
+        let mut explorer = Explorer { stored, path: Vec::new(), types: Vec::new(), seen: BTreeMap::new() };
+        let (form, omitted) =
+            (explorer.form(Description::of(stored).whole()), (stored.omitted)().map(Vec::from));
+        Outline { version: stored.version, form, types: explorer.types, omitted, is_detailed: true }
     }
 
-    /// Looks through the references to `types`. `None` if they lead nowhere.
+    /// Looks through the references to `types`, and any [`Form::Only`]. `None` if they lead nowhere.
     pub fn resolve<'a>(&'a self, form: &'a Form) -> Option<&'a Form> {
-        let next = |form: &&Form| if let Form::Type(at) = form { self.types.get(*at) } else { None };
-        std::iter::successors(Some(form), next).take(MAX_STEPS).find(|form| !matches!(form, Form::Type(_)))
+        self.layers(form).find(|form| !matches!(form, Form::Type(_) | Form::Only(..)))
+    }
+
+    /// What the type is called, if it takes only some values of its form.
+    pub fn restriction<'a>(&'a self, form: &'a Form) -> Option<&'a str> {
+        self.layers(form).find_map(|form| if let Form::Only(name, _) = form { Some(&**name) } else { None })
+    }
+
+    fn layers<'a>(&'a self, form: &'a Form) -> impl Iterator<Item = &'a Form> {
+        let next = |form: &&'a Form| match form {
+            Form::Type(at) => self.types.get(*at),
+            Form::Only(_, inner) => Some(&**inner),
+            _ => None,
+        };
+        std::iter::successors(Some(form), next).take(MAX_STEPS)
+    }
+}
+
+impl Form {
+    /// This form, as the Rust type reads it. Only the usual types are known to take all of its values.
+    fn read_as(self, rust: &str) -> Form {
+        let name = match bare_name(rust) {
+            _ if rust.starts_with('[') || !rust.contains("::") => return self,
+            "Box" | "Arc" | "Rc" | "Cow" | "Reverse" | "Wrapping" => {
+                let inner = rust.split_once('<').and_then(|(_, rest)| rest.strip_suffix('>'));
+                return self.read_as(inner.unwrap_or_default().trim_start_matches("'_, "));
+            }
+            "String" | "SmolStr" | "Bytes" | "ByteBuf" | "Vec" | "VecDeque" | "LinkedList" | "SmallVec"
+            | "BinaryHeap" | "BTreeMap" | "HashMap" | "IndexMap" => return self,
+            "BTreeSet" | "HashSet" | "IndexSet" => "a set".into(),
+            "RankedMap" => "a `SortedMap`".into(),
+            other => format!("a `{other}`"),
+        };
+        Form::Only(name, self.into())
     }
 }
 
 struct Explorer {
     stored: StoredType,
-    schemas: serde_json::Map<String, Value>,
     path: Vec<Step>,
     types: Vec<Form>,
     seen: BTreeMap<(&'static str, &'static [&'static str]), usize>,
 }
 
 impl Explorer {
-    /// What is at the end of the path. `owner` is the nearest struct or enum around it.
-    fn form(&mut self, owner: &'static str) -> Form {
+    /// What is at the end of the path, which leads to this `place` in the type's schema.
+    fn form(&mut self, place: Place) -> Form {
+        let hidden = || Form::Hidden { schemas: place.gather() };
         match (self.stored.probe)(&self.path).filter(|_| self.path.len() < MAX_STEPS) {
-            Some(Asked::Plain(word)) => Form::Plain(word.into()),
-            Some(Asked::Option) => Form::Option(self.inside(Step::Part(0), owner).into()),
-            Some(Asked::List) => Form::List(self.inside(Step::Part(0), owner).into()),
-            Some(Asked::Map { rust }) => match self.inside(Step::Part(0), owner) {
+            Some(Asked::Plain { word: "a name", .. }) => Form::Plain("a name".into()),
+            Some(Asked::Plain { word, within }) => Form::Plain(word.into()).read_as(within),
+            Some(Asked::Option) => Form::Option(self.inside(Step::Part(0), place.some()).into()),
+            Some(Asked::List { within }) => {
+                Form::List(self.inside(Step::Part(0), place.item(0)).into()).read_as(within)
+            }
+            Some(Asked::Map { within }) => match self.inside(Step::Part(0), place.key()) {
                 // It is a struct with a flattened field.
-                Form::Plain(key) if key == "a name" => self.hidden(rust, owner),
-                key => Form::Map(key.into(), self.inside(Step::Part(1), owner).into()),
+                Form::Plain(key) if key == "a name" => hidden(),
+                key => {
+                    Form::Map(key.into(), self.inside(Step::Part(1), place.value()).into()).read_as(within)
+                }
             },
             Some(Asked::Tuple(parts)) => {
-                Form::Tuple((0..parts).map(|at| self.inside(Step::Part(at), owner)).collect())
+                Form::Tuple((0..parts).map(|at| self.inside(Step::Part(at), place.item(at))).collect())
             }
-            Some(Asked::Newtype { rust }) => self.once(rust, &[], |it| it.inside(Step::Part(0), rust)),
-            Some(Asked::Struct { rust: "", names }) => self.fields(names, owner),
-            Some(Asked::Struct { rust, names }) => self.once(rust, names, |it| it.fields(names, rust)),
+            Some(Asked::Newtype { rust }) => self.once(rust, &[], |it| it.inside(Step::Part(0), place)),
+            Some(Asked::Struct { rust: "", names }) => self.fields(names, place),
+            // It is an enum with `tag` and `content`.
+            Some(Asked::Struct { .. }) if place.has_variants() => hidden(),
+            Some(Asked::Struct { rust, names }) => self.once(rust, names, |it| it.fields(names, place)),
             Some(Asked::Enum { rust, names }) => {
-                self.once(rust, names, |it| Form::Enum(it.members(names, rust)))
+                self.once(rust, names, |it| Form::Enum(it.members(names, place)))
             }
-            Some(Asked::Anything { rust, .. }) if rust.starts_with("unzoned_api::") => {
-                Form::Plain("a reference".into())
+            Some(Asked::Anything { rust, expected }) if rust.starts_with("unzoned_api::") => {
+                let kind = expected.split('`').nth(1).unwrap_or_default();
+                Form::Only(format!("a reference to a `{kind}`"), Form::Plain("a reference".into()).into())
             }
-            Some(Asked::Anything { within, .. }) => self.hidden(within, owner),
-            Some(Asked::Identity(_)) | None => self.hidden("", owner),
+            Some(Asked::Anything { .. } | Asked::Identity(_)) | None => hidden(),
         }
     }
 
-    fn inside(&mut self, step: Step, owner: &'static str) -> Form {
+    fn inside(&mut self, step: Step, place: Place) -> Form {
         self.path.push(step);
-        let form = self.form(owner);
+        let form = self.form(place);
         self.path.pop();
-        form
+        if !matches!(form, Form::Only(..)) {
+            return form;
+        }
+        // One inside another, these would be too deep for a JSON parser.
+        self.types.push(form);
+        Form::Type(self.types.len() - 1)
     }
 
     fn once(
@@ -147,16 +198,16 @@ impl Explorer {
         Form::Type(at)
     }
 
-    fn fields(&mut self, names: &[&'static str], owner: &'static str) -> Form {
+    fn fields(&mut self, names: &[&'static str], place: Place) -> Form {
         let denies_unknown = !names.is_empty() && self.identify("\0").is_none();
-        Form::Struct { fields: self.members(names, owner), denies_unknown }
+        Form::Struct { fields: self.members(names, place), denies_unknown }
     }
 
-    fn members(&mut self, names: &[&'static str], owner: &'static str) -> Vec<Member> {
+    fn members(&mut self, names: &[&'static str], place: Place) -> Vec<Member> {
         let identified = Vec::from_iter(names.iter().map(|&name| (name, self.identify(name))));
-        let member = |aliases: &[(&'static str, _)]| Member {
-            names: aliases.iter().map(|it| it.0.into()).collect(),
-            form: self.inside(Step::Named(aliases[0].0), owner),
+        let member = |aliases: &[(&'static str, _)]| {
+            let names = Vec::from_iter(aliases.iter().map(|it| it.0.into()));
+            Member { form: self.inside(Step::Named(aliases[0].0), place.member(&names)), names }
         };
         identified.chunk_by(|a, b| a.1 == b.1).map(member).collect()
     }
@@ -164,22 +215,5 @@ impl Explorer {
     fn identify(&self, name: &'static str) -> Option<u64> {
         let asked = (self.stored.probe)(&[&self.path[..], &[Step::Identify(name)]].concat());
         if let Some(Asked::Identity(identity)) = asked { Some(identity) } else { None }
-    }
-
-    /// Takes the schemas of the types in this name, or else in its owner's, and of all that those refer to.
-    fn hidden(&self, rust: &str, owner: &str) -> Form {
-        let named_in = |text: &str| {
-            let words = text.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
-            Vec::from_iter(words.filter(|word| self.schemas.contains_key(*word)).map(String::from))
-        };
-        let mut wanted = Some(named_in(rust)).filter(|it| !it.is_empty()).unwrap_or_else(|| named_in(owner));
-        let mut schemas = BTreeMap::new();
-        while let Some(name) = wanted.pop() {
-            let schema = &self.schemas[&name];
-            if schemas.insert(name, schema.clone()).is_none() {
-                wanted.extend(named_in(&schema.to_string()));
-            }
-        }
-        Form::Hidden { schemas }
     }
 }

@@ -216,3 +216,95 @@ fn a_path_that_leads_to_no_struct_is_refused() {
         assert_ne!(refusal::<Bag>(path), "", "{path}");
     }
 }
+
+#[test]
+fn a_new_field_beside_one_that_may_be_left_out_must_be_dropped() {
+    types! {
+        struct Old { level: u8, #[serde(rename = "rank", skip_serializing_if = "Option::is_none")] title: Option<u8> }
+        struct New { gems: u8, level: u8, #[serde(skip_serializing_if = "Option::is_none")] rank: Option<u8> }
+        struct Written { level: u8, rank: Option<u8>, gems: u8 }
+        struct Careful { count: u32, #[serde(skip_serializing_if = "Option::is_none")] gems: Option<u8> }
+        struct OldWrapper(Old);
+        struct NewWrapper(New);
+    }
+    let (old, new) = (Old { level: 1, title: None }, New { gems: 1, level: 1, rank: None });
+    check(old.clone(), new.clone(), &[(MustDrop, "it.gems")]);
+    check(old.clone(), Written { level: 1, rank: None, gems: 1 }, &[(MustDrop, "it.gems")]);
+    check(OldWrapper(old), NewWrapper(new), &[(MustDrop, "it.gems")]);
+    check(STACK, Careful { count: 1, gems: Some(1) }, &[(Kept, "it.gems")]);
+}
+
+#[test]
+fn a_hidden_type_is_found_by_its_place_and_not_by_its_name() {
+    macro_rules! release {
+        ($name:ident { $($variant:ident)? } { $($field:ident)? }) => {
+            mod $name {
+                use unzoned_api::prelude::*;
+                pub mod quest {
+                    use super::*;
+                    types! { #[derive(JsonSchema)] #[serde(tag = "type")] pub enum Event { Begun, $($variant)? } }
+                }
+                types! {
+                    #[derive(JsonSchema)] pub enum Event { Hit, Told { of: (u8, Option<quest::Event>), $($field: u8)? } }
+                    #[derive(JsonSchema)] pub struct Diary { pub fights: Vec<Event>, pub quests: Vec<quest::Event> }
+                    #[derive(JsonSchema)] pub enum Plain { Hit }
+                    #[derive(JsonSchema)] #[serde(rename = "Event")] pub struct Decoy(Plain);
+                    #[derive(JsonSchema)] pub struct Log(Decoy, std::collections::BTreeMap<u8, quest::Event>);
+                }
+            }
+        };
+    }
+    release!(first {} {});
+    release!(second { Failed } {});
+    release!(third {} { twice });
+    let paths = ["it.fights.*.Told.of.1", "it.quests.*"];
+    assert_eq!(changes::<first::Log, second::Log>(), [(Unknown, "it.1.*".into())]);
+    assert_eq!(changes::<first::Diary, second::Diary>(), paths.map(|path| (Unknown, path.into())));
+    assert_eq!(changes::<first::Diary, third::Diary>(), [(MustDrop, "it.fights.*.Told.twice".into())]);
+    assert_eq!(changes::<first::Log, third::Log>(), []);
+}
+
+#[test]
+fn types_that_are_stored_alike_differ_unless_they_take_the_same_values() {
+    use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
+    #[derive(Object, Serialize, Deserialize, Clone)]
+    struct Ship;
+    types! {
+        struct Fuse(TimerHandle);
+        struct Label(String);
+        #[serde(transparent)] struct Even(u8);
+        #[serde(try_from = "u8")] struct Small(u8);
+        struct Cards { cards: BTreeSet<u8> }
+        struct Pile { cards: Vec<u8> }
+    }
+    impl TryFrom<u8> for Small {
+        type Error = &'static str;
+
+        fn try_from(it: u8) -> Result<Small, &'static str> {
+            (it < 10).then_some(Small(it)).ok_or("too large")
+        }
+    }
+    macro_rules! compare {
+        ($differ:literal: $($old:ty => $new:ty),*) => {$({
+            types! { struct Old { part: $old } struct New { part: $new } }
+            let expected = Vec::from_iter($differ.then(|| (Unknown, "it.part".to_owned())));
+            assert_eq!(changes::<Old, New>(), expected, stringify!($old => $new));
+        })*};
+    }
+    check(Cards { cards: [1].into() }, Pile { cards: vec![1, 1] }, &[(Unknown, "it.cards")]);
+    compare!(true: Ref<Bag> => Ref<Ship>, Map<u8, u8> => Queue<u8>, Option<Box<TimerHandle>> => Option<String>);
+    compare!(true: std::num::NonZeroU8 => u8, Fuse => Label, Small => u8, Small => Even);
+    compare!(false: Ref<Bag> => Ref<Stack>, SortedMap<u8, u8> => RankedMap<u8, u8>, Option<Box<str>> => Option<Label>);
+    compare!(false: HashSet<u8> => BTreeSet<u8>, Vec<Bag> => VecDeque<Bag>, HashMap<u8, usize> => BTreeMap<u8, u64>);
+}
+
+#[test]
+fn what_an_earlier_release_printed_is_compared_as_far_as_it_goes() {
+    types! { struct Deck { cards: std::collections::BTreeSet<u32>, plays: u32, gems: u8 } }
+    let printed = r#"{"version": 1, "form": {"type": 0}, "types": [{"struct": {"fields": [
+        {"names": ["cards"], "form": {"list": {"plain": "u32"}}}, {"names": ["plays"], "form": {"plain": "u32"}}
+    ], "denies_unknown": false}}]}"#;
+    let new = Outline::of(StoredType::object::<Deck>());
+    let changes = compare::outlines("it", &serde_json::from_str(printed).unwrap(), &new);
+    assert_eq!(Vec::from_iter(changes.iter().map(|it| (it.effect, &*it.path))), [(Kept, "it.gems")]);
+}

@@ -55,7 +55,7 @@ impl Types {
         for rust in schemas.undescribed {
             eprintln!(
                 "warning: `{rust}` is {untyped}: derive `JsonSchema` for your types in it, \
-                 and if it is a view, name it with `.describe`"
+                 and if it is a view, name it with `.describe`. A socket's address has no type"
             );
         }
         let Some(out) = &self.out else {

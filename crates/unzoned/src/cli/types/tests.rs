@@ -130,3 +130,27 @@ fn a_message_is_any_of_the_types_that_the_game_names() {
     check(Handlers::new(), &["message: unknown;"]);
     check(Handlers::new().message::<Order>().message::<String>(), &["message: Order | string;"]);
 }
+
+#[test]
+fn a_type_is_what_travels_and_not_what_serde_would_write_for_people() {
+    use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+    #[derive(Serialize, JsonSchema)]
+    struct Banned;
+    #[derive(Serialize, JsonSchema)]
+    struct Visit {
+        from: Option<Ipv4Addr>,
+        through: IpAddr,
+        verdict: Banned,
+    }
+    check(
+        Handlers::new().message::<Visit>(),
+        &[
+            "from: number[] | null;",
+            "through: { V4: number[]; } | { V6: number[]; };",
+            "type Banned = unknown;",
+        ],
+    );
+    let sockets = || Handlers::new().message::<Vec<SocketAddr>>();
+    check(sockets(), &["message: unknown;"]);
+    assert_eq!(Schemas::of(&sockets(), false).undescribed.len(), 1);
+}

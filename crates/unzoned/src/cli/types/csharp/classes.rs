@@ -15,6 +15,8 @@ pub(super) struct Member<'a> {
     pub of: Type,
     /// If so, it is left out while it is null.
     pub is_optional: bool,
+    /// For an option whose default need not be `None`. It is left out until it is set, and null is then sent.
+    pub sends_null: bool,
 }
 
 impl<'a> Member<'a> {
@@ -22,9 +24,32 @@ impl<'a> Member<'a> {
         types: &Types,
         name: String,
         &Field { name: key, schema, is_optional }: &Field<'a>,
+        has_own_default: bool,
     ) -> Member<'a> {
         let of = types.of(schema);
-        Member { key, name, of: if is_optional { of.optional() } else { of }, is_optional }
+        let sends_null = is_optional && has_own_default && matches!(of, Type::Option(_));
+        Member { key, name, of: if is_optional { of.optional() } else { of }, is_optional, sends_null }
+    }
+
+    pub fn as_parameter(&self) -> String {
+        let (name, of) = (&self.name, self.of.name());
+        match (self.sends_null, self.is_optional) {
+            (true, _) => format!("U::Optional<{of}> {name} = default"),
+            (false, true) => format!("{of} {name} = null"),
+            (false, false) => format!("{of} {name}"),
+        }
+    }
+
+    fn as_field(&self, default: &Value) -> String {
+        let (name, of) = (&self.name, self.of.name());
+        if !self.sends_null {
+            return declare_field(name, &self.of, default);
+        }
+        let initial = self.of.initial(default).unwrap_or("null".into());
+        format!(
+            "public {of} {name} {{ get => __{name}.IsSet ? __{name}.Value : ({of})({initial}); set => __{name} = value; }}\n\
+             internal U::Optional<{of}> __{name};\n"
+        )
     }
 }
 
@@ -35,9 +60,14 @@ pub(super) fn write_members(members: &[Member], owner: &str, tag: Option<(&str, 
     let mut writes = String::from_iter(
         tag.map(|(key, it)| format!("\n    .String({}).String({})", literal(key), literal(it))),
     );
-    for Member { key, name, of, is_optional } in members {
+    for Member { key, name, of, is_optional, sends_null } in members {
         let (key, value) = (literal(key), format!("{owner}{name}"));
         writes += &match of {
+            _ if *sends_null => {
+                let value = if owner.is_empty() { value } else { format!("{owner}__{name}") };
+                count += &format!(" + ({value}.IsSet ? 1 : 0)");
+                format!("\n    .FieldIfSet({key}, {value}, {})", of.writer())
+            }
             Type::Option(some) if *is_optional => {
                 count += &format!(" + ({value} is null ? 0 : 1)");
                 format!("\n    .Field({key}, {value}, {})", some.writer())
@@ -150,9 +180,11 @@ fn write_by_variant(name: &str, arms: &str) -> String {
 
 fn declare_fields<'a>(types: &Types, mut scope: Scope, fields: &[Field<'a>]) -> (Vec<Member<'a>>, String) {
     let members =
-        Vec::from_iter(fields.iter().map(|field| Member::new(types, scope.upper(field.name), field)));
-    let lines = members.iter().zip(fields).map(|(Member { name, of, .. }, Field { schema, .. })| {
-        comment(&description(schema)) + &declare_field(name, of, &schema["default"])
+        Vec::from_iter(fields.iter().map(|field| {
+            Member::new(types, scope.upper(field.name), field, !field.schema["default"].is_null())
+        }));
+    let lines = members.iter().zip(fields).map(|(member, Field { schema, .. })| {
+        comment(&description(schema)) + &member.as_field(&schema["default"])
     });
     let lines = lines.collect();
     (members, lines)

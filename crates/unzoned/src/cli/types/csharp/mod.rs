@@ -150,17 +150,14 @@ fn task(task: &Task, method: &str, sent: &Types, received: &Types) -> String {
     let mut scope = Scope::without(["r", "w", "v", "client", "options"]);
     let mut members = Vec::from_iter(task.arguments.iter().map(|it| {
         let field = Field { name: it.name, schema: &it.schema, is_optional: it.is_optional };
-        Member::new(sent, scope.lower(it.name), &field)
+        Member::new(sent, scope.lower(it.name), &field, it.has_own_default)
     }));
     members.sort_by_key(|member| member.is_optional);
-    let parameter = |it: &Member| {
-        format!("{} {}{}, ", it.of.name(), it.name, if it.is_optional { " = null" } else { "" })
-    };
     let reply = received.of(&task.reply);
     format!(
         "{}public Task<{reply}> {method}({}U::CallOptions? options = null) => client.Call<{reply}>({}, w => {},\n    r => {}, options);\n",
         comment(&task.docs),
-        members.iter().map(parameter).collect::<String>(),
+        members.iter().map(|it| it.as_parameter() + ", ").collect::<String>(),
         literal(task.name),
         write_members(&members, "", None),
         reply.read(),
