@@ -31,7 +31,7 @@ impl IdClock {
     }
 
     /// Its timer is late by a whole tick, or the machine's clock has gone back so far that it will be.
-    pub fn has_stopped(&self, now_ms: u64) -> bool {
+    pub fn seems_stopped(&self, now_ms: u64) -> bool {
         now_ms.abs_diff(self.began_ms) / 2 >= self.tick_ms
     }
 

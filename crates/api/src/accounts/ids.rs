@@ -6,7 +6,7 @@ use smol_str::SmolStr;
 use super::id_clock::IdClock;
 use crate::collections::{MAX_PAGE_ENTRIES, SortedMap};
 use crate::host::{Access, TIMER_KIND};
-use crate::{Key, Need, Ref, Result, Tx, code, reject};
+use crate::{Key, Need, Ref, Result, TimerHandle, Tx, code, reject};
 
 pub(crate) const EXPIRE_IDS: &str = "$expire_ids";
 /// The task by which an operator lists ids and timers from before the game tracked accounts. It takes their objects' `keys`.
@@ -41,8 +41,12 @@ impl Tx<'_> {
     fn wind_id_clock(&self, account: &str) -> Result<u64> {
         self.update_account(&Ref::named(account), |stored| {
             let (clock, now_ms) = (&mut stored.id_clock, self.now_ms());
+            // A timer that seems late may be another node's, whose clock differs. A second would tick as well.
+            let has_gone = |timer: &TimerHandle| -> Result<bool> {
+                Ok(clock.seems_stopped(now_ms) && self.timer(&timer.0)?.is_none())
+            };
             if let Some(period_ms) = self.handlers.accounts.ids_expire_after_ms
-                && (stored.id_expiry.is_none() || clock.has_stopped(now_ms))
+                && stored.id_expiry.as_ref().map_or(Ok(true), has_gone)?
             {
                 clock.start(now_ms, period_ms);
                 stored.id_expiry =

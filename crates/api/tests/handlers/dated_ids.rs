@@ -1,4 +1,4 @@
-//! The list of ids that format 7 kept.
+//! The expiry of ids, from the list that format 7 kept.
 
 use std::time::Duration;
 
@@ -61,4 +61,17 @@ fn an_erasure_finds_the_ids_that_format_7_has_listed() {
     world.run_in(game(), |tx| tx.erase_account("ann")).unwrap();
     assert!(std::iter::from_fn(|| fire(&mut world)).all(|due_ms| due_ms < HOUR_MS));
     assert_eq!(world.objects.keys().find(|key| key.name().contains("ann")), None);
+}
+
+#[test]
+fn nodes_whose_clocks_differ_set_no_second_timer_unless_the_first_has_gone() {
+    let (mut world, keys) = (world(), crate::world::pack(&serde_json::json!({"keys": [ID]})));
+    let now_ms = fire(&mut world).unwrap();
+    for _ in 0..2 {
+        for now_ms in [now_ms - HOUR_MS / 12, now_ms].repeat(40) {
+            let track = Call { origin: Origin::Operator, now_ms, ..call("$track_ids", &keys) };
+            world.attempt(&game(), track).unwrap();
+        }
+        assert_eq!(world.objects.extract_if(.., |key, _| key.kind() == "$timer").count(), 1);
+    }
 }
