@@ -20,4 +20,4 @@ While its timer seems late, an account's tasks with ids also fetch that timer. I
 
 ## Tests
 
-`nodes_whose_clocks_differ_set_no_second_timer_unless_the_first_has_gone`, in `crates/api/tests/handlers/dated_ids.rs`, failed before the fix.
+`nodes_whose_clocks_differ_set_no_second_timer_unless_the_first_has_gone`, in `crates/api/tests/handlers/dated_ids.rs`, failed before the fix. The case that first showed it now passes, in one run.
