@@ -306,3 +306,16 @@ fn arguments_that_json_would_change_are_refused_in_json_only() {
     // The last has the bytes of an infinite `f32` in it.
     assert_eq!(sendable(args((f64::MAX, None::<f64>, 0xca_7f80_0000_u64))), [true, true]);
 }
+
+#[test]
+fn a_value_that_json_carries_as_bytes_is_read_back_and_no_other_is_taken_for_one() {
+    let lookalike = msgpack(&json!({"$msgpack": [7]}));
+    assert_eq!(reply_in_json(lookalike.clone()), json!({"$msgpack": lookalike}));
+    let inner = msgpack(&json!([{"$msgpack": [7]}]));
+    for reply in [msgpack(&BTreeMap::from([((1, 2), 3)])), lookalike, inner] {
+        let message = ServerMessage::Committed { seq: 1, reply };
+        for encoding in Encoding::ALL {
+            assert_eq!(encoding.decode_server(&encoding.encode_server(&message)), Ok(message.clone()));
+        }
+    }
+}

@@ -20,4 +20,5 @@ mod renames;
 mod revisions;
 mod timers;
 mod untagged;
+mod views;
 mod world;
