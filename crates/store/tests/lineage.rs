@@ -221,12 +221,17 @@ fn a_longer_copy_from_before_a_fork_is_not_taken_for_the_present() {
 fn a_write_that_was_never_answered_may_be_lost_but_cannot_come_back_in_place_of_another() {
     let machine = Machine::new();
     let node = machine.start();
-    let (first, without, note) = (lineage(&node), machine.copy(), fs::read(machine.note()).unwrap());
+    // A note that is written late passes for a copy. So it is copied at once, and later only its folder is moved.
+    let (note, early) = (machine.note(), tempdir_in(DEFAULT_PROOF_DIR).unwrap());
+    fs::copy(&note, early.path().join(note.file_name().unwrap())).unwrap();
+    let (first, without) = (lineage(&node), machine.copy());
     write_log(&node);
     drop(node);
     let with = machine.copy();
     // As if the process had been killed between that write and its note.
-    fs::write(machine.note(), note).unwrap();
+    let folder = note.parent().unwrap();
+    fs::set_permissions(&early, fs::metadata(folder).unwrap().permissions()).unwrap();
+    fs::remove_dir_all(folder).and_then(|()| fs::rename(early.keep(), folder)).unwrap();
 
     machine.put_back(&without);
     assert_eq!(lineage(&machine.start()), first);
