@@ -2,7 +2,7 @@
 
 ## Open
 
-Each is in the [known issues](../docs/limits.md). Its test runs with all the others, is expected to fail, and fails the build once it passes.
+Each is in the [known issues](../docs/limits.md). Its test runs with all the others, is expected to fail, and fails the build once it passes. A script that is [marked `timing`](../testing/open-bugs/README.md) only reports that.
 
 | bug | its test |
 |---|---|
@@ -14,17 +14,151 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `known_bug_a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe` |
 | [waits-for-a-map](bugs/waits-for-a-map.md#what-is-left) | `known_bug_two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart` |
 | [refused-again-after-recover](bugs/refused-again-after-recover.md#what-is-left) | `known_bug_disks_that_were_given_up_are_not_missed_again_after_a_muster_that_came_to_nothing` |
-| [reboot-after-recover](bugs/reboot-after-recover.md) | `known_bug_a_survivor_that_reboots_does_not_wait_for_the_nodes_that_were_given_up` |
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_keep_their_majority`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_were_lost_earlier`, `known_bug_a_lost_cell_in_the_midst_of_seventeen_dead_nodes_is_known_after_a_second_and_a_half` |
 | [drain-is-outrun](bugs/drain-is-outrun.md) | `known_bug_a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them` |
 | [innocent-killer](bugs/innocent-killer.md) | `known_bug_a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `known_bug_two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
+| [founder-is-a-world-of-one](bugs/founder-is-a-world-of-one.md) | `known_bug_a_founder_that_goes_back_with_etcd_to_before_the_world_grew_serves_nothing_old` |
+| [erased-event-stays-in-a-readers-session](bugs/erased-event-stays-in-a-readers-session.md) | `known_bug_an_erasure_leaves_an_event_in_the_last_batch_of_a_reader_that_has_stopped` |
+| [split-takes-every-cell](bugs/split-takes-every-cell.md) | `known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six` |
+| [handover-on-slow-disks](bugs/handover-on-slow-disks.md) | [`handover-on-slow-disks.py`](../testing/open-bugs/cases/handover-on-slow-disks.py) |
+| [unreachable-newcomer-wedges-the-planner](bugs/unreachable-newcomer-wedges-the-planner.md) | [`unreachable-newcomer-wedges-the-planner.py`](../testing/open-bugs/cases/unreachable-newcomer-wedges-the-planner.py) |
+| [rebuild-drowns-in-repeats](bugs/rebuild-drowns-in-repeats.md) | [`rebuild-drowns-in-repeats.py`](../testing/open-bugs/cases/rebuild-drowns-in-repeats.py) |
+| [session-expires-early](bugs/session-expires-early.md) | [`session-expires-early.py`](../testing/open-bugs/cases/session-expires-early.py) |
+| [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
+| [clock-blip-freezes-ticks](bugs/clock-blip-freezes-ticks.md) | [`clock-blip-freezes-ticks.py`](../testing/open-bugs/cases/clock-blip-freezes-ticks.py) |
+| [clock-back-keeps-ghosts](bugs/clock-back-keeps-ghosts.md) | [`clock-back-keeps-ghosts.py`](../testing/open-bugs/cases/clock-back-keeps-ghosts.py) |
+| [slow-disk-never-catches-up](bugs/slow-disk-never-catches-up.md) | [`slow-disk-never-catches-up.py`](../testing/open-bugs/cases/slow-disk-never-catches-up.py) |
+| [thread-panic-kills-nodes](bugs/thread-panic-kills-nodes.md) | [`thread-panic-kills-nodes.py`](../testing/open-bugs/cases/thread-panic-kills-nodes.py) |
+| [tagged-struct-beside-an-alias](bugs/tagged-struct-beside-an-alias.md) | [`tagged-struct-beside-an-alias.py`](../testing/open-bugs/cases/tagged-struct-beside-an-alias.py) |
 
 **Suspected, and not reproduced.** The page that is named says more.
 
 - A cold start of 48,000 players on 24 machines committed less and less. Smaller ones on one machine, at three to four times their capacity, [did not](111-suspicions.md#overload-that-lasts). [Forty servers](251-full-size-on-separate-machines.md) have since collapsed under 300,000 players. That has no test yet.
 - 1,000 real nodes have never run. With mimics on a real etcd, changes of the map [cost no lease](111-suspicions.md#leases-at-1000-nodes).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
+
+## Fixed since 298533c1
+
+[282](282-independent-testing.md) tells of some of the testing that found these.
+
+| bug | how it showed |
+|---|---|
+| [accept-loss-mints-gold](bugs/accept-loss-mints-gold.md) | After `accept-loss`, both sides of a payment had the gold |
+| [accept-loss-tears-the-world](bugs/accept-loss-tears-the-world.md) | After `accept-loss`, nodes panicked at every start |
+| [added-view-is-shown-to-strangers](bugs/added-view-is-shown-to-strangers.md) | A rollout that added an owner's view showed it to everybody |
+| [alias-and-new-field-lock-an-object](bugs/alias-and-new-field-lock-an-object.md) | An alias and a new field together gave `wrong_type` |
+| [answer-outlives-its-session](bugs/answer-outlives-its-session.md) | An answer was lost if the try outlasted the node's session |
+| [await-restore-joins-a-live-world](bugs/await-restore-joins-a-live-world.md) | Nodes that waited for a restore took a live world's cells |
+| [awaits-leave-the-game-loop](bugs/awaits-leave-the-game-loop.md) | C# awaits went on on the thread pool |
+| [bad-file-blocks-a-revocation](bugs/bad-file-blocks-a-revocation.md) | A bad file of keys kept a replaced secret in use |
+| [bad-sector-is-never-set-aside](bugs/bad-sector-is-never-set-aside.md) | One unreadable sector stopped a node after every start |
+| [batch-mints-one-name](bugs/batch-mints-one-name.md) | In a batch, every insert was given the same name |
+| [batch-rolls-again](bugs/batch-rolls-again.md) | A drop of 10% came 1% of the time |
+| [batch-too-long-to-send](bugs/batch-too-long-to-send.md) | One batch made a log entry that no link would carry |
+| [busy-rolls-again](bugs/busy-rolls-again.md) | Under overload, a chance of 10% was 8% |
+| [cancel-finds-a-used-up-timer](bugs/cancel-finds-a-used-up-timer.md) | `cancel` said `true` of a timer that had been rejected |
+| [cancel-stops-events-for-good](bugs/cancel-stops-events-for-good.md) | Cancelling what `stuck` listed stopped a key's events for good |
+| [cancelled-erasure-locks-an-account](bugs/cancelled-erasure-locks-an-account.md) | A cancelled erasure locked its account for good |
+| [cancelled-expiry-keeps-ids](bugs/cancelled-expiry-keeps-ids.md) | After their timer was cancelled, an account's ids never expired |
+| [caught-error-leaves-a-call](bugs/caught-error-leaves-a-call.md) | A call that had failed was stored for good |
+| [check-release-passes-one-way](bugs/check-release-passes-one-way.md) | "This release can be undone", and it could not |
+| [chosen-name-erases-anothers-data](bugs/chosen-name-erases-anothers-data.md) | A player could choose a name whose erasure took another's events and messages |
+| [clock-back-stops-the-world](bugs/clock-back-stops-the-world.md) | A clock that went back condemned sound disks |
+| [clock-forgets-ids](bugs/clock-forgets-ids.md) | Putting a clock right made ids expire |
+| [close-before-opened-is-missed](bugs/close-before-opened-is-missed.md) | on_drop came late for a connection that closed during its login |
+| [cluster-drain-deletes-preserved](bugs/cluster-drain-deletes-preserved.md) | `cluster drain` deleted preserved data |
+| [copies-sent-again-and-again](bugs/copies-sent-again-and-again.md) | Each repeated request sent another whole copy |
+| [copy-talks-to-its-original](bugs/copy-talks-to-its-original.md) | A copied cluster made its original's players fail |
+| [copys-folder-commands-the-original](bugs/copys-folder-commands-the-original.md) | A command on a copied folder acted on the original |
+| [crash-loop-is-never-replaced](bugs/crash-loop-is-never-replaced.md) | A node that failed at every start was never replaced |
+| [csharp-null-becomes-the-default](bugs/csharp-null-becomes-the-default.md) | C# could not send `None` for an option with a default |
+| [dead-cell-stops-others-calls](bugs/dead-cell-stops-others-calls.md) | A dead cell stopped the calls of living ones |
+| [deposed-leader-overflows](bugs/deposed-leader-overflows.md) | A long linked list ended each node that lost the lead |
+| [erased-account-stays-in-a-session](bugs/erased-account-stays-in-a-session.md) | An erased account's request stayed in a node's own session |
+| [erasure-misses-leftovers](bugs/erasure-misses-leftovers.md) | An erasure missed a removed topic's events, and a cancelled call |
+| [erasure-skips-on-erase](bugs/erasure-skips-on-erase.md) | An older build finished an erasure without `on_erase` |
+| [erasure-takes-others-events](bugs/erasure-takes-others-events.md) | Erasing player 17 deleted the events of market 17 |
+| [events-lost-in-a-file](bugs/events-lost-in-a-file.md) | `events` moved its cursor before its file was synced |
+| [expired-certificate-replaces-a-good-one](bugs/expired-certificate-replaces-a-good-one.md) | An expired certificate replaced a good one |
+| [expired-told-to-retry](bugs/expired-told-to-retry.md) | A task that was given up was told to try again |
+| [failed-backup-has-a-manifest](bugs/failed-backup-has-a-manifest.md) | A failed backup left a `backup.json` |
+| [failed-stat-drops-a-log-file](bugs/failed-stat-drops-a-log-file.md) | One failed `stat` dropped a file of the log |
+| [failed-up-deletes-a-live-world](bugs/failed-up-deletes-a-live-world.md) | `cluster up` deleted a world that had opened |
+| [huge-settings-panic](bugs/huge-settings-panic.md) | Two settings at their largest made a node panic |
+| [hung-map-write-goes-unnoticed](bugs/hung-map-write-goes-unnoticed.md) | A spare whose disk hung stayed ready, and blocked rebuilds |
+| [id-listed-twice-expires-early](bugs/id-listed-twice-expires-early.md) | After `track-ids`, an id was forgotten within its period |
+| [json-turns-infinity-into-none](bugs/json-turns-infinity-into-none.md) | The Rust client sent infinity as null |
+| [kept-fields-change-places](bugs/kept-fields-change-places.md) | An older build swapped the values of an object that is written as a hash map |
+| [kind-misses-its-singleton](bugs/kind-misses-its-singleton.md) | `--kind` left out a singleton |
+| [kit-fails-a-sound-handler](bugs/kit-fails-a-sound-handler.md) | The test kit blamed a handler for the order of a hash map |
+| [known-loss-served-when-etcd-is-late](bugs/known-loss-served-when-etcd-is-late.md) | Nodes that knew of lost writes served without them |
+| [list-after-skips-keys](bugs/list-after-skips-keys.md) | Paging skipped keys |
+| [lone-node-starts-empty](bugs/lone-node-starts-empty.md) | A lone node moved its only copy aside |
+| [long-task-never-answered](bugs/long-task-never-answered.md) | TypeScript and C# started a long task afresh for ever |
+| [member-goes-back](bugs/member-goes-back.md) | A member in sight went back to an older state |
+| [midnight-resets-quotas](bugs/midnight-resets-quotas.md) | Two clocks astride midnight kept resetting a day's quotas |
+| [minus-one-is-the-largest-u128](bugs/minus-one-is-the-largest-u128.md) | An argument of -1 reached a handler as 2^128 - 1 |
+| [mirrored-pairs-lock-an-object](bugs/mirrored-pairs-lock-an-object.md) | A new build could not read a set that held both (1, 2) and (2, 1) |
+| [moved-field-becomes-zero](bugs/moved-field-becomes-zero.md) | A field that moved into a new struct was read as zero, and then lost |
+| [named-collection-reaches-a-minted-one](bugs/named-collection-reaches-a-minted-one.md) | A player who named a collection could empty another's |
+| [namesake-loses-its-default](bugs/namesake-loses-its-default.md) | A new field was stored as 0, and not as its default |
+| [nan-freezes-an-object](bugs/nan-freezes-an-object.md) | After a rollback, an object with a NaN could not be written |
+| [new-field-locks-a-hash-map](bugs/new-field-locks-a-hash-map.md) | Adding a field to a hash map's values made the object `outdated` |
+| [new-node-not-refused-without-etcd](bugs/new-node-not-refused-without-etcd.md) | Without etcd, a new release converted its folder beside old nodes |
+| [next-turn-asks-one-node](bugs/next-turn-asks-one-node.md) | `next-turn` took one node for all |
+| [next-turn-by-an-old-map](bugs/next-turn-by-an-old-map.md) | `next-turn` approved a stop by an old map |
+| [ninth-backup-fails](bugs/ninth-backup-fails.md) | A backup failed where it should have waited |
+| [no-recovery-while-loading](bugs/no-recovery-while-loading.md) | A C# session waited for a busy game thread to resume |
+| [numbered-objects-starve](bugs/numbered-objects-starve.md) | Tasks that named an object after a counter were rejected |
+| [odd-redirect-is-an-answer](bugs/odd-redirect-is-an-answer.md) | A redirect that could not be read counted as the answer |
+| [old-build-deletes-unread-events](bugs/old-build-deletes-unread-events.md) | During a rollout, the older build deleted a new reader's events |
+| [old-build-sweeps-a-channel-early](bugs/old-build-sweeps-a-channel-early.md) | An older build deleted an empty channel before its time |
+| [old-etcd-condemns-new-disks](bugs/old-etcd-condemns-new-disks.md) | An old etcd condemned disks that were newer than it |
+| [old-release-takes-a-newer-backup](bugs/old-release-takes-a-newer-backup.md) | An earlier release restored a backup that it could not read |
+| [one-player-holds-up-a-service](bugs/one-player-holds-up-a-service.md) | One player's calls held up everybody's |
+| [passed-events-stay](bugs/passed-events-stay.md) | Events that all readers had passed were kept |
+| [players-text-is-a-log-write](bugs/players-text-is-a-log-write.md) | A player's text was replayed as a write of the log |
+| [pod-returns-to-its-machine](bugs/pod-returns-to-its-machine.md) | A folder that returned to a machine was taken for one with a loss |
+| [pool-race-leaks-threads](bugs/pool-race-leaks-threads.md) | A runaway in a batch could leave its leader's other threads behind |
+| [preserved-copy-cannot-be-salvaged](bugs/preserved-copy-cannot-be-salvaged.md) | The copy of a retired cell seemed to be empty |
+| [quota-drops-the-answer](bugs/quota-drops-the-answer.md) | A quota threw a service's answer away |
+| [reader-skips-after-a-restore](bugs/reader-skips-after-a-restore.md) | After a restore, a reader had events deleted unread |
+| [readers-swell-the-owner](bugs/readers-swell-the-owner.md) | Many readers of large objects made their owner take seven times its memory |
+| [ready-before-grown](bugs/ready-before-grown.md) | All nodes were ready while one disk had the whole world |
+| [ready-before-scrubbed](bugs/ready-before-scrubbed.md) | A node was ready with damage that it had not read |
+| [reboot-after-recover](bugs/reboot-after-recover.md) | A survivor that reboots waits for the nodes that were given up |
+| [recording-keeps-the-task-that-never-ran](bugs/recording-keeps-the-task-that-never-ran.md) | A trace lacked a task that had committed |
+| [recover-condemns-a-whole-world](bugs/recover-condemns-a-whole-world.md) | `recover` asked for a salvage of a world that was whole |
+| [recover-erases-the-longest-log](bugs/recover-erases-the-longest-log.md) | The advice of `recover` erased the best copy |
+| [redirect-borrows-a-secret](bugs/redirect-borrows-a-secret.md) | A redirect had the use of another service's secret |
+| [redirect-posts-again](bugs/redirect-posts-again.md) | A payment that was redirected to its receipt read as declined |
+| [remote-read-mints-one-name](bugs/remote-read-mints-one-name.md) | In a remote read, every insert was given the same name |
+| [restore-mutes-listeners](bugs/restore-mutes-listeners.md) | After a restore, listeners missed messages in silence |
+| [restore-outlives-a-recover](bugs/restore-outlives-a-recover.md) | A restore opened a world that lacked objects |
+| [restored-call-never-sent](bugs/restored-call-never-sent.md) | A restored world gave up its calls without a try |
+| [restored-twice-shares-sessions](bugs/restored-twice-shares-sessions.md) | Two restores of one backup gave out the same sessions |
+| [return-too-long-to-send](bugs/return-too-long-to-send.md) | A loan came back in a letter that no link would carry |
+| [rust-handshake-never-finishes](bugs/rust-handshake-never-finishes.md) | The Rust client gave every handshake the same 2 s |
+| [rust-watcher-never-leaves](bugs/rust-watcher-never-leaves.md) | A Rust client without tasks stayed on a dead connection |
+| [scrub-forgets-its-place](bugs/scrub-forgets-its-place.md) | A node that restarted often never checked its last files |
+| [second-recover-erases-the-living](bugs/second-recover-erases-the-living.md) | A second `recover` gave up a node that answered |
+| [sent-after-its-time](bugs/sent-after-its-time.md) | A task was first sent long after its time to live |
+| [skewed-clock-forgets-ids](bugs/skewed-clock-forgets-ids.md) | The fix for a clock that jumps made ids expire where clocks differ |
+| [slow-handler-deposes-every-leader](bugs/slow-handler-deposes-every-leader.md) | One slow timer caused elections without end |
+| [slow-link-fails-a-backup](bugs/slow-link-fails-a-backup.md) | A backup to a bucket timed out on a slow link |
+| [slow-reader-cut-off](bugs/slow-reader-cut-off.md) | A node shed a player who was reading all the time |
+| [stale-token-shuts-out-a-new-etcd](bugs/stale-token-shuts-out-a-new-etcd.md) | Nodes never reached an etcd with users that had lost its data |
+| [storm-refuses-bystanders](bugs/storm-refuses-bystanders.md) | A storm of slow tasks on one object had other players refused |
+| [takeover-taken-back](bugs/takeover-taken-back.md) | A device took its session back, and was given another's answer |
+| [track-ids-lists-twice](bugs/track-ids-lists-twice.md) | After `track-ids`, a task with an id committed twice |
+| [two-backups-one-bucket](bugs/two-backups-one-bucket.md) | A backup succeeded, and another had deleted its files |
+| [types-differ-from-the-wire](bugs/types-differ-from-the-wire.md) | A generated type was not what was sent |
+| [typescript-gets-raw-bytes](bugs/typescript-gets-raw-bytes.md) | A reply with a map of tuples lost all its fields in TypeScript |
+| [uncounted-ranks-use-a-timer-up](bugs/uncounted-ranks-use-a-timer-up.md) | A timer that asked for ranks too early never ran |
+| [unsendable-call-churns](bugs/unsendable-call-churns.md) | Calls that could never be sent were tried for a day |
+| [watches-depose-every-leader](bugs/watches-depose-every-leader.md) | Thousands of slow views caused elections without end |
+| [weak-login-keys](bugs/weak-login-keys.md) | Keys were judged by their length in bytes |
 
 ## Fixed since 4caf4877
 
@@ -38,13 +172,10 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | Backups and surroundings | [backup-from-a-filled-store](bugs/backup-from-a-filled-store.md), [backup-follows-every-log](bugs/backup-follows-every-log.md), [limit-on-a-slice](bugs/limit-on-a-slice.md), [pods-that-do-not-serve](bugs/pods-that-do-not-serve.md) |
 | Secrets | [comment-signs-tokens](bugs/comment-signs-tokens.md), [panics-told-to-players](bugs/panics-told-to-players.md) |
 | Runaways | [runaways-leak](bugs/runaways-leak.md), [three-accounts-bar-a-task](bugs/three-accounts-bar-a-task.md), [three-objects-bar-views](bugs/three-objects-bar-views.md) |
-| Stalls and refusals | [late-rejection](bugs/late-rejection.md), [unsettled-at-its-deadline](bugs/unsettled-at-its-deadline.md), [hung-before-office](bugs/hung-before-office.md), [snapshot-slower-than-the-log](bugs/snapshot-slower-than-the-log.md), [kept-replica-blocks-a-seat](bugs/kept-replica-blocks-a-seat.md), [unread-log](bugs/unread-log.md), [idle-behind-a-proxy](bugs/idle-behind-a-proxy.md), [stopped-nodes-bar-an-upgrade](bugs/stopped-nodes-bar-an-upgrade.md), [new-project-does-not-compile](bugs/new-project-does-not-compile.md). [heard-too-much](bugs/heard-too-much.md) went with its cause |
-| Stalls and refusals | [watch-starved-by-others](bugs/watch-starved-by-others.md), [timers-starved-by-missed-runs](bugs/timers-starved-by-missed-runs.md), [kept-replica-blocks-a-seat](bugs/kept-replica-blocks-a-seat.md), [unread-log](bugs/unread-log.md), [idle-behind-a-proxy](bugs/idle-behind-a-proxy.md), [stopped-nodes-bar-an-upgrade](bugs/stopped-nodes-bar-an-upgrade.md), [new-project-does-not-compile](bugs/new-project-does-not-compile.md). [heard-too-much](bugs/heard-too-much.md) went with its cause |
+| Stalls and refusals | [late-rejection](bugs/late-rejection.md), [unsettled-at-its-deadline](bugs/unsettled-at-its-deadline.md), [hung-before-office](bugs/hung-before-office.md), [snapshot-slower-than-the-log](bugs/snapshot-slower-than-the-log.md), [watch-starved-by-others](bugs/watch-starved-by-others.md), [timers-starved-by-missed-runs](bugs/timers-starved-by-missed-runs.md), [kept-replica-blocks-a-seat](bugs/kept-replica-blocks-a-seat.md), [unread-log](bugs/unread-log.md), [idle-behind-a-proxy](bugs/idle-behind-a-proxy.md), [stopped-nodes-bar-an-upgrade](bugs/stopped-nodes-bar-an-upgrade.md), [new-project-does-not-compile](bugs/new-project-does-not-compile.md). [heard-too-much](bugs/heard-too-much.md) went with its cause |
 | Accounts | [kick-lost-in-a-failover](bugs/kick-lost-in-a-failover.md), [erasure-leaves-timers-and-events](bugs/erasure-leaves-timers-and-events.md) |
-| Restarts | [death-in-a-muster](bugs/death-in-a-muster.md), [retired-cell-stops-its-node](bugs/retired-cell-stops-its-node.md) |
 | Storms | [storms-feed-themselves](bugs/storms-feed-themselves.md), [boarded-job-is-gone](bugs/boarded-job-is-gone.md) |
 | Restarts and reshaping | [move-to-itself](bugs/move-to-itself.md), [death-in-a-muster](bugs/death-in-a-muster.md), [retired-cell-stops-its-node](bugs/retired-cell-stops-its-node.md) |
-| Storms | [storms-feed-themselves](bugs/storms-feed-themselves.md) |
 | Commands | [drained-node-stays-listed](bugs/drained-node-stays-listed.md), [restore-comes-too-soon](bugs/restore-comes-too-soon.md), [mistyped-log-target](bugs/mistyped-log-target.md), [track-ids-refuses-a-bom](bugs/track-ids-refuses-a-bom.md) |
 | Gateways and links | [players-sent-inside](bugs/players-sent-inside.md), [door-shuts-on-bystanders](bugs/door-shuts-on-bystanders.md), [slow-handshake](bugs/slow-handshake.md) |
 | Clients and tools | [token-never-comes](bugs/token-never-comes.md), [silent-address-hides-the-next](bugs/silent-address-hides-the-next.md), [options-at-their-extremes](bugs/options-at-their-extremes.md), [client-in-a-proxy](bugs/client-in-a-proxy.md), [call-guesses-types](bugs/call-guesses-types.md), [demo-keeps-a-stale-error](bugs/demo-keeps-a-stale-error.md) |
