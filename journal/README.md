@@ -150,6 +150,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [266](266-listings-and-three-faults-of-the-check.md) Checking listings, three faults of the check, and a newcomer's walk
 - [267](267-the-check-after-rehearsals.md) The independent check after rehearsals and the new resending
 - [280](280-replaced-tests-checked.md) Replaced tests, checked
+- [281](281-more-replaced-tests-checked.md) More replaced tests, checked
 - [282](282-independent-testing.md) Independent testing, and what it left
 
 ## Speed

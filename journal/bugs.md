@@ -160,6 +160,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [watches-depose-every-leader](bugs/watches-depose-every-leader.md) | Thousands of slow views caused elections without end |
 | [weak-login-keys](bugs/weak-login-keys.md) | Keys were judged by their length in bytes |
 
+The simulator found one more: [watches-starve-a-timer](bugs/watches-starve-a-timer.md).
+
 ## Fixed since 4caf4877
 
 | what | bugs |

@@ -29,3 +29,9 @@ In `cluster/tests/cluster/accepted_losses.rs`:
 - `a_cell_that_has_lost_nothing_that_another_has_seen_goes_on_by_itself` passes with and without the fix.
 
 The script that first showed the bug waits for all nodes to be ready, so it now ends there: the payer's cell is held.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester put old disks back and accepted the loss in 12 clusters of one to four nodes, and in `dev`: with `--secure`, stopped nodes, kills, wiped proofs, an absent or emptied peer, and up to three losses in a row. Four clusters and `dev` went on by themselves with the right sum of gold, and eight were held as torn. No gold was made. When the right folders were put back after that verdict, the node asked for a second `accept-loss`; in both runs that gave it, one of which also needed `recover`, every balance came back.

@@ -24,3 +24,9 @@ That second hold is in memory. A new leader serves until the same mail reaches i
 `mail_that_a_cell_cannot_explain_stops_that_cell_and_not_its_node`, in `cluster/tests/cluster/accepted_losses.rs`, failed before.
 
 The script that first showed the bug wants every account to be readable, which a held cell does not allow. It now counts no panic.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester tore eight worlds with old disks and `accept-loss`, one of them with `--secure` and four kills just afterwards. No node panicked. Five were then restarted whole: they stayed held, `recover` listed what was missing, and a salvage was made. No run reached the second hold, for mail that the books cannot explain, so that was not tried.

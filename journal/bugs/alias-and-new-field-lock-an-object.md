@@ -21,3 +21,9 @@ One more pass over such a value, until it is next written.
 ## Tests
 
 `a_struct_that_is_stored_under_an_alias_is_read_beside_a_new_field_of_its_type`, in `crates/api/tests/handlers/revisions.rs`, failed before the fix. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+Eighteen objects from 298533c1 had a list of structs under an alias, beside a new field of that type. All were read rightly, where the old runtime refused all. One neighbouring case failed on both runtimes: a struct with `#[serde(tag)]` that gains a field, inside a field that gets an alias, is `wrong_type`. That was reported as `tagged-struct-beside-an-alias`.

@@ -21,3 +21,9 @@ Nothing.
 ## Tests
 
 `an_answer_is_taken_though_it_comes_after_a_sessions_time_to_live`, on a real node, failed before the fix. In the case that first showed it, the service now gets the call once, and the answer is taken.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester who had not written the fix reran the case that first showed it, once, on the merged programs: the service got the call once, and its answer was taken. There was no time to try a new way of breaking it.

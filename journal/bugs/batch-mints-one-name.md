@@ -34,3 +34,9 @@ In `crates/cell/src/leader/tasks/scenes/dice.rs`. These failed before the fix:
 - `a_task_that_travels_keeps_the_name_that_it_was_given`
 
 In the case that showed it, all 50 tasks now commit, with no runaway.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+Another tester reran the case, and all 50 tasks committed with no runaway. On three nodes, 180 tasks that each inserted twice all committed. A checked load that includes inserts had 54,028 commits under three faults, and no wrong answer.

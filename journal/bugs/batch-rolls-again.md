@@ -39,3 +39,9 @@ In `crates/cell/src/leader/tasks/scenes/dice.rs`. These failed before the fix:
 - `no_other_task_and_no_other_world_has_a_tasks_dice`
 
 The case that showed it now has 3,973 drops in 40,000, with 36,147 tasks in batches.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+Another tester ran 40,000 tasks with a chance of 10% on three nodes, where a win set a timer. There were 3,942 wins, with 34,688 tasks in batches, which is within chance.

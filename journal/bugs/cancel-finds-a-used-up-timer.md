@@ -21,3 +21,9 @@ Nothing more.
 ## Tests
 
 `a_timer_that_has_just_been_rejected_is_not_pending` failed before the fix. In the case that first showed it, `cancel` now says `true` of none.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester who had not written the fix reran the case that first showed it, once, on the merged programs: `cancel` said `true` of none of 300 rejected timers. There was no time to try a new way of breaking it.

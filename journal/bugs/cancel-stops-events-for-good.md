@@ -26,3 +26,9 @@ each outbox, account, list of keys and channel its timer back. It is a command b
 
 These failed before the fix: `neither_an_operator_nor_a_task_can_cancel_the_runtimes_own_work`, `an_outbox_that_has_lost_its_timer_is_emptied_after_its_next_event` and
 `mending_takes_up_all_work_that_has_lost_its_timer_and_harms_no_other`. In the case that first showed it, all 40 later events are now read.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester who had not written the fix reran the case that first showed it, once, on the merged programs: no timer was cancelled, and all 40 later events were read. There was no time to try a new way of breaking it.

@@ -25,3 +25,9 @@ Only a release ends an erasure whose `on_erase` fails. If that runs away, it doe
 
 `an_erasure_that_has_lost_its_timer_goes_on_when_it_is_asked_for_again` failed before the fix. The script that first showed it insists that `cancel` succeeds, so it now stops there.
 With that one line changed to insist on the refusal, it passes: the login opens.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester who had not written the fix reran the case that first showed it, once, on the merged programs: `cancel` was refused as `forbidden`, and the script stopped there, so what follows was not checked. There was no time to try a new way of breaking it.

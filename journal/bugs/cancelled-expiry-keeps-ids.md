@@ -22,3 +22,9 @@ Nothing more.
 
 `neither_an_operator_nor_a_task_can_cancel_the_runtimes_own_work` failed before the fix. The script that first showed it insists that `cancel` succeeds, so it now stops there.
 With that one line changed to insist on the refusal, it passes: no id is left.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester who had not written the fix reran the case that first showed it, once, on the merged programs: `cancel` was refused as `forbidden`, and the script stopped there, so what follows was not checked. There was no time to try a new way of breaking it.

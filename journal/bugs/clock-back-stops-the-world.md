@@ -25,3 +25,9 @@ Nothing.
 `a_clock_that_has_gone_back_is_no_sign_of_a_loss` failed before. The script that showed it passes.
 
 One assertion of `only_a_milestone_from_after_the_last_run_refutes_the_proof` said that a higher count of another lineage refutes nothing. It now says that it does.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester reran the original case once on the merged programs, and all 50 objects read back right. There was no time to read the change or to try a variation.

@@ -27,3 +27,9 @@ We did not build two other ways. A monotonic clock ends with its process, while 
 ## Tests
 
 `an_id_holds_for_its_whole_period_though_the_clock_is_put_forward_three_times` and `an_id_holds_for_the_longer_of_its_own_period_and_that_of_the_build_which_runs_the_expiry`, in `crates/unzoned/tests/kit/ids.rs`, failed before the fix. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this. Where it found a fault, the mending of that has had no such attempt.
+
+With right clocks, ids with a period of 32 s held for 36 to 37 s through a killed node, and 1,630 ids from 298533c1 held through the upgrade. But the tester broke the fix with one clock that was steadily slow. An account that sent ids to two nodes in turn gained a timer at each change, and each timer ticked its clock, so a retry committed again after about a nineteenth of the period. That showed in 7 runs of 7, and in neither of two with right clocks or two on 298533c1. It was reported as `skewed-clock-forgets-ids`.

@@ -23,3 +23,9 @@ Nothing that we know of.
 `a_copy_that_is_asked_for_again_while_it_is_on_its_way_is_sent_once`, in `crates/cell/src/leader/tasks/scenes/cargo.rs`, failed before the fix, with four copies.
 
 The case that showed it now has 328 commits a second, no rejection, and 2,369 copies for 7,496 commits.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+Another tester had 300 players read 150 objects of 1 MB over links of 1 Gbit/s and of 200 Mbit/s, and killed and restarted a node in each run. There were 53,311 and 9,891 tasks, with no rejection. Nodes with 512 MiB peaked at 509 MiB.

@@ -25,3 +25,9 @@ Address space, of which only what is touched takes memory.
 `a_long_linked_list_can_be_dropped`, in that file, aborts with a stack of 2 MiB.
 
 In the case that showed it, no node now dies in three changes of leader.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+Another tester reran the case with a list of 100,000 links and three pauses. No node died. A million links were not tried.

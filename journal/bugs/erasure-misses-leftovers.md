@@ -24,3 +24,9 @@ Opening or closing an eye touches the account's object, if accounts are tracked.
 
 `an_erasure_finds_the_events_of_a_topic_and_the_eye_of_a_space_that_have_been_removed` and `a_call_that_an_operator_cancels_ends_as_unknown_and_leaves_nothing` failed before the fix.
 Both cases that first showed it now pass.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester who had not written the fix reran the case that first showed it, once, on the merged programs: the later backup had nothing of the account. There was no time to try a new way of breaking it.

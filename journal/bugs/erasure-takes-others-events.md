@@ -22,3 +22,9 @@ A game that relied on the key, for events that others emit about an account or t
 ## Tests
 
 `an_erasure_spares_the_events_of_a_market_that_has_the_accounts_name` failed before the fix. In the case that first showed it, all 50 are now read.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester who had not written the fix reran the case that first showed it, once, on the merged programs: the reader got all 50 events. There was no time to try a new way of breaking it.

@@ -7,3 +7,9 @@ An AI model that tested the system and had not written it found this by reading.
 A pipe has no way to say that its reader has stored anything, so that limit stays in the manual.
 
 `events_that_cannot_be_synced_to_their_file_stay_unread` makes the sync fail. Without the fix the command succeeds, since it never asks.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+With 100 events unread, a tester ran `events` once into a full device, and once into a file whose syncs were made to fail. Both runs ended with an error. A third, which appended to a file, synced 12 times and got all 100. No real power cut was tried.

@@ -11,7 +11,7 @@ n1 committed on the old state: 10 gold became 11, where there had been 110. When
 
 Nothing that n1 can reach knows of the growth.
 
-## Why no rule can fix it
+## Why no rule keeps both promises
 
 Take two histories from the moment of the copy. In one the world never grows, and its machine only loses power. In the other it grows, and the machine is restored from the copy.
 In both, n1 and etcd boot with the same bytes, and hear from nobody. So they do the same. [The guarantees](../../docs/guarantees.md#what-keeps-working) say that the first goes on by itself, and promise 1 needs the second to wait.
@@ -20,7 +20,7 @@ None of these was built:
 
 | option | why not |
 |---|---|
-| A world of one waits for an operator after a power cut with etcd | It breaks the first promise, for every such world |
+| A world of one waits for an operator after a power cut with etcd | No such world would go on by itself after a power cut |
 | Only one that has asked for more replicas than it has | Three is the default. And `--replicas` can be raised after the copy |
 | It waits some seconds for other nodes to reach etcd | That only narrows the case: they may be down |
 | Growth leaves a mark | Every place that n1 can see goes back with it |

@@ -21,3 +21,9 @@ A game's own `Bytes` that hold such values in another order are no difference ei
 ## Tests
 
 `the_order_of_a_hash_map_is_no_difference_wherever_the_runtime_keeps_it`, in `crates/unzoned/tests/kit/rehearsal.rs`, failed before the fix. The test after it shows that a global variable is still caught in all eight places. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester put values with hash maps of hash sets, a NaN, a `u128` and bytes that are no MessagePack into six places: a map, a sorted map, a queue, timers, an inbox and objects. The kit passed all six sound handlers. It still caught all 12 that put a global counter in a field or in those bytes.

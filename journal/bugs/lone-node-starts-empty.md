@@ -21,3 +21,9 @@ With `--replicas 1`, such a node stays down until an operator acts.
 ## Tests
 
 `a_lone_node_with_damage_stops_and_moves_nothing_and_goes_on_once_the_file_is_mended` failed before with "the only copy was set aside". The script that showed it passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester flipped one bit of the manifest of a lone node that had been upgraded from 298533c1 and killed twice under load. In that one run the node stopped, said why, and moved nothing. With the bit put back it started, and all 12 balances were exact after 34,028 payments.

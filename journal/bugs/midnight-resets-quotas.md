@@ -21,3 +21,5 @@ Nothing.
 ## Tests
 
 `a_clock_that_has_yet_to_reach_midnight_does_not_start_the_count_again` fails with the fix taken out.
+
+An AI model that tested the system and had not written it had already shown this on real processes, with 150 ids on a quota of 10.

@@ -21,3 +21,9 @@ Nothing. Inside a tagged or untagged enum serde still rounds an `f32` out of our
 ## Tests
 
 `a_number_beyond_its_parameters_range_is_rejected_and_not_cast`, in `crates/api/tests/handlers/arguments.rs`, failed before the fix. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A player sent 15 odd arguments over JSON to a real cluster: -1, the ends of 64 bits, floats, strings, null, a list, and numbers at and beyond the range of an `f32`. The values -1, 1e39 and -1e39 are now `bad_arguments`. The other 12 were accepted or refused as on 298533c1. MessagePack clients were not tried.

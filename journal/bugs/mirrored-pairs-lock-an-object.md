@@ -28,3 +28,9 @@ A set with a fixed hasher, which the game's own code turns into a list, can stil
 ## Tests
 
 In `crates/api/tests/handlers/rebuilds.rs`, `a_new_build_with_the_same_types_reads_every_value` takes 600 seeded values of nested maps, sets, tuples, enums and floats. It failed before the fix, as did `thousands_of_keys_that_differ_only_in_their_order_are_read`. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A game built on 298533c1 stored 54 objects, with up to 4,900 mirrored pairs in sets, maps of sets and flattened enums, or with a set that its own code turns into a list. A real cluster then read all and wrote two thirds of them after an upgrade, a second release and a rollback. Nothing was refused. A second release on the old runtime refused 52 of the 54.

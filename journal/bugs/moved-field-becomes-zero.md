@@ -22,3 +22,9 @@ Such an object now gives `wrong_type`, as the manual says. What has been overwri
 ## Tests
 
 `a_field_that_moves_into_a_new_part_is_refused_and_not_read_as_zero` and `an_unknown_field_is_kept_though_its_name_is_added_elsewhere_and_the_value_changes_as_it_is_read`, in `crates/api/tests/handlers/revisions.rs`, failed before the fix. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+Eighteen objects from 298533c1 were read by a release that had moved their gold into a new struct, with and without a raised revision. All 36 tasks gave `wrong_type`. After a rollback of the first, each object still had its 500 gold.

@@ -25,3 +25,9 @@ Nothing could be stored under such a name before, so nothing moves. A handle tha
 ## Tests
 
 The three tests in `crates/unzoned/tests/kit/names.rs` failed before the fix. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+After an upgrade from 298533c1, a player used 14 names for a queue, a map and a sorted map, among them the names of minted collections, their halves, the same with a second `~`, and 256 tildes. In each of three runs every one started empty, took 600 entries and gave back just those. Three named collections of each type from the old release kept their entries.

@@ -21,3 +21,9 @@ Nothing. A zero that has been stored cannot be told from a real one.
 ## Tests
 
 `a_new_field_gets_its_default_beside_a_struct_of_the_same_name_that_has_none`, in `crates/api/tests/handlers/rebuilds.rs`, failed before the fix. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+Eighteen objects from 298533c1 held two structs of one name, in a field, a list and a map of tuples. After a release added the field to both, each got its own default, with and without a raised revision. The same release on the old runtime gave zero in all 18.

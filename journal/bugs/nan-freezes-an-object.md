@@ -21,3 +21,9 @@ Nothing that we noticed.
 ## Tests
 
 In `crates/api/tests/handlers/rebuilds.rs`, `an_older_build_changes_a_field_beside_any_value_that_it_has_to_keep` has NaNs among its 600 seeded values. It failed before the fix, as did `a_change_of_a_zeros_sign_in_a_part_that_is_kept_is_refused_and_not_lost`. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+Eighteen objects held NaNs of both widths and -0.0 in a hash map, whose values then gained a field. After a rollback on a real cluster, all 18 were read. All 12 that the newer build had written took a write beside that map.

@@ -22,3 +22,9 @@ The search gives up as `outdated` after 131,072 comparisons that fail. That take
 ## Tests
 
 `the_values_of_a_hash_map_can_gain_a_field_whose_name_is_in_them_already` and `the_items_of_a_hash_set_can_gain_fields_and_aliases`, in `crates/api/tests/handlers/rebuilds.rs`, failed before the fix. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+Eighteen farms of up to 4,900 plots, stored by 298533c1, gained the field on a real cluster. Another 54 objects had sets of up to 4,900 items that gained a field, aliases, or both. No read or write was refused, and none took a second. The old runtime refused 54 of the 72.

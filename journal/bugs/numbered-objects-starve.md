@@ -38,3 +38,9 @@ With the line alone, 3 of 3,000 were still `unsettled`, which brought the last r
 ## Tests
 
 A task behind a reservation may get `busy` where it used to wait for up to 5 s. Such tasks still take one read from disk each, one after another.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+Another tester had 600 timers and 300 players' tasks take numbers from one counter on three nodes, and then 3,000 timers at once. None was rejected, and the counter was exact, within 6 s for the 3,000. But timers were turned out of the full line, where they should keep their place, and ran when their alarms rang again.

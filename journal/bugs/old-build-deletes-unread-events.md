@@ -25,3 +25,9 @@ Removing a reader that has read takes one more line. A reader's first read, also
 
 `a_build_that_lacks_a_reader_keeps_its_events_from_its_first_read_of_any_part` and `a_build_that_lacks_a_topic_serves_its_readers_and_deletes_nothing` failed before the fix.
 `a_reader_that_was_removed_in_format_7_keeps_no_events_by_its_cursor` reads bytes that were stored before it. In the case that first showed it, none of 4,275 events is now missed.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester who had not written the fix reran the case that first showed it, once, on the merged programs: the old reader got all 4,311 events, and the new one had no gap. There was no time to try a new way of breaking it.

@@ -34,3 +34,9 @@ A disk that was new while etcd had no milestone of its node counts from 0. If an
 ## Tests
 
 `a_new_disk_counts_on_from_the_old_one_even_if_it_is_restarted_before_its_first_entry` failed before. `a_run_on_an_empty_folder_that_logged_no_entry_is_not_held_against_the_right_one` guards what worked. The script that showed it passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester reran the original case once on the merged programs, and all 50 objects read back right. There was no time to read the change or to try a variation.

@@ -22,3 +22,9 @@ One caller has at most 112 tries under way at a node, not 128. That holds for th
 ## Tests
 
 `a_call_starts_at_once_behind_another_callers_flood` fails if all calls share a queue. In the case that first showed it, the purchase now takes 1 s, behind 8,673 calls.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester who had not written the fix reran the case that first showed it, once, on the merged programs: the purchase took 1 s behind 8,588 calls. There was no time to try a new way of breaking it.

@@ -21,3 +21,9 @@ One more built-in task, only after a backlog.
 ## Tests
 
 `all_that_only_a_removed_reader_had_not_passed_is_deleted_after_one_more_read` failed before the fix, and looks at what is stored. In the case that first showed it, none now stays.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester who had not written the fix reran the case that first showed it, once, on the merged programs: none of 10,000 events stayed. There was no time to try a new way of breaking it.

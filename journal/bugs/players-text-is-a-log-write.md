@@ -40,3 +40,9 @@ The rule for torn headers relies on a file system that shows zeros, and not a de
 The four tests of `store/tests/lookalikes.rs` each failed before.
 
 The script that showed it can no longer find its moment, since no old text lies past the end: it gave up after 1,214 tries. So we had 298533c1 write the folders and be killed at such a moment. Started again with 298533c1, two nodes set their data aside. In a second run, started with the fix, all were ready and had their data.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester upgraded three-node clusters of 298533c1 and of 4caf4877, and a lone node of 298533c1, once each, by killing every node under load, and then killed the new build under load too and removed its notes. After 97,174 acknowledged payments every balance was exact, and no store was set aside. This tried the new walk of the log on real old and new tails; no crafted text or torn write was tried.

@@ -21,3 +21,9 @@ An account may be over its quota from an answer until the task that takes it has
 ## Tests
 
 `an_answer_is_taken_though_it_is_larger_than_its_callers_quota`, on a real node, failed before the fix. In the case that first showed it, all 20 calls are now answered, each at its first try after the service is back.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester who had not written the fix reran the case that first showed it, once, on the merged programs: 20 calls were answered in 20 tries. There was no time to try a new way of breaking it.

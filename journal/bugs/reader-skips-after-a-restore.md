@@ -22,3 +22,9 @@ A reader gets again what it had read since the backup's cursor, under the old nu
 ## Tests
 
 `a_reader_that_was_ahead_of_the_backup_gets_all_of_the_restored_worlds_events` restores twice in a row, and fails without the start.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this. Where it found a fault, the mending of that has had no such attempt.
+
+A tester kept one reader's cursors for all 16 parts through four restores, beginning with a backup of the previous release. All 2,000 events came, and the first case passed. But when a restored world's backup was restored twice within 71 minutes, 20 events of 25 were deleted unread, in 2 runs of 2. A standby whose nodes had started before an earlier restore refused the reader's cursor, in 2 of 2.

@@ -29,3 +29,9 @@ In `crates/cell/src/leader/tasks/scenes/cargo.rs`. These failed before the fix:
 - `readers_who_would_wait_long_for_their_copies_are_told_busy`
 
 In the case that showed it, nodes now peak at 417 to 590 MiB, with no rejection and no change of leader.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+Another tester had 300 players read 150 objects of 1 MB over links of 1 Gbit/s and of 200 Mbit/s, and killed and restarted a node in each run. There were 53,311 and 9,891 tasks, with no rejection. Nodes with 512 MiB peaked at 509 MiB.

@@ -27,3 +27,9 @@ A node that is no spare is not ready while some cell is short of the replicas th
 ## Tests
 
 `nodes_that_join_a_world_of_one_are_not_all_ready_before_it_has_three_replicas` failed before with "a node was ready with no replica of the world". The script that showed it passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester reran the original case once on the merged programs, and all 100 objects read back right. There was no time to read the change or to try a variation.

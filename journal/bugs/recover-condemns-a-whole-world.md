@@ -29,3 +29,9 @@ In `sim/tests/scenarios/returns.rs`. Both failed before, the first with the fals
 
 - `a_held_survivor_gives_way_to_a_majority_that_has_returned`
 - `a_held_survivor_needs_no_operator_to_give_way_to_a_majority_that_serves`
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+In nine clusters both lost nodes returned while `recover` ran or while cells were held, twice with `--secure`. Each world came back with every acknowledged payment, and no later run asked for a salvage. In two more, a salvage had been taken before the nodes returned, and `recover` refused and named both leaders, as the manual says.

@@ -24,3 +24,9 @@ Room for the copy. A node that died as a leader often has entries that never com
 
 - `a_node_that_was_given_up_preserves_the_commits_that_its_cells_lack`, in the simulator, failed before.
 - `a_salvage_is_offered_if_the_survivor_that_was_rebuilding_has_the_longest_log` checks the words.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester ran the original case three times, and each refusal gave both ends of the log and offered the salvage. Twice the spare was given up, and it preserved its three replicas before it joined afresh. Once the salvage was taken, and it had 208 of 219 acknowledged additions, where going on in place kept 3. The preserved copies were counted, but not read back.

@@ -22,3 +22,9 @@ A service that redirects to another listed one must put what that needs into the
 ## Tests
 
 `a_redirect_is_followed_only_to_a_listed_host_and_gets_the_use_of_no_secret_there` replaces the old test, keeps its other cases, and failed before.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester made 47 calls that were answered with a 3xx, with three listed services, two of them on one origin. They covered all five statuses of redirect, dot segments, and a redirect that led back. No request carried the secret of a service that the game had not called. The called service's own secret did go along to four odd spellings of its neighbour's path on the same origin, such as `/p%61y/x` and `//pay/x`.

@@ -8,3 +8,9 @@ A 301 or 302 may mean "ask there" or "your result is there", and neither guess i
 The author of the fix then saw that [redirect-borrows-a-secret](redirect-borrows-a-secret.md)'s cure had made a second way to the same end: a receipt at another service now gets no credentials, and its 401 would have read as declined. That is `Unknown` too.
 
 It costs a service that has moved by a 301 its plain refusals, until the game lists the new address. The case `found` in the test of redirects shows it.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester had a `POST` redirected by each of the five statuses, to its own service and to another, and then accepted or refused: 20 cases, and two longer chains. Every refusal after a 301 or 302, or at another service, was `Unknown`. But a 303 to the service's own receipt, which then answered 403 or 404, was still `Answered`, in 2 runs of 2.

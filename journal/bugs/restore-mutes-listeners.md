@@ -43,3 +43,9 @@ About 45 bytes in each channel and inbox of a restored world. Numbers there need
 ## Tests
 
 `listeners_get_all_of_a_restored_worlds_messages_wherever_their_cursors_stood` has cursors behind the backup, ahead of it, and of an inbox that it lacks. It fails without the start.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this. Where it found a fault, the mending of that has had no such attempt.
+
+A tester checked about 30,000 deliveries over six chains of restores, 28 in all, which began with the previous release and had nodes killed. The first case passed, but five chains failed: within 71 minutes of a restore, the next one skips by a fixed 2^32, so two worlds gave out the same numbers or went back. In a short case of that, all three clients got 5 messages of 25 with no gap, in 2 runs of 2. They got none of 25 from a standby whose node had started before an earlier restore, in 3 of 3. Ten lost messages of a deleted channel were reported as `missed` 0, in 3 of 3.

@@ -21,3 +21,9 @@ A call may be tried once more after `give_up_after`. If a service has forgotten 
 ## Tests
 
 `a_call_is_tried_once_more_after_an_outage_that_outlasts_its_patience` failed before the fix. In the case that first showed it, all 10 are now sent.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester who had not written the fix reran the case that first showed it, once, on the merged programs: all 10 pending calls were sent. There was no time to try a new way of breaking it.

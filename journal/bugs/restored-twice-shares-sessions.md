@@ -23,3 +23,9 @@ Minted names in a young world are up to five characters longer. A world from bef
 ## Tests
 
 `no_two_worlds_give_a_session_one_name_whether_they_are_new_or_restored_from_one_backup` fails without the mark.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester restored one backup of the previous release eight times, and opened ten sessions of one account in each world. All 80 names differed. No name came twice in any of six chains of restores either, with 28 restores and 828 sessions in all, and the first case passed in all three clients.

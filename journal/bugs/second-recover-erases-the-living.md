@@ -31,3 +31,9 @@ In `sim/tests/scenarios/returns.rs`. Each failed before.
 - `a_second_recover_gives_up_no_node_that_it_has_not_named`
 - `a_node_that_returns_while_recover_runs_is_not_given_up`
 - `a_node_that_was_given_up_preserves_the_commits_that_its_cells_lack`
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+In 15 clusters of three or four nodes, five of them with `--secure`, a tester killed `recover` at a random moment or let lost nodes return while it ran, and then ran it again. No second run that named a returned node succeeded. In 14 every balance was as players had been told; in the other the first run had finished, and the returned nodes preserved all six replicas. Nine more runs had five replicas, etcd down, new or emptied nodes, a torn world or two held eras, and lost nothing.

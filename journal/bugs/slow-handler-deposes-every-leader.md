@@ -33,3 +33,9 @@ These failed before the fix:
 - `a_slow_attempt_uses_up_none_of_the_time_that_its_job_may_wait`, in `crates/cell/src/leader/tasks/mod.rs`
 
 The case that showed it now has no new leader. The timer runs once, and 40 of 40 other players are served.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+Another tester had a player send a handler that slept for 2.5 s, on three nodes. It ran once with no new leader, and 16 of 16 other players were served; three handlers of 0.9 s at once also cost no election. A timer that slept for 4 s was still caught as a runaway.

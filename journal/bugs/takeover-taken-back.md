@@ -39,3 +39,9 @@ Now offers lie above the restored world's start. An old odd block admits one mor
 ## Tests
 
 `a_device_that_was_taken_over_never_gets_its_session_back_whichever_resumes_are_lost` failed before with "the phone is back". It also has two devices that ask at once.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this. Where it found a fault, the mending of that has had no such attempt.
+
+A tester made 780 takeovers of six sessions, with three devices racing each time, a quarter of the answers dropped, and eight rounds of killed nodes. No two devices shared a block and none counted its way back, and the first case passed in all three clients. The wrong answer still came in all three when one takeover followed a backup and the other its restore, in 3 runs of 3. It also came when the first takeover was made before the upgrade to format 8, in 2 of 2. The stage `takeovers` failed its one run, since a number just below the holder's now gets an offer and not the true `highest`.

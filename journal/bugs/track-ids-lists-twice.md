@@ -25,3 +25,9 @@ Finding old ids now takes a pass over the account's whole list, 1,000 to a task.
 
 `an_id_that_an_operator_has_listed_again_holds_for_a_whole_period_when_it_is_next_used` and `listing_an_id_that_has_gone_leaves_no_trace_of_its_account`, in `crates/unzoned/tests/kit/ids.rs`, failed before the fix.
 `crates/api/tests/handlers/dated_ids.rs` starts from a double entry as 298533c1 wrote it. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A game on 298533c1 committed 1,630 ids for four accounts, and `track-ids` listed them twice. After the upgrade no retry ran again, in three runs. One run went on for 90 s, with `track-ids` nine times more, an erasure and a killed node. All old ids expired, and ids with a period of 32 s held for 36 to 37 s, six times of six, also when they were used anew.

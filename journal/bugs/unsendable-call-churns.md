@@ -21,3 +21,9 @@ A request was measured before it was escaped, and a URL may have 65,534 bytes. T
 ## Tests
 
 New cases in `a_task_that_is_rejected_calls_nobody_and_nor_does_a_request_that_could_not_be_sent`, and `a_call_counts_against_the_quota_by_its_size`, failed before the fix. The case that first showed it is now refused. No test has such a call from before.
+
+## Attempts to break it
+
+An AI model that had not written the fix reports this.
+
+A tester who had not written the fix reran the case that first showed it, once, on the merged programs: the call was refused as `too_large`. There was no time to try a new way of breaking it.

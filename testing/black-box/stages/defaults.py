@@ -249,7 +249,7 @@ class Defaults(Stage):
                 got = await resume(*key, highest[key], False)
                 if got["is"] == "opened" and fault != self.empty_disk:
                     wrong.append(got)
-                if got["is"] == "error superseded" and isinstance(offer := got.get("highest"), int) and offer > highest[key]:
+                if fault != self.empty_disk and got["is"] == "error superseded" and isinstance(offer := got.get("highest"), int) and offer > highest[key]:
                     highest[key] = offer + 2**20
                     got = await resume(*key, highest[key], False)
                 if got["is"] != "opened" and got.get("highest") != highest[key]:
