@@ -110,13 +110,8 @@ impl Admission {
         waiting.len().saturating_sub(others + self.overdue)
     }
 
-    pub fn push(&mut self, job: Box<Job>, goes_before_watches: bool) {
-        let watch = goes_before_watches.then(|| self.queue.iter().position(|it| it.errand.is_watch()));
-        self.queue.insert(watch.flatten().unwrap_or(self.queue.len()), job);
-    }
-
-    pub fn has_watches(&self) -> bool {
-        self.queue.iter().any(|job| job.errand.is_watch())
+    pub fn push(&mut self, job: Box<Job>) {
+        self.queue.push_back(job);
     }
 
     pub fn pop(&mut self) -> Option<Box<Job>> {
