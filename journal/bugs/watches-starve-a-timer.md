@@ -2,9 +2,9 @@
 
 The simulator found this, with the seed `plain+watchers/73170`, once other fixes had changed that seed's course.
 
-A cell had one place for jobs that need other cells, and renewals of watches kept the queue for it jammed. By the trace, a timer's alarm came at ever longer intervals, and never got in within 100 s.
-Our first guess was the new line behind reservations, but the trace showed only watches.
+A timer's job wanted to travel to the cell that had its objects. Renewals of watches kept that cell congested, and a job is refused rather than sent to such a cell. Its alarm came back at ever longer intervals, and never got through in 100 s.
+We first blamed the queue for admission, and let alarms pass the watches there. The trace did not change by a byte, so that was undone.
 
-An alarm that finds the queue jammed now goes in before the first watch there. That costs a watch one more turn. Players' tasks are still refused by such a queue, and sent again.
+An alarm that is ten seconds late now stays where it is and fetches its objects, if their cell is congested. That costs such a cell some loans. Players' tasks are still refused, and sent again.
 
 `every_seed_that_ever_failed_passes` failed before. Nobody else has tried to break the fix.
