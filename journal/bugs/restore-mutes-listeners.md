@@ -36,9 +36,7 @@ About 45 bytes in each channel and inbox of a restored world. Numbers there need
 - It took a later world's start to be higher. A cluster that has stood by has a lower one, and its listeners were mute for good, which was worse than the bug. A cursor that is far beyond the end is now taken back to the world's start.
 - A deleted channel's numbers all counted as skipped, so lost messages had `missed` 0.
 
-## What remains
-
-`recover` and `accept-loss` may lose a cell's last tasks without founding a world, so numbers do not skip then. We have not tried listeners across those.
+The first fix also left out `recover` and `accept-loss`: see [recover-reuses-numbers](recover-reuses-numbers.md).
 
 ## Tests
 

@@ -13,7 +13,7 @@ use crate::events::Topics;
 use crate::hooks::Hooks;
 use crate::host::{
     CANCEL_TASK, Call, Effects, HookSet, Host, Logic, MAX_OBJECTS, Misfits, Origin, Patience, Rejection,
-    Stamp, Stored, is_private,
+    Stamp, Start, Stored, is_private,
 };
 use crate::outside::{Services, calls};
 use crate::schema::probe::StoredType;
@@ -44,7 +44,8 @@ pub struct Handlers {
     views: Views,
     pub(crate) keep_empty_channels: Option<Duration>,
     /// See [`Logic::enter_world`].
-    start: AtomicU64,
+    restore: AtomicU64,
+    recovery: AtomicU64,
     /// Of all that is not a task.
     other_panics: AtomicU64,
     dropped: Dropped,
@@ -327,8 +328,11 @@ impl Handlers {
 }
 
 impl Handlers {
-    pub(crate) fn start(&self) -> u64 {
-        self.start.load(Ordering::Relaxed)
+    pub(crate) fn start(&self) -> Start {
+        Start {
+            restore: self.restore.load(Ordering::Relaxed),
+            recovery: self.recovery.load(Ordering::Relaxed),
+        }
     }
 }
 
@@ -362,8 +366,9 @@ impl Logic for Handlers {
         self.tasks.contains_key(name) || name == CANCEL_TASK || builtin::is_sent(name)
     }
 
-    fn enter_world(&self, start: u64) {
-        self.start.store(start, Ordering::Relaxed);
+    fn enter_world(&self, start: Start) {
+        self.restore.store(start.restore, Ordering::Relaxed);
+        self.recovery.fetch_max(start.recovery, Ordering::Relaxed);
     }
 
     fn game(&self) -> &str {

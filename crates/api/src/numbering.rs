@@ -1,7 +1,7 @@
-//! Keeps a restored world from giving a message or an event a number that the lost world gave to another.
+//! Keeps a restored or recovered world from giving a message or an event a number that a lost task gave to another.
 //!
-//! Listeners and readers outlive a restore, with cursors that may be ahead of the backup. So each run of numbers skips to
-//! the world's *start*, which is far from all that another world can have reached. It is 0 if there was no restore.
+//! Listeners and readers outlive the loss, with cursors that may be ahead of what is left. So each run of numbers skips to
+//! the world's [`Start`], which is far from all that the lost tasks can have reached.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +10,15 @@ const LEAST_SKIP: u64 = 1 << 32;
 /// No view of a run is so many numbers out of date.
 const FAR_AHEAD: u64 = 1 << 20;
 
+/// Above which numbers the world's messages and events go on. Each is 0 if there was no such thing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Start {
+    /// The same everywhere in a world, for all its life.
+    pub restore: u64,
+    /// It rises with each recovery of any cell. Nodes hear of one at different times, so a lower one is only old news.
+    pub recovery: u64,
+}
+
 /// The numbers that a run has left out.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Skips {
@@ -17,32 +26,46 @@ pub(crate) struct Skips {
     start: u64,
     /// In order: the number before each skip, and the last in it.
     stretches: Vec<(u64, u64)>,
+    /// The latest that it has skipped for.
+    #[serde(default)]
+    recovery: u64,
 }
 
 impl Skips {
     /// Those of a run that this world makes, and that must follow `last`.
-    pub fn of_new_run(last: &mut u64, start: u64) -> Skips {
-        let stretches = Vec::from_iter((*last < start).then_some((*last, start)));
-        *last = start.max(*last);
-        Skips { start, stretches }
+    pub fn of_new_run(last: &mut u64, start: Start) -> Skips {
+        let to = start.restore.max(start.recovery);
+        let stretches = Vec::from_iter((*last < to).then_some((*last, to)));
+        *last = to.max(*last);
+        Skips { start: start.restore, stretches, recovery: start.recovery }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.start == 0
+        self.start == 0 && self.recovery == 0
     }
 
-    /// Moves a run's `last` number on, once in each world.
-    pub fn enter(&mut self, last: &mut u64, start: u64) {
-        if start > 0 && start != self.start {
-            let until = if *last < start {
-                start
-            } else {
-                last.saturating_add(LEAST_SKIP + start % (LEAST_SKIP << 8))
-            };
-            let after = self.stretches.pop_if(|(_, end)| end == last).map_or(*last, |(after, _)| after);
-            self.stretches.push((after, until));
-            (self.start, *last) = (start, until);
+    /// Moves a run's `last` number on, once in each world and once after each recovery.
+    pub fn enter(&mut self, last: &mut u64, start: Start) {
+        if start.restore > 0 && start.restore != self.start {
+            self.start = start.restore;
+            self.skip(last, start.restore);
         }
+        if self.awaits(start.recovery) {
+            self.recovery = start.recovery;
+            self.skip(last, start.recovery);
+        }
+    }
+
+    /// Whether it has yet to skip for this recovery.
+    pub fn awaits(&self, recovery: u64) -> bool {
+        self.recovery < recovery
+    }
+
+    fn skip(&mut self, last: &mut u64, to: u64) {
+        let until = if *last < to { to } else { last.saturating_add(LEAST_SKIP + to % (LEAST_SKIP << 8)) };
+        let after = self.stretches.pop_if(|(_, end)| end == last).map_or(*last, |(after, _)| after);
+        self.stretches.push((after, until));
+        *last = until;
     }
 
     /// How many numbers were given after the first of these, up to and including the second.
@@ -53,7 +76,7 @@ impl Skips {
 
     /// Where this world's numbers begin, if the cursor is of a world whose start was higher.
     pub fn rewind(&self, cursor: u64, last: u64) -> Option<u64> {
-        let is_foreign = self.start > 0 && cursor > last.saturating_add(FAR_AHEAD);
+        let is_foreign = !self.is_empty() && cursor > last.saturating_add(FAR_AHEAD);
         is_foreign.then(|| self.stretches.last().map_or(self.start, |&(_, until)| until))
     }
 
@@ -74,11 +97,25 @@ impl Skips {
 mod tests {
     use super::*;
 
+    fn restored(restore: u64) -> Start {
+        Start { restore, recovery: 0 }
+    }
+
+    #[test]
+    fn a_run_that_moves_between_nodes_skips_once_for_a_recovery_that_only_one_has_heard_of() {
+        let (mut skips, mut last) = (Skips::default(), 10);
+        for recovery in [1 << 50, 0, 1 << 49, 1 << 50] {
+            skips.enter(&mut last, Start { restore: 1 << 48, recovery });
+            last += 1;
+        }
+        assert_eq!((last, skips.count(0, last)), ((1 << 50) + 4, 14));
+    }
+
     #[test]
     fn two_restores_of_one_backup_skip_to_different_numbers_whenever_their_worlds_began() {
         let after_restore = |start| {
             let mut last = (1 << 50) + 10;
-            Skips::default().enter(&mut last, start);
+            Skips::default().enter(&mut last, restored(start));
             last
         };
         for start in [(1 << 50) + 5_000_000, 1 << 49] {
@@ -89,18 +126,18 @@ mod tests {
     #[test]
     fn a_run_that_is_made_again_counts_the_numbers_that_its_namesake_gave() {
         let mut last = 10;
-        assert_eq!(Skips::of_new_run(&mut last, 1 << 50).count(0, last), 10);
+        assert_eq!(Skips::of_new_run(&mut last, restored(1 << 50)).count(0, last), 10);
     }
 
     #[test]
     fn a_run_skips_once_in_each_restored_world_even_if_that_ones_clock_is_behind() {
         let (mut skips, mut last) = (Skips::default(), 10);
-        skips.enter(&mut last, 0);
+        skips.enter(&mut last, restored(0));
         assert!(last == 10 && skips.is_empty());
         for (start, first) in
             [(1 << 50, 1 << 50), (1 << 50, (1 << 50) + 5), (1 << 49, (1 << 50) + 10 + LEAST_SKIP)]
         {
-            skips.enter(&mut last, start);
+            skips.enter(&mut last, restored(start));
             assert_eq!(last, first);
             last += 5;
         }

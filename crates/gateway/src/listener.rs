@@ -23,6 +23,8 @@ const FRAME_BYTES: usize = 48;
 #[derive(Debug)]
 pub struct Listener {
     pub(crate) account: SmolStr,
+    /// The world's latest [recovery](unzoned_api::host::Start::recovery), as far as this node knows.
+    pub(crate) recovery: u64,
     /// `None` until a client that gave none has been told where it starts.
     cursors: Option<Cursors>,
     /// The memberships at the inbox's cursor. `None` until the channels' cursors are known to match them.
@@ -57,7 +59,7 @@ impl Turn {
 
 impl Listener {
     pub fn new(account: SmolStr, cursors: Option<Cursors>) -> Listener {
-        Listener { account, cursors, memberships: None, written_off: None }
+        Listener { account, recovery: 0, cursors, memberships: None, written_off: None }
     }
 
     /// Stops waiting for what was [`Turn::missing`]. The client gets a gap in its place.
@@ -80,6 +82,14 @@ impl Listener {
         {
             turn.give(cursors, Delivery::Gap { channel: None, number, missed: 0 });
         }
+        // Its last entries were lost in a recovery. The channels' cursors are still good.
+        if let Some(cursors) = &mut self.cursors
+            && cursors.inbox > inbox.log.last()
+            && inbox.log.awaits(self.recovery)
+        {
+            turn.give(cursors, Delivery::Gap { channel: None, number: inbox.log.last(), missed: 0 });
+            self.memberships = None;
+        }
         // Such cursors are of another world, and would skip this one's messages in silence.
         self.cursors.take_if(|cursors| cursors.inbox > inbox.log.last());
         if self.cursors.is_none() {
@@ -91,6 +101,10 @@ impl Listener {
             turn.give(self.cursors.insert(Cursors::default()), Delivery::Listening { cursors });
         }
         let cursors = self.cursors.as_mut().expect("it has started");
+        // A skip before an inbox's first entry is no news.
+        if cursors.inbox == 0 && inbox.log.forgotten() == 0 {
+            cursors.inbox = inbox.log.past_gap(0);
+        }
         if let Some(gap) = gap(None, &inbox.log, cursors.inbox, u64::MAX) {
             turn.give(cursors, gap);
             self.memberships = None;
@@ -109,7 +123,7 @@ impl Listener {
                     let is_missing =
                         view(&channel).is_some_and(|view| view.log.count(0, view.log.last()) == 0);
                     if let Some(view) = view(&channel).filter(|_| !is_missing) {
-                        relay(&channel, &view.log, until, cursors, &mut turn);
+                        relay(&channel, &view.log, until, self.recovery, cursors, &mut turn);
                     }
                     if let Some(&cursor) = cursors.channels.get(&channel).filter(|&&cursor| cursor < until) {
                         if self.written_off != Some(number) {
@@ -132,7 +146,7 @@ impl Listener {
             if let Some(view) = view(channel)
                 && (view.roster.has(&self.account, membership) || planted::is(Bug::TrustInbox))
             {
-                relay(channel, &view.log, u64::MAX, cursors, &mut turn);
+                relay(channel, &view.log, u64::MAX, self.recovery, cursors, &mut turn);
             }
         }
         turn
@@ -156,8 +170,18 @@ fn reconcile(inbox: &InboxView, cursors: &mut Cursors, turn: &mut Turn) -> BTree
 }
 
 /// Delivers a channel's messages, up to `until` at most.
-fn relay(channel: &SmolStr, log: &Window<Bytes>, until: u64, cursors: &mut Cursors, turn: &mut Turn) {
-    if let Some(number) = cursors.channels.get(channel).and_then(|&cursor| log.rewind(cursor)) {
+fn relay(
+    channel: &SmolStr,
+    log: &Window<Bytes>,
+    until: u64,
+    recovery: u64,
+    cursors: &mut Cursors,
+    turn: &mut Turn,
+) {
+    // If a skip is due, the cursor may come from a newer version of this very channel.
+    if !log.awaits(recovery)
+        && let Some(number) = cursors.channels.get(channel).and_then(|&cursor| log.rewind(cursor))
+    {
         turn.give(cursors, Delivery::Gap { channel: Some(channel.clone()), number, missed: 0 });
     }
     while let Some(&cursor) =

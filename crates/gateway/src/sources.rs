@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use smol_str::SmolStr;
 use unzoned_api::channels::{Channel, Inbox, Membership, Notice, Roster, Window};
 use unzoned_api::host::SaltedMap;
+use unzoned_api::host::Start;
 use unzoned_api::{Bytes, Key, Object};
 use unzoned_wire::feed::{Content, Lens, Round, SubscriptionId, Update};
 
@@ -124,7 +125,9 @@ impl Sources {
         context: &mut Context,
     ) -> Option<&BTreeSet<ConnectionId>> {
         let source = self.all.get_mut(&update.id)?;
-        let Some(is_news) = source.update(update, context.cells.layout().start()) else {
+        // A recovery's skip cannot be foreseen: the cell may hear of it later, and give out more of the old numbers.
+        let start = Start { recovery: 0, ..context.cells.layout().start() };
+        let Some(is_news) = source.update(update, start) else {
             context.counters.count(Event::SourcesUnreadable);
             return None;
         };
@@ -134,7 +137,7 @@ impl Sources {
 
 impl Source {
     /// Says whether there is news. `None` if the update cannot be read.
-    fn update(&mut self, update: Update, start: u64) -> Option<bool> {
+    fn update(&mut self, update: Update, start: Start) -> Option<bool> {
         self.stored = stored_after(update.content, &std::mem::take(&mut self.stored))?;
         if self.key.kind() == Inbox::KIND {
             let mut inbox = Inbox::decode(&self.stored).ok()?;

@@ -16,6 +16,8 @@ use crate::NodeId;
 const TERM_BITS: u32 = 24;
 /// An era counts time in parts of a second, so many bits of them.
 const FRACTION_BITS: u32 = 8;
+/// The start of 2025, in seconds since 1970.
+const FIRST_S: u64 = 1_735_689_600;
 /// An era ends in a survivor's id, so two recoveries that share no node choose two eras. That rounds it up to eight
 /// seconds, which is less than a recovery takes.
 const MARK_BITS: u32 = 11;
@@ -38,13 +40,22 @@ impl Era {
 
     /// Counts seconds from 2025. A clock that is absurdly far ahead leaves half of the eras for counting on.
     pub fn next(self, unix_s: u64, survivor: NodeId) -> Era {
-        let time = unix_s.saturating_sub(1_735_689_600).min(u64::from(u32::MAX / 2));
+        let time = unix_s.saturating_sub(FIRST_S).min(u64::from(u32::MAX / 2));
         let (mark, step) = match u64::from(survivor.0) {
             id @ ..LONG_MARK => (id, 1 << MARK_BITS),
             id => (id << MARK_BITS | LONG_MARK, 1 << (MARK_BITS + u16::BITS)),
         };
         let least = (time << FRACTION_BITS).max(self.0.saturating_add(1)).min((u64::MAX >> TERM_BITS) - step);
         Era(least.saturating_sub(mark).next_multiple_of(step) + mark)
+    }
+
+    /// About when it began, in microseconds since 1970. 0 for the first.
+    pub fn began_us(self) -> u64 {
+        if self.0 == 0 {
+            0
+        } else {
+            FIRST_S * 1_000_000 + (self.0.saturating_mul(1_000_000) >> FRACTION_BITS)
+        }
     }
 
     pub fn first_term(self) -> u64 {

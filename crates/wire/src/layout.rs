@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
+use unzoned_api::host::Start;
 
 use crate::{CellId, Era, NodeId, Roll, SlotMap};
 
@@ -30,6 +31,9 @@ pub struct Layout {
     /// When the world was founded, in microseconds since 1970. It is 0 for one from before format 8.
     #[serde(default)]
     pub founded_us: u64,
+    /// The highest that any cell has been seen to have, even one that has since retired.
+    #[serde(default)]
+    pub last_era: Era,
 }
 
 /// What the planner wants of one cell.
@@ -169,13 +173,21 @@ impl Layout {
             opened,
             restored: false,
             founded_us: 0,
+            last_era: Era(0),
         }
     }
 
-    /// The number above which messages and events go on. No run of them gains one in each microsecond, so no world that
-    /// was founded earlier has come so far. It leaves room below 2^53, where JavaScript's numbers end.
-    pub fn start(&self) -> u64 {
-        if self.restored { self.founded_us.min(1 << 52) } else { 0 }
+    /// The numbers above which messages and events go on. No run of them gains one in each microsecond, so no earlier
+    /// history has come so far. They leave room below 2^53, where JavaScript's numbers end.
+    pub fn start(&self) -> Start {
+        self.start_after(Era(0))
+    }
+
+    /// The same, for a cell that knows of this era. The map may lack it.
+    pub fn start_after(&self, era: Era) -> Start {
+        let times = [if self.restored { self.founded_us } else { 0 }, self.last_era.max(era).began_us()];
+        let [restore, recovery] = times.map(|us| us.min(1 << 52));
+        Start { restore, recovery }
     }
 
     /// Goes into minted names, so that two worlds mint different ones, even if they were restored from one backup.

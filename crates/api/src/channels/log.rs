@@ -10,7 +10,7 @@ use sha2::{Digest, Sha256};
 
 use super::WINDOW_BYTES;
 use crate::Result;
-use crate::numbering::Skips;
+use crate::numbering::{Skips, Start};
 
 /// What a [`Log`] holds.
 pub trait Entry: Serialize + DeserializeOwned {
@@ -85,13 +85,13 @@ impl<T: Entry> Log<T> {
         self.last
     }
 
-    /// Skips the numbers that a world before this one may have used. `start` is 0 unless this one was restored.
-    pub fn enter_world(&mut self, start: u64) {
+    /// Skips the numbers that lost tasks may have used.
+    pub fn enter_world(&mut self, start: Start) {
         self.skips.enter(&mut self.last, start);
     }
 
     /// What [`Log::last`] is once it has entered that world.
-    pub(super) fn last_in_world(&self, start: u64) -> u64 {
+    pub(super) fn last_in_world(&self, start: Start) -> u64 {
         let mut last = self.last;
         self.skips.clone().enter(&mut last, start);
         last
@@ -107,7 +107,7 @@ impl<T: Entry> Log<T> {
         Ok(Window { forgotten, last, kept, bytes, skips: self.skips.clone() })
     }
 
-    pub(super) fn push(&mut self, start: u64, entry: T, sender: Option<Sender>) -> Result<()> {
+    pub(super) fn push(&mut self, start: Start, entry: T, sender: Option<Sender>) -> Result<()> {
         self.enter_world(start);
         let mut rest = &self.kept[..];
         (self.last, self.bytes) = (self.last + 1, self.bytes + entry.bytes());
@@ -149,7 +149,7 @@ impl<T: Entry> Log<T> {
     }
 
     /// An empty one, whose first entry will follow `last` and the world's `start`.
-    pub(super) fn after(mut last: u64, start: u64) -> Log<T> {
+    pub(super) fn after(mut last: u64, start: Start) -> Log<T> {
         let skips = Skips::of_new_run(&mut last, start);
         Log { forgotten: last, last, skips, ..Log::default() }
     }
@@ -169,6 +169,11 @@ impl<T> Window<T> {
     /// Where this world's entries begin, if the cursor is of another world, whose numbers were higher.
     pub fn rewind(&self, cursor: u64) -> Option<u64> {
         self.skips.rewind(cursor, self.last)
+    }
+
+    /// Whether it has had no entry since this recovery, so that its next will skip.
+    pub fn awaits(&self, recovery: u64) -> bool {
+        self.skips.awaits(recovery)
     }
 
     /// How many entries there have been after the first number, up to and including the second.

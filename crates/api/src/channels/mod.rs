@@ -191,7 +191,9 @@ fn channel_named(name: impl Name) -> Result<Ref<Channel>> {
 }
 
 fn inbox_of(account: impl Name) -> Result<Ref<Inbox>> {
-    Some(Ref::<Inbox>::named(account)).filter(|inbox| !inbox.name().is_empty()).ok_or(reject!(
+    let inbox = Ref::<Inbox>::named(account);
+    crate::tx::check_name(inbox.key())?;
+    Some(inbox).filter(|inbox| !inbox.name().is_empty()).ok_or(reject!(
         code = code::BAD_NAME,
         "an account's name cannot be empty; `tx.caller()` is, in a task that no player started"
     ))

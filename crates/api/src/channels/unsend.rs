@@ -9,6 +9,7 @@ use super::log::Sender;
 use super::{Channel, Inbox};
 use crate::collections::SortedMap;
 use crate::host::Access;
+use crate::tx::check_name;
 use crate::{Key, Need, Object, Ref, Result, Tx};
 
 const KIND: &str = "@sent";
@@ -31,8 +32,9 @@ impl Tx<'_> {
         let is_new = places_of(self.caller()).insert(self, &place.to_string(), ())?.is_none();
         if is_new && place.kind() == Inbox::KIND {
             let theirs = places_of(place.name());
-            self.prefetch([Need { key: place, access: Access::Write }, theirs.root_for_write()])?;
-            theirs.insert(self, &inbox_of(self.caller()), ())?;
+            let fetched =
+                self.prefetch([Need { key: place, access: Access::Write }, theirs.root_for_write()]);
+            self.must_finish(fetched.and_then(|()| theirs.insert(self, &inbox_of(self.caller()), ())))?;
         }
         Ok(Some(Sender::of(self.caller())))
     }
@@ -41,7 +43,12 @@ impl Tx<'_> {
     pub(crate) fn unsend(&self, account: &str, most: usize) -> Result<bool> {
         let places = places_of(account);
         let page = places.range(..).page(self, most)?;
-        let keys = Vec::from_iter(page.entries.iter().map(|(key, ())| Key::from(&**key)));
+        // Format 7 listed a name before it was checked.
+        let (keys, impossible): (Vec<_>, Vec<_>) =
+            page.entries.iter().map(|(key, ())| Key::from(&**key)).partition(|key| check_name(key).is_ok());
+        for key in impossible {
+            places.discard(self, &key.as_str().into())?;
+        }
         self.prefetch(keys.iter().map(|key| Need { key, access: Access::Write }))?;
         for key in keys {
             places.discard(self, &key.as_str().into())?;

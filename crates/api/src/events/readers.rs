@@ -7,6 +7,7 @@ use std::sync::Once;
 
 use super::parts::{Part, Record, open, part_of};
 use super::{Batch, Event, PARTS, Read, Topic};
+use crate::numbering::Start;
 use crate::{Ref, Result, Tx, code, reject};
 
 const EVENTS_PER_BATCH: usize = 256;
@@ -23,7 +24,7 @@ pub(crate) fn read(tx: &mut Tx<'_>, Read { topic, reader, part, done }: Read) ->
     }
     let mut stored = open(tx, &topic, part)?;
     let last = stored.last;
-    if done > last && tx.handlers.start() == 0 {
+    if done > last && tx.handlers.start() == Start::default() {
         return Err(reject!(
             code = code::BAD_ARGUMENTS,
             "part {part} of `{topic}` ends at {last}, so {done} is a number of another world: start with 0"

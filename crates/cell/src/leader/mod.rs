@@ -169,6 +169,7 @@ impl Leader {
     pub fn carry_out(&mut self, cx: &Context, order: Order) -> Result<u64, Option<Reply>> {
         let (term, draft) = (self.term(), &mut self.objects.draft);
         orders::record(cx, draft, term, order)?;
+        self.jobs.enter_world(draft);
         draft.seal();
         Ok(draft.index() - 1)
     }

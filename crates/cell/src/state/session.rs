@@ -187,7 +187,7 @@ impl Session {
     }
 
     /// If this resume asks to take the session over, reserves numbers for it, and returns the `highest` that leads to them.
-    /// They are above the world's `start`, since a restore forgets the offers that were made after its backup.
+    /// They are above the world's `start`, since a restore or a recovery may forget the last offers.
     pub fn offer(&mut self, connection: Connection, number: u64, start: u64) -> Option<u64> {
         if connection == self.connection || !takeover::is_request(number, self.highest_resume) {
             return None;

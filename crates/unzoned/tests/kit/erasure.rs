@@ -141,3 +141,33 @@ fn an_erasure_that_does_not_wait_finds_events_in_outboxes_and_spares_those_of_on
     world.advance(SECOND);
     assert_eq!(sales(&world, "audit"), [0]);
 }
+
+#[task]
+fn mail(tx: &mut Tx, to: String, touched: u32) -> Result<bool> {
+    let others = Vec::from_iter((0..touched).map(Ref::<Purchase>::named));
+    tx.prefetch(others.iter().map(Ref::for_write))?;
+    Ok(tx.send_to(to.as_str(), "hello").is_ok())
+}
+
+#[test]
+fn a_message_to_a_name_that_is_too_long_does_not_hold_up_its_senders_erasure() {
+    let world = World::new(shop().task(mail));
+    let annabel = world.player("annabel");
+    assert_eq!(annabel.call(mail("x".repeat(257), 0)), Ok(false));
+    annabel.call(quit()).unwrap();
+    world.advance(10 * SECOND);
+    assert_eq!(world.traces_of("annabel"), [""; 0]);
+}
+
+#[test]
+fn a_message_that_finds_no_room_leaves_no_trace_of_its_recipient() {
+    let sent = Vec::from_iter((1005..1024).map(|touched| {
+        let world = World::new(shop().task(mail));
+        let has_sent = world.player("bob").call(mail("annabel".into(), touched)) == Ok(true);
+        world.player("annabel").call(quit()).unwrap();
+        world.advance(10 * SECOND);
+        assert_eq!(world.traces_of("annabel"), [""; 0], "{touched}");
+        has_sent
+    }));
+    assert!(sent.contains(&true) && sent.contains(&false));
+}

@@ -15,20 +15,24 @@ async fn copied_world() -> Cluster {
     cluster.up(&flags).await;
     Load::start(&cluster).await.audit(&cluster).await;
     tokio::join!(cluster.kill(0), cluster.kill(1));
+    copy_the_first_folder(&cluster).await;
+    cluster
+}
+
+pub async fn copy_the_first_folder(cluster: &Cluster) {
     let data = cluster.node(0).data;
     Program::new(["cp".as_ref(), "-a".as_ref(), data.as_path(), &data.with_extension("old")])
         .succeeds()
         .await;
-    cluster
 }
 
-async fn put_the_copy_back(cluster: &Cluster) {
+pub async fn put_the_copy_back(cluster: &Cluster) {
     let data = cluster.node(0).data;
     fs::remove_dir_all(&data).unwrap();
     fs::rename(data.with_extension("old"), data).unwrap();
 }
 
-async fn start_and_accept(cluster: &Cluster) -> Running {
+pub async fn start_and_accept(cluster: &Cluster) -> Running {
     let node = cluster.start_by_hand(0);
     cluster.until_logged("n1", "no other replica is sure to have them").await;
     cluster.until_logged("n1", "`accept-loss ").await;

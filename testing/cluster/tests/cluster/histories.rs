@@ -1,4 +1,4 @@
-//! A restore begins a new history: no name, cursor or number of the lost one is taken for one of its own.
+//! A restore or a recovery begins a new history: no name, cursor or number of the lost one is taken for one of its own.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use unzoned_client::Client;
 use unzoned_e2e::{Cluster, Program, Socket, until};
 
+use crate::accepted_losses::{copy_the_first_folder, put_the_copy_back, start_and_accept};
 use crate::backups::back_up;
 use crate::call;
 
@@ -160,4 +161,44 @@ async fn listeners_and_readers_miss_nothing_in_a_cluster_that_has_stood_by_since
     assert_eq!(hear(&standby, "ann", &mut cursors, 11, 2).await, [10, 10, 11, 11]);
     emit(&standby, 10, 2).await;
     assert_eq!(read(&standby, &mut done, 11).await, [10, 11]);
+}
+
+/// `recover` founds a cell again in the same way.
+#[tokio::test]
+async fn listeners_and_readers_that_saw_an_accepted_loss_get_all_that_follows_it() {
+    let (world, mut done) = (shop(&["--cells-per-node", "1"]).await, 0);
+    call::<()>(&world.client(0, "ann").await, "say", json!({"room": "inn", "text": "hello"})).await;
+    let (mut member, mut newcomer) = (json!({}), json!({}));
+    talk(&world, 0..1, &["ann"]).await;
+    emit(&world, 0, 1).await;
+    read(&world, &mut done, 0).await;
+    world.kill(0).await;
+    copy_the_first_folder(&world).await;
+
+    world.up(&[]).await;
+    let lost_session = Socket::open(&world.node(0).url, "dev:ann").await.1;
+    talk(&world, 1..4, &["ann", "cy"]).await;
+    hear(&world, "ann", &mut member, 3, 2).await;
+    hear(&world, "cy", &mut newcomer, 3, 1).await;
+    emit(&world, 1, 20).await;
+    read(&world, &mut done, 20).await;
+    world.kill(0).await;
+    put_the_copy_back(&world).await;
+
+    let _node = start_and_accept(&world).await;
+    world.up(&[]).await;
+    assert_ne!(Socket::open(&world.node(0).url, "dev:ann").await.1, lost_session);
+    emit(&world, 100, 25).await;
+    // That it had finished with the first is lost too.
+    assert_eq!(read(&world, &mut done, 124).await, Vec::from_iter([0].into_iter().chain(100..125)));
+    // Her inbox has not changed since the loss, and her cursor is beyond its end.
+    talk(&world, 8..10, &[]).await;
+    assert_eq!(hear(&world, "ann", &mut member, 9, 1).await, [8, 9]);
+    talk(&world, 10..14, &["ann", "cy", "dee"]).await;
+    assert_eq!(hear(&world, "ann", &mut member, 13, 2).await, [10, 10, 11, 11, 12, 12, 13, 13]);
+    assert_eq!(hear(&world, "cy", &mut newcomer, 13, 1).await, [10, 11, 12, 13]);
+
+    let mut first_timer = Socket::open(&world.node(0).url, "dev:dee").await.0;
+    first_timer.send(json!({"type": "listen", "cursors": {}}).to_string()).await;
+    assert_eq!(first_timer.receive().await["type"], "message");
 }

@@ -29,7 +29,7 @@ pub(super) struct Attempt<'a> {
 #[derive(Debug)]
 pub(super) struct Mint {
     /// The committed index at which this leader started. No other leader of the cell that has committed
-    /// anything started there.
+    /// anything started there, unless a recovery has given that one up.
     era: u64,
     count: u64,
     /// The cell's slots take turns, so that none grows too large to hand over.
@@ -51,7 +51,12 @@ impl Mint {
             (self.slot, self.count) = (slots.start, self.count + 1);
             // The version keeps these keys apart from those that the slot's earlier holders made.
             let (slot, count) = (Slot(self.slot), self.count);
-            let key = Key::minted(kind, slot, format_args!("{version:x}.{era:x}.{count:x}"));
+            let key = match books.notes().released.0 {
+                0 => Key::minted(kind, slot, format_args!("{version:x}.{era:x}.{count:x}")),
+                recovery => {
+                    Key::minted(kind, slot, format_args!("{version:x}.{era:x}.{count:x}.{recovery:x}"))
+                }
+            };
             // Somebody may have guessed the key, and be relying on its absence.
             if !books.has_record(&key) {
                 return key;

@@ -144,7 +144,8 @@ impl Serving<'_> {
         key: Key,
         mut session: Session,
     ) -> Result<Outcome, Halt> {
-        if let Some(highest) = session.offer(request.connection, number, self.cx.layout.start()) {
+        let start = self.objects.draft.start();
+        if let Some(highest) = session.offer(request.connection, number, start.restore.max(start.recovery)) {
             self.write(key, &session);
             return Ok(Outcome::Superseded { highest });
         }

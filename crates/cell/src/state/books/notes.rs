@@ -64,6 +64,11 @@ impl Notes {
         self.peers.keys().copied()
     }
 
+    /// The highest of any cell, this one included.
+    pub fn last_era(&self) -> Era {
+        self.peers.values().map(|peer| peer.era).fold(self.released, Era::max)
+    }
+
     /// Nothing here ever goes back, so an order that comes twice, or late, does no harm.
     fn enter(&mut self, note: Note) {
         match note {
