@@ -86,6 +86,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [failed-backup-has-a-manifest](bugs/failed-backup-has-a-manifest.md) | A failed backup left a `backup.json` |
 | [failed-stat-drops-a-log-file](bugs/failed-stat-drops-a-log-file.md) | One failed `stat` dropped a file of the log |
 | [failed-up-deletes-a-live-world](bugs/failed-up-deletes-a-live-world.md) | `cluster up` deleted a world that had opened |
+| [high-cursor-reads-before-the-join](bugs/high-cursor-reads-before-the-join.md) | In a restored world, a new member could read what was said before it joined |
 | [huge-settings-panic](bugs/huge-settings-panic.md) | Two settings at their largest made a node panic |
 | [hung-map-write-goes-unnoticed](bugs/hung-map-write-goes-unnoticed.md) | A spare whose disk hung stayed ready, and blocked rebuilds |
 | [id-listed-twice-expires-early](bugs/id-listed-twice-expires-early.md) | After `track-ids`, an id was forgotten within its period |
@@ -94,6 +95,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [kind-misses-its-singleton](bugs/kind-misses-its-singleton.md) | `--kind` left out a singleton |
 | [kit-fails-a-sound-handler](bugs/kit-fails-a-sound-handler.md) | The test kit blamed a handler for the order of a hash map |
 | [known-loss-served-when-etcd-is-late](bugs/known-loss-served-when-etcd-is-late.md) | Nodes that knew of lost writes served without them |
+| [leave-holds-a-restored-inbox](bugs/leave-holds-a-restored-inbox.md) | In a restored world, leaving a silent channel held up the inbox |
 | [list-after-skips-keys](bugs/list-after-skips-keys.md) | Paging skipped keys |
 | [lone-node-starts-empty](bugs/lone-node-starts-empty.md) | A lone node moved its only copy aside |
 | [long-task-never-answered](bugs/long-task-never-answered.md) | TypeScript and C# started a long task afresh for ever |

@@ -5,6 +5,7 @@ Found by two AI models that tested the system and had not written it, each by it
 ## How it showed
 
 `recover` gave up ten tasks that a reader and a listener had seen. Twenty more then committed, each with an event and a message. Ten of those events were deleted unread, and the listener missed ten messages with no `gap`. `accept-loss` did the same.
+A takeover of a session that had been lost was also offered again, to another device.
 
 ## Cause
 

@@ -19,6 +19,15 @@ pub struct Start {
     pub recovery: u64,
 }
 
+impl Start {
+    /// How many numbers to report as given after the first, up to and including the second, for a run that is gone with its
+    /// skips. Those before a skip cannot be told, so they count as one at most.
+    pub fn least_between(self, after: u64, until: u64) -> u64 {
+        let from = [self.restore, self.recovery].into_iter().filter(|&it| it <= until).fold(after, u64::max);
+        Some(until - from).filter(|&count| count < LEAST_SKIP).unwrap_or(0).max(1)
+    }
+}
+
 /// The numbers that a run has left out.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Skips {

@@ -5,10 +5,12 @@
 //! too, or the very version of the channel that has the message still lists the member.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use smol_str::SmolStr;
 use unzoned_api::Bytes;
 use unzoned_api::channels::{Membership, Notice, Window};
+use unzoned_api::host::Start;
 use unzoned_protocol::{Cursors, Delivery};
 use unzoned_wire::planted::{self, Bug};
 
@@ -23,8 +25,8 @@ const FRAME_BYTES: usize = 48;
 #[derive(Debug)]
 pub struct Listener {
     pub(crate) account: SmolStr,
-    /// The world's latest [recovery](unzoned_api::host::Start::recovery), as far as this node knows.
-    pub(crate) recovery: u64,
+    /// As far as this node knows.
+    pub(crate) start: Start,
     /// `None` until a client that gave none has been told where it starts.
     cursors: Option<Cursors>,
     /// The memberships at the inbox's cursor. `None` until the channels' cursors are known to match them.
@@ -59,7 +61,7 @@ impl Turn {
 
 impl Listener {
     pub fn new(account: SmolStr, cursors: Option<Cursors>) -> Listener {
-        Listener { account, recovery: 0, cursors, memberships: None, written_off: None }
+        Listener { account, start: Start::default(), cursors, memberships: None, written_off: None }
     }
 
     /// Stops waiting for what was [`Turn::missing`]. The client gets a gap in its place.
@@ -85,7 +87,7 @@ impl Listener {
         // Its last entries were lost in a recovery. The channels' cursors are still good.
         if let Some(cursors) = &mut self.cursors
             && cursors.inbox > inbox.log.last()
-            && inbox.log.awaits(self.recovery)
+            && inbox.log.awaits(self.start.recovery)
         {
             turn.give(cursors, Delivery::Gap { channel: None, number: inbox.log.last(), missed: 0 });
             self.memberships = None;
@@ -119,18 +121,18 @@ impl Listener {
                     memberships.insert(channel.clone(), Membership { joined: number, after });
                     Delivery::Joined { channel, number, after }
                 }
-                Notice::Left(channel, _, until) => {
-                    let is_missing =
-                        view(&channel).is_some_and(|view| view.log.count(0, view.log.last()) == 0);
+                Notice::Left(channel, Membership { after, .. }, until) => {
+                    let is_missing = view(&channel).is_some_and(|view| !view.exists);
                     if let Some(view) = view(&channel).filter(|_| !is_missing) {
-                        relay(&channel, &view.log, until, self.recovery, cursors, &mut turn);
+                        relay(&channel, &view.log, after..until, self.start, cursors, &mut turn);
                     }
                     if let Some(&cursor) = cursors.channels.get(&channel).filter(|&&cursor| cursor < until) {
                         if self.written_off != Some(number) {
                             turn.missing = is_missing.then_some((channel, number));
                             break;
                         }
-                        let (channel, missed) = (Some(channel.clone()), until - cursor);
+                        let (channel, missed) =
+                            (Some(channel.clone()), self.start.least_between(cursor, until));
                         turn.give(cursors, Delivery::Gap { channel, number: until, missed });
                     }
                     memberships.remove(&channel);
@@ -146,7 +148,7 @@ impl Listener {
             if let Some(view) = view(channel)
                 && (view.roster.has(&self.account, membership) || planted::is(Bug::TrustInbox))
             {
-                relay(channel, &view.log, u64::MAX, self.recovery, cursors, &mut turn);
+                relay(channel, &view.log, membership.after..u64::MAX, self.start, cursors, &mut turn);
             }
         }
         turn
@@ -169,20 +171,25 @@ fn reconcile(inbox: &InboxView, cursors: &mut Cursors, turn: &mut Turn) -> BTree
     memberships
 }
 
-/// Delivers a channel's messages, up to `until` at most.
+/// Delivers a channel's messages after the start of a `stay`, up to and including its end.
 fn relay(
     channel: &SmolStr,
     log: &Window<Bytes>,
-    until: u64,
-    recovery: u64,
+    stay: Range<u64>,
+    start: Start,
     cursors: &mut Cursors,
     turn: &mut Turn,
 ) {
+    let Range { start: after, end: until } = stay;
     // If a skip is due, the cursor may come from a newer version of this very channel.
-    if !log.awaits(recovery)
-        && let Some(number) = cursors.channels.get(channel).and_then(|&cursor| log.rewind(cursor))
+    if !log.awaits(start.recovery)
+        && let Some(&cursor) = cursors.channels.get(channel).filter(|&&cursor| cursor > after)
+        && let Some(number) = log.rewind(cursor)
     {
-        turn.give(cursors, Delivery::Gap { channel: Some(channel.clone()), number, missed: 0 });
+        turn.give(
+            cursors,
+            Delivery::Gap { channel: Some(channel.clone()), number: number.max(after), missed: 0 },
+        );
     }
     while let Some(&cursor) =
         cursors.channels.get(channel).filter(|&&cursor| cursor < until && !turn.is_full())

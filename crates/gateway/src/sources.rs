@@ -16,6 +16,7 @@ use crate::{ConnectionId, Event};
 /// One version of a channel.
 #[derive(Debug)]
 pub struct ChannelView {
+    pub(crate) exists: bool,
     pub(crate) roster: Roster<SmolStr>,
     pub(crate) log: Window<Bytes>,
 }
@@ -49,8 +50,8 @@ enum View {
 }
 
 impl ChannelView {
-    pub fn new(channel: Channel) -> unzoned_api::Result<ChannelView> {
-        Ok(ChannelView { roster: channel.roster()?, log: channel.log.window()? })
+    pub fn new(channel: Channel, exists: bool) -> unzoned_api::Result<ChannelView> {
+        Ok(ChannelView { exists, roster: channel.roster()?, log: channel.log.window()? })
     }
 }
 
@@ -147,13 +148,16 @@ impl Source {
         }
         let mut channel = Channel::decode(&self.stored).ok()?;
         channel.log.enter_world(start);
+        let exists = !self.stored.is_empty();
         // Joins and leaves are no news: an older version serves until its messages change.
-        if matches!(&self.view, Some(View::Channel(view)) if view.log.shows(&channel.log)) {
+        if matches!(&self.view, Some(View::Channel(view)) if view.exists == exists && view.log.shows(&channel.log))
+        {
             self.round = update.round;
             // A listener may be waiting to hear again that it does not exist.
-            return Some(self.stored.is_empty());
+            return Some(!exists);
         }
-        (self.view, self.round) = (Some(View::Channel(ChannelView::new(channel).ok()?)), update.round);
+        (self.view, self.round) =
+            (Some(View::Channel(ChannelView::new(channel, exists).ok()?)), update.round);
         Some(true)
     }
 }

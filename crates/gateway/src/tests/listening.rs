@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use unzoned_api::host::{Access, Call, Host, Missing, Origin, Value, ViewId};
+use unzoned_api::host::{Access, Call, Host, Logic, Missing, Origin, Value, ViewId};
 use unzoned_api::{Handlers, Key, Result, Tx};
 use unzoned_protocol::{ClientMessage, Cursors, Delivery, ServerMessage};
 use unzoned_wire::CellId;
@@ -17,6 +17,7 @@ pub(super) const ANN: ConnectionId = ConnectionId(1);
 pub(super) struct Scene {
     pub(super) gateway: Gateway,
     pub(super) now_ms: u64,
+    game: Handlers,
     objects: Objects,
     sight: unzoned_protocol::near::Scene,
     /// For each cell: the feed's name, its pushes so far, and the last round.
@@ -41,15 +42,30 @@ impl Scene {
     /// Bob is in the channel `a`, and has had one message there.
     pub(super) fn new() -> Scene {
         let (objects, sight, feeds, subscriptions) = Default::default();
-        let mut scene =
-            Scene { gateway: gateway(Config::default()), now_ms: 1000, objects, sight, feeds, subscriptions };
+        let mut scene = Scene {
+            gateway: gateway(Config::default()),
+            now_ms: 1000,
+            game: Handlers::new(),
+            objects,
+            sight,
+            feeds,
+            subscriptions,
+        };
         scene.commit(|tx| tx.join("a", "bob").and(tx.send("a", "secret")));
         scene
     }
 
+    /// From here on, numbers go on above 1,000.
+    fn restore(&mut self) {
+        let layout =
+            unzoned_wire::Layout { restored: true, founded_us: 1000, ..(*super::layout(true)).clone() };
+        self.game.enter_world(layout.start());
+        self.gateway.set_layout(layout.into());
+    }
+
     pub(super) fn commit(&mut self, task: impl FnOnce(&mut Tx) -> Result<()>) {
         let call = Call { name: "", args: &[], caller: "", origin: Origin::Operator, now_ms: 0, seed: 0 };
-        let ((), effects) = Handlers::new().run_closure(&call, &mut self.objects, task).unwrap();
+        let ((), effects) = self.game.run_closure(&call, &mut self.objects, task).unwrap();
         for (key, value) in effects.writes {
             match value {
                 Some(value) => self.objects.0.insert(key, value),
@@ -92,6 +108,9 @@ impl Scene {
                 Delivery::Listening { cursors } => format!("listening {}", cursors.inbox),
                 Delivery::Message { channel, number, .. } => {
                     format!("{}{number}", channel.unwrap_or_default())
+                }
+                Delivery::Gap { number: number @ 1000.., missed, .. } => {
+                    format!("{missed} missed to {number}")
                 }
                 Delivery::Gap { number, .. } => format!("gap to {number}"),
                 Delivery::Joined { channel, .. } => format!("joined {channel}"),
@@ -159,6 +178,33 @@ fn forged_cursors_open_no_channel_and_no_past() {
     let mut scene = Scene::new();
     scene.commit(|tx| tx.join("a", "ann").and(tx.send("a", "hello")));
     assert_eq!(scene.listen(1, &[("a", 0)]), "left a, joined a, a2");
+}
+
+#[test]
+fn a_cursor_that_is_far_too_high_opens_no_past_in_a_restored_world() {
+    let mut scene = Scene::new();
+    scene.restore();
+    scene.commit(|tx| tx.send("a", "secret").and(tx.join("a", "ann")).and(tx.send("a", "hello")));
+    assert_eq!(scene.listen(1001, &[("a", 1 << 50)]), "0 missed to 1001, a1002");
+}
+
+#[test]
+fn a_leave_of_a_silent_channel_holds_nothing_up_in_a_restored_world() {
+    let mut scene = Scene::new();
+    scene.commit(|tx| tx.join("b", "ann").map(drop));
+    scene.restore();
+    scene.commit(|tx| tx.join("b", "bob").and(tx.leave("b", "ann")).and(tx.send_to("ann", "hello")));
+    assert_eq!(scene.listen(1, &[("b", 0)]), "0 missed to 1000, 0 missed to 1000, left b, 1002");
+}
+
+#[test]
+fn what_went_with_a_deleted_channel_is_counted_without_the_numbers_that_a_restore_skipped() {
+    let mut scene = Scene::new();
+    scene.commit(|tx| tx.join("b", "ann").map(drop));
+    scene.restore();
+    scene.commit(|tx| tx.send("b", "one").and(tx.send("b", "two")));
+    scene.commit(|tx| tx.leave("b", "ann").and(tx.forget_messages("b")));
+    assert_eq!(scene.listen(1, &[("b", 0)]), "0 missed to 1000, 2 missed to 1002, left b");
 }
 
 #[test]

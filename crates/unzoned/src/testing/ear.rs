@@ -75,8 +75,9 @@ impl Ear {
         let mut deliveries = Vec::new();
         loop {
             let view = |name: &str| {
-                let channel = Channel::decode(&self.stored(&Key::new(Channel::KIND, name)));
-                channel.and_then(ChannelView::new).expect("only the runtime writes channels")
+                let stored = self.stored(&Key::new(Channel::KIND, name));
+                let view = Channel::decode(&stored).and_then(|it| ChannelView::new(it, !stored.is_empty()));
+                view.expect("only the runtime writes channels")
             };
             let views =
                 BTreeMap::from_iter(self.listener.needs(&inbox).map(|name| (name.clone(), view(name))));
