@@ -56,6 +56,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [batch-mints-one-name](bugs/batch-mints-one-name.md) | In a batch, every insert was given the same name |
 | [batch-rolls-again](bugs/batch-rolls-again.md) | A drop of 10% came 1% of the time |
 | [batch-too-long-to-send](bugs/batch-too-long-to-send.md) | One batch made a log entry that no link would carry |
+| [bucket-goes-through-a-proxy](bugs/bucket-goes-through-a-proxy.md) | Backups went to a proxy that the nodes' environment named |
 | [busy-rolls-again](bugs/busy-rolls-again.md) | Under overload, a chance of 10% was 8% |
 | [cancel-finds-a-used-up-timer](bugs/cancel-finds-a-used-up-timer.md) | `cancel` said `true` of a timer that had been rejected |
 | [cancel-stops-events-for-good](bugs/cancel-stops-events-for-good.md) | Cancelling what `stuck` listed stopped a key's events for good |

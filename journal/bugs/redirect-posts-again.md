@@ -14,3 +14,5 @@ It costs a service that has moved by a 301 its plain refusals, until the game li
 An AI model that had not written the fix reports this.
 
 A tester had a `POST` redirected by each of the five statuses, to its own service and to another, and then accepted or refused: 20 cases, and two longer chains. Every refusal after a 301 or 302, or at another service, was `Unknown`. But a 303 to the service's own receipt, which then answered 403 or 404, was still `Answered`, in 2 runs of 2.
+
+That is `Unknown` too now: a 303 says that the request was carried out, so it is the likeliest of the three to hide a payment. The case `other` in the test of redirects failed before. A service that declines by a 303 to a 402 loses its plain refusal.

@@ -92,8 +92,8 @@ impl Http {
                 )));
             };
             url = location;
-            // Some services mean by these that the request is to be repeated, and others that its result is to be fetched.
-            is_in_doubt |= matches!(status, 301 | 302) && !method.is_safe();
+            // These may mean that the request has been carried out, and that its result is to be fetched.
+            is_in_doubt |= matches!(status, 301..=303) && !method.is_safe();
             if status == 303 {
                 (method, body) = (Method::GET, Default::default());
             }

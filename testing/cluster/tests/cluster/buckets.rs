@@ -95,6 +95,20 @@ async fn a_backup_in_a_bucket_is_restored_on_other_nodes() {
 }
 
 #[tokio::test]
+async fn a_backup_goes_to_its_endpoint_whatever_proxy_the_environment_names() {
+    let (minio, cluster) = (Minio::start().await, Cluster::new(TESTBED));
+    let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", proxy.local_addr().unwrap());
+    let proxied = |it: Program| it.env("HTTP_PROXY", Some(&url)).env("NO_PROXY", None).env("no_proxy", None);
+    proxied(cluster.up_command(&["--nodes", "1"])).succeeds().await;
+    let back_up = proxied(minio.admit(cluster.command(&["backup", "--cluster", "DIR", "--to", URL])));
+    tokio::select! {
+        _ = back_up.succeeds() => {}
+        _ = proxy.accept() => panic!("the proxy was called"),
+    }
+}
+
+#[tokio::test]
 async fn each_mistake_with_a_bucket_is_named() {
     let (minio, cluster) = (Minio::start().await, cluster(&["--nodes", "1"]).await);
     let back_up = |url| minio.admit(cluster.command(&["backup", "--cluster", "DIR", "--to", url]));

@@ -171,6 +171,7 @@ async fn a_redirect_is_followed_only_to_a_listed_host_and_gets_the_use_of_no_sec
             }
             "/re%C3%A7u" if charge.secret == "SHOP_PAYMENTS" => "1".into_response(),
             "/v1/charge/found" => (StatusCode::FOUND, [("location", "/receipt")]).into_response(),
+            "/v1/charge/other" => Redirect::to("/receipt/later").into_response(),
             "/receipt" => StatusCode::METHOD_NOT_ALLOWED.into_response(),
             "/v1/charge/garbled" => Redirect::to("http://[").into_response(),
             "/v1/charge/nowhere" => StatusCode::FOUND.into_response(),
@@ -195,6 +196,7 @@ async fn a_redirect_is_followed_only_to_a_listed_host_and_gets_the_use_of_no_sec
         ("unlisted", "does not list"),
         ("loop", "5 times"),
         ("found", "405"),
+        ("other", "404"),
         ("garbled", "no address"),
         ("nowhere", "no address"),
         ("large", "bytes"),
