@@ -149,15 +149,10 @@ impl Engines {
         log.finish_recovery()?;
         objects.finish_recovery()?;
         let mut loss = Loss::read(folder.root())?;
-        if options.awaits_check {
-            synced.witness.await_check(&folder.data(), log.pairing().own)?;
-        }
-        let (mut arrivals, of_log, of_objects) =
-            (log.arrivals()?, log.pairing().position(), objects.pairing().position());
-        let verdict = synced.witness.begin(options, of_log, of_objects, &arrivals, &mut loss)?;
-        arrivals.push(of_log, of_objects);
+        let (of_log, of_objects) = (log.pairing().position(), objects.pairing().position());
         // If the last process was killed before its sync, the log's tail is so far only in memory.
-        log.begin_run(verdict.doubt.is_some().then_some(&arrivals))?;
+        let verdict =
+            log.begin_run(|history| synced.witness.begin(options, of_log, of_objects, history, &mut loss))?;
         Ok(Engines { log, objects, synced, verdict, loss: Mutex::new(loss), is_scrubbed: false.into() })
     }
 

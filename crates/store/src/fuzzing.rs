@@ -3,7 +3,7 @@
 use unzoned_wire::disk::{Checkpoint, Stored};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::lineage::Note;
+use crate::lineage::{History, Note};
 use crate::log::ledger::{Head, Seal};
 use crate::objects::{head, manifest, run};
 use crate::{identity, record};
@@ -16,6 +16,7 @@ pub fn records(body: &[u8]) -> bool {
     let identity = [body, format!("checksum {:016x}\n", xxh3_64(body)).as_bytes()].concat();
     record::decode::<Seal>(b"name", &record).is_ok()
         | record::decode::<Note>(b"name", &record).is_ok()
+        | record::decode::<History>(b"name", &record).is_ok()
         | record::decode::<Head>(b"name", &record).is_ok()
         | record::decode::<manifest::Written>(b"name", &record).is_ok()
         | record::decode::<Vec<run::Block>>(b"name", &record).is_ok()

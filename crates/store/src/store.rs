@@ -17,7 +17,7 @@ use crate::disk::Tenant;
 use crate::engines::Engines;
 use crate::error::Trouble;
 use crate::folder::Folder;
-use crate::lineage::{ALL_CELLS, bit};
+use crate::lineage::{ALL_CELLS, History, bit};
 use crate::workers::{self, Queues, Thread};
 use crate::{DEFAULT_PROOF_DIR, Disk, Doubt, Fault, Identity, OpenError, PRESERVED, Snapshot, preserved};
 
@@ -32,8 +32,10 @@ pub struct Options {
     pub proof_dir: PathBuf,
     /// Without this, any note in that folder is removed, and every start has a new lineage.
     pub proves: bool,
-    /// etcd keeps its milestones. Until [`Store::note_checked`], it remembers how far it had got, through restarts.
+    /// etcd keeps its milestones, and it gives none until [`Store::note_checked`].
     pub awaits_check: bool,
+    /// Stands for the machine's clock at the start, to simulate a wrong one.
+    pub clock_us: Option<u64>,
     /// The size of a file of objects. Garbage is collected, and the scrub reads, this much at a time.
     pub file_bytes: u64,
     /// The hypervisor's count of the times that this machine was resumed. To the note, each is a reboot.
@@ -67,6 +69,7 @@ impl Options {
             proof_dir: DEFAULT_PROOF_DIR.into(),
             proves: true,
             awaits_check: false,
+            clock_us: None,
             file_bytes: 32 << 20,
             generation: 0,
             scrub_pause: Duration::from_secs(600),
@@ -161,15 +164,16 @@ impl Store {
         // A process that was resumed with its machine may find a milestone of its own successors.
         let has_a_past =
             self.doubt().is_none() || witness.has_testified() || witnessed.lineage == self.lineage();
-        let is_refuted = has_a_past && witness.is_refuted_by(witnessed);
         self.alarm.guard(|| {
-            if witness.is_behind(witnessed) && (is_refuted || loss.cells() != ALL_CELLS) {
-                loss.record(ALL_CELLS)?;
-            }
-            if is_refuted {
+            let is_loss = self.engines.log.amend(|history| {
+                let lacking = history.judge(witness.hear_of(witnessed, history), loss.cells());
+                let lost = witness.has_gone_back(witnessed).then_some(ALL_CELLS).or(lacking);
+                // The mark is first, or an earlier `accept-loss` would cover this loss after a crash.
+                Ok(lost.map(|cells| loss.record(cells)).transpose()?.is_some())
+            })?;
+            if has_a_past && (is_loss || witness.is_superseded_by(witnessed)) {
                 witness.withdraw(self.lineage())?;
             }
-            witness.count_on_from(witnessed);
             Ok(())
         })
     }
@@ -177,7 +181,19 @@ impl Store {
     /// Says that etcd has been asked, and that [`Store::hear_of`] has been given whatever it had. It waits for the disk the
     /// first time.
     pub fn note_checked(&self) -> Result<(), Fault> {
-        self.alarm.guard(|| self.engines.synced.witness.note_checked())
+        self.engines.synced.witness.note_checked();
+        if self.engines.log.is_unchecked() {
+            self.amend_history(|history| history.is_unchecked = false)?;
+        }
+        Ok(())
+    }
+
+    fn amend_history(&self, change: fn(&mut History)) -> Result<(), Fault> {
+        let change = |history: &mut History| {
+            change(history);
+            Ok(())
+        };
+        self.alarm.guard(|| self.engines.log.amend(change))
     }
 
     /// The disk has lost something that it answered for under this lineage.
@@ -204,10 +220,10 @@ impl Store {
         self.engines.loss.lock().accepted_cells() & bit(cell) != 0
     }
 
-    /// Whether [`Store::review_loss`] has anything to end.
+    /// Whether [`Store::review_loss`] has anything to end. That may be a loss which etcd has yet to tell of.
     pub fn has_loss_to_review(&self) -> bool {
         let loss = self.engines.loss.lock();
-        loss.cells() | loss.accepted_cells() != 0
+        loss.cells() | loss.accepted_cells() != 0 || self.engines.log.is_unchecked()
     }
 
     /// What [`accept_loss`](crate::accept_loss) must be given, while the disk has lost writes.
@@ -218,16 +234,14 @@ impl Store {
     /// Ends a loss if an operator has accepted it, or if every replica has caught up under the present lineage.
     pub fn review_loss(&self, caught_up_under: Option<u64>) -> Result<(), Fault> {
         let mut loss = self.engines.loss.lock();
-        self.alarm.guard(|| {
-            if caught_up_under == Some(self.lineage()) || loss.is_accepted()? {
-                loss.forget()?;
-                self.engines.synced.witness.forget_earlier()?;
-            }
-            if caught_up_under == Some(self.lineage()) {
-                loss.forget_accepted()?;
-            }
-            Ok(())
-        })
+        if caught_up_under == Some(self.lineage()) {
+            self.amend_history(History::catch_up)?;
+            self.alarm.guard(|| Ok(loss.forget().and_then(|()| loss.forget_accepted())?))?;
+        } else if self.alarm.guard(|| Ok(loss.is_accepted()?))? {
+            self.amend_history(History::accept_loss)?;
+            self.alarm.guard(|| Ok(loss.forget()?))?;
+        }
+        Ok(())
     }
 
     /// Whether every file of objects that this start found has since been read, or is no longer in use.

@@ -62,6 +62,27 @@ impl Machine {
         only(&only(self.memory.path()))
     }
 
+    /// A note that is written late passes for a copy. So the start is made again until the kernel shows that it was not.
+    fn start_and_copy_note(&self) -> (Node, TempDir) {
+        loop {
+            let (node, early) = (self.start(), tempdir_in(DEFAULT_PROOF_DIR).unwrap());
+            let copy = early.path().join(self.note().file_name().unwrap());
+            fs::copy(self.note(), &copy).unwrap();
+            let copied_ms =
+                copy.metadata().map(|it| it.ctime() * 1000 + it.ctime_nsec() / 1_000_000).unwrap();
+            if copied_ms <= node.store.milestone().unwrap().at_ms + 100 {
+                return (node, early);
+            }
+        }
+    }
+
+    /// Only its folder is moved, which leaves its time alone.
+    fn put_note_back(&self, early: TempDir) {
+        let folder = self.note().parent().unwrap().to_owned();
+        fs::set_permissions(&early, fs::metadata(&folder).unwrap().permissions()).unwrap();
+        fs::remove_dir_all(&folder).and_then(|()| fs::rename(early.keep(), folder)).unwrap();
+    }
+
     /// Starts, which must end `old`, and says why it did.
     #[track_caller]
     fn doubt(&self, old: u64) -> Doubt {
@@ -220,18 +241,13 @@ fn a_longer_copy_from_before_a_fork_is_not_taken_for_the_present() {
 #[test]
 fn a_write_that_was_never_answered_may_be_lost_but_cannot_come_back_in_place_of_another() {
     let machine = Machine::new();
-    let node = machine.start();
-    // A note that is written late passes for a copy. So it is copied at once, and later only its folder is moved.
-    let (note, early) = (machine.note(), tempdir_in(DEFAULT_PROOF_DIR).unwrap());
-    fs::copy(&note, early.path().join(note.file_name().unwrap())).unwrap();
+    let (node, early) = machine.start_and_copy_note();
     let (first, without) = (lineage(&node), machine.copy());
     write_log(&node);
     drop(node);
     let with = machine.copy();
     // As if the process had been killed between that write and its note.
-    let folder = note.parent().unwrap();
-    fs::set_permissions(&early, fs::metadata(folder).unwrap().permissions()).unwrap();
-    fs::remove_dir_all(folder).and_then(|()| fs::rename(early.keep(), folder)).unwrap();
+    machine.put_note_back(early);
 
     machine.put_back(&without);
     assert_eq!(lineage(&machine.start()), first);
@@ -288,9 +304,8 @@ fn a_note_that_is_put_back_with_its_folder_proves_nothing() {
     assert_eq!(machine.doubt(first), Doubt::CopiedNote);
 }
 
-#[test]
-fn a_failed_sync_ends_the_lineage() {
-    let machine = Machine::new();
+/// Returns the lineage of that run.
+fn fail_a_sync(machine: &Machine) -> u64 {
     let node = Node::with(Options { log_bytes: 64 << 10, ..machine.options() }).unwrap();
     let replica = node.replica(1).unwrap();
     replica.ask(append(1..=20, 1)).unwrap();
@@ -299,7 +314,21 @@ fn a_failed_sync_ends_the_lineage() {
     replica.ask(append(21..=21, 1)).unwrap_err();
     drop(node);
     fs::remove_file(next_file).unwrap();
-    assert_eq!(machine.doubt(replica.recovered.lineage), Doubt::NoNote);
+    replica.recovered.lineage
+}
+
+#[test]
+fn a_failed_sync_ends_the_lineage() {
+    let machine = Machine::new();
+    assert_eq!(machine.doubt(fail_a_sync(&machine)), Doubt::NoNote);
+}
+
+#[test]
+fn a_fault_of_the_disk_does_not_make_the_machine_forget_what_was_logged() {
+    let machine = Machine::new();
+    fail_a_sync(&machine);
+    machine.put_back(&Image::default());
+    assert!(machine.start().store.has_lost_writes(CellId(1)));
 }
 
 #[test]
@@ -411,14 +440,20 @@ fn a_loss_is_remembered_through_restarts_until_the_replicas_have_caught_up_under
 fn a_milestone_from_further_on_shows_a_loss_with_or_without_a_reboot() {
     for reboots in [false, true] {
         let machine = Machine::new();
-        let reached = machine.start().store.milestone().unwrap();
+        let (node, early) = machine.start_and_copy_note();
+        let (reached, copy) = (node.store.milestone().unwrap(), machine.copy());
+        write_log(&node);
+        let further = node.store.milestone().unwrap();
+        drop(node);
+        machine.put_back(&copy);
+        machine.put_note_back(early);
         if reboots {
             drop_proof(machine.memory.path(), &machine.options().identity).unwrap();
         }
         let node = machine.start();
         node.store.hear_of(reached).unwrap();
         assert!(!node.store.has_lost_writes(CellId(1)));
-        node.store.hear_of(Milestone { write: reached.write + 1, ..reached }).unwrap();
+        node.store.hear_of(further).unwrap();
         drop(node);
         assert!(machine.start().store.has_lost_writes(CellId(1)));
     }
@@ -459,6 +494,7 @@ fn the_folder_from_before_a_loss_that_has_been_made_good_is_an_old_copy() {
     let (_, right) = (machine.run(), machine.copy());
     machine.put_back(&Image::default());
     let node = machine.start();
+    write_log(&node);
     node.store.review_loss(Some(lineage(&node))).unwrap();
     drop(node);
     assert_eq!(machine.start().store.doubt(), None);

@@ -9,15 +9,16 @@
 //!
 //! The note proves too much if the machine's memory has gone back with its disk, or the node has run elsewhere since.
 //! Only others can know that. When they say so, the lineage is *withdrawn*, and the run goes on under a new one.
+//!
+//! A disk that is not proved need not have lost anything. [`history`] says when it has.
 
-mod count;
 mod folder;
+mod history;
 mod loss;
 
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::Path;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -25,21 +26,25 @@ use parking_lot::Mutex;
 use postcard::fixint;
 use serde::{Deserialize, Serialize};
 use tracing::{error, info, warn};
-use unzoned_wire::disk::Milestone;
+use unzoned_wire::disk::{Claim, Milestone};
 
-use self::count::{Count, Unchecked};
 pub use self::folder::{DEFAULT_PROOF_DIR, drop_proof};
+use self::history::claim_of_format_7;
+pub(crate) use self::history::{History, Stretch};
 pub use self::loss::accept_loss;
-pub(crate) use self::loss::{ALL_CELLS, Cells, Loss, bit};
+pub(crate) use self::loss::{ALL_CELLS, Loss, bit};
 use crate::error::{Result, Trouble};
 use crate::{Options, record};
 
 const NOTE: &[u8] = b"note";
+const CLAIM: &[u8] = b"claim";
+/// What followed a note in format 7, during a loss.
 const EARLIER: &[u8] = b"earlier";
-/// Of a [`Note`]'s record. An [`Earlier`] may follow it.
+/// Of a [`Note`]'s record. A [`Claim`]'s follows it, and then zeros.
 const NOTE_BYTES: usize = 72;
-/// More than both have.
-const MAX_NOTE_BYTES: u64 = 256;
+const FILE_BYTES: usize = 160;
+/// The boot of a note that is to prove nothing.
+const RETRACTED: u64 = 0;
 /// A write of the note that takes longer than this costs the proof, if it is the last.
 const WRITE_MS: i64 = 250;
 
@@ -50,25 +55,6 @@ pub(crate) struct Position {
     pub(crate) run: u64,
     #[serde(with = "fixint::le")]
     pub(crate) write: u64,
-}
-
-/// Where the log and the objects were at each of the last starts that could not prove the disk. The folder may have come
-/// from another machine then, whose note still names that place.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Arrivals(Vec<(Position, Position)>);
-
-impl Arrivals {
-    const KEPT: usize = 1024;
-
-    pub(crate) fn push(&mut self, log: Position, objects: Position) {
-        self.0.insert(0, (log, objects));
-        self.0.truncate(Arrivals::KEPT);
-    }
-
-    /// Whether the folder once had all that this note knows of, and has only been written since.
-    fn have_passed(&self, note: &Note) -> bool {
-        self.0.iter().any(|&(log, objects)| note.vouch(note.boot, log, objects).is_ok())
-    }
 }
 
 /// Always the same size, so that one small write replaces it. A kill cannot tear that.
@@ -86,16 +72,6 @@ pub(crate) struct Note {
     /// A file that the kernel says was changed later than this has been put back from a copy.
     #[serde(with = "fixint::le")]
     written_ms: i64,
-}
-
-/// The note from before a loss, kept for as long as that lasts. The node may have been started on the wrong folder, or on
-/// an empty one, and this knows the right one when it is put back.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Earlier {
-    note: Note,
-    /// The cells that have logged entries since, which the right folder lacks.
-    #[serde(with = "fixint::le")]
-    touched: Cells,
 }
 
 /// Why a disk is not proved.
@@ -122,22 +98,38 @@ pub enum Doubt {
 }
 
 impl Note {
-    fn write_to(&mut self, file: &File, earlier: Option<Earlier>) -> io::Result<()> {
+    fn write_to(&mut self, file: &File, claim: Claim) -> io::Result<()> {
         // Straight from the kernel, whose clock stamps the file, whatever a library makes of the time.
         let now = rustix::time::clock_gettime(rustix::time::ClockId::Realtime);
         self.written_ms = now.tv_sec * 1000 + now.tv_nsec / 1_000_000;
-        let earlier = earlier.map_or(Vec::new(), |it| record::encode(EARLIER, &it));
-        file.write_all_at(&[record::encode(NOTE, self), earlier].concat(), 0)
+        let mut bytes = [record::encode(NOTE, self), record::encode(CLAIM, &claim)].concat();
+        bytes.resize(FILE_BYTES, 0);
+        file.write_all_at(&bytes, 0)
     }
 
-    fn milestone(&self, count: Count) -> Milestone {
-        let (write, skips_to) = (count.at(self.log.write), count.skips_to);
-        Milestone { lineage: self.lineage, run: self.run, write, skips_to, at_ms: self.written_ms }
+    /// `None` if it is damaged. One of format 7 has no claim.
+    fn parse(bytes: &[u8]) -> Option<(Note, Option<Claim>)> {
+        let (first, rest) = bytes.split_at_checked(NOTE_BYTES)?;
+        let note = record::decode(NOTE, first).ok()?;
+        if bytes.len() == FILE_BYTES && record::begins::<Claim>(CLAIM, rest) {
+            return Some((note, postcard::from_bytes(rest).ok()));
+        }
+        (rest.is_empty() || record::decode::<Note>(EARLIER, rest).is_ok()).then_some((note, None))
+    }
+
+    fn milestone(&self, claim: Option<Claim>) -> Milestone {
+        Milestone {
+            lineage: self.lineage,
+            run: self.run,
+            write: self.log.write,
+            claim,
+            at_ms: self.written_ms,
+        }
     }
 
     fn vouch(&self, boot: u64, log: Position, objects: Position) -> Result<u64, Doubt> {
         if self.boot != boot {
-            return Err(Doubt::OtherBoot);
+            return Err(if self.boot == RETRACTED { Doubt::NoNote } else { Doubt::OtherBoot });
         }
         for (engine, noted, found) in [("log", self.log, log), ("objects", self.objects, objects)] {
             if found.write < noted.write {
@@ -158,40 +150,29 @@ struct Reading {
     boot: u64,
     /// The lineage, and when the note was written.
     proved: Result<(u64, i64), Doubt>,
-    /// What a folder must have, if it is to have lost nothing but in the cells that have been touched.
-    earlier: Option<Earlier>,
+    claim: Claim,
 }
 
 impl Reading {
-    fn of(options: &Options, log: Position, objects: Position, arrivals: &Arrivals) -> io::Result<Reading> {
+    fn of(options: &Options, log: Position, objects: Position) -> io::Result<Reading> {
         let boot = folder::boot()? ^ options.generation;
         let (file, was_in_use) = folder::claim(&options.proof_dir, &options.identity)?;
         let mut bytes = Vec::new();
-        (&file).take(MAX_NOTE_BYTES).read_to_end(&mut bytes)?;
+        (&file).take(FILE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
         let changed_ms = file.metadata().map(|it| it.ctime() * 1000 + it.ctime_nsec() / 1_000_000)?;
-        let (first, rest) = bytes.split_at(NOTE_BYTES.min(bytes.len()));
-        let second = || (!rest.is_empty()).then(|| record::decode::<Earlier>(EARLIER, rest)).transpose();
-        let both = record::decode::<Note>(NOTE, first).and_then(|note| Ok((note, second()?)));
+        let both = Note::parse(&bytes);
         let proved = match &both {
             _ if was_in_use => Err(Doubt::Twin),
-            Ok((note, _)) => note.vouch(boot, log, objects).and_then(|lineage| {
+            Some((note, _)) => note.vouch(boot, log, objects).and_then(|lineage| {
                 (changed_ms <= note.written_ms.saturating_add(WRITE_MS))
                     .then_some((lineage, note.written_ms))
                     .ok_or(Doubt::CopiedNote)
             }),
-            Err(_) if bytes.is_empty() => Err(Doubt::NoNote),
-            Err(_) => Err(Doubt::DamagedNote),
+            None if bytes.is_empty() => Err(Doubt::NoNote),
+            None => Err(Doubt::DamagedNote),
         };
-        let earlier = match (&proved, both) {
-            (Ok(_), Ok((_, earlier))) => earlier,
-            (Err(Doubt::Behind(_) | Doubt::OtherHistory), Ok((note, earlier)))
-                if earlier.is_some() || !arrivals.have_passed(&note) =>
-            {
-                earlier.or(Some(Earlier { note, touched: 0 }))
-            }
-            _ => None,
-        };
-        Ok(Reading { file, boot, proved, earlier })
+        let claim = both.map(|(note, claim)| claim.unwrap_or(claim_of_format_7(note.log.write)));
+        Ok(Reading { file, boot, proved, claim: claim.unwrap_or_default() })
     }
 }
 
@@ -214,21 +195,20 @@ impl Verdict {
     }
 }
 
-/// Keeps the note for one run. **A note is either up to date or gone,** since one that had fallen behind
+/// Keeps the note for one run. **A note is either up to date or retracted,** since one that had fallen behind
 /// would vouch for an old copy.
 pub(crate) struct Witness {
     run: u64,
     lineage: AtomicU64,
     /// Where the last run left the disk, or else where this one found it.
     began: OnceLock<Milestone>,
-    /// The right folder is back, so what others have seen of the runs in between tells nothing new.
-    is_put_back: AtomicBool,
     /// This run has given a milestone.
     has_testified: AtomicBool,
-    count: Mutex<Count>,
-    /// With the count that the first run which has not heard from etcd had found.
-    unchecked: Mutex<Option<(Unchecked, u64)>>,
-    kept: Mutex<Option<(File, Note, Option<Earlier>)>>,
+    /// It may give one.
+    is_checked: AtomicBool,
+    /// What etcd is to keep. It is apart from the note's claim, since neither need imply the other.
+    for_etcd: Mutex<Option<Claim>>,
+    kept: Mutex<Option<(File, Note, Claim)>>,
 }
 
 impl Default for Witness {
@@ -237,10 +217,9 @@ impl Default for Witness {
             run: rand::random(),
             lineage: AtomicU64::new(0),
             began: OnceLock::new(),
-            is_put_back: AtomicBool::new(false),
             has_testified: AtomicBool::new(false),
-            count: Mutex::default(),
-            unchecked: Mutex::new(None),
+            is_checked: AtomicBool::new(false),
+            for_etcd: Mutex::default(),
             kept: Mutex::new(None),
         }
     }
@@ -251,18 +230,8 @@ impl Witness {
         self.run
     }
 
-    /// Gives no milestone until [`Witness::note_checked`]. Call it before [`Witness::begin`], with the log's last write.
-    pub(crate) fn await_check(&self, data: &Path, write: u64) -> Result<()> {
-        let found = self.count.lock().at(write);
-        *self.unchecked.lock() = Some(Unchecked::keep(data, found)?);
-        Ok(())
-    }
-
-    pub(crate) fn note_checked(&self) -> Result<()> {
-        let mut unchecked = self.unchecked.lock();
-        unchecked.iter().try_for_each(|(file, _)| file.remove())?;
-        *unchecked = None;
-        Ok(())
+    pub(crate) fn note_checked(&self) {
+        self.is_checked.store(true, Ordering::Release);
     }
 
     /// Judges what the engines were found to hold, and takes over the note. Call it before the run's first
@@ -272,27 +241,20 @@ impl Witness {
         options: &Options,
         log: Position,
         objects: Position,
-        arrivals: &Arrivals,
+        history: &mut History,
         loss: &mut Loss,
     ) -> Result<Verdict> {
         let no_place = |error: io::Error| Doubt::NoPlace(error.to_string());
-        let mut reading = if options.proves {
-            Reading::of(options, log, objects, arrivals).map_err(no_place)
+        let reading = if options.proves {
+            Reading::of(options, log, objects).map_err(no_place)
         } else {
             Err(Doubt::TurnedOff)
         };
-        // The old note is the only evidence, so it stays until this is durable.
-        if let Ok(Reading { boot, proved, earlier, .. }) = &mut reading {
-            if proved.is_ok() {
-                earlier.take_if(|_| loss.code().is_none());
-            } else if let Some(Earlier { touched, .. }) =
-                earlier.take_if(|it| it.note.vouch(*boot, log, objects).is_ok())
-            {
-                self.is_put_back.store(true, Ordering::Release);
-                (touched != 0).then(|| loss.record(touched)).transpose()?;
-            } else if earlier.is_some() {
-                loss.record(ALL_CELLS)?;
-            }
+        if loss.cells() == 0 && loss.accepted_cells() != 0 {
+            history.accept_loss();
+        }
+        if let Some(cells) = reading.as_ref().ok().and_then(|it| history.judge(it.claim, loss.cells())) {
+            loss.record(cells)?;
         }
         let attempt = reading.and_then(|reading| self.take_over(reading, log, objects).map_err(no_place));
         let verdict = attempt.or_else(|doubt| {
@@ -300,22 +262,22 @@ impl Witness {
                 .map(|()| Verdict { lineage: rand::random(), doubt: Some(doubt) })
         })?;
         self.lineage.store(verdict.lineage, Ordering::Release);
+        self.is_checked.store(!options.awaits_check, Ordering::Release);
+        history.is_unchecked |= options.awaits_check && verdict.doubt.is_some();
         Ok(verdict)
     }
 
     fn take_over(&self, reading: Reading, log: Position, objects: Position) -> io::Result<Verdict> {
-        let Reading { file, boot, proved, earlier } = reading;
-        if earlier.is_none() {
-            file.set_len(if proved.is_ok() { NOTE_BYTES as u64 } else { 0 })?;
+        let Reading { file, boot, proved, claim } = reading;
+        if proved == Err(Doubt::DamagedNote) {
+            file.set_len(0)?;
         }
         let lineage = proved.as_ref().map_or_else(|_| rand::random(), |&(lineage, _)| lineage);
         let mut note = Note { boot, lineage, run: self.run, log, objects, written_ms: 0 };
-        note.write_to(&file, earlier)?;
+        note.write_to(&file, claim)?;
         let at_ms = proved.as_ref().map_or(note.written_ms, |&(_, at_ms)| at_ms);
-        let found = note.milestone(*self.count.lock());
-        let write = self.unchecked.lock().as_ref().map_or(found.write, |&(_, count)| count);
-        self.began.get_or_init(|| Milestone { at_ms, write, ..found });
-        *self.kept.lock() = Some((file, note, earlier));
+        self.began.get_or_init(|| Milestone { at_ms, ..note.milestone(None) });
+        *self.kept.lock() = Some((file, note, claim));
         Ok(Verdict { lineage, doubt: proved.err() })
     }
 
@@ -324,44 +286,36 @@ impl Witness {
     }
 
     pub(crate) fn milestone(&self) -> Option<Milestone> {
-        let (count, is_checked) = (*self.count.lock(), self.unchecked.lock().is_none());
+        let is_checked = self.is_checked.load(Ordering::Acquire);
         self.has_testified.fetch_or(is_checked, Ordering::AcqRel);
-        self.kept.lock().as_ref().filter(|_| is_checked).map(|(_, note, _)| note.milestone(count))
+        let kept = self.kept.lock();
+        let (_, note, noted) = kept.as_ref().filter(|_| is_checked)?;
+        // An etcd that had nothing learns what the note knows.
+        Some(note.milestone(Some(*self.for_etcd.lock().get_or_insert(*noted))))
     }
 
     pub(crate) fn has_testified(&self) -> bool {
         self.has_testified.load(Ordering::Acquire)
     }
 
-    pub(crate) fn count_on_from(&self, witnessed: Milestone) {
-        self.count.lock().hear_of(witnessed, self.lineage());
+    /// Takes up what etcd has, so that this run's milestones do not erase it. Returns its claim.
+    pub(crate) fn hear_of(&self, witnessed: Milestone, history: &History) -> Claim {
+        let claim = witnessed.claim.unwrap_or(claim_of_format_7(witnessed.write));
+        let mut for_etcd = self.for_etcd.lock();
+        *for_etcd = Some(history.join(for_etcd.unwrap_or_default(), claim));
+        claim
     }
 
-    /// What the log is to record as skipped, if this write of it has entries.
-    pub(crate) fn skip_due(&self, write: u64) -> Option<u64> {
-        self.count.lock().skip_due(write)
+    /// Whether the note has gone back with the disk. `witnessed` is not one that this run remembers giving.
+    pub(crate) fn has_gone_back(&self, witnessed: Milestone) -> bool {
+        let is_ahead_of = |it: &Milestone| witnessed.lineage == it.lineage && witnessed.write > it.write;
+        // Without a claim, its number is judged as one.
+        witnessed.run == self.run || witnessed.claim.is_some() && self.began.get().is_some_and(is_ahead_of)
     }
 
-    /// Only once the log has that durably.
-    pub(crate) fn set_skipped(&self, skipped: u64) {
-        self.count.lock().skipped = skipped;
-    }
-
-    /// Whether this node may have been further than this run knows. `witnessed` is not one that this run remembers giving.
-    pub(crate) fn is_refuted_by(&self, witnessed: Milestone) -> bool {
-        self.began.get().is_some_and(|began| match witnessed.lineage == began.lineage {
-            _ if witnessed.run == self.run => true,
-            true => witnessed.write > began.write,
-            // The other disk has counted from 0, if etcd had lost its data by then.
-            false => self.is_behind(witnessed) || witnessed.at_ms > began.at_ms,
-        })
-    }
-
-    /// Whether this node has written more than this run found on the disk, under whichever lineage.
-    pub(crate) fn is_behind(&self, witnessed: Milestone) -> bool {
-        witnessed.run == self.run
-            || !self.is_put_back.load(Ordering::Acquire)
-                && self.began.get().is_some_and(|began| witnessed.write > began.write)
+    /// Whether the clocks say that this node has since run under another lineage, which it may have voted under.
+    pub(crate) fn is_superseded_by(&self, witnessed: Milestone) -> bool {
+        self.began.get().is_some_and(|it| witnessed.lineage != it.lineage && witnessed.at_ms > it.at_ms)
     }
 
     /// Draws a new lineage, unless this one has been withdrawn already.
@@ -376,43 +330,38 @@ impl Witness {
             "this node has been further than its disk: its machine has gone back to a snapshot, or it has run \
              elsewhere meanwhile. Its replicas will catch up before they count again"
         );
-        self.update(0, |note| note.lineage = self.lineage())
+        self.update(|note, _| note.lineage = self.lineage())
     }
 
-    /// The loss has been made good or accepted, so the folder from before it is an old copy like any other.
-    pub(crate) fn forget_earlier(&self) -> Result<()> {
-        if let Some((file, _, earlier)) = &mut *self.kept.lock() {
-            file.set_len(NOTE_BYTES as u64)?;
-            *earlier = None;
-        }
-        // To cut the file has changed its time.
-        self.update(0, |_| {})
-    }
-
-    /// `touched` are the cells that have entries in that write.
-    pub(crate) fn log_synced(&self, write: u64, touched: Cells) -> Result<()> {
-        self.update(touched, |note| note.log = Position { run: self.run, write })
+    pub(crate) fn log_synced(&self, write: u64, history: &History) -> Result<()> {
+        let pass_on = |claim: &mut Claim| *claim = history.pass_on(*claim);
+        self.for_etcd.lock().iter_mut().for_each(pass_on);
+        self.update(|note, claim| {
+            note.log = Position { run: self.run, write };
+            pass_on(claim);
+        })
     }
 
     pub(crate) fn objects_synced(&self, write: u64) -> Result<()> {
-        self.update(0, |note| note.objects = Position { run: self.run, write })
+        self.update(|note, _| note.objects = Position { run: self.run, write })
     }
 
-    fn update(&self, touched: Cells, change: impl FnOnce(&mut Note)) -> Result<()> {
+    fn update(&self, change: impl FnOnce(&mut Note, &mut Claim)) -> Result<()> {
         let mut kept = self.kept.lock();
-        let Some((file, note, earlier)) = &mut *kept else { return Ok(()) };
-        earlier.iter_mut().for_each(|it| it.touched |= touched);
-        change(note);
-        let Err(error) = note.write_to(file, *earlier) else { return Ok(()) };
+        let Some((file, note, claim)) = &mut *kept else { return Ok(()) };
+        change(note, claim);
+        let Err(error) = note.write_to(file, *claim) else { return Ok(()) };
         drop(kept);
         warn!(%error, "cannot update the note in memory, so the next start will not prove the disk");
         self.retract()
     }
 
-    /// Makes sure that the next start draws a new lineage.
+    /// Makes sure that the next start draws a new lineage. The claim stays, if the note can be written.
     pub(crate) fn retract(&self) -> Result<()> {
         let mut kept = self.kept.lock();
-        if let Some((file, ..)) = &*kept {
+        if let Some((file, note, claim)) = &*kept
+            && (Note { boot: RETRACTED, ..*note }).write_to(file, *claim).is_err()
+        {
             file.set_len(0).map_err(|error| Trouble::Io(format!("emptying the note in memory: {error}")))?;
         }
         *kept = None;
@@ -448,23 +397,29 @@ mod tests {
 
     #[test]
     fn only_a_milestone_from_after_the_last_run_refutes_the_proof() {
-        let began = Milestone { lineage: 9, run: 2, write: 100, skips_to: 0, at_ms: 5000 };
+        let began = Milestone { lineage: 9, run: 2, write: 100, claim: Some(Claim::default()), at_ms: 5000 };
         let witness = Witness { run: 2, began: began.into(), ..Witness::default() };
         let refutes = |lineage, write, at_ms| {
-            witness.is_refuted_by(Milestone { lineage, run: 1, write, at_ms, ..began })
+            let witnessed = Milestone { lineage, run: 1, write, at_ms, ..began };
+            witness.has_gone_back(witnessed) || witness.is_superseded_by(witnessed)
         };
         assert!(!refutes(9, 100, 9000) && refutes(9, 101, 1000));
-        assert!(!refutes(8, 100, 5000) && refutes(8, 101, 1000) && refutes(8, 1, 5001));
-        assert!(witness.is_refuted_by(began));
+        assert!(!refutes(8, 100, 5000) && !refutes(8, 101, 1000) && refutes(8, 1, 5001));
+        assert!(witness.has_gone_back(began));
     }
 
     #[test]
     fn a_note_that_cannot_be_updated_is_emptied_or_else_the_write_fails() {
         let path = tempfile::NamedTempFile::new().unwrap();
-        let keeping =
-            |file| Witness { run: 2, kept: Mutex::new(Some((file, A_NOTE, None))), ..Witness::default() };
+        let keeping = |file| Witness {
+            run: 2,
+            kept: Mutex::new(Some((file, A_NOTE, Claim::default()))),
+            ..Witness::default()
+        };
         let read_only = keeping(File::open(&path).unwrap());
-        assert!(read_only.log_synced(2, 0).is_err() && read_only.objects_synced(2).is_err());
+        assert!(
+            read_only.log_synced(2, &History::default()).is_err() && read_only.objects_synced(2).is_err()
+        );
 
         // A file that can shrink, but not take a whole note.
         #[cfg(target_os = "linux")]
@@ -473,7 +428,7 @@ mod tests {
             let file = File::from(memfd_create("note", MemfdFlags::ALLOW_SEALING).unwrap());
             file.set_len(8).unwrap();
             fcntl_add_seals(&file, SealFlags::GROW).unwrap();
-            keeping(file.try_clone().unwrap()).log_synced(2, 0).unwrap();
+            keeping(file.try_clone().unwrap()).log_synced(2, &History::default()).unwrap();
             assert_eq!(file.metadata().unwrap().len(), 0);
         }
     }

@@ -24,9 +24,11 @@ use crate::record;
 
 const SEAL_REGION: u64 = 0;
 const SEAL: &[u8] = b"z";
-/// Beside the seal: how far the node's count of its writes is ahead of the log's.
+/// Beside the seal: the folder's history, and its latest stretch, which changes with every write of entries.
+pub(super) const HISTORY: &[u8] = b"y";
+pub(super) const LATEST: &[u8] = b"l";
+/// In some logs that have no history: how far their milestones were ahead of their writes.
 pub(super) const SKIPPED: &[u8] = b"k";
-pub(super) const ARRIVALS: &[u8] = b"a";
 const HEAD: &[u8] = b"h";
 const STATE: &[u8] = b"s";
 /// More than [`seal_at_end`] looks at.

@@ -8,8 +8,8 @@ mod survey;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::{Instant, UNIX_EPOCH};
 use std::{fs, io, thread};
 
 use bytes::Bytes;
@@ -20,10 +20,10 @@ use unzoned_wire::CellId;
 use unzoned_wire::disk::{Append, Entry};
 
 use self::files::{Files, Meter};
-use self::ledger::{ARRIVALS, Ledger, SKIPPED};
+use self::ledger::{HISTORY, LATEST, Ledger, SKIPPED};
 use crate::engines::{Pairing, Start, Synced};
 use crate::error::{Result, Trouble, contain, contain_with_pool};
-use crate::lineage::{Arrivals, bit};
+use crate::lineage::{History, Stretch, bit};
 use crate::record::sync_dir;
 use crate::{Options, Stats};
 
@@ -52,6 +52,11 @@ pub(crate) struct Log {
     engine: Engine,
     dir: PathBuf,
     meter: Arc<Meter>,
+    /// Locked before the ledger.
+    history: Mutex<History>,
+    /// As the history has it, for those who must not wait for a sync.
+    is_unchecked: AtomicBool,
+    opened_us: u64,
     ledger: Mutex<Ledger>,
     synced: Arc<Synced>,
     /// The file that was being written at the last purge.
@@ -86,9 +91,20 @@ impl Log {
             Ok((engine, ledger))
         })?;
         ledger.check_tear(&meter.cuts.tails()?)?;
-        synced.witness.set_skipped(ledger::get(&engine, SKIPPED)?);
-        let (purged_at, purging) = Default::default();
-        Ok(Log { engine, dir: dir.into(), meter, ledger: Mutex::new(ledger), synced, purged_at, purging })
+        Ok(Log {
+            history: Mutex::new(read_history(&engine, ledger.pairing().own)?),
+            is_unchecked: AtomicBool::new(false),
+            opened_us: options
+                .clock_us
+                .unwrap_or(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64),
+            engine,
+            dir: dir.into(),
+            meter,
+            ledger: Mutex::new(ledger),
+            synced,
+            purged_at: AtomicU64::new(0),
+            purging: Mutex::new(()),
+        })
     }
 
     /// For when it is certain that the data will not be set aside.
@@ -117,23 +133,44 @@ impl Log {
 
     /// Makes all the changes durable, with one write and one sync.
     pub(crate) fn write<'a>(&self, changes: impl IntoIterator<Item = (CellId, &'a Change)>) -> Result<()> {
-        self.write_after(LogBatch::default(), changes)
+        self.write_after(LogBatch::default(), &mut self.history.lock(), changes)
     }
 
-    pub(crate) fn arrivals(&self) -> Result<Arrivals> {
-        ledger::get(&self.engine, ARRIVALS)
+    pub(crate) fn is_unchecked(&self) -> bool {
+        self.is_unchecked.load(Ordering::Acquire)
     }
 
-    /// A run's first write.
-    pub(crate) fn begin_run(&self, changed: Option<&Arrivals>) -> Result<()> {
+    /// A run's first write, with the history as `judge` leaves it.
+    pub(crate) fn begin_run<T>(&self, judge: impl FnOnce(&mut History) -> Result<T>) -> Result<T> {
+        let mut history = self.history.lock();
+        let verdict = judge(&mut history)?;
+        self.write_history(&mut history).map(|()| verdict)
+    }
+
+    /// Changes the history durably. No entry is logged meanwhile.
+    pub(crate) fn amend<T>(&self, change: impl FnOnce(&mut History) -> Result<T>) -> Result<T> {
+        let mut history = self.history.lock();
+        let mut changed = history.clone();
+        let result = change(&mut changed)?;
+        if changed != *history {
+            self.write_history(&mut changed)?;
+            *history = changed;
+        }
+        Ok(result)
+    }
+
+    fn write_history(&self, history: &mut History) -> Result<()> {
         let mut batch = LogBatch::default();
-        changed.map(|arrivals| ledger::put(&mut batch, ARRIVALS, arrivals)).transpose()?;
-        self.write_after(batch, [])
+        ledger::put(&mut batch, HISTORY, &Some(&history))?;
+        self.write_after(batch, history, [])?;
+        self.is_unchecked.store(history.is_unchecked, Ordering::Release);
+        Ok(())
     }
 
     fn write_after<'a>(
         &self,
         mut batch: LogBatch,
+        history: &mut History,
         changes: impl IntoIterator<Item = (CellId, &'a Change)>,
     ) -> Result<()> {
         let (mut ledger, mut touched) = (self.ledger.lock(), 0);
@@ -143,15 +180,18 @@ impl Log {
                 touched |= bit(cell);
             }
         }
-        let skipped = self.synced.witness.skip_due(ledger.pairing().own + 1).filter(|_| touched != 0);
-        skipped.map(|it| ledger::put(&mut batch, SKIPPED, &it)).transpose()?;
+        if touched != 0 {
+            let latest =
+                history.next(self.synced.witness.run(), ledger.pairing().own + 1, touched, self.opened_us);
+            ledger::put(&mut batch, LATEST, &Some(latest))?;
+            history.extend(latest).then(|| ledger::put(&mut batch, HISTORY, &Some(&history))).transpose()?;
+        }
         ledger.seal(&mut batch, &self.synced)?;
         let began = Instant::now();
         checked(&self.meter, || Ok(self.engine.write(&mut batch, true)?))?;
         self.meter.latencies.lock().record(began.elapsed());
         self.synced.log.store(ledger.pairing().own, Ordering::Release);
-        skipped.into_iter().for_each(|it| self.synced.witness.set_skipped(it));
-        self.synced.witness.log_synced(ledger.pairing().own, touched)
+        self.synced.witness.log_synced(ledger.pairing().own, history)
     }
 
     /// The state and the entries of a cell that is not being written.
@@ -185,6 +225,16 @@ impl Log {
     fn current_file(&self) -> u64 {
         self.engine.file_span(LogQueue::Append).1
     }
+}
+
+fn read_history(engine: &Engine, last_write: u64) -> Result<History> {
+    let skipped: u64 = ledger::get(engine, SKIPPED)?;
+    let kept: Option<History> = ledger::get(engine, HISTORY)?;
+    let mut history = kept.unwrap_or_else(|| History::up_to(last_write.saturating_add(skipped)));
+    if let Some(latest) = ledger::get::<Option<Stretch>>(engine, LATEST)? {
+        history.extend(latest);
+    }
+    Ok(history)
 }
 
 /// An error from the files outranks whatever the engine made of it, success included.

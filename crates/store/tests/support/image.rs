@@ -48,12 +48,16 @@ impl Image {
 
     pub fn restore(&self) -> tempfile::TempDir {
         let root = tempfile::tempdir().unwrap();
+        self.write_to(root.path());
+        root
+    }
+
+    pub fn write_to(&self, root: &Path) {
         for (path, bytes) in &self.0 {
-            let path = root.path().join(path);
+            let path = root.join(path);
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::write(path, bytes).unwrap();
         }
-        root
     }
 }
 

@@ -119,11 +119,29 @@ pub struct Milestone {
     pub lineage: u64,
     /// Names the process.
     pub run: u64,
-    /// The node's count of its writes to the log. It goes on across lineages and disks, so it orders their milestones.
+    /// The number of the log's last write. It orders the milestones of one lineage.
     pub write: u64,
-    /// Where the count is to go on at the node's next entry, if that is further.
-    #[serde(default)]
-    pub skips_to: u64,
+    /// Format 7 had none.
+    pub claim: Option<Claim>,
     /// By the machine's clock. It may cast doubt on a proof, but never shows a loss.
     pub at_ms: i64,
+}
+
+/// What a node's folder must have, if it is to have lost no entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub last: Stamp,
+    /// The last epoch in which the node has logged entries in a folder that lacked `last`.
+    pub stray_epoch: u64,
+    /// Their cells, by their numbers modulo 64.
+    pub stray_cells: u64,
+}
+
+/// Names a write of entries to a node's log, and with it all that the folder had before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Rises from run to run, across the node's folders.
+    pub epoch: u64,
+    pub run: u64,
+    pub write: u64,
 }
