@@ -5,6 +5,7 @@ pub mod format6;
 pub mod format7;
 pub mod growth;
 pub mod image;
+pub mod machine;
 pub mod power;
 pub mod workload;
 

@@ -1,0 +1,286 @@
+//! When a folder is marked as having lost writes, case by case. `evidence.rs` tries them at random.
+#![cfg(target_os = "linux")]
+
+mod support;
+
+use support::image::Image;
+use support::machine::{Machine, lineage, write_log};
+use support::{Node, append, format7};
+use unzoned_store::{Doubt, Identity, Options, accept_loss, drop_proof};
+use unzoned_wire::CellId;
+use unzoned_wire::disk::Milestone;
+
+#[test]
+fn a_loss_is_remembered_through_restarts_until_the_replicas_have_caught_up_under_the_present_lineage() {
+    let machine = Machine::new();
+    let (first, copy) = (machine.run(), machine.copy());
+    machine.run();
+    assert!(!machine.start().store.has_lost_writes(CellId(1)));
+    machine.put_back(&copy);
+    assert!(machine.start().store.has_lost_writes(CellId(1)));
+    let node = Node::with(Options { proves: false, ..machine.options() }).unwrap();
+    for caught_up_under in [None, Some(first)] {
+        node.store.review_loss(caught_up_under).unwrap();
+        assert!(node.store.has_lost_writes(CellId(1)));
+    }
+    node.store.review_loss(Some(lineage(&node))).unwrap();
+    drop(node);
+    assert!(!machine.start().store.has_lost_writes(CellId(1)));
+}
+
+#[test]
+fn a_milestone_from_further_on_shows_a_loss_with_or_without_a_reboot() {
+    for reboots in [false, true] {
+        let machine = Machine::new();
+        let (node, early) = machine.start_and_copy_note();
+        let (reached, copy) = (node.store.milestone().unwrap(), machine.copy());
+        write_log(&node);
+        let further = node.store.milestone().unwrap();
+        drop(node);
+        machine.put_back(&copy);
+        machine.put_note_back(early);
+        if reboots {
+            drop_proof(machine.memory.path(), &machine.options().identity).unwrap();
+        }
+        let node = machine.start();
+        node.store.hear_of(reached).unwrap();
+        assert!(!node.store.has_lost_writes(CellId(1)));
+        node.store.hear_of(further).unwrap();
+        drop(node);
+        assert!(machine.start().store.has_lost_writes(CellId(1)));
+    }
+}
+
+/// As when a volume has not mounted, or the wrong one has.
+#[test]
+fn the_right_folder_that_is_put_back_has_lost_only_what_was_logged_in_the_wrong_one() {
+    for (is_empty, is_touched) in [(true, false), (false, false), (true, true)] {
+        let machine = Machine::new();
+        machine.run();
+        let wrong = if is_empty { Image::default() } else { machine.copy() };
+        let (last, right) = (machine.run(), machine.copy());
+        machine.put_back(&wrong);
+        drop(machine.start());
+        let node = machine.start();
+        assert!(node.store.has_lost_writes(CellId(1)));
+        if is_touched {
+            node.replica(2).unwrap().ask(append(1..=1, 1)).unwrap();
+        }
+        let witnessed = Milestone { write: 1000, ..node.store.milestone().unwrap() };
+        drop(node);
+
+        machine.put_back(&right);
+        let node = machine.start();
+        node.store.hear_of(witnessed).unwrap();
+        assert_ne!(lineage(&node), last);
+        drop(node);
+        let node = machine.start();
+        assert_eq!([1, 2].map(|cell| node.store.has_lost_writes(CellId(cell))), [false, is_touched]);
+        assert_eq!((node.store.loss_code().is_some(), node.store.doubt()), (is_touched, None));
+    }
+}
+
+#[test]
+fn the_folder_from_before_a_loss_that_has_been_made_good_is_an_old_copy() {
+    let machine = Machine::new();
+    let (_, right) = (machine.run(), machine.copy());
+    machine.put_back(&Image::default());
+    let node = machine.start();
+    write_log(&node);
+    node.store.review_loss(Some(lineage(&node))).unwrap();
+    drop(node);
+    assert_eq!(machine.start().store.doubt(), None);
+    machine.put_back(&right);
+    assert!(machine.start().store.has_lost_writes(CellId(1)));
+}
+
+#[test]
+fn a_clock_that_has_gone_back_is_no_sign_of_a_loss() {
+    for restarts in [false, true] {
+        let machine = Machine::new();
+        let reached = machine.start().store.milestone().unwrap();
+        drop_proof(machine.memory.path(), &machine.options().identity).unwrap();
+        if restarts {
+            machine.run();
+        }
+        let node = machine.start();
+        node.store.hear_of(Milestone { at_ms: reached.at_ms + 3_600_000, ..reached }).unwrap();
+        assert_eq!(node.store.loss_code(), None);
+    }
+}
+
+/// Starts, hears what etcd has, and logs so many writes. Returns what etcd then has.
+fn run_after(machine: &Machine, witnessed: Option<Milestone>, writes: usize) -> Option<Milestone> {
+    let node = machine.start();
+    witnessed.into_iter().for_each(|it| node.store.hear_of(it).unwrap());
+    (0..writes).for_each(|_| write_log(&node));
+    node.store.review_loss(Some(lineage(&node))).unwrap();
+    node.store.milestone()
+}
+
+fn shows_a_loss_after_a_reboot(machine: &Machine, witnessed: Option<Milestone>) -> bool {
+    drop_proof(machine.memory.path(), &machine.options().identity).unwrap();
+    let node = machine.start();
+    node.store.hear_of(Milestone { at_ms: 0, ..witnessed.unwrap() }).unwrap();
+    node.store.loss_code().is_some()
+}
+
+#[test]
+fn a_new_disk_counts_on_from_the_old_one_even_if_it_is_restarted_before_its_first_entry() {
+    for idle_runs in [0, 2] {
+        let (old, new) = (Machine::new(), Machine::new());
+        let of_old = run_after(&old, None, 30);
+        // etcd never hears of these.
+        run_after(&old, of_old, 30);
+        let idle = (0..idle_runs).fold(of_old, |witnessed, _| run_after(&new, witnessed, 0));
+        let of_new = run_after(&new, idle, 1);
+        assert!(!shows_a_loss_after_a_reboot(&new, of_old) && !shows_a_loss_after_a_reboot(&new, of_new));
+        assert!(shows_a_loss_after_a_reboot(&old, of_new));
+    }
+}
+
+/// As when a volume did not mount, and a reboot has mended that.
+#[test]
+fn a_run_on_an_empty_folder_that_logged_no_entry_is_not_held_against_the_right_one() {
+    let (right, empty) = (Machine::new(), Machine::new());
+    let witnessed = run_after(&empty, run_after(&right, None, 30), 0);
+    assert!(!shows_a_loss_after_a_reboot(&right, witnessed));
+}
+
+#[test]
+fn what_an_old_disk_writes_before_it_hears_from_etcd_does_not_hide_its_loss() {
+    for is_old in [false, true] {
+        let machine = Machine::new();
+        let (_, copy, witnessed) = (machine.run(), machine.copy(), run_after(&machine, None, 5));
+        if is_old {
+            machine.put_back(&copy);
+        }
+        drop_proof(machine.memory.path(), &machine.options().identity).unwrap();
+        let start = || Node::with(Options { awaits_check: true, ..machine.options() }).unwrap();
+        (0..9).for_each(|_| write_log(&start()));
+        let node = start();
+        assert_eq!(node.store.milestone(), None);
+        node.store.hear_of(witnessed.unwrap()).and_then(|()| node.store.note_checked()).unwrap();
+        assert_eq!(node.store.loss_code().is_some(), is_old);
+
+        node.store.review_loss(Some(lineage(&node))).unwrap();
+        let reached = node.store.milestone().unwrap();
+        drop(node);
+        let node = start();
+        node.store.hear_of(reached).unwrap();
+        assert_eq!(node.store.loss_code(), None);
+    }
+}
+
+/// As a pod does that has a network volume.
+#[test]
+fn a_folder_that_returns_to_a_machine_has_lost_nothing_unless_it_left_as_an_old_copy() {
+    for is_old in [false, true] {
+        let (here, there) = (Machine::new(), Machine::new());
+        let (_, copy) = (here.run(), here.copy());
+        if is_old {
+            here.run();
+        }
+        there.put_back(&copy);
+        for _ in 0..4 {
+            there.run();
+            drop_proof(there.memory.path(), &there.options().identity).unwrap();
+        }
+        here.put_back(&there.copy());
+        let node = here.start();
+        assert_eq!(
+            (node.store.doubt(), node.store.loss_code().is_some()),
+            (Some(&Doubt::OtherHistory), is_old)
+        );
+    }
+}
+
+#[test]
+fn a_folder_that_was_left_is_marked_though_its_successor_began_with_an_empty_etcd() {
+    let (old, new) = (Machine::new(), Machine::new());
+    run_after(&old, None, 30);
+    let node = old.start();
+    node.store.hear_of(run_after(&new, None, 1).unwrap()).unwrap();
+    assert!(node.store.has_lost_writes(CellId(1)));
+}
+
+#[test]
+fn a_folder_that_has_caught_up_while_etcd_was_away_is_not_marked_when_it_returns() {
+    let (old, new) = (Machine::new(), Machine::new());
+    let witnessed = run_after(&old, None, 30);
+    let node = Node::with(Options { awaits_check: true, ..new.options() }).unwrap();
+    write_log(&node);
+    assert!(node.store.has_loss_to_review());
+    node.store.review_loss(Some(lineage(&node))).unwrap();
+    drop(node);
+    assert!(!shows_a_loss_after_a_reboot(&new, witnessed));
+}
+
+#[test]
+fn a_folder_that_is_refused_leaves_etcd_able_to_refuse_the_next() {
+    let machine = Machine::new();
+    let (_, old, witnessed) = (machine.run(), machine.copy(), run_after(&machine, None, 5));
+    let other = Machine::new();
+    let refused = other.start();
+    refused.store.hear_of(witnessed.unwrap()).unwrap();
+    machine.put_back(&old);
+    assert!(shows_a_loss_after_a_reboot(&machine, refused.store.milestone()));
+}
+
+#[test]
+fn a_boot_on_an_empty_folder_is_not_held_against_the_right_one() {
+    let machine = Machine::new();
+    let (_, right) = (machine.run(), machine.copy());
+    drop_proof(machine.memory.path(), &machine.options().identity).unwrap();
+    machine.put_back(&Image::default());
+    drop(machine.start());
+    machine.put_back(&right);
+    assert_eq!(machine.start().store.loss_code(), None);
+}
+
+#[test]
+fn a_loss_keeps_its_code_through_restarts_and_can_be_accepted_between_two() {
+    let machine = Machine::new();
+    let mut witnessed = run_after(&machine, None, 5);
+    machine.put_back(&Image::default());
+    let mut run = || {
+        let node = machine.start();
+        node.store.hear_of(witnessed.unwrap()).unwrap();
+        write_log(&node);
+        witnessed = node.store.milestone();
+        node.store.loss_code()
+    };
+    let code = run().unwrap();
+    assert_eq!(run().as_ref(), Some(&code));
+    assert!(accept_loss(machine.disk.path(), &code).unwrap());
+    assert_eq!(run(), None);
+}
+
+#[test]
+fn a_folder_of_format_7_is_judged_by_the_number_of_its_last_write_in_that_format() {
+    let machine = Machine::new();
+    let dir = format7::unpack(machine.disk.path());
+    let options = Options { identity: Identity::read(&dir).unwrap().unwrap(), dir, ..machine.options() };
+    // A start makes one write.
+    let last = Node::with(options.clone()).unwrap().store.milestone().unwrap().write - 1;
+    for write in [last, last + 1] {
+        let node = Node::with(options.clone()).unwrap();
+        node.store.hear_of(Milestone { lineage: 1, run: 2, write, claim: None, at_ms: 0 }).unwrap();
+        assert_eq!(node.store.loss_code().is_some(), write > last);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the new folder is marked")]
+fn known_bug_a_folder_that_began_with_an_empty_etcd_is_not_marked_when_an_earlier_etcd_is_restored() {
+    let (old, new) = (Machine::new(), Machine::new());
+    let restored = run_after(&old, None, 1);
+    let node = Node::with(Options { awaits_check: true, ..new.options() }).unwrap();
+    node.store.note_checked().unwrap();
+    write_log(&node);
+    if node.store.has_loss_to_review() {
+        node.store.review_loss(Some(lineage(&node))).unwrap();
+    }
+    drop(node);
+    assert!(!shows_a_loss_after_a_reboot(&new, restored), "the new folder is marked");
+}
