@@ -16,6 +16,9 @@ A node that is still starting after five seconds is left out of all that the pla
 
 A node may also fail just after its start. Its absence is therefore counted on through any life of under ten seconds, unless it came back with the lineage that it had. A fault of the disk ends the lineage, and a hiccup of etcd does not.
 
+A tester then killed a node 7 s into each life, and it was not replaced within 81 s. There were three causes. A dead node's report stays for 5 s, so a life must now seem to last 16 s. A quick start can fall between two plans, so a new lineage now counts as one.
+And each life called the replacement off, so a lost node that has come back in vain before now stays lost until it is steady.
+
 ## What we considered
 
 | option | why not |
@@ -24,10 +27,11 @@ A node may also fail just after its start. Its absence is therefore counted on t
 
 ## What it cost
 
-A node that takes over five seconds to open its store leaves the rolls meanwhile. One that takes over `--replace-after-ms` is replaced.
+A node that takes over five seconds to open its store leaves the rolls meanwhile. One that takes over `--replace-after-ms` is replaced. One that is mended after such a loop counts as away for 16 s more.
 
 ## Tests
 
 `a_node_that_never_gets_past_its_start_leaves_the_rolls` and `a_node_whose_disk_fails_at_or_soon_after_every_start_is_replaced` failed before. `a_node_that_keeps_losing_touch_with_etcd_for_a_moment_is_not_away` guards what worked.
+`a_node_that_lives_for_seven_seconds_at_a_time_is_replaced_however_soon_it_is_started_again` failed before the second fix.
 
 The script that showed it passes.

@@ -888,6 +888,16 @@ fn a_node_whose_disk_fails_at_or_soon_after_every_start_is_replaced() {
     }
 }
 
+/// Its report stays until its lease ends, and a quick start may fall between two plans.
+#[test]
+fn a_node_that_lives_for_seven_seconds_at_a_time_is_replaced_however_soon_it_is_started_again() {
+    for (reported_s, missing_s) in [(12, 1), (7, 0)] {
+        let life = |life| [vec![running(life); reported_s], vec![None; missing_s]].concat();
+        let map = after_reports_of_n3((0..20).flat_map(life));
+        assert!(map.cells.values().all(|wish| !wish.seats.contains(&NodeId(3))), "{reported_s} s");
+    }
+}
+
 /// It says that it is starting whenever it takes a new lease.
 #[test]
 fn a_node_that_keeps_losing_touch_with_etcd_for_a_moment_is_not_away() {

@@ -10,12 +10,12 @@ use std::time::Duration;
 
 use unzoned_wire::{NodeId, Time};
 
-use crate::{ClusterMap, Health};
+use crate::{ClusterMap, Health, Report};
 
 /// A node that is starting counts as present for as long as a dead one's lease would last.
 const GRACE: Duration = Duration::from_secs(5);
-/// Longer than the report of a process that has stopped stays in etcd.
-const STEADY_AFTER: Duration = Duration::from_secs(10);
+/// Ten seconds, and as long as the report of a process that has stopped stays in etcd.
+const STEADY_AFTER: Duration = Duration::from_secs(16);
 
 #[derive(Debug, Default)]
 pub(super) struct Relapses(BTreeMap<NodeId, Course>);
@@ -26,6 +26,16 @@ struct Course {
     lineage: Option<u64>,
     unsteady_since: Option<Time>,
     running_since: Option<Time>,
+    /// Its last life ended while it was unsteady.
+    was_cut_short: bool,
+}
+
+impl Course {
+    /// A quick one may fall between two plans.
+    fn has_missed_a_start(&self, report: &Report) -> bool {
+        self.running_since.is_some()
+            && self.lineage.zip(report.lineage).is_some_and(|(last, new)| last != new)
+    }
 }
 
 impl Relapses {
@@ -36,15 +46,21 @@ impl Relapses {
         // Founders are starting for as long as they wait for each other.
         for member in map.nodes.iter().filter(|_| map.opened) {
             let (course, report) = (self.0.entry(member.id).or_default(), health.get(&member.id));
-            if let Some(report) = report.filter(|it| !it.is_starting) {
+            if let Some(report) = report.filter(|it| !it.is_starting && !course.has_missed_a_start(it)) {
                 let is_as_before = course.running_since.is_none() && course.lineage == report.lineage;
                 if now - *course.running_since.get_or_insert(now) >= STEADY_AFTER || is_as_before {
                     course.unsteady_since = None;
                 }
                 course.lineage = report.lineage.or(course.lineage);
+                // Or each short life would call its replacement off.
+                if member.lost && course.was_cut_short && course.unsteady_since.is_some() {
+                    present.to_mut().remove(&member.id);
+                }
                 continue;
             }
-            course.running_since = None;
+            if course.running_since.take().is_some() {
+                course.was_cut_short = course.unsteady_since.is_some();
+            }
             let has_lasted = now - *course.unsteady_since.get_or_insert(now) >= GRACE;
             // An earlier planner may have seen it go.
             if report.is_some() && (has_lasted || member.away_ms > 0) {
