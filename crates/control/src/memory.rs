@@ -42,7 +42,7 @@ impl Memory {
         if let Some(owner) = settings.owner.as_ref().filter(|owner| owner.name != settings.profile.name) {
             return Err(ControlError::OtherNode { dir, owner: owner.name.clone() });
         }
-        let memory = match read(&path, &settings.profile.build) {
+        let memory = match read_original(settings) {
             Ok(Some(memory)) => memory,
             Ok(None) if is_only_copy && settings.owner.is_some() => return Err(ControlError::NoMap { path }),
             Ok(None) => return Ok(None),
@@ -68,7 +68,7 @@ impl Memory {
     /// Keeps a damaged map from being written over. Call it only once the folder has been accepted.
     pub fn set_aside_if_damaged(settings: &Settings) -> Result<(), ControlError> {
         let path = path(&settings.dir);
-        match read(&path, &settings.profile.build) {
+        match read_original(settings) {
             Err(ControlError::Damaged { .. }) => std::fs::rename(&path, path.with_extension(ASIDE))
                 .map_err(|cause| ControlError::File { path, cause }),
             other => other.map(drop),
@@ -138,6 +138,19 @@ pub fn saved_map(dir: &Path) -> Option<Arc<ClusterMap>> {
     Some(read(&path(dir), &Build::default()).ok()??.map)
 }
 
+/// A file that the disk cannot read is damaged if its copy, which is never the older, shows that the disk works.
+fn read_original(settings: &Settings) -> Result<Option<Memory>, ControlError> {
+    match read(&path(&settings.dir), &settings.profile.build) {
+        Err(ControlError::File { path, cause })
+            if cause.raw_os_error() == Some(libc::EIO)
+                && matches!(Memory::load_copy(settings), Ok(Some(_))) =>
+        {
+            Err(ControlError::Damaged { path, cause: serde_json::Error::io(cause) })
+        }
+        other => other,
+    }
+}
+
 fn read(path: &Path, build: &Build) -> Result<Option<Memory>, ControlError> {
     let Some(file) = files::read_bytes(path)? else { return Ok(None) };
     let damaged = |cause| ControlError::Damaged { path: path.into(), cause };
@@ -204,6 +217,26 @@ mod tests {
         );
         memory.mend_copy(&settings);
         assert!(Memory::load_copy(&settings).unwrap().is_some(), "the copy stays damaged");
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_map_that_the_disk_cannot_read_is_set_aside_only_if_its_copy_is_sound() {
+        let dir = tempfile::tempdir().unwrap();
+        let settings = saved(dir.path(), Backend::Etcd { endpoints: Vec::new(), prefix: "/".into() }).await;
+        // To read the first page of a process's memory gives EIO.
+        let spoil = |file: PathBuf| {
+            drop(fs::remove_file(&file));
+            std::os::unix::fs::symlink("/proc/self/mem", file).unwrap();
+        };
+        spoil(path(dir.path()));
+        assert!(Memory::load(&settings).unwrap().is_none());
+        Memory::set_aside_if_damaged(&settings).unwrap();
+        assert!(dir.path().join("map.damaged").is_symlink());
+
+        spoil(path(dir.path()));
+        spoil(path(dir.path()).with_extension(COPY));
+        assert!(matches!(Memory::load(&settings), Err(ControlError::File { .. })));
     }
 
     #[tokio::test]

@@ -10,6 +10,7 @@ use std::path::Path;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::OpenError;
+use crate::error::is_disks_error;
 use crate::record::{UNFINISHED, if_present, replace_file};
 
 const FORMAT: u32 = unzoned_wire::FORMAT as u32;
@@ -26,9 +27,15 @@ pub struct Identity {
 impl Identity {
     /// Whose folder `dir` is, without locking or changing it. `None` if it is missing or empty.
     pub fn read(dir: &Path) -> Result<Option<Identity>, OpenError> {
-        let mut damaged = false;
+        let (mut damaged, mut unreadable) = (false, None);
         for file in FILES {
-            let text = if_present(fs::read(dir.join(file))).map_err(|error| OpenError::io(dir, error))?;
+            let text = match if_present(fs::read(dir.join(file))) {
+                Err(error) if is_disks_error(&error) => {
+                    unreadable = Some(io::Error::other(format!("{file} cannot be read: {error}")));
+                    continue;
+                }
+                other => other.map_err(|error| OpenError::io(dir, error))?,
+            };
             match text.as_deref().map(parse) {
                 Some(Some(Parsed::Known(identity))) => return Ok(Some(identity)),
                 Some(Some(Parsed::OtherFormat(found))) => {
@@ -37,6 +44,9 @@ impl Identity {
                 Some(None) => damaged = true,
                 None => {}
             }
+        }
+        if let Some(error) = unreadable {
+            return Err(OpenError::io(dir, error));
         }
         if damaged {
             return Err(OpenError::Unidentified(dir.into()));
@@ -66,7 +76,11 @@ impl Identity {
             return Err(io::Error::other("the names of the cluster and the node must be one line each"));
         }
         for file in FILES {
-            if if_present(fs::read(dir.join(file)))?.as_deref() != Some(text.as_bytes()) {
+            let found = match if_present(fs::read(dir.join(file))) {
+                Err(error) if is_disks_error(&error) => None,
+                other => other?,
+            };
+            if found.as_deref() != Some(text.as_bytes()) {
                 replace_file(dir, file, text.as_bytes())?;
             }
         }
@@ -128,6 +142,25 @@ mod tests {
             assert!(matches!(identity.claim(dir.path()), Err(OpenError::OtherFormat { .. })));
             assert_eq!(fs::read_to_string(dir.path().join(FILES[0])).unwrap(), identity.text(format));
             assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
+        }
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_file_that_the_disk_cannot_read_is_written_again_only_if_the_other_is_sound() {
+        let identity = Identity { cluster: "c".into(), node: "n".into() };
+        for unreadable in [&FILES[..1], &FILES[1..], &FILES] {
+            let dir = tempfile::tempdir().unwrap();
+            identity.claim(dir.path()).unwrap();
+            for path in unreadable.iter().map(|file| dir.path().join(file)) {
+                // To read the first page of a process's memory gives EIO.
+                fs::remove_file(&path)
+                    .and_then(|()| std::os::unix::fs::symlink("/proc/self/mem", path))
+                    .unwrap();
+            }
+            let is_claimed = identity.claim(dir.path()).is_ok();
+            let is_mended = fs::read(dir.path().join(unreadable[0])).is_ok();
+            assert_eq!([is_claimed, is_mended], [unreadable.len() == 1; 2]);
         }
     }
 
