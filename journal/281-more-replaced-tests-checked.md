@@ -30,5 +30,8 @@ To be as strict, the stage must follow an offer only if `fault != self.empty_dis
 
 `takeovers` was tightened as advised, and has not been run since.
 
-One more test has changed, and nobody but its author has checked it. `a_write_that_was_never_answered_may_be_lost_but_cannot_come_back_in_place_of_another` failed once on a busy machine.
+One more test has changed. `a_write_that_was_never_answered_may_be_lost_but_cannot_come_back_in_place_of_another` failed once on a busy machine.
 It wrote an old note back after several syncs, and the store rightly takes a note that is written late for a copy. That cause was read, and not reproduced. It now copies the note at once, and moves its folder later. Its assertions are the same.
+
+An AI model that had not written that change compared it with `298533c1`, and ran it. **It is as strict:** the same bytes of the note, from before the write, meet the same two folders, under the same demands. If the note were not put back, its first assertion would fail.
+A stall of 250 ms between the start and the copy could still fail it. So the start is now made again until the copy's time shows that there was none.

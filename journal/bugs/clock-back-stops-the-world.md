@@ -16,6 +16,8 @@ Only the count of writes shows a loss. That count now [goes on across a node's d
 
 A later time can still end a lineage that was proved, for the case that etcd had lost its data when the other disk began. That costs what a reboot does. A lineage that has just been drawn is left alone.
 
+The count has since given way to [a history of the folder's runs](../285-evidence-of-a-loss.md).
+
 ## What it cost
 
 Nothing.

@@ -16,6 +16,8 @@ The caller checks again just before it founds the cell, on reports that are kept
 
 The author of the fix found another way by reading. A node that waits for etcd goes on writing to its log. If it was restarted meanwhile, its count could have passed the milestone. So the count that a start finds now stays in the file `store/data/unchecked` until some run has heard from etcd.
 
+That file has since given way to [a history of the folder's runs](../285-evidence-of-a-loss.md).
+
 ## What we considered
 
 | option | why not |

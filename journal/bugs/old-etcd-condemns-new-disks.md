@@ -16,6 +16,8 @@ Under a new lineage a node skips its count to 2^36 past etcd's last milestone (`
 
 It skips only with its first entry. Otherwise a short run on an empty folder, as when a volume has not mounted, would condemn the right one. Until then its milestones carry the number that it will skip to.
 
+The count has since given way to [a history of the folder's runs](../285-evidence-of-a-loss.md).
+
 ## What we considered
 
 | option | why not |
@@ -29,7 +31,7 @@ A milestone has one more field.
 
 ## What remains
 
-A disk that was new while etcd had no milestone of its node counts from 0. If an earlier etcd is then restored, it is still suspected, which errs on the safe side.
+A disk that was new while etcd had no milestone of its node knows of no disk before it. If an earlier etcd is then restored, it is still suspected, which errs on the safe side. `known_bug_a_folder_that_began_with_an_empty_etcd_is_not_marked_when_an_earlier_etcd_is_restored` shows it.
 
 ## Tests
 

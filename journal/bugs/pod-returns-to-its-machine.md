@@ -14,13 +14,11 @@ The first machine's note named the folder's last write there. A later write by a
 
 The log keeps where it and the objects stood at each of the last 1,024 starts that were not proved. If the note would have vouched for one of those, the folder has lost nothing that this machine knows of. It is still not proved.
 
+That list has since given way to [a history of the folder's runs](../285-evidence-of-a-loss.md).
+
 ## What it cost
 
 Such a start writes up to 32 KiB more.
-
-## What remains
-
-A folder that left the machine under an earlier release has no such record. Reboot that machine, or delete its notes, before the folder returns.
 
 ## Tests
 

@@ -1,0 +1,58 @@
+# What a folder has, and what its witnesses claim
+
+## The problem
+
+Four bugs were one family: [refuted-disks-serve](bugs/refuted-disks-serve.md), [unchecked-condemns-mended-disks](bugs/unchecked-condemns-mended-disks.md),
+[wrong-folder-erases-the-milestone](bugs/wrong-folder-erases-the-milestone.md) and [right-folder-condemned-after-a-boot](bugs/right-folder-condemned-after-a-boot.md). The first two came from fixes of others.
+
+A count of writes stood for what a folder had. But it rose when nothing was logged, began again without etcd, and was overwritten by whichever folder ran last. Each of those had been given a rule of its own, and the note had other rules than etcd.
+
+## The design
+
+1. Evidence of a loss is neither erased nor ignored until the loss is mended or accepted.
+2. A folder that has every entry is never marked.
+
+The log keeps a history: the last write with entries of each run (`store/src/lineage/history.rs`). The note and etcd each keep a claim, which names one such write, and one rule judges both. A folder that has the write may replace it by its own last.
+Any other is marked, and can only add the cells in which it has logged entries. A folder that catches up after a loss, or before it has heard from etcd, settles all earlier runs.
+
+Gone are the count that skipped, the file `unchecked`, the note's earlier note, the list of arrivals, and the rule that a folder which had been put back ignored etcd. A fault of the disk used to empty the note. It now leaves the claim.
+
+| option | why not |
+|---|---|
+| One more rule for each bug | Two of the four had come about that way |
+| One count, raised by the clock | An old copy that logs an entry passes the right folder, so it still needs the file `unchecked` |
+| One claim for both witnesses | They may name different forks, and the later would erase the other |
+| Every folder that catches up settles earlier runs | It would end the first case below. But then a clock that was once ahead could hide a return to a folder that was left |
+
+None of these was built.
+
+## What it cost
+
+- About 50 bytes in each write of entries. The history, at most about 40 KiB, is written up to three times in a usual run. The effect on speed was not measured.
+- The note and the milestone have a new form. Those of format 7 are judged by their numbers of writes.
+- A folder that lacks no entry, but only a vote or a checkpoint, loses its proof and is no longer marked.
+- If a machine goes back with its memory by votes alone, and the node restarts before it reaches etcd, etcd may miss that. The file `unchecked` caught it.
+
+## What remains
+
+To settle "all earlier runs" needs an order. Where no witness told a folder of the one before it, only the clock gives one.
+
+- A folder that began on a rebooted machine, with an etcd that had been wiped, is marked if an earlier etcd is then restored. See [old-etcd-condemns-new-disks](bugs/old-etcd-condemns-new-disks.md#what-remains).
+- If such a folder's clock is behind the last start of the one before it, the order is wrong. It may then be marked though it has caught up. And a return to the earlier folder goes unnoticed, if that had itself settled a loss at a time that seems later.
+- A witness that has missed 1,024 runs marks a sound folder.
+
+## Tests
+
+`store/tests/evidence.rs` runs the real store through 16 lives for each seed, on two machines, with reboots, copies, empty folders, accepted losses, clocks that go back, and an etcd that is away, wiped or restored. It knows which entries each folder has
+and each witness was told of, and checks both invariants. It leaves out the three cases above. Before the fix, and without wrong clocks, 42 seeds of 60 failed: 39 marked a whole folder, and 3 missed a loss. After it 2,000 seeds passed.
+
+On real processes, the scripts of the four bugs pass, and so do those of clock-back-stops-the-world, old-etcd-condemns-new-disks and known-loss-served-when-etcd-is-late.
+Three nodes of 298533c1 were upgraded with their notes and etcd, and stayed proved. Upgraded on old copies, with or without a reboot, they were refused, and their right folders then served everything.
+
+Three tests changed with the design.
+
+| test | change |
+|---|---|
+| `a_milestone_from_further_on_shows_a_loss…` | It forged a milestone by adding one to a count. It now takes a real one from one write later |
+| `the_folder_from_before_a_loss_that_has_been_made_good…` | Its empty folder caught up without logging anything, so the earlier one lacked nothing. It now logs an entry |
+| `only_a_milestone_from_after_the_last_run…` | Another lineage's number of writes refutes nothing, as in 298533c1. Its claim does |
