@@ -34,4 +34,4 @@ A node that takes over five seconds to open its store leaves the rolls meanwhile
 `a_node_that_never_gets_past_its_start_leaves_the_rolls` and `a_node_whose_disk_fails_at_or_soon_after_every_start_is_replaced` failed before. `a_node_that_keeps_losing_touch_with_etcd_for_a_moment_is_not_away` guards what worked.
 `a_node_that_lives_for_seven_seconds_at_a_time_is_replaced_however_soon_it_is_started_again` failed before the second fix.
 
-The script that showed it passes.
+The script that showed it passes. With lives of 7 s and a limit of 10 s, real nodes that were restarted after 0, 4 and 7 s were replaced after 21, 22 and 28 s. Before the second fix the first took 35 s, and the second was not replaced in 80 s. Curing only the first two causes changed neither.
