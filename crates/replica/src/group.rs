@@ -13,12 +13,15 @@ use rand::{Rng, SeedableRng};
 
 use super::evidence::listing::Listings;
 use super::evidence::marks::{Marks, Verdict};
+use super::evidence::standing::Counted;
 use super::evidence::vigil::Vigil;
 use super::evidence::witness::Witness;
 use super::log::{self, Identity, Log};
 use super::membership::{Membership, ReplicaId};
 use super::message::{Annex, Message};
+use super::patience;
 use super::position::{Mark, Position};
+use super::probes::Probes;
 use super::writer::Writer;
 use crate::disk::{Checkpoint, Damaged};
 use crate::planted::{self, Bug};
@@ -72,9 +75,18 @@ pub struct Group {
     proposed_in: Option<u64>,
     /// The leader's commit, as of its last heartbeat.
     leaders_commit: Option<u64>,
+    /// And as of the first that counted this replica as caught up. A slow disk never has that of the last.
+    commit_when_counted: Option<u64>,
     has_caught_up: bool,
     /// Raft would draw this from the system's randomness, and no run could be replayed.
     timeout_ticks: usize,
+    /// How often it has voted since it last saw a leader take office.
+    ballots: u32,
+    /// For how long the clock of the last of those elections has been held, since the vote was on disk.
+    held_for: Duration,
+    /// No handover is given up before this.
+    hands_over_until: Time,
+    probes: Probes,
     heard: BTreeMap<ReplicaId, Time>,
     /// In the future, while a quiescent leader's next heartbeat is not due.
     pub leader_heard_at: Option<Time>,
@@ -132,8 +144,13 @@ impl Group {
             witness: Witness::default(),
             proposed_in: None,
             leaders_commit: None,
+            commit_when_counted: None,
             has_caught_up: false,
             timeout_ticks: ELECTION_TICKS,
+            ballots: 0,
+            held_for: Duration::ZERO,
+            hands_over_until: Time(0),
+            probes: Probes::default(),
             heard: BTreeMap::new(),
             leader_heard_at: None,
             vigil: Vigil::default(),
@@ -145,6 +162,7 @@ impl Group {
     pub fn reincarnate(&mut self) {
         self.id = ReplicaId::fresh(self.id.node(), self.lineage, &mut self.rng);
         (self.leader_heard_at, self.leaders_commit, self.has_caught_up) = (None, None, false);
+        (self.commit_when_counted, self.ballots) = (None, 0);
         // After `recover` the cell may have to do without that commit.
         (self.proposed_in, self.marks.hearsay) = (None, Mark::default());
         self.log_mut().state.identity = None;
@@ -378,11 +396,17 @@ impl Group {
                 self.leader_heard_at = Some(now);
                 if kind == MsgHeartbeat {
                     self.leaders_commit = annex.leaders_commit;
+                    if annex.counted == Some(Counted::CaughtUp) {
+                        self.commit_when_counted = self.commit_when_counted.or(annex.leaders_commit);
+                    }
                     self.witness.handle_heartbeat(&annex.testimony);
                 }
             }
             MsgAppendResponse | MsgHeartbeatResponse => drop(self.heard.insert(ReplicaId(message.from), now)),
             _ => {}
+        }
+        if kind == MsgAppendResponse {
+            self.probes.note_answer(&message);
         }
         if self.is_stale_rejection(&message) {
             return;
@@ -394,7 +418,7 @@ impl Group {
 
     /// `rank` is this node's place in the layout's wish. The earlier ones stand for election sooner.
     pub fn tick(&mut self, now: Time, period: Duration, rank: usize) {
-        if self.is_installing() || self.leader_heard_at > Some(now) {
+        if self.is_installing() || self.leader_heard_at > Some(now) || self.waits_for_votes(period) {
             return;
         }
         if self.raft.raft.election_elapsed == 0 {
@@ -412,10 +436,26 @@ impl Group {
             self.raft.raft.election_elapsed = self.timeout_ticks;
         }
         self.raft.raft.set_randomized_election_timeout(self.timeout_ticks);
+        let successor = self.raft.raft.lead_transferee.filter(|_| now < self.hands_over_until);
         self.raft.tick();
         if self.is_leader() {
             self.leader_heard_at = Some(now);
+            // Raft gives up after one timeout. Our next entry would then spoil the successor's election.
+            self.raft.raft.lead_transferee = self.raft.raft.lead_transferee.or(successor);
         }
+    }
+
+    /// Whether this tick is left out, so that the election in which this replica has voted can end.
+    fn waits_for_votes(&mut self, period: Duration) -> bool {
+        let Some(failures) = self.ballots.checked_sub(1).filter(|_| self.leader().is_none()) else {
+            return false;
+        };
+        if !self.writer.is_settled() {
+            return true;
+        }
+        self.held_for += period;
+        let timeout = ELECTION_TICKS as u32 * period;
+        self.held_for <= patience::for_election(timeout, self.writer.times.usual(), failures)
     }
 
     /// A leader's heartbeats, out of turn.
@@ -489,7 +529,8 @@ impl Group {
         .expect("a leader in office may propose");
     }
 
-    pub fn transfer_leadership(&mut self, to: ReplicaId) {
+    pub fn transfer_leadership(&mut self, to: ReplicaId, at_least_until: Time) {
+        self.hands_over_until = at_least_until;
         self.raft.transfer_leader(to.0);
     }
 
@@ -503,7 +544,7 @@ impl Group {
             && self.log().applied.term < self.term()
             && let Some(heir) = voters.filter(has_all).min_by_key(|&id| self.silent_for(now, id))
         {
-            self.transfer_leadership(heir);
+            self.transfer_leadership(heir, now);
         }
     }
 
@@ -530,7 +571,10 @@ impl Group {
         }
         self.marks.follow(&self.raft.raft.raft_log);
         let mut ready = self.raft.ready();
-        for message in ready.take_messages() {
+        for mut message in ready.take_messages() {
+            if self.progress(ReplicaId(message.to)).is_some_and(|it| !it.streaming) {
+                self.probes.empty_if_repeated(&mut message);
+            }
             let signed = self.sign(message);
             self.outbox.push(signed);
         }
@@ -592,8 +636,11 @@ impl Group {
     fn save_term_and_vote(&mut self) {
         let (term, vote) = (self.term(), self.raft.raft.vote);
         let led_in = self.is_leader().then_some(term).or(self.log().state.led_in);
-        let state = &mut self.log_mut().state;
+        let state = &mut self.raft.mut_store().state;
         let identity = state.identity.map(|identity| Identity { vote, ..identity });
+        if vote != raft::INVALID_ID && (state.term, state.identity) != (term, identity) {
+            (self.ballots, self.held_for) = (self.ballots.saturating_add(1), Duration::ZERO);
+        }
         if (state.term, state.identity, state.led_in) != (term, identity, led_in) {
             (state.term, state.identity, state.led_in) = (term, identity, led_in);
             self.save_state();
@@ -602,8 +649,11 @@ impl Group {
 
     /// A snapshot counts as applied only once it is on disk.
     fn tell_raft_of_applied(&mut self) {
-        self.has_caught_up |=
-            self.is_leader() || self.leaders_commit.is_some_and(|it| self.log().applied.index >= it);
+        let goal = self.commit_when_counted.into_iter().chain(self.leaders_commit).min();
+        self.has_caught_up |= self.is_leader() || goal.is_some_and(|it| self.log().applied.index >= it);
+        if self.log().applied.term == self.term() {
+            self.ballots = 0;
+        }
         let applied = self.log().applied.index.min(self.raft.raft.raft_log.persisted);
         if applied > self.raft.raft.raft_log.applied {
             self.raft.advance_apply_to(applied);

@@ -19,10 +19,13 @@ mod log;
 mod membership;
 mod message;
 mod pace;
+mod patience;
+mod probes;
 mod quiescence;
 mod reading;
 mod restart;
 mod retention;
+mod rounds;
 mod setting;
 mod snapshot;
 mod status;
@@ -126,6 +129,13 @@ impl Replication {
         let bytes_per_s = |is_urgent| if is_urgent { u64::MAX } else { setting.config.snapshot_bytes_per_s };
         match message {
             Message::Raft(message, annex) => self.handle_raft(setting, *message, &annex, counters),
+            Message::PullBooks { of, ticket, .. } | Message::Pull { of, ticket, .. }
+                if of == group.id && self.supply.has_sent(from, ticket) =>
+            {
+                self.supply.handle_staging(setting.now, from);
+                group.outbox.push((from, Message::Sent { ticket }));
+            }
+            Message::Sent { ticket } => self.download.handle_sent(setting.now, ticket),
             Message::PullBooks { of, ticket, index, offset } if of == group.id => {
                 let piece = self.supply.piece_of_books(setting, group, (from, ticket), index, offset);
                 group.outbox.extend(piece.map(|piece| (from, piece)));
@@ -265,8 +275,8 @@ impl Replication {
         self.group.vigil.set_contact(contact)
     }
 
-    pub fn handle_synced(&mut self) {
-        self.group.writer.handle_synced();
+    pub fn handle_synced(&mut self, now: Time) {
+        self.group.writer.handle_synced(now);
     }
 
     pub fn handle_scanned(&mut self, config: &Config, ticket: u64, objects: Vec<(Key, Stored)>) {
@@ -304,7 +314,11 @@ impl Replication {
             self.rouse(now);
         }
         self.group.is_founded_for_good = setting.world_opened;
-        if let Some(pull) = self.download.poll_pull(now, config.election_timeout) {
+        let leader = self.leader_heard(setting);
+        let still_stands = |offer: &eraftpb::Message| {
+            leader == Some(ReplicaId(offer.from).node()) && self.group.needs(offer)
+        };
+        if let Some(pull) = self.download.poll_pull(now, config.election_timeout, still_stands) {
             self.defence().show_log_before_it_is_replaced(setting);
             self.group.outbox.push(pull);
         }
@@ -363,7 +377,7 @@ impl Replication {
             self.supply.retry_snapshots(setting, &mut self.group);
         }
         if !self.group.is_in_office() {
-            self.steward = Steward::default();
+            self.steward.rest(self.group.leader());
             if setting.stopping {
                 self.group.pass_on_unused_lead(now);
             }
@@ -373,6 +387,7 @@ impl Replication {
             return None;
         }
         let survey = Survey { now, group: &self.group, wish, election_timeout: config.election_timeout };
+        self.steward.time_rounds(&survey);
         if survey.has_quorum() {
             self.standing.note(now, config.election_timeout, self.group.id, Counted::CaughtUp);
         }
@@ -405,8 +420,9 @@ impl Replication {
         self.group.propose_membership(membership);
     }
 
-    pub fn hand_over(&mut self, to: ReplicaId) {
-        self.group.transfer_leadership(to);
+    pub fn hand_over(&mut self, now: Time, config: &Config, to: ReplicaId) {
+        let wait = patience::for_handover(config.election_timeout, self.steward.sync_time(&self.group, to));
+        self.group.transfer_leadership(to, now + wait);
     }
 
     pub fn advance(&mut self, committed: &mut Vec<Committed>) -> Result<(), Damaged> {
@@ -417,8 +433,8 @@ impl Replication {
         self.group.writer.backlog_bytes()
     }
 
-    pub fn drain_disk_requests(&mut self) -> impl Iterator<Item = DiskRequest> {
-        self.disk.drain(..).chain(self.group.writer.poll_request())
+    pub fn drain_disk_requests(&mut self, now: Time) -> impl Iterator<Item = DiskRequest> {
+        self.disk.drain(..).chain(self.group.writer.poll_request(now))
     }
 
     /// Raft asks nothing of a node that is off the roll, or on behalf of one, so no majority can be made of them.
@@ -449,8 +465,9 @@ impl Replication {
     ) {
         let is_heartbeat = message.is_heartbeat();
         let (Message::Raft(message, annex), true) = (message, is_heartbeat) else { return };
+        let sync_ms = self.group.writer.times.usual().as_millis().try_into().unwrap_or(u16::MAX);
         annex.condition =
-            Some(Condition { is_settled: !self.group.vigil.awaits_a_leader(), is_warm, hiccups });
+            Some(Condition { is_settled: !self.group.vigil.awaits_a_leader(), is_warm, hiccups, sync_ms });
         if message.get_msg_type() == MessageType::MsgHeartbeat && self.group.is_in_office() {
             let survey = Survey { now, group: &self.group, wish, election_timeout: config.election_timeout };
             annex.is_quiescent = self.is_quiescent();

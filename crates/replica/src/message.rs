@@ -1,5 +1,7 @@
 //! What the replicas of one cell say to each other.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use protobuf::Message as _;
 use raft::eraftpb;
@@ -96,6 +98,10 @@ pub enum Message {
     Held(ReplicaId, Era, Position),
     /// The sender leads the cell in another era, from a log that is at least as good.
     GiveWay(ReplicaId),
+    /// Answers a repeated pull. It queues behind the piece that was asked for, so if it arrives without that, the piece was lost.
+    Sent {
+        ticket: u64,
+    },
 }
 
 /// What we send along with one of Raft's messages.
@@ -122,6 +128,14 @@ pub struct Condition {
     pub is_warm: bool,
     /// See `Replica::set_hiccups`.
     pub hiccups: Option<usize>,
+    /// How long a write to its log usually takes.
+    pub sync_ms: u16,
+}
+
+impl Condition {
+    pub fn sync_time(&self) -> Duration {
+        Duration::from_millis(self.sync_ms.into())
+    }
 }
 
 impl Message {

@@ -4,6 +4,8 @@
 //! one piece at a time, and shows it to Raft when it has all. The sender keeps those books meanwhile. Its store moves
 //! on, so each object is stamped with the last entry that it reflects. Until the receiver's log has come as far, its
 //! store is no moment of the cell. A backup and `recover` allow for that.
+//!
+//! A request is repeated until its piece has come, and each piece is sent once. A repeat is answered by [`Message::Sent`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -88,8 +90,16 @@ impl Download {
 
     /// The request for the next chunk, if one is due. While our own disk or rate limit is the slow part, the sender
     /// is told so, or it would offer a newer snapshot, and a slow receiver would start over for ever.
-    pub fn poll_pull(&mut self, now: Time, retry: Duration) -> Option<(NodeId, Message)> {
-        self.pull.take_if(|pull| !self.staging && now - pull.progress_at > GIVE_UP_AFTER_RETRIES * retry);
+    ///
+    /// While an offer `still_stands`, its pieces may take any time.
+    pub fn poll_pull(
+        &mut self,
+        now: Time,
+        retry: Duration,
+        still_stands: impl Fn(&eraftpb::Message) -> bool,
+    ) -> Option<(NodeId, Message)> {
+        let is_stuck = |pull: &Pull| !self.staging && now - pull.progress_at > GIVE_UP_AFTER_RETRIES * retry;
+        self.pull.take_if(|pull| is_stuck(pull) && !still_stands(&pull.offer));
         let pull = self.pull.as_mut().filter(|pull| now >= pull.ask_at)?;
         let is_resting = now < pull.progress_at;
         pull.ask_at = if is_resting { pull.progress_at.min(now + retry) } else { now + retry };
@@ -100,6 +110,13 @@ impl Download {
             true => Message::Pull { of, ticket, after: pull.after.clone() },
         };
         Some((of.node(), if self.staging || is_resting { Message::Staging } else { request() }))
+    }
+
+    /// The piece was lost, so it is asked for under a new ticket.
+    pub fn handle_sent(&mut self, now: Time, ticket: u64) {
+        if let Some(pull) = self.pull.as_mut().filter(|pull| pull.ticket == ticket) {
+            (pull.ticket, pull.ask_at) = (ticket.wrapping_add(1), now);
+        }
     }
 
     pub fn handle_books(&mut self, now: Time, ticket: u64, piece: &[u8], is_last: bool, bytes_per_s: u64) {
@@ -151,6 +168,8 @@ pub(crate) struct Uploads {
     offered: BTreeSet<NodeId>,
     /// By ticket, who waits for a scan.
     scanning: BTreeMap<u64, NodeId>,
+    /// The ticket of the last piece that each was sent.
+    sent: BTreeMap<NodeId, u64>,
     /// Or a puller would have to start over at each new checkpoint.
     checkpoints: BTreeMap<NodeId, Checkpoint>,
 }
@@ -164,6 +183,14 @@ impl Uploads {
     pub fn note_offer(&mut self, now: Time, node: NodeId) {
         self.last_pulled.insert(node, now);
         self.offered.insert(node);
+    }
+
+    pub fn note_sent(&mut self, node: NodeId, ticket: u64) {
+        self.sent.insert(node, ticket);
+    }
+
+    pub fn has_sent(&self, node: NodeId, ticket: u64) -> bool {
+        self.sent.get(&node) == Some(&ticket)
     }
 
     pub fn has_taken_up_offer(&self, node: NodeId) -> bool {
@@ -219,16 +246,19 @@ mod tests {
         let (mut download, retry) = (Download::default(), Duration::from_millis(300));
         download.handle_offer(Time(0), eraftpb::Message::default(), 6);
         download.handle_books(Time(0), 6, &[], true, 1 << 20);
-        download.poll_pull(Time(0), retry);
+        download.poll_pull(Time(0), retry, |_| false);
         let chunk = vec![(Key::from("x"), Stored { stamp: 1, bytes: "x".into() })];
         download.handle_chunk(Time(0), 7, (chunk, Position::default()), 1 << 20);
         let second = |n: u64| Time(n * 1_000_000);
         assert!(
-            (1..200).all(|n| matches!(download.poll_pull(second(n), retry), Some((_, Message::Staging))))
+            (1..200).all(|n| matches!(
+                download.poll_pull(second(n), retry, |_| false),
+                Some((_, Message::Staging))
+            ))
         );
         download.handle_staged(second(200));
         assert!(matches!(
-            download.poll_pull(second(200), retry),
+            download.poll_pull(second(200), retry, |_| false),
             Some((_, Message::Pull { after: Some(_), .. }))
         ));
     }

@@ -8,11 +8,14 @@ use super::evidence::standing::Counted;
 use super::group::{Group, Progress};
 use super::membership::{Health, Membership, ReplicaId};
 use super::message::Condition;
+use super::rounds::Rounds;
 use super::setting::Setting;
 use crate::{NodeId, Time, Wish};
 
 /// A replica this many entries behind the commit counts as caught up.
 const NEARLY: u64 = 64;
+/// In election timeouts: so does one that stays no longer behind than this, though it is not handed the lead.
+const STEADY_LAG: u32 = 10;
 /// In election timeouts: how long a voter must be silent before it may be taken off the roll.
 const ABSENT_AFTER: u32 = 10;
 /// In election timeouts: how long a silent learner is waited for.
@@ -23,6 +26,12 @@ const STEADY_FOR: u32 = 5;
 const TURN_LASTS: u32 = 4;
 /// A node with more cells than this moves several at a time.
 const TURNS: u32 = 8;
+/// A handover stalls its cell for some six syncs. So a lead stays out of place while fewer than this fit in an election timeout.
+const QUICK_SYNCS: u32 = 3;
+/// In election timeouts: unless the cell has written nothing for so long.
+const UNUSED_AFTER: u32 = 10;
+/// The wait before a handover doubles each time that it has failed, up to so many times.
+const MAX_DOUBLINGS: u32 = 4;
 /// A leader goes if it has had this many hiccups more than four times a follower's. So machines that are all noisy keep
 /// their leads, and if the load itself causes the hiccups, the lead does not go round and round.
 const HICCUPS_TO_GO: usize = 6;
@@ -37,7 +46,7 @@ pub(super) fn is_much_less_steady(hiccups: Option<usize>, others: Option<usize>)
     exceeds(hiccups, others, HICCUPS_TO_GO)
 }
 
-/// Made afresh for each term of office.
+/// All but `tried` is made afresh for each term of office.
 #[derive(Debug, Default)]
 pub(super) struct Steward {
     first_seen: BTreeMap<ReplicaId, Time>,
@@ -48,6 +57,9 @@ pub(super) struct Steward {
     lagging: BTreeMap<NodeId, Time>,
     /// What each last said of itself.
     conditions: BTreeMap<ReplicaId, Condition>,
+    rounds: BTreeMap<ReplicaId, Rounds>,
+    /// Who was last handed the lead and has not been seen to take it, and how many times.
+    tried: Option<(ReplicaId, u32)>,
 }
 
 /// One look at the group.
@@ -76,6 +88,28 @@ impl Survey<'_> {
 }
 
 impl Steward {
+    /// Call it at each tick out of office.
+    pub fn rest(&mut self, leader: Option<NodeId>) {
+        *self =
+            Steward { tried: self.tried.filter(|(id, _)| Some(id.node()) != leader), ..Steward::default() };
+    }
+
+    /// Call it at each tick in office.
+    pub fn time_rounds(&mut self, &Survey { now, group, .. }: &Survey) {
+        let matched = |id| group.progress(id).filter(|it| it.streaming).map(|it| it.matched);
+        self.rounds.retain(|&id, _| matched(id).is_some());
+        for (id, matched) in group.membership().members().filter_map(|id| Some((id, matched(id)?))) {
+            self.rounds.entry(id).or_default().note(now, matched, group.committed());
+        }
+    }
+
+    pub fn sync_time(&self, group: &Group, id: ReplicaId) -> Duration {
+        match id == group.id {
+            true => group.writer.times.usual(),
+            false => self.conditions.get(&id).map_or(Duration::ZERO, Condition::sync_time),
+        }
+    }
+
     pub fn next_membership(&mut self, survey: &Survey, applicants: &[ReplicaId]) -> Option<Membership> {
         let membership = survey.group.membership();
         self.first_seen.retain(|&id, _| membership.contains(id));
@@ -170,26 +204,34 @@ impl Steward {
             let is_staying = |&id: &ReplicaId| {
                 id != group.id && !self.stopping.contains_key(&node) && !self.lagging.contains_key(&node)
             };
-            voter.filter(is_staying).filter(|&id| match self.health(survey, id) {
+            let is_near = |&id: &ReplicaId| {
+                group.progress(id).is_some_and(|it| it.matched + NEARLY >= group.committed())
+            };
+            voter.filter(is_staying).filter(is_near).filter(|&id| match self.health(survey, id) {
                 // Each lost packet stops the stream for a moment, and on a busy cell the wait would never end.
-                Health::Behind if self.successor.is_some_and(|(chosen, _)| chosen == id) => {
-                    group.progress(id).is_some_and(|it| it.matched + NEARLY >= group.committed())
-                }
+                Health::Behind => self.successor.is_some_and(|(chosen, _)| chosen == id),
                 health => health == Health::CaughtUp,
             })
         };
         let condition = |id| self.conditions.get(&id).copied().unwrap_or_default();
         let is_urgent = |id| stopping || lagging || is_much_less_steady(hiccups, condition(id).hiccups);
+        let is_unused = now - group.writer.times.last_began_at >= UNUSED_AFTER * election_timeout;
+        let is_quick = |id| is_unused || QUICK_SYNCS * self.sync_time(group, id) <= election_timeout;
+        let is_smooth = |id| is_quick(id) && group.membership().is_quorum(is_quick);
         let is_better = |&id: &ReplicaId| {
             let is_first_choice = wished[0] == id.node() && !is_uploading && !setting.keeps_lead;
             let is_barred = exceeds(condition(id).hiccups, hiccups, HICCUPS_TO_BAR);
             (stopping || condition(id).is_warm)
-                && (!may_stay || is_urgent(id) || is_first_choice && !is_barred)
+                && (!may_stay || is_urgent(id) || is_first_choice && !is_barred && is_smooth(id))
         };
         let best = wished.iter().filter_map(fit_on).find(is_better);
-        let wait = if best.is_some_and(is_urgent) { 1 } else { STEADY_FOR + TURN_LASTS * (turn % TURNS) };
+        let failures = self.tried.filter(|&(id, _)| Some(id) == best).map_or(0, |(_, times)| times);
+        let steady_for = STEADY_FOR << failures.min(MAX_DOUBLINGS);
+        let wait = if best.is_some_and(is_urgent) { 1 } else { steady_for + TURN_LASTS * (turn % TURNS) };
         self.successor = best.map(|best| self.successor.filter(|(id, _)| *id == best).unwrap_or((best, now)));
-        self.successor.take_if(|(_, since)| now - *since >= wait * election_timeout).map(|(id, _)| id)
+        let (due, _) = self.successor.take_if(|(_, since)| now - *since >= wait * election_timeout)?;
+        self.tried = Some((due, failures.saturating_add(1)));
+        Some(due)
     }
 
     fn health(&self, &Survey { now, group, election_timeout, .. }: &Survey, id: ReplicaId) -> Health {
@@ -198,7 +240,10 @@ impl Steward {
         }
         let silent_for = group.silent_for(now, id);
         let known_for = self.first_seen.get(&id).map_or(Duration::ZERO, |&at| now - at);
-        let needed = group.membership().version.index.max(group.committed().saturating_sub(NEARLY));
+        let lag = self.rounds.get(&id).and_then(|it| it.steady_lag(now));
+        let keeps_up = lag.is_some_and(|it| it <= STEADY_LAG * election_timeout);
+        let nearly_all = if keeps_up { 0 } else { group.committed().saturating_sub(NEARLY) };
+        let needed = group.membership().version.index.max(nearly_all);
         match group.progress(id) {
             _ if silent_for.min(known_for) > GONE_AFTER * election_timeout => Health::Gone,
             _ if silent_for.min(known_for) > ABSENT_AFTER * election_timeout => Health::Absent,

@@ -43,6 +43,10 @@ impl Supply {
         self.uploads.note_offer(now, to);
     }
 
+    pub fn has_sent(&self, to: NodeId, ticket: u64) -> bool {
+        self.uploads.has_sent(to, ticket)
+    }
+
     /// Of the checkpoint at `index`.
     pub fn piece_of_books(
         &mut self,
@@ -58,6 +62,7 @@ impl Supply {
         if offset == 0 {
             self.retention.note_first_pull(setting.config, to);
         }
+        self.uploads.note_sent(to, ticket);
         self.retention.note_chunk(to, end - offset);
         let (piece, is_urgent) = (books.slice(offset..end), self.is_urgent(setting.config));
         Some(Message::Books { ticket, piece, is_last: end == books.len(), is_urgent })
@@ -91,6 +96,7 @@ impl Supply {
         reflects: Position,
     ) -> Option<(NodeId, Message)> {
         let node = self.uploads.handle_scanned(ticket)?;
+        self.uploads.note_sent(node, ticket);
         let sizes = objects.iter().map(|(key, stored)| key.as_str().len() + stored.bytes.len());
         self.retention.note_chunk(node, sizes.sum());
         Some((node, Message::Chunk { ticket, objects, reflects, is_urgent: self.is_urgent(config) }))

@@ -7,8 +7,9 @@ use raft::eraftpb::Entry;
 
 use super::log::{State, size_of};
 use super::message::Message;
-use crate::NodeId;
+use super::patience::SyncTimes;
 use crate::disk::{Append, Checkpoint, DiskRequest};
+use crate::{NodeId, Time};
 
 #[derive(Debug, Default)]
 pub struct Writer {
@@ -18,6 +19,7 @@ pub struct Writer {
     queued_bytes: usize,
     /// What had no write to wait for.
     done: Synced,
+    pub times: SyncTimes,
 }
 
 #[derive(Debug)]
@@ -90,12 +92,13 @@ impl Writer {
         if self.in_flight.is_some() { self.queued_bytes } else { 0 }
     }
 
-    pub fn poll_request(&mut self) -> Option<DiskRequest> {
+    pub fn poll_request(&mut self, now: Time) -> Option<DiskRequest> {
         if self.in_flight.is_some() {
             return None;
         }
         let (write, synced) = self.queued.pop_front()?;
         (self.in_flight, self.queued_bytes) = (Some(synced), 0);
+        self.times.last_began_at = now;
         Some(match write {
             Write::Append(append) => DiskRequest::Append(append),
             Write::Install(checkpoint) => DiskRequest::Install(checkpoint),
@@ -103,7 +106,8 @@ impl Writer {
         })
     }
 
-    pub fn handle_synced(&mut self) {
+    pub fn handle_synced(&mut self, now: Time) {
+        self.times.note_synced(now);
         let mut synced = self.in_flight.take().expect("the disk answers only what it was asked");
         self.done.ready = synced.ready.or(self.done.ready);
         self.done.messages.append(&mut synced.messages);

@@ -19,14 +19,14 @@ pub fn cramped() -> Config {
 }
 
 /// Returns a player, a list and a follower of A.
-fn fill(stage: &mut Stage) -> (usize, String, NodeId) {
+pub fn fill(stage: &mut Stage) -> (usize, String, NodeId) {
     let player = stage.player_in(A);
     let lists = Vec::from_iter((0..500).map(|n| stage.list_in(A, &format!("{n:x<100}-{n}"))));
     lists.iter().for_each(|list| stage.commit(player, &[], &[list]));
     (player, lists[0].clone(), stage.others(stage.leader(A))[0])
 }
 
-fn is_counted(world: &World, node: NodeId) -> bool {
+pub fn is_counted(world: &World, node: NodeId) -> bool {
     world.cluster.statuses().any(|(on, status)| on == node && status.cell == A && status.is_counted)
 }
 

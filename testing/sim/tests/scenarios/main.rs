@@ -39,6 +39,8 @@ mod rollbacks;
 mod shop;
 mod single_rules;
 mod slots;
+mod slow_disks;
+mod slow_links;
 mod stage;
 mod stand_ins;
 mod successors;
