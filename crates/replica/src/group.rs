@@ -202,6 +202,36 @@ impl Group {
             self.writer.reset_log();
             self.writer
                 .append(log.after(log.checkpoint.as_ref().map_or(0, |it| it.index)).cloned().collect());
+            self.forget_spilled();
+        }
+    }
+
+    fn forget_spilled(&mut self) {
+        self.log_mut().forget_spilled();
+        self.keep_marks();
+    }
+
+    /// Takes what the disk had of the spilled entries from `first` on, and sends it to those who wait for it.
+    pub fn handle_log_read(&mut self, first: u64, mut entries: Vec<Entry>) {
+        let spilled = self.log().spill.indexes();
+        let Some(before) = self.marks.at(first - 1).filter(|_| spilled.contains(&first)) else { return };
+        let sound = before
+            .followed_by(entries.iter())
+            .take_while(|it| self.marks.at(it.at.index) == Some(*it))
+            .count();
+        if sound == 0 {
+            tracing::warn!(
+                first,
+                "the log on disk lacks an entry that a replica needs, so that one gets a snapshot"
+            );
+            return self.forget_spilled();
+        }
+        entries.truncate(sound);
+        self.log_mut().spill.handle_read(entries);
+        let waits =
+            |&id: &ReplicaId| self.is_leader() && self.progress(id).is_some_and(|it| it.next == first);
+        for id in Vec::from_iter(self.membership().members().filter(waits)) {
+            self.raft.raft.send_append(id.0);
         }
     }
 

@@ -28,6 +28,7 @@ mod retention;
 mod rounds;
 mod setting;
 mod snapshot;
+mod spill;
 mod status;
 mod steward;
 mod supply;
@@ -84,6 +85,8 @@ pub struct Replication {
     leaders_hiccups: Option<usize>,
     /// The store is writing a checkpoint, and cannot take a snapshot meanwhile.
     checkpointing: bool,
+    /// Spilled entries have been asked of the disk.
+    is_reading_log: bool,
     restart: Restart,
 }
 
@@ -110,6 +113,7 @@ impl Replication {
             quiescence: Quiescence::default(),
             leaders_hiccups: None,
             checkpointing: false,
+            is_reading_log: false,
             restart: Restart::default(),
         })
     }
@@ -284,6 +288,11 @@ impl Replication {
         self.group.outbox.extend(self.supply.handle_scanned(config, ticket, objects, reflects));
     }
 
+    pub fn handle_log_read(&mut self, first: u64, entries: Vec<eraftpb::Entry>) {
+        self.is_reading_log = false;
+        self.group.handle_log_read(first, entries);
+    }
+
     pub fn handle_staged(&mut self, setting: &Setting) {
         if let Some((offer, reflects)) = self.download.handle_staged(setting.now) {
             let filled_to = &mut self.group.log_mut().state.filled_to;
@@ -434,6 +443,11 @@ impl Replication {
     }
 
     pub fn drain_disk_requests(&mut self, now: Time) -> impl Iterator<Item = DiskRequest> {
+        if !self.is_reading_log {
+            let read = self.group.log_mut().spill.poll_read();
+            self.is_reading_log = read.is_some();
+            self.disk.extend(read);
+        }
         self.disk.drain(..).chain(self.group.writer.poll_request(now))
     }
 

@@ -1,4 +1,4 @@
-//! The log in memory, which is where Raft reads it. The copy on disk is read only at a start.
+//! The log in memory, which is where Raft reads it. The copy on disk is read at a start, and for what has been [spilled](super::spill).
 
 use std::collections::VecDeque;
 
@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::membership::{Membership, ReplicaId};
 use super::pace::Pace;
 use super::position::{Mark, Position};
+use super::spill::Spill;
 use crate::disk::{Checkpoint, Damaged};
 use crate::query::ENTRY_OVERHEAD_BYTES;
 use crate::{Era, NodeId};
@@ -84,9 +85,14 @@ pub struct Log {
     pub pace: Pace,
     /// The place just before the first of `entries`.
     base: Position,
+    /// Those that are spilled have no data.
     entries: VecDeque<Entry>,
+    pub spill: Spill,
+    /// The disk may lack the entries before this one.
+    on_disk_from: u64,
     /// The memberships among the entries.
     memberships: Vec<Membership>,
+    /// With what is spilled.
     bytes: usize,
 }
 
@@ -190,7 +196,7 @@ impl Log {
     pub fn firm_end(&self) -> Position {
         let is_firm = |it: &&Entry| {
             Era::of(it.term) <= self.state.released
-                || !it.data.is_empty()
+                || self.spill.length_at(it.index).unwrap_or(it.data.len()) > 0
                 || it.get_entry_type() != raft::eraftpb::EntryType::EntryNormal
         };
         let firm = self.after(self.base().index).rfind(is_firm).map_or(self.base(), Position::of);
@@ -257,7 +263,7 @@ impl Log {
         self.checkpoint = Some(checkpoint);
         self.entries.clear();
         self.memberships.clear();
-        self.bytes = 0;
+        (self.bytes, self.spill, self.on_disk_from) = Default::default();
     }
 
     /// Drops entries up to `through`, while more than `keep_bytes` remain. Their data goes to `dropped`,
@@ -265,12 +271,58 @@ impl Log {
     pub fn truncate(&mut self, through: u64, keep_bytes: usize, dropped: &mut Vec<Bytes>) -> usize {
         let before = self.bytes;
         while self.base.index < through && self.bytes > keep_bytes {
-            let entry = self.entries.pop_front().expect("bytes are counted");
-            self.bytes -= size_of(&entry);
-            self.base = Position::of(&entry);
-            dropped.push(entry.data);
+            dropped.push(self.drop_first());
         }
         before - self.bytes
+    }
+
+    fn drop_first(&mut self) -> Bytes {
+        let entry = self.entries.pop_front().expect("bytes are counted");
+        self.bytes -= size_of(&entry) + self.spill.pop(entry.index);
+        self.base = Position::of(&entry);
+        entry.data
+    }
+
+    /// Spills the entries up to `through`, but for the log's last `keep_bytes`. Their data goes to `dropped`.
+    pub fn spill(&mut self, through: u64, keep_bytes: usize, dropped: &mut Vec<Bytes>) {
+        let first = self.on_disk_from.max(self.base.index + 1).max(self.spill.indexes().end);
+        if first > through {
+            return;
+        }
+        let mut bytes: usize = self.after(first - 1).map(size_of).sum();
+        for entry in self.entries.range_mut((first - 1 - self.base.index) as usize..) {
+            if entry.index > through || bytes <= keep_bytes {
+                break;
+            }
+            bytes -= size_of(entry);
+            // It may be a slice of the buffer in which the data came.
+            entry.context = Bytes::copy_from_slice(&entry.context);
+            dropped.push(self.spill.push(entry));
+        }
+    }
+
+    /// As [`Log::truncate`], but it counts only what is in memory. Even a spilled entry takes some.
+    pub fn fit_in_memory(&mut self, through: u64, max_bytes: usize, dropped: &mut Vec<Bytes>) -> usize {
+        let before = self.bytes;
+        while self.base.index < through && self.bytes - self.spill.bytes() > max_bytes {
+            dropped.push(self.drop_first());
+        }
+        before - self.bytes
+    }
+
+    /// Returns the index before which the disk may drop its entries, which is `wanted` at most.
+    pub fn release_disk(&mut self, wanted: u64) -> u64 {
+        let before = self.spill.indexes().next().map_or(wanted, |first| first.min(wanted));
+        self.on_disk_from = self.on_disk_from.max(before);
+        before
+    }
+
+    /// For when the disk has nothing from before the checkpoint.
+    pub fn forget_spilled(&mut self) {
+        while !self.spill.indexes().is_empty() {
+            self.drop_first();
+        }
+        self.on_disk_from = self.checkpoint.as_ref().map_or(0, |it| it.index + 1);
     }
 
     fn conf_state(&self) -> ConfState {
@@ -309,13 +361,22 @@ impl Storage for Log {
             return Err(StorageError::LogTemporarilyUnavailable.into());
         }
         let (max_size, mut size) = (max_size.into().unwrap_or(u64::MAX).min(allowed), 0);
-        let range = self.entries.range((low - first) as usize..(high - first) as usize);
-        let fitting = range.take_while(|entry| {
+        let fits = |entry: &&Entry| {
             let is_first = size == 0;
             size += size_of(entry) as u64;
-            is_first || size <= max_size
-        });
-        let entries: Vec<_> = fitting.cloned().collect();
+            entry.index < high && (is_first || size <= max_size)
+        };
+        let spilled = self.spill.indexes();
+        let entries: Vec<_> = if spilled.contains(&low) {
+            let read_back = self.spill.entries_from(low).ok_or(StorageError::LogTemporarilyUnavailable)?;
+            read_back.iter().take_while(fits).cloned().collect()
+        } else {
+            self.after(low - 1)
+                .take_while(|it| !spilled.contains(&it.index))
+                .take_while(fits)
+                .cloned()
+                .collect()
+        };
         if let Some(pace) = pace {
             pace.note_sent(entries.iter().map(size_of).sum());
         }

@@ -53,7 +53,7 @@ impl Replication {
         max_bytes: usize,
     ) -> Option<Reply> {
         let (log, mut bytes) = (self.group.log(), 0);
-        if after < log.base().index {
+        if after < log.base().index.max(log.spill.indexes().end.saturating_sub(1)) {
             return Some(Reply::Gone);
         }
         self.bookmarks.place(setting, reader, after);

@@ -5,6 +5,8 @@
 //! that grows in proportion: the books hold a mark for each entry, so each snapshot may take twice as long as the last.
 //!
 //! One that is in vain goes on for as long as the log grows faster, to find out how much that is.
+//!
+//! All this is room on the disk. See [`spill`](super::spill).
 
 use std::collections::BTreeMap;
 
@@ -84,7 +86,7 @@ impl Retention {
     }
 }
 
-fn usual_bytes(config: &Config) -> usize {
+pub(super) fn usual_bytes(config: &Config) -> usize {
     4 * (config.checkpoint_bytes + config.retained_log_bytes)
 }
 

@@ -8,7 +8,7 @@ use super::group::Group;
 use super::membership::ReplicaId;
 use super::message::Message;
 use super::position::Position;
-use super::retention::Retention;
+use super::retention::{Retention, usual_bytes};
 use super::setting::Setting;
 use super::snapshot::Uploads;
 use super::steward::GONE_AFTER;
@@ -19,6 +19,8 @@ use crate::{Config, NodeId, Time};
 const UPLOAD_PATIENCE: u32 = 4;
 /// An urgent chunk of a snapshot is this many times the usual, since each costs a round trip.
 const URGENT_CHUNK: usize = 4;
+/// However small the limits, a log may take this much. It holds what is left of 65,000 spilled entries.
+const LEAST_MEMORY_BYTES: usize = 8 << 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Supply {
@@ -134,10 +136,15 @@ impl Supply {
         let (log, mut dropped) = (group.log_mut(), Vec::new());
         log.checkpoint = Some(checkpoint);
         let forced = log.truncate(through, self.retention.allowance_bytes(config, &behind), &mut dropped);
-        self.retention.note_dropped(forced);
         log.truncate(unneeded, config.retained_log_bytes, &mut dropped);
-        // What is retained for others is read from memory. On disk it would only make a start slower.
-        let before = unneeded.max(log.base().index);
+        // A backup reads only from memory.
+        log.spill(bookmark.map_or(through, |it| it.min(through)), config.retained_log_bytes, &mut dropped);
+        log.spill(through, usual_bytes(config), &mut dropped);
+        let crowded_out =
+            log.fit_in_memory(through, usual_bytes(config).max(LEAST_MEMORY_BYTES), &mut dropped);
+        self.retention.note_dropped(forced + crowded_out);
+        // What nobody is known to need is retained only in memory. On disk it would make a start slower.
+        let before = log.release_disk(unneeded.max(log.base().index));
         [DiskRequest::Truncate { before }, DiskRequest::Free(Garbage::new(dropped))]
     }
 
@@ -179,3 +186,6 @@ impl Supply {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

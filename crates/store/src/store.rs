@@ -21,6 +21,9 @@ use crate::lineage::{ALL_CELLS, bit};
 use crate::workers::{self, Queues, Thread};
 use crate::{DEFAULT_PROOF_DIR, Disk, Doubt, Fault, Identity, OpenError, PRESERVED, Snapshot, preserved};
 
+/// A replica starts with so much of its log from before its checkpoint. What it had kept for others may not fit in memory.
+const EARLIER_LOG_BYTES: usize = 8 << 20;
+
 /// Where a store is, and how much it may use. The sizes are for all of its cells together.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -260,8 +263,9 @@ impl Store {
         let mut tenants = self.tenants.0.lock();
         self.vacate(cell, tenants.remove(&cell));
         let recovered = self.alarm.guard(|| {
-            let (state, entries) = self.engines.log.read(cell)?;
             let checkpoint = self.engines.objects.last_checkpoint(cell)?;
+            let needed = checkpoint.as_ref().map_or(0, |it| it.index);
+            let (state, entries) = self.engines.log.read_recent(cell, needed, EARLIER_LOG_BYTES)?;
             Ok(Recovered { lineage: self.lineage(), checkpoint, state, entries })
         })?;
         let (tenant, disk) =

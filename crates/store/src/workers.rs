@@ -37,6 +37,7 @@ const WARMING_RESTS: u32 = 5;
 const LONGEST_REST: Duration = Duration::from_millis(250);
 
 enum Read {
+    Log { indexes: Range<u64>, max_bytes: usize },
     Load { ticket: u64, key: Key },
     Scan { ticket: u64, after: Option<Key>, max_bytes: usize },
     List { ticket: u64, slots: Range<u32>, enough: usize },
@@ -77,6 +78,9 @@ impl Queues {
                 self.turns.take(cell);
             }
             DiskRequest::Truncate { before } => send(&self.log, caller, Change::Truncate { before }),
+            DiskRequest::ReadLog { indexes, max_bytes } => {
+                send(&self.scans, caller, Read::Log { indexes, max_bytes })
+            }
             DiskRequest::Load { ticket, key } => send(&self.loads, caller, Read::Load { ticket, key }),
             DiskRequest::Warm { keys, ends_lap } => send(&self.warmings, caller, Warming { keys, ends_lap }),
             DiskRequest::Scan { ticket, after, max_bytes } => {
@@ -265,6 +269,10 @@ impl Worker {
     fn serve(&self, cell: CellId, read: Read) -> Result<DiskReply, Fault> {
         let objects = &self.engines.objects;
         self.alarm.guard(|| match read {
+            Read::Log { indexes, max_bytes } => Ok(DiskReply::LogRead {
+                first: indexes.start,
+                entries: self.engines.log.read_some(cell, indexes, max_bytes)?,
+            }),
             Read::Load { ticket, key } => {
                 Ok(DiskReply::Loaded { ticket, stored: objects.load(cell, &key)?, key })
             }

@@ -30,6 +30,36 @@ fn preserve(name: &str) -> DiskRequest {
 }
 
 #[test]
+fn a_log_is_read_back_in_pieces_as_far_as_it_is_kept() {
+    let dir = tempdir().unwrap();
+    let node = Node::open(dir.path());
+    let replica = node.replica(1).unwrap();
+    replica.ask(append(1..=100, 1)).unwrap();
+    replica.disk.submit(DiskRequest::Truncate { before: 20 });
+    replica.ask(append(101..=200, 1)).unwrap();
+    let read = |indexes, max_bytes| match replica.ask(DiskRequest::ReadLog { indexes, max_bytes }).unwrap() {
+        DiskReply::LogRead { entries, .. } => entries,
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(read(20..150, usize::MAX), entries(20..=149, 1));
+    assert_eq!(read(90..150, 0), entries(90..=90, 1));
+    assert_eq!(read(190..250, usize::MAX), entries(190..=200, 1));
+    assert_eq!(read(19..150, usize::MAX), []);
+}
+
+#[test]
+fn a_replica_starts_with_all_of_its_log_since_its_checkpoint_and_little_from_before() {
+    let dir = tempdir().unwrap();
+    let node = Node::with(Options { log_bytes: 1 << 30, ..options(dir.path()) }).unwrap();
+    let large = |entry| unzoned_wire::disk::Entry { data: vec![7; 1 << 20].into(), ..entry };
+    let (replica, entries) = (node.replica(1).unwrap(), entries(1..=30, 1).into_iter().map(large).collect());
+    replica.ask(DiskRequest::Append(Append { entries, ..Append::default() })).unwrap();
+    replica.ask(checkpoint(20, &["a"], b"a")).unwrap();
+    let recovered = &node.replica(1).unwrap().recovered;
+    assert_eq!(Vec::from_iter(recovered.entries.iter().map(|it| it.index)), Vec::from_iter(12..=30));
+}
+
+#[test]
 fn a_preserved_replica_is_a_store_of_its_own_that_outlasts_the_original() {
     let (dir, proofs) = (tempdir().unwrap(), tempdir_in(DEFAULT_PROOF_DIR).unwrap());
     let open = || Node::with(Options { proof_dir: proofs.path().into(), ..options(dir.path()) }).unwrap();

@@ -161,6 +161,10 @@ impl Disk {
         let Recovered { checkpoint, state, entries, .. } = &mut self.recovered;
         Some(match request {
             DiskRequest::List { ticket, slots, .. } => DiskReply::Listed { ticket, slots, keys: Vec::new() },
+            DiskRequest::ReadLog { indexes, .. } => {
+                let entries = entries.iter().filter(|it| indexes.contains(&it.index)).cloned().collect();
+                DiskReply::LogRead { first: indexes.start, entries }
+            }
             DiskRequest::Append(append) => {
                 let first = append.entries.first().map_or(u64::MAX, |entry| entry.index);
                 entries.retain(|entry| !append.reset && entry.index < first);

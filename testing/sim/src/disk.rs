@@ -76,6 +76,7 @@ impl Job {
             None => Hang::Log,
             Some(
                 DiskRequest::Load { .. }
+                | DiskRequest::ReadLog { .. }
                 | DiskRequest::Warm { .. }
                 | DiskRequest::Scan { .. }
                 | DiskRequest::List { .. },
@@ -194,6 +195,7 @@ impl Volume {
                 None
             }
             DiskRequest::Load { .. }
+            | DiskRequest::ReadLog { .. }
             | DiskRequest::Warm { .. }
             | DiskRequest::Scan { .. }
             | DiskRequest::List { .. } => Some(request),
@@ -217,6 +219,15 @@ impl Volume {
         let reply = match request {
             DiskRequest::Load { ticket, key } => {
                 DiskReply::Loaded { ticket, stored: self.objects.get(&key).cloned(), key }
+            }
+            DiskRequest::ReadLog { indexes, max_bytes } => {
+                let (rest, mut bytes) = (self.entries().iter().skip_while(|it| it.index != indexes.start), 0);
+                let entries = rest.take_while(|entry| {
+                    let fits = bytes <= max_bytes;
+                    bytes += entry.data.len();
+                    fits && entry.index < indexes.end
+                });
+                DiskReply::LogRead { first: indexes.start, entries: entries.cloned().collect() }
             }
             DiskRequest::Warm { keys, ends_lap } => {
                 for key in keys.iter().filter(|key| !self.warm.renew(key)) {

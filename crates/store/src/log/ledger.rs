@@ -206,8 +206,12 @@ fn put_head(batch: &mut LogBatch, cell: CellId, outline: &Outline) -> Result<()>
 }
 
 pub(super) fn entry(engine: &Engine, region: u64, index: u64) -> Result<Entry> {
-    let entry = engine.get_entry::<Entries>(region, index)?;
+    let entry = entry_if_kept(engine, region, index)?;
     entry.ok_or_else(|| Trouble::Damaged(format!("the log has lost entry {index}")))
+}
+
+pub(super) fn entry_if_kept(engine: &Engine, region: u64, index: u64) -> Result<Option<Entry>> {
+    Ok(engine.get_entry::<Entries>(region, index)?)
 }
 
 struct Entries;

@@ -6,6 +6,8 @@ pub(crate) mod ledger;
 mod outline;
 mod survey;
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -18,6 +20,7 @@ use raft_engine::internals::LogQueue;
 use raft_engine::{LogBatch, ReadableSize};
 use unzoned_wire::CellId;
 use unzoned_wire::disk::{Append, Entry};
+use unzoned_wire::query::ENTRY_OVERHEAD_BYTES;
 
 use self::files::{Files, Meter};
 use self::ledger::{ARRIVALS, Ledger, SKIPPED};
@@ -53,6 +56,8 @@ pub(crate) struct Log {
     dir: PathBuf,
     meter: Arc<Meter>,
     ledger: Mutex<Ledger>,
+    /// Each cell's, for readers that must not wait for the ledger, which is locked through each sync.
+    regions: Mutex<BTreeMap<CellId, u64>>,
     synced: Arc<Synced>,
     /// The file that was being written at the last purge.
     purged_at: AtomicU64,
@@ -88,7 +93,17 @@ impl Log {
         ledger.check_tear(&meter.cuts.tails()?)?;
         synced.witness.set_skipped(ledger::get(&engine, SKIPPED)?);
         let (purged_at, purging) = Default::default();
-        Ok(Log { engine, dir: dir.into(), meter, ledger: Mutex::new(ledger), synced, purged_at, purging })
+        let regions = Mutex::new(ledger.outlines().iter().map(|(&cell, it)| (cell, it.region)).collect());
+        Ok(Log {
+            engine,
+            dir: dir.into(),
+            meter,
+            regions,
+            ledger: Mutex::new(ledger),
+            synced,
+            purged_at,
+            purging,
+        })
     }
 
     /// For when it is certain that the data will not be set aside.
@@ -139,6 +154,10 @@ impl Log {
         let (mut ledger, mut touched) = (self.ledger.lock(), 0);
         for (cell, change) in changes {
             ledger.record(&mut batch, cell, change)?;
+            match ledger.outlines().get(&cell) {
+                Some(outline) => self.regions.lock().insert(cell, outline.region),
+                None => self.regions.lock().remove(&cell),
+            };
             if matches!(change, Change::Append(append) if !append.entries.is_empty()) {
                 touched |= bit(cell);
             }
@@ -156,15 +175,63 @@ impl Log {
 
     /// The state and the entries of a cell that is not being written.
     pub(crate) fn read(&self, cell: CellId) -> Result<(Option<Bytes>, Vec<Entry>)> {
+        self.read_recent(cell, 0, 0)
+    }
+
+    /// The same, but of the entries before `needed` only about the last `earlier_bytes`.
+    pub(crate) fn read_recent(
+        &self,
+        cell: CellId,
+        needed: u64,
+        earlier_bytes: usize,
+    ) -> Result<(Option<Bytes>, Vec<Entry>)> {
         let Some(outline) = self.ledger.lock().outlines().get(&cell).cloned() else {
             return Ok((None, Vec::new()));
         };
         let indexes = outline.first().map_or(0..0, |first| first..outline.end());
-        let read = |index| ledger::entry(&self.engine, outline.region, index);
+        let read = || {
+            let (mut entries, mut bytes) = (Vec::new(), 0);
+            for index in indexes.rev() {
+                let entry = ledger::entry(&self.engine, outline.region, index)?;
+                bytes += if index < needed { entry.data.len() + ENTRY_OVERHEAD_BYTES } else { 0 };
+                entries.push(entry);
+                if bytes > earlier_bytes {
+                    break;
+                }
+            }
+            entries.reverse();
+            Ok(entries)
+        };
         // A purge could delete a file between the engine's finding an entry and its reading it.
         let _no_purge = self.purging.lock();
-        let entries = checked(&self.meter, || on_fresh_thread(|| indexes.map(read).collect()))?;
+        let entries = checked(&self.meter, || on_fresh_thread(read))?;
         Ok((outline.state, entries))
+    }
+
+    /// See [`DiskRequest::ReadLog`](unzoned_wire::disk::DiskRequest::ReadLog). Only for a thread that reads no other log.
+    pub(crate) fn read_some(
+        &self,
+        cell: CellId,
+        indexes: Range<u64>,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>> {
+        let Some(region) = self.regions.lock().get(&cell).copied() else { return Ok(Vec::new()) };
+        let read = |index| checked(&self.meter, || ledger::entry_if_kept(&self.engine, region, index));
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for index in indexes {
+            // A purge takes long, so it is waited for only if it may have moved this very entry.
+            let read_again = |_| {
+                let _no_purge = self.purging.lock();
+                read(index)
+            };
+            let Some(entry) = read(index).or_else(read_again)? else { break };
+            bytes += entry.data.len() + ENTRY_OVERHEAD_BYTES;
+            entries.push(entry);
+            if bytes > max_bytes {
+                break;
+            }
+        }
+        Ok(entries)
     }
 
     /// Once for each new file. The engine counts purges to decide when to stop waiting for a truncation.

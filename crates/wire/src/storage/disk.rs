@@ -22,6 +22,8 @@ pub enum DiskRequest {
     Append(Append),
     /// The log's entries before this index are no longer needed. Need not be synced, and has no answer.
     Truncate { before: u64 },
+    /// Read these synced entries, until they exceed `max_bytes` or one is no longer there. Answered by `LogRead`.
+    ReadLog { indexes: Range<u64>, max_bytes: usize },
     /// Answered by `Loaded`.
     Load { ticket: u64, key: Key },
     /// Have these objects in the cell's [`Warm`](crate::Warm), as far as there is room. Answered by `Warmed`.
@@ -68,6 +70,11 @@ impl std::fmt::Debug for Garbage {
 #[derive(Debug)]
 pub enum DiskReply {
     Appended,
+    /// `first` is the index that was asked for.
+    LogRead {
+        first: u64,
+        entries: Vec<Entry>,
+    },
     Loaded {
         ticket: u64,
         key: Key,
