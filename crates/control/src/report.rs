@@ -15,6 +15,9 @@ pub struct Report {
     /// The node has yet to open its store, and so to learn its lineage.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_starting: bool,
+    /// It has reached no other node of the world for some seconds, or since it joined.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_cut_off: bool,
     /// That of its disk, under which all the rest holds.
     #[serde(default)]
     pub lineage: Option<u64>,
@@ -90,7 +93,7 @@ impl Report {
             .collect();
         led.sort_by_key(|led| led.cell);
         led.iter_mut().for_each(|led| led.voters.sort());
-        Report { is_starting: false, lineage: None, led, voting, learning, new_holder, petitions, objections }
+        Report { led, voting, learning, new_holder, petitions, objections, ..Report::default() }
     }
 }
 

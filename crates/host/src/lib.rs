@@ -6,11 +6,13 @@
 mod fate;
 mod hiccups;
 mod leads;
+mod reach;
 mod roster;
 mod surroundings;
 
 pub use fate::{Ending, Fate, OnlyCopyDamaged, has_only_copy};
 pub use hiccups::Hiccups;
 pub use leads::keeps_its_lead;
+pub use reach::Reach;
 pub use roster::Roster;
 pub use surroundings::Surroundings;

@@ -22,6 +22,7 @@ pub struct Board {
     pub stopping: AtomicBool,
     pub stalls: Stalls,
     pub hiccups: Mutex<unzoned_host::Hiccups>,
+    pub reach: Mutex<unzoned_host::Reach>,
     /// How many cells the node leads.
     pub leaders: AtomicUsize,
     /// Totals since the process started.

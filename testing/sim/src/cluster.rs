@@ -259,12 +259,16 @@ impl Cluster {
             if !is_measured && let Some(applied) = &mut self.applied {
                 applied.check(node, &statuses, &self.etcd.map);
             }
+            let is_cut_off = self.is_cut_off(id, &statuses);
             if !is_in_touch {
                 continue;
             }
+            let node = &self.nodes[usize::from(id.0) - 1];
             let (now, life) = (self.env.now, node.machine.life);
-            let (report, traffic) =
-                (Report::under(node.machine.lineage, &statuses), &mut self.network.traffic);
+            let (report, traffic) = (
+                Report { is_cut_off, ..Report::under(node.machine.lineage, &statuses) },
+                &mut self.network.traffic,
+            );
             if is_measured && self.etcd.reports.get(&id) != Some(&report) {
                 traffic.reports.add(json_bytes(&report));
             }
@@ -287,6 +291,18 @@ impl Cluster {
         self.note_recoveries();
         self.release_drained();
         self.env.after(100 * MS, Happening::Control);
+    }
+
+    /// By its own account. A probe is no packet here: it is echoed at once, or never.
+    fn is_cut_off(&mut self, id: NodeId, statuses: &[Status]) -> bool {
+        let now = self.node(id).machine.clock.read(self.env.now).time;
+        let mut probed =
+            self.node_mut(id).vitals.running().map_or(Vec::new(), |it| it.probes(now, id, statuses));
+        probed.retain(|&other| self.node(other).vitals.is_running() && self.network.connects(id, other));
+        self.node_mut(id).vitals.running().is_some_and(|process| {
+            probed.into_iter().for_each(|other| process.reach.note_echo(other));
+            process.reach.is_cut_off()
+        })
     }
 
     /// No leader may go back to counting a node that etcd has struck off, unless an operator has overruled etcd.

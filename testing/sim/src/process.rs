@@ -104,6 +104,7 @@ pub struct Process {
     /// The lineage, the contact with etcd and `stopping`, when the replicas were last woken for them.
     told: Option<(u64, Option<Micros>, bool)>,
     pub hiccups: Hiccups,
+    pub reach: unzoned_host::Reach,
     replicas: BTreeMap<CellId, Hosted>,
     /// `None` until the node has a map, as is the gateway.
     roster: Option<(Roster, Arc<Layout>)>,
@@ -208,6 +209,11 @@ impl Around<'_> {
 impl Process {
     pub fn statuses(&self) -> impl Iterator<Item = Status> {
         self.replicas.values().map(|hosted| hosted.replica.status())
+    }
+
+    /// The nodes from which it wants an echo.
+    pub fn probes(&mut self, now: unzoned_cell::Time, id: NodeId, statuses: &[Status]) -> Vec<NodeId> {
+        self.roster.as_ref().map_or(Vec::new(), |(_, layout)| self.reach.look(now, id, layout, statuses))
     }
 
     pub fn turn_page(&mut self, cell: CellId) -> Option<unzoned_cell::page::Page> {

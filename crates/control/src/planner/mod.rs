@@ -12,6 +12,7 @@
 //! at any moment, and is only slower to conclude that a node is lost.
 
 mod balance;
+mod cut_off;
 mod leads;
 mod lives;
 mod rebuilds;
@@ -101,6 +102,7 @@ impl Planner {
     ///
     /// Call this when either input changes and at least once a second, but only with fresh `health`.
     pub fn plan(&mut self, now: Time, map: &ClusterMap, health: &Health) -> Option<ClusterMap> {
+        let health = &*cut_off::sift(map, health);
         let health = &*self.relapses.sift(now, map, health);
         self.take_attendance(now, map, health);
         let (survey, mut next) = (Survey::new(map, health), map.clone());

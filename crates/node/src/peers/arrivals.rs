@@ -66,7 +66,7 @@ impl Batch<'_> {
             && std::mem::take(&mut self.may_probe)
             && probes.allows_every(PROBE_INTERVAL)
         {
-            router.links.send_frame(self.from, &frame::of(Kind::Probe, &clock::time().0));
+            router.links.probe(self.from);
         }
         match self.delay {
             Some((line, due)) => line.hold(self.from, due, arrival),
@@ -81,6 +81,7 @@ impl Arrival {
             Arrival::Packet(packet, bytes) => router.deliver(packet, bytes),
             Arrival::Probe(sent_us) => router.links.send_frame(from, &frame::of(Kind::Echo, &sent_us)),
             Arrival::Echo(sent_us) => {
+                router.board.reach.lock().note_echo(from);
                 // One from the future answers a process that had this node's name before.
                 if let Some(took_us) = clock::time().0.checked_sub(sent_us) {
                     router.board.round_trips.lock().record(Duration::from_micros(took_us));

@@ -112,6 +112,11 @@ impl Links {
         self.outboxes.read().values().map(|outbox| outbox.sent().frames).sum()
     }
 
+    /// Asks for an echo.
+    pub fn probe(&self, to: NodeId) {
+        self.send_frame(to, &frame::of(Kind::Probe, &clock::time().0));
+    }
+
     /// Asks for an echo from each node that has shared a cell with this one.
     pub(super) fn probe_companions(&self) {
         let probe = frame::of(Kind::Probe, &clock::time().0);

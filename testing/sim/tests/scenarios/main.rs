@@ -7,6 +7,7 @@ mod broken_drafts;
 mod catching_up;
 mod collections;
 mod copying;
+mod cut_off;
 mod disks;
 mod dormant;
 mod draining;
