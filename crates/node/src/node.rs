@@ -178,6 +178,7 @@ async fn serve(
         guard: Some(CopyGuard {
             ours: Location { peer: profile.peer.clone(), etcd },
             control: control.clone(),
+            namesakes: Arc::default(),
         }),
         id: control.id(),
         build: profile.build.clone(),

@@ -12,6 +12,7 @@ use unzoned_control::{Build, ClusterMap};
 use super::copies::CopyGuard;
 use super::frame::Kind;
 use super::hello::{self, Accord, Call, Card};
+use super::namesakes::Claim;
 use super::stream::{self, Lock, Stream};
 
 pub struct Caller {
@@ -47,6 +48,11 @@ impl Caller {
         Ok((stream, call, accord))
     }
 
+    pub(super) fn claim_of(&self, caller: NodeId, accord: Accord) -> Claim {
+        let both = self.guard.as_ref().zip(accord.process);
+        both.map_or(Claim::Uncontested, |(guard, process)| guard.namesakes.judge(caller, process))
+    }
+
     /// A connection to a node's peer port, on which nothing has been said.
     pub async fn dial(&self, node: NodeId) -> anyhow::Result<TcpStream> {
         let map = self.map();
@@ -63,7 +69,10 @@ impl Caller {
     async fn introduce(&self, socket: TcpStream, kind: Kind, to: NodeId) -> anyhow::Result<Stream> {
         let mut stream = self.lock.call(socket).await?;
         let said = hello::say(&mut stream, kind, &self.card(), Call { from: self.id, to }).await;
-        let Accord { wire, .. } = said.map_err(stream::plainly)?;
+        let Accord { wire, process, .. } = said.map_err(stream::plainly)?;
+        if let (Kind::Hello, Some(guard), Some(process)) = (kind, &self.guard, process) {
+            guard.namesakes.note_answer(to, process);
+        }
         debug!(%to, ?kind, wire, "shook hands");
         Ok(stream)
     }

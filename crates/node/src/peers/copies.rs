@@ -3,9 +3,13 @@
 //! A copy has the cluster's id, and its maps have each node's old address until that node registers. So it calls the
 //! original's nodes. What gives it away is that the caller is not at the address which they have for it.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use unzoned_cell::NodeId;
 use unzoned_control::Control;
+
+use super::namesakes::{Namesakes, Process};
 
 /// Where a caller is. It follows the card in a hello.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,9 +24,14 @@ pub struct Location {
 pub struct CopyGuard {
     pub ours: Location,
     pub control: Control,
+    pub namesakes: Arc<Namesakes>,
 }
 
 impl CopyGuard {
+    pub fn process(&self) -> Process {
+        Process::this(self.control.contact().is_some())
+    }
+
     pub fn check(&self, caller: NodeId, theirs: &Location) -> Result<(), String> {
         // Without etcd this map may be old, and a node that uses the same etcd may only have moved.
         let is_excused = self.control.contact().is_none() && theirs.etcd == self.ours.etcd;

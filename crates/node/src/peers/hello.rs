@@ -12,8 +12,9 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use unzoned_cell::NodeId;
 use unzoned_control::{Build, ClusterId, ClusterMap, Span, Terms};
 
-use super::copies::CopyGuard;
+use super::copies::{CopyGuard, Location};
 use super::frame::{self, Kind, Reader};
+use super::namesakes::Process;
 
 const MAX_BYTES: usize = 4096;
 /// A call that has not connected and shaken hands in this time is made again, since its packets may have been lost.
@@ -58,6 +59,8 @@ pub struct Call {
 pub struct Accord {
     pub wire: u32,
     pub is_same_build: bool,
+    /// At the other end.
+    pub process: Option<Process>,
 }
 
 impl Card {
@@ -85,7 +88,7 @@ impl Card {
         let terms = Terms::new(self.format.max(other.format));
         let admitted = terms.admit(&self.build()).and(terms.admit(&other.build()));
         admitted.map_err(|why| format!("one of the two cannot run this world: {why}"))?;
-        Ok(Accord { wire, is_same_build: self.build == other.build })
+        Ok(Accord { wire, is_same_build: self.build == other.build, process: None })
     }
 }
 
@@ -98,12 +101,17 @@ pub async fn say(
 ) -> anyhow::Result<Accord> {
     let hello = Hello { newest_wire: card.wire.newest, cluster: card.cluster, from, to };
     match &card.guard {
-        Some(guard) => write(stream, kind, &(hello, card, &guard.ours)).await?,
+        Some(guard) => write(stream, kind, &(hello, card, &guard.ours, guard.process())).await?,
         None => write(stream, kind, &(hello, card)).await?,
     }
     let (_, body) = read(stream, &[Kind::Welcome]).await?;
-    let welcome: Welcome = postcard::from_bytes(&body).context("its handshake is malformed")?;
-    card.agree(&welcome.map_err(|reason| anyhow!("it refused: {reason}"))?).map_err(anyhow::Error::msg)
+    let (welcome, rest) =
+        postcard::take_from_bytes::<Welcome>(&body).context("its handshake is malformed")?;
+    let theirs = welcome.map_err(|reason| anyhow!("it refused: {reason}"))?;
+    Ok(Accord {
+        process: postcard::from_bytes(rest).ok(),
+        ..card.agree(&theirs).map_err(anyhow::Error::msg)?
+    })
 }
 
 /// The receiver's side. A call for another node is still to be answered, with [`welcome`] or [`refuse`].
@@ -117,8 +125,9 @@ pub async fn hear(
     let Hello { newest_wire, from, to, .. } = hello;
     let verdict = match postcard::take_from_bytes::<Card>(rest) {
         Ok((theirs, rest)) => card.agree(&theirs).and_then(|accord| {
-            let both = card.guard.as_ref().zip(postcard::from_bytes(rest).ok());
-            both.map_or(Ok(()), |(guard, location)| guard.check(from, &location)).map(|()| accord)
+            let Ok((location, rest)) = postcard::take_from_bytes::<Location>(rest) else { return Ok(accord) };
+            card.guard.iter().try_for_each(|guard| guard.check(from, &location))?;
+            Ok(Accord { process: postcard::from_bytes(rest).ok(), ..accord })
         }),
         Err(_) => Err(format!("one speaks wire version {}, and the other {newest_wire}", card.wire)),
     };
@@ -136,7 +145,11 @@ pub async fn hear(
 }
 
 pub async fn welcome(stream: &mut (impl AsyncWrite + Unpin), card: &Card) -> std::io::Result<()> {
-    write(stream, Kind::Welcome, &Welcome::Ok(card.clone())).await
+    let welcome = Welcome::Ok(card.clone());
+    match &card.guard {
+        Some(guard) => write(stream, Kind::Welcome, &(welcome, guard.process())).await,
+        None => write(stream, Kind::Welcome, &welcome).await,
+    }
 }
 
 pub async fn refuse(stream: &mut (impl AsyncWrite + Unpin), why: &str) -> std::io::Result<()> {
@@ -195,7 +208,10 @@ mod tests {
     async fn a_newer_build_is_welcome_while_it_has_a_version_in_common() {
         let wider = |span: Span| Span { newest: span.newest + 1, ..span };
         let newer = Card { wire: wider(WIRE), formats: wider(FORMATS), build: "next".into(), ..card() };
-        assert_eq!(call(newer.clone(), 2).await, Ok(Accord { wire: WIRE.newest, is_same_build: false }));
+        assert_eq!(
+            call(newer.clone(), 2).await,
+            Ok(Accord { wire: WIRE.newest, is_same_build: false, process: None })
+        );
         for (card, mention) in [
             (Card { wire: Span { oldest: 98, newest: 99 }, ..card() }, "98 to 99"),
             (Card { format: FORMATS.newest + 1, ..newer }, "newer build"),

@@ -18,9 +18,10 @@ use unzoned_control::Control;
 use super::arrivals::{Arrival, Arrivals};
 use super::frame::{Kind, MAX_BODY_BYTES, Reader};
 use super::hello::{self, Accord, Call};
+use super::namesakes::Claim;
 use super::stream::{self, Stream};
 use super::succession::Succession;
-use super::{isolation, relay};
+use super::{Links, isolation, relay};
 use crate::births::Decoded;
 use crate::clock::Throttle;
 use crate::process;
@@ -31,6 +32,8 @@ use crate::security::{self, Known, Lobby};
 
 /// One receipt covers all that arrives in this long.
 pub const RECEIPT_DELAY: Duration = Duration::from_millis(100);
+/// With pauses that double from a millisecond, these outlast a dead connection.
+const DOUBTING_PROBES: u32 = 12;
 
 static COMPLAINTS: Throttle = Throttle::new();
 
@@ -134,6 +137,22 @@ async fn receive(
     }
 }
 
+/// See [`namesakes`](super::namesakes). After a mere restart, a probe soon shows that the earlier process is gone.
+async fn is_rightful(links: &Links, caller: NodeId, accord: Accord) -> bool {
+    for pause in (0..DOUBTING_PROBES).map(|probes| Duration::from_millis(1 << probes)) {
+        match links.caller.claim_of(caller, accord) {
+            Claim::Doubtful if !links.is_troubled(caller) => links.probe(caller),
+            Claim::Successor => {
+                links.reconnect(caller);
+                return true;
+            }
+            _ => return true,
+        }
+        sleep(pause).await;
+    }
+    false
+}
+
 async fn read_frames(
     mut stream: Stream,
     from: NodeId,
@@ -145,6 +164,15 @@ async fn read_frames(
     // No connection in use outlasts a machine's going back to a snapshot. So a process that has been resumed hears of that
     // from etcd before it hears any other node, and so before it can vote or commit.
     control.check_milestone().await;
+    if !is_rightful(&router.links, from, accord).await {
+        router.board.count("peers_refused");
+        if COMPLAINTS.allows() {
+            warn!(
+                "refused a second process of node {from}, which has no etcd and is not at that node's address: stop it"
+            );
+        }
+        return Ok(());
+    }
     let mut reader = Reader::default();
     let mut receipt = std::pin::pin!(sleep(Duration::ZERO));
     let (mut owed, mut has_taken_over) = (false, false);

@@ -12,6 +12,7 @@ use tokio::sync::{broadcast, watch};
 use tokio::time::{Instant, sleep};
 use tracing::{debug, info, warn};
 use unzoned_cell::NodeId;
+use unzoned_control::ClusterMap;
 
 use super::Caller;
 use super::connection::{Connection, Doubt};
@@ -56,6 +57,7 @@ impl Link {
                 next = self.find_return(stay), if relay.is_some() => Ok(Some(next)),
                 next = self.find_detour(relay, &doubt) => Ok(Some(next)),
                 next = self.renew_after_pause() => Ok(Some(next)),
+                next = self.follow_node() => Ok(Some(next)),
                 () = self.fall_idle() => Ok(None),
             };
             connection = match outcome {
@@ -135,6 +137,19 @@ impl Link {
                 return self.keep_calling(RETURN_PAUSE).await;
             }
         }
+    }
+
+    /// A node that was replaced may leave a process behind, which would take our packets for ever.
+    async fn follow_node(&self) -> Connection {
+        let address = |map: &ClusterMap| map.member(self.to).map(|it| it.profile.peer.clone());
+        let (known, mut maps) = (address(&self.caller.map()), self.caller.maps.clone());
+        let has_moved =
+            async { maps.wait_for(|map| address(map).is_some_and(|it| Some(it) != known)).await.is_ok() };
+        tokio::select! {
+            true = has_moved => {}
+            () = self.outbox.superseded.notified() => {}
+        }
+        self.keep_calling(RETURN_PAUSE).await
     }
 
     /// Returns once the connection has long had nothing to carry, and the receiver has been told so.

@@ -27,6 +27,7 @@ pub(crate) mod hello;
 mod inbound;
 mod isolation;
 mod link;
+mod namesakes;
 mod outbound;
 mod outbox;
 mod pieces;

@@ -108,6 +108,10 @@ impl Links {
         self.outboxes.read().get(&to).is_some_and(|outbox| outbox.is_troubled())
     }
 
+    pub(super) fn reconnect(&self, to: NodeId) {
+        self.outbox(to).superseded.notify_waiters();
+    }
+
     pub(super) fn frames_sent(&self) -> u64 {
         self.outboxes.read().values().map(|outbox| outbox.sent().frames).sum()
     }

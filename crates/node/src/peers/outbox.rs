@@ -37,6 +37,8 @@ pub struct Outbox {
     pub is_vital: AtomicBool,
     /// How many cells this node leads.
     pub leaders_here: AtomicUsize,
+    /// Tells a link that has a connection that another process has taken the place of the one at its end.
+    pub superseded: Notify,
     lanes: Mutex<Lanes>,
     arrival: Notify,
     sent: Mutex<Sent>,

@@ -86,19 +86,35 @@ async fn a_command_on_a_copy_that_has_not_been_started_does_not_reach_the_origin
     }
 }
 
-#[tokio::test]
-async fn a_node_of_a_copy_is_refused_by_the_original() {
+/// Starts a copy of n1 beside n1, without etcd.
+async fn check_stray(has_same_address: bool, complaint: &str) {
     let original = cluster(&["--nodes", "2"]).await;
     let copy = copy_of(&original).await;
     let mut node = copy.command(&["node", "--name", "n1", "--data", "DIR/n1", "--insecure", "--no-proof"]);
     for flag in ["--listen", "--admin-listen", "--peer-listen"] {
         node = node.args(&[flag, "127.0.0.1:0"]);
     }
+    if has_same_address {
+        node = node.args(&[
+            "--peer-advertise",
+            original.saved_map(0)["nodes"][0]["profile"]["peer"].as_str().unwrap(),
+        ]);
+    }
     let silent_etcd = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let etcd = format!("http://{}", silent_etcd.local_addr().unwrap());
     let _node = node.args(&["--etcd", &etcd]).start(&copy.log("stray"));
-    original.until_logged("n2", "a copy of this cluster").await;
+    original.until_logged("n2", complaint).await;
     assert_eq!(append(&original.client(1, 1).await, "l", 1).await, 1);
+}
+
+#[tokio::test]
+async fn a_node_of_a_copy_is_refused_by_the_original() {
+    check_stray(false, "a copy of this cluster").await;
+}
+
+#[tokio::test]
+async fn a_second_process_of_a_node_is_refused_though_it_advertises_the_same_address() {
+    check_stray(true, "a second process of node").await;
 }
 
 #[tokio::test]

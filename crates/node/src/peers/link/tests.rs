@@ -20,6 +20,7 @@ const SENDER: NodeId = NodeId(99);
 struct Stage {
     links: Links,
     card: Card,
+    map: watch::Sender<Arc<ClusterMap>>,
     /// The first is the receiver.
     nodes: Vec<(NodeId, TcpListener)>,
 }
@@ -33,10 +34,15 @@ impl Stage {
             nodes.push((map.register(Profile { name, peer, ..Profile::default() }), port));
         }
         map.opened = true;
-        let maps = watch::channel(Arc::new(map)).1;
+        let (map, maps) = watch::channel(Arc::new(map));
         let caller =
             Caller { id: SENDER, build: Default::default(), lock: Default::default(), guard: None, maps };
-        Stage { card: caller.card(), links: Links::new(caller, Handle::current(), Arc::default()), nodes }
+        Stage {
+            card: caller.card(),
+            links: Links::new(caller, Handle::current(), Arc::default()),
+            nodes,
+            map,
+        }
     }
 
     fn send(&self) {
@@ -104,6 +110,20 @@ async fn a_connection_that_swallows_everything_is_replaced() {
     assert!(has_frames(&mut fresh).await);
     fresh.write_all(&[0]).await.unwrap();
     assert!(!has_frames(&mut silent).await);
+}
+
+#[tokio::test]
+async fn a_link_follows_a_node_that_has_moved_though_its_old_process_still_answers() {
+    let stage = Stage::new(2).await;
+    let mut old = stage.in_debt().await;
+    old.write_all(&[0]).await.unwrap();
+    let peer = stage.nodes[1].1.local_addr().unwrap().to_string();
+    stage.map.send_modify(|map| {
+        let nodes = &mut Arc::make_mut(map).nodes;
+        nodes.retain(|it| it.id == stage.nodes[0].0);
+        nodes[0].profile.peer = peer;
+    });
+    tokio::time::timeout(Duration::from_secs(30), stage.accept(1)).await.expect("it calls the new address");
 }
 
 /// Or an etcd that takes a tenth of a second would have each connection replaced by the next, for ever.
