@@ -37,3 +37,5 @@ So a follower that is somewhat slow costs more than one that is very slow.
 | Limit the whole allowance to a share of `--memory` | A few lines. A follower that needs more catches up only once the load falls |
 | Read the kept entries from the log on disk | A new way of reading, and room on the disk |
 | Have the stage allow for the log | It would hide the risk, so the stage's bound is unchanged |
+
+The second was built later: see [memory-over-its-bound](bugs/memory-over-its-bound.md).

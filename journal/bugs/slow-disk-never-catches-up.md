@@ -1,6 +1,6 @@
 # slow-disk-never-catches-up: a node with slow syncs never counts as caught up
 
-**Open.** Nothing is lost, but one more death stops the world. It was found by an AI model that tested the system and had not written it.
+**Fixed.** Nothing was lost, but one more death stopped the world. It was found by an AI model that tested the system and had not written it.
 
 ## How it showed
 
@@ -9,12 +9,31 @@ So it had no vote, and n1's death stopped the world. With syncs of 80 and 150 ms
 
 ## Cause
 
-A replica has caught up when it is within 64 entries of its leader (`NEARLY`, in `replica/src/steward.rs`). A busy leader writes those in 130 ms, and a follower lags by one or two syncs.
+A follower lags by one or two syncs and a round trip, and a busy leader writes any number of entries in that time. Two rules counted entries:
 
-## The cure to try
+- The leader counted a replica as caught up when it was within 64 of them (`NEARLY`, in `replica/src/steward.rs`).
+- The replica called itself a follower once it had applied the commit of the *latest* heartbeat. With syncs longer than a heartbeat's interval, it never had.
 
-Judge by time: a replica has caught up if it has all that had committed a second ago, and its lag does not grow. Keep the strict rule for handing over the lead. None of this has been built.
+A rebuild or a drain onto a slow or distant node waited for the same two rules.
 
-## Test
+## Fix
 
-[Its case](../../testing/open-bugs/cases/slow-disk-never-catches-up.py) is expected to show it, in `make test`.
+The leader also times each replica in rounds (`replica/src/rounds.rs`). A round lasts until the replica has all that had committed when it began. If one is no longer than the one before, and not much shorter,
+the replica has come as near as it can. It then counts as caught up, if the round took at most ten election timeouts. It must still hold the present membership's entry, and is handed the lead only within 64 entries.
+
+The replica's own goal is now the commit of the first heartbeat that counted it as caught up.
+
+## What it cost
+
+A ready node may be up to 3 s behind. If another node stops, tasks wait for its syncs. A replica that stays further behind still gets no vote under a heavy load, unless `--election-timeout-ms` is raised.
+
+## Wrong guesses
+
+The report named only the first rule. It proposed to count a replica that has all that had committed a second ago. That would also pass one that is still gaining fast, and fail syncs of over half a second.
+
+## Tests
+
+`a_replica_whose_syncs_keep_it_hundreds_of_entries_behind_gets_its_vote_back`, in `sim/tests/scenarios/slow_disks.rs`, failed before the fix. It plays a reboot, and an empty disk.
+`a_replica_that_is_slower_than_the_log_is_never_steady`, in `rounds.rs`, guards the other side.
+
+In the case that showed it, n3 is now ready within seconds, while it is 138 entries behind.

@@ -12,7 +12,8 @@ Seven seconds later all six cells ran it, with 76 to 179 tasks a second each.
 A saturated thread hides how much is wanted of it, so `Judge::review` in `crates/cell/src/leader/placement/packing.rs` takes its load for `HIDDEN_DEMAND`, four, times as much.
 It measured 1.39 threads' worth, and went from one cell to six. The guess is not put right afterwards, since a load is gathered only if it fits in one cell or in a third of them.
 
-No cure has been tried. One would be to gather once to the measured need, when a spread by that guess has settled.
+One cure has been tried, in three lines: for 30 s after a spread by that guess, a load was gathered if it fitted in half of the cells. It went from six cells to three after 2.4 s, and the test below passed.
+But `a_growing_load_is_split_between_rooms_and_gathers_again_when_it_shrinks` then failed, since seconds after that second move tasks still waited for objects in other cells. That costs players more than the idle cells do, so it was taken out.
 
 ## Test
 

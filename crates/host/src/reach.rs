@@ -1,7 +1,7 @@
 //! Whether this node reaches the rest of its world. A lease in etcd does not show that, so the planner is told.
 //!
-//! A replica that its cell counts is proof enough. Without one the node sends probes, and any echo will do. A node that shares
-//! no cell needs only one echo, so an idle spare stays quiet.
+//! A replica that its cell counts is proof enough. Without one the node probes those that share its cells, and any echo
+//! will do. A node that shares no cell needs only one echo in its life, so an idle spare stays quiet.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -13,7 +13,7 @@ const CUT_OFF_AFTER: Duration = Duration::from_secs(5);
 /// Most elections and restarts are over sooner.
 const PROBE_AFTER: Duration = Duration::from_secs(1);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
-/// Of the nodes that share no cell with this one, so many are probed at a time, in turn.
+/// A node that shares no cell probes so many others at a time, in turn.
 const STRANGERS: usize = 3;
 
 #[derive(Debug, Default)]
@@ -78,7 +78,10 @@ impl Reach {
             if wish.needs(node) { fellows.extend(others) } else { strangers.extend(others) }
         }
         self.turn = (self.turn + STRANGERS) % strangers.len().max(1);
-        fellows.extend(strangers.iter().cycle().skip(self.turn).take(STRANGERS));
+        // The nodes of a zone that is cut off reach each other, and share no cell.
+        if fellows.is_empty() {
+            fellows.extend(strangers.iter().cycle().skip(self.turn).take(STRANGERS));
+        }
         self.probed.extend(&fellows);
         Vec::from_iter(fellows)
     }

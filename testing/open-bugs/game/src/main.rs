@@ -11,11 +11,6 @@ struct Counter {
     value: u64,
 }
 
-#[derive(Object, Codec, Clone)]
-struct Blob {
-    data: Bytes,
-}
-
 fn increment(tx: &Tx, counter: Ref<Counter>) -> Result<()> {
     if tx.try_write(&counter)?.is_none() {
         tx.create(&counter, Counter::default())?;
@@ -32,13 +27,6 @@ fn add(tx: &mut Tx, counter: Ref<Counter>) -> Result<()> {
 #[task]
 fn count(tx: &mut Tx, counter: Ref<Counter>) -> Result<u64> {
     Ok(tx.try_read(counter)?.map_or(0, |it| it.value))
-}
-
-/// The bytes are random, so that nothing can compress them.
-#[task]
-fn fill(tx: &mut Tx, blob: Ref<Blob>, bytes: u32) -> Result<()> {
-    let data = Vec::from_iter((0..bytes / 8).flat_map(|_| tx.rng().random::<u64>().to_le_bytes()));
-    tx.create(blob, Blob { data: data.into() })
 }
 
 #[task]
@@ -60,7 +48,7 @@ fn sum(_tx: &mut Tx, first: u8, second: u8) -> Result<u8> {
 }
 
 fn main() -> std::process::ExitCode {
-    let mut game = Game::new().task(add).task(count).task(fill).task(sum).task(start_ticks).scheduled(tick);
+    let mut game = Game::new().task(add).task(count).task(sum).task(start_ticks).scheduled(tick);
     let is_set = |name| std::env::var_os(name).is_some();
     game =
         if is_set("NEW_BADGES") { game.task(badges::new::read_badge) } else { game.task(badges::old::award) };

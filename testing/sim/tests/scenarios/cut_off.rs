@@ -72,3 +72,15 @@ fn a_cell_outlives_a_reboot_while_its_third_node_reaches_only_etcd() {
         stage.until("a new leader", |world| world.cluster.leader(A).is_some_and(|it| it.1.term > term));
     });
 }
+
+#[test]
+fn the_nodes_of_a_zone_that_reach_only_etcd_and_each_other_are_replaced() {
+    play_on(
+        |seed| Setup { zones: 3, ..Setup::quiet(seed, 6, 3) },
+        |stage| {
+            let zone = [1, 4].map(NodeId);
+            stage.cut(Cut::between(&zone, &[2, 3, 5, 6].map(NodeId)));
+            zone.into_iter().for_each(|node| stage.await_new_layout(node));
+        },
+    );
+}
