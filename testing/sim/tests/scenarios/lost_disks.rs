@@ -180,7 +180,8 @@ fn empty_disks_are_noticed_though_the_only_data_is_from_just_after_a_recovery() 
         let player = stage.add_player(Some(N2));
         stage.commit(player, &[], &[x]);
 
-        let cut = stage.isolate(N3);
+        let cut = Cut::between(&[N3], &stage.others(N3));
+        let cut = stage.cut_unnoticed(cut);
         all(stage, [Fault::Start(N3), Fault::Crash(n5)]);
         stage.until("its seat", |world| world.cluster.map().cells[&A].roll.nodes.contains(&N3));
         all(stage, [N2, N4, n5].map(|node| Fault::Damage(node, Damage::Empty)));

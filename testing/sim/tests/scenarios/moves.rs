@@ -12,7 +12,7 @@ fn a_muster_hears_a_seat_that_has_neither_its_disk_nor_a_place_in_the_layout() {
         let spare: Vec<NodeId> =
             stage.cluster.node_ids().into_iter().filter(|id| !seats.contains(id)).collect();
         // The newcomer cannot catch up, so the seat does not change hands.
-        stage.cut(Cut::between(&spare, &seats));
+        stage.cut_unnoticed(Cut::between(&spare, &seats));
         stage.apply(Fault::Damage(seats[2], Damage::Empty));
         stage.until("a new layout", |world| !world.cluster.layout().replicas(A).contains(&seats[2]));
         stage.apply(Fault::PowerCut(seats[1]));

@@ -99,6 +99,11 @@ impl Stage {
         self.cut(Cut::between(&[node], &self.others(node)))
     }
 
+    /// Stops every packet on these links, but no probe. So the planner still takes the nodes for sound.
+    pub fn cut_unnoticed(&mut self, cut: Cut) -> u64 {
+        self.cut(Cut { only: Some(String::new()), ..cut })
+    }
+
     /// Holds back the packets from a cell's leader that mention `text`, whichever replica they are tried on.
     pub fn hold(&mut self, from: CellId, text: &str) -> u64 {
         let node = self.leader(from);

@@ -116,7 +116,7 @@ async fn a_connection_that_swallows_everything_is_replaced() {
 async fn a_link_follows_a_node_that_has_moved_though_its_old_process_still_answers() {
     let stage = Stage::new(2).await;
     let mut old = stage.in_debt().await;
-    old.write_all(&[0]).await.unwrap();
+    tokio::spawn(async move { while old.write_all(&[0]).await.is_ok() && has_frames(&mut old).await {} });
     let peer = stage.nodes[1].1.local_addr().unwrap().to_string();
     stage.map.send_modify(|map| {
         let nodes = &mut Arc::make_mut(map).nodes;
