@@ -108,8 +108,17 @@ impl Links {
         self.outboxes.read().get(&to).is_some_and(|outbox| outbox.is_troubled())
     }
 
+    pub(super) fn reconnect(&self, to: NodeId) {
+        self.outbox(to).superseded.notify_waiters();
+    }
+
     pub(super) fn frames_sent(&self) -> u64 {
         self.outboxes.read().values().map(|outbox| outbox.sent().frames).sum()
+    }
+
+    /// Asks for an echo.
+    pub fn probe(&self, to: NodeId) {
+        self.send_frame(to, &frame::of(Kind::Probe, &clock::time().0));
     }
 
     /// Asks for an echo from each node that has shared a cell with this one.
