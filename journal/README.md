@@ -152,6 +152,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [280](280-replaced-tests-checked.md) Replaced tests, checked
 - [281](281-more-replaced-tests-checked.md) More replaced tests, checked
 - [282](282-independent-testing.md) Independent testing, and what it left
+- [283](283-what-the-fixes-cost.md) What the fixes cost in speed
+- [284](284-independent-testing-again.md) Independent testing again
 
 ## Speed
 

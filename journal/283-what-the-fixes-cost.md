@@ -1,0 +1,29 @@
+# What the fixes cost in speed
+
+We put correctness first, and measured afterwards. We had expected three changes to show: log files are no longer recycled, each attempt hashes its arguments for its dice, and large objects move at 4 MiB a round trip.
+
+## Method
+
+One machine with 32 cores of an AMD EPYC, which ran nothing else, though its host had other tenants. Release builds of 298533c1 and of the later commit took turns, three times each, at these commands. Every run is shown, and each passed its check and its audit.
+
+    bench/play.sh 6 --scenario peak --players 30000 --warm-up 10 --seconds 10
+    bench/play.sh 6 --scenario boss --players 20000 --warm-up 8 --seconds 10
+    FAULT_AT=14 DOWN_FOR=8 bench/failover.sh kill 6 --players 20000 --warm-up 10 --seconds 22
+
+The runs are short, the world stays packed in one cell, and the loads are well below its capacity. So they say nothing of the highest rate, or of a world that is spread.
+
+## e27dd9ae
+
+| | 298533c1 | e27dd9ae |
+|---|--:|--:|
+| `peak`, 150,000 a second: CPU for a task, µs | 78, 80, 76 | 78, 79, 76 |
+| p99, ms | 32, 36, 28 | 23, 97, 26 |
+| bytes of log for a task | 579, 578, 579 | 592, 594, 592 |
+| `boss`, 128,000 a second: CPU for a task, µs | 78, 81, 79 | 79, 77, 81 |
+| p99, ms | 20, 25, 20 | 31, 20, 24 |
+| bytes of log for a task | 544, 544, 544 | 562, 559, 560 |
+| the busiest node is killed at 100,000 a second: back within the tick, s | 2.9, 3.6, 4.5 | 3.2, 3.4, 3.1 |
+| its players have moved, s | 0.73, 0.73, 0.75 | 1.34, 0.89, 1.34 |
+| told `busy` | 66,206; 55,570; 80,156 | 63,968; 76,956; 58,401 |
+
+CPU and the time to recover did not change by more than the runs differ. The log grew by 2 to 3%. The killed node's players took longer to move in all three pairs, though 298533c1 has [also taken 1.3 s](252-storms-and-faults-measured.md). We have not traced that, nor the one late run of `peak`.
