@@ -32,4 +32,4 @@ A lost piece takes one more round trip to replace, and lost entries one more hea
 In `sim/tests/scenarios/slow_links.rs`, `a_piece_of_a_snapshot_that_takes_a_minute_to_arrive_is_sent_once_and_is_of_use` failed before the fix with 197 copies,
 and `the_entries_that_a_replica_has_missed_are_not_sent_again_while_they_are_on_their_way` with 101. `a_piece_of_a_snapshot_that_was_lost_is_sent_again` passes with and without it.
 
-On real nodes, a link of 16 Mbit/s now carries 32 MB to rebuild 30.
+On real nodes, a link of 16 Mbit/s now carries 32 MB to rebuild 30. Under load it also took the fix of [overtaken-appends-are-dropped](overtaken-appends-are-dropped.md).

@@ -145,6 +145,15 @@ impl Message {
         matches!(self, Message::Raft(it, _) if matches!(it.get_msg_type(), MsgHeartbeat | MsgHeartbeatResponse))
     }
 
+    /// A heartbeat as it must be sent ahead of older appends. If it told how far its sender has got, they would be dropped, as
+    /// those of a leader that has gone back in time.
+    pub fn for_overtaking(mut self) -> Message {
+        if let Message::Raft(message, annex) = &mut self {
+            annex.testimony.pass_over(message.from);
+        }
+        self
+    }
+
     pub fn brings_entries(&self) -> bool {
         matches!(self, Message::Raft(it, _) if it.get_msg_type() == eraftpb::MessageType::MsgAppend && !it.entries.is_empty())
     }

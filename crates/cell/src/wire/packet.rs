@@ -125,6 +125,14 @@ impl CellMessage {
         matches!(&self.0, Message::Replication(message) if message.is_heartbeat())
             || matches!(self.0, Message::Excuse)
     }
+
+    /// A heartbeat as it must be sent if it overtakes other packets of replication.
+    pub fn for_overtaking(&self) -> CellMessage {
+        match self.0.clone() {
+            Message::Replication(message) => CellMessage(Message::Replication(message.for_overtaking())),
+            other => CellMessage(other),
+        }
+    }
 }
 
 impl From<ToCell> for Packet {

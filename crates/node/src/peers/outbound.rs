@@ -82,15 +82,23 @@ impl Links {
             Body::Gateway { .. } => false,
             Body::News(_) => true,
         };
+        let overtaking = match &packet.body {
+            Body::Cell { cell, message } if message.is_heartbeat() && outbox.has_backlog_to_overtake() => {
+                Some(Packet {
+                    body: Body::Cell { cell: *cell, message: message.for_overtaking() },
+                    ..*packet
+                })
+            }
+            _ => None,
+        };
+        let packet = overtaking.as_ref().unwrap_or(packet);
         SCRATCH.with_borrow_mut(|scratch| {
             let framed = frame::write_around(scratch, Kind::Packet, |body| self.births.encode(packet, body));
             outbox.leaders_here.store(self.board.leaders.load(Relaxed), Relaxed);
-            let queued = match (framed, &packet.body) {
-                (Ok(_), Body::Cell { message, .. }) if message.is_heartbeat() => {
-                    outbox.push_heartbeat(scratch)
-                }
-                (Ok(left_out), _) => outbox.push_around(scratch, left_out, is_urgent),
-                (Err(long), _) => outbox.push_in_pieces(long, is_urgent),
+            let queued = match framed {
+                Ok(_) if overtaking.is_some() => outbox.push_heartbeat(scratch),
+                Ok(left_out) => outbox.push_around(scratch, left_out, is_urgent),
+                Err(long) => outbox.push_in_pieces(long, is_urgent),
             };
             scratch.clear();
             scratch.shrink_to(1 << 20);

@@ -148,11 +148,13 @@ impl Outbox {
         fits && frames.into_iter().all(|(frame, left_out)| lane.push(&frame, left_out, usize::MAX))
     }
 
-    /// The same for a heartbeat, or the answer to one.
+    pub fn has_backlog_to_overtake(&self) -> bool {
+        self.lanes.lock().urgent.bytes >= CHUNK_BYTES
+    }
+
+    /// Puts a heartbeat, or the answer to one, ahead of that.
     pub fn push_heartbeat(&self, frame: &[u8]) -> bool {
-        let Lanes { overtaking, urgent, .. } = &mut *self.lanes.lock();
-        let lane = if urgent.bytes < CHUNK_BYTES { urgent } else { overtaking };
-        lane.push(frame, Vec::new(), OVERTAKING_BYTES)
+        self.lanes.lock().overtaking.push(frame, Vec::new(), OVERTAKING_BYTES)
     }
 
     fn lane<'a>(&self, lanes: &'a mut Lanes, is_urgent: bool) -> (&'a mut Lane, usize) {

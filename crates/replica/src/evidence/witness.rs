@@ -99,6 +99,11 @@ impl Witness {
 }
 
 impl Testimony {
+    /// Leaves out how far this voter has got.
+    pub(crate) fn pass_over(&mut self, voter: u64) {
+        self.voters_reached.iter_mut().filter(|(id, _)| *id == voter).for_each(|(_, index)| *index = 0);
+    }
+
     /// Whether it shows that its receiver, which has got as far as `reach`, has lost what it had acknowledged.
     pub(crate) fn shows_loss(&self, raft: &Raft<Log>, reach: u64, message: &Message) -> bool {
         self.receiver_reached > reach || self.is_commit_lacking(&raft.raft_log, raft.term, message)
@@ -111,5 +116,27 @@ impl Testimony {
             && message.term >= term
             && message.commit > log.committed
             && (message.commit > log.last_index() || is_another())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::Annex;
+
+    #[test]
+    fn a_heartbeat_refutes_an_older_append_unless_it_has_overtaken_it() {
+        for overtakes in [false, true] {
+            let from_leader = |msg_type| Message { msg_type, from: 1, ..Message::default() };
+            let testimony = Testimony { voters_reached: vec![(1, 9)], ..Testimony::default() };
+            let annex = Annex { testimony, ..Annex::default() };
+            let sent = crate::Message::Raft(from_leader(MessageType::MsgHeartbeat).into(), annex);
+            let sent = if overtakes { sent.for_overtaking() } else { sent };
+            let crate::Message::Raft(_, annex) = sent else { unreachable!() };
+            let mut witness = Witness::default();
+            witness.handle_heartbeat(&annex.testimony);
+            let older = Testimony { sender_reached: 5, ..Testimony::default() };
+            assert_eq!(witness.refutes(&from_leader(MessageType::MsgAppend), &older), !overtakes);
+        }
     }
 }

@@ -1,0 +1,28 @@
+# overtaken-appends-are-dropped: under load, a replica behind a slow link never caught up
+
+**Fixed.** Nothing was lost, and no release had it: it came with the fix of [batch-too-long-to-send](batch-too-long-to-send.md). The simulator found it, once its links had a bandwidth.
+
+## How it showed
+
+A learner was sent one entry of some megabytes again and again, and stayed at the entry before it for 100 s.
+
+On real nodes, one was rebuilt behind a link of 40 Mbit/s, while the log grew by 1 MB a second. After 50 s the link had carried 249 MB for a world of 78, and the node was not ready.
+
+## Cause
+
+A heartbeat tells how far its leader has got. A follower drops any append whose sender had got less far, since that leader may have gone back in time (`Witness::refutes`).
+Once heartbeats overtook a backlog, that met every append that had waited while something committed.
+
+## Fix
+
+A heartbeat that overtakes does not tell how far its own sender has got (`Message::for_overtaking`). So the follower learns that in order, as it did before heartbeats overtook. Its rule is unchanged.
+
+## What it cost
+
+While its link has a backlog, a follower's knowledge of its leader's progress stands still, so it is a weaker witness against [a leader that goes back with its memory](memory-goes-back.md).
+
+## Tests
+
+`a_heartbeat_refutes_an_older_append_unless_it_has_overtaken_it`, in `replica/src/evidence/witness.rs`, shows the append dropped without the change to the heartbeat, and taken with it.
+
+The real node is now ready after 12 s, with 59 MB for a world of 41.
