@@ -32,6 +32,9 @@ A node counts as present if it reaches any that shares a cell with it. So a part
 
 At first any node's echo would do. The nodes of a zone that is cut off would then have vouched for each other.
 
+The first fix could also stop a world of one replica for good. A node that had been away rebooted, heard no echo, and so the planner never read its petition for a muster. One seed of 700 showed that, `refusals+moves+watchers+packed/50932451`.
+A node with a petition or an objection is now never cut off.
+
 ## Tests
 
 Four tests in `sim/tests/scenarios/cut_off.rs` fail if no node reports that it is cut off. They play two newcomers, a spare, an old node that is deaf or mute, and a reboot beside one. A fifth plays a zone.

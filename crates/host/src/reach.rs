@@ -51,7 +51,9 @@ impl Reach {
         replicas: impl IntoIterator<Item = &'a Status>,
     ) -> Vec<NodeId> {
         // A leader that has no majority steps down at once.
-        let is_proof = |it: &Status| it.role == Role::Leader || it.counted_until > Some(now);
+        let is_in_use = |it: &Status| it.role == Role::Leader || it.counted_until > Some(now);
+        // A muster that has heard all whom it needs, who may be nobody, waits for the planner to read this node's report.
+        let is_proof = |it: &Status| is_in_use(it) || it.petition.is_some() || it.objection.is_some();
         if !layout.opened || replicas.into_iter().any(is_proof) {
             self.note_proof();
             return Vec::new();
