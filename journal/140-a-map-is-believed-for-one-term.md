@@ -89,7 +89,7 @@ A first design let every node write the doubt, after a random pause. Each refuse
 
 - **An etcd whose machine is resumed with its memory** holds no election. With one bad disk, and no running node that has a later map, commits are lost: `known_bug_an_etcd_that_is_resumed_with_its_memory_and_one_bad_disk_lose_a_commit`.
   The deleted rule had covered that for an *empty* disk, so this one case has got worse.
-- **A planner that is paused between its last look and its write,** for as long as a restore takes, is stopped by the term. It is not if the restored etcd has the same term and cluster id, its lease, and a map at the same revision. That is from reading.
+- **A planner that is paused between its last look and its write,** for as long as a restore takes, is stopped by the term. It is not if the restored etcd has the same term and cluster id, its lease, and a map at the same revision. That has [since been fixed](bugs/paused-planner-outlives-a-restore.md).
 
 ## Tests
 

@@ -180,17 +180,22 @@ impl Client {
         Ok(self.call("kv/txn", transaction(guards, ops, &[])).await?["succeeded"] == true)
     }
 
-    /// Whether the guard held, what was read, and the term. etcd fills that in last, so it is no earlier than the values.
+    /// Whether the guard held, what was read, at which revision, and the term. etcd fills that in last, so it is no earlier than the values.
     pub async fn read_if(
         &self,
         guard: Guard<'_>,
         then: Range<String>,
         otherwise: Range<String>,
-    ) -> Result<(bool, Vec<Entry<Vec<u8>>>, EtcdTerm), Hiccup> {
+    ) -> Result<(bool, Vec<Entry<Vec<u8>>>, Revision, EtcdTerm), Hiccup> {
         let reply =
             self.read("kv/txn", transaction(&[guard], &[Op::Read(then)], &[Op::Read(otherwise)])).await?;
         let entries = entries(&reply["responses"][0]["response_range"]).collect();
-        Ok((reply["succeeded"] == true, entries, term(&reply)))
+        Ok((
+            reply["succeeded"] == true,
+            entries,
+            Revision(number(&reply["header"]["revision"])),
+            term(&reply),
+        ))
     }
 
     pub async fn grant(&self, ttl: Duration) -> Result<Lease, Hiccup> {

@@ -59,9 +59,9 @@ async fn plan(etcd: &Etcd, settings: &Settings, lease: Lease) -> Result<Infallib
             Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
             Err(_) => return Err(Hiccup("the node is stopping".into())),
         };
+        // This node may have been paused while etcd was restored, and its lease may be in the snapshot.
+        restores.doubt_the_map(etcd).await?;
         if let Some(next) = next {
-            // This node may have been paused while etcd was restored, and its lease may be in the snapshot.
-            restores.doubt_the_map(etcd).await?;
             if etcd.put_map(Some(&stored), is_planner, &next, map.births).await? {
                 log_change(map, &next);
             }

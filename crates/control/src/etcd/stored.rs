@@ -27,6 +27,7 @@ const KEY_BYTES: usize = 128;
 pub(super) struct Stored {
     document: Arc<Document>,
     chain: Chain,
+    pub seen: Revision,
     pub term: EtcdTerm,
 }
 
@@ -64,8 +65,8 @@ impl Etcd {
         let mut last = self.last_read.lock().await;
         let mut known = last.as_ref().filter(|it| it.chain.digest_written.is_some());
         *last = loop {
-            let (entries, term) = self.fetch(known.map(|it| it.chain)).await?;
-            match self.assemble(known, &entries, term) {
+            let (entries, seen, term) = self.fetch(known.map(|it| it.chain)).await?;
+            match self.assemble(known, &entries, seen, term) {
                 Ok(stored) => break stored,
                 Err(_) if known.is_some() => known = None,
                 Err(why) => {
@@ -123,24 +124,25 @@ impl Etcd {
     }
 
     /// The keys that follow `known`, or all of them if the map has been written whole since.
-    async fn fetch(&self, known: Option<Chain>) -> Result<(Vec<Entry<Vec<u8>>>, EtcdTerm), Hiccup> {
+    async fn fetch(&self, known: Option<Chain>) -> Result<(Vec<Entry<Vec<u8>>>, Revision, EtcdTerm), Hiccup> {
         let from = |start| start..format!("{}\0", self.digest_key);
         let chain = known.unwrap_or_default();
         let is_same = Guard::LastChanged(&self.map_key, chain.whole_written);
         let news = from(self.change_key(chain.changes + 1));
-        let (is_same, mut entries, term) =
+        let (is_same, mut entries, seen, term) =
             self.client.read_if(is_same, news, from(self.map_key.clone())).await?;
         // Without the whole map, the other keys count for nothing.
         if !(is_same && known.is_some()) && entries.first().is_none_or(|it| it.key != self.map_key) {
             entries.clear();
         }
-        Ok((entries, term))
+        Ok((entries, seen, term))
     }
 
     fn assemble(
         &self,
         known: Option<&Stored>,
         entries: &[Entry<Vec<u8>>],
+        seen: Revision,
         term: EtcdTerm,
     ) -> std::io::Result<Option<Stored>> {
         let mut chain = Chain { digest_written: None, ..known.map(|it| it.chain).unwrap_or_default() };
@@ -167,7 +169,7 @@ impl Etcd {
             Some(same) => same.document.clone(),
             None => Arc::new(Document { map: serde_json::from_slice(&json), json: json.into_owned() }),
         };
-        Ok((!entries.is_empty()).then_some(Stored { document, chain, term }))
+        Ok((!entries.is_empty()).then_some(Stored { document, chain, seen, term }))
     }
 
     fn change_key(&self, number: u32) -> String {

@@ -3,7 +3,7 @@
 use super::server::{MAP, Server};
 use super::{CELL, Node, STRUCK, proxy, store_a_world, until};
 use crate::ClusterMap;
-use crate::etcd::client::Client;
+use crate::etcd::client::{Client, Op};
 
 /// Doubts make the edition jump by more than this, and nothing else does.
 const JUMP: u64 = 1000;
@@ -169,4 +169,43 @@ async fn a_planner_that_may_not_ask_for_the_status_assumes_one_restore_and_goes_
         node.wish().holders.contains(&node.control.id())
     })
     .await;
+}
+
+/// The planner was paused before this write, and the snapshot has its key. So no other planner doubts the map.
+#[tokio::test]
+async fn a_grant_that_reaches_an_etcd_which_was_restored_to_the_same_term_reaches_no_node() {
+    const NONCE: u64 = u64::MAX;
+    let mut server = Server::start(1).await;
+    store_a_world(&server, 3).await;
+    server.client.put_if(&[], "/c/planner", &"a paused node", None).await.unwrap();
+    let Node { control, dir } = Node::join(server.url(), 1).await;
+    drop(control);
+    let edition = restore_to_the_same_term(&mut server).await;
+    let mut late = server.map().await;
+    late.version += 1;
+    late.cells.get_mut(&CELL).unwrap().granted = Some(NONCE);
+    server.client.put_if(&[], MAP, &late, None).await.unwrap();
+    let node = Node::join_with(dir, server.url(), 1, None).await;
+    assert_ne!(node.wish().granted, Some(NONCE), "a node has taken a plan that was made before the restore");
+
+    delete(&server, "/c/planner").await;
+    await_a_doubt(&node, edition).await;
+    assert_ne!(node.wish().granted, Some(NONCE));
+}
+
+/// Nodes wait for that. Without the note of the last restore, etcd looks as it would to a planner that had slept through one.
+#[tokio::test]
+async fn a_planner_with_nothing_to_write_notices_a_restore() {
+    let mut server = Server::start(1).await;
+    store_a_world(&server, 3).await;
+    restore_to_the_same_term(&mut server).await;
+    let node = Node::join(server.url(), 1).await;
+    node.await_a_plan().await;
+    let edition = server.map().await.cells[&CELL].roll.edition;
+    delete(&server, "/c/restored").await;
+    await_a_doubt(&node, edition).await;
+}
+
+async fn delete(server: &Server, key: &str) {
+    server.client.write_if(&[], &[Op::Delete(key.into()..format!("{key}\0"))]).await.unwrap();
 }
