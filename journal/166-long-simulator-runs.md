@@ -66,7 +66,7 @@ To check it, the drawn setup of 40,165 old numbers, the failed ones among them, 
 | 8225ce45, cd5f0e3a and af9effb1, with [idle cells that quiesce](230-idle-cells.md) | 2,431 new ones | none |
 | 863fbd36 | 2,007 new ones | 1: [move-to-itself](bugs/move-to-itself.md), since fixed |
 | ad20665f | about 17,400 new ones | 1: **[a torn backup](bugs/backup-from-a-filled-store.md),** since fixed |
-| aac4964a | about 6,700 new ones | 1, a stall. In `resumed-process+moves+talk+packed/9187529` a process went back with its memory, two logs forked, and one replica waited for an operator while its cell went on. It was not traced further, and has no test |
+| aac4964a | about 6,700 new ones | 1, a stall. In `resumed-process+moves+talk+packed/9187529` a process went back with its memory, two logs forked, and one replica waited for an operator while its cell went on. It was [traced and fixed](bugs/heartbeat-commits-a-stale-tail.md) later |
 | 9bb33376, the last change to what the simulator runs | over 22,500 new ones | none |
 
 Several of the seeds that are put down to death-and-reboot had causes that have since been cured: [found-comes-late](bugs/found-comes-late.md) and late-hello-ends-a-stand-in.

@@ -410,7 +410,7 @@ impl Group {
             && message.term == self.term()
     }
 
-    pub fn step(&mut self, now: Time, message: eraftpb::Message, annex: &Annex) {
+    pub fn step(&mut self, now: Time, mut message: eraftpb::Message, annex: &Annex) {
         use MessageType::*;
         let kind = message.get_msg_type();
         if message.to != self.id.0
@@ -440,6 +440,10 @@ impl Group {
         }
         if self.is_stale_rejection(&message) {
             return;
+        }
+        // Raft would commit whatever this log has there. If the leader has dropped that entry, nothing shows that it is the same.
+        if kind == MsgHeartbeat && annex.marks.iter().all(|it| it.at.index != message.commit) {
+            message.commit = 0;
         }
         // Raft refuses messages from incarnations that are no longer members, which is as it should be.
         let _ = self.raft.step(message);

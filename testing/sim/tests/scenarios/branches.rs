@@ -4,9 +4,9 @@ use unzoned_cell::NodeId;
 use unzoned_sim::{Cut, Fault, MS, SECOND, Setup};
 
 use crate::forks::{is_forked, restart};
-use crate::one_death::{N4, all, reboot, with_a_spare};
+use crate::one_death::{N4, all, reboot, status, with_a_spare};
 use crate::restarts::seats;
-use crate::stage::{A, Stage};
+use crate::stage::{A, B, C, Stage};
 
 #[derive(Clone, Copy)]
 struct Plot {
@@ -213,6 +213,52 @@ pub fn move_four_seats(stage: &mut Stage, keeper: NodeId, staying: NodeId) {
         stage.lose_players();
         leaving = *stage.cluster.map().cells[&A].seats.iter().find(|&&it| it != staying).unwrap();
     }
+}
+
+/// The copy has a deposed leader's tail. Its node then acknowledges other entries in that place, and the new leader drops them.
+#[test]
+fn a_heartbeat_commits_no_tail_that_has_come_back_with_a_machines_memory() {
+    let mut setup = Setup::quiet(0, 3, 3);
+    (setup.cell.checkpoint_bytes, setup.cell.retained_log_bytes) = (20_000, 0);
+    let stage = &mut Stage::new(setup);
+    let [deposed, second, third] = seats(stage, A);
+    let (players, x) = ([(); 12].map(|()| stage.player_in(A)), &stage.list_in(A, "x"));
+    stage.run_for(SECOND);
+    stage.apply(Fault::EtcdDown(true));
+    let apart = stage.cut(Cut::between(&[deposed], &[second, third]));
+    for cell in [B, C] {
+        let only = Some(format!("cell: {cell:?}, message"));
+        stage.cut(Cut { only, ..Cut::between(&[deposed], &[second, third]) });
+    }
+    let (_, shared) = stage.cluster.log_end(deposed, A).unwrap();
+    for player in players {
+        stage.send(player, &[], &[x], None);
+        stage.run_for(5 * MS);
+    }
+    stage.lose_players();
+    stage.run_for(2 * SECOND);
+    let (copy, (_, tail)) = (stage.cluster.copy_machine(deposed), stage.cluster.log_end(deposed, A).unwrap());
+    stage.apply(Fault::Heal(apart));
+    let heir = stage.leader(A);
+    stage.until("the new entries", |world| {
+        world.cluster.log_end(deposed, A) == world.cluster.log_end(heir, A)
+    });
+    stage.run_for(20 * MS);
+    assert!((shared + 1..=tail).contains(&stage.cluster.log_end(deposed, A).unwrap().1));
+
+    stage.apply(Fault::Crash(deposed));
+    stage.run_for(SECOND);
+    let player = stage.player_in(A);
+    (0..600).for_each(|_| stage.commit(player, &[], &[x]));
+    assert!(stage.leader(A) == heir && stage.cluster.log_on_disk(heir, A)[0].0 > tail);
+    let snapshots = stage.cut(Cut { only: Some("MsgSnapshot".into()), ..Cut::one_way(&[heir], &[deposed]) });
+    stage.cluster.go_back_to(deposed, copy);
+    stage.apply(Fault::Start(deposed));
+    stage.run_for(2 * SECOND);
+    assert!(status(stage, deposed, A).unwrap().applied <= shared, "it has applied what never committed");
+    all(stage, [Fault::Heal(snapshots), Fault::EtcdDown(false)]);
+    stage.until("it to catch up", |world| status(world, deposed, A).is_some_and(|it| it.applied > tail));
+    assert!(!is_forked(stage, deposed));
 }
 
 /// Nothing on its disk says that the entry has committed. See journal/bugs/fork-across-terms.md.
