@@ -234,7 +234,8 @@ fn check_not_emptied(wish: &Wish, heard: &Reports, mustered: u64) -> Result<(), 
     if could_commit || lacks_its_anchor || emptied > wish.seats.len() / 2 || blank == heard.len() {
         let or_else = if wish.doubted { ", or start the nodes that have taken their place" } else { "" };
         return Err(format!(
-            "{blank} of its {} replicas have empty disks, so committed tasks may be lost: put their data back{or_else}",
+            "{blank} of its {} replicas have empty disks, so committed tasks may be lost: put their data \
+             back{or_else}, or see `recover`",
             heard.len()
         ));
     }

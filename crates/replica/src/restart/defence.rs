@@ -14,6 +14,8 @@ use crate::query::Decree;
 use crate::snapshot::Download;
 use crate::{NodeId, Time};
 
+const AWAITS_A_MAP: &str = "this replica needs etcd before its vote can count: let its node reach etcd";
+
 /// A [`Restart`] at work.
 pub(crate) struct Defence<'a> {
     pub restart: &'a mut Restart,
@@ -37,6 +39,8 @@ pub(crate) struct Restart {
     /// The lineage under which this replica was found to have forgotten something.
     pub(super) refuted: Option<u64>,
     pub(super) fork: Option<Fork>,
+    /// Its vote [does not count yet](crate::setting::Setting::is_unrecorded), and its node is out of touch with etcd.
+    pub(super) awaits_a_map: bool,
 }
 
 /// What becomes of the data of a replica that the cell has no more use for.
@@ -87,6 +91,7 @@ impl Restart {
         self.rivalry()
             .or_else(|| self.fork.as_ref().map(Fork::trouble))
             .or_else(|| self.recovery.caller.trouble.clone())
+            .or_else(|| self.awaits_a_map.then(|| AWAITS_A_MAP.into()))
     }
 
     fn rivalry(&self) -> Option<String> {

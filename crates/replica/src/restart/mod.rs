@@ -158,6 +158,7 @@ impl Defence<'_> {
 
     pub fn tick(&mut self, setting: &Setting) {
         self.restart.recovery.tick(setting, self.group);
+        self.restart.awaits_a_map = !self.group.vigil.is_in_touch() && setting.is_unrecorded(self.group);
         let questions = setting.listing_questions(self.group);
         self.group.outbox.extend(questions);
     }

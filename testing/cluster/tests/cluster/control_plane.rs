@@ -32,11 +32,11 @@ pub fn map_key() -> Value {
     json!({"key": BASE64_STANDARD.encode("/unzoned/map")})
 }
 
-async fn map_in_etcd(cluster: &Cluster) -> Value {
+pub async fn map_in_etcd(cluster: &Cluster) -> Value {
     json!(unzoned_control::map_in_etcd(&cluster.etcd().url, "/unzoned").await)
 }
 
-async fn put_in_etcd(cluster: &Cluster, map: &Value) {
+pub async fn put_in_etcd(cluster: &Cluster, map: &Value) {
     let put = json!({"key": map_key()["key"], "value": BASE64_STANDARD.encode(map.to_string())});
     ask_etcd(cluster, "kv/put", put).await.unwrap();
 }

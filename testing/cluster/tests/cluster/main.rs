@@ -1,6 +1,7 @@
 //! Real clusters, playing the `testbed` and `archive` games. Each test has a cluster of its own.
 
 mod accepted_losses;
+mod advice;
 mod backups;
 mod bad_input;
 mod buckets;

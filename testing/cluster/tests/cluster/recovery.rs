@@ -7,7 +7,7 @@ use crate::backups::{back_up, restore};
 use crate::load::Load;
 use crate::{append, cluster, entries};
 
-fn recover(cluster: &Cluster, lost: &str) -> Program {
+pub fn recover(cluster: &Cluster, lost: &str) -> Program {
     cluster.command(&["recover", "--cluster", "DIR", "--lost", lost])
 }
 

@@ -405,17 +405,32 @@ fn nor_does_it_need_a_leader_to_learn_that_it_is_a_holder() {
 }
 
 /// Only the first node sees the grant. It dies before any change of membership, and the third forgets what it was told.
-#[test]
-#[should_panic(expected = "no replica that is left has the muster's map")]
-fn known_bug_two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart() {
-    let stage = &mut Stage::new(Setup::quiet(0, 3, 3));
+fn lose_the_only_node_with_the_musters_map(stage: &mut Stage) {
     stage.cut(Cut::between(&[N2, N3], &[ETCD]));
     [N1, N3].into_iter().for_each(|node| reboot(stage, node));
     stage.until("a leader", |world| world.cluster.leader(A).is_some());
     all(stage, [Fault::PowerCut(N1), Fault::Crash(N3), Fault::Start(N3)]);
     stage.run_for(20 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "no replica that is left has the muster's map")]
+fn known_bug_two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart() {
+    let stage = &mut Stage::new(Setup::quiet(0, 3, 3));
+    lose_the_only_node_with_the_musters_map(stage);
     let player = stage.add_player(Some(N2));
     assert!(commits(stage, player), "no replica that is left has the muster's map");
+}
+
+#[test]
+fn a_replica_that_waits_for_a_map_says_so_and_goes_on_once_it_has_etcd() {
+    let stage = &mut Stage::new(Setup::quiet(0, 3, 3));
+    lose_the_only_node_with_the_musters_map(stage);
+    let trouble = |stage: &Stage| status(stage, N3, A).unwrap().trouble;
+    assert!(trouble(stage).is_some_and(|it| it.contains("needs etcd")), "{:?}", trouble(stage));
+    stage.heal_all();
+    must_go_on(stage, A, N2);
+    stage.until("the trouble to pass", |world| status(world, N3, A).unwrap().trouble.is_none());
 }
 
 /// A muster comes before etcd has heard of the era, and keeps a vote vacant for the blank third node. Then one disk is
