@@ -152,6 +152,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [280](280-replaced-tests-checked.md) Replaced tests, checked
 - [281](281-more-replaced-tests-checked.md) More replaced tests, checked
 - [282](282-independent-testing.md) Independent testing, and what it left
+- [290](290-what-cannot-be-fixed.md) The arguments that a bug has no fix, checked
 
 ## Speed
 

@@ -85,6 +85,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [failed-backup-has-a-manifest](bugs/failed-backup-has-a-manifest.md) | A failed backup left a `backup.json` |
 | [failed-stat-drops-a-log-file](bugs/failed-stat-drops-a-log-file.md) | One failed `stat` dropped a file of the log |
 | [failed-up-deletes-a-live-world](bugs/failed-up-deletes-a-live-world.md) | `cluster up` deleted a world that had opened |
+| [heartbeat-commits-a-stale-tail](bugs/heartbeat-commits-a-stale-tail.md) | A resumed replica applied entries that had never committed, and reported a fork |
 | [high-cursor-reads-before-the-join](bugs/high-cursor-reads-before-the-join.md) | In a restored world, a new member could read what was said before it joined |
 | [handover-on-slow-disks](bugs/handover-on-slow-disks.md) | On slow disks, elections and handovers failed again and again |
 | [huge-settings-panic](bugs/huge-settings-panic.md) | Two settings at their largest made a node panic |
@@ -123,6 +124,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [old-release-takes-a-newer-backup](bugs/old-release-takes-a-newer-backup.md) | An earlier release restored a backup that it could not read |
 | [one-player-holds-up-a-service](bugs/one-player-holds-up-a-service.md) | One player's calls held up everybody's |
 | [passed-events-stay](bugs/passed-events-stay.md) | Events that all readers had passed were kept |
+| [paused-planner-outlives-a-restore](bugs/paused-planner-outlives-a-restore.md) | Nodes took a plan that was made before etcd was restored |
 | [players-text-is-a-log-write](bugs/players-text-is-a-log-write.md) | A player's text was replayed as a write of the log |
 | [pod-returns-to-its-machine](bugs/pod-returns-to-its-machine.md) | A folder that returned to a machine was taken for one with a loss |
 | [pool-race-leaks-threads](bugs/pool-race-leaks-threads.md) | A runaway in a batch could leave its leader's other threads behind |

@@ -31,3 +31,8 @@ None was built. Boot restored machines afresh: that ends their connections.
 ## Tests
 
 `known_bug_a_gateway_that_has_gone_back_says_no_busy_to_a_task_that_it_has_sent_and_forgotten`, in `sim/tests/scenarios/given_twice.rs`, is expected to fail. No real process has been put back.
+
+## The argument, checked
+
+It was checked by an AI model that had not written the argument. **It stands.** The first copy is beyond recall, so a true `busy` needs the cell's word, and the cell is out of reach just when `busy` is due.
+To have the cell ask the gateway before it runs a copy only moves the gap: the gateway can forget its answer too. An expiry in each copy would rest on clocks, which go back with the machine.

@@ -118,3 +118,10 @@ The first came back as a stand-in, and the third gave up its vote for their must
 
 A cure needs a pledge that can be taken back, and so a proof that nobody has the founding. In this seed etcd had held an election, and could not give one. None was built.
 `known_bug_a_cell_outlives_the_death_of_its_stand_in_in_the_middle_of_their_muster` stages it.
+
+## The argument, checked
+
+It was checked by an AI model that had not written the argument. **It stands for a death and a reboot while both are on the roll.** Nothing that outlives a reboot has seen x, unless each commit is written to a third place.
+
+For a muster that a restart or a death cuts short, the page gives a reason and no proof. A cure may exist, and none was tried.
+[290](../290-what-cannot-be-fixed.md#waits) names the test in which `recover` ends the wait with nothing lost.

@@ -32,3 +32,8 @@ The panic went with [accept-loss-tears-the-world](accept-loss-tears-the-world.md
 ## Test
 
 `known_bug_a_founder_that_goes_back_with_etcd_to_before_the_world_grew_serves_nothing_old`
+
+## The argument, checked
+
+It was checked by an AI model that had not written the argument. **It stands.** The copy is older than anything that the growth could write, and a reboot takes the machine's note.
+So only a witness outside the copy could tell, and the bad run has every such node down. A fix would have to withdraw one of two things: that a lone node and its etcd come back from a power cut by themselves, or that such a world may grow.

@@ -92,3 +92,13 @@ behaviour under clock steps and a restored etcd was only read: either can cost a
 
 A model that wrote none of the cure made these, with [the independent check](../170-the-check-after-the-cures.md).
 `resumed_snapshot --how unwitnessed` lost nothing with a file for the generation counter, nor with four replicas and no counter.
+
+## The argument, checked
+
+It was checked by an AI model that had not written the argument. **It stands.** Two majorities of three may share only the node that forgot, and the other run is a pause and one death, after which the cell must go on without etcd.
+To commit only on all three would close it, and then one death would stop the cell whenever etcd is down.
+
+The same holds for a resumed etcd beside an old disk. Its twin is a dead node and a later power cut that spares etcd, after which the cell is promised to go on. To doubt the map at each change of planner would stop that twin too.
+A rule for *empty* disks alone would only narrow the bug.
+
+The check found one thing that could be fixed: [heartbeat-commits-a-stale-tail](heartbeat-commits-a-stale-tail.md).

@@ -75,3 +75,11 @@ With wire 9, each build refused to join the other, and went on from its folders 
 By reading, to go back by a full stop has the same gap, for a node with an unfilled vote that has had no etcd since before it was dropped.
 
 The random faults of [waits-for-a-map](waits-for-a-map.md#attempts-to-break-it) also began from an unfilled vote and from `recover`. Stale reports, and the rule that an era needs a roll, were otherwise only read.
+
+## The argument, checked
+
+It was checked by an AI model that had not written the argument. **It holds for today's grants, and is no proof that nothing could.** Once etcd has granted a muster while it lists the disks that were given up, they may have committed and been emptied again.
+But a petition could name its era and survivors, so that etcd hears of `recover` no later than it grants. That might also spare [a survivor that reboots within seconds](reboot-after-recover.md#what-it-cost). It has been neither modelled nor tried.
+
+`status` advised only "put their data back", though that data had been given up. It now names `recover` too.
+`a_second_recover_loses_nothing_when_the_survivor_has_missed_a_muster` takes that step on real processes. The test itself writes the missed grant into etcd.

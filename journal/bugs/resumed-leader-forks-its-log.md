@@ -118,3 +118,16 @@ A second AI model read the rule that a restarted leader gives way only to a bran
 - **A restarted leader stayed out for good,** in seed 790000020143, one of 150 new ones. It saw its fork in a snapshot's marks. The others no longer had that mark in memory, so they answered no sample, and nobody named it.
   It now reads the name from the snapshot. The seed failed without that, and is in `failed-seeds.txt`. It was not staged as a scenario.
   A fourth AI model only read it. It drops what an answer to a sample would have made it drop, by the same rule. So those last few commits can now be dropped on a snapshot's word too.
+
+## The argument, checked
+
+It was checked by an AI model that had not written the argument. **It stands for noticing the fork:** no disk says that the entry committed, so the cell is just as after a failover in which it had not.
+
+It shows only that the entry must be *replaced*, and not that its last copy must go. So an attempt was built: before an append replaces any entries, the replica's data is [preserved](snapshot-without-proof.md).
+That rule fired for the lost branch in the expected failure with `recover`. But it also fired 30 times in 100 plain seeds, in which no machine goes back.
+In 24 the replica had itself proposed that tail, and had run since, so those could be spared. The other 6 could not.
+
+It was given up. Each is a copy of a whole replica, which no node deletes, and a node that has no room for it stops. So ordinary faults would fill sound disks, and each would look like a loss, with no commit saved.
+To keep only the replaced entries would take little room. That was not built: no command could read them, they would hold erased accounts' data, and nothing would say which of them matter.
+
+The check also asked what a heartbeat can commit, and found [heartbeat-commits-a-stale-tail](heartbeat-commits-a-stale-tail.md).

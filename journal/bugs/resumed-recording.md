@@ -45,3 +45,11 @@ A node that went back to before a recording could draw the id of the take that i
 `a_node_that_goes_back_to_before_a_recording_does_not_pass_its_new_take_off_as_the_old`.
 
 By reading, the rule about clocks reports no false hole after a pause or a step of the wall clock: it reads only steady clocks, which run on during a pause, and a slow exchange only widens its bounds.
+
+## The argument, checked
+
+It was checked by an AI model that had not written the argument. **It stands for a recorder that hears only gateways.** In the expected failure, the node's state after its return is byte for byte that of a node which admitted nothing.
+To report that is to report every interval between two requests. To hold each task until the recorder has it would let a recording hold up players.
+
+It is no proof for every design. A task that has run is known to its cell, so cells could log a count for each gateway while a recording lasts, and the recorder could compare. That adds to the log, and was not built.
+Today a forgotten task is counted as missing only if the numbers of its session's other tasks show the gap.

@@ -103,3 +103,9 @@ A second AI model found no fault. These ran together with [holder-by-an-old-map]
   In three settings, where a sync took up to a whole election timeout, there was no strike within a minute, with the fix or without. In the one that was looked at, no leader lasted.
 - **`clamp` cannot panic:** its lower bound is at most `Silent`, and its upper at least that.
 - The two scenarios fail with the fix taken out. The 152 kept seeds pass, and so do 150 new ones from each of 745,100,000,000 and 791,900,000,000.
+
+## The argument, checked
+
+It was checked by an AI model that had not written the argument. **It stands.** Promise 1 allows a wiped etcd together with one old disk, and a move empties a second disk with no fault at all.
+A note that a moved replica leaves behind would tell a move from a loss only while that disk lasts, and a node that no longer has a seat may be emptied freely.
+[290](../290-what-cannot-be-fixed.md#waits) names the test in which `recover` ends the wait with nothing lost.

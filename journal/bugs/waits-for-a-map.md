@@ -52,3 +52,11 @@ A second AI model saw the three tests fail if nobody asks, and found no loss.
   It committed in 17 runs, and in four of the six that were tried again it did so if nobody asks, too. Each time the cell stopped when the two disks were emptied. In the ten that were looked into, the other voter knew of that vote.
 - **Real processes beside 8199f8d,** before the wire was raised: a rolling upgrade and back under load, with kills, a wipe, an empty disk and musters beside an old map. No answer was wrong.
   Old nodes were sent over 2,000 questions, and answered none. With the first node cut off from etcd and both others rebooted, the cells waited for that node to have etcd, as they do on 8199f8d alone.
+
+## The argument, checked
+
+It was checked by an AI model that had not written the argument. **It holds for today's grants, and is no proof that nothing could.** If a grant itself listed as holders those who came with data, they might not have to wait for a later map.
+That changes the muster, and must outlast a wipe of etcd. It has been neither modelled nor tried.
+
+The check found that the waiting replica gave no reason, so `status` advised nothing. It now says that it needs etcd.
+`a_replica_that_waits_for_a_map_says_so_and_goes_on_once_it_has_etcd` failed before. It is in the simulator, since the death must come between a muster and its first change of membership.
