@@ -161,6 +161,7 @@ impl Leader {
     fn read(&mut self, cx: &mut Context, mail: Mail) {
         // A leader that cannot commit must not run ahead without end. Letters are resent.
         if self.objects.draft.uncommitted_bytes() <= 4 * MAX_UNCOMMITTED_BYTES {
+            (cx.mail_toll)(mail.parcels.len(), mail.unnumbered.len());
             Inbox(self.dispatch(cx)).handle_mail(mail);
         }
     }
@@ -257,6 +258,8 @@ impl Leader {
         while !self.unread.is_empty() && !slice.is_long_up() {
             self.unread.pop().into_iter().for_each(|mail| self.read(cx, mail));
         }
+        let lag = self.unread.lag(cx.now.time, cx.inbox_delay);
+        self.peers.lags.note(cx.now.time, self.objects.here(), lag);
         self.dispatch(cx).work();
         let began = (cx.work_clock)();
         self.publisher.work(cx, &mut self.objects, &mut self.peers, &self.placement);

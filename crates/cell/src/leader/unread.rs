@@ -10,6 +10,8 @@ use crate::wire::mail::{Mail, Parcel, Unnumbered};
 
 /// Mail is read as it comes until the replica has been at work for this long.
 pub(super) const READS_MAIL_FOR: Duration = Duration::from_millis(2);
+/// A queue is standing once mail has been this late for this long.
+const LATE: Duration = Duration::from_millis(50);
 /// Mail beyond this is lost.
 const MAX_BYTES: usize = 128 << 20;
 
@@ -18,6 +20,8 @@ pub(super) struct Unread {
     /// Each with when it came, and its size.
     queue: VecDeque<(Time, usize, Mail)>,
     bytes: usize,
+    /// Since when every turn has left mail that was late.
+    late_since: Option<Time>,
 }
 
 impl Unread {
@@ -39,6 +43,15 @@ impl Unread {
 
     pub fn is_empty(&self) -> bool {
         self.queue.is_empty()
+    }
+
+    /// How long mail waits, with its time in the driver's queue. Call it when a turn has read what it can.
+    ///
+    /// It is zero unless a queue is standing. A cell whose turns are merely long would gain nothing by getting less mail.
+    pub fn lag(&mut self, now: Time, inbox_delay: Duration) -> Duration {
+        let delay = if self.is_empty() { Duration::ZERO } else { inbox_delay + self.delay(now) };
+        self.late_since = (delay >= LATE).then(|| self.late_since.unwrap_or(now));
+        if self.late_since.is_some_and(|since| now - since >= LATE) { delay } else { Duration::ZERO }
     }
 
     /// How long the next has waited.

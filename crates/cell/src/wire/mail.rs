@@ -21,6 +21,8 @@ pub(crate) struct Mail {
     pub dateline: Dateline,
     /// The last of the receiver's letters that the sender has committed.
     pub taken: LetterNo,
+    /// How often the sender has gone back to fill a gap.
+    pub rewinds: u32,
     /// Taken first, so that a task arrives after the loans that it brings.
     pub parcels: Vec<Parcel>,
     pub unnumbered: Vec<Unnumbered>,
@@ -41,6 +43,8 @@ pub(crate) struct Load {
     pub tasks_per_s: u32,
     /// How long work waits for its thread.
     pub delay: Duration,
+    /// How long mail waits to be read, if a queue of it is standing. Otherwise zero.
+    pub mail_lag: Duration,
     /// It is refusing new work.
     pub congested: bool,
     /// It has a leader, but cannot commit, as when a follower that it needs has a disk that hangs.
@@ -153,8 +157,16 @@ pub(crate) enum Hint {
     },
     /// What the alarm is for needs a cell that is silent.
     AlarmStuck(Alarm),
-    /// A letter came before one that precedes it.
-    Gap,
+    /// A later letter came before this one, in mail that was sent after so many [rewinds](Mail::rewinds).
+    Gap {
+        lacks: LetterNo,
+        rewinds: u32,
+    },
+    /// Stands in for a letter that is overdue, and too large to send again unless it is known to be lost.
+    Sent {
+        letter: LetterNo,
+        rewinds: u32,
+    },
     /// How often a copy was read before it was revoked.
     Reads {
         key: Key,
@@ -166,7 +178,8 @@ pub(crate) enum Hint {
     Report(Report),
     Read(Box<Read>),
     ReadDeclined(ReadTicket),
-    /// Answers the want of a task of this age: too much is waiting to be sent to its cell before the object could be.
+    /// Answers the want of a task of this age: too much is waiting to be sent to its cell before the object could be,
+    /// or the next cell on the way has too much mail.
     Crowded {
         key: Key,
         age: Age,
@@ -185,8 +198,8 @@ pub(crate) struct Want {
     /// It is named after a player whose session lives in the asking cell.
     pub follows: bool,
     pub hops: u8,
-    /// An earlier want went unanswered, perhaps because a cell on the way passed it to a dead replica.
-    pub overdue: bool,
+    /// How often it has been overdue, perhaps because a cell on the way passed it to a dead replica.
+    pub tries: u8,
 }
 
 /// Where an object was, and how much it weighed.

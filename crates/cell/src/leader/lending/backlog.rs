@@ -8,7 +8,7 @@ use std::time::Duration;
 use unzoned_api::Key;
 use unzoned_api::host::SaltedMap;
 
-use super::{Queued, WANT_LASTS};
+use super::Queued;
 use crate::Time;
 use crate::wire::errand::Age;
 
@@ -74,8 +74,8 @@ impl Backlog {
         std::iter::from_fn(next).collect()
     }
 
-    pub fn drop_lapsed(&mut self, now: Time) {
-        self.wants.retain(|_, it| now - it.queued.at < WANT_LASTS);
+    pub fn drop_lapsed(&mut self, now: Time, lasts: Duration) {
+        self.wants.retain(|_, it| now - it.queued.at < lasts);
         self.order.retain(|(_, key)| self.wants.contains_key(key));
     }
 }

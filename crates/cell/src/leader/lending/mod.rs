@@ -28,7 +28,7 @@ use crate::wire::mail::{Hint, Want};
 use crate::{CellId, Time};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
-/// A want that has not been repeated for this long is dropped.
+/// While no cell is behind with its mail. See [`want_lasts`].
 const WANT_LASTS: Duration = Duration::from_millis(350);
 /// A want follows locations for this many hops, and then goes by way of the home.
 const HOPS_BY_GUESS: u8 = 2;
@@ -158,7 +158,7 @@ impl Broker {
                 pull: f32::MAX,
                 follows: false,
                 hops: 0,
-                overdue: false,
+                tries: 0,
             };
             self.enqueue(Queued { want, at: now, gift: true, has_turn: false });
         }
@@ -186,8 +186,8 @@ impl Broker {
 
     /// Drops what has lapsed, and has everything else looked at again.
     pub fn sweep(&mut self, now: Time, objects: &Objects, peers: &mut Peers, demands: &impl Demands) {
-        self.backlogs.retain(|_, backlog| {
-            backlog.drop_lapsed(now);
+        self.backlogs.retain(|&cell, backlog| {
+            backlog.drop_lapsed(now, want_lasts(now, peers, cell));
             for Queued { want, .. } in backlog.shed(now) {
                 peers.hint(want.by, Hint::Crowded { key: want.key, age: want.age });
             }
@@ -197,7 +197,7 @@ impl Broker {
             .into_iter()
             .for_each(|cell| self.handle_room(objects, cell));
         self.wants.retain(|_, queue| {
-            queue.retain(|queued| now - queued.at < WANT_LASTS);
+            queue.retain(|queued| now - queued.at < want_lasts(now, peers, queued.want.by));
             !queue.is_empty()
         });
         self.asked.retain(|key, asked| {
@@ -251,11 +251,27 @@ fn pass_on(now: Time, objects: &Objects, peers: &mut Peers, placement: &Placemen
         let Some(to) = reach.whom_to_ask(&want.key, want.hops < HOPS_BY_GUESS) else {
             return turn_down(peers, want);
         };
-        if want.overdue {
+        if want.tries > 0 {
             peers.doubt(now, to);
         }
-        peers.hint(to, Hint::Want(Want { hops: want.hops + 1, ..want }));
+        if want.tries == 0 && peers.lags.is_swamped(now, to) {
+            peers.hint(want.by, Hint::Crowded { key: want.key, age: want.age });
+        } else if want.tries.is_multiple_of(stride(now, peers, to)) {
+            peers.hint(to, Hint::Want(Want { hops: want.hops + 1, ..want }));
+        }
     }
+}
+
+/// Only one in so many tries of a want or a recall is sent to this cell. The last, or its answer, may be waiting to be read.
+fn stride(now: Time, peers: &Peers, cell: CellId) -> u8 {
+    let lag = peers.lags.of(now, cell).saturating_add(peers.lags.of(now, peers.news().cell));
+    // Each divides the next, so the cells on a want's way agree. All are odd, so guess and home still take turns.
+    [1, 3, 9].into_iter().find(|&stride| ASK_AGAIN_AFTER * u32::from(stride) / 2 > lag).unwrap_or(27)
+}
+
+/// A want of this cell's that has not been repeated for so long is dropped.
+fn want_lasts(now: Time, peers: &Peers, by: CellId) -> Duration {
+    WANT_LASTS + 2 * ASK_AGAIN_AFTER * u32::from(stride(now, peers, by) - 1)
 }
 
 fn turn_down(peers: &mut Peers, Want { key, by, access, age, .. }: Want) {

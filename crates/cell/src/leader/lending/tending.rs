@@ -6,7 +6,9 @@ use std::time::Duration;
 use unzoned_api::Key;
 use unzoned_api::host::Access;
 
-use super::{ASK_AGAIN_AFTER, Asked, Backlog, Broker, Demand, Demands, Queued, is_met, outweighs, pass_on};
+use super::{
+    ASK_AGAIN_AFTER, Asked, Backlog, Broker, Demand, Demands, Queued, is_met, outweighs, pass_on, stride,
+};
 use crate::leader::Context;
 use crate::leader::commit::SMALL_BYTES;
 use crate::leader::objects::Objects;
@@ -227,24 +229,22 @@ impl<D: Demands> Tending<'_, D> {
         else {
             return;
         };
-        if self
-            .broker
-            .asked
-            .get(&key)
-            .is_some_and(|asked| asked.age <= age && now - asked.at < ASK_AGAIN_AFTER)
-        {
+        let before = self.broker.asked.get(&key).copied();
+        let is_overdue = before.is_some_and(|before| now - before.at >= ASK_AGAIN_AFTER);
+        let tries = match before.filter(|before| before.age <= age) {
+            Some(_) if !is_overdue => return,
+            Some(before) => before.tries.wrapping_add(1),
+            None => 0,
+        };
+        let asked = Asked { at: now, of: to, age, access: Access::Write, tries, refused_at: None };
+        self.broker.asked.insert(key.clone(), asked);
+        if is_overdue {
+            self.peers.doubt(now, to);
+        }
+        if !tries.is_multiple_of(stride(now, self.peers, to)) {
             return;
         }
         self.cx.counters.count(Event::LoansRecalled);
-        let asked = Asked { at: now, of: to, age, access: Access::Write, tries: 0, refused_at: None };
-        if self
-            .broker
-            .asked
-            .insert(key.clone(), asked)
-            .is_some_and(|before| now - before.at >= ASK_AGAIN_AFTER)
-        {
-            self.peers.doubt(now, to);
-        }
         // A recall that overtook its loan would be ignored.
         let recall = Hint::Recall { key, loan, age };
         if self.peers.has_sent(to, loan) {
@@ -318,18 +318,12 @@ impl<D: Demands> Tending<'_, D> {
         // The job has heard what the object weighs, and is still here.
         let pull = before.and_then(|before| before.refused_at).map_or(pull, |weight| pull.max(1.25 * weight));
         self.broker.asked.insert(key.clone(), Asked { at: now, of, age, access, tries, refused_at: None });
+        if covered && !tries.is_multiple_of(stride(now, self.peers, of)) {
+            return;
+        }
         self.peers.hint(
             of,
-            Hint::Want(Want {
-                key,
-                by: self.objects.here(),
-                access,
-                age,
-                pull,
-                follows,
-                hops: 0,
-                overdue: overdue.is_some(),
-            }),
+            Hint::Want(Want { key, by: self.objects.here(), access, age, pull, follows, hops: 0, tries }),
         );
     }
 }
@@ -367,7 +361,7 @@ mod tests {
         let (broker, placement) = (&mut Broker::default(), &mut Placement::default());
         for (by, born_us) in wants {
             let (age, access) = (Age { born_us, cell: by }, Access::Write);
-            let want = Want { key: x(), by, access, age, pull: 9.0, follows: false, hops: 0, overdue: false };
+            let want = Want { key: x(), by, access, age, pull: 9.0, follows: false, hops: 0, tries: 0 };
             broker.handle_want(cx, objects, peers, placement, want);
         }
         cx.now.time = cx.now.time + Duration::from_millis(1);

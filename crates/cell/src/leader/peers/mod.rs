@@ -1,8 +1,12 @@
 //! The leader's dealings with other nodes: it packs mail, resends letters, and knows who is answering.
 
+mod lags;
+mod resending;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use self::lags::Lags;
 use super::Context;
 use super::commit::{Draft, Released, Replies};
 use super::objects::Objects;
@@ -10,7 +14,7 @@ use crate::packet::{Body, CellMessage, Input, LeaderNews, Packet};
 use crate::request::Request;
 use crate::state::books::LetterNo;
 use crate::wire::mail::{Dateline, Hint, Load, Mail, Parcel, Unnumbered};
-use crate::{CellId, Event, GatewayId, Layout, NodeId, Routes, Stage, Time, Wish};
+use crate::{CellId, GatewayId, Layout, NodeId, Routes, Stage, Time, Wish};
 
 const FIRST_RESEND: Duration = Duration::from_millis(150);
 const LAST_RESEND: Duration = Duration::from_millis(1200);
@@ -29,11 +33,10 @@ const MISSED_AFTER: Duration = Duration::from_millis(50);
 const CONGESTION_LASTS: Duration = Duration::from_millis(20);
 /// A packet is closed once it is this large.
 const FULL_PACKET_BYTES: usize = 2 << 20;
-/// No more than about this is sent again at once. The cell reports the gap that follows it.
-const RESEND_BYTES: usize = 4 * FULL_PACKET_BYTES;
 
 #[derive(Debug)]
 pub(crate) struct Peers {
+    pub lags: Lags,
     here: LeaderNews,
     routes: Routes,
     peers: BTreeMap<CellId, Peer>,
@@ -57,6 +60,7 @@ struct Peer {
     unanswered: Option<Unanswered>,
     /// The last of their letters that has committed here. The replica's books lag behind if its disk is slow.
     taken: LetterNo,
+    rewinds: u32,
     ignores_gaps_until: Time,
     /// The last of their letters that we have told them of.
     receipt_sent: LetterNo,
@@ -93,8 +97,8 @@ impl Peers {
         );
         let (routes, peers) = (cx.routes.fork(seed), BTreeMap::from_iter(peers));
         let unsettled = peers.keys().copied().collect();
-        let (doubted, suspected, bags, responses) = Default::default();
-        let mut peers = Peers { here, routes, peers, unsettled, doubted, suspected, bags, responses };
+        let (lags, doubted, suspected, bags, responses) = Default::default();
+        let mut peers = Peers { lags, here, routes, peers, unsettled, doubted, suspected, bags, responses };
         peers.suspect_the_lost(cx, None);
         peers
     }
@@ -188,10 +192,12 @@ impl Peers {
             self.doubted.remove(&mail.from.cell);
             self.suspected.entry(mail.from.cell).and_modify(|is_fresh| *is_fresh = false);
         }
+        self.lags.note(now, mail.from.cell, mail.load.mail_lag);
         let peer = self.peers.entry(mail.from.cell).or_default();
         peer.heard = Some((now, mail.load));
         if mail.taken > peer.acknowledged {
             peer.acknowledged = mail.taken;
+            peer.ignores_gaps_until = peer.ignores_gaps_until.min(now + resending::GAP_PAUSE);
             peer.unanswered =
                 (mail.taken < peer.sent).then(|| Unanswered { since: now, resend_at: now + FIRST_RESEND });
         }
@@ -301,6 +307,7 @@ impl Peers {
     /// Probes the cells that we doubt, resends letters that are overdue, and sends the receipts that found no mail to go with.
     pub fn sweep(&mut self, cx: &mut Context, objects: &Objects) {
         let now = cx.now.time;
+        self.lags.sweep(now);
         let (mut unheard, mut most_probes) = (BTreeSet::new(), 0);
         for (&cell, (probes, at)) in &mut self.doubted {
             if now - *at >= cx.config.election_timeout / 3 {
@@ -343,8 +350,7 @@ impl Peers {
             if now - since >= FIRST_RESEND {
                 self.doubt(now, cell);
             }
-            // A cell that is only slow must not be sent everything again. One that lacks letters says so.
-            self.resend_from(cx, objects, cell, self.peers[&cell].sent);
+            self.remind(cx, objects, cell);
         }
     }
 
@@ -358,52 +364,16 @@ impl Peers {
         }
     }
 
-    /// Each mail that is on its way reports the same gap, and one resend fills it.
-    pub fn handle_gap(&mut self, cx: &mut Context, objects: &Objects, from: CellId) {
-        if self.peers.get(&from).is_some_and(|peer| cx.now.time >= peer.ignores_gaps_until) {
-            cx.counters.count(Event::GapsReported);
-            self.resend(cx, objects, from);
-        }
-    }
-
-    /// Sends the letters again that the cell has not acknowledged.
-    pub fn resend(&mut self, cx: &mut Context, objects: &Objects, to: CellId) {
-        if let Some(peer) = self.peers.get_mut(&to).filter(|peer| peer.unanswered.is_some()) {
-            peer.ignores_gaps_until = cx.now.time + FIRST_RESEND / 3;
-            self.resend_from(cx, objects, to, LetterNo(0));
-        }
-    }
-
-    fn resend_from(&mut self, cx: &mut Context, objects: &Objects, to: CellId, first: LetterNo) {
-        let now = cx.now.time;
-        let Some(Peer { unanswered: Some(unanswered), sent, .. }) = self.peers.get_mut(&to) else { return };
-        let channel = objects.draft.books().channel(to).expect("letters were posted to it");
-        unanswered.resend_at = now + (now - unanswered.since).clamp(FIRST_RESEND, LAST_RESEND);
-        let fresh = std::mem::take(&mut self.bags.entry(to).or_default().parcels);
-        let before = fresh.first().map_or(sent.next(), |parcel| parcel.number);
-        let letters = channel.unacknowledged().filter(|(number, _)| (first..before).contains(number));
-        let mut bytes = 0;
-        let again = letters.map_while(|(number, letter)| {
-            (bytes < RESEND_BYTES).then(|| {
-                cx.counters.count(Event::LettersResent);
-                let parcel =
-                    Parcel { number, letter: letter.clone(), cargo: objects.repack(now, to, number, letter) };
-                bytes += parcel.size();
-                parcel
-            })
-        });
-        self.bags.entry(to).or_default().parcels = again.chain(fresh).collect();
-    }
-
     pub fn send(&mut self, cx: &mut Context, load: Load, dateline: Dateline) {
         let from = self.here.leader;
+        let load = Load { mail_lag: self.lags.of(cx.now.time, self.here.cell), ..load };
         while let Some((cell, Bag { mut parcels, mut unnumbered })) = self.bags.pop_first() {
             if cx.layout.is_gone(cell) {
                 self.peers.remove(&cell);
                 continue;
             }
             let peer = self.peers.entry(cell).or_default();
-            let taken = peer.taken;
+            let Peer { taken, rewinds, .. } = *peer;
             peer.receipt_sent = taken;
             while let Some((to, postmark)) = self.routes.address(cell) {
                 let some_parcels = take_packetful(&mut parcels, Parcel::size);
@@ -412,8 +382,15 @@ impl Peers {
                 } else {
                     Vec::new()
                 };
-                let mail =
-                    Mail { from: self.here, load, dateline, taken, parcels: some_parcels, unnumbered: rest };
+                let mail = Mail {
+                    from: self.here,
+                    load,
+                    dateline,
+                    taken,
+                    rewinds,
+                    parcels: some_parcels,
+                    unnumbered: rest,
+                };
                 let message = CellMessage::for_leader(Input::Mail(postmark, mail));
                 cx.output.packets.push(Packet { from, to, body: Body::Cell { cell, message } });
                 if parcels.is_empty() && unnumbered.is_empty() {

@@ -125,11 +125,16 @@ impl Balance {
         let (tasks_per_s, crew) = (self.meter.load() as u32, self.packing.crew());
         // What the thread spends on loans is no reason to take less, since it ends once the load has come.
         let room = self.packing.room(self.meter.work.per_s) / self.givers.max(1) as f32;
-        Load { tasks_per_s, delay, congested, stuck, room, crew }
+        Load { tasks_per_s, delay, congested, stuck, room, crew, ..Load::default() }
     }
 
     pub(super) fn loads<'a>(&'a self, peers: &'a Peers) -> Loads<'a> {
-        Loads { ours: self.meter.load(), peers, packing: &self.packing }
+        let is_behind = peers.lags.was_behind_of_late(peers.news().cell);
+        Loads {
+            ours: if is_behind { f32::INFINITY } else { self.meter.load() },
+            peers,
+            packing: &self.packing,
+        }
     }
 
     /// Call it at each sweep.

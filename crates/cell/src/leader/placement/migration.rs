@@ -34,7 +34,7 @@ pub(crate) enum Lending {
     Gift,
 }
 
-/// How busy this cell is, and how busy the others say that they are.
+/// How busy this cell is, and how busy the others say that they are. One that is behind with its mail is busier than any other.
 #[derive(Clone, Copy)]
 pub(super) struct Loads<'a> {
     pub ours: f32,
@@ -44,6 +44,9 @@ pub(super) struct Loads<'a> {
 
 impl Loads<'_> {
     fn of(self, cell: CellId) -> f32 {
+        if self.peers.lags.was_behind_of_late(cell) {
+            return f32::INFINITY;
+        }
         self.peers.heard(cell).map_or(0.0, |(_, load)| load.tasks_per_s as f32)
     }
 

@@ -104,7 +104,7 @@ impl Shedding {
         rng: &mut impl Rng,
     ) {
         let Some(mut plan) = self.plan.take_if(|plan| now - plan.made_at >= ANSWER_WITHIN) else { return };
-        plan.takers.retain(|&(cell, _)| peers.is_awake(now, cell));
+        plan.takers.retain(|&(cell, _)| peers.is_awake(now, cell) && !peers.lags.was_behind_of_late(cell));
         let weight = meter.demand() * meter.load() / groups.total().max(meter.tasks.per_s).max(1.0);
         let movable = groups.movable(now, plan.is_urgent).map(|(group, per_s)| (group, weight * per_s));
         let mut candidates = Vec::from_iter(movable.filter(|&(_, brings)| brings > meter.load() / 1e4));

@@ -70,8 +70,9 @@ impl Admission {
             peers.known().any(|cell| peers.misses(now, cell))
         } else {
             // Among many cells, most are silent just now. Silence tells only where the waiting jobs pile up.
-            let awaited = jobs().filter_map(|job| missed_by(now, objects, peers, placement, job));
-            pile_up(awaited.filter_map(|cell| cx.layout.replicas(cell).first().copied()), self.places)
+            let is_missed = |cell: &CellId| peers.misses(now, *cell);
+            let missed = jobs().filter_map(|job| awaited(now, objects, placement, job, is_missed));
+            pile_up(missed.filter_map(|cell| cx.layout.replicas(cell).first().copied()), self.places)
         };
         self.overdue = if is_outage { jobs().count() } else { 0 };
 
@@ -133,22 +134,21 @@ impl Admission {
     }
 }
 
-/// A cell that the job is waiting for, and that has not written just now.
-fn missed_by(
+/// A cell that the job must wait for, and that is `chosen`.
+pub(super) fn awaited(
     now: Time,
     objects: &Objects,
-    peers: &Peers,
     placement: &Placement,
     job: &Job,
+    chosen: impl Fn(&CellId) -> bool + Copy,
 ) -> Option<CellId> {
-    let is_missed = |cell: &CellId| peers.misses(now, *cell);
     let mut lacking = job.needs.iter().filter(|need| objects.get(&need.key, need.access).is_none());
     lacking.find_map(|Need { key, .. }| match objects.tenure(key) {
-        Tenure::Lent { to, .. } => Some(to).filter(is_missed),
+        Tenure::Lent { to, .. } => Some(to).filter(chosen),
         Tenure::Elsewhere { .. } => {
-            Some(placement.locations.whom_to_ask(now, objects, key, true)).filter(is_missed)
+            Some(placement.locations.whom_to_ask(now, objects, key, true)).filter(chosen)
         }
-        _ => objects.holders(key).iter().map(|holder| holder.cell).find(is_missed),
+        _ => objects.holders(key).iter().map(|holder| holder.cell).find(chosen),
     })
 }
 

@@ -34,6 +34,7 @@ pub(crate) struct Waiting {
     behind: usize,
     reserving: usize,
     placeless: usize,
+    own_in_line: usize,
 }
 
 #[derive(Debug)]
@@ -43,6 +44,8 @@ struct Parked {
     reserves: bool,
     /// It is counted in [`Waiting::placeless`].
     is_placeless: bool,
+    /// It is counted in [`Waiting::own_in_line`].
+    is_own_in_line: bool,
 }
 
 /// Those who wait for one key, oldest first. Nearly always there is one.
@@ -104,6 +107,11 @@ impl Waiting {
         self.placeless
     }
 
+    /// How many of the runtime's own errands, such as timers, were in line when they were parked, and are not stalled.
+    pub fn own_in_line(&self) -> usize {
+        self.own_in_line
+    }
+
     pub(super) fn park(&mut self, job: Box<Job>) -> JobId {
         self.next_id += 1;
         // Two reservations of one age would hold each other up.
@@ -128,15 +136,18 @@ impl Waiting {
         let is_placeless = matches!(job.turn.phase, Phase::Gathering { .. })
             && (job.errand.is_watch() && !job.turn.waited || self.is_in_line(id, &job));
         self.placeless += usize::from(is_placeless);
-        self.jobs.insert(id, Parked { job, woken: false, reserves: reserving, is_placeless });
+        let is_own_in_line = is_placeless && !matches!(job.errand, Errand::Request(_));
+        self.own_in_line += usize::from(is_own_in_line);
+        self.jobs.insert(id, Parked { job, woken: false, reserves: reserving, is_placeless, is_own_in_line });
         id
     }
 
     /// Takes a job out, and drops its pins. Those that its reservations held up are woken, unless it is parked again first.
     pub(super) fn take(&mut self, now: Time, id: JobId) -> Box<Job> {
-        let Parked { job, is_placeless, reserves: reserving, .. } =
+        let Parked { job, is_placeless, is_own_in_line, reserves: reserving, .. } =
             self.jobs.remove(&id).expect("only a waiting job is taken");
         self.placeless -= usize::from(is_placeless);
+        self.own_in_line -= usize::from(is_own_in_line);
         for need in &job.needs {
             let pins = self.pins.get_mut(&need.key).expect("its pins are on record, each key once");
             pins.remove(job.age, id);

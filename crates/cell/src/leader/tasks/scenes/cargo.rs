@@ -1,5 +1,6 @@
 //! One cell's players read another cell's large objects, faster than those can be sent.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,35 +8,17 @@ use bytes::Bytes;
 use unzoned_api::Key;
 use unzoned_api::host::{Access, Call, Effects, Host, Logic, Value};
 
-use super::{lead, send_born, turn};
+use super::{lead, mail_of, send_born};
 use crate::Event;
-use crate::leader::inbox::Inbox;
 use crate::leader::testing::{B, Bench, Game, x};
-use crate::packet::{Body, CellMessage, Input, Message};
 use crate::request::Outcome;
-use crate::wire::mail::{Mail, Parcel};
+use crate::wire::mail::{Load, Mail, Parcel};
 
 const LARGE_BYTES: usize = 1 << 20;
 
 /// Its home is [`B`].
 fn atlas(number: u8) -> Key {
     Key::new("atlas", &format!("~2000.{number}"))
-}
-
-/// The mail that a turn sends. Its answers are added to `outcomes`.
-fn mail_of(leader: &mut Inbox, outcomes: &mut Vec<Outcome>) -> Vec<Mail> {
-    let mut all = Vec::new();
-    for body in turn(leader) {
-        match body {
-            Body::Cell {
-                message: CellMessage(Message::ForLeader { input: Input::Mail(_, mail), .. }),
-                ..
-            } => all.push(mail),
-            Body::Gateway { responses, .. } => outcomes.extend(responses.owned().map(|it| it.outcome)),
-            _ => {}
-        }
-    }
-    all
 }
 
 struct Outcomes {
@@ -108,4 +91,56 @@ fn readers_who_would_wait_long_for_their_copies_are_told_busy() {
         committed >= 64 && busy > 0 && committed + busy == 100,
         "{committed} committed, and {busy} were refused"
     );
+}
+
+/// One task asks for forty objects at once, and a letter arrives in each such interval. Returns what its gateway hears.
+fn prefetch(interval_ms: u64) -> Vec<Outcome> {
+    const OBJECTS: u8 = 40;
+    let game: Arc<dyn Logic> = Arc::new(Game(|_: &Call, host: &mut dyn Host| {
+        drop(host.get(&x(), Access::Write));
+        (0..OBJECTS).for_each(|number| drop(host.get(&atlas(number), Access::Write)));
+        Ok(Effects::default())
+    }));
+    let (mut owners, mut outcomes, mut link) = (Bench::new(B), Vec::new(), VecDeque::new());
+    (0..OBJECTS)
+        .for_each(|it| owners.objects.write(owners.cx.now.time, atlas(it), Some(Value::new("map".into()))));
+    owners.commit();
+    lead(&mut owners, &game, 1, |owner| {
+        lead(&mut Bench::owner("shared"), &game, 1, |reader| {
+            send_born(reader, 1, (1, 1, "survey", b""));
+            for ms in (100..3 * u64::from(OBJECTS) * interval_ms).step_by(100) {
+                mail_of(reader, &mut outcomes).into_iter().for_each(|mail| owner.handle_mail(mail));
+                for mut mail in mail_of(owner, &mut outcomes) {
+                    let parcels = std::mem::take(&mut mail.parcels).into_iter();
+                    link.extend(parcels.map(|parcel| Mail { parcels: vec![parcel], ..mail.clone() }));
+                }
+                if ms % interval_ms == 0 {
+                    // A cell that cannot commit gets no visitors, so the task has to fetch its objects.
+                    let stuck = |mail: Mail| Mail { load: Load { stuck: true, ..mail.load }, ..mail };
+                    link.pop_front().into_iter().for_each(|mail| {
+                        reader.handle_mail(mail.clone());
+                        reader.handle_mail(stuck(mail));
+                    });
+                }
+                reader.0.cx.now.time = reader.0.cx.now.time + Duration::from_millis(100);
+                reader.0.cx.now.wall_us += 100_000;
+                reader.0.sweep();
+            }
+        })
+    });
+    outcomes
+}
+
+#[test]
+fn a_task_whose_objects_keep_arriving_outlasts_its_deadline_and_its_gateway_is_told_so() {
+    for interval_ms in [200, 900] {
+        let outcomes = prefetch(interval_ms);
+        assert!(
+            matches!(
+                &outcomes[..],
+                [Outcome::Alive, Outcome::Alive, .., Outcome::Finished { answer: Ok(_), .. }]
+            ),
+            "{outcomes:?}"
+        );
+    }
 }

@@ -2,6 +2,7 @@
 
 mod cargo;
 mod dice;
+mod gaps;
 mod lines;
 
 use std::sync::Arc;
@@ -11,9 +12,10 @@ use unzoned_api::host::Logic;
 use super::{Dispatch, Scheduler};
 use crate::leader::inbox::Inbox;
 use crate::leader::testing::Bench;
-use crate::packet::Body;
-use crate::request::{Connection, Header, Identity, Requests, TaskRef};
+use crate::packet::{Body, CellMessage, Input, Message};
+use crate::request::{Connection, Header, Identity, Outcome, Requests, TaskRef};
 use crate::state::session::Session;
+use crate::wire::mail::Mail;
 use crate::{GatewayId, NodeId};
 
 const GATEWAY: GatewayId = GatewayId { node: NodeId(1), shard: 0 };
@@ -51,4 +53,20 @@ fn turn(Inbox(dispatch): &mut Inbox) -> Vec<Body> {
     crate::leader::testing::commit(cx, objects, peers);
     peers.send(cx, Default::default(), Default::default());
     cx.output.packets.drain(..).map(|packet| packet.body).collect()
+}
+
+/// The mail that a turn sends. Its answers are added to `outcomes`.
+fn mail_of(leader: &mut Inbox, outcomes: &mut Vec<Outcome>) -> Vec<Mail> {
+    let mut all = Vec::new();
+    for body in turn(leader) {
+        match body {
+            Body::Cell {
+                message: CellMessage(Message::ForLeader { input: Input::Mail(_, mail), .. }),
+                ..
+            } => all.push(mail),
+            Body::Gateway { responses, .. } => outcomes.extend(responses.owned().map(|it| it.outcome)),
+            _ => {}
+        }
+    }
+    all
 }
