@@ -65,7 +65,8 @@ impl Cluster {
         let keeps_empty = setup.chatter.as_ref().and_then(|chatter| chatter.keeps_empty);
         let game = game.keep_empty_channels(keeps_empty.map_or(Duration::MAX, Duration::from_micros));
         let game = Arc::new(Refusing { game, percent: setup.refusal_percent.into() });
-        let (network, lines, logic) = (Network::new(setup.weather), Lines::default(), game.clone());
+        let (network, lines, logic) =
+            (Network::new(setup.weather, setup.link_bytes_per_s), Lines::default(), game.clone());
         Cluster {
             env,
             setup,
@@ -237,6 +238,7 @@ impl Cluster {
             });
             let node = &mut self.nodes[usize::from(id.0) - 1];
             let is_in_touch = node.vitals.is_running() && !self.etcd.down && self.network.connects(id, ETCD);
+            let is_starting = std::mem::take(&mut node.machine.is_starting);
             node.machine.etcd_contact = (is_in_touch || node.machine.is_unaware)
                 .then(|| node.machine.etcd_contact.unwrap_or(self.env.now));
             self.on(id, |vitals, around| {
@@ -268,6 +270,7 @@ impl Cluster {
             if is_measured && self.etcd.reports.get(&id) != Some(&report) {
                 traffic.reports.add(json_bytes(&report));
             }
+            let report = if is_starting { Report { is_starting, ..Report::default() } } else { report };
             self.etcd.visit(now, id, life, node.machine.clock.read(now).time, report);
             let Some(map) = self.etcd.believed_map().cloned() else { continue };
             if map.is_founded() && node.vitals.process.as_ref().is_some_and(|p| p.map_version < map.version) {
@@ -341,6 +344,7 @@ impl Cluster {
                 let machine = &mut self.node_mut(id).machine;
                 (machine.lag, machine.congested) = (lag, congested);
             }
+            Fault::Costs(id, costs) => self.node_mut(id).machine.costs = Some(costs),
             Fault::ClockJump(id, by) => {
                 let clock = &mut self.node_mut(id).machine.clock;
                 clock.set_wall(now, clock.read(now).wall_us.saturating_add_signed(by));

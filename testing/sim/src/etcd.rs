@@ -64,6 +64,10 @@ impl Etcd {
             !self.reports.contains_key(holder) || (*holder == node && *its_life != life)
         });
 
+        // Those that have been waiting are quicker.
+        if self.reports[&node].is_starting {
+            return;
+        }
         let (holder, _, planner) =
             self.elected.get_or_insert_with(|| (node, life, Planner::new(self.policy.clone())));
         if *holder != node {

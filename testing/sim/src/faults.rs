@@ -3,6 +3,7 @@
 use unzoned_cell::NodeId;
 
 use crate::disk::Latency;
+use crate::effort::Costs;
 use crate::env::Micros;
 use crate::network::{Cut, CutId, Weather};
 use crate::strains::Hang;
@@ -37,6 +38,8 @@ pub enum Fault {
     DiskHang(NodeId, Hang, Micros),
     /// The longest that inputs wait, and whether the node tells its replicas that it is congested.
     Load(NodeId, Micros, bool),
+    /// What work costs on this node, in a run that has [`Setup::costs`](crate::Setup).
+    Costs(NodeId, Costs),
     /// Moves the wall clock by this many microseconds.
     ClockJump(NodeId, i64),
     /// In thousandths of true time.

@@ -25,6 +25,7 @@ pub const GENESIS: Mark = 1;
 pub const MARK_STEP: Mark = 10;
 /// How much of a list an ordinary read reports.
 pub const TAIL: usize = 2;
+pub const HUGE_BYTES: usize = 1_000_000;
 
 #[derive(Object, Codec, Clone, Default)]
 pub struct List {
@@ -148,6 +149,8 @@ impl<'a, 'b> Witness<'a, 'b> {
         // One account's list is often too large to move with its session.
         if name.name().starts_with("large") || name.name() == "1" {
             list.padding = scribble(&list.padding, self.notes.mark);
+        } else if name.name().starts_with("huge") {
+            list.padding = repaint(&list.padding, self.notes.mark);
         }
         list.checksum = FxBuildHasher.hash_one(&list.padding);
         change(&mut list);
@@ -182,6 +185,16 @@ fn scribble(old: &[u8], mark: Mark) -> Bytes {
         let at = noise(10 + edit) % (bytes.len() - 8);
         bytes.splice(at..at + noise(20 + edit) % 8, mark.to_le_bytes()[..noise(30 + edit) % 8].to_vec());
     }
+    bytes.into()
+}
+
+/// A megabyte. One change in three leaves nothing of the last, so that no delta can shorten it.
+fn repaint(old: &[u8], mark: Mark) -> Bytes {
+    if !old.is_empty() && !(mark / MARK_STEP).is_multiple_of(3) {
+        return scribble(old, mark);
+    }
+    let mut bytes = vec![0; HUGE_BYTES];
+    rand::RngCore::fill_bytes(&mut rand_pcg::Pcg64Mcg::new(u128::from(mark) << 8), &mut bytes);
     bytes.into()
 }
 

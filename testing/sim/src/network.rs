@@ -8,6 +8,7 @@ use unzoned_cell::packet::Packet;
 
 use crate::dice::Dice;
 use crate::env::{Env, Happening, MS, Micros, SECOND};
+use crate::links::Links;
 use crate::traffic::Traffic;
 
 /// Where etcd stands in the network, so that cuts can reach it too. Real nodes count from 1.
@@ -79,15 +80,23 @@ pub struct Network {
     pub traffic: Traffic,
     /// A longer packet fails the run. No link could carry it, however often it was sent.
     pub max_packet_bytes: usize,
+    pub(crate) links: Option<Links>,
     cuts: BTreeMap<CutId, (Cut, Vec<InFlight>)>,
     /// For each node, the moments before its last crash: what it sent then never left its buffers.
     unsent: BTreeMap<NodeId, (Micros, Micros)>,
 }
 
 impl Network {
-    pub fn new(weather: Weather) -> Network {
+    pub fn new(weather: Weather, link_bytes_per_s: Option<u64>) -> Network {
         let (traffic, cuts, unsent) = Default::default();
-        Network { weather, traffic, max_packet_bytes: 64 << 20, cuts, unsent }
+        Network {
+            weather,
+            traffic,
+            max_packet_bytes: 64 << 20,
+            links: link_bytes_per_s.map(Links::new),
+            cuts,
+            unsent,
+        }
     }
 
     pub fn send(&mut self, env: &mut Env, packet: &Packet) {
@@ -100,10 +109,17 @@ impl Network {
         if env.dice.chance(self.weather.loss) {
             return trace!(target: "sim::packet", "lost {packet:?}");
         }
-        while env.dice.chance(self.weather.repeat) {
-            self.launch(env, flight.clone());
+        let Some(queued) = self.links.as_mut().map_or(Some(0), |it| it.queue(env.now, packet, bytes)) else {
+            env.coverage.count("sim_links_overflowed");
+            return trace!(target: "sim::packet", "no room for {packet:?}");
+        };
+        if queued >= 100 * MS {
+            env.coverage.count("sim_packets_queued_long");
         }
-        self.launch(env, flight);
+        while env.dice.chance(self.weather.repeat) {
+            self.launch(env, flight.clone(), queued);
+        }
+        self.launch(env, flight, queued);
     }
 
     pub fn send_late(&self, env: &mut Env, packet: &Packet, delay: Micros) {
@@ -112,8 +128,8 @@ impl Network {
         env.after(delay, Happening::Arrival(flight));
     }
 
-    fn launch(&self, env: &mut Env, flight: InFlight) {
-        let mut delay = self.weather.delay + env.dice.within(0..=self.weather.jitter);
+    fn launch(&self, env: &mut Env, flight: InFlight, queued: Micros) {
+        let mut delay = queued + self.weather.delay + env.dice.within(0..=self.weather.jitter);
         if env.dice.chance(self.weather.late) {
             delay += env.dice.scale(10 * MS..=60 * SECOND);
         }
@@ -161,7 +177,7 @@ impl Network {
 
     pub fn heal(&mut self, env: &mut Env, id: CutId) {
         for flight in self.cuts.remove(&id).into_iter().flat_map(|(_, held)| held) {
-            self.launch(env, flight);
+            self.launch(env, flight, 0);
         }
     }
 }

@@ -55,11 +55,13 @@ impl Node {
             disk_busy_until: 0,
             hang: None,
             lag: USUAL_LAG,
+            costs: None,
             congested: false,
             corrupted: false,
             has_gone_back: false,
             etcd_contact: None,
             is_unaware: false,
+            is_starting: false,
         };
         Node {
             machine,

@@ -9,7 +9,7 @@ use unzoned_api::host::Logic;
 use unzoned_cell::disk::{Damaged, DiskReply};
 use unzoned_cell::packet::{Body, CellMessage, Packet};
 use unzoned_cell::query::{Query, Reply};
-use unzoned_cell::{CellId, Event, GatewayId, Layout, NodeId, Now, Output, Replica, Role, Status};
+use unzoned_cell::{CellId, Event, GatewayId, Layout, NodeId, Now, Output, Replica, Role, Status, Time};
 use unzoned_control::ClusterMap;
 use unzoned_gateway::{ConnectionId, DevTokens, Gateway, ToClient};
 use unzoned_host::{Ending, Fate, Hiccups, Roster, Surroundings};
@@ -17,6 +17,7 @@ use unzoned_recording::Spool;
 
 use crate::clock::Clock;
 use crate::disk::{Disk, Job, Latency, Progress};
+use crate::effort::{Costs, Thread};
 use crate::env::{Env, Happening, Life, MS, Micros, SECOND};
 use crate::lines::{Down, LineId, Lines, Up};
 use crate::network::Network;
@@ -69,6 +70,8 @@ pub struct Machine {
     pub hang: Option<(Hang, Micros)>,
     /// The longest that inputs wait to be polled. A busy machine works in bigger batches.
     pub lag: Micros,
+    /// If they are not the setup's.
+    pub costs: Option<Costs>,
     pub congested: bool,
     /// A fault has made the disk contradict itself, so a replica may rightly call it damaged.
     pub corrupted: bool,
@@ -78,6 +81,8 @@ pub struct Machine {
     pub etcd_contact: Option<Micros>,
     /// It does not notice that it has lost etcd.
     pub is_unaware: bool,
+    /// Its next report says only that it is starting.
+    pub is_starting: bool,
 }
 
 impl Machine {
@@ -124,12 +129,77 @@ struct Hosted {
     unheard: Vec<(NodeId, CellMessage)>,
     /// Until then its handover goes wrong.
     fumbles_until: Micros,
+    /// If its work takes time.
+    thread: Option<Thread>,
 }
 
 impl Hosted {
-    fn receive(&mut self, around: &mut Around<'_>, cell: CellId, from: NodeId, message: CellMessage) {
+    /// Polls the replica. `None` until that has taken its time.
+    fn work(
+        &mut self,
+        around: &mut Around<'_>,
+        cell: CellId,
+        surroundings: Surroundings,
+    ) -> Option<(Time, Output)> {
+        if self.thread.as_ref().is_none_or(Thread::is_idle) {
+            self.prepare(around, surroundings);
+        }
+        let Some((thread, costs)) = self.thread.as_mut().zip(around.machine.costs.or(around.setup.costs))
+        else {
+            let mut output = Output::default();
+            return Some((self.replica.poll(around.now(), &mut output), output));
+        };
+        if thread.is_idle() {
+            self.due.has_input = false;
+            thread.begin_turn(&mut self.replica, costs, (around.env.now, around.now()));
+        }
+        if let Some((next, output)) = thread.end_turn(around.env.now) {
+            return Some((if self.due.has_input || thread.has_queue() { Time(0) } else { next }, output));
+        }
+        if thread.take_excuse(around.env.now) && self.replica.is_elected() {
+            around.env.coverage.count("sim_turns_excused");
+            let from = around.machine.id;
+            for to in self.replica.status().voters.into_iter().filter(|&to| to != from) {
+                around.send(Packet { from, to, body: Body::Cell { cell, message: CellMessage::excuse() } });
+            }
+        }
+        self.due.by(around, thread.wake_at(), Input::PollReplica(cell));
+        None
+    }
+
+    fn prepare(&mut self, around: &mut Around<'_>, surroundings: Surroundings) {
+        surroundings.tell(&mut self.replica);
+        let usual = match &self.thread {
+            Some(thread) => thread.delay(around.env.now),
+            // It rises and falls, and draws no dice.
+            None => around.env.now / 8 % (around.setup.inbox_delay + 1),
+        };
+        let delay = if around.machine.congested { SECOND } else { usual };
+        self.replica.set_inbox_delay(std::time::Duration::from_micros(delay));
+        for (from, message) in self.unheard.drain(..) {
+            self.replica.handle_message(around.now(), from, message);
+        }
+        if self.replica.take_refuted_lineage() == Some(around.machine.lineage) {
+            around.env.coverage.count("sim_lineages_withdrawn");
+            assert!(around.machine.has_gone_back, "a true proof was refuted");
+            around.machine.draw_lineage();
+        }
+    }
+
+    fn receive(
+        &mut self,
+        around: &mut Around<'_>,
+        cell: CellId,
+        (from, bytes): (NodeId, usize),
+        message: CellMessage,
+    ) {
         let is_deaf = around.env.now < self.listens_from || !self.unheard.is_empty();
-        if is_deaf && !message.is_replication() {
+        if let Some(thread) = self.thread.as_mut().filter(|_| !message.is_replication()) {
+            if !thread.push(around.env.now, from, message, bytes) {
+                around.env.coverage.count("sim_inboxes_overflowed");
+            }
+            self.due.by(around, self.listens_from.max(around.env.now), Input::PollReplica(cell));
+        } else if is_deaf && !message.is_replication() {
             around.env.coverage.count("sim_messages_between_beats");
             self.unheard.push((from, message));
             self.due.by(around, self.listens_from, Input::PollReplica(cell));
@@ -142,23 +212,28 @@ impl Hosted {
 
 /// When a part is next to be polled. The agenda may also hold older appointments, which are ignored.
 #[derive(Default)]
-struct Due(Option<Micros>);
+struct Due {
+    at: Option<Micros>,
+    /// It has had an input since its last turn began.
+    has_input: bool,
+}
 
 impl Due {
     fn by(&mut self, around: &mut Around<'_>, time: Micros, poll: Input) {
-        if self.0.is_none_or(|due| time < due) {
-            self.0 = Some(time);
+        if self.at.is_none_or(|due| time < due) {
+            self.at = Some(time);
             around.env.at(time, Happening::Input(around.machine.id, around.machine.life, poll));
         }
     }
 
     fn soon(&mut self, around: &mut Around<'_>, poll: Input) {
         let time = around.env.now + around.env.dice.within(0..=around.machine.lag);
+        self.has_input = true;
         self.by(around, time, poll);
     }
 
     fn has_come(&mut self, now: Micros) -> bool {
-        self.0.take_if(|due| *due <= now).is_some()
+        self.at.take_if(|due| *due <= now).is_some()
     }
 }
 
@@ -349,11 +424,12 @@ impl Process {
     fn receive(&mut self, around: &mut Around<'_>, packet: Packet) {
         let (now, gateway_now) = (around.now(), around.gateway_now());
         trace!(target: "sim::packet", "from {}: {:?}", packet.from, packet.body);
+        let bytes = if around.setup.costs.is_some() { packet.size() } else { 0 };
         match packet.body {
             Body::Cell { cell, message } => {
                 if let Some(hosted) = self.replicas.get_mut(&cell) {
                     trace::enter_cell(cell);
-                    hosted.receive(around, cell, packet.from, message);
+                    hosted.receive(around, cell, (packet.from, bytes), message);
                 }
                 return;
             }
@@ -454,8 +530,8 @@ impl Process {
                 }
                 let mut due = Due::default();
                 due.soon(around, Input::PollReplica(cell));
-                let hosted =
-                    Hosted { replica, run, due, listens_from: 0, unheard: Vec::new(), fumbles_until: 0 };
+                let (thread, unheard) = (around.setup.costs.map(|_| Thread::new(&mut replica)), Vec::new());
+                let hosted = Hosted { replica, run, due, listens_from: 0, unheard, fumbles_until: 0, thread };
                 self.replicas.insert(cell, hosted);
             }
             Err(damaged) => self.start_afresh(around, cell, damaged),
@@ -486,23 +562,11 @@ impl Process {
             return;
         }
         trace::enter_cell(cell);
-        let (node, mut output) = (around.machine.id, Output::default());
-        around.surroundings(self.stopping, self.hiccups.count()).tell(&mut hosted.replica);
-        // It rises and falls, and draws no dice.
-        let usual = around.env.now / 8 % (around.setup.inbox_delay + 1);
-        let delay = if around.machine.congested { crate::SECOND } else { usual };
-        hosted.replica.set_inbox_delay(std::time::Duration::from_micros(delay));
-        for (from, message) in hosted.unheard.drain(..) {
-            hosted.replica.handle_message(around.now(), from, message);
-        }
+        let node = around.machine.id;
         let handovers = |hosted: &Hosted| hosted.replica.counters().get(Event::LeadershipsHandedOver);
-        let before = handovers(hosted);
-        if hosted.replica.take_refuted_lineage() == Some(around.machine.lineage) {
-            around.env.coverage.count("sim_lineages_withdrawn");
-            assert!(around.machine.has_gone_back, "a true proof was refuted");
-            around.machine.draw_lineage();
-        }
-        let next = hosted.replica.poll(around.now(), &mut output);
+        let (before, surroundings) =
+            (handovers(hosted), around.surroundings(self.stopping, self.hiccups.count()));
+        let Some((next, mut output)) = hosted.work(around, cell, surroundings) else { return };
         let unexplained = hosted.replica.counters().get(Event::MailUnexplained);
         assert_eq!(unexplained, 0, "a leader in office got mail that its books cannot explain");
         // Another thread has got some way with it, or has not begun. It goes on from there when it is next asked.

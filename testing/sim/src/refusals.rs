@@ -29,6 +29,7 @@ pub(crate) struct Refusing {
 
 impl Logic for Refusing {
     fn run(&self, call: &Call<'_>, host: &mut dyn Host) -> Result<Effects, Rejection> {
+        crate::effort::spend_on_attempt(call);
         let (outcome, lot) = (self.game.run(call, host), FxBuildHasher.hash_one(call.seed));
         if matches!(call.origin, Origin::Timer | Origin::Hook(_)) && lot % 100 < self.percent.load(Relaxed) {
             return Err(Rejection::new(

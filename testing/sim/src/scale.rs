@@ -69,12 +69,17 @@ pub fn measure_lost_zone(plan: Plan) -> Figures {
 
 /// A world at rest, with its players connected.
 pub(crate) fn found(plan: Plan) -> World {
+    found_with(plan, |_| {})
+}
+
+pub(crate) fn found_with(plan: Plan, adjust: impl FnOnce(&mut Setup)) -> World {
     let mut setup = Setup::quiet(1, plan.nodes + 1, 3);
     (setup.zones, setup.shares) = (ZONES, vec![plan.cells_per_node; plan.nodes]);
     setup.policy.nodes = plan.nodes;
     (setup.policy.replace_after, setup.policy.reshape_after) =
         (Duration::from_secs(1), Duration::from_secs(1));
     setup.society = Some(Society { players: plan.nodes * plan.players_per_node, strangers: plan.strangers });
+    adjust(&mut setup);
     let mut world = World::new(setup);
 
     assert!(come_to_rest(&mut world), "the world is not founded");

@@ -65,6 +65,16 @@ pub enum Mode {
     StandIns,
     /// A crowd on a few hot objects, in cells that are often behind
     Storms,
+    /// Links between nodes are narrow enough for packets to queue
+    SlowLinks,
+    /// Objects of 1 MB, on links of 100 Mbit/s to 1 Gbit/s
+    HugeObjects,
+    /// Some handlers take up to a second
+    SlowHandlers,
+    /// Work takes time, and a crowd sends more than the cells can do
+    Overloads,
+    /// One node fails soon after every start, and a supervisor starts it again
+    CrashLoops,
 }
 
 impl Mode {
@@ -89,13 +99,20 @@ impl Mode {
             Mode::ResumedProcess => 790..791,
             Mode::StandIns => 791..792,
             Mode::Storms => 450..451,
+            Mode::SlowLinks => 451..452,
+            Mode::HugeObjects => 452..453,
+            Mode::SlowHandlers => 453..454,
+            Mode::Overloads => 454..455,
+            Mode::CrashLoops => 455..456,
         }
     }
 
     /// The others draw their own, or have none.
     fn takes_extras(self) -> bool {
+        use Mode::*;
         self.takes_late_listings()
-            || matches!(self, Mode::CalmReshaping | Mode::Refusals | Mode::Storms | Mode::ResumedProcess)
+            || matches!(self, CalmReshaping | Refusals | Storms | ResumedProcess)
+            || matches!(self, SlowLinks | HugeObjects | SlowHandlers | Overloads | CrashLoops)
     }
 
     fn takes_late_listings(self) -> bool {

@@ -12,6 +12,7 @@ use unzoned_control::Policy;
 use crate::backups::Chores;
 use crate::dice::Dice;
 use crate::disk::Latency;
+use crate::effort::Costs;
 use crate::env::{MS, Micros, SECOND};
 use crate::hooks;
 use crate::moving;
@@ -82,7 +83,13 @@ pub struct Setup {
     pub resumes_a_process: bool,
     /// In the storm, one node reboots and another dies for good.
     pub needs_a_stand_in: bool,
+    /// In the storm, one node fails soon after every start.
+    pub has_a_crash_loop: bool,
     pub strains: Strains,
+    /// Without these, work takes no time.
+    pub costs: Option<Costs>,
+    /// Without this, a packet's size makes no difference.
+    pub link_bytes_per_s: Option<u64>,
 }
 
 impl Setup {
@@ -119,7 +126,10 @@ impl Setup {
             late_listings: false,
             resumes_a_process: false,
             needs_a_stand_in: false,
+            has_a_crash_loop: false,
             strains: Strains::default(),
+            costs: None,
+            link_bytes_per_s: None,
         }
     }
 
@@ -145,6 +155,8 @@ impl Setup {
             ResumedProcess => crate::resumption::draw(seed),
             StandIns => crate::stand_ins::draw(seed),
             Storms => crate::storms::draw(seed),
+            SlowLinks | HugeObjects | SlowHandlers | Overloads => crate::burdens::draw(seed),
+            CrashLoops => crate::supervisor::draw(seed),
         }
     }
 
@@ -302,7 +314,10 @@ impl Setup {
             late_listings: false,
             resumes_a_process: false,
             needs_a_stand_in: false,
+            has_a_crash_loop: false,
             strains: Strains::default(),
+            costs: None,
+            link_bytes_per_s: None,
         }
     }
 

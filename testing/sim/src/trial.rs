@@ -55,6 +55,10 @@ pub fn run(setup: Setup) -> Outcome {
     Outcome { failure, digest, coverage, tasks, steps: world.steps, virtual_time: world.now() }
 }
 
+pub(crate) fn is_unavailable(task: &unzoned_check::Task) -> bool {
+    matches!(task.outcome().map(|heard| &heard.answer), Some(Answer::Rejected { code, .. }) if code == "unavailable")
+}
+
 impl World {
     /// Ends all faults, demands progress, reads everything back, and checks the history. Panics on a failure.
     pub fn finish(&mut self) {
@@ -64,6 +68,7 @@ impl World {
         for player in &mut self.players {
             (player.habits, player.node) = (None, None);
         }
+        self.work_off_burdens();
         let has_had_faults = !self.cluster.setup.temper.menaces.is_empty();
         if has_had_faults {
             self.recover_if_asked();
@@ -145,6 +150,9 @@ impl World {
         if setup.resumes_a_process {
             self.resume_a_process();
         }
+        if setup.has_a_crash_loop {
+            self.crash_in_a_loop();
+        }
         if setup.needs_a_stand_in {
             self.die_beside_a_reboot();
         }
@@ -161,9 +169,8 @@ impl World {
             self.reshape_under_load();
         }
 
-        let unavailable = |task: &unzoned_check::Task| matches!(task.outcome().map(|heard| &heard.answer), Some(Answer::Rejected { code, .. }) if code == "unavailable");
         let is_patient = setup.cell.task_deadline >= unzoned_cell::Config::default().task_deadline;
-        if let Some(task) = self.record.history.tasks.iter().find(|task| unavailable(task)) {
+        if let Some(task) = self.record.history.tasks.iter().find(|task| is_unavailable(task)) {
             let is_faultless = setup.temper.menaces.iter().all(|&(menace, _)| menace == Menace::Reshape);
             assert!(!(is_faultless && is_patient), "{task} starved, with no fault to blame");
         }

@@ -46,6 +46,8 @@ pub enum Kind {
     Look,
     /// Many objects that are deleted and made again, by one player after another.
     Churn,
+    /// Values of 1 MB, some of which are mostly read.
+    Huge,
 }
 
 #[derive(Clone, Debug)]
@@ -109,6 +111,7 @@ impl Workload {
                         | Kind::Christen
                         | Kind::Look
                         | Kind::Churn
+                        | Kind::Huge
                 )
             })
             .collect();
@@ -145,6 +148,9 @@ impl Workload {
             Kind::Hot => (vec![], [some(dice, "hot", 2, &[1, 1, 1, 2]), own(dice, &[0, 1])].concat()),
             Kind::Own => (own(dice, &[0, 1]), own(dice, &[1, 2])),
             Kind::Large => (some(dice, "large", 3, &[0, 1]), some(dice, "large", 3, &[1, 1, 2])),
+            Kind::Huge if dice.chance(0.5) => (some(dice, "huge", 12, &[1, 1, 3]), own(dice, &[0, 1])),
+            Kind::Huge if dice.chance(0.3) => (vec![], some(dice, "huge", 12, &[1, 2, 6])),
+            Kind::Huge => (vec![], some(dice, "huge", 4, &[1, 1, 2])),
             Kind::Market => (vec![], some(dice, "stall", 10, &[1])),
             Kind::Transfer => return transfer(dice, mark),
             Kind::Chase => {

@@ -49,6 +49,26 @@ fn the_first_seeds_of_storms_pass_and_queue_their_crowds_apart() {
 }
 
 #[test]
+fn the_first_seeds_with_slow_links_or_huge_objects_pass_though_packets_queue() {
+    all_pass_and_reach(first(12, &["slow-links", "huge-objects"]), &["sim_packets_queued_long"]);
+}
+
+#[test]
+fn the_first_seeds_with_slow_handlers_pass() {
+    all_pass_and_reach(first(12, &["slow-handlers"]), &["sim_turns_excused"]);
+}
+
+#[test]
+fn the_first_seeds_of_overloads_pass() {
+    all_pass_and_reach(first(6, &["overloads"]), &["requests_refused", "tasks_stalled"]);
+}
+
+#[test]
+fn the_first_seeds_with_a_node_that_fails_at_every_start_pass() {
+    all_pass_and_reach(first(12, &["crash-loops"]), &["sim_restarts_by_a_supervisor"]);
+}
+
+#[test]
 fn the_first_seeds_pass_when_strangers_get_no_news_of_leaders() {
     all_pass(first(20, &["plain+watchers+large", "hooks+talk+packed+large", "reshaping+large"]));
 }

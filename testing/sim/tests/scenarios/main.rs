@@ -42,6 +42,7 @@ mod slots;
 mod stage;
 mod stand_ins;
 mod successors;
+mod surges;
 mod unasked;
 mod unruly;
 mod wipes;

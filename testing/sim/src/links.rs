@@ -1,0 +1,45 @@
+//! Links with a bandwidth. As in a real node, replication has a queue of its own, which heartbeats overtake.
+
+use std::collections::BTreeMap;
+
+use unzoned_cell::NodeId;
+use unzoned_cell::packet::{Body, Packet};
+
+use crate::env::{Micros, SECOND};
+
+/// A queue that holds this much drops packets.
+const REPLICATION_BYTES: u64 = 64 << 20;
+const ORDINARY_BYTES: u64 = 32 << 20;
+/// A heartbeat waits for no more than this.
+const CHUNK_BYTES: u64 = 256 << 10;
+
+pub(crate) struct Links {
+    /// Of each queue.
+    bytes_per_s: u64,
+    /// When each will be empty: by sender, receiver, and whether it is replication's.
+    busy_until: BTreeMap<(NodeId, NodeId, bool), Micros>,
+}
+
+impl Links {
+    pub fn new(bytes_per_s: u64) -> Links {
+        Links { bytes_per_s, busy_until: BTreeMap::new() }
+    }
+
+    /// How long it is until the packet's last byte has left. `None` if it is dropped.
+    pub fn queue(&mut self, now: Micros, packet: &Packet, bytes: usize) -> Option<Micros> {
+        let (is_replication, is_heartbeat) = match &packet.body {
+            Body::Cell { message, .. } => (message.is_replication(), message.is_heartbeat()),
+            _ => (false, false),
+        };
+        let time_for = |bytes: u64| bytes * SECOND / self.bytes_per_s;
+        let busy_until = self.busy_until.entry((packet.from, packet.to, is_replication)).or_default();
+        let backlog = busy_until.saturating_sub(now);
+        if is_heartbeat {
+            return Some(backlog.min(time_for(CHUNK_BYTES)));
+        }
+        (backlog < time_for(if is_replication { REPLICATION_BYTES } else { ORDINARY_BYTES })).then(|| {
+            *busy_until = now + backlog + time_for(bytes as u64);
+            *busy_until - now
+        })
+    }
+}
