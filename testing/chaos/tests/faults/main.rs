@@ -4,6 +4,7 @@
 
 mod big_owner;
 mod bridge;
+mod clocks;
 mod long_pause;
 mod lost_majority;
 mod messages;

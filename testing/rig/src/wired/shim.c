@@ -9,15 +9,18 @@
 #include <fcntl.h>
 #include <stdatomic.h>
 #include <stdint.h>
+#include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <time.h>
 #include <unistd.h>
 
 // In the order of `Dial` in shim.rs.
-enum { SYNC_FAILS, DISK_FULL, SYNC_DELAY_MS, CLOCK_SHIFT_S, CALLS_HIT, DIALS };
+enum { SYNC_FAILS, DISK_FULL, SYNC_DELAY_MS, CLOCK_SHIFT_S, KERNEL_CLOCK_SHIFT_S, CALLS_HIT, DIALS };
 
 // Other libraries may call us before `start` has run.
 static _Atomic int64_t at_rest[DIALS];
@@ -31,6 +34,32 @@ static struct sockaddr_in source = {.sin_family = AF_INET};
         (__typeof__(&name))real; \
     })
 
+static int read_kernel_clock(clockid_t clock, struct timespec *time) {
+    if (syscall(SYS_clock_gettime, clock, time) != 0) return -errno;
+    if (clock == CLOCK_REALTIME) time->tv_sec += dials[KERNEL_CLOCK_SHIFT_S];
+    return 0;
+}
+
+// The store calls the vDSO itself, past any library. So this process's copy of that is made to jump here, on x86-64.
+static void take_over_kernel_clock(void) {
+    unsigned long from = 0, to = 0;
+    char line[512];
+    FILE *maps = fopen("/proc/self/maps", "r");
+    while (fgets(line, sizeof line, maps))
+        if (strstr(line, "[vdso]")) sscanf(line, "%lx-%lx", &from, &to);
+    fclose(maps);
+    void *entry = dlsym(dlopen("linux-vdso.so.1", RTLD_NOW | RTLD_NOLOAD), "__vdso_clock_gettime");
+    if (!entry || mprotect((void *)from, to - from, PROT_READ | PROT_WRITE | PROT_EXEC)) {
+        perror("the kernel's clock cannot be shifted");
+        abort();
+    }
+    // mov rax, target; jmp rax
+    unsigned char jump[12] = {0x48, 0xb8, [10] = 0xff, 0xe0};
+    uintptr_t target = (uintptr_t)read_kernel_clock;
+    memcpy(jump + 2, &target, sizeof target);
+    memcpy(entry, jump, sizeof jump);
+}
+
 __attribute__((constructor)) static void start(void) {
     const char *path = getenv("CHAOS_DIALS"), *address = getenv("CHAOS_ADDRESS");
     if (!path || !address || inet_pton(AF_INET, address, &source.sin_addr) != 1) abort();
@@ -38,6 +67,7 @@ __attribute__((constructor)) static void start(void) {
     dials = mmap(NULL, sizeof at_rest, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
     if (dials == MAP_FAILED) abort();
     close(file);
+    if (dials[KERNEL_CLOCK_SHIFT_S]) take_over_kernel_clock();
 }
 
 static int fail(int code) {

@@ -17,6 +17,8 @@ pub enum Dial {
     /// A sync that is already waiting follows a change of this.
     SyncDelayMs,
     ClockShiftS,
+    /// This one reaches the store too. It works only on x86-64, in a process that has started with it set.
+    KernelClockShiftS,
     /// Counts the calls that failed or waited.
     CallsHit,
 }
