@@ -34,7 +34,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 **Suspected, and not reproduced.** The page that is named says more.
 
-- A cold start of 48,000 players on 24 machines committed less and less. Smaller ones on one machine, at three to four times their capacity, [did not](111-suspicions.md#overload-that-lasts). [Forty servers](251-full-size-on-separate-machines.md) have since collapsed under 300,000 players. That has no test yet.
+- A packed world that spread after a failover never caught up, and cheap tasks commit less under overload. [The cure for the collapse](bugs/collapse-at-full-size.md#what-is-left) may not reach either.
 - 1,000 real nodes have never run. With mimics on a real etcd, changes of the map [cost no lease](111-suspicions.md#leases-at-1000-nodes).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
 
@@ -68,6 +68,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [clock-forgets-ids](bugs/clock-forgets-ids.md) | Putting a clock right made ids expire |
 | [close-before-opened-is-missed](bugs/close-before-opened-is-missed.md) | on_drop came late for a connection that closed during its login |
 | [cluster-drain-deletes-preserved](bugs/cluster-drain-deletes-preserved.md) | `cluster drain` deleted preserved data |
+| [collapse-at-full-size](bugs/collapse-at-full-size.md) | An overloaded world of many cells committed less and less |
+| [copies-outrun-the-upkeep](bugs/copies-outrun-the-upkeep.md) | The record of read copies grew while many were granted |
 | [copies-sent-again-and-again](bugs/copies-sent-again-and-again.md) | Each repeated request sent another whole copy |
 | [copy-talks-to-its-original](bugs/copy-talks-to-its-original.md) | A copied cluster made its original's players fail |
 | [copys-folder-commands-the-original](bugs/copys-folder-commands-the-original.md) | A command on a copied folder acted on the original |
@@ -93,6 +95,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [kind-misses-its-singleton](bugs/kind-misses-its-singleton.md) | `--kind` left out a singleton |
 | [kit-fails-a-sound-handler](bugs/kit-fails-a-sound-handler.md) | The test kit blamed a handler for the order of a hash map |
 | [known-loss-served-when-etcd-is-late](bugs/known-loss-served-when-etcd-is-late.md) | Nodes that knew of lost writes served without them |
+| [large-letter-sent-again](bugs/large-letter-sent-again.md) | A late letter of a megabyte was sent ten times a second |
 | [list-after-skips-keys](bugs/list-after-skips-keys.md) | Paging skipped keys |
 | [lone-node-starts-empty](bugs/lone-node-starts-empty.md) | A lone node moved its only copy aside |
 | [long-task-never-answered](bugs/long-task-never-answered.md) | TypeScript and C# started a long task afresh for ever |
@@ -121,6 +124,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [players-text-is-a-log-write](bugs/players-text-is-a-log-write.md) | A player's text was replayed as a write of the log |
 | [pod-returns-to-its-machine](bugs/pod-returns-to-its-machine.md) | A folder that returned to a machine was taken for one with a loss |
 | [pool-race-leaks-threads](bugs/pool-race-leaks-threads.md) | A runaway in a batch could leave its leader's other threads behind |
+| [prefetch-outlasts-its-deadline](bugs/prefetch-outlasts-its-deadline.md) | A task whose objects took over 5 s to arrive never ran |
 | [preserved-copy-cannot-be-salvaged](bugs/preserved-copy-cannot-be-salvaged.md) | The copy of a retired cell seemed to be empty |
 | [quota-drops-the-answer](bugs/quota-drops-the-answer.md) | A quota threw a service's answer away |
 | [reader-skips-after-a-restore](bugs/reader-skips-after-a-restore.md) | After a restore, a reader had events deleted unread |
@@ -151,6 +155,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [stale-token-shuts-out-a-new-etcd](bugs/stale-token-shuts-out-a-new-etcd.md) | Nodes never reached an etcd with users that had lost its data |
 | [storm-refuses-bystanders](bugs/storm-refuses-bystanders.md) | A storm of slow tasks on one object had other players refused |
 | [takeover-taken-back](bugs/takeover-taken-back.md) | A device took its session back, and was given another's answer |
+| [timers-turned-out-of-line](bugs/timers-turned-out-of-line.md) | A long line dropped timers, which then ran late |
 | [track-ids-lists-twice](bugs/track-ids-lists-twice.md) | After `track-ids`, a task with an id committed twice |
 | [two-backups-one-bucket](bugs/two-backups-one-bucket.md) | A backup succeeded, and another had deleted its files |
 | [types-differ-from-the-wire](bugs/types-differ-from-the-wire.md) | A generated type was not what was sent |

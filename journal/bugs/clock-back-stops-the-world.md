@@ -24,6 +24,8 @@ Nothing.
 
 `a_clock_that_has_gone_back_is_no_sign_of_a_loss` failed before. The script that showed it passes.
 
+`a_world_goes_on_after_a_power_cut_though_its_clocks_had_been_fast` does the same to real nodes. It fails if the store is made to take a later time for a loss again.
+
 One assertion of `only_a_milestone_from_after_the_last_run_refutes_the_proof` said that a higher count of another lineage refutes nothing. It now says that it does.
 
 ## Attempts to break it
