@@ -11,7 +11,7 @@ The simulator showed the same once a replica's work took time in it. Twelve equa
 | | under the overload | after it | then unanswered | `unavailable` |
 |---|---|---|--:|--:|
 | before | 856, 459, 302, 197, 87 | 105, 105, 87 | 7,246 | 217 |
-| with the fix | 1,521, 1,645, 1,861, 1,895, 2,024 | 2,130, 1,191, 490 | 3 | 0 |
+| with the fix, but for its rule on deadlines | 1,521, 1,645, 1,861, 1,895, 2,024 | 2,130, 1,191, 490 | 3 | 0 |
 
 The usual load is 480 a second, so the old build could no longer carry even that.
 
@@ -31,18 +31,19 @@ Each mail says how long its sender's mail waits to be read, if a queue is standi
 
 - Wants and recalls are repeated only after twice the lags of both cells, and a want stays on record for that much longer.
 - From a lag of 150 ms, new work that needs that cell gets `busy` in its own cell, or from the home that would pass its want on. A timer is put off likewise, until it is 10 s late.
+- A job whose deadline passes while it waits for a lagging cell, or in one, gets `busy` and is not rejected.
 - A cell that has lagged in the last second counts as busier than any other.
 - A report of a gap says which resend its mail came after, and counts only if that was the last.
 
 ## What each part gave
 
-With 24 cells, and only the first two rules. These are commits a second in the last 3 s of the overload:
+With 24 cells, and only the first two rules. A lagging cell then refused its own players too. These are commits a second in the last 3 s of the overload:
 
 | neither | fewer repeats | refusals | both |
 |--:|--:|--:|--:|
 | 389 | 4,573 | 2,354 | 4,357 |
 
-Fewer repeats alone left tasks `unavailable`, and refusals ended that. But the rate still sank as the load gathered in one cell: with 16 cells from 5,852 to 2,438 within 12 s. The third rule ended that.
+Fewer repeats alone left tasks `unavailable`, and refusals ended that. But the rate still sank as the load gathered in one cell: with 16 cells from 5,852 to 2,438 within 12 s. Counting a lagging cell as the busiest ended that.
 
 ## Wrong guesses
 
@@ -64,4 +65,5 @@ Neither of these was shown again, and neither has a test.
 
 ## Tests
 
-Both tests of `testing/sim/tests/scenarios/surges.rs`, and `a_gap_is_filled_once_however_long_the_mail_that_shows_it_keeps_coming`, fail without the fix.
+The two tests of `testing/sim/tests/scenarios/surges.rs` play the run of the first table, and the same with one slow node. The old build failed what they assert in both runs.
+`a_gap_is_filled_once_however_long_the_mail_that_shows_it_keeps_coming` counts repeated letters.
