@@ -8,16 +8,18 @@ A cell had two places, and about fifty connections kept renewing watches. Some a
 
 ## Cause
 
-A full cell kept only the oldest ask that it had refused for its next free place. Old asks come back together, about once a second, so most were forgotten again, and young ones took nine places in ten.
+Every ask needed a copy of one object, which a tiny cache dropped as soon as it had been used. Since [`copies-sent-again-and-again`](copies-sent-again-and-again.md), the next want was ignored, because the last copy was not yet acknowledged. So each waited 100 ms for its repeat, and a cell answered about fifteen asks a second.
+
+Also, a full cell kept only the oldest ask that it had refused for its next free place. Old asks come back together, about once a second, so most were forgotten again, and young ones took nine places in ten.
 
 ## Fix
 
-The cell keeps up to 1,024 refused asks that are over a second old, and takes them oldest first.
+A want that is no repeat is answered, unless the object is known to be over 16 KiB. The cell also keeps up to 1,024 refused asks that are over a second old, and takes them oldest first. We tried that alone at first, and the seed still failed.
 
 ## What it cost
 
-Nothing that we know of.
+A copy may be sent twice, if an older job asks for it while it is on its way.
 
 ## Tests
 
-The seed, in `every_seed_that_ever_failed_passes`, and `old_asks_that_are_refused_together_each_get_one_turn_and_the_oldest_first`. The seed was seen to fail on a build that lacked other changes too.
+The seed, in `every_seed_that_ever_failed_passes`, and `old_asks_that_are_refused_together_each_get_one_turn_and_the_oldest_first`.

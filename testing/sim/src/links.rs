@@ -25,6 +25,16 @@ impl Links {
         Links { bytes_per_s, busy_until: BTreeMap::new() }
     }
 
+    /// What is sent in the place of a heartbeat that would overtake a backlog.
+    pub fn overtaking(&self, now: Micros, packet: &Packet) -> Option<Packet> {
+        let Body::Cell { cell, message } = &packet.body else { return None };
+        let backlog = self.busy_until.get(&(packet.from, packet.to, true))?.saturating_sub(now);
+        (message.is_heartbeat() && backlog > CHUNK_BYTES * SECOND / self.bytes_per_s).then(|| Packet {
+            body: Body::Cell { cell: *cell, message: message.for_overtaking() },
+            ..*packet
+        })
+    }
+
     /// How long it is until the packet's last byte has left. `None` if it is dropped.
     pub fn queue(&mut self, now: Micros, packet: &Packet, bytes: usize) -> Option<Micros> {
         let (is_replication, is_heartbeat) = match &packet.body {

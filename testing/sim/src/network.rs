@@ -100,6 +100,8 @@ impl Network {
     }
 
     pub fn send(&mut self, env: &mut Env, packet: &Packet) {
+        let overtaking = self.links.as_ref().and_then(|links| links.overtaking(env.now, packet));
+        let packet = overtaking.as_ref().unwrap_or(packet);
         let mut flight = InFlight { sent_at: env.now, bytes: Vec::with_capacity(128) };
         packet.encode(&mut flight.bytes);
         let bytes = flight.bytes.len();

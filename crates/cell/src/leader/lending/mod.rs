@@ -19,6 +19,7 @@ use self::backlog::Backlog;
 pub(crate) use self::tending::Tending;
 pub(crate) use self::upkeep::Upkeep;
 use super::Context;
+use super::commit::SMALL_BYTES;
 use super::objects::Objects;
 use super::peers::Peers;
 use super::placement::{MARGIN, Placement};
@@ -223,10 +224,12 @@ impl Broker {
 }
 
 /// Whether it is for a copy that is on its way. Once that is acknowledged, a want means that the copy has been lost.
-fn is_met(objects: &Objects, Want { key, by, access, .. }: &Want) -> bool {
+/// So may a first try before that, from a cell whose cache is full, and a small copy is cheap to send twice.
+fn is_met(objects: &Objects, Want { key, by, access, tries, .. }: &Want) -> bool {
     let is_unacknowledged =
         |letter| objects.draft.books().channel(*by).is_some_and(|it| it.acknowledged < letter);
     *access == Access::Read
+        && (*tries > 0 || objects.size(key).is_some_and(|bytes| bytes > SMALL_BYTES))
         && objects.holders(key).iter().any(|holder| {
             holder.cell == *by
                 && matches!(holder.copy, CopyState::Granted(letter) if is_unacknowledged(letter))
