@@ -9,7 +9,8 @@ use unzoned_cell::flatten::Dealings;
 use unzoned_cell::{CellId, SlotMap};
 
 use crate::cut::Cut;
-use crate::frames::Part;
+use crate::frames::{Objects, Part};
+use crate::orphans::Orphans;
 use crate::{Manifest, Plan};
 
 /// A salvage names no more doubts than this, and counts the rest.
@@ -25,6 +26,9 @@ pub(crate) struct Audit<'a> {
     latest_slot_version: u32,
     /// In a salvage: each key that is not simply at home, and the first cell that has been found to own it.
     travellers: BTreeMap<Key, Option<CellId>>,
+    orphans: Orphans,
+    /// Those of the orphans that are kept, once the owners have been checked. No cell's part has them.
+    pub rescued: Objects,
 }
 
 /// A cell once it has taken its mail: the letters that it could not explain, its slots, and the travellers that it owns.
@@ -36,9 +40,19 @@ fn latest_version(homes: &SlotMap) -> u32 {
 
 impl<'a> Audit<'a> {
     pub fn new(plan: &'a Plan, cut: &'a Cut) -> Audit<'a> {
-        let (doubts, forgetful, travellers) = Default::default();
+        let (doubts, forgetful, travellers, orphans, rescued) = Default::default();
         let latest_slot_version = latest_version(&cut.layout.homes);
-        Audit { plan, cut, doubts, unnamed_doubts: 0, forgetful, latest_slot_version, travellers }
+        Audit {
+            plan,
+            cut,
+            doubts,
+            unnamed_doubts: 0,
+            forgetful,
+            latest_slot_version,
+            travellers,
+            orphans,
+            rescued,
+        }
     }
 
     pub fn into_manifest(self, parts: Vec<Part>) -> Manifest {
@@ -76,7 +90,13 @@ impl<'a> Audit<'a> {
                 self.doubt(tear.clone())?;
             }
         }
-        all.iter().try_for_each(|one| self.check_peers(one))
+        all.iter().try_for_each(|one| self.check_peers(one))?;
+        let without = &self.plan.without;
+        self.orphans = Orphans::find(all, without);
+        let mut lent = all.iter().flat_map(|one| &one.lent).filter(|(_, to)| without.contains(to));
+        lent.try_for_each(|(key, to)| {
+            self.doubt(format!("{key} was on loan to cell {to}, and lacks any change made there"))
+        })
     }
 
     /// A cell that is left out may hold objects and no slots, so counting slots does not show that it is missing.
@@ -95,7 +115,7 @@ impl<'a> Audit<'a> {
 
     /// Returns each of them once.
     pub fn note_travellers(&mut self, keys: impl Iterator<Item = Key>) -> Vec<Key> {
-        self.travellers.extend(keys.map(|key| (key, None)));
+        self.travellers.extend(keys.chain(self.orphans.keys().cloned()).map(|key| (key, None)));
         self.travellers.keys().cloned().collect()
     }
 
@@ -123,6 +143,10 @@ impl<'a> Audit<'a> {
                 }
             }
         }
+        let (rescued, doubts) =
+            std::mem::take(&mut self.orphans).settle(|key| self.travellers.remove(key)?);
+        self.rescued = rescued;
+        doubts.into_iter().try_for_each(|doubt| self.doubt(doubt))?;
         for (key, _) in std::mem::take(&mut self.travellers).into_iter().filter(|(_, owner)| owner.is_none())
         {
             self.doubt(format!(

@@ -18,7 +18,7 @@ use crate::audit::Audit;
 use crate::call::{Answer, Caller, Copied, Keys, Page, Selection, Step};
 use crate::claim;
 use crate::cut::make_cut;
-use crate::frames::Part;
+use crate::frames::{Objects, Part};
 use crate::holders::{Holders, MomentLost, NoRoom, Tool};
 use crate::reach::Cluster;
 use crate::{Archive, Dispatch, Folder, InMemory, Manifest, NewFile, Plan};
@@ -239,8 +239,24 @@ impl<D: Dispatch, F: Folder> Copier<'_, D, F> {
             holders.release(tool).await;
             Ok((last.part, last.matches))
         });
-        let (parts, matches): (Vec<Part>, Vec<u64>) = copied.await?.into_values().unzip();
-        Ok((audit.into_inner().into_manifest(parts), matches.iter().sum()))
+        let (mut parts, matches): (Vec<Part>, Vec<u64>) = copied.await?.into_values().unzip();
+        let audit = audit.into_inner();
+        if !audit.rescued.is_empty() {
+            parts.push(self.write_part(&audit.rescued).await?);
+        }
+        Ok((audit.into_manifest(parts), matches.iter().sum()))
+    }
+
+    /// For objects that are in no cell.
+    async fn write_part(&self, objects: &Objects) -> Result<Part> {
+        let (mut part, mut frames) =
+            (Part::new(self.parts_begun.replace(self.parts_begun.get() + 1)), Vec::new());
+        objects.chunks(1).for_each(|object| part.frame(object, &mut frames));
+        let cannot = || format!("cannot write {}", part.file());
+        let mut file = self.folder.create(&part.file()).await.with_context(cannot)?;
+        file.append(frames.into()).await.with_context(cannot)?;
+        file.finish().await.with_context(cannot)?;
+        Ok(part)
     }
 
     /// Counts a step's bytes, and waits until the rate allows for them.

@@ -25,6 +25,7 @@ mod hold;
 mod holders;
 mod job;
 mod load;
+mod orphans;
 mod part;
 mod plan;
 mod reach;

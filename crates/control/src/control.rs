@@ -45,6 +45,10 @@ pub struct Settings {
 pub struct Owner {
     pub cluster: ClusterId,
     pub name: String,
+    /// The store has this build's newest format already.
+    pub is_converted: bool,
+    /// The folder has been put together by hand, to read a copy.
+    pub is_scratch: bool,
 }
 
 /// A node's membership of its cluster. A background task keeps it up until the last clone is dropped.

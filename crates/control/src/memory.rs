@@ -178,7 +178,12 @@ mod tests {
         let profile = Profile { name: "n1".into(), peer: "here:1".into(), ..Profile::default() };
         let mut map = ClusterMap::new(ClusterId(u64::MAX));
         let id = map.register(profile.clone());
-        let owner = Some(Owner { cluster: map.cluster, name: profile.name.clone() });
+        let owner = Some(Owner {
+            cluster: map.cluster,
+            name: profile.name.clone(),
+            is_converted: true,
+            is_scratch: false,
+        });
         let settings = Settings {
             profile,
             dir: dir.into(),

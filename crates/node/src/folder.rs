@@ -10,7 +10,7 @@ use tracing::warn;
 use unzoned_control::{ClusterId, Owner};
 use unzoned_store::{DAMAGED, Identity, OpenError, aside};
 
-use crate::NodeConfig;
+use crate::{NodeConfig, preserved};
 
 /// Makes the machine forget a stopped node's disk, as a reboot would. For tests of power cuts.
 pub fn drop_proof(config: &NodeConfig) -> anyhow::Result<()> {
@@ -43,11 +43,14 @@ impl Contents {
         let is_replicated = !config.etcd.is_empty();
         match Identity::read(&store) {
             Ok(None) => Ok(Contents::Nothing),
-            Ok(Some(Identity { cluster, node })) => {
+            Ok(Some(identity)) => {
+                let (is_converted, is_scratch) =
+                    (identity.has_converted(&store), preserved::is_scratch(config)?);
+                let Identity { cluster, node } = identity;
                 let id = u64::from_str_radix(&cluster, 16);
                 let id =
                     id.with_context(|| format!("{} is not a node's: pass another --data", store.display()))?;
-                Ok(Contents::Owned(Owner { cluster: ClusterId(id), name: node }))
+                Ok(Contents::Owned(Owner { cluster: ClusterId(id), name: node, is_converted, is_scratch }))
             }
             Err(OpenError::Unidentified(_) | OpenError::NotOurs { .. })
                 if is_replicated && unzoned_control::has_joined(&config.data)? =>

@@ -156,6 +156,7 @@ async fn serve(
     let guarded = AdminPort::new(&config, certificate.clone(), admin.board.clone())?;
     hand_over(admin_port, "admin", |port| guarded.serve(port, files.lobby, admin::routes(admin.clone())))?;
 
+    crate::preserved::join_copies(&config)?;
     let contents = Contents::of(&config)?;
     let credentials = security::credentials::follow(&config, certificate.clone())?;
     let settings = Settings { credentials, ..control_settings(&config, profile.clone(), contents.owner()) };

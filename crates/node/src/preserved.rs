@@ -1,4 +1,4 @@
-//! Gives each preserved replica a map of its own time. A salvage needs one that has the cell, which may be retired later.
+//! What it takes to read preserved replicas: a map of their own time, and a *scratch* folder that is no member's.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -6,12 +6,40 @@ use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
+use anyhow::Context;
 use tracing::warn;
 use unzoned_store::PRESERVED;
 
+use crate::NodeConfig;
+
 const INTERVAL: Duration = Duration::from_millis(500);
 const MAP: &str = "map.json";
+/// A node leaves these in every folder in which it has run.
+const TRACES: [&str; 2] = ["breadcrumbs", "map.copy"];
 
+/// Whether the node is started as for reading copies, in a folder in which none has run.
+pub(crate) fn is_scratch(config: &NodeConfig) -> io::Result<bool> {
+    TRACES.iter().try_fold(config.no_proof, |is, trace| Ok(is && !config.data.join(trace).try_exists()?))
+}
+
+/// Gives a scratch folder that has no store one with the cells of all the copies that lie in it. A loan begins in one
+/// cell's copy, and its changes are in another's.
+pub(crate) fn join_copies(config: &NodeConfig) -> anyhow::Result<()> {
+    if !is_scratch(config)? || config.store_dir().try_exists()? {
+        return Ok(());
+    }
+    let mut copies = Vec::new();
+    for entry in fs::read_dir(&config.data)? {
+        let entry = entry?;
+        if entry.file_name().to_string_lossy().starts_with("cell-") {
+            unzoned_store::check_upgrade(&entry.path(), unzoned_cell::check_readable)?;
+            copies.push(entry.path());
+        }
+    }
+    unzoned_store::join_copies(&copies, &config.store_dir()).context("cannot read these copies together")
+}
+
+/// Gives each copy the map. A salvage needs one that has the cell, which may be retired later.
 pub(crate) fn watch(data: &Path) -> ! {
     let mut has_warned = false;
     loop {

@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use unzoned_api::host::SaltedMap;
 use unzoned_cell::query::{Query, Reply};
 use unzoned_cell::{CellId, NodeId, Now, Replica};
-use unzoned_control::{ClusterId, ClusterMap, Control};
+use unzoned_control::{ClusterId, ClusterMap, Control, Span};
 use unzoned_store::Store;
 
 use crate::admin::Admin;
@@ -29,6 +29,15 @@ const NOT_JOINED: Refusal = (StatusCode::SERVICE_UNAVAILABLE, "This node has not
 pub struct WorldView {
     pub node: NodeId,
     pub map: Arc<ClusterMap>,
+    /// Builds of format 7 and before leave it out.
+    wire: Option<Span>,
+}
+
+impl WorldView {
+    /// What the node speaks. Its map may be from before its upgrade, so that comes second.
+    pub fn wire(&self) -> Option<Span> {
+        self.wire.or_else(|| Some(self.map.member(self.node)?.profile.build.wire))
+    }
 }
 
 pub fn routes() -> axum::Router<Arc<Admin>> {
@@ -40,7 +49,7 @@ pub fn routes() -> axum::Router<Arc<Admin>> {
 
 async fn world(State(admin): State<Arc<Admin>>) -> Result<Json<WorldView>, Refusal> {
     let (control, _) = admin.joined.get().ok_or(NOT_JOINED)?;
-    Ok(Json(WorldView { node: control.id(), map: control.map() }))
+    Ok(Json(WorldView { node: control.id(), map: control.map(), wire: Some(admin.build.wire) }))
 }
 
 /// The cluster's id and the map's version. The map of a large cluster is too much to fetch from every node.

@@ -1,19 +1,20 @@
 //! A real cluster, reached through its nodes' admin ports.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures_util::future::join_all;
+use reqwest::StatusCode;
 use tokio::runtime::{Builder, Runtime};
 use unzoned_backup::{Answer, Call, Dispatch, Origin, Reach};
 use unzoned_cell::query::{Query, Reply};
 use unzoned_cell::{CellId, Layout, NodeId, Uptime};
 use unzoned_control::local::Addresses;
-use unzoned_control::{Build, ClusterId, ClusterMap, Control};
+use unzoned_control::{Build, ClusterId, ClusterMap, Control, WIRE};
 
 use crate::{AdminClient, AdminError, WorldView, process};
 
@@ -21,6 +22,8 @@ use crate::{AdminClient, AdminError, WorldView, process};
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// For what may be large, or must wait for a disk.
 const LONG_TIMEOUT: Duration = Duration::from_secs(15);
+
+const OTHER_BUILD: &str = "it and this program do not understand each other: use the same build as the nodes";
 
 pub struct Remote {
     client: AdminClient,
@@ -33,6 +36,8 @@ pub struct Remote {
     started: Instant,
     /// Whether progress is printed.
     is_watched: bool,
+    /// The nodes that have been reported as running another build.
+    foreign: RefCell<BTreeSet<NodeId>>,
 }
 
 impl Remote {
@@ -45,6 +50,7 @@ impl Remote {
             control: None,
             started: Instant::now(),
             is_watched: false,
+            foreign: RefCell::default(),
         }
     }
 
@@ -78,6 +84,13 @@ impl Remote {
         map.terms
             .admit(&Build::default())
             .map_err(|why| anyhow!("this build cannot work on {here}: {why}"))?;
+        for (address, wire) in found.iter().filter_map(|(address, view)| Some((address, view.wire()?))) {
+            ensure!(
+                WIRE.highest_in_common(wire).is_some(),
+                "this build cannot work on {address}: that node speaks wire version {wire}, and this build {WIRE}. \
+                 Run this command with the program that the node runs"
+            );
+        }
         let given = found.into_iter().map(|(address, view)| (view.node, address.clone())).collect();
         Ok(Remote { given, is_watched: true, ..Remote::new(client, runtime, map) })
     }
@@ -125,16 +138,18 @@ impl Remote {
         self.given.get(&node).cloned().or_else(|| Some(self.map().member(node)?.profile.admin.clone()))
     }
 
+    /// The version of the node's map, and its address. `None` unless a node of this cluster answers there.
+    async fn ask_for_version(&self, node: NodeId) -> Option<(u64, String)> {
+        let address = self.address(node)?;
+        let (cluster, version): (ClusterId, u64) =
+            self.client.fetch(&address, "world/version", TIMEOUT).await.ok()?;
+        (cluster == self.map().cluster).then_some((version, address))
+    }
+
     /// `None` if no node answers.
     async fn ask_all_for_maps(&self) -> Option<()> {
         let (client, known) = (&self.client, self.map());
-        let ask = async |node| {
-            let address = self.address(node)?;
-            let (cluster, version): (ClusterId, u64) =
-                client.fetch(&address, "world/version", TIMEOUT).await.ok()?;
-            (cluster == known.cluster).then_some((version, address))
-        };
-        let versions = join_all(known.nodes.iter().map(|member| ask(member.id))).await;
+        let versions = join_all(known.nodes.iter().map(|member| self.ask_for_version(member.id))).await;
         let (version, address) = versions.into_iter().flatten().max()?;
         if version > known.version {
             let WorldView { map, .. } = client.fetch(&address, "world", LONG_TIMEOUT).await.ok()?;
@@ -143,10 +158,23 @@ impl Remote {
         Some(())
     }
 
+    /// The answer is empty if the request was not understood.
     async fn post(&self, node: NodeId, path: &str, body: Vec<u8>, is_quick: bool) -> Option<Bytes> {
         let request = self.client.post(&self.address(node)?, path).body(body);
         let response = self.client.send(request.timeout(if is_quick { TIMEOUT } else { LONG_TIMEOUT })).await;
-        response.ok()?.bytes().await.ok()
+        match response {
+            Err(AdminError::Failed { status: StatusCode::BAD_REQUEST, .. }) => Some(Bytes::new()),
+            response => response.ok()?.bytes().await.ok(),
+        }
+    }
+
+    /// After an answer that makes no sense. The node must not pass for dead, unless its address has gone to a stranger.
+    async fn is_there_but_foreign(&self, node: NodeId) -> bool {
+        let is_there = self.ask_for_version(node).await.is_some();
+        if is_there && self.foreign.borrow_mut().insert(node) {
+            self.tell(&format!("{} answers, but {OTHER_BUILD}", self.name(node)));
+        }
+        is_there
     }
 }
 
@@ -154,7 +182,10 @@ impl Dispatch for Remote {
     async fn call(&self, node: NodeId, call: &Call) -> Option<Answer> {
         let path = format!("job/{}/{node}", self.map().cluster.0);
         let body = postcard::to_stdvec(call).ok()?;
-        postcard::from_bytes(&self.post(node, &path, body, call.is_small()).await?).ok()
+        match postcard::from_bytes(&self.post(node, &path, body, call.is_small()).await?) {
+            Ok(answer) => Some(answer),
+            Err(_) => self.is_there_but_foreign(node).await.then(|| Answer::Failed(OTHER_BUILD.into())),
+        }
     }
 }
 
@@ -170,7 +201,10 @@ impl Reach for Remote {
     async fn ask(&self, node: NodeId, cell: CellId, query: &Query) -> Option<Reply> {
         let path = format!("query/{}/{node}/{cell}", self.map().cluster.0);
         let is_quick = matches!(query, Query::Look | Query::Refound(_) | Query::Stuck);
-        Reply::decode(&self.post(node, &path, query.encode(), is_quick).await?)
+        match Reply::decode(&self.post(node, &path, query.encode(), is_quick).await?) {
+            None => self.is_there_but_foreign(node).await.then_some(Reply::Later { leader: None }),
+            reply => reply,
+        }
     }
 
     async fn sleep(&self, time: Duration) {

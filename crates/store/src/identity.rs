@@ -73,6 +73,11 @@ impl Identity {
         Ok(())
     }
 
+    /// Whether `dir` is ours, and in this build's newest format.
+    pub fn has_converted(&self, dir: &Path) -> bool {
+        fs::read(dir.join(FILES[0])).is_ok_and(|text| text == self.text(FORMAT).as_bytes())
+    }
+
     fn text(&self, format: u32) -> String {
         let body = format!("unzoned format {format}\ncluster {}\nnode {}\n", self.cluster, self.node);
         format!("{body}checksum {:016x}\n", xxh3_64(body.as_bytes()))

@@ -47,7 +47,7 @@ pub use folder::{DAMAGED, create_folder, make_private};
 pub use identity::Identity;
 pub use lineage::{DEFAULT_PROOF_DIR, Doubt, accept_loss, drop_proof};
 pub use objects::snapshot::Snapshot;
-pub use preserved::PRESERVED;
+pub use preserved::{PRESERVED, join_copies};
 pub use progress::Progress;
 pub use store::{Options, Stats, Store};
 pub use upgrade::check_upgrade;

@@ -2,7 +2,8 @@
 //!
 //! Each is a store of its own, with this node's identity and one cell. It gets its name once all of it is durable.
 
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use crossbeam_channel::unbounded;
@@ -12,8 +13,9 @@ use unzoned_wire::disk::{Append, DiskRequest};
 
 use crate::engines::Engines;
 use crate::error::{Result, Trouble};
+use crate::folder::Folder;
 use crate::record::{UNFINISHED, if_present, sync_dir};
-use crate::{Options, Store, create_folder, progress};
+use crate::{Identity, OpenError, Options, Store, create_folder, progress};
 
 /// The usual name of the folder that holds them.
 pub const PRESERVED: &str = "preserved";
@@ -52,23 +54,58 @@ pub(crate) fn preserve(engines: &Engines, options: &Options, cell: CellId, name:
     Ok(())
 }
 
+/// Makes one store of one node's copies of different cells. It gets its name once all of it is durable.
+pub fn join_copies(copies: &[PathBuf], to: &Path) -> Result<(), OpenError> {
+    let (unfinished, mut sources, mut owner) = (to.with_extension("joining"), BTreeMap::new(), None);
+    if_present(fs::remove_dir_all(&unfinished)).map_err(|error| OpenError::io(&unfinished, error))?;
+    for path in copies {
+        let refuse = |why: String| OpenError::io(path, io::Error::other(why));
+        let identity = Identity::read(path)?.ok_or_else(|| refuse("it is empty".into()))?;
+        if *owner.get_or_insert_with(|| identity.clone()) != identity {
+            return Err(refuse(
+                "it is not from the same node as the other copies: read each node's by themselves".into(),
+            ));
+        }
+        let options = Options { is_only_copy: true, ..of_copy(&Options::new(path, identity), path) };
+        let folder = Folder::claim(path, &options.identity)?;
+        let engines = Engines::open(&folder, &options).map_err(|error| OpenError::io(path, error))?;
+        for cell in engines.cells() {
+            if let Some(other) = sources.insert(cell, path) {
+                return Err(refuse(format!(
+                    "{} is of cell {cell} too: take one of them away",
+                    other.display()
+                )));
+            }
+            copy(&engines, &options, cell, &unfinished).map_err(|error| OpenError::io(path, error))?;
+        }
+    }
+    if sources.is_empty() {
+        Ok(())
+    } else {
+        fs::rename(unfinished, to).map_err(|error| OpenError::io(to, error))
+    }
+}
+
+/// A store that does not prove its disk removes the note in its `proof_dir`, which must not be this node's.
+fn of_copy(options: &Options, dir: &Path) -> Options {
+    Options {
+        dir: dir.into(),
+        proof_dir: dir.join("no-proof"),
+        proves: false,
+        awaits_check: false,
+        scrubs_at_once: false,
+        ..options.clone()
+    }
+}
+
 fn copy(engines: &Engines, options: &Options, cell: CellId, to: &Path) -> Result<()> {
     // Whatever goes wrong with the copy, the original is not to be taken for damaged.
     let failed = |cause: &dyn ToString| {
         Trouble::Io(format!("cell {cell} needs room for a copy ({ADVICE}): {}", cause.to_string()))
     };
-    // A store that does not prove its disk removes the note in its `proof_dir`, which must not be this node's.
-    let options = Options {
-        dir: to.into(),
-        proof_dir: to.join("no-proof"),
-        proves: false,
-        awaits_check: false,
-        scrubs_at_once: false,
-        ..options.clone()
-    };
     let (answer, answers) = unbounded();
     let report = answer.clone();
-    let store = Store::open_quietly(options, move |fault| drop(report.send(Err(fault))));
+    let store = Store::open_quietly(of_copy(options, to), move |fault| drop(report.send(Err(fault))));
     let store = store.map_err(|error| failed(&error))?;
     let (disk, _) =
         store.recover(cell, move |_| drop(answer.send(Ok(())))).map_err(|fault| failed(&fault))?;

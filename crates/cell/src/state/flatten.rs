@@ -30,9 +30,35 @@ pub struct Dealings {
     pub tallies: Tallies,
     /// By receiver. The loans that were returned after the cut have no numbers.
     letters: BTreeMap<CellId, Vec<(Option<LetterNo>, Letter)>>,
+    /// What it has lent, and to whom.
+    pub lent: Vec<(Key, CellId)>,
+}
+
+/// What a cell has done to a borrowed object, and its owner may not have heard.
+pub struct Unreturned {
+    pub key: Key,
+    pub changes: Changes,
+    /// The object was still on loan at the cut, so no cell can have changed it since.
+    pub is_latest: bool,
 }
 
 impl Dealings {
+    /// The changes that are on their way to `owner`, the oldest first.
+    pub fn unreturned_to(&self, owner: CellId) -> Vec<Unreturned> {
+        let mut all = Vec::new();
+        for (number, letter) in self.letters.get(&owner).into_iter().flatten() {
+            letter.clone().expand(|letter| match letter {
+                Letter::Return { key, changes: made, .. } if !made.is_empty() => {
+                    let mut changes = Changes::default();
+                    made.into_iter().for_each(|change| changes.push(1, change));
+                    all.push(Unreturned { key, changes, is_latest: number.is_none() });
+                }
+                _ => {}
+            });
+        }
+        all
+    }
+
     /// Only what [`Rerun::receive`] needs in that cell, if it needs anything.
     pub fn left_for(&self, cell: CellId) -> Option<Dealings> {
         let letters = self.letters.get(&cell).filter(|letters| !letters.is_empty())?;
@@ -40,6 +66,7 @@ impl Dealings {
             cell: self.cell,
             tallies: Tallies::default(),
             letters: [(cell, letters.clone())].into(),
+            lent: Vec::new(),
         })
     }
 }
@@ -78,7 +105,8 @@ impl Rerun {
             let post = |to, letter: &Letter| letters.entry(to).or_default().push((None, letter.clone()));
             self.apply(Op::Return { key, uses: 0 }, post);
         }
-        Dealings { cell: self.books.here(), tallies, letters }
+        let lent = self.books.lent().map(|(key, to)| (key.clone(), to)).collect();
+        Dealings { cell: self.books.here(), tallies, letters, lent }
     }
 
     /// Takes what another cell has left for this one. Returns, in words, each letter that these books cannot

@@ -1,6 +1,7 @@
 //! Builds that may share a cluster, and builds that may not.
 
 mod format7;
+mod tools;
 
 use std::collections::BTreeMap;
 use std::fs;

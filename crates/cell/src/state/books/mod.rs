@@ -159,6 +159,13 @@ impl Books {
             .map(|(key, _)| key)
     }
 
+    pub fn lent(&self) -> impl Iterator<Item = (&Key, CellId)> {
+        self.claims.iter().filter_map(|(key, claim)| match claim.loan {
+            Some(Loan::Out { to, .. }) => Some((key, to)),
+            _ => None,
+        })
+    }
+
     /// The size of the changes that would go back with the object, if it is borrowed.
     pub fn bytes_to_return(&self, key: &Key) -> usize {
         match self.claims.get(key).and_then(|claim| claim.loan.as_ref()) {
