@@ -30,7 +30,7 @@ A caller now abandons such a muster for an operator's decree, which is no more t
 
 ## What it cost
 
-A survivor that reboots before the strike, which takes some seconds and needs etcd, still waits. So does one whose disk has gone back to before `recover`. Empty nodes under the lost names, or a second `recover`, end that.
+A survivor that reboots before the strike, which takes some seconds and needs etcd, still waits. So does one whose disk has gone back to before `recover`. A second `recover` ends that. Empty nodes under the lost names did not, in three runs in which the survivor rebooted before etcd was back.
 Until new nodes have joined, the survivor is like a lone node: its disk is the only one that a muster hears.
 
 ## Tests
