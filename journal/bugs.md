@@ -20,6 +20,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `known_bug_two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
 | [founder-is-a-world-of-one](bugs/founder-is-a-world-of-one.md) | `known_bug_a_founder_that_goes_back_with_etcd_to_before_the_world_grew_serves_nothing_old` |
 | [erased-event-stays-in-a-readers-session](bugs/erased-event-stays-in-a-readers-session.md) | `known_bug_an_erasure_leaves_an_event_in_the_last_batch_of_a_reader_that_has_stopped` |
+| [csharp-null-beside-a-skip](bugs/csharp-null-beside-a-skip.md#what-is-left) | `known_bug_a_default_that_a_reply_skips_is_read_as_null`, in C# |
 | [split-takes-every-cell](bugs/split-takes-every-cell.md) | `known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six` |
 | [handover-on-slow-disks](bugs/handover-on-slow-disks.md) | [`handover-on-slow-disks.py`](../testing/open-bugs/cases/handover-on-slow-disks.py) |
 | [unreachable-newcomer-wedges-the-planner](bugs/unreachable-newcomer-wedges-the-planner.md) | [`unreachable-newcomer-wedges-the-planner.py`](../testing/open-bugs/cases/unreachable-newcomer-wedges-the-planner.py) |
@@ -50,6 +51,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [alias-and-new-field-lock-an-object](bugs/alias-and-new-field-lock-an-object.md) | An alias and a new field together gave `wrong_type` |
 | [answer-outlives-its-session](bugs/answer-outlives-its-session.md) | An answer was lost if the try outlasted the node's session |
 | [await-restore-joins-a-live-world](bugs/await-restore-joins-a-live-world.md) | Nodes that waited for a restore took a live world's cells |
+| [awaits-leave-an-async-loop](bugs/awaits-leave-an-async-loop.md) | C# awaits left a game loop that awaits its next frame |
 | [awaits-leave-the-game-loop](bugs/awaits-leave-the-game-loop.md) | C# awaits went on on the thread pool |
 | [bad-file-blocks-a-revocation](bugs/bad-file-blocks-a-revocation.md) | A bad file of keys kept a replaced secret in use |
 | [bad-sector-is-never-set-aside](bugs/bad-sector-is-never-set-aside.md) | One unreadable sector stopped a node after every start |
@@ -74,6 +76,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [copys-folder-commands-the-original](bugs/copys-folder-commands-the-original.md) | A command on a copied folder acted on the original |
 | [crash-loop-is-never-replaced](bugs/crash-loop-is-never-replaced.md) | A node that failed at every start was never replaced |
 | [csharp-null-becomes-the-default](bugs/csharp-null-becomes-the-default.md) | C# could not send `None` for an option with a default |
+| [csharp-null-beside-a-skip](bugs/csharp-null-beside-a-skip.md) | In C#, null still became a default that the schema did not have |
 | [dead-cell-stops-others-calls](bugs/dead-cell-stops-others-calls.md) | A dead cell stopped the calls of living ones |
 | [deposed-leader-overflows](bugs/deposed-leader-overflows.md) | A long linked list ended each node that lost the lead |
 | [erased-account-stays-in-a-session](bugs/erased-account-stays-in-a-session.md) | An erased account's request stayed in a node's own session |
@@ -83,6 +86,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [events-lost-in-a-file](bugs/events-lost-in-a-file.md) | `events` moved its cursor before its file was synced |
 | [expired-certificate-replaces-a-good-one](bugs/expired-certificate-replaces-a-good-one.md) | An expired certificate replaced a good one |
 | [expired-told-to-retry](bugs/expired-told-to-retry.md) | A task that was given up was told to try again |
+| [export-invents-map-keys](bugs/export-invents-map-keys.md) | `export` showed keys that a `Map` never had |
 | [failed-backup-has-a-manifest](bugs/failed-backup-has-a-manifest.md) | A failed backup left a `backup.json` |
 | [failed-stat-drops-a-log-file](bugs/failed-stat-drops-a-log-file.md) | One failed `stat` dropped a file of the log |
 | [failed-up-deletes-a-live-world](bugs/failed-up-deletes-a-live-world.md) | `cluster up` deleted a world that had opened |
@@ -114,6 +118,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [next-turn-by-an-old-map](bugs/next-turn-by-an-old-map.md) | `next-turn` approved a stop by an old map |
 | [ninth-backup-fails](bugs/ninth-backup-fails.md) | A backup failed where it should have waited |
 | [no-recovery-while-loading](bugs/no-recovery-while-loading.md) | A C# session waited for a busy game thread to resume |
+| [none-key-meets-null](bugs/none-key-meets-null.md) | The keys `None` and `"null"` became one in TypeScript and C# |
 | [numbered-objects-starve](bugs/numbered-objects-starve.md) | Tasks that named an object after a counter were rejected |
 | [odd-redirect-is-an-answer](bugs/odd-redirect-is-an-answer.md) | A redirect that could not be read counted as the answer |
 | [old-build-deletes-unread-events](bugs/old-build-deletes-unread-events.md) | During a rollout, the older build deleted a new reader's events |
@@ -163,6 +168,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [two-backups-one-bucket](bugs/two-backups-one-bucket.md) | A backup succeeded, and another had deleted its files |
 | [types-differ-from-the-wire](bugs/types-differ-from-the-wire.md) | A generated type was not what was sent |
 | [typescript-gets-raw-bytes](bugs/typescript-gets-raw-bytes.md) | A reply with a map of tuples lost all its fields in TypeScript |
+| [typescript-input-names-clash](bugs/typescript-input-names-clash.md) | Generated TypeScript declared one name twice |
 | [uncounted-ranks-use-a-timer-up](bugs/uncounted-ranks-use-a-timer-up.md) | A timer that asked for ranks too early never ran |
 | [unsendable-call-churns](bugs/unsendable-call-churns.md) | Calls that could never be sent were tried for a day |
 | [watches-depose-every-leader](bugs/watches-depose-every-leader.md) | Thousands of slow views caused elections without end |

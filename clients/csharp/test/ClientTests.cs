@@ -98,6 +98,38 @@ namespace Unzoned.Tests
                 Assert.Same(it.seen, new[] { "1", "2", "3", "4" });
                 Assert.Equal(SynchronizationContext.Current, null);
             }) },
+            { "awaits go on inside a poll though the loop has moved to another thread, as an async one does", async () =>
+            {
+                var (it, isPolling) = (new ClientTests(), new ThreadLocal<bool>());
+                async Task<bool> GoesOnInside()
+                {
+                    await it.client.Call("go");
+                    return isPolling.Value;
+                }
+                Task<bool> first = null!, second = null!;
+                var main = new Thread(() =>
+                {
+                    first = GoesOnInside();
+                    it.loop.Poll();
+                });
+                main.Start();
+                main.Join();
+                await Task.Run(() =>
+                {
+                    second = GoesOnInside();
+                    foreach (int n in new[] { 1, 2 }) it.Node.Say($"{{'type': 'committed', 'seq': {n}, 'reply': 0}}");
+                    var polled = new ManualResetEventSlim();
+                    ThreadPool.QueueUserWorkItem(state =>
+                    {
+                        isPolling.Value = true;
+                        it.loop.Poll();
+                        isPolling.Value = false;
+                        polled.Set();
+                    });
+                    polled.Wait();
+                });
+                Assert.Equal((await first, await second), (true, true));
+            } },
             { "a busy game gets only a watch's latest value, and none after it has stopped the watch", () =>
             {
                 var it = new ClientTests();

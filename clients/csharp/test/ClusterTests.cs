@@ -38,6 +38,20 @@ namespace Unzoned.Tests
                 Assert.Equal(await tasks.Sell(new Offer { Price = 5, Colours = new() }, floor: 6), "Some(5) Some(0) Some(6)");
                 Assert.Equal(await tasks.Sell(new Offer { Price = null, Colours = null }, floor: null), "None None None");
             } },
+            { "null is sent for an option whose default the schema does not have", async () =>
+            {
+                using var client = await Client.Connect(cluster.For("seller"));
+                var tasks = new GameClient(client).Tasks;
+                var (terms, areSet) = await tasks.Agree(new());
+                Assert.Same(areSet, new[] { true, true, true });
+                Assert.Equal(terms.Told, 100u);
+                Assert.Same((await tasks.Agree(new() { Terse = null, Range = null, Host = null })).Item2, new[] { false, false, false });
+            } },
+            { "known_bug_a_default_that_a_reply_skips_is_read_as_null", async () =>
+            {
+                using var client = await Client.Connect(cluster.For("seller"));
+                Assert.Equal((await new GameClient(client).Tasks.Agree(new())).Item1.Terse, null);
+            } },
             { "a walker enters a watcher's sight, moves and leaves it", async () =>
             {
                 using Client one = await Client.Connect(cluster.For("watcher")), other = await Client.Connect(cluster.For("walker"));

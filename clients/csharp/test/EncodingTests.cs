@@ -39,6 +39,14 @@ namespace Unzoned.Tests
             {
                 Assert.Equal(FromHex("96d005ca3fc00000c4020102d40107c70201ffffd9016e").ToString(), "[5,1.5,[1,2],[1,7],[1,255,255],\"n\"]");
             } },
+            { "a key that is no text gives way to a text that reads the same", () =>
+            {
+                var map = FromHex("83c001a46e756c6c02a56e756c6c5f03");
+                var entries = map.Read().Dictionary(r => r.Key(), r => r.Int());
+                Assert.Same(entries.Select(it => $"{it.Key} {it.Value}"), new[] { "null__ 1", "null 2", "null_ 3" });
+                Assert.Equal((int)map["null"], 2);
+                Assert.Equal((int)FromHex("81c001")["null"], 1);
+            } },
             { "a number that does not fit its type is an error, and is never cut", () =>
             {
                 Assert.Throws<FormatException>(() => _ = (int)(Value)(1L << 31));

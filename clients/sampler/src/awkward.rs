@@ -141,6 +141,39 @@ pub fn sell(_tx: &mut Tx, offer: Offer, #[serde(default = "hundred")] floor: Opt
     Ok(format!("{:?} {:?} {floor:?}", offer.price, offer.colours.map(|it| it.len())))
 }
 
+/// The schema has none of these defaults, but for the last.
+#[derive(Serialize, Deserialize, JsonSchema)]
+pub struct Terms {
+    #[serde(default = "hundred", skip_serializing_if = "is_hundred")]
+    terse: Option<u32>,
+    #[serde(default = "endless")]
+    range: Option<f64>,
+    #[serde(default = "home")]
+    host: Option<IpAddr>,
+    #[serde(default = "hundred", skip_serializing_if = "is_hundred")]
+    #[schemars(!skip_serializing_if)]
+    told: Option<u32>,
+}
+
+fn is_hundred(price: &Option<u32>) -> bool {
+    *price == hundred()
+}
+
+fn endless() -> Option<f64> {
+    Some(f64::INFINITY)
+}
+
+fn home() -> Option<IpAddr> {
+    Some(Ipv4Addr::LOCALHOST.into())
+}
+
+/// Also says which options the handler found set.
+#[task]
+pub fn agree(_tx: &mut Tx, terms: Terms) -> Result<(Terms, Vec<bool>)> {
+    let are_set = vec![terms.terse.is_some(), terms.range.is_some(), terms.host.is_some()];
+    Ok((terms, are_set))
+}
+
 #[task]
 pub fn trace(_tx: &mut Tx, address: Ipv4Addr) -> Result<(Ipv4Addr, IpAddr)> {
     Ok((address, address.into()))

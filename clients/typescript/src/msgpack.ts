@@ -33,8 +33,15 @@ export function unpack(bytes: Uint8Array): unknown {
   }
 
   function map(count: number): object {
-    const entries = [];
-    while (entries.length < count) entries.push([asKey(value()), value()]);
+    const entries: [any, unknown][] = [];
+    while (entries.length < count) entries.push([value(), value()]);
+    // A player's text may read like another key, such as `None`. The text stays, and the other gets underscores.
+    const taken = new Set(entries.map(([key]) => key));
+    for (const entry of entries.filter(([key]) => typeof key !== "string")) {
+      entry[0] = asText(entry[0]);
+      while (taken.has(entry[0])) entry[0] += "_";
+      taken.add(entry[0]);
+    }
     return Object.fromEntries(entries);
   }
 
@@ -65,9 +72,11 @@ export function unpack(bytes: Uint8Array): unknown {
 }
 
 /** A tuple of numbers is `"1,2"`. Any other key that has parts is JSON, so that no two become the same. */
-function asKey(key: unknown): unknown {
+function asText(key: unknown): string {
   const isNumber = (part: unknown) => typeof part === "number" || typeof part === "bigint";
-  return typeof key !== "object" || (Array.isArray(key) && key.every(isNumber)) ? key : stringify(key);
+  return typeof key !== "object" || (Array.isArray(key) && key.every(isNumber))
+    ? String(key)
+    : stringify(key);
 }
 
 /** A message in JSON carries a value that JSON cannot say as `{"$msgpack": [bytes]}`. This unpacks it. */

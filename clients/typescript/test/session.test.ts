@@ -375,3 +375,13 @@ test("a reply that JSON carries as bytes is unpacked, and no two of its keys bec
   await wait(10);
   assert.deepEqual(fates, [{ "1,2": 3 }, { '{"x":1}': 2, '{"x":2}': 3 }, replies[2]]);
 });
+
+test("a key that is no text gives way to a text that reads the same", async (t) => {
+  const { first, call, fates, wait } = await scene(t);
+  const $msgpack = [...Buffer.from("83c001a46e756c6c02a56e756c6c5f03", "hex")];
+  call(1);
+  await wait(10);
+  first.say("committed", { seq: 1, reply: { $msgpack } });
+  await wait(10);
+  assert.deepEqual(fates, [{ null__: 1, null: 2, null_: 3 }]);
+});

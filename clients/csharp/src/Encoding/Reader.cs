@@ -132,13 +132,36 @@ namespace Unzoned
             return items;
         }
 
-        /// <summary>Reads a whole map.</summary>
+        /// <summary>Reads a whole map. A key that is no text gets underscores if it would read like one that is.</summary>
         public Dictionary<TKey, T> Dictionary<TKey, T>(Func<Reader, TKey> readKey, Func<Reader, T> read) where TKey : notnull
         {
             int count = Map();
             var entries = new Dictionary<TKey, T>(count);
-            while (count-- > 0) entries[readKey(this)] = read(this);
+            HashSet<string>? taken = null;
+            for (int left = count, start = at; left > 0; left--)
+            {
+                bool isText = Next == ValueKind.String;
+                var key = readKey(this);
+                if (!isText && key is string name)
+                {
+                    taken ??= new Reader(new ArraySegment<byte>(bytes, start, end - start)).TextKeys(count);
+                    while (!taken.Add(name)) name += "_";
+                    key = (TKey)(object)name;
+                }
+                entries[key] = read(this);
+            }
             return entries;
+        }
+
+        HashSet<string> TextKeys(int count)
+        {
+            var keys = new HashSet<string>();
+            while (count-- > 0)
+            {
+                var (key, _) = (Value(), Value());
+                if (key.Kind == ValueKind.String) keys.Add(key.Read().String());
+            }
+            return keys;
         }
 
         /// <summary>Takes the next value as it is, whatever it holds.</summary>

@@ -26,12 +26,14 @@ namespace Unzoned
             get
             {
                 var reader = Read();
+                Value lookalike = default;
                 for (int left = Kind == ValueKind.Map ? reader.Map() : 0; left > 0; left--)
                 {
-                    var (key, value) = (reader.Key(), reader.Value());
-                    if (key == field) return value;
+                    var (kind, key, value) = (reader.Next, reader.Key(), reader.Value());
+                    if (key == field && kind == ValueKind.String) return value;
+                    if (key == field) lookalike = value;
                 }
-                return default;
+                return lookalike;
             }
         }
 

@@ -9,7 +9,7 @@ namespace Unzoned
     {
         readonly TaskCompletionSource<T> source;
         readonly GameLoop? loop;
-        readonly int callersThread = Environment.CurrentManagedThreadId;
+        readonly (int Id, bool IsPooled) caller = GameLoop.ThisThread;
 
         public Promise(Options options)
         {
@@ -28,7 +28,7 @@ namespace Unzoned
         /// <summary>A worker's code may block, so it is not brought onto the game's thread.</summary>
         void Complete(Action complete)
         {
-            if (loop != null && callersThread == Environment.CurrentManagedThreadId) loop.CompleteHere(complete);
+            if (loop != null && loop.IsGames(caller)) loop.CompleteHere(complete);
             else complete();
         }
     }

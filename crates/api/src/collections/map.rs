@@ -7,13 +7,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::handle::{Handle, impl_handle};
+use super::hashed::{HASH_BYTES, with_hash};
 use super::tree::Tree;
 use super::{Page, SortedMap};
 use crate::{Result, Storable, Tx, code, reject};
 
 const KIND: &str = "@map";
-/// The hash only spreads keys out. Equal hashes do no harm, since the key itself follows.
-const HASH_BYTES: usize = 4;
 
 /// A map of any size. Once it has many entries, tasks that use different keys seldom conflict.
 ///
@@ -129,11 +128,9 @@ impl<K: Serialize + DeserializeOwned, V: Storable> Map<K, V> {
         SortedMap::with_handle(self.handle.clone())
     }
 
-    /// Stored maps depend on this, so it never changes.
     fn hash(&self, key: &K) -> Result<Bytes> {
         let encoded = self.handle.encode_key(key, usize::MAX)?;
-        let hash = xxhash_rust::xxh3::xxh3_64(&encoded).to_be_bytes();
-        Ok([&hash[..HASH_BYTES], &encoded].concat().into())
+        Ok(with_hash(&encoded))
     }
 
     fn unhash(&self, hashed: &[u8]) -> Result<K> {

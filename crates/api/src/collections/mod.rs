@@ -8,6 +8,7 @@
 //! object. `docs/collections.md` specifies every case.
 
 mod handle;
+pub(crate) mod hashed;
 mod map;
 mod node;
 mod queue;

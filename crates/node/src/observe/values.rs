@@ -6,16 +6,19 @@ use rmpv::Value;
 use serde::{Serialize, Serializer};
 use serde_json::value::{RawValue, to_raw_value};
 use unzoned_api::Key;
-use unzoned_api::host::Stored;
+use unzoned_api::host::{Stored, without_hash};
 use unzoned_cell::finding::SessionRecord;
 
 /// As the decoder counts it, which is twice for each level.
 const MAX_DEPTH: usize = 200;
+/// The kinds that maps are made of.
+const TREES: [&str; 3] = ["@map", "@sorted", "@node"];
 
 /// The version of the object's type, and its value.
 pub fn to_json(key: &Key, bytes: &Bytes) -> (u16, Box<RawValue>) {
     let (version, value) = match SessionRecord::read(key, bytes) {
         Some(record) => (1, session(record)),
+        None if TREES.contains(&key.kind()) => (1, unpack_tree(unstamp(bytes).1)),
         None if key.kind().starts_with(['@', '$']) && key.kind() != "$id" && key.kind() != "$operator_id" => {
             (1, unpack(unstamp(bytes).1))
         }
@@ -50,6 +53,22 @@ fn unpack(value: Value) -> Value {
         Value::Map(fields) => Value::Map(fields.into_iter().map(unpack_field).collect()),
         other => other,
     }
+}
+
+/// A `Map`'s keys are encoded, each behind its hash. Those of other maps are stored as they are, and may be bytes.
+fn unpack_tree(node: Value) -> Value {
+    let Value::Map(fields) = node else { return node };
+    let unhash = |key: Value| match &key {
+        Value::Binary(stored) => without_hash(stored).map(decode).unwrap_or(key),
+        _ => key,
+    };
+    let field = |(name, value): (Value, Value)| match value {
+        Value::Array(keys) if name.as_str() == Some("keys") => {
+            (name, Value::Array(keys.into_iter().map(unhash).collect()))
+        }
+        other => (name, unpack(other)),
+    };
+    Value::Map(fields.into_iter().map(field).collect())
 }
 
 fn unpack_field((name, value): (Value, Value)) -> (Value, Value) {
@@ -154,6 +173,22 @@ mod tests {
         check("a/1", b"\x91\xc4\x01\x2a", 1, r#"[{"$hex":"2a"}]"#);
         check("a/1", b"\xdd\xff\xff\xff\xff", 1, r#"{"$hex":"ddffffffff"}"#);
         check("a/1", &[0x91; 5000], 1, &format!(r#"{{"$hex":"{}"}}"#, "91".repeat(5000)));
+    }
+
+    #[test]
+    fn a_maps_keys_are_shown_without_their_hashes_and_keys_of_bytes_as_bytes() {
+        let node = |key: &[u8]| [b"\x81\xa4keys\x91\xc4", &[key.len() as u8][..], key].concat();
+        for number in 0..1500_u64 {
+            let mut encoded = Vec::new();
+            rmpv::encode::write_value(&mut encoded, &number.into()).unwrap();
+            let hashed = [&xxhash_rust::xxh3::xxh3_64(&encoded).to_be_bytes()[..4], &encoded].concat();
+            for key in ["@map/m", "@node/~1.a"] {
+                check(key, &node(&hashed), 1, &format!(r#"{{"keys":[{number}]}}"#));
+            }
+        }
+        for key in ["@sorted/s", "@node/~1.a"] {
+            check(key, &node(b"*"), 1, r#"{"keys":[{"$hex":"2a"}]}"#);
+        }
     }
 
     #[test]

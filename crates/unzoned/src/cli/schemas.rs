@@ -93,7 +93,9 @@ fn as_it_travels(mut schema: Schema) -> Value {
             Some("ip") => json!({"anyOf": [version("V4"), version("V6")]}),
             _ => return,
         };
-        part.ensure_object().retain(|keyword, _| keyword == "description");
+        part.ensure_object().retain(|keyword, _| keyword == "description" || keyword == "default");
+        // A default is text too. All that can be said is that there is one.
+        part.get_mut("default").into_iter().for_each(|it| *it = Value::Null);
         part.ensure_object().extend(right.as_object().cloned().unwrap_or_default());
     };
     RecursiveTransform(correct).transform(&mut schema);

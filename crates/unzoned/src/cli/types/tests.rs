@@ -99,6 +99,25 @@ fn a_field_that_may_be_left_out_still_always_comes_back() {
 }
 
 #[test]
+fn no_two_types_get_one_name() {
+    #[derive(Serialize, JsonSchema)]
+    struct ShipInput(u8);
+    #[derive(Serialize, JsonSchema)]
+    struct Game(u8);
+    #[derive(Serialize, JsonSchema)]
+    struct Game_(bool);
+    check(
+        Handlers::new().task(refit).message::<ShipInput>().message::<Game>().message::<Game_>(),
+        &[
+            "args: { ship: ShipInput_; };",
+            "type ShipInput_ = { escort?",
+            "type ShipInput = number;",
+            "message: ShipInput | Game__ | Game_;",
+        ],
+    );
+}
+
+#[test]
 fn a_type_without_a_schema_is_unknown_and_is_named_in_a_warning() {
     let handlers = Handlers::new().task(whisper);
     assert!(Schemas::of(&handlers, false).undescribed.first().is_some_and(|rust| rust.ends_with("Secret>")));

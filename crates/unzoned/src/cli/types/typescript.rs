@@ -1,6 +1,6 @@
 //! JSON Schema to TypeScript, for the schemas that `schemars` makes of serde's data model.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::{Value, json};
 use unzoned_api::shape::KIND_KEYWORD;
@@ -21,8 +21,11 @@ pub(super) fn generate(schemas: &Schemas) -> String {
     let Schemas { inputs, outputs, .. } = schemas;
     let shared = || inputs.keys().filter(|name| outputs.contains_key(*name));
     let differ = shared().any(|name| inputs[name] != outputs[name]);
-    let of_input = Printer { inputs: shared().filter(|_| differ).cloned().collect() };
-    let of_output = Printer { inputs: BTreeSet::new() };
+    let mut taken = BTreeSet::from(RESERVED.map(String::from));
+    let mut of_output = Printer::default();
+    of_output.name_all(outputs.keys().chain(inputs.keys()).collect(), "", &mut taken);
+    let mut of_input = of_output.clone();
+    of_input.name_all(shared().filter(|_| differ).collect(), "Input", &mut taken);
 
     let tasks = schemas.tasks.iter().map(|task| {
         let arguments = task.arguments.iter().map(|argument| Member {
@@ -55,19 +58,28 @@ pub(super) fn generate(schemas: &Schemas) -> String {
 }
 
 /// Writes types. A schema that it does not understand is `unknown`, which is never wrong.
+#[derive(Clone, Default)]
 struct Printer {
-    /// Definitions that go by another name here, since what may be sent differs from what comes back.
-    inputs: BTreeSet<String>,
+    /// By definition. One goes by two names if what may be sent differs from what comes back.
+    names: BTreeMap<String, String>,
 }
 
 /// What a generated file declares or uses besides the game's own types.
 const RESERVED: [&str; 5] = ["Game", "Int64", "Ref", "Array", "Record"];
 
 impl Printer {
+    /// A name that is taken gets underscores, once all that are free have been given.
+    fn name_all(&mut self, definitions: BTreeSet<&String>, suffix: &str, taken: &mut BTreeSet<String>) {
+        let wish = |definition: &String| definition.replace(|c: char| !c.is_alphanumeric(), "_") + suffix;
+        let mut left = Vec::from_iter(definitions.into_iter().map(|it| (it.clone(), wish(it))));
+        while !left.is_empty() {
+            self.names.extend(left.extract_if(.., |(_, name)| taken.insert(name.clone())));
+            left.iter_mut().for_each(|(_, name)| name.push('_'));
+        }
+    }
+
     fn name(&self, definition: &str) -> String {
-        let plain: String = definition.chars().map(|c| if c.is_alphanumeric() { c } else { '_' }).collect();
-        let suffix = if self.inputs.contains(definition) { "Input" } else { "" };
-        format!("{plain}{suffix}{}", if RESERVED.contains(&definition) { "_" } else { "" })
+        self.names.get(definition).cloned().unwrap_or("unknown".into())
     }
 
     /// `depth` is the indentation of the line on which the type starts.

@@ -5,7 +5,7 @@ use serde_json::Value;
 use super::forms::{Content, Field, Form, Variant};
 use super::names::{Scope, block, comment, literal};
 use super::types::{Type, Types};
-use crate::cli::schemas::description;
+use crate::cli::schemas::{description, list};
 
 /// A field, or a task's argument.
 pub(super) struct Member<'a> {
@@ -24,10 +24,12 @@ impl<'a> Member<'a> {
         types: &Types,
         name: String,
         &Field { name: key, schema, is_optional }: &Field<'a>,
-        has_own_default: bool,
+        may_have_default: bool,
     ) -> Member<'a> {
         let of = types.of(schema);
-        let sends_null = is_optional && has_own_default && matches!(of, Type::Option(_));
+        let is_option =
+            matches!(of, Type::Option(_)) || list(schema, "anyOf").iter().any(|it| it["type"] == "null");
+        let sends_null = may_have_default && is_option;
         Member { key, name, of: if is_optional { of.optional() } else { of }, is_optional, sends_null }
     }
 
@@ -45,7 +47,7 @@ impl<'a> Member<'a> {
         if !self.sends_null {
             return declare_field(name, &self.of, default);
         }
-        let initial = self.of.initial(default).unwrap_or("null".into());
+        let initial = self.of.initial(default).unwrap_or("default".into());
         format!(
             "public {of} {name} {{ get => __{name}.IsSet ? __{name}.Value : ({of})({initial}); set => __{name} = value; }}\n\
              internal U::Optional<{of}> __{name};\n"
@@ -179,10 +181,11 @@ fn write_by_variant(name: &str, arms: &str) -> String {
 }
 
 fn declare_fields<'a>(types: &Types, mut scope: Scope, fields: &[Field<'a>]) -> (Vec<Member<'a>>, String) {
-    let members =
-        Vec::from_iter(fields.iter().map(|field| {
-            Member::new(types, scope.upper(field.name), field, !field.schema["default"].is_null())
-        }));
+    let members = Vec::from_iter(fields.iter().map(|field| {
+        // The schema lacks a default that would be skipped or cannot be written, and has null for an infinite one.
+        let may_have_default = field.is_optional || field.schema.get("default").is_some();
+        Member::new(types, scope.upper(field.name), field, may_have_default)
+    }));
     let lines = members.iter().zip(fields).map(|(member, Field { schema, .. })| {
         comment(&description(schema)) + &member.as_field(&schema["default"])
     });

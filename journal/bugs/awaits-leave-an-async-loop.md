@@ -1,0 +1,24 @@
+# C# awaits left a game loop that awaits its next frame
+
+Found by an AI model that tested the system and had not written it.
+
+## How it showed
+
+With a loop of `Poll()` and `await Task.Delay(16)`, 755 to 940 of 1,000 awaits went on outside `Poll`, about half of them out of order.
+
+## Cause
+
+[The first fix](awaits-leave-the-game-loop.md) took a call for a worker's if it was made on another thread than the poll. Such a loop changes threads between frames.
+
+## Fix
+
+Once a loop has changed threads and is polled on the pool, calls from any thread of the pool count as the game's, and so do those from the thread that polled first.
+To go by the thread that polled last would miss a call that comes before its frame's poll.
+
+## What it cost
+
+Beside such a loop, a worker on the pool cannot be told from the game. Its awaits go on inside `Poll` too, so it must not block after one.
+
+## Tests
+
+"awaits go on inside a poll though the loop has moved to another thread, as an async one does" failed before the fix. The case that first showed it now passes.
