@@ -19,12 +19,16 @@ mod log;
 mod membership;
 mod message;
 mod pace;
+mod patience;
+mod probes;
 mod quiescence;
 mod reading;
 mod restart;
 mod retention;
+mod rounds;
 mod setting;
 mod snapshot;
+mod spill;
 mod status;
 mod steward;
 mod supply;
@@ -81,6 +85,8 @@ pub struct Replication {
     leaders_hiccups: Option<usize>,
     /// The store is writing a checkpoint, and cannot take a snapshot meanwhile.
     checkpointing: bool,
+    /// Spilled entries have been asked of the disk.
+    is_reading_log: bool,
     restart: Restart,
 }
 
@@ -107,6 +113,7 @@ impl Replication {
             quiescence: Quiescence::default(),
             leaders_hiccups: None,
             checkpointing: false,
+            is_reading_log: false,
             restart: Restart::default(),
         })
     }
@@ -126,6 +133,13 @@ impl Replication {
         let bytes_per_s = |is_urgent| if is_urgent { u64::MAX } else { setting.config.snapshot_bytes_per_s };
         match message {
             Message::Raft(message, annex) => self.handle_raft(setting, *message, &annex, counters),
+            Message::PullBooks { of, ticket, .. } | Message::Pull { of, ticket, .. }
+                if of == group.id && self.supply.has_sent(from, ticket) =>
+            {
+                self.supply.handle_staging(setting.now, from);
+                group.outbox.push((from, Message::Sent { ticket }));
+            }
+            Message::Sent { ticket } => self.download.handle_sent(setting.now, ticket),
             Message::PullBooks { of, ticket, index, offset } if of == group.id => {
                 let piece = self.supply.piece_of_books(setting, group, (from, ticket), index, offset);
                 group.outbox.extend(piece.map(|piece| (from, piece)));
@@ -265,13 +279,18 @@ impl Replication {
         self.group.vigil.set_contact(contact)
     }
 
-    pub fn handle_synced(&mut self) {
-        self.group.writer.handle_synced();
+    pub fn handle_synced(&mut self, now: Time) {
+        self.group.writer.handle_synced(now);
     }
 
     pub fn handle_scanned(&mut self, config: &Config, ticket: u64, objects: Vec<(Key, Stored)>) {
         let reflects = self.group.log().applied.max(self.group.log().state.filled_to);
         self.group.outbox.extend(self.supply.handle_scanned(config, ticket, objects, reflects));
+    }
+
+    pub fn handle_log_read(&mut self, first: u64, entries: Vec<eraftpb::Entry>) {
+        self.is_reading_log = false;
+        self.group.handle_log_read(first, entries);
     }
 
     pub fn handle_staged(&mut self, setting: &Setting) {
@@ -304,7 +323,11 @@ impl Replication {
             self.rouse(now);
         }
         self.group.is_founded_for_good = setting.world_opened;
-        if let Some(pull) = self.download.poll_pull(now, config.election_timeout) {
+        let leader = self.leader_heard(setting);
+        let still_stands = |offer: &eraftpb::Message| {
+            leader == Some(ReplicaId(offer.from).node()) && self.group.needs(offer)
+        };
+        if let Some(pull) = self.download.poll_pull(now, config.election_timeout, still_stands) {
             self.defence().show_log_before_it_is_replaced(setting);
             self.group.outbox.push(pull);
         }
@@ -363,7 +386,7 @@ impl Replication {
             self.supply.retry_snapshots(setting, &mut self.group);
         }
         if !self.group.is_in_office() {
-            self.steward = Steward::default();
+            self.steward.rest(self.group.leader());
             if setting.stopping {
                 self.group.pass_on_unused_lead(now);
             }
@@ -373,6 +396,7 @@ impl Replication {
             return None;
         }
         let survey = Survey { now, group: &self.group, wish, election_timeout: config.election_timeout };
+        self.steward.time_rounds(&survey);
         if survey.has_quorum() {
             self.standing.note(now, config.election_timeout, self.group.id, Counted::CaughtUp);
         }
@@ -405,8 +429,9 @@ impl Replication {
         self.group.propose_membership(membership);
     }
 
-    pub fn hand_over(&mut self, to: ReplicaId) {
-        self.group.transfer_leadership(to);
+    pub fn hand_over(&mut self, now: Time, config: &Config, to: ReplicaId) {
+        let wait = patience::for_handover(config.election_timeout, self.steward.sync_time(&self.group, to));
+        self.group.transfer_leadership(to, now + wait);
     }
 
     pub fn advance(&mut self, committed: &mut Vec<Committed>) -> Result<(), Damaged> {
@@ -417,8 +442,13 @@ impl Replication {
         self.group.writer.backlog_bytes()
     }
 
-    pub fn drain_disk_requests(&mut self) -> impl Iterator<Item = DiskRequest> {
-        self.disk.drain(..).chain(self.group.writer.poll_request())
+    pub fn drain_disk_requests(&mut self, now: Time) -> impl Iterator<Item = DiskRequest> {
+        if !self.is_reading_log {
+            let read = self.group.log_mut().spill.poll_read();
+            self.is_reading_log = read.is_some();
+            self.disk.extend(read);
+        }
+        self.disk.drain(..).chain(self.group.writer.poll_request(now))
     }
 
     /// Raft asks nothing of a node that is off the roll, or on behalf of one, so no majority can be made of them.
@@ -449,8 +479,9 @@ impl Replication {
     ) {
         let is_heartbeat = message.is_heartbeat();
         let (Message::Raft(message, annex), true) = (message, is_heartbeat) else { return };
+        let sync_ms = self.group.writer.times.usual().as_millis().try_into().unwrap_or(u16::MAX);
         annex.condition =
-            Some(Condition { is_settled: !self.group.vigil.awaits_a_leader(), is_warm, hiccups });
+            Some(Condition { is_settled: !self.group.vigil.awaits_a_leader(), is_warm, hiccups, sync_ms });
         if message.get_msg_type() == MessageType::MsgHeartbeat && self.group.is_in_office() {
             let survey = Survey { now, group: &self.group, wish, election_timeout: config.election_timeout };
             annex.is_quiescent = self.is_quiescent();

@@ -5,83 +5,21 @@ mod support;
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use support::image::Image;
-use support::{Node, append, checkpoint, options};
-use tempfile::{TempDir, tempdir, tempdir_in};
-use unzoned_store::{DEFAULT_PROOF_DIR, Doubt, Options, drop_proof};
+use support::machine::{Machine, lineage, write_log, write_objects};
+use support::{Node, append, checkpoint};
+use tempfile::tempdir;
+use unzoned_store::{Doubt, Options, drop_proof};
 use unzoned_wire::CellId;
 use unzoned_wire::disk::Milestone;
 
 const LOG: &str = "data/log/0000000000000001.raftlog";
 const MANIFEST: &str = "data/objects/manifest";
-
-struct Machine {
-    memory: TempDir,
-    disk: TempDir,
-}
-
-impl Machine {
-    fn new() -> Machine {
-        Machine { memory: tempdir_in(DEFAULT_PROOF_DIR).unwrap(), disk: tempdir().unwrap() }
-    }
-
-    /// The sizes are such that all stays in one log file.
-    fn options(&self) -> Options {
-        let dir = self.disk.path();
-        Options { proof_dir: self.memory.path().into(), ..Options::new(dir, options(dir).identity) }
-    }
-
-    fn start(&self) -> Node {
-        Node::with(self.options()).unwrap()
-    }
-
-    /// Starts, writes to the log and then to the objects, and stops. Returns the lineage that it had.
-    fn run(&self) -> u64 {
-        let node = self.start();
-        write_log(&node);
-        write_objects(&node);
-        lineage(&node)
-    }
-
-    fn copy(&self) -> Image {
-        Image::of(self.disk.path())
-    }
-
-    fn put_back(&self, copy: &Image) {
-        fs::remove_dir_all(self.disk.path()).unwrap();
-        fs::rename(copy.restore().keep(), self.disk.path()).unwrap();
-    }
-
-    fn note(&self) -> PathBuf {
-        let only = |dir: &Path| fs::read_dir(dir).unwrap().next().unwrap().unwrap().path();
-        only(&only(self.memory.path()))
-    }
-
-    /// Starts, which must end `old`, and says why it did.
-    #[track_caller]
-    fn doubt(&self, old: u64) -> Doubt {
-        let node = self.start();
-        assert_ne!(lineage(&node), old);
-        node.store.doubt().unwrap().clone()
-    }
-}
-
-fn lineage(node: &Node) -> u64 {
-    node.replica(1).unwrap().recovered.lineage
-}
-
-fn write_log(node: &Node) {
-    node.replica(1).unwrap().ask(append(1..=3, 1)).unwrap();
-}
-
-fn write_objects(node: &Node) {
-    node.replica(1).unwrap().ask(checkpoint(3, &["a"], b"value")).unwrap();
-}
 
 #[test]
 fn a_milestone_from_further_on_withdraws_the_lineage_and_the_new_one_outlives_the_process() {
@@ -220,18 +158,13 @@ fn a_longer_copy_from_before_a_fork_is_not_taken_for_the_present() {
 #[test]
 fn a_write_that_was_never_answered_may_be_lost_but_cannot_come_back_in_place_of_another() {
     let machine = Machine::new();
-    let node = machine.start();
-    // A note that is written late passes for a copy. So it is copied at once, and later only its folder is moved.
-    let (note, early) = (machine.note(), tempdir_in(DEFAULT_PROOF_DIR).unwrap());
-    fs::copy(&note, early.path().join(note.file_name().unwrap())).unwrap();
+    let (node, early) = machine.start_and_copy_note();
     let (first, without) = (lineage(&node), machine.copy());
     write_log(&node);
     drop(node);
     let with = machine.copy();
     // As if the process had been killed between that write and its note.
-    let folder = note.parent().unwrap();
-    fs::set_permissions(&early, fs::metadata(folder).unwrap().permissions()).unwrap();
-    fs::remove_dir_all(folder).and_then(|()| fs::rename(early.keep(), folder)).unwrap();
+    machine.put_note_back(early);
 
     machine.put_back(&without);
     assert_eq!(lineage(&machine.start()), first);
@@ -288,9 +221,8 @@ fn a_note_that_is_put_back_with_its_folder_proves_nothing() {
     assert_eq!(machine.doubt(first), Doubt::CopiedNote);
 }
 
-#[test]
-fn a_failed_sync_ends_the_lineage() {
-    let machine = Machine::new();
+/// Returns the lineage of that run.
+fn fail_a_sync(machine: &Machine) -> u64 {
     let node = Node::with(Options { log_bytes: 64 << 10, ..machine.options() }).unwrap();
     let replica = node.replica(1).unwrap();
     replica.ask(append(1..=20, 1)).unwrap();
@@ -299,7 +231,21 @@ fn a_failed_sync_ends_the_lineage() {
     replica.ask(append(21..=21, 1)).unwrap_err();
     drop(node);
     fs::remove_file(next_file).unwrap();
-    assert_eq!(machine.doubt(replica.recovered.lineage), Doubt::NoNote);
+    replica.recovered.lineage
+}
+
+#[test]
+fn a_failed_sync_ends_the_lineage() {
+    let machine = Machine::new();
+    assert_eq!(machine.doubt(fail_a_sync(&machine)), Doubt::NoNote);
+}
+
+#[test]
+fn a_fault_of_the_disk_does_not_make_the_machine_forget_what_was_logged() {
+    let machine = Machine::new();
+    fail_a_sync(&machine);
+    machine.put_back(&Image::default());
+    assert!(machine.start().store.has_lost_writes(CellId(1)));
 }
 
 #[test]
@@ -386,183 +332,5 @@ fn whichever_old_files_are_put_back_a_lineage_is_kept_only_with_all_that_was_ans
             disk.take_from(recent.choose(&mut random).unwrap(), part);
             machine.put_back(&disk);
         }
-    }
-}
-
-#[test]
-fn a_loss_is_remembered_through_restarts_until_the_replicas_have_caught_up_under_the_present_lineage() {
-    let machine = Machine::new();
-    let (first, copy) = (machine.run(), machine.copy());
-    machine.run();
-    assert!(!machine.start().store.has_lost_writes(CellId(1)));
-    machine.put_back(&copy);
-    assert!(machine.start().store.has_lost_writes(CellId(1)));
-    let node = Node::with(Options { proves: false, ..machine.options() }).unwrap();
-    for caught_up_under in [None, Some(first)] {
-        node.store.review_loss(caught_up_under).unwrap();
-        assert!(node.store.has_lost_writes(CellId(1)));
-    }
-    node.store.review_loss(Some(lineage(&node))).unwrap();
-    drop(node);
-    assert!(!machine.start().store.has_lost_writes(CellId(1)));
-}
-
-#[test]
-fn a_milestone_from_further_on_shows_a_loss_with_or_without_a_reboot() {
-    for reboots in [false, true] {
-        let machine = Machine::new();
-        let reached = machine.start().store.milestone().unwrap();
-        if reboots {
-            drop_proof(machine.memory.path(), &machine.options().identity).unwrap();
-        }
-        let node = machine.start();
-        node.store.hear_of(reached).unwrap();
-        assert!(!node.store.has_lost_writes(CellId(1)));
-        node.store.hear_of(Milestone { write: reached.write + 1, ..reached }).unwrap();
-        drop(node);
-        assert!(machine.start().store.has_lost_writes(CellId(1)));
-    }
-}
-
-/// As when a volume has not mounted, or the wrong one has.
-#[test]
-fn the_right_folder_that_is_put_back_has_lost_only_what_was_logged_in_the_wrong_one() {
-    for (is_empty, is_touched) in [(true, false), (false, false), (true, true)] {
-        let machine = Machine::new();
-        machine.run();
-        let wrong = if is_empty { Image::default() } else { machine.copy() };
-        let (last, right) = (machine.run(), machine.copy());
-        machine.put_back(&wrong);
-        drop(machine.start());
-        let node = machine.start();
-        assert!(node.store.has_lost_writes(CellId(1)));
-        if is_touched {
-            node.replica(2).unwrap().ask(append(1..=1, 1)).unwrap();
-        }
-        let witnessed = Milestone { write: 1000, ..node.store.milestone().unwrap() };
-        drop(node);
-
-        machine.put_back(&right);
-        let node = machine.start();
-        node.store.hear_of(witnessed).unwrap();
-        assert_ne!(lineage(&node), last);
-        drop(node);
-        let node = machine.start();
-        assert_eq!([1, 2].map(|cell| node.store.has_lost_writes(CellId(cell))), [false, is_touched]);
-        assert_eq!((node.store.loss_code().is_some(), node.store.doubt()), (is_touched, None));
-    }
-}
-
-#[test]
-fn the_folder_from_before_a_loss_that_has_been_made_good_is_an_old_copy() {
-    let machine = Machine::new();
-    let (_, right) = (machine.run(), machine.copy());
-    machine.put_back(&Image::default());
-    let node = machine.start();
-    node.store.review_loss(Some(lineage(&node))).unwrap();
-    drop(node);
-    assert_eq!(machine.start().store.doubt(), None);
-    machine.put_back(&right);
-    assert!(machine.start().store.has_lost_writes(CellId(1)));
-}
-
-#[test]
-fn a_clock_that_has_gone_back_is_no_sign_of_a_loss() {
-    for restarts in [false, true] {
-        let machine = Machine::new();
-        let reached = machine.start().store.milestone().unwrap();
-        drop_proof(machine.memory.path(), &machine.options().identity).unwrap();
-        if restarts {
-            machine.run();
-        }
-        let node = machine.start();
-        node.store.hear_of(Milestone { at_ms: reached.at_ms + 3_600_000, ..reached }).unwrap();
-        assert_eq!(node.store.loss_code(), None);
-    }
-}
-
-/// Starts, hears what etcd has, and logs so many writes. Returns what etcd then has.
-fn run_after(machine: &Machine, witnessed: Option<Milestone>, writes: usize) -> Option<Milestone> {
-    let node = machine.start();
-    witnessed.into_iter().for_each(|it| node.store.hear_of(it).unwrap());
-    (0..writes).for_each(|_| write_log(&node));
-    node.store.review_loss(Some(lineage(&node))).unwrap();
-    node.store.milestone()
-}
-
-fn shows_a_loss_after_a_reboot(machine: &Machine, witnessed: Option<Milestone>) -> bool {
-    drop_proof(machine.memory.path(), &machine.options().identity).unwrap();
-    let node = machine.start();
-    node.store.hear_of(Milestone { at_ms: 0, ..witnessed.unwrap() }).unwrap();
-    node.store.loss_code().is_some()
-}
-
-#[test]
-fn a_new_disk_counts_on_from_the_old_one_even_if_it_is_restarted_before_its_first_entry() {
-    for idle_runs in [0, 2] {
-        let (old, new) = (Machine::new(), Machine::new());
-        let of_old = run_after(&old, None, 30);
-        // etcd never hears of these.
-        run_after(&old, of_old, 30);
-        let idle = (0..idle_runs).fold(of_old, |witnessed, _| run_after(&new, witnessed, 0));
-        let of_new = run_after(&new, idle, 1);
-        assert!(!shows_a_loss_after_a_reboot(&new, of_old) && !shows_a_loss_after_a_reboot(&new, of_new));
-        assert!(shows_a_loss_after_a_reboot(&old, of_new));
-    }
-}
-
-/// As when a volume did not mount, and a reboot has mended that.
-#[test]
-fn a_run_on_an_empty_folder_that_logged_no_entry_is_not_held_against_the_right_one() {
-    let (right, empty) = (Machine::new(), Machine::new());
-    let witnessed = run_after(&empty, run_after(&right, None, 30), 0);
-    assert!(!shows_a_loss_after_a_reboot(&right, witnessed));
-}
-
-#[test]
-fn what_an_old_disk_writes_before_it_hears_from_etcd_does_not_hide_its_loss() {
-    for is_old in [false, true] {
-        let machine = Machine::new();
-        let (_, copy, witnessed) = (machine.run(), machine.copy(), run_after(&machine, None, 5));
-        if is_old {
-            machine.put_back(&copy);
-        }
-        drop_proof(machine.memory.path(), &machine.options().identity).unwrap();
-        let start = || Node::with(Options { awaits_check: true, ..machine.options() }).unwrap();
-        (0..9).for_each(|_| write_log(&start()));
-        let node = start();
-        assert_eq!(node.store.milestone(), None);
-        node.store.hear_of(witnessed.unwrap()).and_then(|()| node.store.note_checked()).unwrap();
-        assert_eq!(node.store.loss_code().is_some(), is_old);
-
-        node.store.review_loss(Some(lineage(&node))).unwrap();
-        let reached = node.store.milestone().unwrap();
-        drop(node);
-        let node = start();
-        node.store.hear_of(reached).unwrap();
-        assert_eq!(node.store.loss_code(), None);
-    }
-}
-
-/// As a pod does that has a network volume.
-#[test]
-fn a_folder_that_returns_to_a_machine_has_lost_nothing_unless_it_left_as_an_old_copy() {
-    for is_old in [false, true] {
-        let (here, there) = (Machine::new(), Machine::new());
-        let (_, copy) = (here.run(), here.copy());
-        if is_old {
-            here.run();
-        }
-        there.put_back(&copy);
-        for _ in 0..4 {
-            there.run();
-            drop_proof(there.memory.path(), &there.options().identity).unwrap();
-        }
-        here.put_back(&there.copy());
-        let node = here.start();
-        assert_eq!(
-            (node.store.doubt(), node.store.loss_code().is_some()),
-            (Some(&Doubt::OtherHistory), is_old)
-        );
     }
 }
