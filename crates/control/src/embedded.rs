@@ -17,6 +17,7 @@ pub(crate) async fn run(
     let mut map = memory
         .map_or_else(|| ClusterMap::new(ClusterId(rand::random())), |memory| ClusterMap::clone(&memory.map));
     let id = map.register(settings.profile.clone());
+    map.ensure_secret(None);
     let mut saved_version = None;
     loop {
         let health = Health::from([(id, link.reports.borrow_and_update().clone())]);

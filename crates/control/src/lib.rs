@@ -22,6 +22,7 @@ mod memory;
 mod placement;
 mod planner;
 mod report;
+mod secret;
 mod turns;
 mod versions;
 
@@ -39,4 +40,5 @@ pub use map::{ClusterId, ClusterMap, Member, Profile};
 pub use memory::{has_joined, saved_map};
 pub use planner::{Planner, Policy};
 pub use report::{Health, LedCell, Report};
+pub use secret::Secret;
 pub use versions::{Build, FORMATS, Span, Standing, Terms, Unknown, WIRE};

@@ -46,7 +46,7 @@ pub(crate) fn watch(admin: &Admin, control: &Control) -> ! {
 }
 
 fn compare(admin: &Admin, control: &Control) -> anyhow::Result<Verdict> {
-    let runtime = Arc::new(tokio::runtime::Builder::new_current_thread().enable_all().build()?);
+    let runtime = Arc::new(crate::threads::runtime()?);
     let remote = Remote::by_own_map(admin.client.clone(), runtime, control.clone());
     remote.run(release_accepted_losses(&remote, PATIENCE))
 }

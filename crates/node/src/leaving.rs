@@ -51,11 +51,9 @@ pub async fn hand_over(board: &Board, within: Duration) {
 
 const NOT_JOINED: &str = "this node has not joined its cluster yet. Ask another\n";
 
-pub async fn map(
-    State(admin): State<Arc<Admin>>,
-) -> Result<Json<Arc<ClusterMap>>, (StatusCode, &'static str)> {
+pub async fn map(State(admin): State<Arc<Admin>>) -> Result<Json<ClusterMap>, (StatusCode, &'static str)> {
     let (control, _) = admin.joined.get().ok_or((StatusCode::SERVICE_UNAVAILABLE, NOT_JOINED))?;
-    Ok(Json(control.map()))
+    Ok(Json(control.map().without_secret()))
 }
 
 pub async fn drain(

@@ -21,6 +21,7 @@ use tracing::warn;
 use tracing_subscriber::EnvFilter;
 
 use crate::program;
+use crate::threads::SpawnOwn;
 
 /// The most that Linux gives without privileges. It holds several thousand lines.
 #[cfg(target_os = "linux")]
@@ -87,7 +88,7 @@ pub fn start(setting: &str, format: LogFormat) -> anyhow::Result<()> {
     let _ = rustix::pipe::fcntl_setpipe_size(&writer, QUEUE_BYTES);
     let logger = tracing_subscriber::fmt().with_env_filter(filter(setting)?).with_ansi(file.is_terminal());
     let logger = logger.log_internal_errors(false).with_writer(std::sync::Arc::new(Queue(writer)));
-    thread::Builder::new().name("log".into()).spawn(move || pass_on(reader, file))?;
+    thread::Builder::new().name("log".into()).spawn_own(move || pass_on(reader, file))?;
     drop(match format {
         LogFormat::Text => logger.with_target(false).try_init(),
         LogFormat::Json => {

@@ -32,6 +32,7 @@ use crate::rollout::{self, Rollout};
 use crate::router::Router;
 use crate::runaway::{self, Bans, Deaths};
 use crate::security::{self, AdminClient, AdminPort, Certificate};
+use crate::threads::SpawnOwn;
 use crate::{NodeConfig, environment, leaving, replicas, stalls};
 
 /// Runs a node until SIGTERM or SIGINT, or until it cannot go on. It takes over the process's logging,
@@ -68,7 +69,7 @@ fn live(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
     // Never closed: the folder is in use for as long as any thread lives.
     std::mem::forget(process::lock_folder(&config.data)?);
 
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = crate::threads::runtime()?;
     let ending = runtime.block_on(async {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
@@ -347,8 +348,9 @@ fn spawn(
     work: impl FnOnce() -> anyhow::Result<()> + Send + 'static,
 ) -> anyhow::Result<()> {
     let fatal = fatal.clone();
-    let thread =
-        thread::Builder::new().name(name).spawn(move || work().unwrap_or_else(|error| fatal.raise(error)));
+    let thread = thread::Builder::new()
+        .name(name)
+        .spawn_own(move || work().unwrap_or_else(|error| fatal.raise(error)));
     thread.map(drop).context("cannot start a thread: raise this user's limit on processes")
 }
 

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tracing::{error, warn};
 
 use crate::clock::Throttle;
+use crate::threads::{self, SpawnOwn};
 use crate::{logging, runaway};
 
 const RESERVED_FILES: u64 = 4096;
@@ -32,15 +33,23 @@ impl Fatal {
     }
 }
 
-/// From now on a panic stops the process. It means a broken invariant, and a node that limps on without
-/// one of its threads is worse than a dead one. A handler's panic never gets here: the game's hook, which
-/// is set later, keeps those to itself.
+/// From now on a panic on this thread, or another of the node's own, stops the process. It means a broken invariant, and a
+/// node that limps on without one of its threads is worse than a dead one. A handler's panic never gets here: the game's
+/// hook, which is set later, keeps those to itself. One on a thread of the game's is left to whoever joins that.
 pub fn stop_on_panic() {
+    static OF_THE_GAME: Throttle = Throttle::new();
+    threads::adopt();
     let previous = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         runaway::Probe::excuse();
         if unzoned_store::contains_panic() {
             return error!("{panic}");
+        }
+        if !threads::is_own() {
+            if OF_THE_GAME.allows() {
+                error!(reason = ?format!("{:.1000}", panic.to_string()), "a thread that the game has started panicked");
+            }
+            return;
         }
         exit_soon(101);
         logging::flush();
@@ -62,7 +71,7 @@ pub fn exit_soon(code: i32) {
         std::thread::sleep(2 * logging::LAST_WORDS);
         runaway::exit_now(code)
     };
-    drop(std::thread::Builder::new().name("exit".into()).spawn(exit));
+    drop(std::thread::Builder::new().name("exit".into()).spawn_own(exit));
 }
 
 /// How the limit on open files is shared out. A store that cannot open a file stops its node, so whatever
@@ -132,10 +141,10 @@ pub async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
 
 /// Starts a thread that runs async tasks. Those on one thread share its wake-ups.
 pub fn reactor(name: &str) -> std::io::Result<Handle> {
-    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let runtime = threads::runtime()?;
     let handle = runtime.handle().clone();
     std::thread::Builder::new()
         .name(name.into())
-        .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+        .spawn_own(move || runtime.block_on(std::future::pending::<()>()))?;
     Ok(handle)
 }

@@ -40,7 +40,7 @@ pub fn routes() -> axum::Router<Arc<Admin>> {
 
 async fn world(State(admin): State<Arc<Admin>>) -> Result<Json<WorldView>, Refusal> {
     let (control, _) = admin.joined.get().ok_or(NOT_JOINED)?;
-    Ok(Json(WorldView { node: control.id(), map: control.map() }))
+    Ok(Json(WorldView { node: control.id(), map: control.map().without_secret().into() }))
 }
 
 /// The cluster's id and the map's version. The map of a large cluster is too much to fetch from every node.

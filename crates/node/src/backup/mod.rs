@@ -21,6 +21,7 @@ use unzoned_backup::Jobs;
 pub use self::storage::Storage;
 use crate::admin::Admin;
 use crate::priority::give_way;
+use crate::threads::SpawnOwn;
 
 /// In a salvage, a call names every object that is away from its home.
 const MAX_CALL_BYTES: usize = 512 << 20;
@@ -56,11 +57,14 @@ impl Backups {
         const NO_THREAD: &str = "it cannot start a thread: raise its limit on processes";
         let runtime = self.runtime.get_or_init(|| {
             let mut builder = Builder::new_multi_thread();
-            builder.worker_threads(1).thread_name("backup-io").on_thread_start(give_way);
+            builder.worker_threads(1).thread_name("backup-io").on_thread_start(|| {
+                crate::threads::adopt();
+                give_way();
+            });
             builder.enable_all().build().map(Arc::new)
         });
         let runtime = runtime.as_ref().ok().context(NO_THREAD)?.clone();
-        let thread = std::thread::Builder::new().name("backup".into()).spawn(move || {
+        let thread = std::thread::Builder::new().name("backup".into()).spawn_own(move || {
             give_way();
             work(runtime);
         });

@@ -12,6 +12,8 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use unzoned_api::host::SaltedMap;
 use unzoned_cell::NodeId;
 
+use crate::threads::SpawnOwn;
+
 pub struct DelayLine<T> {
     one_way: RangeInclusive<Duration>,
     held: Mutex<Held<T>>,
@@ -27,7 +29,7 @@ impl<T: Send + 'static> DelayLine<T> {
     ) -> std::io::Result<Arc<DelayLine<T>>> {
         let line = Arc::new(DelayLine { one_way, held: Mutex::new(Held::new()), sooner: Condvar::new() });
         let ours = line.clone();
-        std::thread::Builder::new().name("peers-delay".into()).spawn(move || ours.run(release))?;
+        std::thread::Builder::new().name("peers-delay".into()).spawn_own(move || ours.run(release))?;
         Ok(line)
     }
 

@@ -22,6 +22,7 @@ use crate::clock;
 use crate::peers::Sender;
 use crate::process::Fatal;
 use crate::router::Router;
+use crate::threads::SpawnOwn;
 
 /// A thread gives its gateways away once it has been awake for this share of so short a time.
 const FULL: (f32, Duration) = (0.85, Duration::from_millis(20));
@@ -70,7 +71,7 @@ impl Pool {
             let ((handover, handed), (shards, lately, steadily)) = (mpsc::channel(), Default::default());
             let mut worker = Worker { number, pool: self.clone(), handed, shards, lately, steadily };
             let work = move || worker.run().unwrap_or_else(|error| worker.pool.fatal.raise(error));
-            thread::Builder::new().name(format!("gateway-{number}")).spawn(work)?;
+            thread::Builder::new().name(format!("gateway-{number}")).spawn_own(work)?;
             slot.handover = Some(handover);
         }
         Ok(())

@@ -61,7 +61,7 @@ impl Driver {
         let (disk, mut recovered) =
             shared.store.recover(cell, move |reply| inbox.push_certain(Input::Disk(reply)))?;
         let mut config = shared.config.cell(self.layout.cells_on(id).count());
-        config.secret = shared.control.map().cluster.0.into();
+        config.secret = self.secret();
         let (seed, layout) = (rand::random(), self.layout.clone());
         let ending = Label::peel(cell, &mut recovered).and_then(|label| {
             let mut replica =
@@ -131,6 +131,7 @@ impl Driver {
                     Input::Query(asked) => askers.ask(now, &mut replica, asked),
                     Input::Layout(layout) => {
                         self.layout = layout.clone();
+                        replica.set_secret(self.secret());
                         replica.handle_layout(layout);
                     }
                 }
@@ -200,6 +201,11 @@ impl Driver {
             self.turn.set(None);
             (wake_at, listens_from) = (poll_at, replica.listens_from(now));
         }
+    }
+
+    /// A node that has started without etcd, on a map from before there were secrets, makes one up meanwhile.
+    fn secret(&self) -> u128 {
+        self.shared.control.map().secret.map_or_else(rand::random, u128::from)
     }
 
     fn surroundings(&self) -> Surroundings {

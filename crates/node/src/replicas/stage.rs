@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use crate::threads::SpawnOwn;
+
 const ENDS_AFTER: Duration = Duration::from_secs(5);
 /// With this many items queued, the replica waits.
 const MAX_QUEUED: usize = 64;
@@ -48,7 +50,7 @@ impl<T: Send + 'static> Stage<T> {
             std::thread::Builder::new()
                 .name(self.0.name.clone())
                 .stack_size(STACK_BYTES)
-                .spawn(move || shared.serve())
+                .spawn_own(move || shared.serve())
         };
         state.has_thread = state.has_thread || spawn().is_ok();
         if !state.has_thread {

@@ -7,6 +7,7 @@ use super::excuses::Activity;
 use super::gang::Contract;
 use crate::config::NodeConfig;
 use crate::runaway::{self, Offence, Probe, Watchdog};
+use crate::threads::SpawnOwn;
 
 /// Handlers run on this stack. Only what is touched takes memory.
 const STACK_BYTES: usize = 32 << 20;
@@ -28,7 +29,7 @@ impl Watched {
         config: &NodeConfig,
         run: impl FnOnce() + Send + 'static,
     ) -> std::io::Result<Watched> {
-        let thread = thread::Builder::new().name(name).stack_size(STACK_BYTES).spawn(|| {
+        let thread = thread::Builder::new().name(name).stack_size(STACK_BYTES).spawn_own(|| {
             runaway::limit_stack(STACK_BYTES);
             run()
         })?;

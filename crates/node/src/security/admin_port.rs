@@ -3,9 +3,12 @@
 //! A port with TLS still answers the probes in plain HTTP, so that whatever probes it needs no setting up.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::task::Poll;
+use std::time::{Duration, UNIX_EPOCH};
 
 use axum::Router;
 use axum::http::header::{X_CONTENT_TYPE_OPTIONS, X_FRAME_OPTIONS};
@@ -33,6 +36,8 @@ const MAX_HEAD_BYTES: usize = 64 << 10;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// For the head of each request, and so also for an idle connection.
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// From 1970 to the last day of the year 9999.
+const LAST_DATE: Duration = Duration::from_secs(253_402_214_400);
 
 static COMPLAINTS: Throttle = Throttle::new();
 
@@ -96,7 +101,11 @@ impl Caller {
         let service = service_fn(|request| self.answer(request, lacks_tls));
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
-        drop(http.serve_connection(TokioIo::new(stream), service).await);
+        let mut talk = pin!(http.serve_connection(TokioIo::new(stream), service));
+        poll_fn(
+            |cx| if http_can_write_the_date() { talk.as_mut().poll(cx).map(drop) } else { Poll::Ready(()) },
+        )
+        .await
     }
 
     async fn answer(&self, request: Request<Incoming>, lacks_tls: bool) -> Result<Response, Infallible> {
@@ -133,4 +142,13 @@ impl Caller {
             warn!("refused {} at the admin port: {why}", self.address);
         }
     }
+}
+
+/// hyper writes the date whenever it is polled, even if it is to send none, and panics if it cannot.
+fn http_can_write_the_date() -> bool {
+    let can = UNIX_EPOCH.elapsed().is_ok_and(|date| date < LAST_DATE);
+    if !can && COMPLAINTS.allows() {
+        warn!("the admin port cannot answer while the year is before 1970 or after 9999. Set the clock");
+    }
+    can
 }

@@ -9,6 +9,7 @@ use tokio::sync::watch;
 use tracing::{info, warn};
 
 use super::files::read_key_file;
+use crate::threads::SpawnOwn;
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
@@ -39,7 +40,7 @@ impl<T: Send + Sync + 'static> Renewed<T> {
         let mut in_use = read(&paths);
         let first = parse(&in_use).with_context(|| format!("cannot use {}", names(&paths, |_| true)))?;
         let (renew, current) = watch::channel(Arc::new(first));
-        std::thread::Builder::new().name("renewer".into()).spawn(move || {
+        std::thread::Builder::new().name("renewer".into()).spawn_own(move || {
             let mut complaint = None;
             while !renew.is_closed() {
                 std::thread::sleep(LOOK_EVERY);

@@ -5,12 +5,13 @@ use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::hint::black_box;
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Barrier};
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
-use unzoned_api::host::Salted;
+use unzoned_api::host::{Call, Effects, Host, Logic, Misfits, Patience, Rejection, Salted};
 use unzoned_api::prelude::*;
 use unzoned_api::{Handlers, Key};
 
@@ -18,6 +19,8 @@ use unzoned_api::{Handlers, Key};
 pub const SETTINGS: &str = "UNZONED_TEST_NODE";
 /// A cluster of this name has hooks.
 pub const WITH_HOOKS: &str = "hooks";
+/// In one of this name, a node that has been told to break panics when it is next asked for its status.
+pub const BREAKABLE: &str = "breakable";
 pub const HOARD_BYTES: usize = 50 << 20;
 pub const OPEN_FILES: u64 = 512;
 
@@ -68,8 +71,12 @@ fn misbehave(tx: &mut Tx, how: String) -> Result<()> {
         "capture by force" => loop {
             drop(black_box(Backtrace::force_capture()));
         },
-        // To the node, this is a bug of its own.
-        "panic elsewhere" => _ = std::thread::spawn(|| panic!("an invariant is broken")),
+        "panic on a thread" => std::thread::scope(|scope| _ = scope.spawn(|| panic!("a helper gives up"))),
+        "panic in a pool" => {
+            let pool = std::thread::Builder::new().name("supervisor".into());
+            drop(pool.spawn(|| panic!("a helper gives up")).unwrap().join());
+        }
+        "break the node" => IS_BROKEN.store(true, Relaxed),
         "block" => loop {
             std::thread::park();
         },
@@ -359,6 +366,45 @@ fn chatter(_tx: &mut Tx, lines: u32) -> Result<()> {
     Ok(())
 }
 
+#[task]
+fn roll(tx: &mut Tx) -> Result<u64> {
+    Ok(tx.rng().random())
+}
+
+#[task]
+fn set_clock(_tx: &mut Tx, ahead_s: i64) -> Result<()> {
+    crate::clocks::AHEAD_S.store(ahead_s, Relaxed);
+    Ok(())
+}
+
+static IS_BROKEN: AtomicBool = AtomicBool::new(false);
+
+/// To the node, its panic is a bug of the node's own.
+struct Breakable(Handlers);
+
+impl Logic for Breakable {
+    fn run(&self, call: &Call<'_>, host: &mut dyn Host) -> std::result::Result<Effects, Rejection> {
+        self.0.run(call, host)
+    }
+
+    fn references(&self, name: &str, args: &[u8]) -> Vec<Key> {
+        self.0.references(name, args)
+    }
+
+    fn has_task(&self, name: &str) -> bool {
+        self.0.has_task(name)
+    }
+
+    fn patience(&self) -> Option<Patience> {
+        None
+    }
+
+    fn misfits(&self) -> Misfits {
+        assert!(!IS_BROKEN.load(Relaxed), "an invariant is broken");
+        Misfits::default()
+    }
+}
+
 fn with_hooks(game: Handlers) -> Handlers {
     let game = game.task(note).task(diary).drop_after(Duration::from_secs(6));
     game.grace_period(Duration::from_secs(3))
@@ -398,7 +444,7 @@ fn node() {
     let game = game.task(count_later).scheduled(count_unless_cursed).task(grumble_later).scheduled(grumble);
     let game = game.task(strike_deal).task(read_deal).task(delete_deal);
     let game = game.task(write_tome).task(read_tomes).task(refuse_all).task(groups_of).scheduled(light);
-    let game = game.task(hash_things).task(captures_backtraces);
+    let game = game.task(hash_things).task(captures_backtraces).task(roll).task(set_clock);
     let game = game.watch(unzoned_api::watch::anyone, |tome: &Tome| tome.1[..200 << 10].to_owned());
     let game = game.task(paint).watch(unzoned_api::watch::anyone, show_ship);
     let game = game.task(hide).task(blunder).task(chatter).watch(
@@ -409,7 +455,9 @@ fn node() {
     if std::env::var_os(EARLY_ERROR).is_some() {
         drop(anyhow::anyhow!("an optional file of the game's is missing"));
     }
-    if let Err(error) = unzoned_node::run(config, Arc::new(game)) {
+    let game: Arc<dyn Logic> =
+        if config.cluster_name == BREAKABLE { Arc::new(Breakable(game)) } else { Arc::new(game) };
+    if let Err(error) = unzoned_node::run(config, game) {
         eprintln!("{error:#}");
         std::process::exit(1);
     }

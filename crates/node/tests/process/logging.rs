@@ -9,7 +9,7 @@ use crate::world::{World, count, until, within};
 
 /// The node has started again, and its pipe was full from the first line.
 async fn unheard_world() -> (World, PipeReader) {
-    let mut world = World::start(1).await;
+    let mut world = World::start_with(1, |config| config.cluster_name = crate::game::BREAKABLE.into()).await;
     let (reader, mut writer) = std::io::pipe().unwrap();
     rustix::io::ioctl_fionbio(&writer, true).unwrap();
     while writer.write(b"\n").is_ok() {}
@@ -46,7 +46,8 @@ async fn a_node_serves_while_nobody_reads_its_log_and_later_says_what_it_has_dro
 async fn a_node_whose_log_nobody_reads_still_stops_on_a_bug_or_a_signal() {
     let (mut world, _reader) = unheard_world().await;
     let player = world.player().await;
-    let _unanswered = player.call::<(), _>("misbehave", &json!({"how": "panic elsewhere"}));
+    let _unanswered = player.call::<(), _>("misbehave", &json!({"how": "break the node"}));
+    until(async || world.get(0, "status").await.is_none()).await;
     assert_eq!(world.nodes[0].ending().await.code(), Some(101));
 
     let (mut world, _reader) = unheard_world().await;

@@ -1,8 +1,10 @@
 //! Real node processes, given what they should never be given.
 
 mod bad_input;
+mod clocks;
 mod closing;
 mod damage;
+mod dice;
 mod discretion;
 mod disks;
 mod game;

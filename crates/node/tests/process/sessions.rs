@@ -7,7 +7,7 @@ use crate::bad_input::Raw;
 use crate::world::{World, until};
 
 /// Sends the task until it has a final answer.
-async fn finish(player: &mut Raw, task: Value) -> Value {
+pub async fn finish(player: &mut Raw, task: Value) -> Value {
     let mut answer = Value::Null;
     until(async || {
         answer = player.ask(task.to_string()).await;
@@ -17,7 +17,7 @@ async fn finish(player: &mut Raw, task: Value) -> Value {
     answer
 }
 
-async fn log_in(world: &World) -> Raw {
+pub async fn log_in(world: &World) -> Raw {
     let mut player = Raw::connect(world).await;
     assert_eq!(player.log_in().await["type"], "opened");
     player

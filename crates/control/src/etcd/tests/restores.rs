@@ -170,3 +170,16 @@ async fn a_planner_that_may_not_ask_for_the_status_assumes_one_restore_and_goes_
     })
     .await;
 }
+
+#[tokio::test]
+async fn an_old_world_gains_a_secret_and_keeps_it_though_etcd_goes_back_to_before_that() {
+    let mut server = Server::start(1).await;
+    store_a_world(&server, 3).await;
+    let copy = server.stop_and_copy();
+    server.start_from(&copy).await;
+    let node = Node::join(server.url(), 1).await;
+    let secret = node.control.map().secret.expect("a node starts with a secret");
+    server.start_from(&copy).await;
+    until("a secret", async || server.map().await.secret.is_some()).await;
+    assert_eq!(server.map().await.secret, Some(secret));
+}
