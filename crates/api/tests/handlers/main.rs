@@ -9,6 +9,7 @@ mod dated_ids;
 mod exactness;
 mod format7_duties;
 mod heroes;
+mod id_clock;
 mod limits;
 mod models;
 mod objects;

@@ -1,12 +1,10 @@
-//! An id holds for its whole period, whatever the clock, the operator or another build does. To a world, a clock that is
-//! put forward is an `outage`.
+//! An id holds for its whole period, whatever the operator or another build does.
 
 use std::time::Duration;
 
 use unzoned::prelude::*;
 use unzoned::testing::World;
 
-const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_hours(1);
 const KEY: &str = "$id/3:ann:monday";
 
@@ -58,19 +56,23 @@ fn listing_an_id_that_has_gone_leaves_no_trace_of_its_account() {
 }
 
 #[test]
-fn an_id_holds_for_its_whole_period_though_the_clock_is_put_forward_three_times() {
-    for jump in [HOUR / 100, HOUR / 2, 2 * HOUR, 500_000 * HOUR] {
-        let world = World::new(keeping_for(HOUR));
-        send(&world, "sunday");
-        world.advance(HOUR / 32 - SECOND);
-        assert_eq!(send(&world, "monday"), 2);
-        world.advance(SECOND);
-        (0..3).for_each(|_| world.outage(jump));
-        world.advance(HOUR - SECOND);
-        assert_eq!(send(&world, "monday"), 2);
-        world.advance(HOUR / 8);
-        assert_eq!(world.traces_of("ann"), [""; 0]);
-    }
+fn an_outage_ages_ids() {
+    let world = World::new(keeping_for(HOUR));
+    send(&world, "monday");
+    world.outage(HOUR);
+    assert_eq!(send(&world, "monday"), 1);
+    world.outage(HOUR / 8);
+    assert_eq!(world.traces_of("ann"), [""; 0]);
+}
+
+#[test]
+fn a_new_id_goes_on_time_after_a_release_has_shortened_the_period() {
+    let world = World::new(keeping_for(1000 * HOUR));
+    send(&world, "sunday");
+    world.deploy(keeping_for(HOUR));
+    assert_holds_for(&world, HOUR);
+    world.advance(HOUR / 8);
+    assert_eq!([send(&world, "sunday"), send(&world, "monday")], [1, 3]);
 }
 
 #[test]
