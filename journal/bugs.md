@@ -17,6 +17,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_keep_their_majority`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_were_lost_earlier`, `known_bug_a_lost_cell_in_the_midst_of_seventeen_dead_nodes_is_known_after_a_second_and_a_half` |
 | [drain-is-outrun](bugs/drain-is-outrun.md) | `known_bug_a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them` |
 | [innocent-killer](bugs/innocent-killer.md) | `known_bug_a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
+| [jumps-forget-ids](bugs/jumps-forget-ids.md#what-is-left) | `known_bug_an_id_holds_though_each_new_leader_has_long_been_further_ahead_than_any_before`, `known_bug_the_time_for_which_all_machines_were_off_ages_an_id` |
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `known_bug_two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
 | [founder-is-a-world-of-one](bugs/founder-is-a-world-of-one.md) | `known_bug_a_founder_that_goes_back_with_etcd_to_before_the_world_grew_serves_nothing_old` |
 | [erased-event-stays-in-a-readers-session](bugs/erased-event-stays-in-a-readers-session.md) | `known_bug_an_erasure_leaves_an_event_in_the_last_batch_of_a_reader_that_has_stopped` |
@@ -24,12 +25,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [handover-on-slow-disks](bugs/handover-on-slow-disks.md) | [`handover-on-slow-disks.py`](../testing/open-bugs/cases/handover-on-slow-disks.py) |
 | [unreachable-newcomer-wedges-the-planner](bugs/unreachable-newcomer-wedges-the-planner.md) | [`unreachable-newcomer-wedges-the-planner.py`](../testing/open-bugs/cases/unreachable-newcomer-wedges-the-planner.py) |
 | [rebuild-drowns-in-repeats](bugs/rebuild-drowns-in-repeats.md) | [`rebuild-drowns-in-repeats.py`](../testing/open-bugs/cases/rebuild-drowns-in-repeats.py) |
-| [session-expires-early](bugs/session-expires-early.md) | [`session-expires-early.py`](../testing/open-bugs/cases/session-expires-early.py) |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
-| [clock-blip-freezes-ticks](bugs/clock-blip-freezes-ticks.md) | [`clock-blip-freezes-ticks.py`](../testing/open-bugs/cases/clock-blip-freezes-ticks.py) |
-| [clock-back-keeps-ghosts](bugs/clock-back-keeps-ghosts.md) | [`clock-back-keeps-ghosts.py`](../testing/open-bugs/cases/clock-back-keeps-ghosts.py) |
 | [slow-disk-never-catches-up](bugs/slow-disk-never-catches-up.md) | [`slow-disk-never-catches-up.py`](../testing/open-bugs/cases/slow-disk-never-catches-up.py) |
-| [thread-panic-kills-nodes](bugs/thread-panic-kills-nodes.md) | [`thread-panic-kills-nodes.py`](../testing/open-bugs/cases/thread-panic-kills-nodes.py) |
 | [tagged-struct-beside-an-alias](bugs/tagged-struct-beside-an-alias.md) | [`tagged-struct-beside-an-alias.py`](../testing/open-bugs/cases/tagged-struct-beside-an-alias.py) |
 
 **Suspected, and not reproduced.** The page that is named says more.
@@ -64,7 +61,9 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [caught-error-leaves-a-call](bugs/caught-error-leaves-a-call.md) | A call that had failed was stored for good |
 | [check-release-passes-one-way](bugs/check-release-passes-one-way.md) | "This release can be undone", and it could not |
 | [chosen-name-erases-anothers-data](bugs/chosen-name-erases-anothers-data.md) | A player could choose a name whose erasure took another's events and messages |
+| [clock-back-keeps-ghosts](bugs/clock-back-keeps-ghosts.md) | `on_drop` was late by as much as the clocks were put back |
 | [clock-back-stops-the-world](bugs/clock-back-stops-the-world.md) | A clock that went back condemned sound disks |
+| [clock-blip-freezes-ticks](bugs/clock-blip-freezes-ticks.md) | A clock that was ahead for a moment stopped `tick_every` timers |
 | [clock-forgets-ids](bugs/clock-forgets-ids.md) | Putting a clock right made ids expire |
 | [close-before-opened-is-missed](bugs/close-before-opened-is-missed.md) | on_drop came late for a connection that closed during its login |
 | [cluster-drain-deletes-preserved](bugs/cluster-drain-deletes-preserved.md) | `cluster drain` deleted preserved data |
@@ -75,6 +74,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [csharp-null-becomes-the-default](bugs/csharp-null-becomes-the-default.md) | C# could not send `None` for an option with a default |
 | [dead-cell-stops-others-calls](bugs/dead-cell-stops-others-calls.md) | A dead cell stopped the calls of living ones |
 | [deposed-leader-overflows](bugs/deposed-leader-overflows.md) | A long linked list ended each node that lost the lead |
+| [dice-follow-the-clusters-id](bugs/dice-follow-the-clusters-id.md) | Whoever read the cluster's id could foresee every roll |
 | [erased-account-stays-in-a-session](bugs/erased-account-stays-in-a-session.md) | An erased account's request stayed in a node's own session |
 | [erasure-misses-leftovers](bugs/erasure-misses-leftovers.md) | An erasure missed a removed topic's events, and a cancelled call |
 | [erasure-skips-on-erase](bugs/erasure-skips-on-erase.md) | An older build finished an erasure without `on_erase` |
@@ -144,6 +144,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [scrub-forgets-its-place](bugs/scrub-forgets-its-place.md) | A node that restarted often never checked its last files |
 | [second-recover-erases-the-living](bugs/second-recover-erases-the-living.md) | A second `recover` gave up a node that answered |
 | [sent-after-its-time](bugs/sent-after-its-time.md) | A task was first sent long after its time to live |
+| [session-expires-early](bugs/session-expires-early.md) | A session's time ran from its last keep-alive |
 | [skewed-clock-forgets-ids](bugs/skewed-clock-forgets-ids.md) | The fix for a clock that jumps made ids expire where clocks differ |
 | [slow-handler-deposes-every-leader](bugs/slow-handler-deposes-every-leader.md) | One slow timer caused elections without end |
 | [slow-link-fails-a-backup](bugs/slow-link-fails-a-backup.md) | A backup to a bucket timed out on a slow link |
@@ -151,14 +152,17 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [stale-token-shuts-out-a-new-etcd](bugs/stale-token-shuts-out-a-new-etcd.md) | Nodes never reached an etcd with users that had lost its data |
 | [storm-refuses-bystanders](bugs/storm-refuses-bystanders.md) | A storm of slow tasks on one object had other players refused |
 | [takeover-taken-back](bugs/takeover-taken-back.md) | A device took its session back, and was given another's answer |
+| [thread-panic-kills-nodes](bugs/thread-panic-kills-nodes.md) | A panic on a handler's own thread ended nodes |
 | [track-ids-lists-twice](bugs/track-ids-lists-twice.md) | After `track-ids`, a task with an id committed twice |
 | [two-backups-one-bucket](bugs/two-backups-one-bucket.md) | A backup succeeded, and another had deleted its files |
 | [types-differ-from-the-wire](bugs/types-differ-from-the-wire.md) | A generated type was not what was sent |
 | [typescript-gets-raw-bytes](bugs/typescript-gets-raw-bytes.md) | A reply with a map of tuples lost all its fields in TypeScript |
 | [uncounted-ranks-use-a-timer-up](bugs/uncounted-ranks-use-a-timer-up.md) | A timer that asked for ranks too early never ran |
 | [unsendable-call-churns](bugs/unsendable-call-churns.md) | Calls that could never be sent were tried for a day |
+| [upgrade-doubles-an-ids-life](bugs/upgrade-doubles-an-ids-life.md) | After the upgrade, a new id was kept for two periods |
 | [watches-depose-every-leader](bugs/watches-depose-every-leader.md) | Thousands of slow views caused elections without end |
 | [weak-login-keys](bugs/weak-login-keys.md) | Keys were judged by their length in bytes |
+| [year-10000-ends-a-node](bugs/year-10000-ends-a-node.md) | A clock beyond the year 9999 ended a node |
 
 The simulator found one more: [watches-starve-a-timer](bugs/watches-starve-a-timer.md).
 
@@ -416,6 +420,8 @@ write the change checks it. These verdicts come from reading the changes to test
 | `27017343`, `68fedf81` | Four pinned counts of the restart model have changed: three in `holders.rs`, and one in `vigil.rs`. | **Stricter.** No size or opening changed, and two properties were added. With `stand-once-listed`, the planner's new doubt and those properties taken out, all four old counts come back exactly. The runtime has both rules. |
 | `so_it_is_if_its_own_item_is_merged_with_another` | It is no longer expected to fail. | **Stricter.** Only that mark was removed. **A second AI model agrees,** and saw it fail without `e187a803`. |
 | `note_going_back` | A chunk counts as forgotten if it was fetched after the snapshot was taken, not after the time for which that was planned (seed 790098460070). | **The old check was wrong:** the snapshot came 1.4 ms late, and had the one chunk that was fetched. The node then forgot 92 ms, which is [an open bug](bugs/resumed-recording.md). **A second AI model agrees that it was wrong, and finds the new one as strict:** it differs only for chunks fetched before the snapshot, which the node cannot forget, and it excuses less than `8199f8dd` did. In 200 seeds from 790000000000, both pass and both withhold the excuse in 60 of 147 resumptions. |
+| `an_id_holds_for_its_whole_period_though_the_clock_is_put_forward_three_times` | It became `no_number_of_jumps_changes_the_life_of_an_id`, outside the test kit. And an id that format 7 listed goes after exactly 35 ticks, not 36. | **Stricter,** by its author. The old one used the kit's `outage` as a jump, and an outage must age ids. The new one has the same bounds, and a jump at every step. |
+| `a_panic_outside_any_handler_stops_the_node_though_a_runaway_has_the_lock_on_backtraces`, `a_node_whose_log_nobody_reads_still_stops_on_a_bug_or_a_signal` | The panic is on the admin port's thread, not on one that a handler has started. | **As strict,** by its author. The old trigger was [a bug](bugs/thread-panic-kills-nodes.md). No assertion changed. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. That is [an open bug](bugs/drain-is-outrun.md) too.

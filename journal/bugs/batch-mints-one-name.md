@@ -20,7 +20,10 @@ A task takes its names along when it travels, with a loan of each key.
 
 ## What is left
 
-A handler can still see other names in an attempt that is thrown away than in the one that commits: placeholders, or names from before `busy` or a second journey. Only a side effect of its own could show that. It would be simpler if `Host::mint` could end the attempt.
+A handler can still see other names in an attempt that is thrown away than in the one that commits: placeholders, or names from before `busy` or a second journey. Only a side effect of its own could show that.
+
+We looked for harm in that, by reading, and found none. Nothing of such an attempt is stored or answered, and dice do not depend on names. A game could see a bias only if it took its chance from a minted name, which is a counter.
+So names are not derived from the task, as dice are. A name says which cell holds its object, and one that was the same in every cell would make most inserts wait for another.
 
 ## What it cost
 

@@ -1,6 +1,6 @@
 # clock-back-keeps-ghosts: `on_drop` is late by as much as the clocks were put back
 
-**Open.** It was found by an AI model that tested the system and had not written it.
+**Fixed.** It was found by an AI model that tested the system and had not written it.
 
 ## How it showed
 
@@ -9,12 +9,18 @@ By the code, they wait for the hour. A game that allows one login at a time lock
 
 ## Cause
 
-A session's alarm keeps its time from the old clock. A use corrects the session's `used_ms`, but not its `alarm_ms`.
+A session's alarm kept its time from the old clock. A use corrected the session's `used_ms`, but not its `alarm_ms`.
 
-## The cure to try
+## Fix
 
-At a keep-alive or a save, set a new alarm if the old one is further ahead than the session's allowance. None of this has been built.
+The alarm of a session with hooks has a reach, and rings early if it is further ahead than that: see [`clock-blip-freezes-ticks`](clock-blip-freezes-ticks.md). The session then counts from now, or from its last use if that is earlier.
 
-## Test
+To correct the alarm at the session's next use would have missed a player whose node dies before that, and one who has dropped already.
 
-[Its case](../../testing/open-bugs/cases/clock-back-keeps-ghosts.py) is expected to show it, in `make test`.
+## What it cost
+
+If a clock is wrongly put back and then right, the second step is a jump ahead. As any such jump does, it may now drop players or end their grace early.
+
+## Tests
+
+`a_dead_nodes_player_drops_and_leaves_though_the_clock_has_gone_back_since_its_login`, in `crates/node/tests/process/clocks.rs`, fails without the fix. The case that first showed it no longer does.

@@ -1,6 +1,6 @@
 # clock-blip-freezes-ticks: a clock that is ahead for a moment stops `tick_every` timers
 
-**Open.** It was found by an AI model that tested the system and had not written it.
+**Fixed.** It was found by an AI model that tested the system and had not written it.
 
 ## How it showed
 
@@ -9,12 +9,22 @@ One node's clock was an hour ahead for one second. A timer of 100 ms then did no
 
 ## Cause
 
-`Timer::next` stores the next time by the wrong clock, and the ringer's `bring_forward` never goes before a stored time.
+`Timer::next` stored the next time by the wrong clock, and the ringer's `bring_forward` never went before a stored time.
 
-## The cure to try
+## Fix
 
-Only a wrong clock can make such a timer due more than a period ahead. Pull it back to the next multiple of its period, which its alarm would then have to know. None of this has been built.
+An alarm may have a *reach*: how far ahead it can rightly be. One that is further ahead rings early (`cell/src/leader/tasks/ringer.rs`). That runs nothing, and only lets its object set a sooner alarm.
+The reach is in the books, in the upper half of the byte that counts an alarm's tries. So it outlasts a failover, and no layout changed. A sheet of alarms has one too.
 
-## Test
+The timer remembers up to four stretches of due times that it has skipped, and goes back to the first such time that is still to come (`api/src/periods.rs`). Later it passes over those that ran by the wrong clock.
 
-[Its case](../../testing/open-bugs/cases/clock-blip-freezes-ticks.py) is expected to show it, in `make test`.
+The first idea was to pull it back to the next multiple of its period. After a clock that was wrongly put back, it would then run twice for one due time, with the same dice.
+
+## What it cost
+
+A timer that has once skipped two seconds or more is up to about 80 bytes larger. A clock that stayed ahead for a minute has used up that minute's ticks, so the timer pauses when the right clock gets there.
+A timer that is set by a wrong clock is still first due by that clock, and one that an earlier build has put ahead still waits. An alarm loses its reach when its cell retires.
+
+## Tests
+
+`a_timer_ticks_on_when_a_clock_that_was_ahead_is_put_right_with_or_without_a_restart`, in `crates/node/tests/process/clocks.rs`, fails without the fix. The case that first showed it no longer does.

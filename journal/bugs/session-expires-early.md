@@ -1,19 +1,24 @@
 # session-expires-early: a session's time runs from its last keep-alive
 
-**Open.** It was found by an AI model that tested the system and had not written it.
+**Fixed.** It was found by an AI model that tested the system and had not written it.
 
 ## How it showed
 
-With `--session-ttl-ms 20000`, a client idled for 4.5 s, closed its connection, and resumed 17 s later. It got `unknown_session`. With the default of an hour, a session can end ten minutes early.
+With `--session-ttl-ms 20000`, a client idled for 4.5 s, closed its connection, and resumed 17 s later. It got `unknown_session`. With the default of an hour, a session could end ten minutes early.
 
 ## Cause
 
-In a game without hooks no cell hears that a connection has closed. So the time runs from the last keep-alive (`step_if_due`, in the cell's `presence.rs`).
+In a game without hooks no cell hears that a connection has closed. So the time ran from the last keep-alive (`step_if_due`, in the cell's `presence.rs`).
 
-## The cure to try
+## Fix
 
-Allow the interval between keep-alives on top of the time to live. None of this has been built.
+Such a session is allowed the interval between keep-alives on top of its time. The gateway and the cell take that interval from one place, `Config::keep_alive`.
+To tell the cell of each close would cost a commit for each, and a node that dies tells nobody.
 
-## Test
+## What it cost
 
-[Its case](../../testing/open-bugs/cases/session-expires-early.py) is expected to show it, in `make test`.
+A session without hooks may last up to ten minutes beyond its hour, or a quarter beyond a short time.
+
+## Tests
+
+`a_session_lasts_an_hour_from_the_end_of_a_connection_that_had_long_been_idle`, in `crates/node/tests/process/clocks.rs`, fails without the fix. The case that first showed it no longer does.

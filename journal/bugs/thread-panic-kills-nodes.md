@@ -1,6 +1,6 @@
-# thread-panic-kills-nodes: a panic on a thread that a handler has started ends the node
+# thread-panic-kills-nodes: a panic on a thread that a handler has started ended the node
 
-**Open.** It was found by an AI model that tested the system and had not written it.
+**Fixed.** It was found by an AI model that tested the system and had not written it.
 
 ## How it showed
 
@@ -8,12 +8,17 @@ A handler added two arguments on a scoped thread, as a parallel iterator would. 
 
 ## Cause
 
-Only the handler's own thread is marked as running the game's code (`IN_GAME`, in `api/src/panics.rs`). A panic on any other is taken for the runtime's, and ends the process.
+Only the handler's own thread is marked as running the game's code (`IN_GAME`, in `api/src/panics.rs`). A panic on any other was taken for the runtime's, and ended the process.
 
-## The cure to try
+## Fix
 
-End the process only for a panic on one of the runtime's own threads. None of this has been built.
+The node marks its own threads as it starts them (`node/src/threads.rs`), and only a panic on one of those ends it. Any other is logged, once a second at most, and goes to whoever joins the thread.
+A thread's name would not have done, since a game may choose any. The store's threads turn their panics into faults, as before.
 
-## Test
+## What it cost
 
-[Its case](../../testing/open-bugs/cases/thread-panic-kills-nodes.py) is expected to show it, in `make test`.
+A panic on a background thread of the game's no longer ends the node either.
+
+## Tests
+
+`a_panic_on_a_thread_that_a_handler_has_started_costs_only_that_task`, in `crates/node/tests/process/runaways.rs`, failed before the fix. The case that first showed it no longer does.

@@ -49,6 +49,7 @@ mod object;
 pub mod outside;
 mod overflow;
 mod panics;
+mod periods;
 mod prefetch;
 mod random;
 mod reference;

@@ -106,7 +106,7 @@ fn encode_by_serde<T: Task>(task: T, stamp: Stamp, what: &dyn Display) -> Result
 
 pub(crate) fn once(name: &'static str, args: Bytes, caller: &str, due_ms: u64) -> Timer {
     let (name, caller) = (SmolStr::new_static(name), caller.into());
-    Timer { name, args, caller, due_ms, period_ms: None, skips: false }
+    Timer { name, args, caller, due_ms, period_ms: None, skips: false, unrun: Vec::new() }
 }
 
 impl Tx<'_> {

@@ -92,6 +92,13 @@ impl Config {
     }
 }
 
+impl Config {
+    /// How often a gateway is to touch the session of an idle connection.
+    pub fn keep_alive(&self) -> Duration {
+        Duration::from_secs(600).min(self.session_ttl / 4)
+    }
+}
+
 impl Default for Config {
     fn default() -> Config {
         Config {

@@ -1,10 +1,11 @@
 //! The process's clocks, in the form that cells and gateways take them.
 
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::time::{Duration, Instant, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
+use unzoned_api::host::Clocks;
 use unzoned_cell::{Now, Time};
 
 static START: LazyLock<Instant> = LazyLock::new(Instant::now);
@@ -16,6 +17,48 @@ pub fn time() -> Time {
 pub fn now() -> Now {
     let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     Now { time: time(), wall_us: wall.as_micros() as u64 }
+}
+
+/// Where the system names no boot, each process counts as one.
+static BOOT: LazyLock<u64> = LazyLock::new(|| {
+    // A container may have an uptime of its own.
+    let offsets = std::fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default();
+    boot_id().map_or_else(rand::random, |id| xxhash_rust::xxh3::xxh3_64((id + &offsets).as_bytes()))
+});
+
+pub fn boot_id() -> Option<String> {
+    std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
+}
+
+/// A jump counts from the first reading after it, so the supervisor takes one at each of its ticks.
+pub fn of_the_machine() -> Clocks {
+    static JUMPS: Jumps = Jumps { lead_ms: AtomicU64::new(0), last_ms: AtomicU64::new(0) };
+    let uptime = Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
+    let (uptime_ms, wall_ms) = (uptime.as_millis() as u64, now().wall_ms());
+    Clocks { boot: *BOOT, uptime_ms, wall_ms, steady_ms: JUMPS.steady_ms(uptime_ms, wall_ms) }
+}
+
+/// Notices when the wall clock jumps. It has no lock, since a handler's thread may be stopped anywhere.
+#[derive(Default)]
+struct Jumps {
+    /// How far the wall clock has been ahead of the uptime since the last.
+    lead_ms: AtomicU64,
+    /// The uptime then.
+    last_ms: AtomicU64,
+}
+
+impl Jumps {
+    /// Less may be a wait for a core between the two readings.
+    const LEAST_MS: u64 = 100;
+
+    fn steady_ms(&self, uptime_ms: u64, wall_ms: u64) -> u64 {
+        let lead_ms = wall_ms.wrapping_sub(uptime_ms);
+        if lead_ms.abs_diff(self.lead_ms.load(SeqCst)) >= Jumps::LEAST_MS {
+            self.last_ms.fetch_max(uptime_ms, SeqCst);
+            self.lead_ms.store(lead_ms, SeqCst);
+        }
+        uptime_ms.saturating_sub(self.last_ms.load(SeqCst))
+    }
 }
 
 /// Finds for how long a thread has been awake without a core.
@@ -53,5 +96,18 @@ impl Throttle {
         self.0
             .fetch_update(Relaxed, Relaxed, |next_us| (now_us >= next_us).then_some(now_us + interval_us))
             .is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_wall_clock_is_steady_from_its_first_reading_or_its_last_jump() {
+        let jumps = super::Jumps::default();
+        let readings = [(1000, 50_000), (3000, 52_001), (4000, 90_000), (4500, 90_500), (5000, 54_000)];
+        assert_eq!(
+            readings.map(|(uptime_ms, wall_ms)| jumps.steady_ms(uptime_ms, wall_ms)),
+            [0, 2000, 0, 500, 0]
+        );
     }
 }

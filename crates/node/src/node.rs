@@ -332,7 +332,7 @@ fn gateway(config: &NodeConfig, control: &Control, tokens: Checker, shard: u16, 
     let limits = unzoned_gateway::Config {
         max_connections: config.max_connections.div_ceil(shards),
         task_rate: config.task_rate(),
-        keep_alive: default.keep_alive.min(cell.session_ttl / 4),
+        keep_alive: cell.keep_alive(),
         answer_deadline: default.answer_deadline.max(cell.task_deadline + Duration::from_secs(3)),
         moves: default.moves.filter(|_| !config.no_player_moves),
         ..default

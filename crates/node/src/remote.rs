@@ -184,7 +184,7 @@ impl Reach for Remote {
     fn uptime(&self) -> Option<Uptime> {
         let read = |path| std::fs::read_to_string(path).ok();
         let seconds: f64 = read("/proc/uptime")?.split(' ').next()?.parse().ok()?;
-        Some(Uptime { boot: read("/proc/sys/kernel/random/boot_id")?, ms: (seconds * 1000.0) as u64 })
+        Some(Uptime { boot: crate::clock::boot_id()?, ms: (seconds * 1000.0) as u64 })
     }
 
     fn now(&self) -> Duration {

@@ -1,56 +1,68 @@
 //! The clock by which an account's ids grow old.
 //!
-//! A machine's clock can be put forward by any amount, even while its node is down, so the difference of two readings
-//! is no age. This one moves only when a timer ticks it, and by one tick at most. So a jump gains it less than a tick.
+//! A wall clock can be put forward by any amount, so the difference of two readings is no age. This one goes by a machine's
+//! uptime. Only a tick that ends on another machine, or after a reboot, has to go by wall clocks.
 
 use serde::{Deserialize, Serialize};
 
+use crate::host::Clocks;
+
 const TICKS_PER_PERIOD: u64 = 32;
-/// An id is kept this much longer, so that as many jumps take nothing from its period. With the tick in which it
-/// was listed, that makes an eighth of the period.
+/// An id is kept this much longer. A machine that is further ahead than any before it gains one tick at most.
 const SPARE_TICKS: u64 = 3;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct IdClock {
-    /// What it shows.
+    /// What it showed when the tick that is under way began.
     shown_ms: u64,
-    /// The length of the tick that is under way, and the machine's time when that began.
+    /// The length of that tick. Zero while the clock stands.
     tick_ms: u64,
+    /// When it began, by the wall clock that is furthest ahead of all that have been read.
     began_ms: u64,
+    /// The boot in which it began, and the uptime.
+    #[serde(default)]
+    began_in: Option<(u64, u64)>,
 }
 
 impl IdClock {
-    /// When the period of an id that is listed now begins.
-    pub fn end_of_tick_ms(&self) -> u64 {
-        self.shown_ms.saturating_add(self.tick_ms)
+    /// `None` unless the tick began on this machine.
+    pub fn read(&self, now: Clocks) -> Option<u64> {
+        let (_, began_ms) = self.began_in.filter(|&(boot, _)| boot == now.boot)?;
+        Some(self.shown_ms.saturating_add(now.uptime_ms.checked_sub(began_ms)?))
     }
 
-    pub fn has_passed(&self, from_ms: u64, period_ms: u64) -> bool {
-        self.shown_ms.saturating_sub(from_ms)
-            >= tick_of(period_ms).saturating_mul(TICKS_PER_PERIOD + SPARE_TICKS)
+    /// Ends a tick, and begins the next. Returns what the clock shows.
+    pub fn tick(&mut self, now: Clocks, period_ms: u64) -> u64 {
+        let by_wall_ms = now.wall_ms.saturating_sub(self.began_ms).min(now.steady_ms).min(self.tick_ms);
+        let shown_ms = self.read(now).unwrap_or(self.shown_ms.saturating_add(by_wall_ms));
+        *self = IdClock {
+            shown_ms,
+            tick_ms: tick_of(period_ms),
+            began_ms: now.wall_ms.max(self.began_ms.saturating_add(shown_ms - self.shown_ms)),
+            began_in: Some((now.boot, now.uptime_ms)),
+        };
+        shown_ms
     }
 
-    /// Its timer is late by a whole tick, or the machine's clock has gone back so far that it will be.
-    pub fn seems_stopped(&self, now_ms: u64) -> bool {
-        now_ms.abs_diff(self.began_ms) / 2 >= self.tick_ms
+    /// None of the time before the next tick counts.
+    pub fn stop(&mut self) {
+        (self.tick_ms, self.began_in) = (0, None);
     }
 
-    /// Begins a tick, and counts none of the time before.
-    pub fn start(&mut self, now_ms: u64, period_ms: u64) {
-        (self.tick_ms, self.began_ms) = (tick_of(period_ms), now_ms);
-    }
-
-    /// Ends a tick, and begins the next.
-    pub fn tick(&mut self, now_ms: u64, period_ms: u64) {
-        self.shown_ms += now_ms.saturating_sub(self.began_ms).min(self.tick_ms).min(tick_of(period_ms));
-        self.start(now_ms, period_ms);
-    }
-
-    pub fn rest_of_tick_ms(&self, now_ms: u64) -> u64 {
-        self.tick_ms.saturating_sub(now_ms.saturating_sub(self.began_ms))
+    /// Whether it stands, its tick is too long for this period, or its timer is late by a whole tick.
+    pub fn needs_a_tick(&self, now: Clocks, period_ms: u64) -> bool {
+        !(1..=tick_of(period_ms)).contains(&self.tick_ms)
+            || self
+                .began_in
+                .is_some_and(|(boot, ms)| boot == now.boot && ms.abs_diff(now.uptime_ms) / 2 >= self.tick_ms)
     }
 }
 
-fn tick_of(period_ms: u64) -> u64 {
+pub(super) fn tick_of(period_ms: u64) -> u64 {
     period_ms.div_ceil(TICKS_PER_PERIOD)
+}
+
+/// The age at which an id is forgotten.
+pub(super) fn life_of(period_ms: u64) -> u64 {
+    tick_of(period_ms).saturating_mul(TICKS_PER_PERIOD + SPARE_TICKS)
 }

@@ -3,16 +3,18 @@
 use serde::Deserialize;
 use smol_str::SmolStr;
 
-use super::id_clock::IdClock;
+use super::id_clock::{IdClock, life_of, tick_of};
 use crate::collections::{MAX_PAGE_ENTRIES, SortedMap};
 use crate::host::{Access, TIMER_KIND};
-use crate::{Key, Need, Ref, Result, TimerHandle, Tx, code, reject};
+use crate::{Key, Need, Ref, Result, Tx, code, reject};
 
 pub(crate) const EXPIRE_IDS: &str = "$expire_ids";
 /// The task by which an operator lists ids and timers from before the game tracked accounts. It takes their objects' `keys`.
 pub const TRACK_IDS: &str = "$track_ids";
 /// Each has to be fetched from its home.
 const IDS_PER_STEP: usize = 128;
+/// The start of the period of an id that was listed where the clock could not be read. The next search dates it.
+const UNDATED: u64 = u64::MAX;
 
 /// The object that remembers one of an account's own ids for a task.
 pub fn key_of_id(account: &str, is_operator: bool, id: &str) -> Key {
@@ -39,20 +41,16 @@ impl Tx<'_> {
 
     /// Sees to it that the clock runs, if ids expire in this build. Returns the time for an id that is listed now.
     fn wind_id_clock(&self, account: &str) -> Result<u64> {
+        let Some(period_ms) = self.handlers.accounts.ids_expire_after_ms else { return Ok(UNDATED) };
         self.update_account(&Ref::named(account), |stored| {
-            let (clock, now_ms) = (&mut stored.id_clock, self.now_ms());
-            // A timer that seems late may be another node's, whose clock differs. A second would tick as well.
-            let has_gone = |timer: &TimerHandle| -> Result<bool> {
-                Ok(clock.seems_stopped(now_ms) && self.timer(&timer.0)?.is_none())
-            };
-            if let Some(period_ms) = self.handlers.accounts.ids_expire_after_ms
-                && stored.id_expiry.as_ref().map_or(Ok(true), has_gone)?
-            {
-                clock.start(now_ms, period_ms);
-                stored.id_expiry =
-                    Some(self.schedule_builtin(EXPIRE_IDS, &account, "", clock.rest_of_tick_ms(now_ms))?);
+            let (clock, now) = (&mut stored.id_clock, self.clocks());
+            if stored.id_expiry.is_none() || clock.needs_a_tick(now, period_ms) {
+                let former = stored.id_expiry.take().map(|timer| self.remove(&timer.0)).transpose()?;
+                let delay_ms = if former.is_some() { 0 } else { tick_of(period_ms) };
+                clock.tick(now, period_ms);
+                stored.id_expiry = Some(self.schedule_builtin(EXPIRE_IDS, &account, "", delay_ms)?);
             }
-            Ok(clock.end_of_tick_ms())
+            Ok(clock.read(now).unwrap_or(UNDATED))
         })
     }
 
@@ -96,28 +94,33 @@ impl Tx<'_> {
 /// is kept for its own period, or for this build's if that is longer.
 pub(crate) fn expire_ids(tx: &mut Tx<'_>, account: SmolStr) -> Result<()> {
     tx.update_account(&Ref::named(&*account), |stored| {
-        // That is this timer, or one that was set because this one was late.
+        // That is this timer, unless an operator's `mend` has set this one.
         stored.id_expiry.take().map(|timer| tx.remove(&timer.0)).transpose()?;
-        let Some(period_ms) = tx.handlers.accounts.ids_expire_after_ms else { return Ok(()) };
         let (ids, clock, searched) = (ids_of(&account), &mut stored.id_clock, &mut stored.last_searched_id);
-        if searched.is_none() {
-            clock.tick(tx.now_ms(), period_ms);
-        }
-        let has_dated_ids = tx.move_dated_ids(&account, (clock.end_of_tick_ms(), period_ms))?;
+        let Some(period_ms) = tx.handlers.accounts.ids_expire_after_ms else {
+            clock.stop();
+            return Ok(());
+        };
+        let now_ms = clock.tick(tx.clocks(), period_ms);
+        let has_dated_ids = tx.move_dated_ids(&account, (now_ms, period_ms))?;
         if !has_dated_ids {
             let page = ids.range(..).after(searched.take()).page(tx, MAX_PAGE_ENTRIES)?;
-            let old = (page.entries.into_iter())
-                .filter(|&(_, (from_ms, own_ms))| clock.has_passed(from_ms, own_ms.max(period_ms)));
-            let old = Vec::from_iter(old.map(|(id, _)| id).take(IDS_PER_STEP));
-            tx.forget_ids(&account, &old)?;
-            *searched = old.get(IDS_PER_STEP - 1).cloned().or(page.next);
+            let due = page.entries.into_iter().filter(|&(_, (from_ms, own_ms))| {
+                now_ms.checked_sub(from_ms).is_none_or(|age_ms| age_ms >= life_of(own_ms.max(period_ms)))
+            });
+            let mut due = Vec::from_iter(due.take(IDS_PER_STEP));
+            *searched = due.get(IDS_PER_STEP - 1).map(|(id, _)| id.clone()).or(page.next);
+            ids.prefetch(tx, due.iter().map(|(id, _)| id))?;
+            for (id, (_, own_ms)) in due.extract_if(.., |(_, (from_ms, _))| *from_ms > now_ms) {
+                ids.insert(tx, &id, (now_ms, own_ms))?;
+            }
+            tx.forget_ids(&account, &Vec::from_iter(due.into_iter().map(|(id, _)| id)))?;
         }
         if ids.is_empty(tx)? {
             (*clock, *searched) = (IdClock::default(), None);
             return Ok(());
         }
-        let delay_ms =
-            if has_dated_ids || searched.is_some() { 0 } else { clock.rest_of_tick_ms(tx.now_ms()) };
+        let delay_ms = if has_dated_ids || searched.is_some() { 0 } else { tick_of(period_ms) };
         stored.id_expiry = Some(tx.schedule_builtin(EXPIRE_IDS, &account, "", delay_ms)?);
         Ok(())
     })

@@ -52,7 +52,7 @@ fn an_id_that_format_7_has_listed_twice_is_kept_for_one_more_period_and_then_lea
     while world.objects.contains_key(&ID.into()) {
         last_ms = fire(&mut world).unwrap();
     }
-    assert_eq!((last_ms - first_ms, world.objects.len()), (HOUR_MS + HOUR_MS / 8, 0));
+    assert_eq!((last_ms - first_ms, world.objects.len()), (HOUR_MS + 3 * HOUR_MS / 32, 0));
 }
 
 #[test]
@@ -73,5 +73,16 @@ fn nodes_whose_clocks_differ_set_no_second_timer_unless_the_first_has_gone() {
             world.attempt(&game(), track).unwrap();
         }
         assert_eq!(world.objects.extract_if(.., |key, _| key.kind() == "$timer").count(), 1);
+    }
+}
+
+#[test]
+fn a_new_id_does_not_wait_for_the_timer_that_format_7_has_set() {
+    let (mut world, new) = (world(), "$id/3:ann:tuesday");
+    world.objects.insert(new.into(), Value::new(vec![0xc0].into()));
+    let keys = crate::world::pack(&serde_json::json!({"keys": [new]}));
+    world.attempt(&game(), Call { origin: Origin::Operator, ..call("$track_ids", &keys) }).unwrap();
+    while world.objects.contains_key(&new.into()) {
+        assert!(fire(&mut world).unwrap() <= crate::world::NOW_MS + HOUR_MS + HOUR_MS / 8);
     }
 }

@@ -134,7 +134,7 @@ fn an_outage_ages_the_ids_from_before_it_and_not_one_that_commits_ahead_of_the_o
 #[should_panic(expected = "an id was forgotten early")]
 fn known_bug_an_id_holds_though_each_new_leader_has_long_been_further_ahead_than_any_before() {
     assert_on_time(Cluster::new().life_ms("monday", |ms, machines| {
-        if ms % (2 * TICK_MS) == STEP_MS {
+        if ms % (TICK_MS + STEP_MS) == 0 {
             machines.rotate_left(1);
             jump(&mut machines[1], (ms + 1) * PERIOD_MS);
         }

@@ -76,13 +76,15 @@ impl StuckTasks {
     pub fn list_with_untried(&mut self, now: Now, books: &Books) -> Vec<Stuck> {
         let mut all = self.list(now);
         self.ended.retain(|it| books.alarms().contains_key(it));
-        let put_off = books.alarms().iter().filter(|(it, ring)| ring.tries > 0 && !self.ended.contains(it));
+        let put_off =
+            books.alarms().iter().filter(|(it, ring)| ring.tries_in_vain() > 0 && !self.ended.contains(it));
         let put_off = put_off.map(|(it, _)| it);
         self.put_off = put_off.clone().map(|it| (it.key.clone(), it.due_ms)).collect();
         let unlisted = put_off.filter(|it| !self.by_anchor.contains_key(&it.key));
         let sheets = books.alarms().iter().filter(|(it, _)| it.key.kind() == SHEET_KIND);
         // A sheet may be due long before it is opened.
-        let opens_ms = |it: &Alarm, ring: &Ring| if ring.tries == 0 { ring.at_ms } else { it.due_ms };
+        let opens_ms =
+            |it: &Alarm, ring: &Ring| if ring.tries_in_vain() == 0 { ring.at_ms } else { it.due_ms };
         let sheet = sheets.map(|(it, ring)| Alarm { due_ms: opens_ms(it, ring), key: it.key.clone() }).min();
         let lost_ms = self.lost_ms.filter(|ms| ms.abs_diff(now.wall_ms()) < LAPSES_MS);
         let loss = lost_ms.map(|ms| Alarm { due_ms: ms + REFILL_MS, key: LOSS.into() });

@@ -166,6 +166,7 @@ mod tests {
             due_ms: 9,
             period_ms: None,
             skips: false,
+            unrun: Vec::new(),
         };
         let (_, json) = to_json(&"$timer/~1.1.1".into(), timer.to_value().bytes());
         assert!(

@@ -6,8 +6,10 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use serde_json::json;
 
+use crate::bad_input::Raw;
+use crate::hooks::{expect, open};
 use crate::sessions::{finish, log_in};
-use crate::world::{World, count, until};
+use crate::world::{World, count, until, within};
 
 const YEAR_S: i64 = 366 * 86_400;
 
@@ -47,4 +49,56 @@ async fn a_node_outlives_a_clock_that_shows_a_year_which_http_cannot_write() {
     world.nodes[0].logged("Set the clock").await;
     set_clock(&world, 0).await;
     until(async || world.get(0, "healthz").await.is_some()).await;
+}
+
+/// That puts its clock right.
+async fn restart(world: &mut World) {
+    world.kill(0).await;
+    world.nodes[0] = world.spawn(&world.configs[0]);
+    world.ready().await;
+}
+
+async fn await_a_tick(world: &World, is_ahead: bool) {
+    let tomorrow_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 86_400_000;
+    let player = world.player().await;
+    until(async || (count(&player).await > tomorrow_ms) == is_ahead).await;
+}
+
+#[tokio::test]
+async fn a_timer_ticks_on_when_a_clock_that_was_ahead_is_put_right_with_or_without_a_restart() {
+    let mut world = World::start(1).await;
+    within(world.player().await.call::<(), _>("start_ticks", &json!({}))).await.unwrap();
+    for (years, restarts) in [(1, false), (2, true)] {
+        set_clock(&world, years * YEAR_S).await;
+        await_a_tick(&world, true).await;
+        if restarts {
+            restart(&mut world).await
+        } else {
+            set_clock(&world, 0).await
+        }
+        await_a_tick(&world, false).await;
+    }
+}
+
+#[tokio::test]
+async fn a_dead_nodes_player_drops_and_leaves_though_the_clock_has_gone_back_since_its_login() {
+    let mut world = World::start_with(1, |config| config.cluster_name = crate::game::WITH_HOOKS.into()).await;
+    set_clock(&world, YEAR_S).await;
+    let _ghost = log_in(&world).await;
+    restart(&mut world).await;
+    expect(&open(&world, &[0], "dev-operator:op").await.unwrap(), "2", &["login", "drop", "Expired"]).await;
+}
+
+/// Keep-alives do not go by the wall clock, so a jump stands for a time in which none was due.
+#[tokio::test]
+async fn a_session_lasts_an_hour_from_the_end_of_a_connection_that_had_long_been_idle() {
+    let world = World::start(1).await;
+    let mut player = Raw::connect(&world).await;
+    let session = player.log_in().await["session"].take();
+    set_clock(&world, 300).await;
+    drop(player);
+    set_clock(&world, 300 + 3400).await;
+    count(&world.player().await).await;
+    let resume = json!({"type": "resume", "token": "dev:2", "session": session, "number": 1});
+    assert_eq!(Raw::connect(&world).await.ask(resume.to_string()).await["type"], "opened");
 }

@@ -269,6 +269,16 @@ fn tick(tx: &mut Tx) -> Result<()> {
 }
 
 #[task]
+fn start_ticks(tx: &mut Tx) -> Result<()> {
+    tx.tick_every(Duration::from_millis(20), note_time()).map(drop)
+}
+
+#[task]
+fn note_time(tx: &mut Tx) -> Result<()> {
+    tx.write(counter()).map(|mut counter| counter.0 = tx.now_ms())
+}
+
+#[task]
 fn count_later(tx: &mut Tx, curse: u8) -> Result<TimerHandle> {
     tx.schedule(count_unless_cursed(curse))
 }
@@ -445,6 +455,7 @@ fn node() {
     let game = game.task(strike_deal).task(read_deal).task(delete_deal);
     let game = game.task(write_tome).task(read_tomes).task(refuse_all).task(groups_of).scheduled(light);
     let game = game.task(hash_things).task(captures_backtraces).task(roll).task(set_clock);
+    let game = game.task(start_ticks).scheduled(note_time);
     let game = game.watch(unzoned_api::watch::anyone, |tome: &Tome| tome.1[..200 << 10].to_owned());
     let game = game.task(paint).watch(unzoned_api::watch::anyone, show_ship);
     let game = game.task(hide).task(blunder).task(chatter).watch(

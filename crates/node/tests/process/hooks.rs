@@ -5,12 +5,12 @@ use unzoned_client::{Client, Error, Options};
 
 use crate::world::{World, until, within};
 
-async fn open(world: &World, nodes: &[usize], token: &str) -> Result<Client, Error> {
+pub async fn open(world: &World, nodes: &[usize], token: &str) -> Result<Client, Error> {
     within(Client::open(Options::new(nodes.iter().map(|&node| world.url(node)), token))).await
 }
 
 /// Waits until the account's diary ends as `expected` does, and demands that all of it is as expected.
-async fn expect(operator: &Client, account: &str, expected: &[&str]) {
+pub async fn expect(operator: &Client, account: &str, expected: &[&str]) {
     let mut diary = Vec::new();
     until(async || {
         diary = operator.call::<Vec<String>, _>("diary", &json!({"of": account})).await.unwrap_or_default();

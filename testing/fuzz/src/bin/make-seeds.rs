@@ -251,6 +251,7 @@ fn files() {
         due_ms: 5,
         period_ms: None,
         skips: false,
+        unrun: Vec::new(),
     };
     save("objects", &[&b"$timer"[..], timer.to_value().bytes()]);
     [[0, 0, 0, 0], [3, 0, 40, 1], [9, 1, 7, 128]].iter().for_each(|damage| save("folder", &[damage]));

@@ -52,6 +52,22 @@ pub(super) fn answer(serving: &mut Serving, alarm: &Alarm, set_by: CellId) -> Re
     Ok(())
 }
 
+/// Has a timer or a session that a wrong clock has put far ahead set a sooner alarm. Nothing runs.
+pub(super) fn answer_early(serving: &mut Serving, alarm: &Alarm) -> Result<(), Halt> {
+    let Some(value) = serving.require(&alarm.key, Access::Write)? else { return Ok(()) };
+    if alarm.key.kind() == SESSION_KIND {
+        Session::from_value(&value).into_iter().for_each(|it| presence::bring_back(serving, &alarm.key, it));
+    } else if alarm.key.kind() == SHEET_KIND {
+        return answer(serving, alarm, serving.objects.here());
+    } else if let Some(timer) = Timer::from_value(&value)
+        && let Some(timer) = timer.brought_back(serving.cx.now.wall_ms())
+    {
+        serving.objects.draft.clear_alarm(alarm.clone());
+        store(serving, &alarm.key, Some(timer));
+    }
+    Ok(())
+}
+
 /// The alarm will ring again, later each time.
 pub(super) fn note_stuck(cx: &mut Context, objects: &Objects, Alarm { due_ms, key }: &Alarm, why: String) {
     let value = objects.get(key, Access::Read).and_then(Option::as_ref);
@@ -86,13 +102,27 @@ fn fire(serving: &mut Serving, alarm: &Alarm, timer: Timer, now_ms: u64) -> Resu
     let cancelled_itself = !matches!(serving.objects.get(key, Access::Write), Some(Some(_)));
     let next =
         timer.after_run(now_ms, verdict.as_ref(), serving.runner.logic.hooks()).filter(|_| !cancelled_itself);
-    serving.objects.write(serving.cx.now.time, key.clone(), next.as_ref().map(Timer::to_value));
-    if let Some(Timer { due_ms, .. }) = next {
-        // A run that is due already queues behind all else that is, or those that are made up would starve the rest.
-        let ring = Ring { at_ms: due_ms.max(serving.cx.now.wall_ms()), tries: 0 };
-        serving.objects.draft.ring_at(ring, Alarm { due_ms, key: key.clone() });
-    }
+    store(serving, key, next);
     Ok(())
+}
+
+/// Writes a timer and sets its alarm, or deletes it.
+fn store(serving: &mut Serving, key: &Key, mut timer: Option<Timer>) {
+    let (now, alarm_of) = (serving.cx.now, |timer: &Timer| Alarm { due_ms: timer.due_ms, key: key.clone() });
+    // After a clock has gone back, an older alarm may have this very time, and be about to be cleared.
+    let alarms = serving.objects.draft.books().alarms();
+    while let Some(clashing) = timer.take_if(|it| it.skips && alarms.contains_key(&alarm_of(it))) {
+        timer = clashing.next(0);
+    }
+    serving.objects.write(now.time, key.clone(), timer.as_ref().map(Timer::to_value));
+    let Some(timer) = timer else { return };
+    // A run that is due already queues behind all else that is, or those that are made up would starve the rest.
+    let at_ms = timer.due_ms.max(now.wall_ms());
+    let ring = match timer.period_ms {
+        Some(period_ms) if !timer.unrun.is_empty() => Ring::within(at_ms, period_ms),
+        _ => Ring { at_ms, tries: 0 },
+    };
+    serving.objects.draft.ring_at(ring, alarm_of(&timer));
 }
 
 /// Each cell does this once. The first to hold [`WORLD`] runs the handler, and the others find it done.
@@ -150,8 +180,15 @@ mod tests {
         let Bench { cx, objects, peers } = &mut Bench::new(A);
         let keys = [(0, Some(1)), (9000, None)].map(|(due_ms, period_ms)| {
             let key = Key::new(TIMER_KIND, &format!("~0.{due_ms}"));
-            let timer =
-                Timer { name: "t".into(), args: Bytes::new(), caller: "".into(), due_ms, period_ms, skips };
+            let timer = Timer {
+                name: "t".into(),
+                args: Bytes::new(),
+                caller: "".into(),
+                due_ms,
+                period_ms,
+                skips,
+                unrun: Vec::new(),
+            };
             objects.write(cx.now.time, key.clone(), Some(timer.to_value()));
             objects.draft.set_alarm(Alarm { due_ms, key: key.clone() });
             key
@@ -163,7 +200,7 @@ mod tests {
         for _ in 0..5 {
             dispatch.work();
             if let Some(alarm) = dispatch.jobs.ringer.poll(dispatch.cx.now, &dispatch.objects.draft) {
-                dispatch.enqueue(crate::wire::errand::Errand::Alarm { alarm, set_by: A }, 0);
+                dispatch.enqueue(crate::wire::errand::Errand::Alarm { alarm, set_by: A, is_early: false }, 0);
             }
         }
         let due_ms = |key| Some(Timer::from_value(objects.get(&key, Access::Read)?.as_ref()?)?.due_ms);
@@ -173,6 +210,36 @@ mod tests {
     #[test]
     fn runs_that_are_made_up_do_not_keep_another_timer_waiting_and_are_reported_late() {
         assert_eq!(after_an_outage(false), ([Some(3), None], 10_000));
+    }
+
+    #[test]
+    fn more_timers_than_the_books_hold_all_come_back_when_the_clock_is_put_right() {
+        const AHEAD_MS: u64 = 3_600_000;
+        let Bench { cx, objects, peers } = &mut Bench::new(A);
+        cx.config.alarms_in_memory = 64;
+        let keys = Vec::from_iter((0..500).map(|n| Key::new(TIMER_KIND, &format!("~0.{n}"))));
+        for key in &keys {
+            let (name, args, caller, due_ms, unrun) = Default::default();
+            let timer = Timer { name, args, caller, due_ms, period_ms: Some(1000), skips: true, unrun };
+            objects.write(cx.now.time, key.clone(), Some(timer.to_value()));
+            objects.draft.set_alarm(Alarm { due_ms, key: key.clone() });
+        }
+        let idle = Game(|_: &Call, _: &mut dyn Host| Ok(Effects::default()));
+        let jobs = &mut Scheduler::new(cx, &objects.draft, Arc::new(idle), 1);
+        let (placement, broker) = (&mut Default::default(), &mut Default::default());
+        let mut dispatch = Dispatch { cx, objects, peers, placement, broker, jobs };
+        let ahead = [AHEAD_MS, 1000].map(|wall_ms| {
+            dispatch.cx.now.wall_us = 1000 * wall_ms;
+            for _ in 0..1000 {
+                dispatch.cx.now.time = dispatch.cx.now.time + std::time::Duration::from_millis(50);
+                dispatch.ring(true);
+                dispatch.work();
+                crate::leader::testing::commit(dispatch.cx, dispatch.objects, dispatch.peers);
+            }
+            let timer = |key| Timer::from_value(dispatch.objects.get(key, Access::Read)?.as_ref()?);
+            keys.iter().filter(|key| timer(key).unwrap().due_ms > AHEAD_MS).count()
+        });
+        assert_eq!(ahead, [keys.len(), 0]);
     }
 
     #[test]

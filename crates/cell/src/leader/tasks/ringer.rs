@@ -3,6 +3,9 @@
 //! When the books hold too many, the later half is sorted into *sheets*. A sheet is an ordinary object, with one
 //! alarm of its own that brings its contents back. That alarm may be put on a sheet in its turn, so the books stay
 //! small however many timers there are.
+//!
+//! An alarm that is further ahead than it [can rightly be](Ring::within) was set before a clock went back. It rings *early*,
+//! which runs nothing, and only lets its timer or session set a sooner one.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::hash::BuildHasher;
@@ -34,12 +37,15 @@ const LONGEST_PAUSE_MS: u64 = 23_000;
 /// An alarm that is put off for longer than this was put off by a clock that was ahead.
 const PROMISED_MS: u64 = 30_000;
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+/// How many alarms ring early after one review, by their weight.
+const EARLY_AT_A_TIME: usize = 4096;
 
 #[derive(Debug)]
 pub(super) struct Ringer {
     /// Some may have been cleared or put off since.
     upcoming: BTreeSet<(Ring, Alarm)>,
     unanswered: VecDeque<(Time, Alarm)>,
+    early: Vec<Alarm>,
     /// What is left of the window.
     room: usize,
     reviewed_at: Time,
@@ -50,7 +56,14 @@ pub(super) struct Ringer {
 impl Ringer {
     pub fn new(draft: &Draft) -> Ringer {
         let upcoming = draft.books().alarms().iter().map(|(alarm, &ring)| (ring, alarm.clone())).collect();
-        Ringer { upcoming, unanswered: VecDeque::new(), room: 0, reviewed_at: Time::default(), late_ms: 0 }
+        Ringer {
+            upcoming,
+            unanswered: VecDeque::new(),
+            early: Vec::new(),
+            room: 0,
+            reviewed_at: Time::default(),
+            late_ms: 0,
+        }
     }
 
     pub fn poll(&mut self, now: Now, draft: &Draft) -> Option<Alarm> {
@@ -63,6 +76,10 @@ impl Ringer {
             }
         }
         None
+    }
+
+    pub fn poll_early(&mut self) -> Option<Alarm> {
+        self.early.pop()
     }
 
     /// The alarm needs a cell that is silent, or the runtime has refused its task. It makes way for others at once.
@@ -85,6 +102,9 @@ impl Ringer {
         if is_full || now - self.reviewed_at >= REVIEW_INTERVAL {
             (self.reviewed_at, self.late_ms) = (now, late_ms(cx.now, draft));
             bring_forward(cx.now, draft);
+            if self.early.is_empty() {
+                self.early = out_of_reach(cx.now, draft);
+            }
         }
         if is_full {
             fill_sheets(cx, objects, mint);
@@ -103,22 +123,28 @@ impl Ringer {
     }
 
     pub fn wake_at(&self, now: Now) -> Option<Time> {
+        if !self.early.is_empty() {
+            return Some(now.time);
+        }
         let (ring, _) = self.upcoming.first().filter(|_| self.room > 0)?;
         Some(now.time + Duration::from_micros(ring.at_ms.saturating_mul(1000).saturating_sub(now.wall_us)))
     }
 }
 
 fn put_off(cx: &mut Context, draft: &mut Draft, alarm: Alarm, extra_ms: u64) {
-    let Some(&Ring { tries, .. }) = draft.books().alarms().get(&alarm) else { return };
+    let Some(&ring) = draft.books().alarms().get(&alarm) else { return };
     cx.counters.count(Event::AlarmsPutOff);
-    let at_ms = cx.now.wall_ms().max(alarm.due_ms) + extra_ms + pause_ms(&alarm, tries);
-    draft.ring_at(Ring { at_ms, tries: tries.saturating_add(1) }, alarm);
+    let at_ms = cx.now.wall_ms().max(alarm.due_ms) + extra_ms + pause_ms(&alarm, ring.tries_in_vain());
+    draft.ring_at(ring.again_at(at_ms), alarm);
 }
 
 /// How long the most overdue alarm has been due. Those that have been put off are reported as stuck, and would hide the rest.
 fn late_ms(now: Now, draft: &Draft) -> u64 {
-    let alarms =
-        draft.books().alarms().iter().filter(|(it, ring)| ring.tries == 0 && it.due_ms < now.wall_ms());
+    let alarms = draft
+        .books()
+        .alarms()
+        .iter()
+        .filter(|(it, ring)| ring.tries_in_vain() == 0 && it.due_ms < now.wall_ms());
     let due = alarms.map(|(it, ring)| if it.key.kind() == SHEET_KIND { ring.at_ms } else { it.due_ms });
     due.min().map_or(0, |due_ms| now.wall_ms().saturating_sub(due_ms))
 }
@@ -132,6 +158,24 @@ fn bring_forward(now: Now, draft: &mut Draft) {
         draft.ring_at(Ring { at_ms: earliest_ms(&alarm), ..ring }, alarm);
         draft.seal_if_full();
     }
+}
+
+/// Some of those that are to ring early, the sheets last, from the back. Nothing answers such a ring, and it may be lost. So
+/// each doubles the alarm's reach, and it rings until that is enough.
+fn out_of_reach(now: Now, draft: &mut Draft) -> Vec<Alarm> {
+    let far = draft.books().alarms().iter().filter(|(_, ring)| ring.is_out_of_reach(now.wall_ms()));
+    let mut far = Vec::from_iter(far.map(|(alarm, &ring)| (alarm.clone(), ring)));
+    far.sort_by_key(|(alarm, ring)| (weight(alarm), ring.tries));
+    let (mut early, mut room) = (Vec::new(), EARLY_AT_A_TIME);
+    for (alarm, ring) in far {
+        let Some(left) = room.checked_sub(weight(&alarm)) else { break };
+        draft.ring_at(Ring::within(ring.at_ms, 2 * ring.reach_ms().unwrap_or(0)), alarm.clone());
+        draft.seal_if_full();
+        early.push(alarm);
+        room = left;
+    }
+    early.reverse();
+    early
 }
 
 fn pause_ms(alarm: &Alarm, tries: u8) -> u64 {
@@ -163,7 +207,15 @@ fn fill_sheets(cx: &mut Context, objects: &mut Objects, mint: &mut Mint) {
         // It is due with those of its alarms that have been put off, so that it is brought forward as they would be.
         let put_off = sheet.iter().filter(|(ring, alarm)| ring.at_ms > alarm.due_ms);
         let due_ms = put_off.map(|(_, alarm)| alarm.due_ms).fold(at_ms, u64::min);
-        draft.ring_at(Ring { at_ms, tries: 0 }, Alarm { due_ms, key });
+        let (now_ms, rings) = (cx.now.wall_ms(), || sheet.iter().map(|(ring, _)| ring));
+        let ring = if rings().any(|it| it.is_out_of_reach(now_ms)) {
+            Ring::within(at_ms, 0)
+        } else if rings().any(|it| it.reach_ms().is_some()) {
+            Ring::within(at_ms, at_ms.saturating_sub(now_ms))
+        } else {
+            Ring { at_ms, tries: 0 }
+        };
+        draft.ring_at(ring, Alarm { due_ms, key });
         objects.draft.seal_if_full();
     }
 }

@@ -16,7 +16,7 @@ use crate::leader::peers::Peers;
 use crate::leader::placement::Placement;
 use crate::planted::Bug;
 use crate::request::{Connection, Identity, Outcome, Request, Response, SESSION_KIND, Task, Work};
-use crate::state::books::{Alarm, Tenure};
+use crate::state::books::Tenure;
 use crate::state::session::{Presence, Session};
 use crate::wire::errand::{Age, Need, Needs};
 use crate::{CellId, Event, Path};
@@ -129,7 +129,8 @@ impl Serving<'_> {
         let mut session = Session::new(identity, request.connection, self.cx.now.wall_ms(), ttl_ms);
         session.presence = presence;
         let key = self.runner.mint.key(self.objects.draft.books(), SESSION_KIND);
-        self.objects.draft.set_alarm(Alarm { due_ms: session.alarm_ms, key: key.clone() });
+        let due_ms = session.alarm_ms;
+        presence::set_alarm(self, &key, &mut session, due_ms);
         let outcome =
             if has_hooks { Outcome::Made { session: key.clone() } } else { self.opened(&key, &session) };
         self.save(key, &mut session);

@@ -349,7 +349,8 @@ mod tests {
     /// A job whose needs have changed often enough that it reserves `root`.
     fn reserving(born_us: u64) -> Box<Job> {
         let alarm = Alarm { due_ms: born_us, key: "timer".into() };
-        let (errand, age) = (Errand::Alarm { alarm, set_by: CellId(0) }, Age { born_us, cell: CellId(0) });
+        let (errand, age) =
+            (Errand::Alarm { alarm, set_by: CellId(0), is_early: false }, Age { born_us, cell: CellId(0) });
         let mut job = Job::new(Time(0), errand, age);
         for leaf in ["a", "b", "c"] {
             job.revise_needs(

@@ -247,7 +247,38 @@ pub(crate) struct Alarm {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Ring {
     pub at_ms: u64,
+    /// From [`Ring::FIRST_REACH`] on it stands for no tries, and a [reach](Ring::within).
     pub tries: u8,
+}
+
+impl Ring {
+    const FIRST_REACH: u8 = 128;
+
+    /// One that is never more than `lead_ms` ahead, unless a clock has gone back. That is rounded up to its *reach*.
+    pub fn within(at_ms: u64, lead_ms: u64) -> Ring {
+        let mut rings = (Ring::FIRST_REACH..=u8::MAX).map(|tries| Ring { at_ms, tries });
+        rings
+            .find(|it| it.reach_ms() > Some(lead_ms.saturating_add(1000)))
+            .unwrap_or(Ring { at_ms, tries: 0 })
+    }
+
+    /// From a second, in four steps for each doubling.
+    pub fn reach_ms(self) -> Option<u64> {
+        let step = u64::from(self.tries.checked_sub(Ring::FIRST_REACH)?);
+        Some((4 + step % 4) << (8 + step / 4))
+    }
+
+    pub fn is_out_of_reach(self, now_ms: u64) -> bool {
+        self.reach_ms().is_some_and(|reach_ms| self.at_ms.saturating_sub(now_ms) > reach_ms)
+    }
+
+    pub fn tries_in_vain(self) -> u8 {
+        if self.tries < Ring::FIRST_REACH { self.tries } else { 0 }
+    }
+
+    pub fn again_at(self, at_ms: u64) -> Ring {
+        Ring { at_ms, tries: (self.tries_in_vain() + 1).min(Ring::FIRST_REACH - 1) }
+    }
 }
 
 impl Alarm {

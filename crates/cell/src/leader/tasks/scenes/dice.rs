@@ -86,9 +86,10 @@ fn a_timer_that_is_put_off_keeps_its_dice_and_its_next_run_has_others() {
     lead(&mut Bench::new(A), &game, 1, |Inbox(dispatch)| {
         for due_ms in [1, 1, 2] {
             let (key, (name, args, caller)) = (Key::new(TIMER_KIND, "~0.1"), Default::default());
-            let timer = Timer { name, args, caller, due_ms, period_ms: Some(1), skips: false };
+            let timer =
+                Timer { name, args, caller, due_ms, period_ms: Some(1), skips: false, unrun: Vec::new() };
             dispatch.objects.write(dispatch.cx.now.time, key.clone(), Some(timer.to_value()));
-            dispatch.enqueue(Errand::Alarm { alarm: Alarm { due_ms, key }, set_by: A }, 0);
+            dispatch.enqueue(Errand::Alarm { alarm: Alarm { due_ms, key }, set_by: A, is_early: false }, 0);
             dispatch.work();
         }
     });

@@ -1,0 +1,44 @@
+# `jumps-forget-ids`: many jumps of a clock shortened an id's life, and other ids lived too long
+
+**Narrowed.** It was found by the author of the fix of [`clock-forgets-ids`](clock-forgets-ids.md), and by AI models that tested the system and had not written it.
+
+## How it showed
+
+- With a jump every 100 ms, an id of 32 s was forgotten after 3.5 to 7 s, so a retry would commit again.
+- An outage did not age ids.
+- After a release had shortened the period, a new id waited for a tick of the old length.
+- After the upgrade from 298533c1, a new id of 20 s was kept for 43 s (`upgrade-doubles-an-ids-life`).
+
+## Cause
+
+The account's clock had only wall clocks to go by, so each tick trusted them for a thirty-second of the period. And a pending timer was taken for a running clock, however far off it was.
+
+## Fix
+
+A tick counts the machine's uptime, in full (`accounts/id_clock.rs`). No jump changes that, and it goes on through a restart of the node. We had rejected a monotonic clock because it ends with its process, but the system's ends only with the boot.
+
+A tick that ends on another machine, or after a reboot, still goes by wall clocks. It counts for one tick at most, and for no longer than that node has seen its clock run without a jump. It is measured from the clock that
+was furthest ahead so far, so machines that take turns gain their difference once.
+
+An id that is listed on another machine than the tick began on is dated by the next search. A task with an id replaces a timer that is overdue or too far off. So a long tick can count in full without ageing a new id.
+
+To count nothing across machines would be simpler, and never early. We did not build it: a timer follows its player, so with right clocks an active account's ids might never expire.
+
+## What is left
+
+A machine cannot tell how long ago another did something, except by their wall clocks.
+
+- **Early:** a tick gains up to its length if it ends on a machine whose clock has, for all that time, been further ahead than any before. Three such gains in a period are harmless. A fourth needs five clocks that are each ahead of the last, or clocks that jump past each other in turn, with a failover each time.
+- **Late:** the time for which a machine was off looks just like a jump of its clock, and we chose safety. So a tick that ends on a node that has just started counts little, unless it began in the same boot.
+
+## What it cost
+
+An account with ids stores two more numbers. An id that is listed away from the timer's machine is written twice.
+
+## Tests
+
+These failed before the fix: `no_number_of_jumps_changes_the_life_of_an_id`, `jumps_that_each_come_with_a_failover_or_a_reboot_do_not_shorten_the_life_of_an_id` and
+`an_outage_ages_the_ids_from_before_it_and_not_one_that_commits_ahead_of_the_overdue_timer`, in `crates/api/tests/handlers/id_clock.rs`, and the kit's `an_outage_ages_ids` and `a_new_id_goes_on_time_after_a_release_has_shortened_the_period`.
+`a_new_id_does_not_wait_for_the_timer_that_format_7_has_set` has that build's bytes.
+
+The two `known_bug_` tests in `id_clock.rs` are expected to fail.
