@@ -5,10 +5,12 @@
 //! too, or the very version of the channel that has the message still lists the member.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use smol_str::SmolStr;
 use unzoned_api::Bytes;
 use unzoned_api::channels::{Membership, Notice, Window};
+use unzoned_api::host::Start;
 use unzoned_protocol::{Cursors, Delivery};
 use unzoned_wire::planted::{self, Bug};
 
@@ -23,6 +25,8 @@ const FRAME_BYTES: usize = 48;
 #[derive(Debug)]
 pub struct Listener {
     pub(crate) account: SmolStr,
+    /// As far as this node knows.
+    pub(crate) start: Start,
     /// `None` until a client that gave none has been told where it starts.
     cursors: Option<Cursors>,
     /// The memberships at the inbox's cursor. `None` until the channels' cursors are known to match them.
@@ -57,7 +61,7 @@ impl Turn {
 
 impl Listener {
     pub fn new(account: SmolStr, cursors: Option<Cursors>) -> Listener {
-        Listener { account, cursors, memberships: None, written_off: None }
+        Listener { account, start: Start::default(), cursors, memberships: None, written_off: None }
     }
 
     /// Stops waiting for what was [`Turn::missing`]. The client gets a gap in its place.
@@ -80,6 +84,14 @@ impl Listener {
         {
             turn.give(cursors, Delivery::Gap { channel: None, number, missed: 0 });
         }
+        // Its last entries were lost in a recovery. The channels' cursors are still good.
+        if let Some(cursors) = &mut self.cursors
+            && cursors.inbox > inbox.log.last()
+            && inbox.log.awaits(self.start.recovery)
+        {
+            turn.give(cursors, Delivery::Gap { channel: None, number: inbox.log.last(), missed: 0 });
+            self.memberships = None;
+        }
         // Such cursors are of another world, and would skip this one's messages in silence.
         self.cursors.take_if(|cursors| cursors.inbox > inbox.log.last());
         if self.cursors.is_none() {
@@ -91,6 +103,10 @@ impl Listener {
             turn.give(self.cursors.insert(Cursors::default()), Delivery::Listening { cursors });
         }
         let cursors = self.cursors.as_mut().expect("it has started");
+        // A skip before an inbox's first entry is no news.
+        if cursors.inbox == 0 && inbox.log.forgotten() == 0 {
+            cursors.inbox = inbox.log.past_gap(0);
+        }
         if let Some(gap) = gap(None, &inbox.log, cursors.inbox, u64::MAX) {
             turn.give(cursors, gap);
             self.memberships = None;
@@ -105,18 +121,18 @@ impl Listener {
                     memberships.insert(channel.clone(), Membership { joined: number, after });
                     Delivery::Joined { channel, number, after }
                 }
-                Notice::Left(channel, _, until) => {
-                    let is_missing =
-                        view(&channel).is_some_and(|view| view.log.count(0, view.log.last()) == 0);
+                Notice::Left(channel, Membership { after, .. }, until) => {
+                    let is_missing = view(&channel).is_some_and(|view| !view.exists);
                     if let Some(view) = view(&channel).filter(|_| !is_missing) {
-                        relay(&channel, &view.log, until, cursors, &mut turn);
+                        relay(&channel, &view.log, after..until, self.start, cursors, &mut turn);
                     }
                     if let Some(&cursor) = cursors.channels.get(&channel).filter(|&&cursor| cursor < until) {
                         if self.written_off != Some(number) {
                             turn.missing = is_missing.then_some((channel, number));
                             break;
                         }
-                        let (channel, missed) = (Some(channel.clone()), until - cursor);
+                        let (channel, missed) =
+                            (Some(channel.clone()), self.start.least_between(cursor, until));
                         turn.give(cursors, Delivery::Gap { channel, number: until, missed });
                     }
                     memberships.remove(&channel);
@@ -132,7 +148,7 @@ impl Listener {
             if let Some(view) = view(channel)
                 && (view.roster.has(&self.account, membership) || planted::is(Bug::TrustInbox))
             {
-                relay(channel, &view.log, u64::MAX, cursors, &mut turn);
+                relay(channel, &view.log, membership.after..u64::MAX, self.start, cursors, &mut turn);
             }
         }
         turn
@@ -155,10 +171,25 @@ fn reconcile(inbox: &InboxView, cursors: &mut Cursors, turn: &mut Turn) -> BTree
     memberships
 }
 
-/// Delivers a channel's messages, up to `until` at most.
-fn relay(channel: &SmolStr, log: &Window<Bytes>, until: u64, cursors: &mut Cursors, turn: &mut Turn) {
-    if let Some(number) = cursors.channels.get(channel).and_then(|&cursor| log.rewind(cursor)) {
-        turn.give(cursors, Delivery::Gap { channel: Some(channel.clone()), number, missed: 0 });
+/// Delivers a channel's messages after the start of a `stay`, up to and including its end.
+fn relay(
+    channel: &SmolStr,
+    log: &Window<Bytes>,
+    stay: Range<u64>,
+    start: Start,
+    cursors: &mut Cursors,
+    turn: &mut Turn,
+) {
+    let Range { start: after, end: until } = stay;
+    // If a skip is due, the cursor may come from a newer version of this very channel.
+    if !log.awaits(start.recovery)
+        && let Some(&cursor) = cursors.channels.get(channel).filter(|&&cursor| cursor > after)
+        && let Some(number) = log.rewind(cursor)
+    {
+        turn.give(
+            cursors,
+            Delivery::Gap { channel: Some(channel.clone()), number: number.max(after), missed: 0 },
+        );
     }
     while let Some(&cursor) =
         cursors.channels.get(channel).filter(|&&cursor| cursor < until && !turn.is_full())

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use smol_str::SmolStr;
 use unzoned_api::channels::{Channel, Inbox, Membership, Notice, Roster, Window};
 use unzoned_api::host::SaltedMap;
+use unzoned_api::host::Start;
 use unzoned_api::{Bytes, Key, Object};
 use unzoned_wire::feed::{Content, Lens, Round, SubscriptionId, Update};
 
@@ -15,6 +16,7 @@ use crate::{ConnectionId, Event};
 /// One version of a channel.
 #[derive(Debug)]
 pub struct ChannelView {
+    pub(crate) exists: bool,
     pub(crate) roster: Roster<SmolStr>,
     pub(crate) log: Window<Bytes>,
 }
@@ -48,8 +50,8 @@ enum View {
 }
 
 impl ChannelView {
-    pub fn new(channel: Channel) -> unzoned_api::Result<ChannelView> {
-        Ok(ChannelView { roster: channel.roster()?, log: channel.log.window()? })
+    pub fn new(channel: Channel, exists: bool) -> unzoned_api::Result<ChannelView> {
+        Ok(ChannelView { exists, roster: channel.roster()?, log: channel.log.window()? })
     }
 }
 
@@ -124,7 +126,9 @@ impl Sources {
         context: &mut Context,
     ) -> Option<&BTreeSet<ConnectionId>> {
         let source = self.all.get_mut(&update.id)?;
-        let Some(is_news) = source.update(update, context.cells.layout().start()) else {
+        // A recovery's skip cannot be foreseen: the cell may hear of it later, and give out more of the old numbers.
+        let start = Start { recovery: 0, ..context.cells.layout().start() };
+        let Some(is_news) = source.update(update, start) else {
             context.counters.count(Event::SourcesUnreadable);
             return None;
         };
@@ -134,7 +138,7 @@ impl Sources {
 
 impl Source {
     /// Says whether there is news. `None` if the update cannot be read.
-    fn update(&mut self, update: Update, start: u64) -> Option<bool> {
+    fn update(&mut self, update: Update, start: Start) -> Option<bool> {
         self.stored = stored_after(update.content, &std::mem::take(&mut self.stored))?;
         if self.key.kind() == Inbox::KIND {
             let mut inbox = Inbox::decode(&self.stored).ok()?;
@@ -144,13 +148,16 @@ impl Source {
         }
         let mut channel = Channel::decode(&self.stored).ok()?;
         channel.log.enter_world(start);
+        let exists = !self.stored.is_empty();
         // Joins and leaves are no news: an older version serves until its messages change.
-        if matches!(&self.view, Some(View::Channel(view)) if view.log.shows(&channel.log)) {
+        if matches!(&self.view, Some(View::Channel(view)) if view.exists == exists && view.log.shows(&channel.log))
+        {
             self.round = update.round;
             // A listener may be waiting to hear again that it does not exist.
-            return Some(self.stored.is_empty());
+            return Some(!exists);
         }
-        (self.view, self.round) = (Some(View::Channel(ChannelView::new(channel).ok()?)), update.round);
+        (self.view, self.round) =
+            (Some(View::Channel(ChannelView::new(channel, exists).ok()?)), update.round);
         Some(true)
     }
 }

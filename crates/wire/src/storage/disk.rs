@@ -22,6 +22,8 @@ pub enum DiskRequest {
     Append(Append),
     /// The log's entries before this index are no longer needed. Need not be synced, and has no answer.
     Truncate { before: u64 },
+    /// Read these synced entries, until they exceed `max_bytes` or one is no longer there. Answered by `LogRead`.
+    ReadLog { indexes: Range<u64>, max_bytes: usize },
     /// Answered by `Loaded`.
     Load { ticket: u64, key: Key },
     /// Have these objects in the cell's [`Warm`](crate::Warm), as far as there is room. Answered by `Warmed`.
@@ -68,6 +70,11 @@ impl std::fmt::Debug for Garbage {
 #[derive(Debug)]
 pub enum DiskReply {
     Appended,
+    /// `first` is the index that was asked for.
+    LogRead {
+        first: u64,
+        entries: Vec<Entry>,
+    },
     Loaded {
         ticket: u64,
         key: Key,
@@ -119,11 +126,29 @@ pub struct Milestone {
     pub lineage: u64,
     /// Names the process.
     pub run: u64,
-    /// The node's count of its writes to the log. It goes on across lineages and disks, so it orders their milestones.
+    /// The number of the log's last write. It orders the milestones of one lineage.
     pub write: u64,
-    /// Where the count is to go on at the node's next entry, if that is further.
-    #[serde(default)]
-    pub skips_to: u64,
+    /// Format 7 had none.
+    pub claim: Option<Claim>,
     /// By the machine's clock. It may cast doubt on a proof, but never shows a loss.
     pub at_ms: i64,
+}
+
+/// What a node's folder must have, if it is to have lost no entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub last: Stamp,
+    /// The last epoch in which the node has logged entries in a folder that lacked `last`.
+    pub stray_epoch: u64,
+    /// Their cells, by their numbers modulo 64.
+    pub stray_cells: u64,
+}
+
+/// Names a write of entries to a node's log, and with it all that the folder had before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Rises from run to run, across the node's folders.
+    pub epoch: u64,
+    pub run: u64,
+    pub write: u64,
 }
