@@ -69,6 +69,7 @@ impl Births {
     }
 }
 
+#[allow(clippy::large_enum_variant, reason = "nearly all are packets")]
 pub enum Decoded {
     Packet(Packet),
     /// It is from or for another cell than the one that this node knows by its number.

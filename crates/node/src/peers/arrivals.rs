@@ -19,6 +19,7 @@ use crate::router::Router;
 /// For the whole node, so that it costs the same in a cluster of any size.
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 
+#[allow(clippy::large_enum_variant, reason = "nearly all are packets")]
 pub enum Arrival {
     /// With its encoded size.
     Packet(Packet, usize),
