@@ -84,9 +84,10 @@ async fn a_timer_ticks_on_when_a_clock_that_was_ahead_is_put_right_with_or_witho
 async fn a_dead_nodes_player_drops_and_leaves_though_the_clock_has_gone_back_since_its_login() {
     let mut world = World::start_with(1, |config| config.cluster_name = crate::game::WITH_HOOKS.into()).await;
     set_clock(&world, YEAR_S).await;
-    let _ghost = log_in(&world).await;
+    let mut ghost = Raw::connect(&world).await;
+    assert_eq!(ghost.ask(json!({"type": "open", "token": "dev:ann"}).to_string()).await["type"], "opened");
     restart(&mut world).await;
-    expect(&open(&world, &[0], "dev-operator:op").await.unwrap(), "2", &["login", "drop", "Expired"]).await;
+    expect(&open(&world, &[0], "dev-operator:op").await.unwrap(), "ann", &["login", "drop", "Expired"]).await;
 }
 
 /// Keep-alives do not go by the wall clock, so a jump stands for a time in which none was due.

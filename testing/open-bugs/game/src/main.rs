@@ -2,8 +2,6 @@
 
 mod badges;
 
-use std::time::Duration;
-
 use unzoned::prelude::*;
 
 #[derive(Object, Codec, Clone, Default)]
@@ -29,35 +27,9 @@ fn count(tx: &mut Tx, counter: Ref<Counter>) -> Result<u64> {
     Ok(tx.try_read(counter)?.map_or(0, |it| it.value))
 }
 
-#[task]
-fn start_ticks(tx: &mut Tx, counter: Ref<Counter>) -> Result<()> {
-    tx.tick_every(Duration::from_millis(100), tick(counter)).map(drop)
-}
-
-/// Notes the time by the node's clock.
-#[task]
-fn tick(tx: &mut Tx, counter: Ref<Counter>) -> Result<()> {
-    tx.write(counter)?.value = tx.now_ms();
-    Ok(())
-}
-
-/// Adds on a thread of its own, as a parallel iterator would.
-#[task]
-fn sum(_tx: &mut Tx, first: u8, second: u8) -> Result<u8> {
-    Ok(std::thread::scope(|scope| scope.spawn(|| first + second).join().expect("the sum fits")))
-}
-
 fn main() -> std::process::ExitCode {
-    let mut game = Game::new().task(add).task(count).task(sum).task(start_ticks).scheduled(tick);
-    let is_set = |name| std::env::var_os(name).is_some();
-    game =
-        if is_set("NEW_BADGES") { game.task(badges::new::read_badge) } else { game.task(badges::old::award) };
-    if !is_set("HOOKS") {
-        return game.main();
-    }
-    game.drop_after(Duration::from_secs(6))
-        .grace_period(Duration::from_secs(3))
-        .on_login(|tx, _| increment(tx, Ref::named(format!("logins-{}", tx.caller()))))
-        .on_drop(|tx, _| increment(tx, Ref::named(format!("drops-{}", tx.caller()))))
-        .main()
+    let game = Game::new().task(add).task(count);
+    let is_new = std::env::var_os("NEW_BADGES").is_some();
+    let game = if is_new { game.task(badges::new::read_badge) } else { game.task(badges::old::award) };
+    game.main()
 }
