@@ -45,6 +45,7 @@ mod slow_links;
 mod stage;
 mod stand_ins;
 mod successors;
+mod surges;
 mod unasked;
 mod unruly;
 mod wipes;
