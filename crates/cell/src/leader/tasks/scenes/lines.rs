@@ -105,7 +105,10 @@ fn timers_keep_their_places_in_a_line_that_is_too_long_for_requests_and_take_non
             let (name, args, caller) = Default::default();
             let timer = Timer { name, args, caller, due_ms: number, period_ms: None, skips: false };
             cell.objects.write(cell.cx.now.time, key.clone(), Some(timer.to_value()));
-            cell.enqueue(Errand::Alarm { alarm: Alarm { due_ms: number, key }, set_by: A }, number);
+            cell.enqueue(
+                Errand::Alarm { alarm: Alarm { due_ms: number, key }, set_by: A, is_early: false },
+                number,
+            );
         }
         for read in 0..3 * TIMERS {
             work_until_idle(leader);
