@@ -12,7 +12,7 @@ With a loop of `Poll()` and `await Task.Delay(16)`, 755 to 940 of 1,000 awaits w
 
 ## Fix
 
-Once a loop has changed threads and is polled on the pool, calls from any thread of the pool count as the game's, and so do those from the thread that polled first.
+Once a loop has changed threads and is polled on the pool, calls from any thread of the pool count as the game's, and so do those from any other thread that has polled.
 To go by the thread that polled last would miss a call that comes before its frame's poll.
 
 ## What it cost

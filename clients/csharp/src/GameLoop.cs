@@ -12,9 +12,8 @@ namespace Unzoned
         readonly Queue<(SendOrPostCallback Run, object? State)> posted = new Queue<(SendOrPostCallback, object?)>();
         /// <summary>While this thread completes a task: for which loop, and what that has posted to it.</summary>
         [ThreadStatic] static (GameLoop? Loop, Action? Posted) completing;
-        int? firstPoller;
-        /// <summary>It has been polled on more than one thread, as by a game that awaits its next frame.</summary>
-        bool hasMoved;
+        /// <summary>The threads that have polled. A game that awaits its next frame has several.</summary>
+        readonly HashSet<int> pollers = new HashSet<int>();
 
         internal static (int Id, bool IsPooled) ThisThread => (Environment.CurrentManagedThreadId, Thread.CurrentThread.IsThreadPoolThread);
 
@@ -42,7 +41,7 @@ namespace Unzoned
             {
                 if (posted.Count == 0 && wait != TimeSpan.Zero) Monitor.Wait(posted, wait);
                 due = posted.Count;
-                hasMoved |= (firstPoller ??= ThisThread.Id) != ThisThread.Id;
+                pollers.Add(ThisThread.Id);
             }
             var before = Current;
             SetSynchronizationContext(this);
@@ -58,8 +57,11 @@ namespace Unzoned
         }
 
         /// <summary>During a poll: whether the game may have run on that thread. One that moves about the pool may have run on any of its threads.</summary>
-        internal bool IsGames((int Id, bool IsPooled) thread) =>
-            thread.Id == ThisThread.Id || (hasMoved && ThisThread.IsPooled && (thread.IsPooled || thread.Id == firstPoller));
+        internal bool IsGames((int Id, bool IsPooled) thread)
+        {
+            if (thread.Id == ThisThread.Id) return true;
+            lock (posted) return ThisThread.IsPooled && pollers.Count > 1 && (thread.IsPooled || pollers.Contains(thread.Id));
+        }
 
         /// <summary>
         /// Completes a task so that all who await it go on at once, on this thread. An <c>await</c> that began outside a poll has no

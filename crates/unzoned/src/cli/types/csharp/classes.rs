@@ -57,7 +57,7 @@ impl<'a> Member<'a> {
 
 /// An expression that writes these to `w` as one map. `owner` goes before each name.
 pub(super) fn write_members(members: &[Member], owner: &str, tag: Option<(&str, &str)>) -> String {
-    let always = members.iter().filter(|member| !member.is_optional).count() + tag.iter().len();
+    let always = members.iter().filter(|it| !it.is_optional && !it.sends_null).count() + tag.iter().len();
     let mut count = always.to_string();
     let mut writes = String::from_iter(
         tag.map(|(key, it)| format!("\n    .String({}).String({})", literal(key), literal(it))),
