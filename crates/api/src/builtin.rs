@@ -20,6 +20,7 @@ const ALL: &[(&str, Start, Run)] = &[
     (accounts::END_SESSION, Scheduled(Refused), |it| it.run(|_, _: accounts::Ending| Ok(()))),
     (accounts::ERASE, Scheduled(Refused), |it| it.run(accounts::erase)),
     (accounts::EXPIRE_IDS, Scheduled(Refused), |it| it.run(accounts::expire_ids)),
+    (accounts::UNLIST_SESSIONS, Scheduled(Refused), |it| it.run(accounts::unlist_sessions)),
     (accounts::UNLIST_TIMER, Scheduled(FindsNothing), |it| {
         let timer = it.host.task_id();
         it.run(|tx, account: String| timer.map_or(Ok(()), |timer| tx.unlist_timer(&account, &timer)))

@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use crate::accounts::Accounts;
 use crate::events::Topics;
-use crate::hooks::Hooks;
+use crate::hooks::{self, Hooks};
 use crate::host::{
     CANCEL_TASK, Call, Effects, HookSet, Host, Logic, MAX_OBJECTS, Misfits, Origin, Patience, Rejection,
     Stamp, Start, Stored, is_private,
@@ -157,6 +157,7 @@ impl Handlers {
     /// Lets players watch objects of type `T`. Those whom `rule` lets in see what `view` makes of the object.
     /// Add several views of one type to show more to some than to others: the first rule that says yes counts.
     /// See [`watch`](crate::watch).
+    #[track_caller]
     pub fn watch<T: Object, V: Serialize>(
         mut self,
         rule: impl Fn(&Tx<'_>, &Ref<T>) -> Result<bool> + Send + Sync + 'static,
@@ -276,12 +277,7 @@ impl Handlers {
             return Tx::attempt(self, call, host, |tx| self.new_world.as_ref().map_or(Ok(()), |run| run(tx)));
         }
         if let Origin::Hook(hook) = call.origin {
-            let session = str::from_utf8(call.args)?;
-            let run = |tx: &mut Tx<'_>| {
-                self.hooks.as_ref().map_or(Ok(()), |it| it.run(hook, tx, session))?;
-                tx.track_session(hook, session)
-            };
-            return Tx::attempt(self, call, host, run);
+            return hooks::attempt(self, hook, call, host);
         }
         if let Origin::Watcher { .. } | Origin::View(_) = call.origin {
             return self.views.attempt(self, call, host);

@@ -11,9 +11,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::host::Rejection;
-use crate::{Handlers, Result, Tx, code};
+use crate::host::{Access, Call, Effects, Host, Logic, Rejection};
+use crate::{Error, Handlers, Key, Result, Tx, accounts, code};
 
+/// A hook that is run under this name does only the runtime's part.
+const TRACK_SESSION: &str = "$track_session";
 /// Less than this, and an ordinary change of leader would drop everybody.
 const MIN_DROP_AFTER: Duration = Duration::from_secs(1);
 const FOR_EVER: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
@@ -64,6 +66,18 @@ impl HookSet {
     /// Whether its hooks list each account's sessions. If so, no player's session may do without them.
     pub fn tracks_accounts(self) -> bool {
         self.0 & HookSet::TRACKS_ACCOUNTS != 0
+    }
+
+    /// Whether the runtime has a part of its own in this hook, which keeps the account's list of sessions.
+    pub(crate) fn lists_at(self, hook: Hook) -> bool {
+        self.tracks_accounts() && hook != Hook::Drop
+    }
+
+    /// A verdict undoes the runtime's part too, though the step is taken. Then the hook must be run once more under
+    /// this name, in the same entry. That needs no object which the first run has not had.
+    pub fn sequel<T>(self, hook: Hook, answer: &Result<T, Rejection>) -> Option<&'static str> {
+        let is_undone = hook != Hook::Login && answer.as_ref().is_err_and(Rejection::is_verdict);
+        (is_undone && self.lists_at(hook)).then_some(TRACK_SESSION)
     }
 
     fn bit(hook: Hook) -> u8 {
@@ -125,7 +139,7 @@ impl Hooks {
         )
     }
 
-    pub fn run(&self, hook: Hook, tx: &mut Tx<'_>, session: &str) -> Result<()> {
+    fn run(&self, hook: Hook, tx: &mut Tx<'_>, session: &str) -> Result<()> {
         let handler = match hook {
             Hook::Login => &self.login,
             Hook::Drop => &self.drop,
@@ -134,6 +148,29 @@ impl Hooks {
         };
         handler.as_ref().map_or(Ok(()), |run| run(tx, session))
     }
+}
+
+/// For [`Origin::Hook`](crate::host::Origin::Hook).
+pub(crate) fn attempt(
+    handlers: &Handlers,
+    hook: Hook,
+    call: &Call<'_>,
+    host: &mut dyn Host,
+) -> Result<Effects> {
+    let session = str::from_utf8(call.args)?;
+    let hooks = handlers.hooks.as_ref().filter(|_| call.name != TRACK_SESSION);
+    let outcome = Tx::attempt(handlers, call, host, |tx| {
+        hooks.map_or(Ok(()), |it| it.run(hook, tx, session))?;
+        tx.track_session(hook, session)
+    });
+    // A sequel that had to wait for the list would let go of the hook's objects, and they might never be here together.
+    if let Err(error) = &outcome
+        && *error != Error::MISSING
+        && handlers.hooks().sequel::<()>(hook, &Err(Rejection::new(error.code(), ""))).is_some()
+    {
+        host.get(&Key::new(accounts::KIND, call.caller), Access::Write).map_err(|_| Error::MISSING)?;
+    }
+    outcome
 }
 
 /// Hooks are plain functions, without `#[task]`. Each is given the session's name, and `tx.caller()` is its

@@ -27,8 +27,8 @@ use smol_str::SmolStr;
 pub(crate) use self::erasure::{ERASE, erase};
 pub(crate) use self::ids::{EXPIRE_IDS, expire_ids, track_ids};
 pub use self::ids::{TRACK_IDS, key_of_id};
-pub(crate) use self::sessions::END_SESSION;
 pub use self::sessions::Ending;
+pub(crate) use self::sessions::{END_SESSION, UNLIST_SESSIONS, unlist_sessions};
 use self::terms::Terms;
 pub(crate) use self::timers::UNLIST_TIMER;
 use crate::host::{Call, Origin, is_player};
@@ -59,7 +59,7 @@ pub(crate) struct Accounts {
 /// It exists only while it differs from the default.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Account {
-    /// A few may be gone: a leave whose handler fails changes nothing here.
+    /// A few may be gone: an operator's `cancel` changes nothing here, nor does a build that tracks no accounts.
     sessions: Vec<SmolStr>,
     id_expiry: Option<TimerHandle>,
     #[serde(default)]
@@ -212,6 +212,9 @@ impl Tx<'_> {
 /// See [`crate::mend`].
 pub(crate) fn mend(tx: &Tx<'_>, name: &str) -> Result<()> {
     let Some(account) = tx.try_read(Ref::<Account>::named(name))? else { return Ok(()) };
+    if !account.sessions.is_empty() && !account.is_being_erased {
+        tx.schedule_builtin(UNLIST_SESSIONS, &name, "", 0)?;
+    }
     match &account.id_expiry {
         _ if account.is_being_erased => tx.erase_account(name),
         Some(timer) if tx.timer(&timer.0)?.is_none() => {

@@ -6,10 +6,11 @@
 use serde::{Deserialize, Serialize};
 
 use super::Account;
-use crate::host::{Access, Hook, SESSION_KIND, Timer};
+use crate::host::{Access, Hook, Logic, SESSION_KIND, Timer};
 use crate::{Key, Name, Need, Ref, Result, Tx, code, reject};
 
 pub(crate) const END_SESSION: &str = "$end_session";
+pub(crate) const UNLIST_SESSIONS: &str = "$unlist_sessions";
 /// One task must be able to end them all.
 const MAX_SESSIONS: usize = 256;
 const MAX_REASON_BYTES: usize = 1024;
@@ -28,6 +29,11 @@ impl Ending {
     pub fn of(timer: &Timer) -> Option<Ending> {
         (timer.name == END_SESSION).then(|| rmp_serde::from_slice(&timer.args).ok())?
     }
+}
+
+/// The handler of [`UNLIST_SESSIONS`].
+pub(crate) fn unlist_sessions(tx: &mut Tx<'_>, account: String) -> Result<()> {
+    tx.update_account(&Ref::named(account), |account| tx.unlist_the_gone(account))
 }
 
 /// Kicks. The game must [track accounts](crate::Handlers::track_accounts).
@@ -56,9 +62,9 @@ impl Tx<'_> {
         Ok(account.sessions.len())
     }
 
-    /// Runs with each hook, after the game's handler. A resume lists a session that logged in before tracking began.
+    /// Runs after the game's hook, or by itself if that has rejected. A resume lists a session that logged in before tracking began.
     pub(crate) fn track_session(&self, hook: Hook, session: &str) -> Result<()> {
-        if !self.handlers.accounts.are_tracked || hook == Hook::Drop {
+        if !self.handlers.hooks().lists_at(hook) {
             return Ok(());
         }
         self.update_account(&Ref::named(self.caller()), |account| {

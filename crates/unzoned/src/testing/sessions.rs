@@ -41,7 +41,12 @@ impl Session {
         if self.operator || stage.game.patience().is_none() {
             return Ok(Bytes::new());
         }
-        stage.run(Order { origin: Origin::Hook(hook), ..self.task(hook.name(), self.name.as_bytes()) })
+        let order = |name| Order { origin: Origin::Hook(hook), ..self.task(name, self.name.as_bytes()) };
+        let answer = stage.run(order(hook.name()));
+        match stage.game.hooks().sequel(hook, &answer) {
+            Some(name) => stage.run(order(name)).and(answer),
+            None => answer,
+        }
     }
 
     /// Returns whether the hook is used up.

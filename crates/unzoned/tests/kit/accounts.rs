@@ -75,6 +75,55 @@ fn an_account_has_no_more_sessions_than_one_task_can_end_and_failed_leaves_do_no
 }
 
 #[test]
+fn a_kick_does_not_count_a_session_whose_on_leave_has_rejected_or_panicked() {
+    let game = || Game::new().track_accounts();
+    for game in [game().on_leave(|_, _, _| Err(reject!("no"))), game().on_leave(|_, _, _| panic!("no"))] {
+        let world = World::new(game);
+        world.player("ann").log_out();
+        assert_eq!(world.run(|tx| tx.end_sessions("ann", "go")), Ok(0));
+        assert_eq!(world.take_unheard().len(), 1);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a cancelled session is still counted")]
+fn known_bug_a_kick_counts_a_session_that_an_operator_has_cancelled() {
+    let world = World::new(Game::new().track_accounts().on_leave(|_, _, _| Ok(())));
+    let ann = world.player("ann");
+    let session = serde_json::json!({"session": ann.session()});
+    world.deploy(Game::new().track_accounts());
+    ann.log_out();
+    assert_eq!(world.operator("op").call_by_name("$cancel", &session), Ok(true));
+    assert_eq!(world.run(|tx| tx.end_sessions("ann", "go")), Ok(0), "a cancelled session is still counted");
+}
+
+#[test]
+fn mending_an_account_unlists_only_the_sessions_that_have_gone() {
+    let world = World::new(Game::new().track_accounts());
+    let ann = world.player("ann");
+    world.deploy(Game::new());
+    ann.log_out();
+    world.deploy(Game::new().track_accounts());
+    world.player("ann");
+    world.operator("op").call_by_name::<()>("$mend", &serde_json::json!({"keys": ["@account/ann"]})).unwrap();
+    world.settle();
+    assert_eq!(world.run(|tx| tx.end_sessions("ann", "go")), Ok(1));
+}
+
+#[test]
+fn an_erasure_ends_a_session_from_before_tracking_though_its_on_resume_has_rejected() {
+    let refuse = |tx: &mut Tx, _: &str| tx.create(Ref::named("undone"), Ban).and(Err(reject!("no")));
+    let world = World::new(Game::new().on_resume(refuse));
+    let ann = world.player("ann");
+    world.deploy(Game::new().on_resume(refuse).track_accounts());
+    ann.resume().unwrap();
+    world.run(|tx| tx.erase_account("ann")).unwrap();
+    world.advance(SECOND);
+    assert_eq!(ann.ended_because().as_deref(), Some("the account has been erased"));
+    assert_eq!(world.traces_of("undone"), [""; 0]);
+}
+
+#[test]
 fn an_erased_account_leaves_no_trace_and_its_next_owner_gets_none_of_its_replies() {
     let world = World::new(forgetful(Handlers::new()));
     let (annabel, bob) = (world.player("annabel"), world.player("bob"));
