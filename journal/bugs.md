@@ -102,6 +102,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [lone-node-starts-empty](bugs/lone-node-starts-empty.md) | A lone node moved its only copy aside |
 | [long-task-never-answered](bugs/long-task-never-answered.md) | TypeScript and C# started a long task afresh for ever |
 | [member-goes-back](bugs/member-goes-back.md) | A member in sight went back to an older state |
+| [member-hidden-after-recover](bugs/member-hidden-after-recover.md) | After a recovery, a member in sight stayed hidden from open watches |
 | [memory-over-its-bound](bugs/memory-over-its-bound.md) | The log that a leader kept for a slow follower outgrew `--memory` |
 | [midnight-resets-quotas](bugs/midnight-resets-quotas.md) | Two clocks astride midnight kept resetting a day's quotas |
 | [minus-one-is-the-largest-u128](bugs/minus-one-is-the-largest-u128.md) | An argument of -1 reached a handler as 2^128 - 1 |

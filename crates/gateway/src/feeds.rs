@@ -87,6 +87,11 @@ impl Feeds {
         self.round
     }
 
+    /// Updates of this round, and of later ones, are newer than all that have come so far.
+    pub fn next_round(&self) -> Round {
+        self.round
+    }
+
     pub fn cancel(&mut self, id: SubscriptionId) {
         self.take(id);
     }

@@ -118,7 +118,7 @@ impl Near {
 
     pub fn handle_update(&mut self, update: Update, feeds: &mut Feeds, context: &mut Context) {
         let news = match self.tiles.has(update.id) {
-            true => self.tiles.handle_update(update),
+            true => self.tiles.handle_update(update, feeds.next_round()),
             false => self.handle_eye(update, feeds, context),
         };
         match news {
@@ -204,7 +204,7 @@ impl Watcher {
             return None;
         }
         let mut seen = self.eye.as_ref().map_or(Vec::new(), |eye| eye.sees(around().flatten().flatten()));
-        self.hops.drop_older(now, &mut seen);
+        self.hops.drop_older(now, &mut seen, |figure| tiles.date_of(&self.tiles, figure));
         self.told.update(seen.into_iter().map(|(it, look)| Member { id: it.id, at: it.at, look }))
     }
 }

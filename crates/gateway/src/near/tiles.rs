@@ -3,8 +3,11 @@
 //! Neighbouring tiles come at different ages, so a member that crosses between them may be in both for a moment, or in
 //! neither. Of two copies, the one with fewer hops is *outdated*. One that has gone *lingers*, until each neighbour to
 //! which it may have gone has caught up with that crossing.
+//!
+//! A recovery can take hops and crossings back. So they say nothing of a tile that was asked for after they came.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use smol_str::SmolStr;
 use unzoned_api::Bytes;
@@ -22,15 +25,20 @@ pub(super) struct Tiles {
     all: SaltedMap<SubscriptionId, Tile>,
 }
 
+/// When a tile was read: after the orders of the first round were sent, and before those of the second.
+pub(super) type Date = Range<Round>;
+
 struct Tile {
     place: (SmolStr, Square),
     stored: Bytes,
     /// That of the last update.
     round: Option<Round>,
-    /// By id, each with whether it is outdated.
-    figures: Vec<(Figure, bool)>,
-    /// With the counts that the neighbours must reach, and the round in which it was last there.
-    lingering: Vec<(Figure, Crossings, Option<Round>)>,
+    /// The first round that is newer than the last update.
+    came_before: Round,
+    /// By id, each with the round until which it is outdated.
+    figures: Vec<(Figure, Round)>,
+    /// With the counts that the neighbours must reach. The date spans its last sighting and its going.
+    lingering: Vec<(Figure, Crossings, Date)>,
     crossings: Crossings,
     /// By the subscriptions to their eyes.
     watchers: BTreeSet<SubscriptionId>,
@@ -50,8 +58,8 @@ impl Tiles {
             let home = context.cells.layout().home(&key);
             feeds.subscribe(key, Lens::Stored, home)
         });
-        let (stored, round, figures, lingering, crossings, watchers) = Default::default();
-        let new = || Tile { place, stored, round, figures, lingering, crossings, watchers };
+        let (stored, round, came_before, figures, lingering, crossings, watchers) = Default::default();
+        let new = || Tile { place, stored, round, came_before, figures, lingering, crossings, watchers };
         let tile = self.all.entry(id).or_insert_with(new);
         if tile.watchers.insert(watcher) && tile.round < Some(needs) {
             feeds.refresh(id);
@@ -84,24 +92,47 @@ impl Tiles {
     /// What is in the tile, once that has come in the round `needs` or a later one.
     pub fn figures(&self, id: SubscriptionId, needs: Round) -> Option<impl Iterator<Item = &Figure>> {
         let Tile { figures, lingering, round, .. } = &self.all[&id];
-        let current = figures.iter().filter_map(|(figure, is_outdated)| (!is_outdated).then_some(figure));
+        let current = figures.iter().filter_map(|(figure, from)| (Some(*from) <= *round).then_some(figure));
         let lingering =
-            lingering.iter().filter_map(move |(figure, _, round)| (*round >= Some(needs)).then_some(figure));
+            lingering.iter().filter_map(move |(figure, _, date)| (date.start >= needs).then_some(figure));
         (*round >= Some(needs)).then(|| current.chain(lingering))
     }
 
+    /// Of a figure that one of these tiles has.
+    pub fn date_of(&self, ids: &[SubscriptionId], figure: &Figure) -> Date {
+        let mut dates = ids.iter().map(|id| &self.all[id]).filter_map(|tile| {
+            let place =
+                tile.figures.binary_search_by_key(&(figure.id, figure.hops), |(it, _)| (it.id, it.hops));
+            if place.is_ok() {
+                return Some(tile.round?..tile.came_before);
+            }
+            let lingering =
+                tile.lingering.iter().find(|(it, ..)| (it.id, it.hops) == (figure.id, figure.hops));
+            lingering.map(|(.., date)| date.clone())
+        });
+        dates.next().unwrap_or_default()
+    }
+
     /// Returns the watchers for whom there may be news. `None` if the update cannot be read.
-    pub fn handle_update(&mut self, Update { id, round, content }: Update) -> Option<Vec<SubscriptionId>> {
+    pub fn handle_update(
+        &mut self,
+        Update { id, round, content }: Update,
+        next_round: Round,
+    ) -> Option<Vec<SubscriptionId>> {
         let tile = self.tile(id);
         tile.stored = stored_after(content, &tile.stored)?;
+        tile.came_before = next_round;
         let arrivals = tile.decode()?;
         tile.round = Some(round);
         let (neighbours, mut changed) = (self.neighbours(&self.all[&id].place), vec![id]);
         for (place, member, hops) in arrivals {
             for other in neighbours.into_iter().flatten().filter(|&other| other != id) {
-                match self.tile(other).outdate(member, hops) {
+                match self.tile(other).outdate(member, hops, next_round) {
                     Some(true) if !changed.contains(&other) => changed.push(other),
-                    Some(false) => self.tile(id).figures[place].1 = true,
+                    Some(false) => {
+                        self.tile(id).figures[place].1 =
+                            self.all[&other].came_before.max(self.all[&id].figures[place].1)
+                    }
                     _ => {}
                 }
             }
@@ -121,12 +152,16 @@ impl Tiles {
                 continue;
             }
             let neighbours = self.neighbours(&self.all[&id].place);
-            let reached: Crossings = std::array::from_fn(|side| {
-                let known = neighbours[side].map(|it| &self.all[&it]).filter(|it| it.round.is_some());
-                known.map_or(u64::MAX, |it| it.crossings[8 - side])
+            let reached: [_; 9] = std::array::from_fn(|side| {
+                let known = &self.all[&neighbours[side]?];
+                Some((known.round?, known.crossings[8 - side]))
             });
             let lingering = &mut self.tile(id).lingering;
-            lingering.retain(|(_, awaited, _)| reached.iter().zip(awaited).any(|(has, must)| has < must));
+            lingering.retain(|(_, awaited, date)| {
+                (0..9).any(|side| {
+                    reached[side].is_some_and(|(round, has)| round < date.end && has < awaited[side])
+                })
+            });
             if lingering.len() < before && !changed.contains(&id) {
                 changed.push(id);
             }
@@ -159,24 +194,27 @@ impl Tile {
             gone.extend(std::iter::from_fn(|| before.next_if(|(it, _)| (it.id, it.hops) < name)));
             let was_outdated = before.next_if(|(it, _)| (it.id, it.hops) == name).map(|it| it.1);
             arrivals.extend(was_outdated.is_none().then_some((self.figures.len(), name.0, name.1)));
-            self.figures.push((figure, was_outdated == Some(true)));
+            self.figures.push((figure, was_outdated.unwrap_or_default()));
         }
-        let gone = gone.into_iter().chain(before).filter(|(_, is_outdated)| !is_outdated);
-        self.lingering.extend(gone.map(|(figure, _)| (figure, awaited, self.round)));
+        let gone = gone.into_iter().chain(before).filter(|(_, from)| Some(*from) <= self.round);
+        let date = self.round.unwrap_or_default()..self.came_before;
+        self.lingering.extend(gone.map(|(figure, _)| (figure, awaited, date.clone())));
         self.lingering.retain(|(it, ..)| self.figures.binary_search_by_key(&it.id, |(it, _)| it.id).is_err());
         Some(arrivals)
     }
 
     /// A neighbour has the member with these hops. If this tile has it too, says whether its own copy is the older.
-    fn outdate(&mut self, id: u64, hops: u64) -> Option<bool> {
+    fn outdate(&mut self, id: u64, hops: u64, until: Round) -> Option<bool> {
         if let Some(place) = self.lingering.iter().position(|(it, ..)| it.id == id) {
             let is_older = self.lingering[place].0.hops < hops;
             is_older.then(|| self.lingering.swap_remove(place));
             return Some(is_older);
         }
         let place = self.figures.binary_search_by_key(&id, |(it, _)| it.id).ok()?;
-        let (figure, is_outdated) = &mut self.figures[place];
-        *is_outdated |= figure.hops < hops;
+        let (figure, outdated_until) = &mut self.figures[place];
+        if figure.hops < hops {
+            *outdated_until = until;
+        }
         Some(figure.hops < hops)
     }
 }

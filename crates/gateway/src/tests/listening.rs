@@ -63,6 +63,15 @@ impl Scene {
         self.gateway.set_layout(layout.into());
     }
 
+    /// A recovery gives up what is committed meanwhile. Cells have new leaders, which know none of the feeds.
+    pub(super) fn lose(&mut self, stretch: impl FnOnce(&mut Scene)) -> String {
+        let before = self.objects.0.clone();
+        stretch(self);
+        (self.objects.0, self.now_ms) = (before, self.now_ms + 50);
+        self.feeds.values_mut().for_each(|(_, pushes, _)| *pushes += 1);
+        self.publish("nothing")
+    }
+
     pub(super) fn commit(&mut self, task: impl FnOnce(&mut Tx) -> Result<()>) {
         let call = Call { name: "", args: &[], caller: "", origin: Origin::Operator, now_ms: 0, seed: 0 };
         let ((), effects) = self.game.run_closure(&call, &mut self.objects, task).unwrap();

@@ -107,3 +107,28 @@ fn a_member_that_lingers_from_before_a_watch_began_is_not_shown_to_it() {
     scene.gateway.handle_message(now, bob, ClientMessage::Watch { key: near::key("road", "bob") });
     assert_eq!(scene.settle(), "[]");
 }
+
+#[test]
+fn a_member_whose_crossing_a_recovery_has_lost_is_seen_where_it_was() {
+    for heard in [&[WEST, EAST][..], &[EAST]] {
+        let (mut scene, mut spot) = watching();
+        let sight = scene.lose(|scene| {
+            scene.commit(|tx| ROAD.move_to(tx, &mut spot, (1, 0)));
+            assert_eq!(String::from_iter(heard.iter().map(|tile| after_a_tick(scene, tile))), "[1]");
+        });
+        assert_eq!(sight, "[-1]", "{heard:?}");
+    }
+}
+
+#[test]
+fn a_member_that_a_recovery_has_lost_during_its_crossing_does_not_linger() {
+    let (mut scene, _) = watching();
+    let sight = scene.lose(|scene| {
+        let mut spot = None;
+        scene.commit(|tx| ROAD.enter(tx, (-2, 0), ()).map(|it| spot = Some(it)));
+        assert!(after_a_tick(scene, WEST).contains("-2"));
+        scene.commit(|tx| ROAD.move_to(tx, &mut spot.unwrap(), (1, 0)));
+        assert_eq!(after_a_tick(scene, WEST), "");
+    });
+    assert_eq!(sight, "[-1]");
+}
