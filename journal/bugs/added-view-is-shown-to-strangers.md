@@ -15,7 +15,7 @@ One build's rules give a permit, and another's view may be shown. A view was kno
 An id is made from the kind's whole list of views: each one's type, and the names of its rule and its function (`crates/api/src/watch.rs`). If any differs, the watch ends with `forbidden`, as the manual says.
 
 With the build in the id, no view could ever be taken for another. We did not build that, since every rollout would then end or stall the watches whose session and object are on different builds.
-So one case is left, which the manual names: a release that keeps all of those names and types, yet shows more to fewer watchers.
+That left a release that keeps all of those names and types, yet shows more to fewer watchers. [reordered-views-change-places](reordered-views-change-places.md) has since replaced this fix.
 
 ## What it cost
 

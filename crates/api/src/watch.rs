@@ -21,11 +21,13 @@
 //! ```
 
 use std::any::{type_name, type_name_of_val};
+use std::panic::Location;
 
 use serde::Serialize;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::host::{Call, Effects, Host, MAX_NAME_BYTES, Origin, Permit, ViewId};
-use crate::shape::{Shape, bare_name};
+use crate::shape::Shape;
 use crate::space::{Eye, Space};
 use crate::{Handlers, Key, Object, Ref, Result, Tx, code, reject};
 
@@ -53,22 +55,24 @@ pub(crate) struct Views(Vec<View>);
 
 struct View {
     kind: &'static str,
-    /// What is known of it in every build: its rule's name, its function's, and its type.
-    names: [&'static str; 3],
+    /// Tells it from others within one program, which may add other views under other settings.
+    signature: String,
     shape: Shape,
     rule: Box<Rule>,
     look: Box<Look>,
 }
 
 impl Views {
+    #[track_caller]
     pub fn add<T: Object, V: Serialize>(
         &mut self,
         rule: impl Fn(&Tx<'_>, &Ref<T>) -> Result<bool> + Send + Sync + 'static,
         view: impl Fn(&T) -> V + Send + Sync + 'static,
     ) {
+        let (line, column) = (Location::caller().line(), Location::caller().column());
         self.0.push(View {
             kind: T::KIND,
-            names: [bare_name(type_name_of_val(&rule)), bare_name(type_name_of_val(&view)), type_name::<V>()],
+            signature: format!("{line}:{column} {} {}", type_name_of_val(&rule), type_name_of_val(&view)),
             shape: if type_name::<V>() == type_name::<T>() { T::shape() } else { Shape::unknown::<V>() },
             rule: Box::new(move |tx, key| rule(tx, &Ref::from_key(key.clone()))),
             look: Box::new(move |handlers, call, host, key| {
@@ -96,21 +100,22 @@ impl Views {
         self.0.iter().filter(move |view| view.kind == kind)
     }
 
-    /// One build may give a permit and another show the view. So each id depends on the kind's whole list of views, and
-    /// if that has changed, none is taken for another.
-    fn with_ids(&self, kind: &str) -> impl Iterator<Item = (ViewId, &View)> {
-        let names = self.of(kind).flat_map(|view| view.names);
-        let list = names.fold(0, |hash, name| xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), hash));
+    /// Nothing shows whether another build's rules and views mean the same. So an id holds only in this build, and only
+    /// for this list of the kind's views.
+    fn with_ids(&self, build: u32, kind: &str) -> impl Iterator<Item = (ViewId, &View)> {
+        let list =
+            self.of(kind).fold(build.into(), |hash, view| xxh3_64_with_seed(view.signature.as_bytes(), hash));
         (0..).map(move |place| ViewId((list as u32).wrapping_add(place))).zip(self.of(kind))
     }
 
-    /// For [`Origin::Watcher`] and [`Origin::View`].
+    /// For [`Origin::Watcher`] and [`Origin::View`]. A view is `forbidden` only if its id is not this build's.
     pub fn attempt(&self, handlers: &Handlers, call: &Call<'_>, host: &mut dyn Host) -> Result<Effects> {
         let key = Key::from(&*String::from_utf8_lossy(call.args));
         let Origin::View(id) = call.origin else { return self.choose(handlers, call, host, &key) };
-        let (_, view) = self.with_ids(key.kind()).find(|it| it.0 == id).ok_or_else(|| {
-            reject!(code = code::FORBIDDEN, "the game no longer has this view of {key}: watch it again")
-        })?;
+        let (_, view) =
+            self.with_ids(handlers.stamp.build, key.kind()).find(|it| it.0 == id).ok_or_else(|| {
+                reject!(code = code::FORBIDDEN, "another build has given this permit to watch {key}")
+            })?;
         (view.look)(handlers, call, host, &key)
     }
 
@@ -138,7 +143,7 @@ impl Views {
             return Err(reject!(code = code::BAD_NAME, "a name may have at most {MAX_NAME_BYTES} bytes"));
         }
         let effects = Tx::attempt(handlers, call, host, |tx| {
-            for (id, view) in self.with_ids(kind) {
+            for (id, view) in self.with_ids(handlers.stamp.build, kind) {
                 if (view.rule)(tx, key)? {
                     return Ok(Permit { view: id, is_fickle: tx.is_fickle.get() });
                 }

@@ -49,15 +49,25 @@ struct Watcher {
     next_at: Time,
     /// Its right lapses then, unless it has been renewed.
     allowed_until: Time,
+    /// Its [`Past::sent`], until it has had its first turn here.
+    sent_before: Option<Box<Option<Bytes>>>,
+}
+
+/// What a watcher takes from one view of an object to the next.
+pub(crate) struct Past {
+    /// When its tick ends.
+    pub next_at: Time,
+    /// The last value that it was sent, if that is known.
+    pub sent: Option<Box<Option<Bytes>>>,
 }
 
 impl Audiences {
-    /// The watcher is sent nothing before `next_at`, and nothing until it has been allowed.
+    /// The watcher is sent nothing until it has been allowed.
     pub fn join(
         &mut self,
         who: ConnectionId,
         (key, view): (&Key, ViewId),
-        next_at: Time,
+        Past { next_at, sent }: Past,
         feeds: &mut Feeds,
         context: &Context,
     ) {
@@ -76,7 +86,13 @@ impl Audiences {
                 alarm,
             }
         });
-        let watcher = Watcher { needs: feeds.refresh(id), edition: 0, next_at, allowed_until: Time(0) };
+        let watcher = Watcher {
+            needs: feeds.refresh(id),
+            edition: 0,
+            next_at,
+            allowed_until: Time(0),
+            sent_before: sent,
+        };
         audience.watchers.insert(who, watcher);
     }
 
@@ -90,11 +106,14 @@ impl Audiences {
         }
     }
 
-    /// Returns when the watcher's tick ends.
-    pub fn leave(&mut self, who: ConnectionId, (key, view): (&Key, ViewId), feeds: &mut Feeds) -> Time {
+    pub fn leave(&mut self, who: ConnectionId, (key, view): (&Key, ViewId), feeds: &mut Feeds) -> Past {
         let id = self.ids[&(key.clone(), view)];
         let audience = self.all.get_mut(&id).expect("an id goes with its audience");
         let watcher = audience.watchers.remove(&who).expect("only a watcher leaves");
+        let sent = match watcher.edition {
+            0 => watcher.sent_before,
+            edition => (edition == audience.edition).then(|| audience.value.clone().into()),
+        };
         if audience.watchers.is_empty() {
             if let Some(at) = audience.alarm {
                 self.alarms.remove(&(at, id));
@@ -103,7 +122,7 @@ impl Audiences {
             self.all.remove(&id);
             feeds.cancel(id);
         }
-        watcher.next_at
+        Past { next_at: watcher.next_at, sent }
     }
 
     pub fn members(&self, id: SubscriptionId) -> Vec<(ConnectionId, Key)> {
@@ -165,6 +184,10 @@ impl Audiences {
                     // One that has had its turn keeps its place in the queue.
                     let again_at = if now < watcher.next_at { watcher.next_at } else { due_at };
                     *alarm = Some(alarm.map_or(again_at, |at| at.min(again_at)));
+                    continue;
+                }
+                if watcher.sent_before.take().is_some_and(|sent| *sent == *value) {
+                    watcher.edition = *edition;
                     continue;
                 }
                 *sent_bytes += value.as_ref().map_or(0, Bytes::len);

@@ -66,6 +66,7 @@ impl Game {
     /// Lets players watch objects of type `T`. Those whom `rule` lets in see what `view` makes of the object.
     /// Add several views of one type to show more to some than to others: the first rule that says yes counts.
     /// See [`watch`](mod@crate::watch).
+    #[track_caller]
     pub fn watch<T: Object, V: Serialize>(
         self,
         rule: impl Fn(&Tx<'_>, &Ref<T>) -> Result<bool> + Send + Sync + 'static,

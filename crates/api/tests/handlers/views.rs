@@ -12,7 +12,7 @@ fn shown(judge: Handlers, shower: Handlers) -> Result<u64, String> {
     let (mut world, call) = (World::new(), call("", b"player/2"));
     let permit = world.attempt(&judge, Call { origin: Origin::Watcher { operator: false }, ..call }).unwrap();
     let origin = Origin::View(Permit::from_reply(&permit.reply).unwrap().view);
-    let shown = world.attempt(&shower.built_as(Some(2)), Call { origin, ..call }).map_err(|it| it.code)?;
+    let shown = world.attempt(&shower, Call { origin, ..call }).map_err(|it| it.code)?;
     Ok(rmp_serde::from_slice(&shown.reply).unwrap())
 }
 
@@ -30,17 +30,22 @@ fn a_permit_is_good_for_no_other_view_of_the_same_type_in_another_build() {
             game().watch(operators, secret).watch(anyone, public),
         ),
     ] {
-        assert_eq!(shown(judge, shower), Err("forbidden".into()));
+        assert_eq!(shown(judge, shower.built_as(Some(2))), Err("forbidden".into()));
     }
 }
 
 #[test]
-fn a_permit_is_good_in_another_build_with_the_same_views() {
-    fn moved() -> Handlers {
-        Handlers::new().watch(owner, Player::clone).watch(anyone, |_: &Player| 7u64)
-    }
-    assert_eq!(
-        shown(Handlers::new().watch(owner, Player::clone).watch(anyone, |_: &Player| 0u64), moved()),
-        Ok(7)
-    );
+fn a_permit_is_good_only_in_the_build_that_gave_it_though_all_names_are_the_same() {
+    let game = || Handlers::new().watch(owner, Player::clone).watch(anyone, |_: &Player| 7u64);
+    assert_eq!(shown(game(), game()), Ok(7));
+    assert_eq!(shown(game(), game().built_as(Some(2))), Err("forbidden".into()));
+}
+
+#[test]
+fn a_permit_is_not_good_where_the_same_program_has_added_its_closures_in_another_order() {
+    let (public, secret) = (|_: &Player| 0u64, |it: &Player| it.gold);
+    let (all, none) = (|_: &Tx, _: &Ref<Player>| Ok(true), |_: &Tx, _: &Ref<Player>| Ok(false));
+    let judge = Handlers::new().watch(all, public).watch(none, secret);
+    let shower = Handlers::new().watch(none, secret).watch(all, public);
+    assert_eq!(shown(judge, shower), Err("forbidden".into()));
 }

@@ -125,7 +125,7 @@ impl Scene {
             self.number = request.connection.number;
             let work = match request.work {
                 Work::Open { .. } => "open".into(),
-                Work::Watch { .. } => "watch".into(),
+                Work::Watch { .. } | Work::WatchHere { .. } => "watch".into(),
                 Work::Orders(_) => "orders".into(),
                 Work::Resume { .. } => "resume".into(),
                 Work::Drop { .. } => "drop".into(),

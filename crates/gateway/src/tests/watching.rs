@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use unzoned_api::host::ViewId;
+use unzoned_api::host::{Rejection, ViewId};
 use unzoned_api::{Bytes, Key};
 use unzoned_protocol::{ClientMessage, ServerMessage};
 use unzoned_wire::CellId;
@@ -21,6 +21,8 @@ struct Scene {
     feeds: BTreeMap<u32, Feed>,
     /// A cell that answers nothing.
     lost: Option<u32>,
+    /// The cells that have been asked for their own verdicts.
+    judges: Vec<u32>,
 }
 
 /// A cell's side.
@@ -36,7 +38,13 @@ struct Feed {
 impl Scene {
     /// Each of these connections logs in, and watches the boss without waiting.
     fn new(watchers: u64, config: Config) -> Scene {
-        let mut scene = Scene { gateway: gateway(config), now_ms: 1000, feeds: BTreeMap::new(), lost: None };
+        let mut scene = Scene {
+            gateway: gateway(config),
+            now_ms: 1000,
+            feeds: BTreeMap::new(),
+            lost: None,
+            judges: Vec::new(),
+        };
         (1..=watchers).for_each(|id| scene.join(id));
         assert_eq!(scene.settle(), "");
         scene
@@ -77,6 +85,13 @@ impl Scene {
         let outcome = match work {
             _ if self.lost == Some(cell) => return,
             Work::Watch { .. } => Outcome::Verdict(Verdict::Allowed { view: ViewId(0), may_lapse: false }),
+            Work::WatchHere { identity, .. } => {
+                self.judges.push(cell);
+                Outcome::Verdict(match (&*identity.account, identity.operator) {
+                    ("1", false) => Verdict::Allowed { view: ViewId(1), may_lapse: false },
+                    _ => Verdict::Refused(Rejection::new("forbidden", "")),
+                })
+            }
             Work::Orders(orders) => {
                 let feed = self.feeds.entry(cell).or_default();
                 if feed.name != connection.number {
@@ -179,6 +194,33 @@ fn a_subscription_follows_its_object_and_ignores_what_was_sent_before_it_left() 
     scene.push(0, stale);
     assert_eq!(scene.settle(), "");
     assert_eq!(scene.show(0, 7), "1:7");
+}
+
+#[test]
+fn a_cell_of_another_build_judges_each_watcher_again_and_those_whom_it_lets_in_notice_nothing() {
+    let mut scene = Scene::new(2, Config::default());
+    scene.push(0, scene.updates(0, Content::Moved(CellId(1))));
+    scene.settle();
+    assert_eq!(scene.show(1, 9), "1:9 2:9");
+    (0..2).for_each(|_| scene.push(1, scene.updates(1, Content::OtherBuild(CellId(1)))));
+    assert_eq!(scene.wait(50), "2:forbidden");
+    scene.push(0, scene.updates(0, Content::Moved(CellId(1))));
+    scene.settle();
+    assert_eq!([9, 8].map(|hp| scene.show(1, hp)), ["", "1:8"]);
+    assert_eq!((&scene.judges[..], scene.feeds[&1].subscriptions.len()), (&[1, 1][..], 1));
+}
+
+#[test]
+fn a_watch_goes_on_though_the_cell_that_was_to_judge_it_again_is_lost() {
+    let mut scene = Scene::new(1, Config::default());
+    scene.push(0, scene.updates(0, Content::Moved(CellId(1))));
+    scene.settle();
+    scene.push(1, scene.updates(1, Content::OtherBuild(CellId(1))));
+    scene.lost = Some(1);
+    (0..30).for_each(|_| _ = scene.wait(250));
+    scene.push(0, scene.updates(0, Content::OtherBuild(CellId(0))));
+    scene.settle();
+    assert_eq!((scene.show(0, 7), scene.judges), ("1:7".into(), vec![0]));
 }
 
 #[test]

@@ -103,6 +103,8 @@ pub enum Content {
     Failed(Rejection),
     /// The object is not this cell's, and the subscription is over. That cell may know more.
     Moved(CellId),
+    /// The view is another build's. This cell shows only what [its own rules](crate::request::Work::WatchHere) allow.
+    OtherBuild(CellId),
 }
 
 /// What the game's rules say about one watcher of one object.
@@ -125,7 +127,7 @@ impl Update {
             Content::Shown(shown) => shown.as_ref().map_or(0, Bytes::len),
             Content::Edited(delta) => delta.len(),
             Content::Failed(rejection) => rejection.message.len(),
-            Content::Moved(_) => 0,
+            Content::Moved(_) | Content::OtherBuild(_) => 0,
         }
     }
 }

@@ -73,6 +73,8 @@ pub enum Work {
     Watch { session: Key, key: Key },
     /// For a [feed](crate::feed), whose name stands in for the connection's number. Answered by `Push`.
     Orders(Orders),
+    /// As `Watch`, but judged by the build of the very cell that is asked, which does without the session.
+    WatchHere { session: Key, key: Key, identity: Box<Identity> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -175,7 +177,7 @@ impl Request {
     pub fn busy(&self) -> Outcome {
         match &self.work {
             Work::Tasks { tasks, .. } => Outcome::Busy { seq: tasks.front().map_or(0, |task| task.seq) },
-            Work::Watch { .. } => Outcome::Verdict(Verdict::Busy),
+            Work::Watch { .. } | Work::WatchHere { .. } => Outcome::Verdict(Verdict::Busy),
             _ => Outcome::Busy { seq: 0 },
         }
     }

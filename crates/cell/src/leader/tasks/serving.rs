@@ -66,6 +66,11 @@ impl Serving<'_> {
             | Work::Watch { session, .. }
             | Work::Drop { session }
             | Work::Logout { session, .. } => session.clone(),
+            Work::WatchHere { session, key, identity } => {
+                let verdict = rules::judge(self, session, identity, key, Needs::new())?;
+                self.respond(request, self.objects.here(), Outcome::Verdict(verdict));
+                return Ok(());
+            }
             // Orders go straight to the publisher, and are never a job.
             Work::Orders(_) => return Ok(()),
         };
@@ -77,7 +82,8 @@ impl Serving<'_> {
         if let Work::Watch { key: watched, .. } = &request.work
             && let Some(identity) = value.as_ref().and_then(Session::identity_in)
         {
-            let verdict = rules::judge(self, &key, &identity, watched)?;
+            let verdict =
+                rules::judge(self, &key, &identity, watched, vec![Need::sure(&key, Access::Write)])?;
             self.respond(request, owner, Outcome::Verdict(verdict));
             return Ok(());
         }

@@ -278,12 +278,20 @@ impl Publisher {
         if now < subject.next_at {
             return true;
         }
+        let here = objects.here();
         let Some(value) = objects.load(cx, key).value() else { return true };
-        self.show(cx, key, subject, value);
+        self.show(cx, here, key, subject, value);
         is_lent
     }
 
-    fn show(&mut self, cx: &mut Context, key: &Key, subject: &mut Subject, value: &Option<Value>) {
+    fn show(
+        &mut self,
+        cx: &mut Context,
+        here: CellId,
+        key: &Key,
+        subject: &mut Subject,
+        value: &Option<Value>,
+    ) {
         let mut shown = SmallVec::<[((Lens, bool), Content); 2]>::new();
         let stored = value.as_ref().map(Value::bytes);
         for subscriber in &mut subject.subscribers {
@@ -301,7 +309,7 @@ impl Publisher {
                 (subscriber.lens, subscriber.lens == Lens::Stored && subscriber.answered == Some(round));
             let at = shown.iter().position(|(other, _)| *other == way).unwrap_or_else(|| {
                 let content = match (way, subject.stored.as_ref().zip(stored)) {
-                    ((Lens::View(view), _), _) => views::show(cx, &*self.logic, key, view, value),
+                    ((Lens::View(view), _), _) => views::show(cx, here, &*self.logic, key, view, value),
                     ((Lens::Stored, true), Some((old, new))) => Content::Edited(Delta::between(old, new)),
                     ((Lens::Stored, _), _) => Content::Shown(stored.cloned()),
                 };

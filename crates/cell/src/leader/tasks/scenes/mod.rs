@@ -3,6 +3,7 @@
 mod cargo;
 mod dice;
 mod lines;
+mod players;
 
 use std::sync::Arc;
 

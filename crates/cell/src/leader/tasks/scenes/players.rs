@@ -1,0 +1,59 @@
+//! What a leader runs for a player besides tasks: hooks, and the rules for watching.
+
+use std::sync::Arc;
+
+use unzoned_api::host::{Access, Logic};
+use unzoned_api::{Handlers, Key, reject};
+
+use super::{GATEWAY, lead};
+use crate::Event;
+use crate::leader::testing::{A, B, Bench, x};
+use crate::request::{Connection, Identity, Request, Work};
+use crate::state::session::{Presence, Session};
+use crate::wire::errand::Errand;
+
+const SESSION: &str = "$s/~0.1";
+
+/// That of an account whose home is [`A`].
+fn list() -> Key {
+    let layout = Bench::new(A).cx.layout;
+    (0..100).map(|it| Key::new("@account", &it.to_string())).find(|key| layout.home(key) == A).unwrap()
+}
+
+fn identity() -> Identity {
+    Identity { account: list().name().into(), operator: false }
+}
+
+fn serve(bench: &mut Bench, game: &Arc<dyn Logic>, work: Work) {
+    let request =
+        Request { connection: Connection { gateway: GATEWAY, number: 2 }, ticket: 1, born_us: 0, work };
+    lead(bench, game, 1, |leader| leader.0.enqueue(Errand::Request(request), 0));
+}
+
+#[test]
+fn a_session_is_listed_and_unlisted_though_the_games_hooks_reject() {
+    let game = Handlers::new().track_accounts().on_resume(|_, _| Err(reject!("no")));
+    let game: Arc<dyn Logic> = Arc::new(game.on_leave(|_, _, _| Err(reject!("no"))));
+    let (mut bench, list) = (Bench::new(A), list());
+    let mut stored = Session::new(identity(), Connection { gateway: GATEWAY, number: 1 }, 0, 1);
+    stored.presence = Presence::Dropped;
+    bench.objects.write(bench.cx.now.time, SESSION.into(), Some(stored.to_value()));
+    bench.objects.note_absent(bench.cx.now.time, &list);
+    let resume = Work::Resume { identity: identity(), session: SESSION.into(), number: 1 };
+    let is_listed = [resume, Work::Logout { session: SESSION.into(), epoch: stored.epoch + 1 }].map(|work| {
+        serve(&mut bench, &game, work);
+        bench.objects.get(&list, Access::Read).unwrap().is_some()
+    });
+    assert_eq!((is_listed, bench.cx.counters.get(Event::HooksFailed)), ([true, false], 2));
+}
+
+#[test]
+fn a_cell_that_is_asked_for_its_own_verdict_gives_it_though_the_session_is_elsewhere() {
+    let (mut bench, game): (_, Arc<dyn Logic>) = (Bench::new(B), Arc::new(Handlers::new()));
+    serve(
+        &mut bench,
+        &game,
+        Work::WatchHere { session: SESSION.into(), key: x(), identity: identity().into() },
+    );
+    assert_eq!([Event::WatchersJudged, Event::RequestsForwarded].map(|it| bench.cx.counters.get(it)), [1, 0]);
+}
