@@ -98,6 +98,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [kit-fails-a-sound-handler](bugs/kit-fails-a-sound-handler.md) | The test kit blamed a handler for the order of a hash map |
 | [known-loss-served-when-etcd-is-late](bugs/known-loss-served-when-etcd-is-late.md) | Nodes that knew of lost writes served without them |
 | [leave-holds-a-restored-inbox](bugs/leave-holds-a-restored-inbox.md) | In a restored world, leaving a silent channel held up the inbox |
+| [left-out-field-passes-check-release](bugs/left-out-field-passes-check-release.md) | `check-release` passed a release that leaves an old field out |
 | [list-after-skips-keys](bugs/list-after-skips-keys.md) | Paging skipped keys |
 | [lone-node-starts-empty](bugs/lone-node-starts-empty.md) | A lone node moved its only copy aside |
 | [long-task-never-answered](bugs/long-task-never-answered.md) | TypeScript and C# started a long task afresh for ever |

@@ -66,6 +66,10 @@ pub trait Object: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
     #[doc(hidden)]
     const OMITTED: Option<&'static [usize]> = None;
 
+    /// See [`StoredType::defaulted`](crate::host::probe::StoredType::defaulted).
+    #[doc(hidden)]
+    const DEFAULTED: &'static [usize] = &[];
+
     #[doc(hidden)]
     fn upgrade_stored(older: Reading<'_>) -> crate::Result<Self> {
         older.refuse()

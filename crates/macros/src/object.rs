@@ -50,7 +50,7 @@ pub fn expand(item: DeriveInput) -> Result<TokenStream> {
     })
 }
 
-/// Which fields may be left out. Nothing, unless the fields that are stored are those that stand here.
+/// Which fields may be left out, and which have defaults of the game's own. Nothing, unless the fields that are stored are those that stand here.
 fn omitted(item: &DeriveInput) -> Option<TokenStream> {
     let has = |attributes: &[Attribute], names: &[&str]| {
         crate::codec::serde_options(attributes)
@@ -58,9 +58,18 @@ fn omitted(item: &DeriveInput) -> Option<TokenStream> {
             .any(|it| names.iter().any(|name| it.path().is_ident(name)))
     };
     let Data::Struct(DataStruct { fields: Fields::Named(fields), .. }) = &item.data else { return None };
-    let places = (0..fields.named.len()).filter(|&at| has(&fields.named[at].attrs, &["skip_serializing_if"]));
+    let fields = &fields.named;
+    let places = (0..fields.len()).filter(|&at| has(&fields[at].attrs, &["skip_serializing_if"]));
+    let defaulted = (0..fields.len()).filter(|&at| {
+        let own =
+            crate::codec::serde_options(&fields[at].attrs).flatten().find(|it| it.path().is_ident("default"));
+        own.map_or(has(&item.attrs, &["default"]), |it| it.require_name_value().is_ok())
+    });
     (!has(&item.attrs, &["transparent", "from", "try_from", "into"])).then(|| {
-        quote!(const OMITTED: ::core::option::Option<&'static [usize]> = ::core::option::Option::Some(&[#(#places),*]);)
+        quote! {
+            const OMITTED: ::core::option::Option<&'static [usize]> = ::core::option::Option::Some(&[#(#places),*]);
+            const DEFAULTED: &'static [usize] = &[#(#defaulted),*];
+        }
     })
 }
 

@@ -6,10 +6,10 @@
 use std::any::type_name;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use serde::de::value::BorrowedStrDeserializer;
+use serde::de::value::{BorrowedStrDeserializer, MapDeserializer};
 use serde::de::{
-    self, DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, MapAccess, SeqAccess, VariantAccess,
-    Visitor,
+    self, DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, IntoDeserializer, MapAccess,
+    SeqAccess, VariantAccess, Visitor,
 };
 
 use crate::Object;
@@ -29,6 +29,8 @@ pub struct StoredType {
     pub shapes: fn() -> Vec<(Option<&'static str>, Shape)>,
     /// The places of those of the object's own fields that it does not always write. `None` if that is not known.
     pub omitted: fn() -> Option<&'static [usize]>,
+    /// The places of those whose default is a function, or comes from the struct's.
+    pub defaulted: &'static [usize],
     /// What the type asks for at the end of a path. `None` if it cannot be led there.
     pub probe: fn(&[Step]) -> Option<Asked>,
 }
@@ -43,13 +45,21 @@ impl StoredType {
             version: T::VERSION,
             shapes: || vec![(None, T::shape())],
             omitted: || T::OMITTED.or(T::proof().map(|_| &[][..])),
+            defaulted: T::DEFAULTED,
             probe: probe::<T>,
         }
     }
 
     pub(crate) fn task<T: crate::Task>() -> StoredType {
         let shapes = || T::signature().parameters.iter().map(|it| (Some(it.name), it.shape)).collect();
-        StoredType { name: T::NAME, version: 1, shapes, omitted: || Some(&[]), probe: probe::<T> }
+        StoredType {
+            name: T::NAME,
+            version: 1,
+            shapes,
+            omitted: || Some(&[]),
+            defaulted: &[],
+            probe: probe::<T>,
+        }
     }
 
     /// Every type in this program that derives `Object`, in no order.
@@ -67,6 +77,8 @@ pub enum Step {
     Named(&'static str),
     /// Asks which field or variant this name stands for.
     Identify(&'static str),
+    /// Gives a struct samples for only some of its names, each a bit by its place, to see what else it insists on.
+    Give(u128),
 }
 
 /// What a type has asked for. `rust` is the name of the type that asked, and is empty for a variant's contents.
@@ -104,6 +116,8 @@ pub enum Asked {
     },
     /// The answer to [`Step::Identify`]. A name and its aliases have the same.
     Identity(u64),
+    /// The answer to [`Step::Give`]: the first field that is missing, and has no default.
+    Missing(Option<&'static str>),
 }
 
 type Names = &'static [&'static str];
@@ -119,6 +133,10 @@ struct Stop(Option<Asked>);
 impl de::Error for Stop {
     fn custom<T>(_: T) -> Stop {
         Stop(None)
+    }
+
+    fn missing_field(field: &'static str) -> Stop {
+        Stop(Some(Asked::Missing(Some(field))))
     }
 }
 
@@ -190,6 +208,12 @@ impl Probe<'_> {
         visitor: V,
     ) -> Result<V::Value, Stop> {
         match self.stop_if_there(Asked::Struct { rust, names })?.path {
+            Some(&[Step::Give(given)]) => {
+                let sample = Probe { path: None, ..self };
+                let names = names.iter().zip(0..u128::BITS).filter(|(_, at)| given >> at & 1 == 1);
+                visitor.visit_map(MapDeserializer::new(names.map(|(&name, _)| (name, sample))))?;
+                Err(Stop(Some(Asked::Missing(None))))
+            }
             Some(_) => visitor.visit_map(self.with_parts(1)),
             None => visitor.visit_seq(self.with_parts(names.len())),
         }
@@ -294,6 +318,14 @@ impl<'de> Deserializer<'de> for Probe<'_> {
 
     fn is_human_readable(&self) -> bool {
         false
+    }
+}
+
+impl IntoDeserializer<'_, Stop> for Probe<'_> {
+    type Deserializer = Self;
+
+    fn into_deserializer(self) -> Self {
+        self
     }
 }
 

@@ -139,6 +139,7 @@ impl Walk<'_> {
                     }
                     _ => ("field", if *denies_unknown { nested } else { added }),
                 };
+                self.left_out(path, old, new);
                 self.members(path, [old, new], noun, added, nested)
             }
             (Form::Enum(old), Form::Enum(new)) => {
@@ -174,9 +175,36 @@ impl Walk<'_> {
                 .is_none_or(|places| places.iter().any(|&at| new.get(at).is_none_or(is_old)))
     }
 
+    /// Notes the old fields that the newer build may leave out, and for which the older may fill in something else.
+    fn left_out(&mut self, path: &str, old: &[Member], new: &[Member]) {
+        let has = |places: &Option<Vec<usize>>, at| places.as_ref().map(|it| it.contains(&at));
+        for (at, field) in new.iter().enumerate() {
+            let Some((was_at, name)) =
+                old.iter().enumerate().find_map(|(at, it)| Some((at, shared(it, field)?)))
+            else {
+                continue;
+            };
+            let what = match has(&self.new.omitted, at).filter(|_| self.around.len() == 1) {
+                Some(true) if self.old.is_detailed => {
+                    let defaults = [has(&self.old.defaulted, was_at), has(&self.new.defaulted, at)];
+                    let is_as_before = has(&self.old.omitted, was_at) == Some(true)
+                        && (defaults[0].is_none() || defaults[0] == defaults[1]);
+                    if is_as_before || has_zero(&field.form) && !defaults.contains(&Some(true)) {
+                        continue;
+                    }
+                    "may now be left out, and the older build may not fill in the same"
+                }
+                // Only the attributes of the object's own fields can be seen. But to be left out, any needs a default.
+                None if (old[was_at].has_default, field.has_default) == (Some(false), Some(true)) => {
+                    "has gained a default, so it may be left out, and the older build may not fill in the same"
+                }
+                _ => continue,
+            };
+            self.note(Effect::Unknown, &format!("{path}.{name}"), what);
+        }
+    }
+
     fn members(&mut self, path: &str, [old, new]: [&[Member]; 2], noun: &str, added: Effect, nested: Effect) {
-        let shared =
-            |one: &Member, other: &Member| one.names.iter().find(|it| other.names.contains(it)).cloned();
         let own_path = |member: &Member| format!("{path}.{}", member.names.join("|"));
         for new in new {
             let Some((old, name)) = old.iter().find_map(|old| Some((old, shared(old, new)?))) else {
@@ -200,6 +228,16 @@ impl Walk<'_> {
             self.note(Effect::OneWay, &own_path(gone), "is gone, which takes a new version");
         }
     }
+}
+
+fn shared(one: &Member, other: &Member) -> Option<String> {
+    one.names.iter().find(|it| other.names.contains(it)).cloned()
+}
+
+/// Whether its `Default` is surely what the runtime fills in.
+fn has_zero(form: &Form) -> bool {
+    matches!(form, Form::Option(_) | Form::List(_) | Form::Map(..))
+        || matches!(form, Form::Plain(it) if it != "char")
 }
 
 fn word(form: &Form) -> String {

@@ -29,6 +29,9 @@ pub(super) struct Outline {
     /// See [`StoredType::omitted`].
     #[serde(default = "none_omitted")]
     pub omitted: Option<Vec<usize>>,
+    /// See [`StoredType::defaulted`].
+    #[serde(default)]
+    pub defaulted: Option<Vec<usize>>,
     /// Earlier releases printed no [`Form::Only`].
     #[serde(default)]
     pub is_detailed: bool,
@@ -67,6 +70,9 @@ pub(super) struct Member {
     /// Serde does not say which is written, and which are aliases.
     pub names: Vec<String>,
     pub form: Form,
+    /// Whether serde does without this field, if that could be found out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub has_default: Option<bool>,
 }
 
 impl Outlines {
@@ -86,7 +92,15 @@ impl Outline {
         let mut explorer = Explorer { stored, path: Vec::new(), types: Vec::new(), seen: BTreeMap::new() };
         let (form, omitted) =
             (explorer.form(Description::of(stored).whole()), (stored.omitted)().map(Vec::from));
-        Outline { version: stored.version, form, types: explorer.types, omitted, is_detailed: true }
+        let defaulted = Some(stored.defaulted.into());
+        Outline {
+            version: stored.version,
+            form,
+            types: explorer.types,
+            omitted,
+            defaulted,
+            is_detailed: true,
+        }
     }
 
     /// Looks through the references to `types`, and any [`Form::Only`]. `None` if they lead nowhere.
@@ -168,7 +182,7 @@ impl Explorer {
                 let kind = expected.split('`').nth(1).unwrap_or_default();
                 Form::Only(format!("a reference to a `{kind}`"), Form::Plain("a reference".into()).into())
             }
-            Some(Asked::Anything { .. } | Asked::Identity(_)) | None => hidden(),
+            Some(Asked::Anything { .. } | Asked::Identity(_) | Asked::Missing(_)) | None => hidden(),
         }
     }
 
@@ -200,14 +214,33 @@ impl Explorer {
 
     fn fields(&mut self, names: &[&'static str], place: Place) -> Form {
         let denies_unknown = !names.is_empty() && self.identify("\0").is_none();
-        Form::Struct { fields: self.members(names, place), denies_unknown }
+        let mut fields = self.members(names, place);
+        self.find_defaults(&mut fields);
+        Form::Struct { fields, denies_unknown }
+    }
+
+    /// Serde names only the first field that it misses, so this stops at one that takes no sample.
+    fn find_defaults(&self, fields: &mut [Member]) {
+        let (mut given, mut at) = (0, 0);
+        for field in fields {
+            let asked = (self.stored.probe)(&[&self.path[..], &[Step::Give(given)]].concat());
+            let (Some(Asked::Missing(missing)), Some(bit)) = (asked, 1u128.checked_shl(at)) else { return };
+            let is_missed = field.names.iter().any(|name| missing == Some(name));
+            field.has_default = Some(!is_missed);
+            given |= if is_missed { bit } else { 0 };
+            at += field.names.len() as u32;
+        }
     }
 
     fn members(&mut self, names: &[&'static str], place: Place) -> Vec<Member> {
         let identified = Vec::from_iter(names.iter().map(|&name| (name, self.identify(name))));
         let member = |aliases: &[(&'static str, _)]| {
             let names = Vec::from_iter(aliases.iter().map(|it| it.0.into()));
-            Member { form: self.inside(Step::Named(aliases[0].0), place.member(&names)), names }
+            Member {
+                form: self.inside(Step::Named(aliases[0].0), place.member(&names)),
+                names,
+                has_default: None,
+            }
         };
         identified.chunk_by(|a, b| a.1 == b.1).map(member).collect()
     }

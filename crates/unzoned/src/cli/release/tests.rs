@@ -235,6 +235,42 @@ fn a_new_field_beside_one_that_may_be_left_out_must_be_dropped() {
 }
 
 #[test]
+fn an_old_field_that_may_now_be_left_out_is_safe_only_if_both_builds_fill_in_its_zero() {
+    fn whole() -> u32 {
+        100
+    }
+    fn full() -> Option<u32> {
+        Some(100)
+    }
+    fn always<T>(_: &T) -> bool {
+        true
+    }
+    types! {
+        #[derive(Default)] enum Stance { #[default] Calm }
+        struct Pet { stance: Stance }
+        struct Calm { #[serde(default, skip_serializing_if = "always")] stance: Stance }
+        struct Whole { #[serde(default = "whole", skip_serializing_if = "always")] count: u32 }
+        struct Empty { #[serde(default, skip_serializing_if = "always")] count: u32 }
+        struct Shields { stacks: Vec<Whole> }
+        struct Maybe { count: Option<u32> }
+        struct Full { #[serde(default = "full")] count: Option<u32> }
+        struct Short { #[serde(skip_serializing_if = "Option::is_none")] count: Option<u32> }
+        struct Written { #[serde(default = "whole")] count: u32 }
+    }
+    check(Pet { stance: Stance::Calm }, Calm { stance: Stance::Calm }, &[(Unknown, "it.stance")]);
+    assert_eq!(changes::<Stack, Whole>(), [(Unknown, "it.count".into())]);
+    assert_eq!(changes::<Full, Short>(), [(Unknown, "it.count".into())]);
+    assert_eq!(changes::<Bag, Shields>(), [(Unknown, "it.stacks.*.count".into())]);
+    assert_eq!(changes::<Empty, Whole>(), [(Unknown, "it.count".into())]);
+    assert_eq!(
+        [changes::<Whole, Whole>(), changes::<Shields, Shields>(), changes::<Stack, Written>()].concat(),
+        []
+    );
+    check(STACK, Empty { count: 0 }, &[]);
+    check(Maybe { count: None }, Short { count: None }, &[]);
+}
+
+#[test]
 fn a_hidden_type_is_found_by_its_place_and_not_by_its_name() {
     macro_rules! release {
         ($name:ident { $($variant:ident)? } { $($field:ident)? }) => {
