@@ -65,6 +65,11 @@ pub(crate) fn check_size(length: usize, what: &dyn Display, max_bytes: usize) ->
     Ok(())
 }
 
+pub(crate) fn is_nil(value: &impl Serialize) -> bool {
+    let mut room = [0];
+    rmp_serde::encode::write(&mut &mut room[..], value).is_ok() && room == [NIL]
+}
+
 #[inline]
 pub(crate) fn finish(mut buffer: Vec<u8>) -> Bytes {
     // The cell keeps the buffer for long, and counts only its length.

@@ -105,7 +105,11 @@ impl<K: Serialize + DeserializeOwned, V: Storable> Map<K, V> {
     /// Up to `limit` entries, in an order that is arbitrary but fixed. `after` is `None` for the first
     /// page, and then the last page's [`next`](Page::next).
     pub fn page(&self, tx: &Tx, after: Option<K>, limit: usize) -> Result<Page<K, V>> {
-        let after = after.map(|key| self.hash(&key)).transpose()?;
+        Page::read(after.as_ref(), limit, |after, limit| self.scan(tx, after, limit))
+    }
+
+    fn scan(&self, tx: &Tx, after: Option<&K>, limit: usize) -> Result<Page<K, V>> {
+        let after = after.map(|key| self.hash(key)).transpose()?;
         let Page { entries, next } = self.by_hash().range(..).after(after).page(tx, limit)?;
         let entries = entries.into_iter().map(|(hashed, value)| Ok((self.unhash(&hashed)?, value)));
         let next = tx.note_misfit(next.map(|hashed| self.unhash(&hashed)).transpose())?;

@@ -190,8 +190,12 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
 
     /// The first `limit` of them, or [`MAX_PAGE_ENTRIES`](super::MAX_PAGE_ENTRIES) if that is less.
     pub fn page(&self, tx: &Tx, limit: usize) -> Result<Page<K, V>> {
+        Page::read(self.after.as_ref(), limit, |after, limit| self.scan(tx, after, limit))
+    }
+
+    fn scan(&self, tx: &Tx, after: Option<&K>, limit: usize) -> Result<Page<K, V>> {
         let mut span = Span { from: self.from.as_ref(), to: self.to.as_ref(), is_reversed: self.is_reversed };
-        match &self.after {
+        match after {
             Some(key) if self.is_reversed && (Bound::Unbounded, span.to).contains(key) => {
                 span.to = Bound::Excluded(key)
             }

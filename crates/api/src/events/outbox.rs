@@ -58,7 +58,8 @@ impl Tx<'_> {
 
 /// It must also fit in a reader's reply, where it lies three levels down.
 fn encode(event: &(impl Serialize + ?Sized)) -> Result<Bytes> {
-    Ok(encoding::encode(&[[[event]]], "the event", MAX_EVENT_BYTES)?.slice(3..))
+    let body = encoding::encode(&[[[event]]], "the event", usize::MAX)?.slice(3..);
+    encoding::check_size(body.len(), &"the event", MAX_EVENT_BYTES).map(|()| body)
 }
 
 /// The handler of [`FORWARD`].

@@ -232,3 +232,31 @@ fn paying_oneself_within_an_update_makes_no_gold() {
     assert_eq!(world.eval(move |tx| purses().get(tx, &1)), Ok(Some(100)));
     assert_rejected(paid, "in_use", "@map/purses");
 }
+
+#[test]
+fn a_client_that_turns_pages_gets_past_a_key_that_is_none() {
+    type Clan = Option<u8>;
+    let (sorted, hashed) = (|| SortedMap::<Clan, u8>::named("it"), || Map::<Clan, u8>::named("it"));
+    let (mut world, clans) = (World::default(), BTreeSet::from_iter((0..9).map(Some).chain([None])));
+    for clan in clans.clone() {
+        world.eval(move |tx| sorted().insert(tx, &clan, 0).and(hashed().insert(tx, &clan, 0))).unwrap();
+    }
+    for (way, limit) in (0..3).flat_map(|way| (1..=10).map(move |limit| (way, limit))) {
+        let (mut seen, mut after) = (Vec::new(), None);
+        loop {
+            let reply = world.eval(move |tx| match way {
+                0 => sorted().range(..).after(after).page(tx, limit),
+                1 => sorted().range(..).rev().after(after).page(tx, limit),
+                _ => hashed().page(tx, after, limit),
+            });
+            let page: Page<Clan, u8> =
+                rmp_serde::from_slice(&rmp_serde::to_vec(&reply.unwrap()).unwrap()).unwrap();
+            assert!(page.entries.len() <= limit.max(2));
+            seen.extend(page.entries.iter().map(|(clan, _)| *clan));
+            let Some(next) = page.next else { break };
+            after = Some(next);
+        }
+        seen.sort();
+        assert!(seen.iter().eq(&clans), "way {way} with {limit} at a time gave {seen:?}");
+    }
+}

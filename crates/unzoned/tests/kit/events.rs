@@ -67,3 +67,15 @@ fn whatever_can_be_emitted_can_be_read() {
     };
     std::thread::Builder::new().stack_size(8 << 20).spawn(test).unwrap().join().unwrap();
 }
+
+#[test]
+fn an_event_may_have_all_of_its_16_kib_and_no_more() {
+    let world = world();
+    // A long text's header takes three bytes.
+    let text = |bytes: usize| "x".repeat(bytes - 3);
+    world.run(|tx| tx.emit("sales", "key", &text(16_384))).unwrap();
+    let refusal = world.run(|tx| tx.emit("sales", "key", &text(16_385))).unwrap_err();
+    assert!(refusal.message.contains("16385 bytes, and the limit is 16384"), "{refusal}");
+    world.advance(SECOND);
+    assert_eq!(world.read_events::<String>("sales", "audit")[0].body, text(16_384));
+}
