@@ -28,7 +28,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [clock-blip-freezes-ticks](bugs/clock-blip-freezes-ticks.md) | [`clock-blip-freezes-ticks.py`](../testing/open-bugs/cases/clock-blip-freezes-ticks.py) |
 | [clock-back-keeps-ghosts](bugs/clock-back-keeps-ghosts.md) | [`clock-back-keeps-ghosts.py`](../testing/open-bugs/cases/clock-back-keeps-ghosts.py) |
 | [thread-panic-kills-nodes](bugs/thread-panic-kills-nodes.md) | [`thread-panic-kills-nodes.py`](../testing/open-bugs/cases/thread-panic-kills-nodes.py) |
-| [tagged-struct-beside-an-alias](bugs/tagged-struct-beside-an-alias.md) | [`tagged-struct-beside-an-alias.py`](../testing/open-bugs/cases/tagged-struct-beside-an-alias.py) |
 
 **Suspected, and not reproduced.** The page that is named says more.
 
@@ -115,6 +114,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [nan-freezes-an-object](bugs/nan-freezes-an-object.md) | After a rollback, an object with a NaN could not be written |
 | [new-field-locks-a-hash-map](bugs/new-field-locks-a-hash-map.md) | Adding a field to a hash map's values made the object `outdated` |
 | [new-node-not-refused-without-etcd](bugs/new-node-not-refused-without-etcd.md) | Without etcd, a new release converted its folder beside old nodes |
+| [new-spot-is-all-zeros](bugs/new-spot-is-all-zeros.md) | A new `Spot` or `Key` field was filled with zeros |
 | [next-turn-asks-one-node](bugs/next-turn-asks-one-node.md) | `next-turn` took one node for all |
 | [next-turn-by-an-old-map](bugs/next-turn-by-an-old-map.md) | `next-turn` approved a stop by an old map |
 | [ninth-backup-fails](bugs/ninth-backup-fails.md) | A backup failed where it should have waited |
@@ -170,6 +170,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [slow-reader-cut-off](bugs/slow-reader-cut-off.md) | A node shed a player who was reading all the time |
 | [stale-token-shuts-out-a-new-etcd](bugs/stale-token-shuts-out-a-new-etcd.md) | Nodes never reached an etcd with users that had lost its data |
 | [storm-refuses-bystanders](bugs/storm-refuses-bystanders.md) | A storm of slow tasks on one object had other players refused |
+| [tagged-struct-beside-an-alias](bugs/tagged-struct-beside-an-alias.md) | Two changes of a type that are each allowed made an object unreadable |
 | [takeover-taken-back](bugs/takeover-taken-back.md) | A device took its session back, and was given another's answer |
 | [track-ids-lists-twice](bugs/track-ids-lists-twice.md) | After `track-ids`, a task with an id committed twice |
 | [two-backups-one-bucket](bugs/two-backups-one-bucket.md) | A backup succeeded, and another had deleted its files |

@@ -1,19 +1,24 @@
-# tagged-struct-beside-an-alias: two changes of a type that are each allowed make an object unreadable
+# `tagged-struct-beside-an-alias`: two changes of a type that are each allowed made an object unreadable
 
-**Open.** Nothing is lost. It was found by an AI model that tested the system and had not written it.
+Found by an AI model that tested the system and had not written it.
 
 ## How it showed
 
-A struct with `#[serde(tag)]` gained a field with a default, and the field that held it was renamed with an alias. Every read was then `wrong_type`, even with a raised revision. Without the rename it was read.
+A struct with `#[serde(tag)]` gained a field with a default, and the field that held it was renamed with an alias. Every read was then `wrong_type`, even with a raised revision. Nothing was lost.
 
 ## Cause
 
-By reading, the check of stored names takes the tag for the old name of a renamed field, and `has_every_name`, in `api/src/schema`, knows no aliases.
+Serde passes over a struct's own tag, so beside a missing field it looked like the old name of a renamed one. The exception for that compared names by their places, and knew no aliases.
 
-## The cure to try
+## Fix
 
-Teach `has_every_name` the aliases. None of this has been built.
+If a value is refused, one more pass reads it without the rule for renames, only to see which passed-over names the type writes again in their place. Those are tags, and the strict pass is made again without counting them (`api/src/schema`).
+So a tagged struct now also gains fields that have no default, and beside unknown fields elsewhere.
 
-## Test
+## What it cost
 
-[Its case](../../testing/open-bugs/cases/tagged-struct-beside-an-alias.py) is expected to show it, in `make test`.
+A value that is `wrong_type` is decoded at least once more.
+
+## Tests
+
+`a_tagged_struct_gains_fields_as_any_other_does_also_under_an_alias` failed before the fix. The case that first showed it now passes, and has been removed.

@@ -1,11 +1,15 @@
 //! The value of a field that was added after its object was stored: zero, `false`, `None` or empty.
 //!
-//! An enum or a reference has no such value, and guessing one would be a wrong answer.
+//! An enum, a reference, a key or a spot has no such value, and guessing one would be a wrong answer.
 
+use std::any::type_name;
 use std::iter::{empty, repeat_n};
 
 use serde::de::value::{Error, MapDeserializer, SeqDeserializer};
 use serde::de::{Deserializer, Error as _, IntoDeserializer, Visitor};
+
+use crate::Key;
+use crate::space::Spot;
 
 #[derive(Clone)]
 pub(super) struct Zero;
@@ -13,6 +17,9 @@ pub(super) struct Zero;
 macro_rules! zeros {
     ($($($method:ident($($type:ty),*))|+ => $visit:ident $zero:tt,)*) => {$($(
         fn $method<V: Visitor<'de>>(self, $(_: $type,)* visitor: V) -> Result<V::Value, Error> {
+            if [type_name::<Key>(), type_name::<Spot>()].contains(&type_name::<V::Value>()) {
+                return self.deserialize_any(visitor);
+            }
             visitor.$visit $zero
         }
     )+)*};

@@ -85,7 +85,8 @@ impl Spot {
     }
 
     fn square(&self) -> Square {
-        Square::of(self.at, self.reach)
+        // Format 7 filled a new field of this type with zeros.
+        Square::of(self.at, self.reach.max(1))
     }
 }
 

@@ -514,6 +514,48 @@ fn an_alias_or_a_tag_is_not_taken_for_a_rename() {
 }
 
 #[test]
+fn a_tagged_struct_gains_fields_as_any_other_does_also_under_an_alias() {
+    parts! { #[serde(tag = "is")] struct Rank { stars: u8, #[serde(default)] stripes: u8, bars: u8 } }
+    heroes! { struct Badge { #[serde(alias = "grade")] rank: Rank } }
+    let rank = json!({"is": "Rank", "stars": 6, "stripes": 0, "bars": 0});
+    for world in [world_with, revised] {
+        for old in [json!({"is": "Rank", "stars": 5, "bars": 0}), json!({"is": "Rank", "stars": 5})] {
+            let mut world = world(json!({"grade": old, "title": "Sir"}));
+            change::<Badge>(&mut world, |badge| badge.rank.stars += 1).unwrap();
+            assert_eq!(stored(&world), json!({"rank": rank, "title": "Sir"}));
+        }
+        let renamed = json!({"grade": {"is": "Rank", "stars": 5, "bars": 0, "chevrons": "Rank"}});
+        assert_rejected(read::<Badge>(&mut world(renamed)), "wrong_type", "`chevrons` is stored but unknown");
+    }
+}
+
+#[test]
+fn a_new_spot_or_key_is_not_made_up_of_zeros() {
+    use unzoned_api::space;
+    parts! { struct Spot { id: u64 } }
+    heroes! {
+        struct Placed { new: space::Spot }
+        struct Paired { new: (u8, Box<space::Spot>) }
+        struct Keyed { new: unzoned_api::Key }
+        struct Own { new: Spot, maybe: Option<space::Spot> }
+    }
+    let world = || world_with(json!({}));
+    assert_rejected(read::<Placed>(&mut world()), "wrong_type", "no zero");
+    assert_rejected(read::<Paired>(&mut world()), "wrong_type", "no zero");
+    assert_rejected(read::<Keyed>(&mut world()), "wrong_type", "no zero");
+    assert_eq!(read(&mut world()), Ok(Own { new: Spot { id: 0 }, maybe: None }));
+}
+
+#[test]
+fn a_spot_that_an_earlier_release_made_up_of_zeros_is_not_found() {
+    use unzoned_api::space::{Space, Spot};
+    heroes! { struct Placed { spot: Spot } }
+    let mut world = world_with(json!({"spot": {"id": 0, "at": [0, 0], "reach": 0}}));
+    let leave = |tx: &Tx| Space::<()>::new("road", 10).leave(tx, &tx.read(Ref::<Placed>::singleton())?.spot);
+    assert_rejected(world.eval(leave), "not_found", "member 0");
+}
+
+#[test]
 fn an_older_build_keeps_a_newer_field_through_any_number_of_writes() {
     let mut world = world_with(json!({"title": {"of": ["Sir"]}, "gold": 5, "swords": []}));
     for _ in 0..3 {

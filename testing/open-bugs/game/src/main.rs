@@ -1,7 +1,5 @@
 //! The game that the cases of open bugs play. Variables choose its variants: see `main`.
 
-mod badges;
-
 use std::time::Duration;
 
 use unzoned::prelude::*;
@@ -48,10 +46,8 @@ fn sum(_tx: &mut Tx, first: u8, second: u8) -> Result<u8> {
 }
 
 fn main() -> std::process::ExitCode {
-    let mut game = Game::new().task(add).task(count).task(sum).task(start_ticks).scheduled(tick);
+    let game = Game::new().task(add).task(count).task(sum).task(start_ticks).scheduled(tick);
     let is_set = |name| std::env::var_os(name).is_some();
-    game =
-        if is_set("NEW_BADGES") { game.task(badges::new::read_badge) } else { game.task(badges::old::award) };
     if !is_set("HOOKS") {
         return game.main();
     }
