@@ -24,3 +24,7 @@ Adding a view, or renaming a rule, now ends the watches of the kind's other view
 ## Tests
 
 `a_permit_is_good_for_no_other_view_of_the_same_type_in_another_build`, in `crates/api/tests/handlers/views.rs`, failed before the fix. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It rolled out a release that only swaps the lines of two views of one type, with 30 watches open on three nodes. With rules of different names, 22 watches ended with `forbidden`, and none leaked. With `red::rule` and `blue::rule`, whose bare names are equal, red was shown blue's view of 22 objects of 30, in 3 runs of 3 (`reordered-views-change-places`).

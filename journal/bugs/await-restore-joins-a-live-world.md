@@ -21,3 +21,7 @@ A world that was itself restored still admits such nodes, since the manual lets 
 ## Tests
 
 `a_new_node_that_awaits_a_restore_does_not_join_a_live_world`, in `cluster/tests/cluster/mistakes.rs`, failed before.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It started a new node with the flag while a live world's etcd was being wiped, and three more under the live nodes' own names. All four were refused, and the world went on. A member with the flag restarted on its own folder. One with the flag, an empty folder and the name of a stopped member was let in, as the code intends.

@@ -21,3 +21,7 @@ The first idea was to leave the loop installed. But a game whose loop is `Poll()
 ## Tests
 
 `awaits go on in order on the thread that polls, whether or not they began inside a poll` failed without the fix, and passes on .NET and Mono. In the first case, none of 1,000 leaves the thread or its order.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It awaited 1,000 generated calls from a loop of `Poll()` and a pause. With `Thread.Sleep`, all went on inside `Poll` and in order, in 2 runs. With `await Task.Delay(16)`, which moves the loop between threads, 755 to 940 went on outside it and about half out of order, in 3 runs of 3 (`awaits-leave-an-async-loop`).

@@ -21,3 +21,7 @@ An error that hits one file alone, through two starts, costs a rebuild. The data
 ## Tests
 
 `a_file_is_taken_for_damaged_if_it_stays_unreadable_while_others_can_be_read` failed before. The script that showed it passes, with one stop.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It put an unreadable byte in eight files in turn: objects, books, the manifest and three files of the log. Each cost one stop, after which the node set its data aside and caught up. The same fault under `map.json`, `store/identity` or `store/identity.copy` still stops every start, though each has a sound twin (`bad-sector-under-the-map`).

@@ -21,3 +21,7 @@ After one passing EIO under `map.json`, that start waits for etcd, as it does fo
 ## Tests
 
 `a_map_that_the_disk_cannot_read_is_set_aside_only_if_its_copy_is_sound` and `a_file_that_the_disk_cannot_read_is_written_again_only_if_the_other_is_sound` failed before. The script that showed it passes for all three files.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It put the bad sector under the map, the identity and the copy of each, on all three nodes at once, after a reboot and with etcd down. All eight starts served everything, though the one with a bad map and no etcd first waited for etcd. A lone node mended either identity file. Its map has no twin, so with that unreadable it did not start, and named the file.

@@ -38,3 +38,7 @@ These failed before the fix:
 - `a_leader_whose_heartbeats_are_answered_and_whose_entries_do_not_commit_reports_trouble`, among the simulator's scenarios
 
 The case that showed it now passes 60 rounds, with 184,767 tasks in batches.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It had batches rewrite 130 objects of 1 MB for 42 rounds, while nodes were killed four times and paused four times, and then killed all three. All nodes were ready after each fault, and all 130 objects could be used at the end. Slow links were not tried.

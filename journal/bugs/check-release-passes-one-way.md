@@ -30,3 +30,7 @@ What an earlier release printed has no names. It is compared as before, with a w
 ## Tests
 
 `a_new_field_beside_one_that_may_be_left_out_must_be_dropped`, `a_hidden_type_is_found_by_its_place_and_not_by_its_name` and `types_that_are_stored_alike_differ_unless_they_take_the_same_values`, in `crates/unzoned/src/cli/release/tests.rs`, failed before the fix. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It built a release that only adds `default` and `skip_serializing_if` to two old fields, and rolled it out and back on a real node. `check-release` said that no type had changed. After the rollback one object was `wrong_type`, and the other's 100 was read and stored as 0, in 3 runs of 3 (`left-out-field-passes-check-release`).

@@ -35,3 +35,5 @@ One assertion of `only_a_milestone_from_after_the_last_run_refutes_the_proof` sa
 An AI model that had not written the fix reports this.
 
 A tester reran the original case once on the merged programs, and all 50 objects read back right. There was no time to read the change or to try a variation.
+
+Another AI model that had not written the fix tried again later. It shifted all clocks at eight restarts, seven of them backwards, with and without a reboot, and no sound disk was condemned; old copies under a clock an hour behind were still refused. It found a narrow regression, `refuted-disks-serve`: if etcd was wiped while each node moved to a new disk, and all return to the machines that they had left, they log that they have been further, and serve the old state. That showed in 3 of 3 runs, and 298533c1 refused in 3 of 3.

@@ -21,3 +21,7 @@ That folder must be removed by hand.
 ## Tests
 
 `cluster_drain_leaves_a_folder_that_has_preserved_data`, in `cluster/tests/cluster/mistakes.rs`, failed before.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It drained a dead node, whose `preserved/` held only one empty folder that was made by hand. The drain ended, said that the node's folder stays, and left it. That was one run.

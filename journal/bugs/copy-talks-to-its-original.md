@@ -23,3 +23,7 @@ A node that moves may be refused for the moment until the others have the new ma
 ## Tests
 
 `a_node_of_a_copy_is_refused_by_the_original`, in `cluster/tests/cluster/mistakes.rs`, failed before.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It started a copy of a cluster of four beside its original, and then added a node to the copy and drained another. The original's map kept its four nodes. One account then committed 20 tasks in the original and 7 in the copy, and each world counted only its own. In two more runs a node of the copy was 10 s late, once while the original had no etcd: the original refused the copy, and all 72 tasks gave the right count.

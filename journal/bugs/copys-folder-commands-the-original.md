@@ -22,3 +22,7 @@ A folder that was moved while its nodes run is refused too. One with only `clust
 ## Tests
 
 `a_command_on_a_copy_that_has_not_been_started_does_not_reach_the_original`, in `cluster/tests/cluster/mistakes.rs`, failed before.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It gave a copied folder to nine commands while the original ran: status, drain, backup, call, record, stuck, next-turn, recover and events. All refused it, and `cluster down` on the copy stopped nothing. A symbolic link to the original was accepted.

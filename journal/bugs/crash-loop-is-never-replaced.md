@@ -35,3 +35,7 @@ A node that takes over five seconds to open its store leaves the rolls meanwhile
 `a_node_that_lives_for_seven_seconds_at_a_time_is_replaced_however_soon_it_is_started_again` failed before the second fix.
 
 The script that showed it passes. With lives of 7 s and a limit of 10 s, real nodes that were restarted after 0, 4 and 7 s were replaced after 21, 22 and 28 s. Before the second fix the first took 35 s, and the second was not replaced in 80 s. Curing only the first two causes changed neither.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It looped a node on a log that could not be read, and on lives of half a second without its note, and the spare had its replicas after 21 and 13 s, with a limit of 10 s. Three power cuts after which stores took up to 22 s to open all healed. A node that was killed 7 s into each life, without its note, was replaced after 56 s once, and not within 81 s another time. One that kept its note was not replaced in two runs, as designed.

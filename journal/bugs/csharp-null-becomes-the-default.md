@@ -21,3 +21,8 @@ Code that passed null to get the default now sends `None`, once its types are ge
 ## Tests
 
 "an option with a default can be left out, set to null, or given", in `clients/csharp/test/ClusterTests.cs`, failed before the fix. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It sent null for seven options with defaults: in fields, in a struct with its own `Default`, in a variant and in an argument, holding numbers, enums and lists. Six arrived as `None`. The one that also has a `skip_serializing_if` for its default still arrived as `Some(100)`, in 3 runs of 3 (`csharp-null-beside-a-skip`).
+In one further run, so did two more fields keep their defaults: an `Option<Ipv4Addr>`, and one whose default is infinity.

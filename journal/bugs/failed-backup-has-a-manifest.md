@@ -21,3 +21,7 @@ One more sync.
 ## Tests
 
 `a_file_that_is_written_in_one_go_is_never_there_in_part`, in `node/src/backup/storage.rs`, failed before.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It made the command's syncs fail from each of the 15 on, and its renames from each of two on. Each of the 17 backups failed, and none left a `backup.json`. Nor did one into a bucket whose uploads could not be completed.

@@ -25,3 +25,7 @@ Such a start stops and says why. The next one opens the store.
 `a_stat_that_fails_during_a_start_costs_no_data` fails the first and the second `stat` of every path in a store, of today's format and of format 6. It failed before, as did `a_secret_whose_stat_fails_is_not_written_over`. The other places have no test of their own.
 
 The script that showed it waits for the node to be ready, so it now ends without a verdict. With one more start added, every task was there.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It gave one EIO to each `stat`, open, listing and read in turn during a lone node's start, over 700 starts in all. Each either stopped or became ready, and the start after it had every object right. A node with etcd, and a folder of an older format, were not tried.

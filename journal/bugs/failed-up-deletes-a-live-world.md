@@ -21,3 +21,7 @@ Such a cluster must be stopped by `cluster down`, and its folder removed by hand
 ## Tests
 
 `a_first_up_that_fails_after_the_world_has_opened_leaves_it_serving`, in `cluster/tests/cluster/mistakes.rs`, failed before.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It killed one node of three during `cluster up --restore`, once before the world was founded and once just after. The first time the folders were removed, and the second time the nodes were left running. Both times the same command then finished the restore, and a player went on from the backup's state.

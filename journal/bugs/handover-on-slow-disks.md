@@ -40,3 +40,7 @@ These, in `sim/tests/scenarios/slow_disks.rs`, all failed before the fix:
 - `a_handover_that_keeps_failing_is_tried_ever_less_often`, with 33 handovers in a minute
 
 The case that showed it now has no rejection in 418 tasks, and no handover.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It gave all three nodes syncs of 50 to 450 ms, and stopped or killed one 37 times in 200 s under load, each as soon as all were ready. Thirteen came back with an empty or old disk. All were ready again within 9 s each time, and none of 2,269 commits was lost.

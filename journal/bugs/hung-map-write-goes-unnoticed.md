@@ -21,3 +21,7 @@ A spare with a full disk now stops, as any other node does.
 ## Tests
 
 `a_node_whose_save_of_the_map_hangs_is_not_ready_until_it_moves` and `a_node_that_cannot_save_the_map_stops_and_says_why` both waited in vain before. The script that showed it passes: the cells were rebuilt after 140 s.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It hung the map's save for 20 s on one voter, and on all three, while a fourth node joined under load, and in a third run failed that save with a full disk. The hung nodes were unready and said why, and the failed one stopped and said why. All were ready afterwards, and none of 3,917 tasks was wrong.

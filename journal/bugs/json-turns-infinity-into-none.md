@@ -20,3 +20,7 @@ In JSON, the Rust client passes over arguments twice more each time that it enco
 ## Tests
 
 `arguments_that_json_would_change_are_refused_in_json_only` and TypeScript's `what JSON would mangle is refused` failed without the fix. On a real node, all three floats are refused, and 1.5 is stored.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It sent 1,500 calls from the Rust client in JSON, with lists of up to 40 random floats, the extremes of `f32`, and text whose bytes look like floats. All 1,345 finite ones arrived exactly, and the other 155 were `BadCall`. TypeScript sent 1,000 random floats exactly, and refused 10^308 and -10^400 as `bigint`s without losing its session. Its -0 arrives as 0.

@@ -21,3 +21,7 @@ Nothing.
 ## Tests
 
 `a_kind_includes_its_singleton`, in `cluster/tests/cluster/exporting.rs`, failed before.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It listed a singleton in six ways: by its kind, by the start of its kind's name, after keys at and before it, and with two prefixes. Each list and total was right.

@@ -35,3 +35,7 @@ After a reboot, a muster needs a majority of its nodes to have reached etcd once
 `two_empty_disks_are_noticed_though_the_survivor_still_takes_itself_for_the_only_voter` reached its case by a muster that this fix forbids: the only voter had rebooted, and was cut off from etcd. That cut is now lifted for the muster. The test also asserts the premise in its name, and its demand is the same. It still fails if `check_no_growth_is_unseen` is disabled.
 
 The script that showed it passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It put three disks back to a copy while etcd was down, and restarted the nodes twelve times before etcd returned, after five different histories, one across the upgrade. The world stayed stopped each time. It found a regression, `unchecked-condemns-mended-disks`: two nodes that catch up in full while etcd is away, and are then restarted, are marked as having lost writes, and the world stops (5 of 5 runs, and 0 of 3 under 298533c1).

@@ -21,3 +21,7 @@ A task is still started afresh until the time suffices, so it may take about thr
 ## Tests
 
 The shared transcripts `a long task is given twice as long after each resume, which starts it afresh` and `a session that only gets pushes does not get slower with each dead connection` failed in both. The first case now commits after two resumes: in 99 s in TypeScript, 100 s in C# and 87 s in Rust.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It sent two long tasks in a row from each client, of 400 or 700 objects, with pushes coming, short-lived tasks expiring behind them and a node killed. All twelve committed once and in order: the longer pairs after 76 s in Rust, 128 s in C# and 144 s in TypeScript. Six more with 5 s to live were `expired` at the first resume, and never ran.

@@ -24,3 +24,7 @@ A lingering member is shown only to watches that began before it was last in its
 ## Tests
 
 `a_member_that_has_jumped_over_a_tile_and_gone_does_not_come_back_from_an_old_tile` and `a_member_that_lingers_from_before_a_watch_began_is_not_shown_to_it` each failed without its part. On real nodes, none went back in 1,405 jumps.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It ran two storms of 90 s with jumps, vanishing members, cut links and faults of nodes, one with the clients of `298533c1`. No member went back in about 65,000 entries and changes, and every sight ended exact. But the fix has a regression: after a `recover` that loses a member's crossings, an open watch does not show that member again, in 3 runs of 3, where `298533c1` does (`member-hidden-after-recover`).

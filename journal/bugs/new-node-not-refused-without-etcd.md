@@ -27,3 +27,7 @@ An old node that runs without a lease, as when it is cut off from etcd, is not s
 `the_first_start_after_an_upgrade_leaves_the_store_alone_until_etcd_has_admitted_the_node` failed before with "the store was opened".
 
 The script that showed it passes, with a small game of the same tasks in place of the new `bank`.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It started a new node beside two of 298533c1, first with etcd up, and again with etcd paused for 20 s. It was refused both times, and the old program then ran on its folder. Upgrades under load with a wiped etcd, with an absent node, in the middle of a drain and just after `recover` lost none of 5,436 acknowledged tasks. But the new wait also stops the manual's steps for reading a preserved copy with an old map (old-copy-waits-for-etcd).

@@ -21,3 +21,7 @@ Such a cluster must announce admin addresses that the command can reach.
 ## Tests
 
 `next_turn_does_not_take_one_nodes_readiness_for_anothers`, in `cluster/tests/cluster/mistakes.rs`, failed before.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It killed n3, and had a ready n3 of another cluster answer at its admin address. `next-turn` refused, and named that address, in 2 runs of 2. With a node paused it waited, and answered once that ran again.

@@ -21,3 +21,7 @@ Two requests to each node in place of one.
 ## Tests
 
 `next_turn_goes_by_the_newest_map_that_any_node_has`, in `cluster/tests/cluster/mistakes.rs`, failed before.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It asked only a spare that had restarted without etcd, after a node that the spare did not know had joined and taken replicas. With all nodes well, `next-turn` named an old node, and also the new one. With the new node paused, it refused the old one, and still named the new one. That was one run.

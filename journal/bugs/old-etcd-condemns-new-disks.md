@@ -42,3 +42,5 @@ A disk that was new while etcd had no milestone of its node knows of no disk bef
 An AI model that had not written the fix reports this.
 
 A tester reran the original case once on the merged programs, and all 50 objects read back right. There was no time to read the change or to try a variation.
+
+Another AI model that had not written the fix tried again later. It replaced eight disks and restored etcd from four random older copies in one world, and no sound disk was condemned. Old copies were still refused after new disks, a wiped etcd and the upgrade. It found two faults that 298533c1 has too: a refused start on an empty or old folder overwrites etcd's milestone, so that the next old copy is served (`wrong-folder-erases-the-milestone`, 4 of 4), and after a boot without its volume the right folder is condemned (`right-folder-condemned-after-a-boot`, 2 of 2).

@@ -30,3 +30,7 @@ The handshake is about ten bytes longer. A process that restarts and calls befor
 
 `a_second_process_of_a_node_is_refused_though_it_advertises_the_same_address`, in `cluster/tests/cluster/mistakes.rs`, and
 `a_link_follows_a_node_that_has_moved_though_its_old_process_still_answers`, in `node/src/peers/link/tests.rs`, fail without the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It kept a replaced node's old process running, without etcd and under the same address, through 18 restarts of its successor and the others, half of them with etcd down. Each was ready within about a second, the old process never was, and none of 15,925 commits was lost. It also started a copy of a running or frozen node at another address. Once both had etcd, one of the two stopped, and the three worlds that were audited had lost nothing.

@@ -46,3 +46,5 @@ The script that showed it can no longer find its moment, since no old text lies 
 An AI model that had not written the fix reports this.
 
 A tester upgraded three-node clusters of 298533c1 and of 4caf4877, and a lone node of 298533c1, once each, by killing every node under load, and then killed the new build under load too and removed its notes. After 97,174 acknowledged payments every balance was exact, and no store was set aside. This tried the new walk of the log on real old and new tails; no crafted text or torn write was tried.
+
+Another AI model that had not written the fix tried again later. It killed a lone node at each call that changes a file during its first start on a folder of 298533c1, 230 times in all, and every next start had all the data. Under load it tore 176 writes of the new build by sectors, headers among them, and killed it at 77 other calls; it also opened 59 logs that had been torn or killed under 298533c1. After 235,409 acknowledged tasks nothing was wrong, nor in three upgrades of three nodes with ten power cuts each. No crafted text was tried.

@@ -25,3 +25,7 @@ Such a start writes up to 32 KiB more.
 `a_folder_that_returns_to_a_machine_has_lost_nothing_unless_it_left_as_an_old_copy` failed before.
 
 The script that showed it passes, with a small game of the same tasks in place of the new `bank`.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It killed all three nodes ten times, and started each on one of three machines of its own at random, for which folders of notes stood. The world came back each time without `accept-loss`, and had every task.

@@ -23,3 +23,7 @@ Nothing.
 `a_gang_that_was_sent_away_is_not_called_back_by_the_beginning_or_the_end_of_a_run`, in that file, failed before the fix.
 
 The case that showed it now has 12 such threads after ten runaways.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It sent two aborting tasks at once among slow ones, with 12 handler threads and 24 players, for six rounds. There were six runaways, and 11 threads of the pool afterwards, so none had leaked.

@@ -22,3 +22,7 @@ A copy whose cell was retired before the upgrade still cannot be read by these s
 
 In `cluster/tests/cluster/preserved.rs`, `a_salvage_of_no_cell_is_refused` failed before. `the_objects_in_a_copy_are_salvaged_into_a_world_of_their_own` now takes the copy's map.
 The script that first showed the bug follows the old steps, and passes with the new ones.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It salvaged copies whose node had lost its seat, in 3 runs, and copies that 298533c1 had made before an upgrade, in 2. All gave objects; no cell was retired. Comparing keys showed that objects on loan are in no copy's salvage, in 7 runs of 7 (salvage-drops-what-was-on-loan). With a map that 298533c1 saved, the steps wait for an etcd that they forbid, in 3 of 3 (old-copy-waits-for-etcd).

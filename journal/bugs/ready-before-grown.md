@@ -33,3 +33,5 @@ A node that is no spare is not ready while some cell is short of the replicas th
 An AI model that had not written the fix reports this.
 
 A tester reran the original case once on the merged programs, and all 100 objects read back right. There was no time to read the change or to try a variation.
+
+Another AI model that had not written the fix tried again later. It grew worlds from one node to three or five, and from three to five, with uneven zones or one node at a time, and wiped a minority of the first disks as soon as all were ready. All five had every object. Two spares that join a world of one are ready at once and hold nothing, which is as documented.

@@ -33,3 +33,7 @@ Damage that arises while a node runs is unknown until the next scrub, and one da
 `a_node_with_a_damaged_object_is_not_ready_before_it_has_mended_itself` failed before with "it is ready, with its damage".
 
 The script that showed it needs n1 to be ready with its damage, so it now ends with "n1 found the damage before it was ready".
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It flipped one bit in seven files of objects or books in turn, three of them in a world of 360 MB under load. Each time the node set its data aside before it was seen ready, and every object read back right.

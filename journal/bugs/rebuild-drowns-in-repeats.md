@@ -33,3 +33,7 @@ In `sim/tests/scenarios/slow_links.rs`, `a_piece_of_a_snapshot_that_takes_a_minu
 and `the_entries_that_a_replica_has_missed_are_not_sent_again_while_they_are_on_their_way` with 101. `a_piece_of_a_snapshot_that_was_lost_is_sent_again` passes with and without it.
 
 On real nodes, a link of 16 Mbit/s now carries 32 MB to rebuild 30. Under load it also took the fix of [overtaken-appends-are-dropped](overtaken-appends-are-dropped.md).
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It brought a node back 34 times behind a link of 30 Mbit/s under load, with an empty, old or stale disk, 14 times with 1% of packets lost. In 25 of them a node was also killed, stopped or paused meanwhile. Each was ready within 18 s, and none took more than 58 MB of the link for a world of some 25. None of 33,000 commits was lost.

@@ -19,3 +19,7 @@ A recorded task carries its session's `ack` to the recorder, so `record` must be
 ## Tests
 
 `a_task_that_takes_the_number_of_one_that_never_ran_is_recorded_too_and_once` and `what_is_sent_in_place_of_an_expired_task_is_a_copy_of_it` failed without the fix. On real nodes the trace has 9 of 9.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It had eight sessions each connect 40 times at random nodes, and send eight tasks each time without waiting, so that numbers were used again. Of 2,560 tasks, 1,298 committed. The trace had all 2,560, each once.

@@ -21,3 +21,7 @@ etcd names the run that last logged an entry, and a folder that has not been thr
 ## Tests
 
 The random lives of `store/tests/evidence.rs` failed before. `a_folder_that_was_left_is_marked_though_its_successor_began_with_an_empty_etcd` came with the fix, and has this case alone. The script that showed it passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It replaced three disks in turn and went back to the first ones, with and without a reboot. In two more worlds it swapped 12 folders each, under clocks from 20 minutes behind to 10 ahead, and then started on four earlier sets. All ten starts were refused, and the right folders then served everything. But when 298533c1 had replaced the disks, and the upgrade started on the first ones, they were served in three runs of three, where 298533c1 refuses: upgrade-serves-a-left-folder.

@@ -22,3 +22,7 @@ After such a `recover`, the whole backup is read again.
 ## Tests
 
 `a_restore_opens_no_world_from_which_recover_has_taken_objects`, in `sim/tests/scenarios/overlapping.rs`, failed before. It had 5 objects of 11.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It put a lone node back to an older copy of its folder in the middle of a restore, and ran `accept-loss`. It also killed the command and all three nodes of another restore, recovered from the node that had died first, and ran two restores at once, one with `--shared`. In one run of each, the world opened with all 12,000 objects of the test.

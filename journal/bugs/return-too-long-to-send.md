@@ -27,3 +27,7 @@ A borrowed object that is written often is logged whole more often. That was not
 The case that showed it now passes: 30,000 timers in three tries, after which the object could be used and none of 60 other tasks failed.
 
 The old build was also run until it had such a letter, and killed. The new one started on its folders, with links of 300 Mbit/s. All nodes were ready in 7 s, and 18 s later the object could be used and none of 60 other tasks failed.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It had 15,000 timers rewrite a borrowed object of 1 MB, and killed and restarted a node during the loan, three times. The long task committed each time. The object could be used and none of 60 other tasks failed, also after a restart of all nodes.

@@ -21,3 +21,7 @@ The note holds only entries against a folder. A run that has logged none claims 
 ## Tests
 
 The random lives of `store/tests/evidence.rs` failed before. `a_boot_on_an_empty_folder_is_not_held_against_the_right_one` came with the fix, and has this case alone. The script that showed it passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It put the right folders back in six worlds that had booted on empty folders, old copies or replaced disks, up to four sets in a row, with and without etcd. All served everything. Across the upgrade the right folders were marked, in two runs of two, if 298533c1 had last been started on disks that it had replaced: upgrade-forgets-the-earlier-note.

@@ -19,3 +19,7 @@ One WebSocket ping every 3 s for each idle session.
 ## Tests
 
 `a_client_with_one_address_and_no_tasks_leaves_a_connection_that_has_died` failed without the fix. In the first case on real nodes, all the Rust clients caught up in about 3 s.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It silenced the connections of listening Rust clients and groups 84 times, one way or both, with and without a task that expires. Each was replaced within 6 s, and every message came once. Eight watchers whose round trip suddenly rose to 2.4 or 5 s all settled, after at most nine connections, and got their next value.

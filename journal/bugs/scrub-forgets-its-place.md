@@ -21,3 +21,7 @@ Nothing more.
 ## Tests
 
 That page's test covers it. The script that showed it passes: the damage was found within a second of the first start.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It flipped a bit near the end of the first or the last large file of a world of 360 MB, three times, and killed the node four times within 150 ms of its start. Each time the damage was found before the node was seen ready, and every object read back right.

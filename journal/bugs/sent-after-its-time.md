@@ -20,3 +20,7 @@ If the date is put forward, TypeScript and C# give waiting tasks up early. The R
 ## Tests
 
 The shared transcript `a task is neither sent nor sent again after its time, though the client's timers are late` failed in TypeScript and C#, and `a_task_is_not_sent_if_its_time_ran_out_while_the_thread_was_busy` in Rust. In the first case on real nodes, the task now expires in all three.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It made 4,800 calls, with times to live from 0 to 1.5 s or none, in TypeScript, C#, Rust and a Rust group. Each waited without a connection, or was sent into a dead one, and the client's process was then paused past its time, in some runs with a logout pending. Every call with a time to live was `expired` and never ran, every other committed, and every logout finished.

@@ -37,3 +37,7 @@ The report named only the first rule. It proposed to count a replica that has al
 `a_replica_that_is_slower_than_the_log_is_never_steady`, in `rounds.rs`, guards the other side.
 
 In the case that showed it, n3 is now ready within seconds, while it is 138 entries behind.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It rebuilt a node with syncs of 400 to 500 ms, or 250 ms away, 22 times under load. The instant that all were ready it killed all three, gave a quick node an empty or old disk, and started the remaining quick one last. None of 155,000 commits was lost, nor any of 66,000 through 23 restarts with syncs of up to a second. Nodes were ready within 20 s, but for one rebuild with syncs of 600 to 900 ms, which took 79 s.

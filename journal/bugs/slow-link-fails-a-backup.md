@@ -24,3 +24,7 @@ A store that dies late in a slow upload is noticed later.
 ## Tests
 
 `an_upload_takes_as_long_as_it_needs_while_the_store_takes_its_bytes`, in `node/src/backup/bucket.rs`, failed before. `an_upload_fails_if_the_store_falls_silent` is beside it.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It backed 38 MiB up to MinIO at 450 kB/s for each connection, with a patience of 5 s, and restored as much at 1 MB/s. The backup took 53 s and was whole, and the restored world had all 450 objects of the test. One lost reply to an upload's completion was borne in 3 runs of 3. When every such reply was lost, the backup failed and left no manifest.

@@ -24,3 +24,7 @@ One more listing. The store must list what has been written, as S3 and MinIO do.
 ## Tests
 
 `of_two_backups_into_one_folder_one_is_refused_and_the_other_is_whole`, in `sim/tests/scenarios/overlapping.rs`, failed before.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It started five backups at once into one target, 12 times: four each into a bucket on MinIO, a folder and a shared folder, with and without a trailing slash. Each time exactly one succeeded, and `restore --check` passed it. A backup also came out whole when a proxy dropped the first reply to each of 12 writes, listings and deletions.

@@ -22,3 +22,7 @@ Files that were generated with such types must be made again. Nothing changed on
 ## Tests
 
 `a_type_is_what_travels_and_not_what_serde_would_write_for_people` and `an_integer_of_128_bits_is_taken_as_json_shows_it_which_is_sixteen_numbers` failed before the fix. The C# client's tests send an address to a cluster and back. No test has a `Uuid`. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It generated both languages' types for a `Uuid`, an `IpAddr`, an optional `Ipv6Addr`, a list of `Ipv4Addr`, an `i128`, a `Duration` and a `char`, and sent each reply back as an argument. Both clients read all seven, and the node took them back. A map whose keys are UUIDs or addresses is read too, but its keys are strings such as `127,0,0,1` in TypeScript and `[127,0,0,1]` in C#.

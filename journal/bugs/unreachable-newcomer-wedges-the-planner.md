@@ -40,3 +40,7 @@ A node with a petition or an objection is now never cut off.
 Four tests in `sim/tests/scenarios/cut_off.rs` fail if no node reports that it is cut off. They play two newcomers, a spare, an old node that is deaf or mute, and a reboot beside one. A fifth plays a zone.
 
 In the case that showed it, the three sound nodes now stay ready, and the drain ends at once.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It added two newcomers at once in five worlds: behind a firewall, with one of them restarting, cut off one or three seconds after their start, and advertising a dead port or another node's. Each time a dead node's replicas went to the sound spare, and the drain ended at once. Eight cuts of two to five nodes of five healed within 7 s, and a last survivor was recovered in four worlds of four, and rejoined in a fifth. `drain` does not count such a survivor as live, so it refused to drain the dead nodes before `recover`, which it used to allow.

@@ -25,3 +25,7 @@ Views can use only half of a leader's thread, so 4,000 of a millisecond take 8 s
 `slow_views_are_spread_over_short_passes_which_leave_tasks_half_of_the_time`, in `crates/cell/src/leader/watch/mod.rs`, failed before the fix.
 
 The case that showed it now has no new leader from 10 to 30 s after the restart, and 39 of 39 other players are served.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It tried 1,200 views of 5 ms with a clean stop of the busiest node, and 120 views of 30 ms with a kill. From 10 to 30 s after the restart the first had one new leader and the second none, and all 79 other players were served.

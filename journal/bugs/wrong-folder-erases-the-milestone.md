@@ -21,3 +21,7 @@ Only a folder that has the write which etcd names may name another.
 ## Tests
 
 The random lives of `store/tests/evidence.rs` failed before. `a_folder_that_is_refused_leaves_etcd_able_to_refuse_the_next` came with the fix, and has this case alone. The script that showed it passes, with an old copy and with empty disks.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It started a lone node and a rebooted cluster on two wrong folders in a row, and two clusters on four. In three worlds it accepted a loss, and then went back to the folders from before and just after that. Every one was refused, and the right folders served everything. But when 298533c1 had made the first wrong start, the upgrade served the next old copy, in four runs of four: upgrade-forgets-the-earlier-note.
