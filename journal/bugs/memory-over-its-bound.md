@@ -23,7 +23,7 @@ A backup's bookmark keeps log in memory too. That was within the same bound alre
 
 ## What it cost
 
-The leader's disk reads what a follower is far behind by. A cell that logs more entries during one snapshot than that bound has room for must send another.
+The leader's disk reads what a follower is far behind by. A cell that logs more entries during one snapshot than that bound has room for must send another, which [has more](small-entries-outrun-every-snapshot.md).
 After a restart, a leader sends a snapshot to a replica that is more than 8 MiB behind its checkpoint. Nothing that is stored has changed.
 
 ## Tests
@@ -32,3 +32,7 @@ After a restart, a leader sends a snapshot to a replica that is more than 8 MiB 
 Two tests in `store/tests/serving.rs` cover the reading back and the start.
 
 On three real nodes with budgets of 256 MiB, one was rebuilt at 4 MiB/s for each cell, while a world of 840 MB grew by 720. The two leaders peaked at 674 and 680 MiB before the fix, and at 276 and 241 with it. Each is one run.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It rebuilt or caught up a throttled node 47 times under load, with 35 kills, stops and pauses and 49 backups meanwhile. None of 39,000 commits was lost, every backup passed its check, and the two that were restored had their unchanging objects right. Through three more rebuilds, with up to 139 MB of log on its disk, a leader with a budget of 256 MiB peaked at 194. But with small limits on the log, a cell that logged over 65,536 entries during each snapshot was not rebuilt in ten minutes, in two runs of two, where one snapshot had been enough: small-entries-outrun-every-snapshot.

@@ -75,6 +75,11 @@ impl Retention {
         self.laggards.get_mut(&node).filter(has_room).map(|laggard| laggard.is_over = true).is_some()
     }
 
+    /// The most that snapshots in vain have earned.
+    pub fn extra_bytes(&self) -> usize {
+        self.laggards.values().map(Laggard::scaled_extra_bytes).max().unwrap_or(0)
+    }
+
     pub fn is_catching_up(&self, node: NodeId) -> bool {
         self.laggards.contains_key(&node)
     }

@@ -140,8 +140,9 @@ impl Supply {
         // A backup reads only from memory.
         log.spill(bookmark.map_or(through, |it| it.min(through)), config.retained_log_bytes, &mut dropped);
         log.spill(through, usual_bytes(config), &mut dropped);
-        let crowded_out =
-            log.fit_in_memory(through, usual_bytes(config).max(LEAST_MEMORY_BYTES), &mut dropped);
+        // Small entries take nearly as much once they are spilled. Without more room, each snapshot would be in vain.
+        let room = usual_bytes(config).max(LEAST_MEMORY_BYTES) + self.retention.extra_bytes();
+        let crowded_out = log.fit_in_memory(through, room, &mut dropped);
         self.retention.note_dropped(forced + crowded_out);
         // What nobody is known to need is retained only in memory. On disk it would make a start slower.
         let before = log.release_disk(unneeded.max(log.base().index));

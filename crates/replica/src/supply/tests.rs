@@ -41,6 +41,17 @@ fn acknowledge(group: &mut Group, index: u64) {
 
 #[test]
 fn the_log_that_is_kept_for_a_slow_replica_takes_little_memory_and_reaches_it_whole() {
+    let in_memory = keep_for_a_slow_replica(2000, 10_000, false);
+    assert!(in_memory <= 800_000, "the log takes {in_memory} bytes");
+}
+
+#[test]
+fn after_a_snapshot_in_vain_there_is_room_for_more_small_entries() {
+    assert!(keep_for_a_slow_replica(70_000, 8, true) > LEAST_MEMORY_BYTES);
+}
+
+/// Checks that it gets them all. Returns the memory that the log took.
+fn keep_for_a_slow_replica(count: u64, bytes: usize, has_pulled_in_vain: bool) -> usize {
     let config = &Config { checkpoint_bytes: 100_000, retained_log_bytes: 100_000, ..Config::default() };
     let setting = &Setting {
         now: Time(0),
@@ -65,14 +76,20 @@ fn the_log_that_is_kept_for_a_slow_replica_takes_little_memory_and_reaches_it_wh
     }
     let mut received = settle(&mut group, &mut disk);
     acknowledge(&mut group, 0);
+    if has_pulled_in_vain {
+        supply.retention.note_chunk(LEARNER.node(), 1 << 30);
+        supply.retention.note_dropped(1 << 20);
+        supply.retention.note_chunk(LEARNER.node(), 0);
+        supply.retention.note_first_pull(config, LEARNER.node());
+    }
     // As after the snapshot of a large cell.
     supply.retention.note_chunk(LEARNER.node(), 1 << 30);
 
-    let data = |index: u64| index.to_le_bytes().repeat(1250);
-    for index in 2..=2000 {
+    let data = |index: u64| index.to_le_bytes().repeat(bytes / 8);
+    for index in 2..=count {
         group.propose(data(index));
         received.extend(settle(&mut group, &mut disk));
-        if index % 10 == 0 {
+        if index % (count / 200) == 0 {
             let checkpoint = Checkpoint { index, term: group.term(), books: Default::default() };
             if let [DiskRequest::Truncate { before }, _] =
                 supply.truncate(setting, &mut group, checkpoint, None)
@@ -82,13 +99,13 @@ fn the_log_that_is_kept_for_a_slow_replica_takes_little_memory_and_reaches_it_wh
         }
     }
     let in_memory: usize = group.log().after(group.log().base().index).map(size_of).sum();
-    assert!(in_memory <= usual_bytes(config), "the log takes {in_memory} bytes");
 
-    while received.len() < 2000 {
+    while received.len() < count as usize {
         acknowledge(&mut group, received.len() as u64);
         let more = settle(&mut group, &mut disk);
         assert!(!more.is_empty(), "nothing follows entry {}", received.len());
         received.extend(more);
     }
     assert!((2..).zip(&received[1..]).all(|(index, it)| it.index == index && it.data == data(index)));
+    in_memory
 }

@@ -1,0 +1,23 @@
+# Many small entries outran every snapshot
+
+Found by an AI model that tested the system and had not written it. The fix of [memory-over-its-bound](memory-over-its-bound.md) caused it, so no release had it.
+
+## How it showed
+
+With log limits of 1 MiB, a snapshot of 270 s and 400 small entries a second, a node was still unready after ten minutes.
+
+## Cause
+
+An entry whose data is only on disk still takes 128 bytes of memory, and that had a fixed cap. The room on disk grew after each snapshot in vain, and the cap did not.
+
+## Fix
+
+The cap grows by as much. The entries' data stays on disk.
+
+## What it cost
+
+After a snapshot in vain, a leader may pass `--memory` by 128 bytes for each entry that is logged during the next.
+
+## Tests
+
+`after_a_snapshot_in_vain_there_is_room_for_more_small_entries` failed before the fix. The case that showed it takes ten minutes, and was not run again.
