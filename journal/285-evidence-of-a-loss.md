@@ -29,7 +29,8 @@ None of these was built.
 ## What it cost
 
 - About 50 bytes in each write of entries. The history, at most about 40 KiB, is written up to three times in a usual run. The effect on speed was not measured.
-- The note and the milestone have a new form. Those of format 7 are judged by their numbers of writes.
+- The note and the milestone have a new form. Those of format 7 were at first judged only by their numbers of writes, which a tester broke three times: [upgrade-serves-a-left-folder](bugs/upgrade-serves-a-left-folder.md),
+  [upgrade-forgets-the-earlier-note](bugs/upgrade-forgets-the-earlier-note.md) and [old-etcd-condemns-upgraded-disks](bugs/old-etcd-condemns-upgraded-disks.md).
 - A folder that lacks no entry, but only a vote or a checkpoint, loses its proof and is no longer marked.
 - If a machine goes back with its memory by votes alone, and the node restarts before it reaches etcd, etcd may miss that. The file `unchecked` caught it.
 
@@ -38,7 +39,7 @@ None of these was built.
 To settle "all earlier runs" needs an order. Where no witness told a folder of the one before it, only the clock gives one.
 
 - A folder that began on a rebooted machine, with an etcd that had been wiped, is marked if an earlier etcd is then restored. See [old-etcd-condemns-new-disks](bugs/old-etcd-condemns-new-disks.md#what-remains).
-- If such a folder's clock is behind the last start of the one before it, the order is wrong. It may then be marked though it has caught up. And a return to the earlier folder goes unnoticed, if that had itself settled a loss at a time that seems later.
+- If such a folder's clock is behind the last start of the one before it, the order is wrong. It may then be marked though it has caught up. And a return to the earlier folder goes unnoticed, if that had itself settled a loss at a time that seems later. See [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md).
 - A witness that has missed 1,024 runs marks a sound folder.
 
 ## Tests

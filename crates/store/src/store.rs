@@ -169,7 +169,8 @@ impl Store {
             self.doubt().is_none() || witness.has_testified() || witnessed.lineage == self.lineage();
         self.alarm.guard(|| {
             let is_loss = self.engines.log.amend(|history| {
-                let lacking = history.judge(witness.hear_of(witnessed, history), loss.cells());
+                let claim = witness.hear_of(witnessed, history, loss.cells());
+                let lacking = history.judge(claim, loss.cells());
                 let lost = witness.has_gone_back(witnessed).then_some(ALL_CELLS).or(lacking);
                 // The mark is first, or an earlier `accept-loss` would cover this loss after a crash.
                 Ok(lost.map(|cells| loss.record(cells)).transpose()?.is_some())

@@ -284,3 +284,32 @@ fn known_bug_a_folder_that_began_with_an_empty_etcd_is_not_marked_when_an_earlie
     drop(node);
     assert!(!shows_a_loss_after_a_reboot(&new, restored), "the new folder is marked");
 }
+
+/// An empty folder catches up without etcd, on a machine whose clock is years behind. Returns what etcd then learns.
+fn catch_up_in_the_past(machine: &Machine) -> Option<Milestone> {
+    let node =
+        Node::with(Options { awaits_check: true, clock_us: Some(1 << 50), ..machine.options() }).unwrap();
+    write_log(&node);
+    assert!(node.store.has_loss_to_review());
+    node.store.review_loss(Some(lineage(&node))).and_then(|()| node.store.note_checked()).unwrap();
+    node.store.milestone()
+}
+
+/// A known bug: `journal/bugs/slow-clock-misorders-disks.md`.
+#[test]
+#[should_panic(expected = "the new folder is marked")]
+fn known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind() {
+    let (old, new) = (Machine::new(), Machine::new());
+    let witnessed = run_after(&old, None, 1);
+    catch_up_in_the_past(&new);
+    assert!(!shows_a_loss_after_a_reboot(&new, witnessed), "the new folder is marked");
+}
+
+/// A known bug: `journal/bugs/slow-clock-misorders-disks.md`.
+#[test]
+#[should_panic(expected = "the old folder is not marked")]
+fn known_bug_a_return_to_the_old_disk_is_noticed_though_the_clock_of_the_new_one_was_far_behind() {
+    let (old, new) = (Machine::new(), Machine::new());
+    run_after(&old, None, 1);
+    assert!(shows_a_loss_after_a_reboot(&old, catch_up_in_the_past(&new)), "the old folder is not marked");
+}

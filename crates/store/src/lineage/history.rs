@@ -13,6 +13,8 @@
 use serde::{Deserialize, Serialize};
 use unzoned_wire::disk::{Claim, Stamp};
 
+use super::Position;
+use super::format7::{ANY_RUN, UPGRADE, follows_wrong_folders};
 use super::loss::{ALL_CELLS, Cells};
 
 /// A witness that has missed more runs than this takes the folder for another.
@@ -33,16 +35,21 @@ pub(crate) struct History {
     pub(crate) is_unchecked: bool,
 }
 
-/// Up to format 7 a folder had only the number of its log's last write.
-pub(crate) fn claim_of_format_7(write: u64) -> Claim {
-    Claim { last: Stamp { epoch: 1, run: 0, write }, ..Claim::default() }
-}
-
 impl History {
     /// For a log that has kept none. A new one has no writes.
-    pub(crate) fn up_to(write: u64) -> History {
-        let runs = Vec::from_iter((write > 0).then(|| (claim_of_format_7(write).last, 0)));
+    ///
+    /// Its last write goes by two names: that of its run, and the `id` that it shares with all copies, earlier and later.
+    pub(crate) fn up_to(id: u64, Position { run, write }: Position) -> History {
+        let names = [id, run].into_iter().filter(|_| write > 0);
+        let runs = names.map(|run| (Stamp { epoch: UPGRADE, run, write }, 0)).collect();
         History { runs, ..History::default() }
+    }
+
+    /// A mark that format 7 left stands for whatever the folder lacks from that time.
+    pub(super) fn inherit(&mut self, marked: Cells) {
+        if marked == ALL_CELLS && self.latest().0.epoch <= UPGRADE {
+            self.owed = self.owed.max(UPGRADE);
+        }
     }
 
     pub(crate) fn latest(&self) -> Stretch {
@@ -51,7 +58,7 @@ impl History {
 
     /// What [`History::latest`] is to be after this write, which has entries of `cells`.
     pub(crate) fn next(&self, run: u64, write: u64, cells: Cells, clock_us: u64) -> Stretch {
-        let ((last, so_far), heard) = (self.latest(), self.settled.max(self.owed));
+        let ((last, so_far), heard) = (self.latest(), self.settled.max(self.owed).max(UPGRADE));
         if last.run == run && last.epoch > self.settled && last.epoch >= self.owed {
             return (Stamp { write, ..last }, so_far | cells);
         }
@@ -72,10 +79,35 @@ impl History {
         true
     }
 
+    /// The end of the stretch that has this write.
+    fn end_of(&self, stamp: Stamp) -> Option<Stamp> {
+        self.runs.iter().map(|&(end, _)| end).find(|end| {
+            end.epoch.max(UPGRADE) == stamp.epoch.max(UPGRADE)
+                && [end.run, ANY_RUN].contains(&stamp.run)
+                && end.write >= stamp.write
+        })
+    }
+
+    pub(super) fn reaches(&self, stamp: Stamp) -> bool {
+        self.end_of(stamp).is_some()
+    }
+
     fn has(&self, stamp: Stamp) -> bool {
-        let reaches =
-            |(it, _): &Stretch| (it.epoch, it.run) == (stamp.epoch, stamp.run) && it.write >= stamp.write;
-        stamp.epoch <= self.settled || self.runs.iter().any(reaches)
+        stamp.epoch <= self.settled || self.reaches(stamp)
+    }
+
+    /// What is to take the place of a write that the folder has.
+    fn successor(&self, stamp: Stamp) -> Stamp {
+        let latest = self.latest().0;
+        if stamp.max(latest).epoch > UPGRADE || self.runs.is_empty() {
+            return stamp.max(latest);
+        }
+        // What a marked folder had in format 7 may be a branch that was left, which the right one need not have.
+        match self.owed > self.settled {
+            true if stamp == latest => Stamp { run: ANY_RUN, ..stamp },
+            true => stamp,
+            false => self.end_of(stamp).unwrap_or(latest),
+        }
     }
 
     /// The cells that may have logged entries which are not here.
@@ -89,6 +121,9 @@ impl History {
 
     /// Returns the cells to mark as having lost writes, unless the loss is one for which `marked` have been already.
     pub(crate) fn judge(&mut self, claim: Claim, marked: Cells) -> Option<Cells> {
+        if follows_wrong_folders(claim.last) && self.reaches(claim.last) {
+            self.settle(claim.last.epoch);
+        }
         let cells = Some(self.lacks(claim)).filter(|&cells| cells != 0)?;
         let epoch = claim.last.epoch.max(claim.stray_epoch);
         let is_news = epoch > self.owed || cells & !marked != 0;
@@ -100,7 +135,7 @@ impl History {
     pub(crate) fn pass_on(&self, mut claim: Claim) -> Claim {
         if self.has(claim.last) {
             let strays = if self.lacks(claim) == 0 { Claim::default() } else { claim };
-            return Claim { last: claim.last.max(self.latest().0), ..strays };
+            return Claim { last: self.successor(claim.last), ..strays };
         }
         for (stamp, cells) in self.runs.iter().take_while(|(stamp, _)| *stamp > claim.last) {
             claim.stray_epoch = claim.stray_epoch.max(stamp.epoch);
@@ -118,15 +153,19 @@ impl History {
         })
     }
 
+    pub(super) fn settle(&mut self, epoch: u64) {
+        self.settled = self.settled.max(epoch);
+    }
+
     /// An operator has given up what the folder is known to lack.
     pub(crate) fn accept_loss(&mut self) {
-        self.settled = self.settled.max(self.owed);
+        self.settle(self.owed);
     }
 
     /// Every replica has caught up, so the folder has replaced whichever came before it.
     pub(crate) fn catch_up(&mut self) {
         self.accept_loss();
-        self.settled = self.settled.max(self.latest().0.epoch);
+        self.settle(self.latest().0.epoch);
         self.is_unchecked = false;
     }
 }

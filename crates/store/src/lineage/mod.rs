@@ -13,6 +13,7 @@
 //! A disk that is not proved need not have lost anything. [`history`] says when it has.
 
 mod folder;
+mod format7;
 mod history;
 mod loss;
 
@@ -29,8 +30,9 @@ use tracing::{error, info, warn};
 use unzoned_wire::disk::{Claim, Milestone};
 
 pub use self::folder::{DEFAULT_PROOF_DIR, drop_proof};
-use self::history::claim_of_format_7;
+use self::format7::Earlier;
 pub(crate) use self::history::{History, Stretch};
+use self::loss::Cells;
 pub use self::loss::accept_loss;
 pub(crate) use self::loss::{ALL_CELLS, Loss, bit};
 use crate::error::{Result, Trouble};
@@ -74,6 +76,12 @@ pub(crate) struct Note {
     written_ms: i64,
 }
 
+/// What follows a [`Note`] in its file.
+enum Sequel {
+    Claim(Claim),
+    Format7(Option<Earlier>),
+}
+
 /// Why a disk is not proved.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Doubt {
@@ -107,14 +115,15 @@ impl Note {
         file.write_all_at(&bytes, 0)
     }
 
-    /// `None` if it is damaged. One of format 7 has no claim.
-    fn parse(bytes: &[u8]) -> Option<(Note, Option<Claim>)> {
+    /// `None` if it is damaged.
+    fn parse(bytes: &[u8]) -> Option<(Note, Sequel)> {
         let (first, rest) = bytes.split_at_checked(NOTE_BYTES)?;
         let note = record::decode(NOTE, first).ok()?;
         if bytes.len() == FILE_BYTES && record::begins::<Claim>(CLAIM, rest) {
-            return Some((note, postcard::from_bytes(rest).ok()));
+            return Some((note, Sequel::Claim(postcard::from_bytes(rest).ok()?)));
         }
-        (rest.is_empty() || record::decode::<Note>(EARLIER, rest).is_ok()).then_some((note, None))
+        let earlier = (!rest.is_empty()).then(|| record::decode(EARLIER, rest)).transpose().ok()?;
+        Some((note, Sequel::Format7(earlier)))
     }
 
     fn milestone(&self, claim: Option<Claim>) -> Milestone {
@@ -154,7 +163,13 @@ struct Reading {
 }
 
 impl Reading {
-    fn of(options: &Options, log: Position, objects: Position) -> io::Result<Reading> {
+    fn of(
+        options: &Options,
+        log: Position,
+        objects: Position,
+        history: &History,
+        marked: Cells,
+    ) -> io::Result<Reading> {
         let boot = folder::boot()? ^ options.generation;
         let (file, was_in_use) = folder::claim(&options.proof_dir, &options.identity)?;
         let mut bytes = Vec::new();
@@ -171,9 +186,16 @@ impl Reading {
             None if bytes.is_empty() => Err(Doubt::NoNote),
             None => Err(Doubt::DamagedNote),
         };
-        let claim = both.map(|(note, claim)| claim.unwrap_or(claim_of_format_7(note.log.write)));
+        let claim = both.map(|(note, sequel)| match sequel {
+            Sequel::Claim(claim) => claim,
+            Sequel::Format7(earlier) => format7::claim_of_note(note, earlier, boot, history, marked),
+        });
         Ok(Reading { file, boot, proved, claim: claim.unwrap_or_default() })
     }
+}
+
+fn supersedes(witnessed: Milestone, began: &Milestone) -> bool {
+    witnessed.lineage != began.lineage && witnessed.at_ms > began.at_ms
 }
 
 /// What a start has found.
@@ -246,10 +268,11 @@ impl Witness {
     ) -> Result<Verdict> {
         let no_place = |error: io::Error| Doubt::NoPlace(error.to_string());
         let reading = if options.proves {
-            Reading::of(options, log, objects).map_err(no_place)
+            Reading::of(options, log, objects, history, loss.cells()).map_err(no_place)
         } else {
             Err(Doubt::TurnedOff)
         };
+        history.inherit(loss.cells());
         if loss.cells() == 0 && loss.accepted_cells() != 0 {
             history.accept_loss();
         }
@@ -299,8 +322,10 @@ impl Witness {
     }
 
     /// Takes up what etcd has, so that this run's milestones do not erase it. Returns its claim.
-    pub(crate) fn hear_of(&self, witnessed: Milestone, history: &History) -> Claim {
-        let claim = witnessed.claim.unwrap_or(claim_of_format_7(witnessed.write));
+    pub(crate) fn hear_of(&self, witnessed: Milestone, history: &mut History, marked: Cells) -> Claim {
+        let claim = witnessed
+            .claim
+            .unwrap_or_else(|| format7::claim_of_milestone(witnessed, self.began.get(), history, marked));
         let mut for_etcd = self.for_etcd.lock();
         *for_etcd = Some(history.join(for_etcd.unwrap_or_default(), claim));
         claim
@@ -315,7 +340,7 @@ impl Witness {
 
     /// Whether the clocks say that this node has since run under another lineage, which it may have voted under.
     pub(crate) fn is_superseded_by(&self, witnessed: Milestone) -> bool {
-        self.began.get().is_some_and(|it| witnessed.lineage != it.lineage && witnessed.at_ms > it.at_ms)
+        self.began.get().is_some_and(|it| supersedes(witnessed, it))
     }
 
     /// Draws a new lineage, unless this one has been withdrawn already.

@@ -26,7 +26,7 @@ use self::files::{Files, Meter};
 use self::ledger::{HISTORY, LATEST, Ledger, SKIPPED};
 use crate::engines::{Pairing, Start, Synced};
 use crate::error::{Result, Trouble, contain, contain_with_pool};
-use crate::lineage::{History, Stretch, bit};
+use crate::lineage::{History, Position, Stretch, bit};
 use crate::record::sync_dir;
 use crate::{Options, Stats};
 
@@ -97,7 +97,7 @@ impl Log {
         })?;
         ledger.check_tear(&meter.cuts.tails()?)?;
         Ok(Log {
-            history: Mutex::new(read_history(&engine, ledger.pairing().own)?),
+            history: Mutex::new(read_history(&engine, ledger.pairing())?),
             is_unchecked: AtomicBool::new(false),
             opened_us: options
                 .clock_us
@@ -285,10 +285,11 @@ impl Log {
     }
 }
 
-fn read_history(engine: &Engine, last_write: u64) -> Result<History> {
+fn read_history(engine: &Engine, Pairing { id, run, own, .. }: Pairing) -> Result<History> {
     let skipped: u64 = ledger::get(engine, SKIPPED)?;
     let kept: Option<History> = ledger::get(engine, HISTORY)?;
-    let mut history = kept.unwrap_or_else(|| History::up_to(last_write.saturating_add(skipped)));
+    let mut history =
+        kept.unwrap_or_else(|| History::up_to(id, Position { run, write: own.saturating_add(skipped) }));
     if let Some(latest) = ledger::get::<Option<Stretch>>(engine, LATEST)? {
         history.extend(latest);
     }

@@ -10,9 +10,9 @@ pub mod power;
 pub mod workload;
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::ops::RangeInclusive;
 use std::path::Path;
-use std::process::Command;
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, select, unbounded};
@@ -29,9 +29,10 @@ pub fn options(dir: &Path) -> Options {
     Options { file_bytes: 16 << 10, log_bytes: 64 << 10, ..Options::new(dir, identity) }
 }
 
-fn unpack(fixture: &str, into: &Path) {
+/// Not by a child process, which would hold the locks of other tests' stores for a moment.
+pub fn unpack(fixture: &str, into: &Path) {
     let packed = format!("{}/tests/fixtures/{fixture}", env!("CARGO_MANIFEST_DIR"));
-    assert!(Command::new("tar").args(["-xzf", &packed, "-C"]).arg(into).status().unwrap().success());
+    tar::Archive::new(flate2::read::GzDecoder::new(File::open(packed).unwrap())).unpack(into).unwrap();
 }
 
 pub struct Node {

@@ -1,0 +1,240 @@
+//! What format 7 left as evidence of a loss, judged after the upgrade.
+//!
+//! The store of 298533c1 wrote the fixture. It has one node's folder, note and milestone from each of these moments:
+//!
+//! | moment | the node has |
+//! |---|---|
+//! | `left` | made more writes to its first disk than it ever will to the second |
+//! | `copy` | caught up on its second disk |
+//! | `late-copy` | restarted, and logged more |
+//! | `right` | logged yet more in that run. Each moment below follows this one |
+//! | `tried-empty`, `tried-left` | been started on an empty folder, or on the first disk |
+//! | `touched` | been started on an empty folder, and logged an entry of cell 2 |
+//! | `moved` | gone on with the right folder, on another machine |
+#![cfg(target_os = "linux")]
+
+mod support;
+
+use std::fs;
+use std::path::PathBuf;
+
+use support::Node;
+use support::image::Image;
+use support::machine::{Machine, write_log};
+use tempfile::{TempDir, tempdir, tempdir_in};
+use unzoned_store::{DEFAULT_PROOF_DIR, Options, accept_loss};
+use unzoned_wire::CellId;
+use unzoned_wire::disk::Milestone;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// An empty folder, a rebooted machine, or an etcd that has nothing.
+const NONE: &str = "none";
+
+struct Upgrade {
+    fixture: TempDir,
+    machine: Machine,
+    /// Makes this boot the one in which the notes were written.
+    generation: u64,
+    etcd: Option<Milestone>,
+}
+
+impl Upgrade {
+    fn with(note: &str, etcd: &str) -> Upgrade {
+        let fixture = tempdir().unwrap();
+        support::unpack("format-7-witnesses.tar.gz", fixture.path());
+        let then = *fs::read(fixture.path().join("right/note")).unwrap().first_chunk().unwrap();
+        let now = xxh3_64(&fs::read("/proc/sys/kernel/random/boot_id").unwrap());
+        let machine = Machine { disk: tempdir_in(DEFAULT_PROOF_DIR).unwrap(), ..Machine::new() };
+        // It makes the note's file.
+        machine.start();
+        let mut upgrade =
+            Upgrade { fixture, machine, generation: u64::from_le_bytes(then) ^ now, etcd: None };
+        upgrade.note(note).etcd(etcd);
+        upgrade
+    }
+
+    fn part(&self, moment: &str, part: &str) -> Option<PathBuf> {
+        (moment != NONE).then(|| self.fixture.path().join(moment).join(part))
+    }
+
+    fn folder(&mut self, moment: &str) -> &mut Upgrade {
+        self.put_back(&self.part(moment, "disk").map(|it| Image::of(&it)).unwrap_or_default())
+    }
+
+    fn put_back(&mut self, image: &Image) -> &mut Upgrade {
+        fs::remove_dir_all(&self.machine.disk).unwrap();
+        image.write_to(self.machine.disk.path());
+        self
+    }
+
+    fn note(&mut self, moment: &str) -> &mut Upgrade {
+        let bytes = self.part(moment, "note").map(|it| fs::read(it).unwrap());
+        fs::write(self.machine.note(), bytes.unwrap_or_default()).unwrap();
+        self
+    }
+
+    fn etcd(&mut self, moment: &str) -> &mut Upgrade {
+        self.etcd = self.part(moment, "etcd").map(|path| {
+            let text = fs::read_to_string(path).unwrap();
+            let numbers = Vec::from_iter(text.split_whitespace().map(|it| it.parse::<u64>().unwrap()));
+            let [lineage, run, write, at_ms] = numbers.try_into().unwrap();
+            Milestone { lineage, run, write, claim: None, at_ms: at_ms as i64 }
+        });
+        self
+    }
+
+    /// A note that is older than its file proves nothing. So both witnesses move a century on.
+    fn let_the_note_prove(&mut self) -> &mut Upgrade {
+        const CENTURY_MS: i64 = 36_500 * 86_400_000;
+        let mut note = fs::read(self.machine.note()).unwrap();
+        let (body, checksum) = note.split_last_chunk_mut().unwrap();
+        let written_ms = body.last_chunk_mut().unwrap();
+        *written_ms = (i64::from_le_bytes(*written_ms) + CENTURY_MS).to_le_bytes();
+        *checksum = xxh3_64_with_seed(body, xxh3_64(b"note")).to_le_bytes();
+        fs::write(self.machine.note(), note).unwrap();
+        self.etcd.as_mut().unwrap().at_ms += CENTURY_MS;
+        self
+    }
+
+    /// As far as a node gets before it logs anything.
+    fn start(&mut self) -> Node {
+        let options = Options { generation: self.generation, awaits_check: true, ..self.machine.options() };
+        let node = Node::with(options).unwrap();
+        self.etcd.into_iter().for_each(|it| node.store.hear_of(it).unwrap());
+        node.store.note_checked().unwrap();
+        self.etcd = node.store.milestone();
+        node
+    }
+
+    fn refuses(&mut self, folder: &str) -> bool {
+        self.folder(folder).is_refused()
+    }
+
+    fn is_refused(&mut self) -> bool {
+        self.start().store.loss_code().is_some()
+    }
+}
+
+#[test]
+fn what_format_7_refused_is_still_refused_and_the_right_folder_is_still_served() {
+    let mut upgrade = Upgrade::with(NONE, NONE);
+    // What 298533c1 made of each folder, with each note and each milestone.
+    let verdicts = fs::read_to_string(upgrade.fixture.path().join("verdicts")).unwrap();
+    assert_eq!(verdicts.lines().count(), 7 * 7 * 7);
+    let worse = Vec::from_iter(verdicts.lines().filter(|line| {
+        let [folder, note, etcd, verdict] = Vec::from_iter(line.split(' ')).try_into().unwrap();
+        match upgrade.note(note).etcd(etcd).refuses(folder) {
+            true => verdict == "served" && folder == "right",
+            false => verdict == "refused" && folder != "right",
+        }
+    }));
+    // It ignored etcd if a folder had been put back. But this milestone is later than the note, and further on than the folder.
+    assert_eq!(worse, ["right tried-empty tried-left served"]);
+    // So is this one, which shows a real loss.
+    assert!(upgrade.note("tried-empty").etcd("moved").refuses("right"));
+}
+
+#[test]
+fn a_disk_that_was_replaced_is_refused_though_it_had_made_more_writes() {
+    let mut upgrade = Upgrade::with("right", "right");
+    for folder in ["left", "left", NONE, "copy", "late-copy", "left", "right", "left", "right"] {
+        assert_eq!(upgrade.refuses(folder), folder != "right", "{folder}");
+    }
+}
+
+#[test]
+fn a_disk_that_was_left_with_its_machine_is_refused_though_its_note_proves_it() {
+    let mut upgrade = Upgrade::with("left", "right");
+    let node = upgrade.let_the_note_prove().folder("left").start();
+    assert_eq!(node.store.doubt(), None);
+    assert!(node.store.loss_code().is_some());
+    drop(node);
+    assert!(upgrade.note(NONE).refuses("left"));
+    assert!(!upgrade.note("right").refuses("right"));
+}
+
+#[test]
+fn a_start_that_logs_nothing_after_a_reboot_tells_the_folders_apart_as_before() {
+    let mut upgrade = Upgrade::with(NONE, NONE);
+    assert!(!upgrade.refuses("copy") && !upgrade.refuses("right"));
+    assert!(upgrade.refuses("left") && upgrade.refuses("late-copy") && !upgrade.refuses("right"));
+    for wrong in [NONE, "copy", "late-copy"] {
+        assert!(upgrade.note(NONE).etcd("right").refuses(wrong) && !upgrade.refuses("right"), "{wrong}");
+    }
+}
+
+#[test]
+fn a_start_on_a_wrong_folder_before_the_upgrade_does_not_change_which_is_the_right_one() {
+    let mut upgrade = Upgrade::with(NONE, NONE);
+    for tried in ["tried-empty", "tried-left"] {
+        assert!(!upgrade.note(tried).etcd(tried).refuses("right"), "{tried}");
+        assert!(!upgrade.etcd(tried).is_refused(), "{tried}, restarted before etcd has heard");
+        for wrong in [tried, NONE, "left", "copy", "late-copy"] {
+            assert!(upgrade.note(tried).etcd(tried).refuses(wrong), "{tried}, {wrong}");
+            assert!(!upgrade.refuses("right"), "{tried}, {wrong}");
+        }
+    }
+}
+
+#[test]
+fn the_right_folder_lacks_only_the_cells_that_logged_in_a_wrong_one_before_the_upgrade() {
+    let mut upgrade = Upgrade::with("touched", "touched");
+    let node = upgrade.folder("right").start();
+    assert_eq!([1, 2].map(|cell| node.store.has_lost_writes(CellId(cell))), [false, true]);
+}
+
+#[test]
+fn a_loss_from_before_the_upgrade_can_be_accepted_by_its_code_before_or_after_the_first_start() {
+    for is_started in [false, true] {
+        let mut upgrade = Upgrade::with("tried-empty", "tried-empty");
+        let files = upgrade.folder("tried-empty").machine.copy().0;
+        let code = files.keys().find_map(|it| it.to_str()?.strip_prefix("lost-writes-")).unwrap();
+        assert!(!is_started || upgrade.is_refused());
+        assert!(accept_loss(upgrade.machine.disk.path(), code).unwrap());
+        assert!(!upgrade.is_refused());
+    }
+}
+
+#[test]
+fn a_folder_that_etcd_knew_at_the_upgrade_is_not_marked_by_an_earlier_etcd_or_note() {
+    let mut upgrade = Upgrade::with("right", "right");
+    write_log(&upgrade.folder("right").start());
+    let upgraded = upgrade.machine.copy();
+    for (note, etcd) in [(NONE, "left"), ("left", NONE), ("copy", "copy")] {
+        assert!(!upgrade.note(note).etcd(etcd).put_back(&upgraded).is_refused(), "{note}, {etcd}");
+    }
+}
+
+#[test]
+fn an_old_copy_that_was_upgraded_with_an_etcd_as_old_is_marked_by_a_later_etcd_or_note() {
+    let mut upgrade = Upgrade::with(NONE, NONE);
+    for (copy, note, etcd) in [("copy", NONE, "right"), ("late-copy", NONE, "right"), ("left", "right", NONE)]
+    {
+        assert!(!upgrade.note(NONE).etcd(copy).refuses(copy));
+        assert!(upgrade.note(note).etcd(etcd).is_refused(), "{copy}");
+    }
+}
+
+#[test]
+fn a_folder_whose_last_run_was_missed_by_etcd_or_by_a_memory_that_has_gone_back_is_served() {
+    let mut upgrade = Upgrade::with("moved", "right");
+    assert!(!upgrade.refuses("moved"));
+    upgrade.generation ^= 1;
+    assert!(!upgrade.note("right").etcd("right").refuses("moved"));
+}
+
+/// A known bug: `journal/bugs/old-etcd-condemns-upgraded-disks.md`.
+#[test]
+#[should_panic(expected = "a folder that has everything is marked")]
+fn known_bug_a_folder_is_served_if_it_is_upgraded_on_a_machine_that_it_had_left() {
+    assert!(!Upgrade::with("right", "moved").refuses("moved"), "a folder that has everything is marked");
+}
+
+/// A known bug: `journal/bugs/old-etcd-condemns-upgraded-disks.md`.
+#[test]
+#[should_panic(expected = "a folder that has everything is marked")]
+fn known_bug_a_folder_that_was_upgraded_with_an_empty_etcd_is_served_when_an_earlier_etcd_is_restored() {
+    let mut upgrade = Upgrade::with("right", NONE);
+    write_log(&upgrade.folder("right").start());
+    assert!(!upgrade.etcd("left").is_refused(), "a folder that has everything is marked");
+}
