@@ -154,6 +154,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [282](282-independent-testing.md) Independent testing, and what it left
 - [283](283-what-the-fixes-cost.md) What the fixes cost in speed
 - [284](284-independent-testing-again.md) Independent testing again
+- [290](290-what-cannot-be-fixed.md) The arguments that a bug has no fix, checked
 
 ## Speed
 

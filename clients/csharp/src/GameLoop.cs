@@ -12,6 +12,10 @@ namespace Unzoned
         readonly Queue<(SendOrPostCallback Run, object? State)> posted = new Queue<(SendOrPostCallback, object?)>();
         /// <summary>While this thread completes a task: for which loop, and what that has posted to it.</summary>
         [ThreadStatic] static (GameLoop? Loop, Action? Posted) completing;
+        /// <summary>The threads that have polled. A game that awaits its next frame has several.</summary>
+        readonly HashSet<int> pollers = new HashSet<int>();
+
+        internal static (int Id, bool IsPooled) ThisThread => (Environment.CurrentManagedThreadId, Thread.CurrentThread.IsThreadPoolThread);
 
         /// <inheritdoc/>
         public override void Post(SendOrPostCallback callback, object? state)
@@ -37,6 +41,7 @@ namespace Unzoned
             {
                 if (posted.Count == 0 && wait != TimeSpan.Zero) Monitor.Wait(posted, wait);
                 due = posted.Count;
+                pollers.Add(ThisThread.Id);
             }
             var before = Current;
             SetSynchronizationContext(this);
@@ -49,6 +54,13 @@ namespace Unzoned
                 SetSynchronizationContext(before);
             }
             return due > 0;
+        }
+
+        /// <summary>During a poll: whether the game may have run on that thread. One that moves about the pool may have run on any of its threads.</summary>
+        internal bool IsGames((int Id, bool IsPooled) thread)
+        {
+            if (thread.Id == ThisThread.Id) return true;
+            lock (posted) return ThisThread.IsPooled && pollers.Count > 1 && (thread.IsPooled || pollers.Contains(thread.Id));
         }
 
         /// <summary>

@@ -16,7 +16,7 @@ use crate::leader::peers::Peers;
 use crate::leader::placement::Placement;
 use crate::planted::Bug;
 use crate::request::{Connection, Identity, Outcome, Request, Response, SESSION_KIND, Task, Work};
-use crate::state::books::{Alarm, Tenure};
+use crate::state::books::Tenure;
 use crate::state::session::{Presence, Session};
 use crate::wire::errand::{Age, Need, Needs};
 use crate::{CellId, Event, Path};
@@ -66,6 +66,11 @@ impl Serving<'_> {
             | Work::Watch { session, .. }
             | Work::Drop { session }
             | Work::Logout { session, .. } => session.clone(),
+            Work::WatchHere { session, key, identity } => {
+                let verdict = rules::judge(self, session, identity, key, Needs::new())?;
+                self.respond(request, self.objects.here(), Outcome::Verdict(verdict));
+                return Ok(());
+            }
             // Orders go straight to the publisher, and are never a job.
             Work::Orders(_) => return Ok(()),
         };
@@ -77,7 +82,8 @@ impl Serving<'_> {
         if let Work::Watch { key: watched, .. } = &request.work
             && let Some(identity) = value.as_ref().and_then(Session::identity_in)
         {
-            let verdict = rules::judge(self, &key, &identity, watched)?;
+            let verdict =
+                rules::judge(self, &key, &identity, watched, vec![Need::sure(&key, Access::Write)])?;
             self.respond(request, owner, Outcome::Verdict(verdict));
             return Ok(());
         }
@@ -129,7 +135,8 @@ impl Serving<'_> {
         let mut session = Session::new(identity, request.connection, self.cx.now.wall_ms(), ttl_ms);
         session.presence = presence;
         let key = self.runner.mint.key(self.objects.draft.books(), SESSION_KIND);
-        self.objects.draft.set_alarm(Alarm { due_ms: session.alarm_ms, key: key.clone() });
+        let due_ms = session.alarm_ms;
+        presence::set_alarm(self, &key, &mut session, due_ms);
         let outcome =
             if has_hooks { Outcome::Made { session: key.clone() } } else { self.opened(&key, &session) };
         self.save(key, &mut session);
