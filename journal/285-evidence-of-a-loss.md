@@ -64,6 +64,6 @@ An AI model that wrote none of these changes compared each test with its earlier
 
 - `a_milestone_from_further_on_shows_a_loss_with_or_without_a_reboot` is as strict. The margin is still one write, both ways of starting remain, and the mark must still outlive a restart. The note is put back too, so only etcd's milestone can cause the mark. That write now has an entry. A write with none no longer marks a folder after a reboot, which journal 285 lists as a cost.
 - `the_folder_from_before_a_loss_that_has_been_made_good_is_an_old_copy` is as strict. Its demands are unchanged. Its earlier form wanted a mark on a folder that lacked no entry, which the design forbids, and a real replica that catches up does log one.
-- `only_a_milestone_from_after_the_last_run_refutes_the_proof` is weaker by one case. It is right that another lineage's higher number refutes nothing, and 298533c1 asserted the same. But that case was what showed that such a milestone ends the proof though its time is earlier, and the store's tests have none in its place: they check that a claim marks the folder, and not that it withdraws the lineage. The test on real processes, `etcd_tells_a_node_that_has_run_elsewhere_that_its_proof_is_false`, passes by the time alone. To close the gap, give the milestone in `a_folder_that_was_left_is_marked_though_its_successor_began_with_an_empty_etcd` the time 0, and assert that the lineage changes.
+- `only_a_milestone_from_after_the_last_run_refutes_the_proof` is weaker by one case. It is right that another lineage's higher number refutes nothing, and 298533c1 asserted the same. But that case was what showed that such a milestone ends the proof though its time is earlier, and the store's tests have none in its place: they check that a claim marks the folder, and not that it withdraws the lineage. The test on real processes, `etcd_tells_a_node_that_has_run_elsewhere_that_its_proof_is_false`, passes by the time alone. To close the gap, the milestone in `a_folder_that_was_left_is_marked_though_its_successor_began_with_an_empty_etcd` now has the time 0, and that test asserts that the lineage changes.
 - `empty_disks_are_noticed_though_the_only_data_is_from_just_after_a_recovery` and `a_muster_hears_a_seat_that_has_neither_its_disk_nor_a_place_in_the_layout` are as strict. The new cut has the same links and stops every packet, since each contains the empty text. Only the new probes pass, so the planner sees what it saw before. Seeds, waits and demands are unchanged, and each still waits for its premise.
 - `a_link_follows_a_node_that_has_moved_though_its_old_process_still_answers` is stricter. The old process now answers all frames, and not only the first, so the link cannot leave it merely for its silence.

@@ -200,8 +200,10 @@ fn a_folder_that_was_left_is_marked_though_its_successor_began_with_an_empty_etc
     let (old, new) = (Machine::new(), Machine::new());
     run_after(&old, None, 30);
     let node = old.start();
-    node.store.hear_of(run_after(&new, None, 1).unwrap()).unwrap();
+    let proved = node.store.milestone().unwrap().lineage;
+    node.store.hear_of(Milestone { at_ms: 0, ..run_after(&new, None, 1).unwrap() }).unwrap();
     assert!(node.store.has_lost_writes(CellId(1)));
+    assert_ne!(lineage(&node), proved);
 }
 
 #[test]
