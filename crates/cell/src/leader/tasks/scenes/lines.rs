@@ -103,7 +103,15 @@ fn timers_keep_their_places_in_a_line_that_is_too_long_for_requests_and_take_non
         for number in 0..TIMERS {
             let (cell, key) = (&mut leader.0, Key::new(TIMER_KIND, &format!("~0.{number}")));
             let (name, args, caller) = Default::default();
-            let timer = Timer { name, args, caller, due_ms: number, period_ms: None, skips: false };
+            let timer = Timer {
+                name,
+                args,
+                caller,
+                due_ms: number,
+                period_ms: None,
+                skips: false,
+                unrun: Vec::new(),
+            };
             cell.objects.write(cell.cx.now.time, key.clone(), Some(timer.to_value()));
             cell.enqueue(
                 Errand::Alarm { alarm: Alarm { due_ms: number, key }, set_by: A, is_early: false },
