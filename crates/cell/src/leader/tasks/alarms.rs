@@ -220,7 +220,7 @@ mod tests {
         let keys = Vec::from_iter((0..500).map(|n| Key::new(TIMER_KIND, &format!("~0.{n}"))));
         for key in &keys {
             let (name, args, caller, due_ms, unrun) = Default::default();
-            let timer = Timer { name, args, caller, due_ms, period_ms: Some(1000), skips: true, unrun };
+            let timer = Timer { name, args, caller, due_ms, period_ms: Some(10_000), skips: true, unrun };
             objects.write(cx.now.time, key.clone(), Some(timer.to_value()));
             objects.draft.set_alarm(Alarm { due_ms, key: key.clone() });
         }
@@ -232,6 +232,7 @@ mod tests {
             dispatch.cx.now.wall_us = 1000 * wall_ms;
             for _ in 0..1000 {
                 dispatch.cx.now.time = dispatch.cx.now.time + std::time::Duration::from_millis(50);
+                dispatch.cx.now.wall_us += 50_000;
                 dispatch.ring(true);
                 dispatch.work();
                 crate::leader::testing::commit(dispatch.cx, dispatch.objects, dispatch.peers);

@@ -37,15 +37,15 @@ const LONGEST_PAUSE_MS: u64 = 23_000;
 /// An alarm that is put off for longer than this was put off by a clock that was ahead.
 const PROMISED_MS: u64 = 30_000;
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
-/// How many alarms ring early after one review, by their weight.
-const EARLY_AT_A_TIME: usize = 4096;
+/// How many sheets are opened early at once. With more, their alarms would go back to disk before they had rung.
+const EARLY_SHEETS: usize = SHEETS / 8;
 
 #[derive(Debug)]
 pub(super) struct Ringer {
     /// Some may have been cleared or put off since.
     upcoming: BTreeSet<(Ring, Alarm)>,
     unanswered: VecDeque<(Time, Alarm)>,
-    early: Vec<Alarm>,
+    early: BTreeSet<Alarm>,
     /// What is left of the window.
     room: usize,
     reviewed_at: Time,
@@ -59,7 +59,7 @@ impl Ringer {
         Ringer {
             upcoming,
             unanswered: VecDeque::new(),
-            early: Vec::new(),
+            early: BTreeSet::new(),
             room: 0,
             reviewed_at: Time::default(),
             late_ms: 0,
@@ -79,7 +79,7 @@ impl Ringer {
     }
 
     pub fn poll_early(&mut self) -> Option<Alarm> {
-        self.early.pop()
+        self.early.pop_first()
     }
 
     /// The alarm needs a cell that is silent, or the runtime has refused its task. It makes way for others at once.
@@ -102,12 +102,10 @@ impl Ringer {
         if is_full || now - self.reviewed_at >= REVIEW_INTERVAL {
             (self.reviewed_at, self.late_ms) = (now, late_ms(cx.now, draft));
             bring_forward(cx.now, draft);
-            if self.early.is_empty() {
-                self.early = out_of_reach(cx.now, draft);
-            }
+            ring_early(cx, draft, &mut self.early);
         }
         if is_full {
-            fill_sheets(cx, objects, mint);
+            fill_sheets(cx, objects, mint, &self.early);
         }
         let draft = &mut objects.draft;
         self.upcoming.extend(draft.take_new_alarms());
@@ -160,22 +158,24 @@ fn bring_forward(now: Now, draft: &mut Draft) {
     }
 }
 
-/// Some of those that are to ring early, the sheets last, from the back. Nothing answers such a ring, and it may be lost. So
-/// each doubles the alarm's reach, and it rings until that is enough.
-fn out_of_reach(now: Now, draft: &mut Draft) -> Vec<Alarm> {
-    let far = draft.books().alarms().iter().filter(|(_, ring)| ring.is_out_of_reach(now.wall_ms()));
-    let mut far = Vec::from_iter(far.map(|(alarm, &ring)| (alarm.clone(), ring)));
-    far.sort_by_key(|(alarm, ring)| (weight(alarm), ring.tries));
-    let (mut early, mut room) = (Vec::new(), EARLY_AT_A_TIME);
-    for (alarm, ring) in far {
-        let Some(left) = room.checked_sub(weight(&alarm)) else { break };
+/// Adds some alarms that are out of reach. Nothing answers an early ring, and it may be lost. So each doubles the alarm's
+/// reach, and it rings until that is enough.
+fn ring_early(cx: &Context, draft: &mut Draft, early: &mut BTreeSet<Alarm>) {
+    let (now, room) = (cx.now, cx.config.alarms_in_memory.div_ceil(4) - early.len());
+    let far = draft
+        .books()
+        .alarms()
+        .iter()
+        .filter(|(it, ring)| ring.is_out_of_reach(now.wall_ms()) && !early.contains(it));
+    let (sheets, mut others): (Vec<_>, Vec<_>) =
+        far.map(|(alarm, &ring)| (alarm.clone(), ring)).partition(|(it, _)| it.key.kind() == SHEET_KIND);
+    others.sort_by_key(|(_, ring)| ring.reach_ms());
+    let sheets = sheets.into_iter().take(if early.is_empty() { EARLY_SHEETS } else { 0 });
+    for (alarm, ring) in others.into_iter().chain(sheets).take(room) {
         draft.ring_at(Ring::within(ring.at_ms, 2 * ring.reach_ms().unwrap_or(0)), alarm.clone());
         draft.seal_if_full();
-        early.push(alarm);
-        room = left;
+        early.insert(alarm);
     }
-    early.reverse();
-    early
 }
 
 fn pause_ms(alarm: &Alarm, tries: u8) -> u64 {
@@ -188,11 +188,11 @@ fn weight(alarm: &Alarm) -> usize {
     if alarm.key.kind() == SHEET_KIND { SHEET_WEIGHT } else { 1 }
 }
 
-fn fill_sheets(cx: &mut Context, objects: &mut Objects, mint: &mut Mint) {
+fn fill_sheets(cx: &mut Context, objects: &mut Objects, mint: &mut Mint, staying: &BTreeSet<Alarm>) {
     let Config { alarms_in_memory, .. } = cx.config;
     let alarms = objects.draft.books().alarms();
     let mut alarms = Vec::from_iter(alarms.iter().map(|(alarm, &ring)| (ring, alarm.clone())));
-    alarms.sort_by_key(|&(ring, _)| ring);
+    alarms.sort_by_key(|(ring, alarm)| (!staying.contains(alarm), *ring));
     for sheet in alarms[alarms_in_memory / 2..].chunks((alarms_in_memory / SHEETS).max(4)) {
         cx.counters.count(Event::AlarmSheetsFilled);
         let (key, bytes) = (
