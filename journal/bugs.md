@@ -22,10 +22,10 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `known_bug_two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
 | [founder-is-a-world-of-one](bugs/founder-is-a-world-of-one.md) | `known_bug_a_founder_that_goes_back_with_etcd_to_before_the_world_grew_serves_nothing_old` |
 | [erased-event-stays-in-a-readers-session](bugs/erased-event-stays-in-a-readers-session.md) | `known_bug_an_erasure_leaves_an_event_in_the_last_batch_of_a_reader_that_has_stopped` |
+| [kick-counts-the-cancelled](bugs/kick-counts-the-cancelled.md) | `known_bug_a_kick_counts_a_session_that_an_operator_has_cancelled` |
 | [csharp-null-beside-a-skip](bugs/csharp-null-beside-a-skip.md#what-is-left) | `known_bug_a_default_that_a_reply_skips_is_read_as_null`, in C# |
 | [split-takes-every-cell](bugs/split-takes-every-cell.md) | `known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six` |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
-| [tagged-struct-beside-an-alias](bugs/tagged-struct-beside-an-alias.md) | [`tagged-struct-beside-an-alias.py`](../testing/open-bugs/cases/tagged-struct-beside-an-alias.py) |
 
 **Suspected, and not reproduced.** The page that is named says more.
 
@@ -84,6 +84,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [erasure-misses-leftovers](bugs/erasure-misses-leftovers.md) | An erasure missed a removed topic's events, and a cancelled call |
 | [erasure-skips-on-erase](bugs/erasure-skips-on-erase.md) | An older build finished an erasure without `on_erase` |
 | [erasure-takes-others-events](bugs/erasure-takes-others-events.md) | Erasing player 17 deleted the events of market 17 |
+| [event-lacks-three-bytes](bugs/event-lacks-three-bytes.md) | An event could have only 16,381 bytes |
 | [events-lost-in-a-file](bugs/events-lost-in-a-file.md) | `events` moved its cursor before its file was synced |
 | [expired-certificate-replaces-a-good-one](bugs/expired-certificate-replaces-a-good-one.md) | An expired certificate replaced a good one |
 | [expired-told-to-retry](bugs/expired-told-to-retry.md) | A task that was given up was told to try again |
@@ -99,15 +100,18 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [id-listed-twice-expires-early](bugs/id-listed-twice-expires-early.md) | After `track-ids`, an id was forgotten within its period |
 | [json-turns-infinity-into-none](bugs/json-turns-infinity-into-none.md) | The Rust client sent infinity as null |
 | [kept-fields-change-places](bugs/kept-fields-change-places.md) | An older build swapped the values of an object that is written as a hash map |
+| [kick-counts-the-departed](bugs/kick-counts-the-departed.md) | `end_sessions` counted sessions whose `on_leave` had rejected |
 | [kind-misses-its-singleton](bugs/kind-misses-its-singleton.md) | `--kind` left out a singleton |
 | [kit-fails-a-sound-handler](bugs/kit-fails-a-sound-handler.md) | The test kit blamed a handler for the order of a hash map |
 | [known-loss-served-when-etcd-is-late](bugs/known-loss-served-when-etcd-is-late.md) | Nodes that knew of lost writes served without them |
 | [large-letter-sent-again](bugs/large-letter-sent-again.md) | A late letter of a megabyte was sent ten times a second |
 | [leave-holds-a-restored-inbox](bugs/leave-holds-a-restored-inbox.md) | In a restored world, leaving a silent channel held up the inbox |
+| [left-out-field-passes-check-release](bugs/left-out-field-passes-check-release.md) | `check-release` passed a release that leaves an old field out |
 | [list-after-skips-keys](bugs/list-after-skips-keys.md) | Paging skipped keys |
 | [lone-node-starts-empty](bugs/lone-node-starts-empty.md) | A lone node moved its only copy aside |
 | [long-task-never-answered](bugs/long-task-never-answered.md) | TypeScript and C# started a long task afresh for ever |
 | [member-goes-back](bugs/member-goes-back.md) | A member in sight went back to an older state |
+| [member-hidden-after-recover](bugs/member-hidden-after-recover.md) | After a recovery, a member in sight stayed hidden from open watches |
 | [memory-over-its-bound](bugs/memory-over-its-bound.md) | The log that a leader kept for a slow follower outgrew `--memory` |
 | [midnight-resets-quotas](bugs/midnight-resets-quotas.md) | Two clocks astride midnight kept resetting a day's quotas |
 | [minus-one-is-the-largest-u128](bugs/minus-one-is-the-largest-u128.md) | An argument of -1 reached a handler as 2^128 - 1 |
@@ -118,11 +122,13 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [nan-freezes-an-object](bugs/nan-freezes-an-object.md) | After a rollback, an object with a NaN could not be written |
 | [new-field-locks-a-hash-map](bugs/new-field-locks-a-hash-map.md) | Adding a field to a hash map's values made the object `outdated` |
 | [new-node-not-refused-without-etcd](bugs/new-node-not-refused-without-etcd.md) | Without etcd, a new release converted its folder beside old nodes |
+| [new-spot-is-all-zeros](bugs/new-spot-is-all-zeros.md) | A new `Spot` or `Key` field was filled with zeros |
 | [new-tool-calls-an-old-world-dead](bugs/new-tool-calls-an-old-world-dead.md) | A new `recover` called a healthy cluster of the last release lost |
 | [next-turn-asks-one-node](bugs/next-turn-asks-one-node.md) | `next-turn` took one node for all |
 | [next-turn-by-an-old-map](bugs/next-turn-by-an-old-map.md) | `next-turn` approved a stop by an old map |
 | [ninth-backup-fails](bugs/ninth-backup-fails.md) | A backup failed where it should have waited |
 | [no-recovery-while-loading](bugs/no-recovery-while-loading.md) | A C# session waited for a busy game thread to resume |
+| [none-key-ends-the-pages](bugs/none-key-ends-the-pages.md) | A page that ended on a key of `None` looked like the last |
 | [none-key-meets-null](bugs/none-key-meets-null.md) | The keys `None` and `"null"` became one in TypeScript and C# |
 | [numbered-objects-starve](bugs/numbered-objects-starve.md) | Tasks that named an object after a counter were rejected |
 | [odd-redirect-is-an-answer](bugs/odd-redirect-is-an-answer.md) | A redirect that could not be read counted as the answer |
@@ -157,7 +163,9 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [redirect-borrows-a-secret](bugs/redirect-borrows-a-secret.md) | A redirect had the use of another service's secret |
 | [redirect-posts-again](bugs/redirect-posts-again.md) | A payment that was redirected to its receipt read as declined |
 | [refuted-disks-serve](bugs/refuted-disks-serve.md) | Nodes went back to folders that they had left, knew it, and served |
+| [rejected-resume-escapes-erasure](bugs/rejected-resume-escapes-erasure.md) | An erasure missed a live session whose `on_resume` had rejected |
 | [remote-read-mints-one-name](bugs/remote-read-mints-one-name.md) | In a remote read, every insert was given the same name |
+| [reordered-views-change-places](bugs/reordered-views-change-places.md) | A rollout that swapped two views showed each to the other's watchers |
 | [restore-mutes-listeners](bugs/restore-mutes-listeners.md) | After a restore, listeners missed messages in silence |
 | [restore-outlives-a-recover](bugs/restore-outlives-a-recover.md) | A restore opened a world that lacked objects |
 | [restored-call-never-sent](bugs/restored-call-never-sent.md) | A restored world gave up its calls without a try |
@@ -178,6 +186,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [slow-reader-cut-off](bugs/slow-reader-cut-off.md) | A node shed a player who was reading all the time |
 | [stale-token-shuts-out-a-new-etcd](bugs/stale-token-shuts-out-a-new-etcd.md) | Nodes never reached an etcd with users that had lost its data |
 | [storm-refuses-bystanders](bugs/storm-refuses-bystanders.md) | A storm of slow tasks on one object had other players refused |
+| [tagged-struct-beside-an-alias](bugs/tagged-struct-beside-an-alias.md) | Two changes of a type that are each allowed made an object unreadable |
 | [takeover-taken-back](bugs/takeover-taken-back.md) | A device took its session back, and was given another's answer |
 | [timers-turned-out-of-line](bugs/timers-turned-out-of-line.md) | A long line dropped timers, which then ran late |
 | [thread-panic-kills-nodes](bugs/thread-panic-kills-nodes.md) | A panic on a handler's own thread ended nodes |

@@ -1,7 +1,5 @@
 //! The game that the cases of open bugs play. Variables choose its variants: see `main`.
 
-mod badges;
-
 use unzoned::prelude::*;
 
 #[derive(Object, Codec, Clone, Default)]
@@ -28,8 +26,5 @@ fn count(tx: &mut Tx, counter: Ref<Counter>) -> Result<u64> {
 }
 
 fn main() -> std::process::ExitCode {
-    let game = Game::new().task(add).task(count);
-    let is_new = std::env::var_os("NEW_BADGES").is_some();
-    let game = if is_new { game.task(badges::new::read_badge) } else { game.task(badges::old::award) };
-    game.main()
+    Game::new().task(add).task(count).main()
 }

@@ -4,6 +4,7 @@ mod cargo;
 mod dice;
 mod gaps;
 mod lines;
+mod players;
 
 use std::sync::Arc;
 
