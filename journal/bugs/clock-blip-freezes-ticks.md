@@ -28,3 +28,5 @@ A timer that is set by a wrong clock is still first due by that clock, and one t
 ## Tests
 
 `a_timer_ticks_on_when_a_clock_that_was_ahead_is_put_right_with_or_without_a_restart`, in `crates/node/tests/process/clocks.rs`, fails without the fix. The case that first showed it no longer does.
+
+`more_timers_than_the_books_hold_all_come_back_when_the_clock_is_put_right` failed with the first form of the fix: 115 timers of 500 still waited after 50 s. An alarm that is about to ring early now stays in the books.

@@ -12,6 +12,8 @@ An id's age was the difference of two readings of wall clocks. Its period was th
 
 ## Fix
 
+[`jumps-forget-ids`](jumps-forget-ids.md) has since changed what a tick counts.
+
 Each account has a clock of its own, which a timer ticks 32 times a period (`accounts/id_clock.rs`). A tick counts for its own length at most, however far the machine's clock has moved.
 An id is kept for 35 whole ticks. So three jumps of any size take nothing from its period, and each further one within that period takes a thirty-second at most.
 Each id is listed with the period of the build that committed it, and is kept for that or for the running build's, whichever is longer.

@@ -39,6 +39,6 @@ An account with ids stores two more numbers. An id that is listed away from the 
 
 These failed before the fix: `no_number_of_jumps_changes_the_life_of_an_id`, `jumps_that_each_come_with_a_failover_or_a_reboot_do_not_shorten_the_life_of_an_id` and
 `an_outage_ages_the_ids_from_before_it_and_not_one_that_commits_ahead_of_the_overdue_timer`, in `crates/api/tests/handlers/id_clock.rs`, and the kit's `an_outage_ages_ids` and `a_new_id_goes_on_time_after_a_release_has_shortened_the_period`.
-`a_new_id_does_not_wait_for_the_timer_that_format_7_has_set` has that build's bytes.
+`a_new_id_does_not_wait_for_the_timer_that_format_7_has_set` has that build's bytes, and `an_id_holds_through_fifty_jumps_of_the_clock` runs on a real node.
 
 The two `known_bug_` tests in `id_clock.rs` are expected to fail.

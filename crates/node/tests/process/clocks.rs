@@ -103,3 +103,13 @@ async fn a_session_lasts_an_hour_from_the_end_of_a_connection_that_had_long_been
     let resume = json!({"type": "resume", "token": "dev:2", "session": session, "number": 1});
     assert_eq!(Raw::connect(&world).await.ask(resume.to_string()).await["type"], "opened");
 }
+
+#[tokio::test]
+async fn an_id_holds_through_fifty_jumps_of_the_clock() {
+    let world = World::start_with(1, |config| config.cluster_name = crate::game::EXPIRING_IDS.into()).await;
+    let task = json!({"type": "task", "seq": 1, "name": "count", "args": {}, "id": "monday"});
+    for jumps in 1..=50 {
+        assert_eq!(finish(&mut log_in(&world).await, task.clone()).await["reply"], 1);
+        set_clock(&world, 200 * jumps).await;
+    }
+}

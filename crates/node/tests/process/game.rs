@@ -21,6 +21,8 @@ pub const SETTINGS: &str = "UNZONED_TEST_NODE";
 pub const WITH_HOOKS: &str = "hooks";
 /// In one of this name, a node that has been told to break panics when it is next asked for its status.
 pub const BREAKABLE: &str = "breakable";
+/// In one of this name, ids expire after an hour.
+pub const EXPIRING_IDS: &str = "ids";
 pub const HOARD_BYTES: usize = 50 << 20;
 pub const OPEN_FILES: u64 = 512;
 
@@ -463,6 +465,11 @@ fn node() {
         |it: &Hidden| -> u8 { panic!("{}", it.0) },
     );
     let game = if config.cluster_name == WITH_HOOKS { with_hooks(game) } else { game };
+    let game = if config.cluster_name == EXPIRING_IDS {
+        game.expire_ids_after(Duration::from_hours(1))
+    } else {
+        game
+    };
     if std::env::var_os(EARLY_ERROR).is_some() {
         drop(anyhow::anyhow!("an optional file of the game's is missing"));
     }
