@@ -22,7 +22,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `known_bug_two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
 | [founder-is-a-world-of-one](bugs/founder-is-a-world-of-one.md) | `known_bug_a_founder_that_goes_back_with_etcd_to_before_the_world_grew_serves_nothing_old` |
 | [erased-event-stays-in-a-readers-session](bugs/erased-event-stays-in-a-readers-session.md) | `known_bug_an_erasure_leaves_an_event_in_the_last_batch_of_a_reader_that_has_stopped` |
-| [kick-counts-the-cancelled](bugs/kick-counts-the-cancelled.md) | `known_bug_a_kick_counts_a_session_that_an_operator_has_cancelled` |
 | [csharp-null-beside-a-skip](bugs/csharp-null-beside-a-skip.md#what-is-left) | `known_bug_a_default_that_a_reply_skips_is_read_as_null`, in C# |
 | [split-takes-every-cell](bugs/split-takes-every-cell.md) | `known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six` |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
@@ -100,6 +99,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [id-listed-twice-expires-early](bugs/id-listed-twice-expires-early.md) | After `track-ids`, an id was forgotten within its period |
 | [json-turns-infinity-into-none](bugs/json-turns-infinity-into-none.md) | The Rust client sent infinity as null |
 | [kept-fields-change-places](bugs/kept-fields-change-places.md) | An older build swapped the values of an object that is written as a hash map |
+| [kick-counts-the-cancelled](bugs/kick-counts-the-cancelled.md) | `end_sessions` counted a session that an operator had cancelled |
 | [kick-counts-the-departed](bugs/kick-counts-the-departed.md) | `end_sessions` counted sessions whose `on_leave` had rejected |
 | [kind-misses-its-singleton](bugs/kind-misses-its-singleton.md) | `--kind` left out a singleton |
 | [kit-fails-a-sound-handler](bugs/kit-fails-a-sound-handler.md) | The test kit blamed a handler for the order of a hash map |

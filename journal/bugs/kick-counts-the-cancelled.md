@@ -1,19 +1,23 @@
-# `kick-counts-the-cancelled`: `end_sessions` counts a session that an operator has cancelled
+# `kick-counts-the-cancelled`: `end_sessions` counted a session that an operator had cancelled
 
-**Open.** Nothing is lost. It was found by the author of the fix of [kick-counts-the-departed](kick-counts-the-departed.md).
+Found by the author of the fix of [kick-counts-the-departed](kick-counts-the-departed.md).
 
-## How it shows
+## How it showed
 
-A session's `on_leave` is stuck, and an operator cancels the session. `end_sessions` goes on counting it, until the account is mended or erased.
+A session's `on_leave` was stuck, and an operator cancelled the session. `end_sessions` went on counting it.
 
 ## Cause
 
-`$cancel` deletes the session and runs no hook. It cannot unlist it, since only the cell can read whose session that is.
+`$cancel` deleted the session and ran no hook. It could not unlist it, since only the cell can read whose session that is.
 
-## The cure to try
+## Fix
 
-Have the host tell a session's account, and `$cancel` unlist it. That has not been built.
+The host tells a session's account, and `$cancel` unlists it. `mend` clears the lists that are already wrong.
+
+## What it cost
+
+In a game that tracks accounts, cancelling a session needs its account's list to be within reach.
 
 ## Test
 
-`known_bug_a_kick_counts_a_session_that_an_operator_has_cancelled`, in the test kit.
+`a_kick_does_not_count_a_session_that_an_operator_has_cancelled` failed before the fix.

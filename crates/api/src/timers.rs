@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smol_str::SmolStr;
 
 use crate::codec::{Codec, Input, Sink};
-use crate::host::{CANCEL_TASK, MAX_NAME_BYTES, MAX_OBJECT_BYTES, SESSION_KIND, TIMER_KIND, Timer, Value};
+use crate::host::{CANCEL_TASK, MAX_NAME_BYTES, MAX_OBJECT_BYTES, TIMER_KIND, Timer, Value};
 use crate::schema::{Reading, STAMP_BYTES, Stamp, Stored};
 use crate::{Error, Key, Result, Storable, Task, Tx, builtin, code, encoding, reject, schema};
 
@@ -141,7 +141,7 @@ pub(crate) fn cancel_by_name(tx: &Tx<'_>, args: &[u8]) -> Result<bool> {
     };
     match rmp_serde::from_slice(args).map_err(|error| misuse(&error))? {
         Cancel { timer: Some(timer), session: None } => tx.cancel_or(&timer, |it| builtin::cancel(tx, it)),
-        Cancel { timer: None, session: Some(name) } => tx.remove(&Key::new(SESSION_KIND, &name)),
+        Cancel { timer: None, session: Some(name) } => tx.cancel_session(&name),
         _ => Err(misuse(&"name exactly one")),
     }
 }

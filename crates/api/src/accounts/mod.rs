@@ -59,7 +59,7 @@ pub(crate) struct Accounts {
 /// It exists only while it differs from the default.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Account {
-    /// A few may be gone: an operator's `cancel` changes nothing here, nor does a build that tracks no accounts.
+    /// A few may be gone: a build that tracks no accounts changes nothing here.
     sessions: Vec<SmolStr>,
     id_expiry: Option<TimerHandle>,
     #[serde(default)]

@@ -80,6 +80,18 @@ impl Tx<'_> {
         })
     }
 
+    /// For an operator. Deletes the session with no hook, and says whether there was one.
+    pub(crate) fn cancel_session(&self, session: &str) -> Result<bool> {
+        let key = Key::new(SESSION_KIND, session);
+        if let Some(account) = self.account_of(&key)?.filter(|account| self.tracks(account)) {
+            self.update_account(&Ref::named(account), |account| {
+                account.sessions.retain(|name| name != session);
+                Ok(())
+            })?;
+        }
+        self.remove(&key)
+    }
+
     fn admit(&self, account: &mut Account) -> Result<()> {
         if account.is_being_erased {
             return Err(reject!("this account is being erased: try again in a moment"));

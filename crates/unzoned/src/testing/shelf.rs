@@ -80,6 +80,10 @@ impl Host for Attempt<'_> {
         }
     }
 
+    fn account_in(&self, session: &Value) -> Option<String> {
+        String::from_utf8(session.bytes().to_vec()).ok()
+    }
+
     fn task_id(&self) -> Option<Key> {
         self.id.clone()
     }

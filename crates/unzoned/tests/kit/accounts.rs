@@ -86,15 +86,14 @@ fn a_kick_does_not_count_a_session_whose_on_leave_has_rejected_or_panicked() {
 }
 
 #[test]
-#[should_panic(expected = "a cancelled session is still counted")]
-fn known_bug_a_kick_counts_a_session_that_an_operator_has_cancelled() {
+fn a_kick_does_not_count_a_session_that_an_operator_has_cancelled() {
     let world = World::new(Game::new().track_accounts().on_leave(|_, _, _| Ok(())));
     let ann = world.player("ann");
     let session = serde_json::json!({"session": ann.session()});
     world.deploy(Game::new().track_accounts());
     ann.log_out();
     assert_eq!(world.operator("op").call_by_name("$cancel", &session), Ok(true));
-    assert_eq!(world.run(|tx| tx.end_sessions("ann", "go")), Ok(0), "a cancelled session is still counted");
+    assert_eq!(world.run(|tx| tx.end_sessions("ann", "go")), Ok(0));
 }
 
 #[test]

@@ -7,6 +7,7 @@ use super::waiting::Waiting;
 use crate::Run;
 use crate::leader::objects::Objects;
 use crate::state::books::Books;
+use crate::state::session::Session;
 use crate::wire::errand::{Age, Need, Needs};
 
 pub(super) struct Attempt<'a> {
@@ -147,6 +148,10 @@ impl Host for Attempt<'_> {
         }
         self.mints += 1;
         key
+    }
+
+    fn account_in(&self, session: &Value) -> Option<String> {
+        Session::identity_in(session).map(|identity| identity.account.into())
     }
 
     fn task_id(&self) -> Option<Key> {
