@@ -1,4 +1,4 @@
-//! The game that the cases of open bugs play. Variables choose its variants: see `main`.
+//! The game that the cases of open bugs play.
 
 use unzoned::prelude::*;
 
