@@ -70,6 +70,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [clock-back-stops-the-world](bugs/clock-back-stops-the-world.md) | A clock that went back condemned sound disks |
 | [clock-blip-freezes-ticks](bugs/clock-blip-freezes-ticks.md) | A clock that was ahead for a moment stopped `tick_every` timers |
 | [clock-forgets-ids](bugs/clock-forgets-ids.md) | Putting a clock right made ids expire |
+| [clones-forget-ids](bugs/clones-forget-ids.md) | On cloned machines, a task with an id committed twice |
 | [close-before-opened-is-missed](bugs/close-before-opened-is-missed.md) | on_drop came late for a connection that closed during its login |
 | [cluster-drain-deletes-preserved](bugs/cluster-drain-deletes-preserved.md) | `cluster drain` deleted preserved data |
 | [collapse-at-full-size](bugs/collapse-at-full-size.md) | An overloaded world of many cells committed less and less |

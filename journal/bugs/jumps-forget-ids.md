@@ -16,6 +16,7 @@ The account's clock had only wall clocks to go by, so each tick trusted them for
 ## Fix
 
 A tick counts the machine's uptime, in full (`accounts/id_clock.rs`). No jump changes that, and it goes on through a restart of the node. We had rejected a monotonic clock because it ends with its process, but the system's ends only with the boot.
+That was too trusting: since [clones-forget-ids](clones-forget-ids.md), each process counts as a boot of its own.
 
 A tick that ends on another machine, or after a reboot, still goes by wall clocks. It counts for one tick at most, and for no longer than that node has seen its clock run without a jump. It is measured from the clock that
 was furthest ahead so far, so machines that take turns gain their difference once.

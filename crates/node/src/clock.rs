@@ -19,12 +19,8 @@ pub fn now() -> Now {
     Now { time: time(), wall_us: wall.as_micros() as u64 }
 }
 
-/// Where the system names no boot, each process counts as one.
-static BOOT: LazyLock<u64> = LazyLock::new(|| {
-    // A container may have an uptime of its own.
-    let offsets = std::fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default();
-    boot_id().map_or_else(rand::random, |id| xxhash_rust::xxh3::xxh3_64((id + &offsets).as_bytes()))
-});
+/// Each process counts as one. Machines that were cloned while they ran share the system's, though not its uptime.
+static BOOT: LazyLock<u64> = LazyLock::new(rand::random);
 
 pub fn boot_id() -> Option<String> {
     std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
@@ -33,8 +29,8 @@ pub fn boot_id() -> Option<String> {
 /// A jump counts from the first reading after it, so the supervisor takes one at each of its ticks.
 pub fn of_the_machine() -> Clocks {
     static JUMPS: Jumps = Jumps { lead_ms: AtomicU64::new(0), last_ms: AtomicU64::new(0) };
-    let uptime = Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
-    let (uptime_ms, wall_ms) = (uptime.as_millis() as u64, now().wall_ms());
+    let now = now();
+    let (uptime_ms, wall_ms) = (now.time.0 / 1000, now.wall_ms());
     Clocks { boot: *BOOT, uptime_ms, wall_ms, steady_ms: JUMPS.steady_ms(uptime_ms, wall_ms) }
 }
 
@@ -101,6 +97,18 @@ impl Throttle {
 
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn no_two_processes_share_a_boot() {
+        let line = format!("boot: {}", super::of_the_machine().boot);
+        if std::env::var_os("IS_THE_OTHER").is_some() {
+            return println!("{line}");
+        }
+        let mut other = std::process::Command::new(std::env::current_exe().unwrap());
+        other.args(["no_two_processes_share_a_boot", "--nocapture"]).env("IS_THE_OTHER", "1");
+        let printed = String::from_utf8(other.output().unwrap().stdout).unwrap();
+        assert!(printed.contains("boot: ") && !printed.contains(&line), "{printed}");
+    }
+
     #[test]
     fn a_wall_clock_is_steady_from_its_first_reading_or_its_last_jump() {
         let jumps = super::Jumps::default();

@@ -1,7 +1,7 @@
 //! The clock by which an account's ids grow old.
 //!
-//! A wall clock can be put forward by any amount, so the difference of two readings is no age. This one goes by a machine's
-//! uptime. Only a tick that ends on another machine, or after a reboot, has to go by wall clocks.
+//! A wall clock can be put forward by any amount, so the difference of two readings is no age. This one goes by a node's
+//! uptime. Only a tick that ends on another node, or after a restart, has to go by wall clocks.
 
 use serde::{Deserialize, Serialize};
 
