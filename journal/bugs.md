@@ -102,6 +102,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [huge-settings-panic](bugs/huge-settings-panic.md) | Two settings at their largest made a node panic |
 | [hung-map-write-goes-unnoticed](bugs/hung-map-write-goes-unnoticed.md) | A spare whose disk hung stayed ready, and blocked rebuilds |
 | [id-listed-twice-expires-early](bugs/id-listed-twice-expires-early.md) | After `track-ids`, an id was forgotten within its period |
+| [inbox-comes-again](bugs/inbox-comes-again.md) | After a restore and two recoveries, direct messages came twice |
 | [json-turns-infinity-into-none](bugs/json-turns-infinity-into-none.md) | The Rust client sent infinity as null |
 | [kept-fields-change-places](bugs/kept-fields-change-places.md) | An older build swapped the values of an object that is written as a hash map |
 | [kick-counts-the-cancelled](bugs/kick-counts-the-cancelled.md) | `end_sessions` counted a session that an operator had cancelled |
@@ -113,8 +114,10 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [leave-holds-a-restored-inbox](bugs/leave-holds-a-restored-inbox.md) | In a restored world, leaving a silent channel held up the inbox |
 | [left-out-field-passes-check-release](bugs/left-out-field-passes-check-release.md) | `check-release` passed a release that leaves an old field out |
 | [list-after-skips-keys](bugs/list-after-skips-keys.md) | Paging skipped keys |
+| [listener-dropped-without-etcd](bugs/listener-dropped-without-etcd.md) | After a recovery without etcd, a listener lost its channels' cursors |
 | [lone-node-starts-empty](bugs/lone-node-starts-empty.md) | A lone node moved its only copy aside |
 | [long-task-never-answered](bugs/long-task-never-answered.md) | TypeScript and C# started a long task afresh for ever |
+| [lower-era-reuses-numbers](bugs/lower-era-reuses-numbers.md) | A second recovery by a slower clock gave lost numbers out again |
 | [member-goes-back](bugs/member-goes-back.md) | A member in sight went back to an older state |
 | [member-hidden-after-recover](bugs/member-hidden-after-recover.md) | After a recovery, a member in sight stayed hidden from open watches |
 | [memory-over-its-bound](bugs/memory-over-its-bound.md) | The log that a leader kept for a slow follower outgrew `--memory` |

@@ -56,7 +56,7 @@ impl Skips {
     /// Moves a run's `last` number on, once in each world and once after each recovery.
     pub fn enter(&mut self, last: &mut u64, start: Start) {
         if start.restore > 0 && start.restore != self.start {
-            self.start = start.restore;
+            (self.start, self.recovery) = (start.restore, 0);
             self.skip(last, start.restore);
         }
         if self.awaits(start.recovery) {
@@ -108,6 +108,14 @@ mod tests {
 
     fn restored(restore: u64) -> Start {
         Start { restore, recovery: 0 }
+    }
+
+    #[test]
+    fn a_restored_run_skips_for_a_recovery_that_seems_older_than_its_backups() {
+        let (mut skips, mut last) = (Skips::default(), 10);
+        skips.enter(&mut last, Start { restore: 0, recovery: 1 << 50 });
+        skips.enter(&mut last, restored(1 << 48));
+        assert!(skips.awaits(1 << 49));
     }
 
     #[test]

@@ -15,6 +15,8 @@ pub(crate) struct Context {
     pub config: Config,
     pub authenticator: Box<dyn Authenticator>,
     pub cells: Cells,
+    /// The highest that any cell has told of.
+    pub last_era: unzoned_wire::Era,
     pub limiter: Limiter,
     pub pause: Pause,
     /// Of all connections together.

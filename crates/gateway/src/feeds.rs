@@ -138,7 +138,7 @@ impl Feeds {
         push: Push,
         context: &mut Context,
     ) -> Vec<Update> {
-        let ((cell, name), Push { incarnation, number, taken, mut updates }) = (from, push);
+        let ((cell, name), Push { incarnation, number, taken, mut updates, .. }) = (from, push);
         let Some(feed) = self.feeds.get_mut(&cell).filter(|feed| feed.name == name) else {
             return Vec::new();
         };

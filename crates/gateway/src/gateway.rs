@@ -68,6 +68,7 @@ impl Gateway {
     ) -> Gateway {
         let mut rng = StdRng::seed_from_u64(seed);
         let context = Context {
+            last_era: Default::default(),
             cells: Cells::new(id.node, layout, config.unreachable_after, rng.random()),
             limiter: Limiter::new(&config),
             pause: Pause::new(),
@@ -257,6 +258,7 @@ impl Gateway {
             match response.outcome {
                 Outcome::Push(push) => {
                     let from = (response.session_at, response.connection);
+                    context.last_era = context.last_era.max(push.last_era);
                     for update in feeds.handle_push(now.time, from, *push, context) {
                         match self.listeners.has(update.id) {
                             true => self.listeners.handle_update(update, context),

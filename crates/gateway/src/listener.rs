@@ -79,11 +79,6 @@ impl Listener {
     /// turn's. Any committed version of a channel will do.
     pub fn turn<'a>(&mut self, inbox: &InboxView, view: impl Fn(&str) -> Option<&'a ChannelView>) -> Turn {
         let mut turn = Turn::default();
-        if let Some(cursors) = &mut self.cursors
-            && let Some(number) = inbox.log.rewind(cursors.inbox)
-        {
-            turn.give(cursors, Delivery::Gap { channel: None, number, missed: 0 });
-        }
         // Its last entries were lost in a recovery. The channels' cursors are still good.
         if let Some(cursors) = &mut self.cursors
             && cursors.inbox > inbox.log.last()
@@ -91,6 +86,11 @@ impl Listener {
         {
             turn.give(cursors, Delivery::Gap { channel: None, number: inbox.log.last(), missed: 0 });
             self.memberships = None;
+        }
+        if let Some(cursors) = &mut self.cursors
+            && let Some(number) = inbox.log.rewind(cursors.inbox)
+        {
+            turn.give(cursors, Delivery::Gap { channel: None, number, missed: 0 });
         }
         // Such cursors are of another world, and would skip this one's messages in silence.
         self.cursors.take_if(|cursors| cursors.inbox > inbox.log.last());

@@ -128,7 +128,7 @@ impl Seat {
     ) -> bool {
         let Some(inbox) = self.inbox.and_then(|(id, needs)| sources.inbox(id, needs)) else { return false };
         let id_of = |name: &str| Some(self.channels.iter().find(|(channel, _)| channel == name)?.1);
-        self.listener.start = context.cells.layout().start();
+        self.listener.start = context.cells.layout().start_after(context.last_era);
         let turn = self.listener.turn(inbox, |name| sources.channel(id_of(name)?));
         let is_full = turn.is_full();
         if is_full {

@@ -190,6 +190,11 @@ impl Layout {
         Start { restore, recovery }
     }
 
+    /// The time by which to choose a new era. Numbers skip only for one that is above those of all cells.
+    pub fn time_for_era(&self, unix_s: u64) -> u64 {
+        unix_s.max(self.last_era.began_us() / 1_000_000 + 1)
+    }
+
     /// Goes into minted names, so that two worlds mint different ones, even if they were restored from one backup.
     pub fn mark(&self) -> u64 {
         self.founded_us % (1 << 24)

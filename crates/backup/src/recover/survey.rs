@@ -180,7 +180,8 @@ fn judge(
         check_none_was_rebuilding(reach, cell, &survivors, best)?;
     }
     let survivors = Vec::from_iter(survivors.into_keys());
-    let era = newest.next(reach.unix_s(), survivors.first().copied().unwrap_or(NodeId(0)));
+    let era =
+        newest.next(layout.time_for_era(reach.unix_s()), survivors.first().copied().unwrap_or(NodeId(0)));
     let after = wish.iter().flat_map(|it| it.past_eras.iter().copied().chain([it.era])).collect();
     let mut origin = Origin { era, after, at: reach.uptime() };
     origin.give_up(lost);
@@ -282,6 +283,18 @@ mod tests {
         };
         assert_eq!(survivors(2 * NEWBORN_SHOWS_IN + LEADERLESS_FOR), Ok(vec![NodeId(1), NodeId(2)]));
         assert!(survivors(Duration::MAX).unwrap_err().contains("n2 answers, but cannot say"));
+    }
+
+    #[test]
+    fn a_new_era_is_above_that_of_every_cell_though_the_clock_is_behind() {
+        let nodes = Vec::from([1, 2, 3].map(NodeId));
+        let (last, filled_to) = (Position { term: 1, index: 9 }, Position::default());
+        let looks = Looks { leader: None, term: 1, last, end: last, filled_to, seats: nodes.clone() };
+        let reach = Busy { until: Duration::ZERO, now: Cell::default() };
+        let layout =
+            Layout { last_era: Era(1 << 36), ..Layout::founded(nodes.clone(), vec![nodes.clone()], true) };
+        let wreck = judge(&reach, CellId(0), &[(NodeId(3), Some(looks))].into(), &nodes[..2], &layout);
+        assert!(wreck.unwrap().origin.era > layout.last_era);
     }
 
     #[test]

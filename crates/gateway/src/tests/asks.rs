@@ -74,7 +74,16 @@ impl Scene {
             *pushes += 1;
             let content = Content::Shown(Some(Bytes::from(self.now_ms.to_string())));
             let updates = Vec::from_iter(subscription.map(|(id, round)| Update { id, round, content }));
-            let (name, push) = (*name, Push { incarnation: 1, number: *pushes, taken: *taken, updates });
+            let (name, push) = (
+                *name,
+                Push {
+                    incarnation: 1,
+                    number: *pushes,
+                    taken: *taken,
+                    last_era: Default::default(),
+                    updates,
+                },
+            );
             self.respond(0, name, 0, Outcome::Push(Box::new(push)));
         }
         while let requests @ [_, ..] = &self.gateway.take_requests(now)[..] {

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use unzoned_api::host::{Access, Call, Host, Logic, Missing, Origin, Value, ViewId};
 use unzoned_api::{Handlers, Key, Result, Tx};
 use unzoned_protocol::{ClientMessage, Cursors, Delivery, ServerMessage};
-use unzoned_wire::CellId;
 use unzoned_wire::feed::{Content, Order, Push, Round, SubscriptionId, Update, Verdict};
 use unzoned_wire::request::{Outcome, Request, Response, SESSION_KIND, Work};
+use unzoned_wire::{CellId, Era};
 
 use super::{at_ms, gateway};
 use crate::{Config, ConnectionId, Gateway, Held, Output, ToClient};
@@ -18,6 +18,7 @@ pub(super) struct Scene {
     pub(super) gateway: Gateway,
     pub(super) now_ms: u64,
     game: Handlers,
+    era: Era,
     objects: Objects,
     sight: unzoned_protocol::near::Scene,
     /// For each cell: the feed's name, its pushes so far, and the last round.
@@ -46,6 +47,7 @@ impl Scene {
             gateway: gateway(Config::default()),
             now_ms: 1000,
             game: Handlers::new(),
+            era: Era(0),
             objects,
             sight,
             feeds,
@@ -70,6 +72,14 @@ impl Scene {
         (self.objects.0, self.now_ms) = (before, self.now_ms + 50);
         self.feeds.values_mut().for_each(|(_, pushes, _)| *pushes += 1);
         self.publish("nothing")
+    }
+
+    /// The cells hear of a recovery, and the map does not. Returns the number above which entries go on.
+    fn recover(&mut self, era: u64) -> u64 {
+        self.era = Era(era);
+        let start = super::layout(true).start_after(self.era);
+        self.game.enter_world(start);
+        start.recovery
     }
 
     pub(super) fn commit(&mut self, task: impl FnOnce(&mut Tx) -> Result<()>) {
@@ -170,7 +180,12 @@ impl Scene {
         let feed = self.feeds.get_mut(&cell).unwrap();
         feed.1 += 1;
         let (name, number, taken) = *feed;
-        self.respond(cell, name, 0, Outcome::Push(Box::new(Push { incarnation: 1, number, taken, updates })));
+        self.respond(
+            cell,
+            name,
+            0,
+            Outcome::Push(Box::new(Push { incarnation: 1, number, taken, last_era: self.era, updates })),
+        );
     }
 
     fn respond(&mut self, cell: CellId, connection: u64, ticket: u32, outcome: Outcome) {
@@ -214,6 +229,24 @@ fn what_went_with_a_deleted_channel_is_counted_without_the_numbers_that_a_restor
     scene.commit(|tx| tx.send("b", "one").and(tx.send("b", "two")));
     scene.commit(|tx| tx.leave("b", "ann").and(tx.forget_messages("b")));
     assert_eq!(scene.listen(1, &[("b", 0)]), "0 missed to 1000, 2 missed to 1002, left b");
+}
+
+#[test]
+fn a_listener_whose_last_notices_were_lost_keeps_its_channels_though_the_map_knows_of_no_recovery() {
+    let mut scene = Scene::new();
+    scene.commit(|tx| tx.join("a", "ann").and(tx.send("a", "hello")));
+    scene.recover(1);
+    assert_eq!(scene.listen(5, &[("a", 1)]), "gap to 1, a2");
+}
+
+#[test]
+fn a_listener_whose_last_notice_was_lost_with_its_skip_gets_no_older_one_again() {
+    let mut scene = Scene::new();
+    scene.restore();
+    scene.commit(|tx| tx.send_to("ann", "hello"));
+    let lost = scene.recover(1) + 1;
+    scene.recover(2);
+    assert_eq!(scene.listen(lost, &[]), "0 missed to 1001");
 }
 
 #[test]

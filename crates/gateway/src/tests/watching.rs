@@ -119,8 +119,16 @@ impl Scene {
     fn push(&mut self, cell: u32, updates: Vec<Update>) {
         let feed = self.feeds.get_mut(&cell).unwrap();
         feed.pushes += 1;
-        let (name, push) =
-            (feed.name, Push { incarnation: 1, number: feed.pushes, taken: feed.taken, updates });
+        let (name, push) = (
+            feed.name,
+            Push {
+                incarnation: 1,
+                number: feed.pushes,
+                taken: feed.taken,
+                last_era: Default::default(),
+                updates,
+            },
+        );
         self.respond(cell, name, 0, Outcome::Push(Box::new(push)));
     }
 

@@ -82,6 +82,8 @@ pub struct Push {
     pub number: u64,
     /// The last orders that have been taken.
     pub taken: Round,
+    /// The highest that the cell knows of. The map lacks it after a recovery without etcd.
+    pub last_era: crate::Era,
     pub updates: Vec<Update>,
 }
 

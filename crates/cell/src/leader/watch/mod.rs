@@ -340,8 +340,14 @@ impl Publisher {
             let updates = std::mem::take(&mut feed.updates);
             cx.counters.count(Event::Pushes);
             cx.counters.add(Event::UpdatesPushed, updates.len() as u64);
-            let push =
-                Push { incarnation: feed.incarnation, number: feed.pushes, taken: feed.taken, updates };
+            let last_era = objects.draft.books().notes().last_era();
+            let push = Push {
+                incarnation: feed.incarnation,
+                number: feed.pushes,
+                taken: feed.taken,
+                last_era,
+                updates,
+            };
             let outcome = Outcome::Push(Box::new(push));
             let response = Response {
                 connection: feed.name,
