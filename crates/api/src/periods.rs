@@ -75,6 +75,15 @@ mod tests {
         assert_eq!(last, Timer { due_ms: 60_107, ..ticking() });
     }
 
+    /// A known bug: `journal/bugs/blip-still-freezes-ticks.md`.
+    #[test]
+    #[should_panic(expected = "it stands until")]
+    fn known_bug_a_timer_comes_back_from_a_clock_that_went_ahead_in_six_steps() {
+        let timer = (1..=6).fold(ticking(), |timer, step| timer.next(step * 60_000).unwrap());
+        let due_ms = timer.brought_back(250).unwrap().due_ms;
+        assert!(due_ms == 307, "it stands until {due_ms}");
+    }
+
     #[test]
     fn no_jumps_make_a_timer_run_twice_for_one_time_or_drift_or_grow() {
         for seed in 0..100 {

@@ -244,6 +244,30 @@ mod tests {
     }
 
     #[test]
+    fn a_timer_that_was_put_off_under_a_wrong_clock_comes_back_when_that_is_put_right() {
+        const AHEAD_MS: u64 = 3_600_000;
+        let Bench { cx, objects, peers } = &mut Bench::new(A);
+        let (key, (name, args, caller, due_ms, unrun)) = (Key::new(TIMER_KIND, "~0.1"), Default::default());
+        let timer = Timer { name, args, caller, due_ms, period_ms: Some(100), skips: true, unrun };
+        let timer = timer.next(AHEAD_MS).unwrap();
+        objects.write(cx.now.time, key.clone(), Some(timer.to_value()));
+        let alarm = Alarm { due_ms: timer.due_ms, key: key.clone() };
+        objects.draft.ring_at(alarm.first_ring().again_at(AHEAD_MS + 1000), alarm);
+        let idle = Game(|_: &Call, _: &mut dyn Host| Ok(Effects::default()));
+        let jobs = &mut Scheduler::new(cx, &objects.draft, Arc::new(idle), 1);
+        let (placement, broker) = (&mut Default::default(), &mut Default::default());
+        let mut dispatch = Dispatch { cx, objects, peers, placement, broker, jobs };
+        for _ in 0..50 {
+            dispatch.cx.now.time = dispatch.cx.now.time + std::time::Duration::from_millis(50);
+            dispatch.ring(true);
+            dispatch.work();
+            crate::leader::testing::commit(dispatch.cx, dispatch.objects, dispatch.peers);
+        }
+        let stored = dispatch.objects.get(&key, Access::Read).unwrap().as_ref().unwrap();
+        assert!(Timer::from_value(stored).unwrap().due_ms <= dispatch.cx.now.wall_ms() + 100);
+    }
+
+    #[test]
     fn a_timer_that_skips_runs_once_after_an_outage() {
         assert_eq!(after_an_outage(true).0, [Some(10_001), None]);
     }

@@ -149,11 +149,17 @@ fn late_ms(now: Now, draft: &Draft) -> u64 {
 
 /// Ends the pauses that have become too long because the clock has gone back.
 fn bring_forward(now: Now, draft: &mut Draft) {
-    let earliest_ms = |alarm: &Alarm| now.wall_ms().max(alarm.due_ms);
-    let alarms = draft.books().alarms().iter();
-    let late = alarms.filter(|(alarm, ring)| ring.at_ms.saturating_sub(earliest_ms(alarm)) > PROMISED_MS);
-    for (alarm, ring) in Vec::from_iter(late.map(|(alarm, &ring)| (alarm.clone(), ring))) {
-        draft.ring_at(Ring { at_ms: earliest_ms(&alarm), ..ring }, alarm);
+    let sooner = |(alarm, &ring): (&Alarm, &Ring)| {
+        let earliest_ms = now.wall_ms().max(alarm.due_ms);
+        if ring.tries_in_vain() > 0 && earliest_ms - now.wall_ms() > PROMISED_MS {
+            // It had been due, and its tries have taken the place of its reach.
+            return Some((alarm.clone(), Ring::within(earliest_ms, 0)));
+        }
+        let is_late = ring.at_ms.saturating_sub(earliest_ms) > PROMISED_MS;
+        is_late.then(|| (alarm.clone(), Ring { at_ms: earliest_ms, ..ring }))
+    };
+    for (alarm, ring) in Vec::from_iter(draft.books().alarms().iter().filter_map(sooner)) {
+        draft.ring_at(ring, alarm);
         draft.seal_if_full();
     }
 }
