@@ -11,6 +11,8 @@ use crate::{CROWD, commit, conclude, homed_in, on_cluster};
 
 const CELL: CellId = CellId(0);
 const LISTS: usize = 10_000;
+/// The delay of a disk that hangs. Cut links would not do to hold a newcomer back: a node that reaches no other gets no seat.
+const HUNG_MS: i64 = i32::MAX as i64;
 const FLAGS: &str = "--gateways 1 --task-deadline-ms 2000 --replace-after-ms 3000 \
                      --checkpoint-after 64KiB --retained-log 32KiB";
 
@@ -46,13 +48,11 @@ async fn cut_power_during_a_rebuild(first: usize) {
         rig.shims[newcomer].set(Dial::SyncDelayMs, 1000);
         rig.stop(&[lost], Signal::KILL).await?;
         until("the rebuild to start", async || replica(rig, newcomer).await.is_some()).await?;
-        rig.shims[newcomer].set(Dial::SyncDelayMs, i32::MAX.into());
+        rig.shims[newcomer].set(Dial::SyncDelayMs, HUNG_MS);
         round.goes_on(100).await?;
 
         await_wish(rig, "the lost node to leave the roll", |it| !it.roll.nodes.contains(&ids[lost])).await?;
-        let health = rig.health().await;
-        let votes = health.voters().any(|(_, it)| it.cell == CELL && it.voters.contains(&ids[newcomer]));
-        ensure!(!votes, "the rebuild was over before the first power cut");
+        ensure!(!has_vote(rig, ids[newcomer]).await, "the rebuild was over before the first power cut");
 
         let cuts = [&[staying[0], newcomer][..], &[staying[1]], &[staying[0], staying[1], newcomer]];
         for (turn, nodes) in cuts.into_iter().enumerate().skip(first) {
@@ -95,15 +95,20 @@ async fn a_muster_during_a_rebuild_waits_for_the_newcomer_and_not_for_the_lost_n
     on_cluster(4, FLAGS, async |rig| {
         let (round, Cast { lost, staying, newcomer, ids }) = begin(rig).await?;
         // The newcomer cannot catch up, so the seat does not change hands.
-        let links = staying.map(|node| [rig.link(node, newcomer), rig.link(newcomer, node)]).concat();
-        rig.network.spoil(&links, Trouble::BlackHole);
+        rig.shims[newcomer].set(Dial::SyncDelayMs, HUNG_MS);
         rig.stop(&[lost], Signal::KILL).await?;
         disk::erase(&rig.process(lost).data)?;
-        until("the rebuild to start", async || replica(rig, newcomer).await.is_some()).await?;
         let roll = [staying[0], staying[1], newcomer].map(|node| ids[node]).into();
         await_wish(rig, "the newcomer to replace the lost node on the roll", |it| it.roll.nodes == roll)
             .await?;
         rig.crash(&[staying[0]], Crash::PowerCut).await?;
+
+        // The muster must not hear the newcomer. By now no majority is left to strike it off the roll.
+        let links = staying.map(|node| [rig.link(node, newcomer), rig.link(newcomer, node)]).concat();
+        rig.network.spoil(&links, Trouble::BlackHole);
+        rig.shims[newcomer].set(Dial::SyncDelayMs, 0);
+        until("the rebuild to start", async || replica(rig, newcomer).await.is_some()).await?;
+        ensure!(!has_vote(rig, ids[newcomer]).await, "the rebuild was over before the power cut");
         rig.restart(&[staying[0]])?;
         await_plea(rig, &staying, ids[newcomer]).await?;
 
@@ -126,8 +131,8 @@ async fn a_muster_summons_a_node_that_is_on_the_roll_but_has_neither_its_disk_no
         let [lost, staying @ ..] = seated;
 
         // etcd gives it up, but the cell still hears it. The newcomer cannot catch up and take its vote.
-        let mut links = seated.map(|node| [rig.link(node, newcomer), rig.link(newcomer, node)]).concat();
-        links.push(rig.link(lost, rig.etcd()));
+        rig.shims[newcomer].set(Dial::SyncDelayMs, HUNG_MS);
+        let links = [rig.link(lost, rig.etcd())];
         rig.network.spoil(&links, Trouble::BlackHole);
         await_wish(rig, "the node to lose its seat and stay on the roll", |it| {
             !it.seats.contains(&ids[lost]) && it.roll.nodes.contains(&ids[lost])
@@ -136,6 +141,8 @@ async fn a_muster_summons_a_node_that_is_on_the_roll_but_has_neither_its_disk_no
         // Both at once, so that no leader is left to strike the first off the roll.
         rig.crash(&[lost, staying[0]], Crash::PowerCut).await?;
         disk::erase(&rig.process(lost).data)?;
+        ensure!(!has_vote(rig, ids[newcomer]).await, "the rebuild was over before the power cut");
+        rig.shims[newcomer].set(Dial::SyncDelayMs, 0);
         rig.network.heal(&links);
         rig.restart(&[staying[0]])?;
         await_plea(rig, &[staying[0], staying[1], newcomer], ids[lost]).await?;
@@ -165,6 +172,10 @@ async fn begin(rig: &Rig) -> Result<(Round, Cast)> {
 
 async fn replica(rig: &Rig, node: usize) -> Option<Status> {
     rig.health().await.0.swap_remove(node)?.replicas.into_iter().find(|it| it.cell == CELL)
+}
+
+async fn has_vote(rig: &Rig, id: NodeId) -> bool {
+    rig.health().await.voters().any(|(_, it)| it.cell == CELL && it.voters.contains(&id))
 }
 
 async fn await_wish(rig: &Rig, what: &str, holds: impl Fn(&Wish) -> bool) -> Result<()> {
