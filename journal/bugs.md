@@ -118,6 +118,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [listener-dropped-without-etcd](bugs/listener-dropped-without-etcd.md) | After a recovery without etcd, a listener lost its channels' cursors |
 | [lone-node-starts-empty](bugs/lone-node-starts-empty.md) | A lone node moved its only copy aside |
 | [long-task-never-answered](bugs/long-task-never-answered.md) | TypeScript and C# started a long task afresh for ever |
+| [looped-views-change-places](bugs/looped-views-change-places.md) | Views that a loop added were shown to the wrong team |
 | [lower-era-reuses-numbers](bugs/lower-era-reuses-numbers.md) | A second recovery by a slower clock gave lost numbers out again |
 | [member-goes-back](bugs/member-goes-back.md) | A member in sight went back to an older state |
 | [member-hidden-after-recover](bugs/member-hidden-after-recover.md) | After a recovery, a member in sight stayed hidden from open watches |
@@ -174,6 +175,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [redirect-posts-again](bugs/redirect-posts-again.md) | A payment that was redirected to its receipt read as declined |
 | [refuted-disks-serve](bugs/refuted-disks-serve.md) | Nodes went back to folders that they had left, knew it, and served |
 | [rejected-resume-escapes-erasure](bugs/rejected-resume-escapes-erasure.md) | An erasure missed a live session whose `on_resume` had rejected |
+| [remade-channel-counts-the-skip](bugs/remade-channel-counts-the-skip.md) | After a recovery, a gap said that 1.8e15 messages were missed |
 | [remote-read-mints-one-name](bugs/remote-read-mints-one-name.md) | In a remote read, every insert was given the same name |
 | [reordered-views-change-places](bugs/reordered-views-change-places.md) | A rollout that swapped two views showed each to the other's watchers |
 | [restore-mutes-listeners](bugs/restore-mutes-listeners.md) | After a restore, listeners missed messages in silence |
@@ -196,6 +198,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [slow-reader-cut-off](bugs/slow-reader-cut-off.md) | A node shed a player who was reading all the time |
 | [small-entries-outrun-every-snapshot](bugs/small-entries-outrun-every-snapshot.md) | With small log limits, a slow rebuild never ended |
 | [stale-token-shuts-out-a-new-etcd](bugs/stale-token-shuts-out-a-new-etcd.md) | Nodes never reached an etcd with users that had lost its data |
+| [standby-takeover-taken-back](bugs/standby-takeover-taken-back.md) | In a cluster that had stood by, a device took its session back |
 | [storm-refuses-bystanders](bugs/storm-refuses-bystanders.md) | A storm of slow tasks on one object had other players refused |
 | [tagged-struct-beside-an-alias](bugs/tagged-struct-beside-an-alias.md) | Two changes of a type that are each allowed made an object unreadable |
 | [takeover-taken-back](bugs/takeover-taken-back.md) | A device took its session back, and was given another's answer |
@@ -476,7 +479,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `note_going_back` | A chunk counts as forgotten if it was fetched after the snapshot was taken, not after the time for which that was planned (seed 790098460070). | **The old check was wrong:** the snapshot came 1.4 ms late, and had the one chunk that was fetched. The node then forgot 92 ms, which is [an open bug](bugs/resumed-recording.md). **A second AI model agrees that it was wrong, and finds the new one as strict:** it differs only for chunks fetched before the snapshot, which the node cannot forget, and it excuses less than `8199f8dd` did. In 200 seeds from 790000000000, both pass and both withhold the excuse in 60 of 147 resumptions. |
 | `an_id_holds_for_its_whole_period_though_the_clock_is_put_forward_three_times` | It became `no_number_of_jumps_changes_the_life_of_an_id`, outside the test kit. And an id that format 7 listed goes after exactly 35 ticks, not 36. | **Stricter,** by its author. The old one used the kit's `outage` as a jump, and an outage must age ids. The new one has the same bounds, and a jump at every step. |
 | `a_panic_outside_any_handler_stops_the_node_though_a_runaway_has_the_lock_on_backtraces`, `a_node_whose_log_nobody_reads_still_stops_on_a_bug_or_a_signal` | The panic is on the admin port's thread, not on one that a handler has started. | **As strict,** by its author. The old trigger was [a bug](bugs/thread-panic-kills-nodes.md). No assertion changed. |
-| `a_muster_during_a_rebuild_waits_for_the_newcomer_and_not_for_the_lost_node`, `a_muster_summons_a_node_that_is_on_the_roll_but_has_neither_its_disk_nor_a_seat` | A hung disk keeps the newcomer from catching up, where cut links did. The first test cuts them only after the power cut, so that the muster cannot hear the newcomer. | **The old setup was wrong, and the new one is as strict,** by its author. Since `20c4c184` a node that reaches no other gets no seat, so neither rebuild began. Every demand is unchanged, and both now also check that the newcomer got no vote. |
+| `a_muster_during_a_rebuild_waits_for_the_newcomer_and_not_for_the_lost_node`, `a_muster_summons_a_node_that_is_on_the_roll_but_has_neither_its_disk_nor_a_seat` | A hung disk keeps the newcomer from catching up, where cut links did. The first test cuts them only after the power cut, so that the muster cannot hear the newcomer. | **The old setup was wrong, and the new one is as strict,** by its author, and by another AI model that read the change. Since `20c4c184` a node that reaches no other gets no seat, so neither rebuild began. Every demand is unchanged, and both now also check that the newcomer got no vote. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. That is [an open bug](bugs/drain-is-outrun.md) too.

@@ -16,7 +16,7 @@ So a view that showed more to fewer watchers leaked too, and a permit for the wh
 A permit holds only in the build that gave it. If the object's cell runs another, it says so, and the gateway has that very cell ask its own rules (`Work::WatchHere`). That needs no session, so it never goes to another cell.
 A watcher whom they let in goes on, and is not sent the same value again. Any other gets `forbidden`. So a rollout neither ends nor stalls the watches that both builds allow.
 
-A view's id also has the whole names and the source lines of its kind's views, since one program may add other views under other settings. Views that one line adds in a loop differ only by their order, so that must be the same on all nodes.
+A view's id also has the whole names and the source lines of its kind's views, since one program may add other views under other settings. Views that one line adds in a loop differ only by their order: see [looped-views-change-places](looped-views-change-places.md).
 
 ## What it cost
 

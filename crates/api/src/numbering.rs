@@ -20,6 +20,9 @@ pub struct Start {
 }
 
 impl Start {
+    /// No run gives so many numbers between two looks.
+    pub const SURELY_A_SKIP: u64 = LEAST_SKIP;
+
     /// How many numbers to report as given after the first, up to and including the second, for a run that is gone with its
     /// skips. Those before a skip cannot be told, so they count as one at most.
     pub fn least_between(self, after: u64, until: u64) -> u64 {

@@ -70,9 +70,15 @@ impl Views {
         view: impl Fn(&T) -> V + Send + Sync + 'static,
     ) {
         let (line, column) = (Location::caller().line(), Location::caller().column());
+        let mut signature =
+            format!("{line}:{column} {} {}", type_name_of_val(&rule), type_name_of_val(&view));
+        // Another node may add those of a loop in another order, so its permits must not hold here.
+        if self.of(T::KIND).any(|other| other.signature == signature) {
+            signature += &rand::random::<u64>().to_string();
+        }
         self.0.push(View {
             kind: T::KIND,
-            signature: format!("{line}:{column} {} {}", type_name_of_val(&rule), type_name_of_val(&view)),
+            signature,
             shape: if type_name::<V>() == type_name::<T>() { T::shape() } else { Shape::unknown::<V>() },
             rule: Box::new(move |tx, key| rule(tx, &Ref::from_key(key.clone()))),
             look: Box::new(move |handlers, call, host, key| {

@@ -195,7 +195,13 @@ fn relay(
         cursors.channels.get(channel).filter(|&&cursor| cursor < until && !turn.is_full())
     {
         let next = || Some(message(Some(channel.clone()), cursor + 1, log.get(cursor + 1)?.clone()));
-        let Some(delivery) = gap(Some(channel), log, cursor, until).or_else(next) else { return };
+        let Some(mut delivery) = gap(Some(channel), log, cursor, until).or_else(next) else { return };
+        // A channel that was made again has the numbers of the one before it, but not its skips.
+        if let Delivery::Gap { number, missed, .. } = &mut delivery
+            && *missed >= Start::SURELY_A_SKIP
+        {
+            *missed = start.least_between(cursor, *number);
+        }
         turn.give(cursors, delivery);
     }
 }

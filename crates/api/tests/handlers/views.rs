@@ -49,3 +49,12 @@ fn a_permit_is_not_good_where_the_same_program_has_added_its_closures_in_another
     let shower = Handlers::new().watch(none, secret).watch(all, public);
     assert_eq!(shown(judge, shower), Err("forbidden".into()));
 }
+
+#[test]
+fn a_permit_is_not_good_where_one_line_has_added_its_views_in_another_order() {
+    let add = |game: Handlers, team: u64| {
+        game.watch(move |_: &Tx, _: &Ref<Player>| Ok(team == 1), move |_: &Player| team)
+    };
+    let [judge, shower] = [[1, 2], [2, 1]].map(|teams| teams.into_iter().fold(Handlers::new(), add));
+    assert_eq!(shown(judge, shower), Err("forbidden".into()));
+}

@@ -204,7 +204,9 @@ impl Session {
 
     /// Whether the player may have sent this resume before the last one, and given it up. The same resume may come twice.
     pub fn is_late(&self, connection: Connection, number: u64) -> bool {
-        connection != self.connection && number <= self.highest_resume
+        connection != self.connection
+            && (number <= self.highest_resume
+                || takeover::is_foreign(number, self.highest_resume, self.last_offer))
     }
 
     /// Takes a resume that is not late. Returns the connection that this shuts out.
@@ -404,6 +406,16 @@ mod tests {
     fn a_restored_session_does_not_repeat_an_offer_of_the_lost_world() {
         let [lost, restored] = [0, 1 << 50].map(|start| after_tasks(1).offer(connection(2), 1 << 20, start));
         assert_ne!(lost, restored);
+    }
+
+    #[test]
+    fn numbers_that_a_lost_world_gave_do_not_undo_a_takeover_in_one_whose_start_is_lower() {
+        let mut session = after_tasks(1);
+        let lost = after_tasks(1).offer(connection(2), 1 << 20, 1 << 50).unwrap() + (1 << 20);
+        let own = session.offer(connection(3), 1 << 20, 1 << 49).unwrap() + (1 << 20);
+        assert!(!session.is_late(connection(3), own + 2));
+        session.resume(connection(3), own + 2);
+        assert_eq!([lost + 1, own + 3].map(|number| session.is_late(connection(4), number)), [true, false]);
     }
 
     #[test]

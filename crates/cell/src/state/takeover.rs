@@ -20,6 +20,12 @@ pub(super) fn counts_on(number: u64, highest: u64) -> bool {
     number > highest && number / BLOCK == highest / BLOCK
 }
 
+/// Whether it is above every block that this session has given out. A restore or a recovery has lost its takeover, so it
+/// must not undo a later one.
+pub(super) fn is_foreign(number: u64, highest: u64, last_offer: u64) -> bool {
+    last_offer > 0 && number / BLOCK > (highest / BLOCK).max(last_offer / BLOCK + 1)
+}
+
 /// The start of the next odd block. If there is none, a number to which nobody can add.
 pub(super) fn offer_above(number: u64) -> u64 {
     ((number / BLOCK + 1) | 1).saturating_mul(BLOCK)

@@ -250,6 +250,18 @@ fn a_listener_whose_last_notice_was_lost_with_its_skip_gets_no_older_one_again()
 }
 
 #[test]
+fn a_channel_that_was_made_again_does_not_count_the_numbers_that_its_namesake_skipped() {
+    let mut scene = Scene::new();
+    scene.commit(|tx| tx.join("b", "ann").map(drop));
+    let last = scene.recover(1) + 2;
+    scene.commit(|tx| tx.send("b", "one").and(tx.send("b", "two")));
+    scene.commit(|tx| tx.leave("b", "ann").and(tx.forget_messages("b")));
+    scene.commit(|tx| tx.join("b", "bob").map(drop));
+    let heard = scene.listen(1, &[("b", 0)]);
+    assert!(heard.ends_with(&format!(", 2 missed to {last}, left b")), "{heard}");
+}
+
+#[test]
 fn cursors_of_another_world_count_as_absent() {
     assert_eq!(Scene::new().listen(7, &[("a", 9)]), "listening 0");
 }
