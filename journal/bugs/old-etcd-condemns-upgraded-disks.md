@@ -18,7 +18,7 @@ The tester proposed that passing any milestone should settle all of format 7. Th
 
 ## What it cost
 
-The order of those witnesses rests on the clocks. If one went back between two milestones, an old copy that is upgraded with the first is not marked by the second.
+The order of those witnesses rests on the clocks. If one went back between two milestones, an old copy that is upgraded with the first is not marked by the second. `known_bug_an_old_copy_is_marked_by_a_later_etcd_though_the_clock_went_back` shows it.
 
 ## What remains
 

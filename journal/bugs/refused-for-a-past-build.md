@@ -22,7 +22,7 @@ It is judged itself when it registers, against those who have by then.
 
 A few bytes in a node's first record, which older builds ignore. Those builds still have the bug, so start them one after another.
 
-A node reads the map, and then the keys. If another both registers and reports between those two reads, the first is still refused, and must be started again. That was not seen.
+A node reads the map, and then the keys. If another both registers and reports between those two reads, the first was still refused. That was [seen later, and fixed](upgrade-refuses-the-slower-node.md).
 
 ## Tests
 

@@ -267,7 +267,9 @@ fn a_folder_of_format_7_is_judged_by_the_number_of_its_last_write_in_that_format
     let last = Node::with(options.clone()).unwrap().store.milestone().unwrap().write - 1;
     for write in [last, last + 1] {
         let node = Node::with(options.clone()).unwrap();
-        node.store.hear_of(Milestone { lineage: 1, run: 2, write, claim: None, at_ms: 0 }).unwrap();
+        node.store
+            .hear_of(Milestone { lineage: 1, run: 2, write, claim: None, before_upgrade: None, at_ms: 0 })
+            .unwrap();
         assert_eq!(node.store.loss_code().is_some(), write > last);
     }
 }

@@ -36,6 +36,7 @@ struct Upgrade {
     /// Makes this boot the one in which the notes were written.
     generation: u64,
     etcd: Option<Milestone>,
+    proves: bool,
 }
 
 impl Upgrade {
@@ -47,8 +48,13 @@ impl Upgrade {
         let machine = Machine { disk: tempdir_in(DEFAULT_PROOF_DIR).unwrap(), ..Machine::new() };
         // It makes the note's file.
         machine.start();
-        let mut upgrade =
-            Upgrade { fixture, machine, generation: u64::from_le_bytes(then) ^ now, etcd: None };
+        let mut upgrade = Upgrade {
+            fixture,
+            machine,
+            generation: u64::from_le_bytes(then) ^ now,
+            etcd: None,
+            proves: true,
+        };
         upgrade.note(note).etcd(etcd);
         upgrade
     }
@@ -78,7 +84,7 @@ impl Upgrade {
             let text = fs::read_to_string(path).unwrap();
             let numbers = Vec::from_iter(text.split_whitespace().map(|it| it.parse::<u64>().unwrap()));
             let [lineage, run, write, at_ms] = numbers.try_into().unwrap();
-            Milestone { lineage, run, write, claim: None, at_ms: at_ms as i64 }
+            Milestone { lineage, run, write, claim: None, before_upgrade: None, at_ms: at_ms as i64 }
         });
         self
     }
@@ -98,11 +104,18 @@ impl Upgrade {
 
     /// As far as a node gets before it logs anything.
     fn start(&mut self) -> Node {
-        let options = Options { generation: self.generation, awaits_check: true, ..self.machine.options() };
+        let options = Options {
+            generation: self.generation,
+            awaits_check: true,
+            proves: self.proves,
+            ..self.machine.options()
+        };
         let node = Node::with(options).unwrap();
         self.etcd.into_iter().for_each(|it| node.store.hear_of(it).unwrap());
         node.store.note_checked().unwrap();
-        self.etcd = node.store.milestone();
+        if self.proves {
+            self.etcd = node.store.milestone();
+        }
         node
     }
 
@@ -221,6 +234,65 @@ fn a_folder_whose_last_run_was_missed_by_etcd_or_by_a_memory_that_has_gone_back_
     assert!(!upgrade.refuses("moved"));
     upgrade.generation ^= 1;
     assert!(!upgrade.note("right").etcd("right").refuses("moved"));
+}
+
+#[test]
+fn a_folder_that_etcd_knew_is_not_marked_by_an_earlier_etcd_though_wrong_ones_were_upgraded_first() {
+    let mut upgrade = Upgrade::with(NONE, NONE);
+    for note in ["right", NONE] {
+        upgrade.note(note).etcd("right");
+        assert!(["copy", NONE, "late-copy"].iter().all(|wrong| upgrade.refuses(wrong)));
+        write_log(&upgrade.folder("right").start());
+        assert!(!upgrade.etcd("left").is_refused(), "{note}");
+    }
+}
+
+#[test]
+fn an_old_folder_that_is_upgraded_after_a_wrong_one_is_still_marked() {
+    let mut upgrade = Upgrade::with(NONE, NONE);
+    for old in ["copy", "late-copy", "left"] {
+        assert!(upgrade.note(NONE).etcd("right").refuses(NONE));
+        upgrade.folder(old).start();
+        assert!(upgrade.note("right").is_refused(), "{old}");
+    }
+}
+
+#[test]
+fn an_old_copy_that_is_upgraded_without_a_proof_is_marked() {
+    let mut upgrade = Upgrade { proves: false, ..Upgrade::with(NONE, "right") };
+    for folder in ["copy", "late-copy", NONE, "right"] {
+        assert_eq!(upgrade.refuses(folder), folder != "right", "{folder}");
+    }
+}
+
+/// A known bug: `journal/bugs/upgrade-condemns-disks-without-a-proof.md`.
+#[test]
+#[should_panic(expected = "a folder that has everything is marked")]
+fn known_bug_a_new_disk_that_never_had_a_proof_is_served_after_the_upgrade() {
+    let mut upgrade = Upgrade { proves: false, ..Upgrade::with(NONE, "left") };
+    assert!(!upgrade.refuses("right"), "a folder that has everything is marked");
+}
+
+/// A known bug: `journal/bugs/old-etcd-condemns-after-a-missed-run.md`.
+#[test]
+#[should_panic(expected = "a folder that has everything is marked")]
+fn known_bug_a_folder_whose_last_run_etcd_missed_before_a_reboot_is_served_when_an_earlier_etcd_is_restored()
+{
+    let mut upgrade = Upgrade::with(NONE, "right");
+    assert!(!upgrade.refuses("moved"));
+    write_log(&upgrade.start());
+    assert!(!upgrade.etcd("left").is_refused(), "a folder that has everything is marked");
+}
+
+/// A known bug: `journal/bugs/old-etcd-condemns-upgraded-disks.md`.
+#[test]
+#[should_panic(expected = "an old copy is served")]
+fn known_bug_an_old_copy_is_marked_by_a_later_etcd_though_the_clock_went_back() {
+    let mut upgrade = Upgrade::with(NONE, "copy");
+    let first_ms = upgrade.etcd.unwrap().at_ms;
+    assert!(!upgrade.refuses("copy"));
+    upgrade.etcd("right").etcd.as_mut().unwrap().at_ms = first_ms - 1;
+    assert!(upgrade.is_refused(), "an old copy is served");
 }
 
 /// A known bug: `journal/bugs/old-etcd-condemns-upgraded-disks.md`.

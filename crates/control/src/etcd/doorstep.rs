@@ -28,7 +28,12 @@ pub(super) fn check_terms(terms: &Terms, settings: &Settings) -> Result<(), Cont
 }
 
 /// `map` is as it was before the node wrote itself in.
-pub(super) async fn check(etcd: &Etcd, settings: &Settings, map: &ClusterMap) -> Result<(), Setback> {
+pub(super) async fn check<F: Future<Output = Result<ClusterMap, Setback>>>(
+    etcd: &Etcd,
+    settings: &Settings,
+    map: &ClusterMap,
+    read_again: impl Fn() -> F,
+) -> Result<(), Setback> {
     let profile = profile(settings)?;
     check_terms(&map.terms, settings)?;
     if settings.policy.restored
@@ -46,6 +51,9 @@ pub(super) async fn check(etcd: &Etcd, settings: &Settings, map: &ClusterMap) ->
     let give_up = Instant::now() + presence::PATIENCE;
     loop {
         let (entries, seen) = etcd.client.list::<Value>(&etcd.live_prefix).await?;
+        // After the keys, so that it describes every node that they show to have registered.
+        let map = &read_again().await?;
+        check_terms(&map.terms, settings)?;
         let names = entries.iter().filter_map(|entry| {
             let member = map.named(entry.key.strip_prefix(&etcd.live_prefix)?)?;
             presence::is_registered(&entry.value, &member.profile).then(|| member.profile.name.clone())

@@ -146,7 +146,8 @@ mod tests {
     use super::super::packing::pack;
     use super::*;
 
-    const SENT: Milestone = Milestone { lineage: 1, run: 2, write: 3, claim: None, at_ms: 4 };
+    const SENT: Milestone =
+        Milestone { lineage: 1, run: 2, write: 3, claim: None, before_upgrade: None, at_ms: 4 };
 
     fn in_touch() -> Milestones {
         Milestones(watch::Sender::new(State { written: Some(SENT), ..State::default() }))

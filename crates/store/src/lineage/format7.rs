@@ -70,19 +70,35 @@ pub(super) fn claim_of_note(
     }
 }
 
+fn stamp_of(milestone: Milestone) -> Stamp {
+    Stamp { epoch: epoch_at(milestone.at_ms), run: milestone.run, write: milestone.write }
+}
+
+/// A milestone of the folder's last run shows that it was the node's at that time. That settles what any witness saw before.
+///
+/// Any other folder gets the milestone's write back, to pass on to the right one.
+pub(super) fn settle_if_own(witnessed: Milestone, history: &mut History, marked: Cells) -> Option<Stamp> {
+    let stamp = if witnessed.claim.is_some() { witnessed.before_upgrade? } else { stamp_of(witnessed) };
+    if marked != 0 || !history.reaches(stamp) {
+        return Some(stamp);
+    }
+    history.settle(stamp.epoch);
+    None
+}
+
 /// `began` is where the last run left the disk, or else where this one found it.
 ///
-/// A milestone of the folder itself shows that it was the node's at that time. That settles what any witness saw before.
+/// A milestone of the folder's lineage settles as much as [one of its last run](settle_if_own).
 pub(super) fn claim_of_milestone(
     witnessed: Milestone,
     began: Option<&Milestone>,
     history: &mut History,
     marked: Cells,
 ) -> Claim {
-    let of = |run| Stamp { epoch: epoch_at(witnessed.at_ms), run, write: witnessed.write };
+    let of = |run| Stamp { run, ..stamp_of(witnessed) };
     let is_sound = marked == 0 && history.reaches(of(ANY_RUN));
     let is_of_last_run = is_sound && history.reaches(of(witnessed.run));
-    if is_of_last_run || is_sound && began.is_some_and(|it| it.lineage == witnessed.lineage) {
+    if is_sound && began.is_some_and(|it| it.lineage == witnessed.lineage) {
         history.settle(epoch_at(witnessed.at_ms));
     }
     // Otherwise the right folder may have had runs that etcd missed.

@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 use postcard::fixint;
 use serde::{Deserialize, Serialize};
 use tracing::{error, info, warn};
-use unzoned_wire::disk::{Claim, Milestone};
+use unzoned_wire::disk::{Claim, Milestone, Stamp};
 
 pub use self::folder::{DEFAULT_PROOF_DIR, drop_proof};
 use self::format7::Earlier;
@@ -132,6 +132,7 @@ impl Note {
             run: self.run,
             write: self.log.write,
             claim,
+            before_upgrade: None,
             at_ms: self.written_ms,
         }
     }
@@ -230,6 +231,7 @@ pub(crate) struct Witness {
     is_checked: AtomicBool,
     /// What etcd is to keep. It is apart from the note's claim, since neither need imply the other.
     for_etcd: Mutex<Option<Claim>>,
+    before_upgrade: Mutex<Option<Stamp>>,
     kept: Mutex<Option<(File, Note, Claim)>>,
 }
 
@@ -242,6 +244,7 @@ impl Default for Witness {
             has_testified: AtomicBool::new(false),
             is_checked: AtomicBool::new(false),
             for_etcd: Mutex::default(),
+            before_upgrade: Mutex::default(),
             kept: Mutex::new(None),
         }
     }
@@ -314,7 +317,9 @@ impl Witness {
         let kept = self.kept.lock();
         let (_, note, noted) = kept.as_ref().filter(|_| is_checked)?;
         // An etcd that had nothing learns what the note knows.
-        Some(note.milestone(Some(*self.for_etcd.lock().get_or_insert(*noted))))
+        let claim = *self.for_etcd.lock().get_or_insert(*noted);
+        let before_upgrade = self.before_upgrade.lock().filter(|_| claim.last.epoch <= format7::UPGRADE);
+        Some(Milestone { before_upgrade, ..note.milestone(Some(claim)) })
     }
 
     pub(crate) fn has_testified(&self) -> bool {
@@ -323,6 +328,11 @@ impl Witness {
 
     /// Takes up what etcd has, so that this run's milestones do not erase it. Returns its claim.
     pub(crate) fn hear_of(&self, witnessed: Milestone, history: &mut History, marked: Cells) -> Claim {
+        let unmatched = format7::settle_if_own(witnessed, history, marked);
+        {
+            let mut before_upgrade = self.before_upgrade.lock();
+            *before_upgrade = unmatched.max(*before_upgrade);
+        }
         let claim = witnessed
             .claim
             .unwrap_or_else(|| format7::claim_of_milestone(witnessed, self.began.get(), history, marked));
@@ -422,7 +432,14 @@ mod tests {
 
     #[test]
     fn only_a_milestone_from_after_the_last_run_refutes_the_proof() {
-        let began = Milestone { lineage: 9, run: 2, write: 100, claim: Some(Claim::default()), at_ms: 5000 };
+        let began = Milestone {
+            lineage: 9,
+            run: 2,
+            write: 100,
+            claim: Some(Claim::default()),
+            before_upgrade: None,
+            at_ms: 5000,
+        };
         let witness = Witness { run: 2, began: began.into(), ..Witness::default() };
         let refutes = |lineage, write, at_ms| {
             let witnessed = Milestone { lineage, run: 1, write, at_ms, ..began };

@@ -130,6 +130,8 @@ pub struct Milestone {
     pub write: u64,
     /// Format 7 had none.
     pub claim: Option<Claim>,
+    /// The write that a milestone of format 7 named, until a folder that has it is started.
+    pub before_upgrade: Option<Stamp>,
     /// By the machine's clock. It may cast doubt on a proof, but never shows a loss.
     pub at_ms: i64,
 }

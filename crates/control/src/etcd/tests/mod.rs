@@ -1,6 +1,7 @@
 //! The control plane of nodes without cells, on a real etcd.
 
 mod changes;
+mod doorstep;
 mod logins;
 mod proxy;
 mod restores;
@@ -33,6 +34,17 @@ fn profile(number: u16) -> Profile {
     Profile { name: format!("n{number}"), peer: format!("here:{number}"), ..Profile::default() }
 }
 
+fn settings(dir: &TempDir, url: &str, number: u16) -> Settings {
+    Settings {
+        profile: profile(number),
+        dir: dir.path().into(),
+        owner: None,
+        backend: Backend::Etcd { endpoints: vec![url.into()], prefix: "/c/".into() },
+        policy: Policy::default(),
+        credentials: None,
+    }
+}
+
 /// An open world of one cell, whose third node is away and off the roll. It is believed in etcd's present term.
 async fn store_a_world(server: &Server, nodes: u16) -> ClusterMap {
     let mut map = ClusterMap::new(ClusterId(1)).renewed_in(server.term().await, 0).unwrap();
@@ -63,14 +75,7 @@ impl Node {
         number: u16,
         credentials: Option<watch::Receiver<Credentials>>,
     ) -> Node {
-        let settings = Settings {
-            profile: profile(number),
-            dir: dir.path().into(),
-            owner: None,
-            backend: Backend::Etcd { endpoints: vec![url.into()], prefix: "/c/".into() },
-            policy: Policy::default(),
-            credentials,
-        };
+        let settings = Settings { credentials, ..settings(&dir, url, number) };
         Node { control: Control::join(settings).await.unwrap(), dir }
     }
 

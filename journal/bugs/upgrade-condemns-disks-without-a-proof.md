@@ -1,0 +1,23 @@
+# The upgrade condemns new disks that never had a proof
+
+Found by an AI model that tested the system and had not written it. **It is open.** 298533c1 serves these disks. Nothing is lost.
+
+## How it showed
+
+Under 298533c1, three nodes that had kept notes got new disks, and ran with `--no-proof`, or where no note could be kept. The new disks had made fewer writes than the first ones.
+At the upgrade all three were marked as having lost writes, and the world waited for `accept-loss`. That happened in 6 runs of 6.
+
+## Cause
+
+A node without a note gives no milestone, so etcd keeps the first disk's. Without a note, 298533c1 also ignored milestones. The new build judges them, and this one is further on than the folder.
+
+## What was tried
+
+The tester proposed that a node without a note should make no claim of a milestone of format 7, and settle its time. That was built. The sound disk was served, but so was an old copy, and it was taken out again.
+
+The store of format 7 keeps its last run and its number of writes, and no time. A new disk and a copy from an earlier run both have another run than the milestone, and fewer writes.
+To tell them apart would take evidence from outside the store, such as the times in the cells' entries. That was not tried.
+
+## Tests
+
+`known_bug_a_new_disk_that_never_had_a_proof_is_served_after_the_upgrade` shows it. `an_old_copy_that_is_upgraded_without_a_proof_is_marked` failed with the proposed cure.
