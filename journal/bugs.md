@@ -21,6 +21,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [refused-again-after-recover](bugs/refused-again-after-recover.md#what-is-left) | `known_bug_disks_that_were_given_up_are_not_missed_again_after_a_muster_that_came_to_nothing` |
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_keep_their_majority`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_were_lost_earlier`, `known_bug_a_lost_cell_in_the_midst_of_seventeen_dead_nodes_is_known_after_a_second_and_a_half` |
 | [drain-is-outrun](bugs/drain-is-outrun.md) | `known_bug_a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them` |
+| [blip-still-freezes-ticks](bugs/blip-still-freezes-ticks.md#what-is-left) | `known_bug_a_timer_comes_back_from_a_clock_that_went_ahead_in_six_steps` |
 | [innocent-killer](bugs/innocent-killer.md) | `known_bug_a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
 | [accounts-bar-a-task](bugs/accounts-bar-a-task.md) | `known_bug_thirty_five_accounts_take_a_task_from_nobody_else` |
 | [others-charged-for-spoilt-objects](bugs/others-charged-for-spoilt-objects.md) | `known_bug_a_player_is_not_barred_for_watching_objects_that_another_spoilt_long_ago` |
@@ -479,6 +480,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `note_going_back` | A chunk counts as forgotten if it was fetched after the snapshot was taken, not after the time for which that was planned (seed 790098460070). | **The old check was wrong:** the snapshot came 1.4 ms late, and had the one chunk that was fetched. The node then forgot 92 ms, which is [an open bug](bugs/resumed-recording.md). **A second AI model agrees that it was wrong, and finds the new one as strict:** it differs only for chunks fetched before the snapshot, which the node cannot forget, and it excuses less than `8199f8dd` did. In 200 seeds from 790000000000, both pass and both withhold the excuse in 60 of 147 resumptions. |
 | `an_id_holds_for_its_whole_period_though_the_clock_is_put_forward_three_times` | It became `no_number_of_jumps_changes_the_life_of_an_id`, outside the test kit. And an id that format 7 listed goes after exactly 35 ticks, not 36. | **Stricter,** by its author. The old one used the kit's `outage` as a jump, and an outage must age ids. The new one has the same bounds, and a jump at every step. |
 | `a_panic_outside_any_handler_stops_the_node_though_a_runaway_has_the_lock_on_backtraces`, `a_node_whose_log_nobody_reads_still_stops_on_a_bug_or_a_signal` | The panic is on the admin port's thread, not on one that a handler has started. | **As strict,** by its author. The old trigger was [a bug](bugs/thread-panic-kills-nodes.md). No assertion changed. |
+| `a_muster_during_a_rebuild_waits_for_the_newcomer_and_not_for_the_lost_node`, `a_muster_summons_a_node_that_is_on_the_roll_but_has_neither_its_disk_nor_a_seat` | A hung disk keeps the newcomer from catching up, where cut links did. The first test cuts them only after the power cut, so that the muster cannot hear the newcomer. | **The old setup was wrong, and the new one is as strict,** by its author. Since `20c4c184` a node that reaches no other gets no seat, so neither rebuild began. Every demand is unchanged, and both now also check that the newcomer got no vote. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. That is [an open bug](bugs/drain-is-outrun.md) too.
