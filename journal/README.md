@@ -153,6 +153,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [281](281-more-replaced-tests-checked.md) More replaced tests, checked
 - [282](282-independent-testing.md) Independent testing, and what it left
 - [283](283-what-the-fixes-cost.md) What the fixes cost in speed
+- [287](287-the-eased-modes.md) The eased modes of the simulator
 - [284](284-independent-testing-again.md) Independent testing again
 - [290](290-what-cannot-be-fixed.md) The arguments that a bug has no fix, checked
 

@@ -22,3 +22,7 @@ Beside such a loop, a worker on the pool cannot be told from the game. Its await
 ## Tests
 
 "awaits go on inside a poll though the loop has moved to another thread, as an async one does" failed before the fix. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It was tried with 5 kinds of loop and 400 awaits each, half of them of rejected tasks. With `Task.Yield` and a `PeriodicTimer`, all went on inside `Poll`. With frames on two threads of the game's own all 400 went on outside, with a thread and the pool in turn 200, and after one move from the pool to a thread 3 (awaits-leave-a-loop-of-threads).

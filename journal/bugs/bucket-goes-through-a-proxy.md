@@ -21,3 +21,7 @@ A cluster that can reach its bucket only through a forward proxy now needs a gat
 ## Tests
 
 `a_backup_goes_to_its_endpoint_whatever_proxy_the_environment_names` failed before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It sent nothing to a mock proxy that `HTTP_PROXY`, `HTTPS_PROXY` and `ALL_PROXY` named, in both spellings, for the command and all three nodes. A backup of 1,119 objects to an `http://` bucket, its check and its restore all passed. No `https://` endpoint was tried.

@@ -22,3 +22,7 @@ Nothing.
 ## Tests
 
 `a_message_to_a_name_that_is_too_long_does_not_hold_up_its_senders_erasure` and `a_message_that_finds_no_room_leaves_no_trace_of_its_recipient` failed before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It ended two erasures that had not finished on 298533c1, one with 300 overlong names, within seconds of the upgrade. Thirteen odd names of up to 5,000 bytes, and 30 messages from tasks that had first made many objects, some at the limit, held up no erasure. An export afterwards had none of the 34 erased accounts' names.

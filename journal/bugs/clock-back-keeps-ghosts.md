@@ -24,3 +24,7 @@ If a clock is wrongly put back and then right, the second step is a jump ahead. 
 ## Tests
 
 `a_dead_nodes_player_drops_and_leaves_though_the_clock_has_gone_back_since_its_login`, in `crates/node/tests/process/clocks.rs`, fails without the fix. The case that first showed it no longer does.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It killed the node of 60 players, of whom 20 had just closed their connections, and only then put the clocks back, in three steps. It did so four times, with one clock or all wrong, by up to 400 days. Each of the 240 had one `on_drop` and one `on_leave` within 25 s, and none of 40 who logged in just after the last step was dropped.

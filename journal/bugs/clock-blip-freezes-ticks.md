@@ -30,3 +30,7 @@ A timer that is set by a wrong clock is still first due by that clock, and one t
 `a_timer_ticks_on_when_a_clock_that_was_ahead_is_put_right_with_or_without_a_restart`, in `crates/node/tests/process/clocks.rs`, fails without the fix. The case that first showed it no longer does.
 
 `more_timers_than_the_books_hold_all_come_back_when_the_clock_is_put_right` failed with the first form of the fix: 115 timers of 500 still waited after 50 s. An alarm that is about to ring early now stays in the books.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It combined a blip with a kill, a pause, a restart, a cut and a correction in two steps, and ran 1,500 timers through one blip: all ticked on. Through 86 random jumps and 9 kills, no two of a timer's runs had the same dice, in 3,129 runs, but 8 of those 12 timers then stood still. Through 50 more jumps and 8 kills, 12,000 single timers each ran once, and ten of `schedule_every` kept exact counts. It found two ways in which a timer still freezes, each in three runs of three: it is put off once while the clock is ahead, or the clock goes ahead in six steps (`blip-still-freezes-ticks`).

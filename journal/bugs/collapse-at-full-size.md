@@ -67,3 +67,7 @@ Neither of these was shown again, and neither has a test.
 
 The two tests of `testing/sim/tests/scenarios/surges.rs` play the run of the first table, and the same with one slow node. The old build failed what they assert in both runs.
 `a_gap_is_filled_once_however_long_the_mail_that_shows_it_keeps_coming` counts repeated letters.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It looked for harm from the new rules, and did not stage the collapse. Eight recorded soaks on three or four nodes, with even placement, committed about 273,000 tasks through kills, pauses, cuts, lost packets and reset connections. They included slow handlers under unlimited load, cells with two places, and links of 100 Mbit/s. The checker found no violation, and no node ended by itself.

@@ -26,3 +26,7 @@ A skipped default in a reply is still read as null. Its value is neither on the 
 ## Tests
 
 "null is sent for an option whose default the schema does not have" failed before the fix. In the case that first showed it, the handler now gets `None`, and the reply is still read as null. `known_bug_a_default_that_a_reply_skips_is_read_as_null` shows that.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It was tried with 8 options: of an enum, a tuple, bytes and a reference, in a newtype, a flattened struct and a tagged variant, and a plain one. Each that was set to null reached the handler as `None`. The 7 that were also sent unset got their defaults.

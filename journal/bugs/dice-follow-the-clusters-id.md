@@ -27,3 +27,7 @@ A task that is tried both before and after the secret arrives draws twice. A cop
 
 `the_nodes_of_a_world_share_a_secret_for_their_dice_and_show_it_to_nobody` and `a_lone_node_keeps_its_secret_and_draws_one_if_its_map_has_none`, in `crates/node/tests/process/dice.rs`, failed before the fix.
 `an_old_world_gains_a_secret_and_keeps_it_though_etcd_goes_back_to_before_that` runs on a real etcd.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It searched for a world's secret, in five encodings, in the answers to 13 requests at each admin port, the output of ten commands, debug logs, a backup, a salvage and a recording. It was only in etcd's files and in each node's two copies of the map, in folders closed to other users. The survivor's secret was the same after a `recover` and after etcd was wiped.

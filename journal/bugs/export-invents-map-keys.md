@@ -21,3 +21,7 @@ A node below the root does not say which kind of map it is part of. So a `Sorted
 ## Tests
 
 `a_maps_keys_are_shown_without_their_hashes_and_keys_of_bytes_as_bytes` failed before the fix. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It showed all 2,400 keys rightly in six maps whose keys were strings, tuples, options, bytes and lists, half of which 298533c1 had written. So it did for 700 numbers in an upgraded world, and for a key of bytes in a `RankedMap`.

@@ -21,3 +21,7 @@ Nothing.
 ## Tests
 
 `a_cursor_that_is_far_too_high_opens_no_past_in_a_restored_world` failed before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It held against 140 pairs of cursors, from 0 to 2^64 - 1, for seven accounts that had joined, left or rejoined around two restores. So it did against 80 more in recovered worlds, before and after a leave. No message came from outside a membership.

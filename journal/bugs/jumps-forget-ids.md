@@ -43,3 +43,7 @@ These failed before the fix: `no_number_of_jumps_changes_the_life_of_an_id`, `ju
 `a_new_id_does_not_wait_for_the_timer_that_format_7_has_set` has that build's bytes, and `an_id_holds_through_fifty_jumps_of_the_clock` runs on a real node.
 
 The two `known_bug_` tests in `id_clock.rs` are expected to fail.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It retried 437 ids of 32 s through three nodes with boots and uptimes of their own, during 176 jumps and 6 reboots: 206 expired, after 35 to 45 s. It upgraded a world of 298533c1 with 330 ids of 40 s, added 20, and put the clocks forward 114 times: none went before 45 s. It found a regression on emulated clones of one running machine, which share a boot id but not an uptime. There an id of 600 s committed twice within 2 s, in five runs of five, and in neither of two before the fix (`clones-forget-ids`).

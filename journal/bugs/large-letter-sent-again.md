@@ -21,3 +21,7 @@ A large letter that was really lost takes one more round trip. If it is lost aga
 ## Test
 
 `a_large_letter_is_not_sent_again_for_being_late_but_is_if_it_was_lost` failed before the fix, with nine repeats.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It ran two recorded soaks with objects of 900 KB, one of them on links of 100 Mbit/s, through 35 rounds of reset connections, lost packets, cuts, pauses and kills. They committed 4,978 tasks, and the checker found no violation. In the second, the nodes' last processes counted 27 gaps and 1,730 resent letters.

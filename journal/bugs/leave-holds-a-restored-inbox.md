@@ -21,3 +21,7 @@ A deleted channel's skips go with it, so its messages from before a skip cannot 
 ## Tests
 
 `a_leave_of_a_silent_channel_holds_nothing_up_in_a_restored_world` and `what_went_with_a_deleted_channel_is_counted_without_the_numbers_that_a_restore_skipped` failed before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It held up no inbox in 36 cases: channels with and without messages on each side of a skip, which were kept, deleted or made again, after two recoveries and a restore. But in all 12 in which the channel had been deleted and made again, `missed` still counted the skip, up to 1.8e15. After a recovery that is new, since the build before counted 3 of 3 rightly.

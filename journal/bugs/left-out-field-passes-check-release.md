@@ -24,3 +24,7 @@ A release that only gives a nested field a default no longer passes, though it m
 ## Tests
 
 `an_old_field_that_may_now_be_left_out_is_safe_only_if_both_builds_fill_in_its_zero` failed without the fix. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It was tried with 14 types in which an old field gains a default and may be left out. The check named 10, among them newtypes, a variant's field and fields after a reference or a timer. It missed a nested field after a tagged enum, a `try_from` type or a `Queue`, and one in a tuple struct, and exited with 0. In the first two a rollback then stored 0 for 100, in 4 of 4 runs (left-out-field-hides-behind-an-enum).

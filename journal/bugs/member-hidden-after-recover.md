@@ -23,3 +23,7 @@ Eight more bytes for each member in each watch, and a search of up to nine tiles
 ## Tests
 
 `a_member_whose_crossing_a_recovery_has_lost_is_seen_where_it_was` and `a_member_that_a_recovery_has_lost_during_its_crossing_does_not_linger` failed before the fix. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It was tried in 2 runs of about 10,800 steps by up to 16 members around the corner of four tiles, with paused nodes, and then a `recover` that lost crossings, far jumps and four new members. At all 10 checks the open watches equalled `in_sight`, also when nobody had moved since the recovery. Before the recovery no member went backwards.

@@ -21,3 +21,7 @@ A game that added such a field must make it an `Option`, or its older objects ca
 ## Tests
 
 `a_new_spot_or_key_is_not_made_up_of_zeros` and `a_spot_that_an_earlier_release_made_up_of_zeros_is_not_found` failed before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It was tried between two programs with 3 types. A new `Spot` in a tuple in a new struct and a new boxed `Key` were `wrong_type`, and the older program still read those objects. New options, a list and a map of them were empty.

@@ -24,3 +24,7 @@ A node of the cluster that cannot be understood, or does not understand, counts 
 ## Tests
 
 `commands_that_question_replicas_refuse_a_node_of_another_wire_version` and `a_node_whose_replies_make_no_sense_is_not_taken_for_lost` failed before the fix. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It refused rightly in 18 runs of 18: six commands on a cluster of 298533c1 that was given by one address, had two nodes and etcd down, or had one new node refused. With only an upgraded node's address, and two old nodes running, `recover --lost` named both as answering and changed nothing. There `backup` gave the same warning, but still ended by saying that a cell had no leader or was out of reach, and `list` and a plain `recover` had not ended after 12 s.

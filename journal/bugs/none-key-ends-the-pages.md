@@ -21,3 +21,7 @@ That one page is read twice.
 ## Test
 
 `a_client_that_turns_pages_gets_past_a_key_that_is_none` failed before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It was tried by turning pages from a client 450 times, through a `Map`, and a `SortedMap` and a `RankedMap` in both directions. They had 1 to 41 keys and values of up to 16,000 bytes, with limits from 1 to 5,000. Every key came exactly once.

@@ -22,3 +22,7 @@ By its name alone, a game still cannot tell `None` from a player's "null".
 ## Tests
 
 "a key that is no text gives way to a text that reads the same" failed in both clients before the fix. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It was tried in TypeScript and C# with `None` beside "null", "null_", "null__", "null____" and the empty text, and with 4 maps keyed by numbers, booleans and tuples. Every entry arrived, under the same names in both clients.

@@ -23,3 +23,7 @@ A copy may be sent twice, if an older job asks for it while it is on its way.
 ## Tests
 
 The seed, in `every_seed_that_ever_failed_passes`, and `old_asks_that_are_refused_together_each_get_one_turn_and_the_oldest_first`.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It had 100 watching sessions and 100 playing ones use cells with two places and caches of 64 KiB, through 14 kills, pauses and resets. The cells refused over 20,000 requests, 16,567 tasks committed, and the checker found nothing wrong with 223,997 watched values. It did not measure how long an ask waited.

@@ -23,3 +23,7 @@ A member that runs with `--no-proof`, and is moved by copying only its `store` a
 ## Tests
 
 `a_copy_with_the_map_of_an_earlier_release_is_read_without_etcd` failed before the fix. The case that first showed it now passes, and its copy, which 298533c1 had made, was salvaged and restored.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It read a copy that 298533c1 had made in six ways: in both layouts, after a restart of each, and after a first start with a wrong name or a taken port. Each gave a whole salvage of 57 objects without etcd. A real member that was started with `--no-proof` still waited, and the old program then took its folder back.

@@ -30,3 +30,7 @@ Format 7 kept no history. In these cases a folder that has everything leaves the
 ## Tests
 
 `a_folder_that_etcd_knew_at_the_upgrade_is_not_marked_by_an_earlier_etcd_or_note` failed before. `an_old_copy_that_was_upgraded_with_an_etcd_as_old_is_marked_by_a_later_etcd_or_note` guards the other side. The script that showed it passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It restored an etcd from the time of the earlier disks after four kinds of upgrade. The sound folders were served if the machines had rebooted, or if etcd had missed the last run of 298533c1, in one run each. They were marked if both had happened, and also if the new build had first been started on old copies, in 2 runs of 2 each (old-etcd-condemns-after-a-missed-run). Without the upgrade both were served.

@@ -30,3 +30,7 @@ On a real etcd, restored by its own tools. The test makes the late write: no pla
 
 - `a_grant_that_reaches_an_etcd_which_was_restored_to_the_same_term_reaches_no_node` failed before the fix.
 - `a_planner_with_nothing_to_write_notices_a_restore`
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It restored etcd from a snapshot 29 times under recorded load, also from snapshots of an etcd that had itself been restored, with up to all three nodes paused meanwhile. Each restore was followed at once by a kill, a reboot, an emptied disk or a reboot of all nodes. The world was ready again each time, and the checker found no violation in 24,227 commits. The pauses were not aimed at the planner's write.

@@ -24,3 +24,7 @@ A task that needs both a slow object and one that never comes is rejected later:
 `a_task_whose_objects_keep_arriving_outlasts_its_deadline_and_its_gateway_is_told_so` failed before the fix.
 
 In the case that showed it, the timer now runs after 7 s, and the links carry 75 MiB.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It had two players and a timer prefetch the same 120 MB at once, on links of 100 Mbit/s, beside a writer, a kill or both. In all three runs all finished within 7 s. On narrower links a lone timer had still not run after 90 s: in three runs of three at 20 Mbit/s, and two of three at 30. Read one by one, the same objects took 32 and 22 s (`prefetch-silences-a-cell`).

@@ -21,3 +21,7 @@ Names that a recovered cell mints are ten bytes longer.
 ## Tests
 
 `a_recovered_cell_mints_other_names_than_a_lost_leader_that_began_at_the_same_index` fails without the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It gave no name twice among 102 sessions and objects, nor one key to two of 51 outside calls, over two recoveries with four rounds of restarts on each side of each. The build before the fix passed that case too, so it shows little. A lone node of three cells was also taken back to one copy of its folder four times, in each of two runs. There two leaders did begin at one index and count alike, and only the new ending kept their sessions' names apart.

@@ -29,3 +29,7 @@ After a recovery, each channel and inbox that already had messages gives its lis
 ## Tests
 
 `listeners_and_readers_that_saw_an_accepted_loss_get_all_that_follows_it` failed before the fix, with 5 events of 25.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It held for listeners that stayed or came back through 11 recoveries of three and five nodes, with restores between them and after an upgrade of a world that 298533c1 had recovered, and for a reader with its own cursors through 4 runs of `accept-loss`, a drain of all old nodes and two standbys. When one of two recoveries was run with a clock an hour wrong, and they were of different cells or had a restore between them, nothing skipped and 10 events of 20 were lost, in 5 runs of 5. With etcd down, a returning listener lost its cursors and all 20 new channel messages, in 3 of 3, and a node that has no etcd did the like after `accept-loss`. After a restore and two recoveries, a listener got 30 direct messages again, in 2 of 2, which it did not before the fix.

@@ -16,3 +16,5 @@ An AI model that had not written the fix reports this.
 A tester had a `POST` redirected by each of the five statuses, to its own service and to another, and then accepted or refused: 20 cases, and two longer chains. Every refusal after a 301 or 302, or at another service, was `Unknown`. But a 303 to the service's own receipt, which then answered 403 or 404, was still `Answered`, in 2 runs of 2.
 
 That is `Unknown` too now: a 303 says that the request was carried out, so it is the likeliest of the three to hide a payment. The case `other` in the test of redirects failed before. A service that declines by a 303 to a 402 loses its plain refusal.
+
+Another AI model that had not written the fix tried again later. It held, with the mending for 303, in 1,085 calls: every chain of one to three of the five redirects within one service, ending in each of seven statuses. Every refusal after a 301, 302 or 303 was `Unknown`. Successes, and plain refusals after only 307 and 308, were `Answered`.

@@ -24,3 +24,7 @@ A rejecting `on_resume` or `on_leave` now waits for the account's list, as one t
 ## Tests
 
 `an_erasure_ends_a_session_from_before_tracking_though_its_on_resume_has_rejected`, in the test kit, failed before the fix. `a_session_is_listed_and_unlisted_though_the_games_hooks_reject` covers the cell. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It was tried with 63 sessions from before tracking, and 63 from before any hook, on three nodes of which one was killed. The hooks contended for three objects and failed in six ways, among them a panic, and a rejection after a kick or an erasure of their own account. After the kicks and erasures no session could play, and none was stored.

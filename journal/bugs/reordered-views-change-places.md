@@ -29,3 +29,7 @@ The first replaces `a_permit_is_good_in_another_build_with_the_same_views`, whic
 
 The case that first showed it now ends without a verdict, since it waits for a leak or an ended watch. With a second plan for each battle, red got its own in all 30, and no watch ended.
 In one more run on three nodes, two were given a build with a tighter rule. Ten strangers got no value from it. Ten friends kept all 240 watches up to date, half of them by a rule that reads objects, and got no message while nothing changed.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It was tried in 3 rollouts and rollbacks between two programs with the same lines but other rules, with kills, a pause, moving objects and 1,000 to 3,200 watches under a dozen kinds of rule. Of about 640,000 messages none showed a view that its build forbids, went back or came twice, no watch was stale, and a withdrawn right showed nothing after 4 s. Two more runs with three builds at once, 16 kills, deletions and 9,700 new watches ended exact. But views that one line adds in a loop over a `HashSet` still change places, with no rollout: 97 to 132 of 180 watches saw another team's plan, in 3 of 3 runs (looped-views-change-places).

@@ -47,3 +47,5 @@ The first fix also left out `recover` and `accept-loss`: see [recover-reuses-num
 An AI model that had not written the fix reports this. Where it found a fault, the mending of that has had no such attempt.
 
 A tester checked about 30,000 deliveries over six chains of restores, 28 in all, which began with the previous release and had nodes killed. The first case passed, but five chains failed: within 71 minutes of a restore, the next one skips by a fixed 2^32, so two worlds gave out the same numbers or went back. In a short case of that, all three clients got 5 messages of 25 with no gap, in 2 runs of 2. They got none of 25 from a standby whose node had started before an earlier restore, in 3 of 3. Ten lost messages of a deleted channel were reported as `missed` 0, in 3 of 3.
+
+Another AI model that had not written the fix tried again later. It held, with its later mendings, over a chain of three recoveries and three restores within a few minutes: each of four listeners got all 376 messages, once. It also held in 2 restores of a recovered world into a standby that had started before the recovery, each followed by another recovery. A channel that was deleted and made again after a restore gave a `missed` that counted the skip, in 4 cases of 4.

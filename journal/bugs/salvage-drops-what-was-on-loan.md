@@ -26,3 +26,7 @@ Each cell tells a backup's tool what it has lent. Copies of different nodes are 
 
 `a_salvage_keeps_what_a_borrower_wrote_whole_and_names_the_other_loans` failed before the fix, and `copies_that_are_read_together_have_every_acknowledged_write` hung until it was stopped.
 The case that first showed it passed three times, in each of which one or two objects were kept in this way. It needs a loan to be open, and passed once without the fix too.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It held for two sets of three copies that were preserved under load, with 20,501 acknowledged tasks: read together they had every account's last task, and the gold summed to zero. In 6 readings of only some copies, and 8 salvages of a live world without a killed cell, half of them `--shared`, no key came twice and no account was stale without being named. All 8 objects that were kept from loans were restored whole.

@@ -22,3 +22,7 @@ A session without hooks may last up to ten minutes beyond its hour, or a quarter
 ## Tests
 
 `a_session_lasts_an_hour_from_the_end_of_a_connection_that_had_long_been_idle`, in `crates/node/tests/process/clocks.rs`, fails without the fix. The case that first showed it no longer does.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It closed 200 sessions of 16 s at all phases of their keep-alives, after writes, reads, watches or nothing, half of them while a node was killed three times. All 180 that came back through another node after 15.3 s were resumed, and all 20 that came after 23 s were refused.

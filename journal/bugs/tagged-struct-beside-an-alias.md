@@ -22,3 +22,7 @@ A value that is `wrong_type` is decoded at least once more.
 ## Tests
 
 `a_tagged_struct_gains_fields_as_any_other_does_also_under_an_alias` failed before the fix. The case that first showed it now passes, and has been removed.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It was tried between two programs with 7 types. Tagged structs gained fields at the top of an object and under aliases in a list of options, a `HashMap` and a `HashSet`, and two real renames in and beside one stayed `wrong_type`. A tagged struct that gains a field is still `wrong_type` if `skip_serializing_if` would now leave it out, an attribute that the manual warns against.

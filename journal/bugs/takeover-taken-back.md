@@ -45,3 +45,5 @@ Now offers lie above the restored world's start. An old odd block admits one mor
 An AI model that had not written the fix reports this. Where it found a fault, the mending of that has had no such attempt.
 
 A tester made 780 takeovers of six sessions, with three devices racing each time, a quarter of the answers dropped, and eight rounds of killed nodes. No two devices shared a block and none counted its way back, and the first case passed in all three clients. The wrong answer still came in all three when one takeover followed a backup and the other its restore, in 3 runs of 3. It also came when the first takeover was made before the upgrade to format 8, in 2 of 2. The stage `takeovers` failed its one run, since a number just below the holder's now gets an offer and not the true `highest`.
+
+Another AI model that had not written the fix tried again later. It offered no lost block again over 12 runs of `accept-loss` with two lost takeovers each, but did after 30 quick takeovers between two that were seconds apart, in 4 of 4. The wrong answer itself came back when the backup was restored into a standby that had started before the live world's recovery or restore, in 3 runs of 3. There the lost offer is above the new one. With a standby that started later, the phone was `superseded`.

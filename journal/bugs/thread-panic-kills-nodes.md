@@ -22,3 +22,7 @@ A panic on a background thread of the game's no longer ends the node either.
 ## Tests
 
 `a_panic_on_a_thread_that_a_handler_has_started_costs_only_that_task`, in `crates/node/tests/process/runaways.rs`, failed before the fix. The case that first showed it no longer does.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It sent 360 tasks whose threads panicked: eight scoped ones at once, loose ones named like the node's own, and ones whose panic was thrown again or swallowed. Six timers did likewise, three of them ten times a second. No node ended, the 120 tasks that met the panic were rejected without effect, and the other 240 committed once.

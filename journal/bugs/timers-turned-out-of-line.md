@@ -22,3 +22,7 @@ A cell may hold 4,096 more waiting jobs.
 ## Test
 
 `timers_keep_their_places_in_a_line_that_is_too_long_for_requests_and_take_none_from_players` failed before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It had 6,000 timers fall due on one counter, with `--max-waiting 16`, while each node was killed in turn. The counter stood at exactly 6,000 about 4 s after they were due. A recorded soak with 55,784 timers, 64 places and 27 faults showed no violation.

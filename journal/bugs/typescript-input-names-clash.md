@@ -21,3 +21,7 @@ Nothing.
 ## Tests
 
 `no_two_types_get_one_name` failed before the fix. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It was tried with 11 types named to clash, such as `MoveInput_`, `MoveInputInput`, `Record_`, `RecordInput` and `Int64`. Each got a name of its own, the task's arguments used the right ones, and the file passed `tsc --strict`.

@@ -25,3 +25,7 @@ It also ignored a later one. That is now judged, since the node may have gone on
 ## Tests
 
 `a_start_on_a_wrong_folder_before_the_upgrade_does_not_change_which_is_the_right_one` and `the_right_folder_lacks_only_the_cells_that_logged_in_a_wrong_one_before_the_upgrade` failed before. The script that showed it passes in both forms.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It started three nodes on four kinds of wrong folder in a random order, up to three of them before the upgrade, in 8 runs. All 32 wrong starts were refused, and in 6 runs the right folders then served everything. In the other 2, 298533c1 had overwritten etcd's milestones and a reboot had taken the notes, and that release refuses the right folders too. In 4 more runs a loss from before the upgrade was accepted under its old code, and the folders that had been given up were then refused.

@@ -37,3 +37,7 @@ If the first start is on an old disk with more writes, and follows a reboot, tha
 - `a_start_that_logs_nothing_after_a_reboot_tells_the_folders_apart_as_before`
 
 The script that showed it passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix tried. It upgraded 97 worlds of 298533c1, of one to four nodes, after random restarts, reboots, rebuilds, wrong folders and accepted losses, and in 94 of them then started old copies. No old copy was served, nor was one in 4 upgrades with clocks ten minutes off, or 2 with different wrong folders on two nodes. Two worlds were refused after starts on wrong folders, as 298533c1 refuses them, and in one a node exited for another reason (upgrade-refuses-the-slower-node). It found that sound disks are refused if they were rebuilt where no note could be kept, in 6 runs of 6 (upgrade-condemns-disks-without-a-proof).
