@@ -154,6 +154,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [282](282-independent-testing.md) Independent testing, and what it left
 - [283](283-what-the-fixes-cost.md) What the fixes cost in speed
 - [284](284-independent-testing-again.md) Independent testing again
+- [285](285-evidence-of-a-loss.md) What a folder has, and what its witnesses claim
+- [286](286-replaced-tests-checked-again.md) Replaced tests, checked again
 - [290](290-what-cannot-be-fixed.md) The arguments that a bug has no fix, checked
 
 ## Speed

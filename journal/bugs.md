@@ -27,6 +27,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [founder-is-a-world-of-one](bugs/founder-is-a-world-of-one.md) | `known_bug_a_founder_that_goes_back_with_etcd_to_before_the_world_grew_serves_nothing_old` |
 | [erased-event-stays-in-a-readers-session](bugs/erased-event-stays-in-a-readers-session.md) | `known_bug_an_erasure_leaves_an_event_in_the_last_batch_of_a_reader_that_has_stopped` |
 | [csharp-null-beside-a-skip](bugs/csharp-null-beside-a-skip.md#what-is-left) | `known_bug_a_default_that_a_reply_skips_is_read_as_null`, in C# |
+| [left-out-field-hides-behind-an-enum](bugs/left-out-field-hides-behind-an-enum.md#what-is-left) | `known_bug_a_new_default_after_a_checked_string_fails_the_check_without_a_schema`, `known_bug_a_new_default_after_a_tagged_enum_in_a_tuple_struct_fails_the_check` |
+| [left-out-tagged-struct](bugs/left-out-tagged-struct.md) | `known_bug_a_tagged_struct_gains_a_field_though_it_would_now_be_left_out` |
 | [split-takes-every-cell](bugs/split-takes-every-cell.md) | `known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six` |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
 
@@ -48,6 +50,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [alias-and-new-field-lock-an-object](bugs/alias-and-new-field-lock-an-object.md) | An alias and a new field together gave `wrong_type` |
 | [answer-outlives-its-session](bugs/answer-outlives-its-session.md) | An answer was lost if the try outlasted the node's session |
 | [await-restore-joins-a-live-world](bugs/await-restore-joins-a-live-world.md) | Nodes that waited for a restore took a live world's cells |
+| [awaits-leave-a-loop-of-threads](bugs/awaits-leave-a-loop-of-threads.md) | C# awaits left a game loop whose frames run on several threads of its own |
 | [awaits-leave-an-async-loop](bugs/awaits-leave-an-async-loop.md) | C# awaits left a game loop that awaits its next frame |
 | [awaits-leave-the-game-loop](bugs/awaits-leave-the-game-loop.md) | C# awaits went on on the thread pool |
 | [bad-file-blocks-a-revocation](bugs/bad-file-blocks-a-revocation.md) | A bad file of keys kept a replaced secret in use |
@@ -112,6 +115,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [known-loss-served-when-etcd-is-late](bugs/known-loss-served-when-etcd-is-late.md) | Nodes that knew of lost writes served without them |
 | [large-letter-sent-again](bugs/large-letter-sent-again.md) | A late letter of a megabyte was sent ten times a second |
 | [leave-holds-a-restored-inbox](bugs/leave-holds-a-restored-inbox.md) | In a restored world, leaving a silent channel held up the inbox |
+| [left-out-field-hides-behind-an-enum](bugs/left-out-field-hides-behind-an-enum.md) | `check-release` missed a field that is left out after a tagged enum, and in a tuple struct |
 | [left-out-field-passes-check-release](bugs/left-out-field-passes-check-release.md) | `check-release` passed a release that leaves an old field out |
 | [list-after-skips-keys](bugs/list-after-skips-keys.md) | Paging skipped keys |
 | [listener-dropped-without-etcd](bugs/listener-dropped-without-etcd.md) | After a recovery without etcd, a listener lost its channels' cursors |
@@ -473,8 +477,8 @@ write the change checks it. These verdicts come from reading the changes to test
 | `27017343`, `68fedf81` | Four pinned counts of the restart model have changed: three in `holders.rs`, and one in `vigil.rs`. | **Stricter.** No size or opening changed, and two properties were added. With `stand-once-listed`, the planner's new doubt and those properties taken out, all four old counts come back exactly. The runtime has both rules. |
 | `so_it_is_if_its_own_item_is_merged_with_another` | It is no longer expected to fail. | **Stricter.** Only that mark was removed. **A second AI model agrees,** and saw it fail without `e187a803`. |
 | `note_going_back` | A chunk counts as forgotten if it was fetched after the snapshot was taken, not after the time for which that was planned (seed 790098460070). | **The old check was wrong:** the snapshot came 1.4 ms late, and had the one chunk that was fetched. The node then forgot 92 ms, which is [an open bug](bugs/resumed-recording.md). **A second AI model agrees that it was wrong, and finds the new one as strict:** it differs only for chunks fetched before the snapshot, which the node cannot forget, and it excuses less than `8199f8dd` did. In 200 seeds from 790000000000, both pass and both withhold the excuse in 60 of 147 resumptions. |
-| `an_id_holds_for_its_whole_period_though_the_clock_is_put_forward_three_times` | It became `no_number_of_jumps_changes_the_life_of_an_id`, outside the test kit. And an id that format 7 listed goes after exactly 35 ticks, not 36. | **Stricter,** by its author. The old one used the kit's `outage` as a jump, and an outage must age ids. The new one has the same bounds, and a jump at every step. |
-| `a_panic_outside_any_handler_stops_the_node_though_a_runaway_has_the_lock_on_backtraces`, `a_node_whose_log_nobody_reads_still_stops_on_a_bug_or_a_signal` | The panic is on the admin port's thread, not on one that a handler has started. | **As strict,** by its author. The old trigger was [a bug](bugs/thread-panic-kills-nodes.md). No assertion changed. |
+| `an_id_holds_for_its_whole_period_though_the_clock_is_put_forward_three_times` | It became `no_number_of_jumps_changes_the_life_of_an_id`, outside the test kit. And an id that format 7 listed goes after exactly 35 ticks, not 36. | **Stricter in its jumps, but it had lost three details,** which [a check](286-replaced-tests-checked-again.md) has put back. The old one used the kit's `outage` as a jump, and an outage must age ids. The new one has the same bounds, and a jump at every step. |
+| `a_panic_outside_any_handler_stops_the_node_though_a_runaway_has_the_lock_on_backtraces`, `a_node_whose_log_nobody_reads_still_stops_on_a_bug_or_a_signal` | The panic is on the admin port's thread, not on one that a handler has started. | **As strict,** and [checked](286-replaced-tests-checked-again.md). The old trigger was [a bug](bugs/thread-panic-kills-nodes.md). No assertion changed. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. That is [an open bug](bugs/drain-is-outrun.md) too.

@@ -60,7 +60,7 @@ namespace Unzoned
         internal bool IsGames((int Id, bool IsPooled) thread)
         {
             if (thread.Id == ThisThread.Id) return true;
-            lock (posted) return ThisThread.IsPooled && pollers.Count > 1 && (thread.IsPooled || pollers.Contains(thread.Id));
+            lock (posted) return pollers.Contains(thread.Id) || thread.IsPooled && ThisThread.IsPooled && pollers.Count > 1;
         }
 
         /// <summary>

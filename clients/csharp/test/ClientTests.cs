@@ -130,6 +130,26 @@ namespace Unzoned.Tests
                 });
                 Assert.Equal((await first, await second), (true, true));
             } },
+            { "awaits go on inside a poll though the frames run on two threads of the game's own", async () =>
+            {
+                var (it, isPolling) = (new ClientTests(), new ThreadLocal<bool>());
+                async Task<bool> EndsInside(Task call)
+                {
+                    await call.ConfigureAwait(false);
+                    return isPolling.Value;
+                }
+                var isInside = EndsInside(it.client.Call("go"));
+                it.loop.Poll();
+                it.Node.Say("{'type': 'committed', 'seq': 1, 'reply': 0}");
+                var next = new Thread(() =>
+                {
+                    isPolling.Value = true;
+                    it.loop.Poll();
+                });
+                next.Start();
+                next.Join();
+                Assert.Equal(await isInside, true);
+            } },
             { "a busy game gets only a watch's latest value, and none after it has stopped the watch", () =>
             {
                 var it = new ClientTests();

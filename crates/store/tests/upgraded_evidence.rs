@@ -123,9 +123,10 @@ fn what_format_7_refused_is_still_refused_and_the_right_folder_is_still_served()
     assert_eq!(verdicts.lines().count(), 7 * 7 * 7);
     let worse = Vec::from_iter(verdicts.lines().filter(|line| {
         let [folder, note, etcd, verdict] = Vec::from_iter(line.split(' ')).try_into().unwrap();
+        let is_whole = folder == "right" && ![note, etcd].iter().any(|it| ["touched", "moved"].contains(it));
         match upgrade.note(note).etcd(etcd).refuses(folder) {
             true => verdict == "served" && folder == "right",
-            false => verdict == "refused" && folder != "right",
+            false => verdict == "refused" && !is_whole,
         }
     }));
     // It ignored etcd if a folder had been put back. But this milestone is later than the note, and further on than the folder.

@@ -12,7 +12,7 @@ use super::tree::Tree;
 use super::{Page, SortedMap};
 use crate::{Result, Storable, Tx, code, reject};
 
-const KIND: &str = "@map";
+pub(super) const KIND: &str = "@map";
 
 /// A map of any size. Once it has many entries, tasks that use different keys seldom conflict.
 ///

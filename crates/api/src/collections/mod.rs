@@ -65,3 +65,14 @@ impl<K: Serialize, V> Page<K, V> {
         Ok(Page { next, ..page })
     }
 }
+
+/// A text that the Rust type takes, if it is a collection.
+pub(crate) fn sample_handle(rust: &str) -> Option<String> {
+    let kind = match crate::shape::bare_name(rust.strip_prefix(module_path!())?) {
+        "Map" => map::KIND,
+        "Queue" => queue::KIND,
+        "SortedMap" | "RankedMap" => sorted_map::KIND,
+        _ => return None,
+    };
+    Some(format!("{kind}/1"))
+}

@@ -17,7 +17,7 @@ use super::handle::{self, Handle, impl_handle, weight};
 use crate::codec::{Proof, Prover};
 use crate::{Codec, Key, Object, Ref, Result, Storable, Tx, WriteGuard};
 
-const KIND: &str = "@queue";
+pub(super) const KIND: &str = "@queue";
 const FRONT_KIND: &str = "@front";
 /// How many segments one step of clearing deletes. Each is found only by reading the one before.
 const SEGMENTS_PER_STEP: usize = 32;

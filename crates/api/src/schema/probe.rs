@@ -79,6 +79,8 @@ pub enum Step {
     Identify(&'static str),
     /// Gives a struct samples for only some of its names, each a bit by its place, to see what else it insists on.
     Give(u128),
+    /// Gives a tuple samples for only so many of its parts, to the same end.
+    Cut(usize),
 }
 
 /// What a type has asked for. `rust` is the name of the type that asked, and is empty for a variant's contents.
@@ -116,7 +118,7 @@ pub enum Asked {
     },
     /// The answer to [`Step::Identify`]. A name and its aliases have the same.
     Identity(u64),
-    /// The answer to [`Step::Give`]: the first field that is missing, and has no default.
+    /// The answer to [`Step::Give`] or [`Step::Cut`]: the first field that is missing, and has no default. A tuple's has an empty name.
     Missing(Option<&'static str>),
 }
 
@@ -133,6 +135,10 @@ struct Stop(Option<Asked>);
 impl de::Error for Stop {
     fn custom<T>(_: T) -> Stop {
         Stop(None)
+    }
+
+    fn invalid_length(_: usize, _: &dyn de::Expected) -> Stop {
+        Stop::missing_field("")
     }
 
     fn missing_field(field: &'static str) -> Stop {
@@ -189,7 +195,9 @@ impl Probe<'_> {
     }
 
     fn offer<'de, S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value, Stop> {
-        seed.deserialize(Probe { within: type_name::<S::Value>(), ..self })
+        let value = seed.deserialize(Probe { within: type_name::<S::Value>(), ..self });
+        // What a sample lacks says nothing of the type at the end of the path.
+        value.map_err(|stop| Stop(stop.0.filter(|_| self.path.is_some())))
     }
 
     /// Gives the name of the field or variant that the path goes into.
@@ -240,9 +248,19 @@ impl<'de> Deserializer<'de> for Probe<'_> {
         deserialize_u128 "u128" | deserialize_i128 "i128" => visit_u64(1),
         deserialize_f32 "f32" | deserialize_f64 "f64" => visit_f64(1.0),
         deserialize_char "char" => visit_char('a'),
-        deserialize_str "a string" | deserialize_string "a string" | deserialize_identifier "a name" => visit_str("~1"),
+        deserialize_identifier "a name" => visit_str("~1"),
         deserialize_bytes "bytes" | deserialize_byte_buf "bytes" => visit_bytes(&[0; 16]),
         deserialize_unit "nothing" | deserialize_ignored_any "anything" => visit_unit(),
+    }
+
+    fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Stop> {
+        let within = self.within::<V::Value>();
+        self.stop_if_there(Asked::Plain { word: "a string", within })?;
+        visitor.visit_str(crate::collections::sample_handle(within).as_deref().unwrap_or("~1"))
+    }
+
+    fn deserialize_string<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Stop> {
+        self.deserialize_str(visitor)
     }
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Stop> {
@@ -273,7 +291,11 @@ impl<'de> Deserializer<'de> for Probe<'_> {
     }
 
     fn deserialize_tuple<V: Visitor<'de>>(self, length: usize, visitor: V) -> Result<V::Value, Stop> {
-        visitor.visit_seq(self.stop_if_there(Asked::Tuple(length))?.with_parts(length))
+        match self.stop_if_there(Asked::Tuple(length))?.path {
+            // Only the parts of a struct or a variant can have defaults.
+            Some([Step::Cut(_)]) => Err(de::Error::missing_field("")),
+            _ => visitor.visit_seq(self.with_parts(length)),
+        }
     }
 
     fn deserialize_tuple_struct<V: Visitor<'de>>(
@@ -282,7 +304,9 @@ impl<'de> Deserializer<'de> for Probe<'_> {
         length: usize,
         visitor: V,
     ) -> Result<V::Value, Stop> {
-        self.deserialize_tuple(length, visitor)
+        let Some(&[Step::Cut(parts)]) = self.path else { return self.deserialize_tuple(length, visitor) };
+        visitor.visit_seq(Probe { path: None, parts, ..self })?;
+        Err(Stop(Some(Asked::Missing(None))))
     }
 
     fn deserialize_unit_struct<V: Visitor<'de>>(self, _: &str, visitor: V) -> Result<V::Value, Stop> {
@@ -377,7 +401,7 @@ impl<'de> VariantAccess<'de> for Probe<'_> {
     }
 
     fn tuple_variant<V: Visitor<'de>>(self, length: usize, visitor: V) -> Result<V::Value, Stop> {
-        self.deserialize_tuple(length, visitor)
+        self.deserialize_tuple_struct("", length, visitor)
     }
 
     fn struct_variant<V: Visitor<'de>>(self, names: Names, visitor: V) -> Result<V::Value, Stop> {

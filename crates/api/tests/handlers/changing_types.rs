@@ -529,6 +529,20 @@ fn a_tagged_struct_gains_fields_as_any_other_does_also_under_an_alias() {
     }
 }
 
+/// A known bug: `journal/bugs/left-out-tagged-struct.md`.
+#[test]
+#[should_panic(expected = "a sound object is refused")]
+fn known_bug_a_tagged_struct_gains_a_field_though_it_would_now_be_left_out() {
+    fn is_blank(rank: &Rank) -> bool {
+        (rank.stars, rank.bars) == (0, 0)
+    }
+    parts! { #[derive(Default)] #[serde(tag = "is")] struct Rank { stars: u8, #[serde(default)] bars: u8 } }
+    heroes! { struct Badge { #[serde(default, skip_serializing_if = "is_blank")] rank: Rank } }
+    let badge = |stars: u8| read::<Badge>(&mut world_with(json!({"rank": {"is": "Rank", "stars": stars}})));
+    assert!(badge(1).is_ok());
+    assert!(badge(0).is_ok(), "a sound object is refused");
+}
+
 #[test]
 fn a_new_spot_or_key_is_not_made_up_of_zeros() {
     use unzoned_api::space;

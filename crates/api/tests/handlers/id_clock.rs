@@ -91,6 +91,17 @@ fn no_number_of_jumps_changes_the_life_of_an_id() {
 }
 
 #[test]
+fn an_id_from_just_before_a_tick_outlives_jumps_and_then_leaves_no_trace() {
+    for ms in [1, TICK_MS / 2, 2 * PERIOD_MS, 500_000 * PERIOD_MS] {
+        let mut cluster = Cluster::new();
+        cluster.wait(TICK_MS - 1);
+        cluster.commit("tuesday");
+        assert_on_time(cluster.life_ms("tuesday", |_, machines| jump(&mut machines[0], ms)));
+        assert_eq!(cluster.world.objects.keys().next(), None);
+    }
+}
+
+#[test]
 fn jumps_that_each_come_with_a_failover_or_a_reboot_do_not_shorten_the_life_of_an_id() {
     for change in [|it: &mut [Clocks; 3]| it.rotate_left(1), |it: &mut [Clocks; 3]| it[0].boot += 10] {
         let life_ms = Cluster::new().life_ms("monday", |ms, machines| {

@@ -10,6 +10,8 @@ const MAX_CHANGES: usize = 100;
 /// What a change means for going back, from the mildest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Effect {
+    /// No change was found, but one could not have been seen.
+    Unseen,
     /// The older build keeps the field, but cannot remove an object that has it.
     Kept,
     /// A timer waits for the newer build.
@@ -37,7 +39,10 @@ pub(super) fn releases(old: &Outlines, new: &Outlines) -> Vec<Change> {
         }
     }
     for (task, outline) in &new.tasks {
-        let timers = |change| Change { effect: Effect::Timers, ..change };
+        let timers = |change: Change| match change.effect {
+            Effect::Unseen => change,
+            _ => Change { effect: Effect::Timers, ..change },
+        };
         match old.tasks.get(task) {
             Some(old) => changes.extend(outlines(task, old, outline).into_iter().map(timers)),
             None => changes.push(Change {
@@ -51,7 +56,8 @@ pub(super) fn releases(old: &Outlines, new: &Outlines) -> Vec<Change> {
 }
 
 pub(super) fn outlines(name: &str, old: &Outline, new: &Outline) -> Vec<Change> {
-    let mut walk = Walk { old, new, changes: Vec::new(), around: Vec::new(), same: BTreeSet::new() };
+    let mut walk =
+        Walk { old, new, changes: Vec::new(), unseen: Vec::new(), around: Vec::new(), same: BTreeSet::new() };
     match old.version == new.version {
         true => walk.forms(name, &old.form, &new.form, Effect::Kept),
         false => {
@@ -61,13 +67,17 @@ pub(super) fn outlines(name: &str, old: &Outline, new: &Outline) -> Vec<Change> 
     if walk.changes.len() >= MAX_CHANGES {
         walk.note(Effect::Unknown, name, "may have more changes than these");
     }
-    walk.changes
+    let unseen =
+        |path| Change { effect: Effect::Unseen, path, what: "cannot be checked for a new default".into() };
+    walk.changes.into_iter().chain(walk.unseen.into_iter().map(unseen)).collect()
 }
 
 struct Walk<'a> {
     old: &'a Outline,
     new: &'a Outline,
     changes: Vec<Change>,
+    /// The paths of the fields that may have gained a default unnoticed.
+    unseen: Vec<String>,
     /// The pairs of types that the walk is inside, and whether each has been met inside itself.
     around: Vec<((usize, usize), bool)>,
     same: BTreeSet<(usize, usize)>,
@@ -126,9 +136,11 @@ impl Walk<'_> {
                 self.forms(&format!("{path}.(key)"), old_key, new_key, Effect::OneWay);
                 self.forms(&each, old, new, nested);
             }
-            (Form::Tuple(old), Form::Tuple(new)) if old.len() == new.len() => {
-                for (at, (old, new)) in old.iter().zip(new).enumerate() {
-                    self.forms(&format!("{path}.{at}"), old, new, nested);
+            (Form::Tuple(were), Form::Tuple(are)) if were.len() == are.len() => {
+                for (at, (was, is)) in were.iter().zip(are).enumerate() {
+                    let (path, had) = (format!("{path}.{at}"), self.old.has_default(old, at));
+                    self.defaults(&path, had.filter(|_| self.old.is_detailed), self.new.has_default(new, at));
+                    self.forms(&path, was, is, nested);
                 }
             }
             (Form::Struct { fields: old, denies_unknown }, Form::Struct { fields: new, .. }) => {
@@ -184,7 +196,8 @@ impl Walk<'_> {
             else {
                 continue;
             };
-            let what = match has(&self.new.omitted, at).filter(|_| self.around.len() == 1) {
+            let path = format!("{path}.{name}");
+            match has(&self.new.omitted, at).filter(|_| self.around.len() == 1) {
                 Some(true) if self.old.is_detailed => {
                     let defaults = [has(&self.old.defaulted, was_at), has(&self.new.defaulted, at)];
                     let is_as_before = has(&self.old.omitted, was_at) == Some(true)
@@ -192,16 +205,33 @@ impl Walk<'_> {
                     if is_as_before || has_zero(&field.form) && !defaults.contains(&Some(true)) {
                         continue;
                     }
-                    "may now be left out, and the older build may not fill in the same"
+                    let what = "may now be left out, and the older build may not fill in the same";
+                    self.note(Effect::Unknown, &path, what);
                 }
-                // Only the attributes of the object's own fields can be seen. But to be left out, any needs a default.
-                None if (old[was_at].has_default, field.has_default) == (Some(false), Some(true)) => {
-                    "has gained a default, so it may be left out, and the older build may not fill in the same"
+                // Only the attributes of the object's own fields can be seen.
+                None => {
+                    let is_option = matches!(old[was_at].form, Form::Option(_));
+                    self.defaults(
+                        &path,
+                        old[was_at].has_default.or(is_option.then_some(true)),
+                        field.has_default,
+                    )
                 }
-                _ => continue,
-            };
-            self.note(Effect::Unknown, &format!("{path}.{name}"), what);
+                _ => {}
+            }
         }
+    }
+
+    /// To be left out, a field needs a default.
+    fn defaults(&mut self, path: &str, had: Option<bool>, has: Option<bool>) {
+        let verb = match (had, has) {
+            (Some(true), _) | (_, Some(false)) => return,
+            (None, _) => return self.unseen.push(path.into()),
+            (Some(false), Some(true)) => "has",
+            (Some(false), None) => "may have",
+        };
+        let what = "gained a default, so it may be left out, and the older build may not fill in the same";
+        self.note(Effect::Unknown, path, format!("{verb} {what}"));
     }
 
     fn members(&mut self, path: &str, [old, new]: [&[Member]; 2], noun: &str, added: Effect, nested: Effect) {
@@ -247,6 +277,7 @@ fn word(form: &Form) -> String {
         Form::List(_) => "a list",
         Form::Map(..) => "a map",
         Form::Tuple(parts) => return format!("a tuple of {}", parts.len()),
+        Form::Short(_, tuple) => return word(tuple),
         Form::Struct { .. } => "a struct",
         Form::Enum(_) => "an enum",
         Form::Type(_) | Form::Hidden { .. } => "a tagged, untagged or flattened type",

@@ -56,6 +56,8 @@ pub(super) enum Form {
     Enum(Vec<Member>),
     /// A type that takes only some values of its form, as a set takes only lists without repeats.
     Only(String, Box<Form>),
+    /// A tuple that may do without some parts: each one's [`Member::has_default`].
+    Short(Vec<Option<bool>>, Box<Form>),
     /// A place in [`Outline::types`].
     Type(usize),
     /// Serde reads it out of our sight. `schemas` is empty unless it derives `JsonSchema`.
@@ -103,9 +105,9 @@ impl Outline {
         }
     }
 
-    /// Looks through the references to `types`, and any [`Form::Only`]. `None` if they lead nowhere.
+    /// Looks through the references to `types`, and any [`Form::Only`] or [`Form::Short`]. `None` if they lead nowhere.
     pub fn resolve<'a>(&'a self, form: &'a Form) -> Option<&'a Form> {
-        self.layers(form).find(|form| !matches!(form, Form::Type(_) | Form::Only(..)))
+        self.layers(form).find(|form| !matches!(form, Form::Type(_) | Form::Only(..) | Form::Short(..)))
     }
 
     /// What the type is called, if it takes only some values of its form.
@@ -113,10 +115,17 @@ impl Outline {
         self.layers(form).find_map(|form| if let Form::Only(name, _) = form { Some(&**name) } else { None })
     }
 
+    /// Whether a tuple does without this part, if that could be found out.
+    pub fn has_default(&self, tuple: &Form, at: usize) -> Option<bool> {
+        let parts =
+            self.layers(tuple).find_map(|it| if let Form::Short(parts, _) = it { Some(parts) } else { None });
+        parts.map_or(Some(false), |parts| *parts.get(at)?)
+    }
+
     fn layers<'a>(&'a self, form: &'a Form) -> impl Iterator<Item = &'a Form> {
         let next = |form: &&'a Form| match form {
             Form::Type(at) => self.types.get(*at),
-            Form::Only(_, inner) => Some(&**inner),
+            Form::Only(_, inner) | Form::Short(_, inner) => Some(&**inner),
             _ => None,
         };
         std::iter::successors(Some(form), next).take(MAX_STEPS)
@@ -167,9 +176,7 @@ impl Explorer {
                     Form::Map(key.into(), self.inside(Step::Part(1), place.value()).into()).read_as(within)
                 }
             },
-            Some(Asked::Tuple(parts)) => {
-                Form::Tuple((0..parts).map(|at| self.inside(Step::Part(at), place.item(at))).collect())
-            }
+            Some(Asked::Tuple(parts)) => self.tuple(parts, place),
             Some(Asked::Newtype { rust }) => self.once(rust, &[], |it| it.inside(Step::Part(0), place)),
             Some(Asked::Struct { rust: "", names }) => self.fields(names, place),
             // It is an enum with `tag` and `content`.
@@ -212,10 +219,19 @@ impl Explorer {
         Form::Type(at)
     }
 
+    fn tuple(&mut self, parts: usize, place: Place) -> Form {
+        let form = Form::Tuple((0..parts).map(|at| self.inside(Step::Part(at), place.item(at))).collect());
+        let defaults = Vec::from_iter((0..parts).map(|at| Some(self.missing(Step::Cut(at))?.is_none())));
+        if defaults.iter().all(|&it| it == Some(false)) { form } else { Form::Short(defaults, form.into()) }
+    }
+
     fn fields(&mut self, names: &[&'static str], place: Place) -> Form {
         let denies_unknown = !names.is_empty() && self.identify("\0").is_none();
         let mut fields = self.members(names, place);
         self.find_defaults(&mut fields);
+        for field in fields.iter_mut().filter(|it| it.has_default.is_none()) {
+            field.has_default = place.does_without(&field.names);
+        }
         Form::Struct { fields, denies_unknown }
     }
 
@@ -223,13 +239,20 @@ impl Explorer {
     fn find_defaults(&self, fields: &mut [Member]) {
         let (mut given, mut at) = (0, 0);
         for field in fields {
-            let asked = (self.stored.probe)(&[&self.path[..], &[Step::Give(given)]].concat());
-            let (Some(Asked::Missing(missing)), Some(bit)) = (asked, 1u128.checked_shl(at)) else { return };
+            let Some((missing, bit)) = self.missing(Step::Give(given)).zip(1u128.checked_shl(at)) else {
+                return;
+            };
             let is_missed = field.names.iter().any(|name| missing == Some(name));
             field.has_default = Some(!is_missed);
             given |= if is_missed { bit } else { 0 };
             at += field.names.len() as u32;
         }
+    }
+
+    /// See [`Asked::Missing`]. `None` if a sample was refused.
+    fn missing(&self, step: Step) -> Option<Option<&'static str>> {
+        let asked = (self.stored.probe)(&[&self.path[..], &[step]].concat());
+        if let Some(Asked::Missing(missing)) = asked { Some(missing) } else { None }
     }
 
     fn members(&mut self, names: &[&'static str], place: Place) -> Vec<Member> {

@@ -72,6 +72,13 @@ impl<'a> Place<'a> {
         })
     }
 
+    /// Whether a struct is read without this field. `None` if its schema does not have the field.
+    pub fn does_without(self, names: &[String]) -> Option<bool> {
+        let schema = self.part(|it| it).schema;
+        let name = names.iter().find(|&name| schema["properties"].get(name).is_some())?;
+        Some(!list(schema, "required").iter().any(|it| it == name))
+    }
+
     pub fn has_variants(self) -> bool {
         self.part(|it| &it["oneOf"]).schema.is_array()
     }

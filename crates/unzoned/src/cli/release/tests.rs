@@ -18,10 +18,16 @@ macro_rules! types {
     )*};
 }
 
-fn changes<Old: Object, New: Object>() -> Vec<(Effect, String)> {
+mod defaults;
+
+fn compared<Old: Object, New: Object>() -> Vec<compare::Change> {
     let [old, new] = [StoredType::object::<Old>(), StoredType::object::<New>()].map(Outline::of);
     let old = serde_json::from_str(&serde_json::to_string(&old).unwrap()).unwrap();
-    compare::outlines("it", &old, &new).into_iter().map(|it| (it.effect, it.path)).collect()
+    compare::outlines("it", &old, &new)
+}
+
+fn changes<Old: Object, New: Object>() -> Vec<(Effect, String)> {
+    compared::<Old, New>().into_iter().map(|it| (it.effect, it.path)).collect()
 }
 
 /// Whether the older build can replace what the newer one stored.
