@@ -64,3 +64,28 @@ Most of its attempts on fixes were of one to three runs.
 **Found:** the four bugs of [285](285-evidence-of-a-loss.md), and [bad-sector-under-the-map](bugs/bad-sector-under-the-map.md).
 
 **Not tried:** text that is made to look like the log's own, and long packets on slow links.
+
+## The fixes of those bugs, and of the open ones
+
+Five more AI models had about half an hour each, on commits between e27dd9ae and this page. They found 18 bugs, nearly all in the new fixes. Each fix's page tells of the attempt.
+Three mendings of the upgrade were then tested once more. No other mending has been.
+
+**What held**
+
+- 22 rounds in which all nodes were killed as a slow one became ready, and 141 restarts and rebuilds on slow disks and narrow links.
+- Nine recorded soaks with even placement, 298,000 commits and 29 restores of etcd. 290 jumps of clocks, beside ids and timers.
+- 11 chained recoveries with restores and an upgrade, and 16 salvages.
+- Three rollouts and rollbacks with 640,000 watched values.
+- 98 random upgrades from 298533c1, none of which served an old disk. One met [upgrade-refuses-the-slower-node](bugs/upgrade-refuses-the-slower-node.md).
+
+**Leads**
+
+- A start that finds its note locked by a twin process drops the note's claim, so only etcd is a witness.
+- Node ids from 2,047 round an era up by days, which may do what a wrong clock did in [lower-era-reuses-numbers](bugs/lower-era-reuses-numbers.md).
+- A second restore of etcd may go unnoticed, if its snapshot was taken just after the first was noticed.
+- Programs that cannot hash themselves all share one build id, and so each other's permits.
+- A stale alarm in another cell may skip one tick after a clock's blip.
+- A scratch node that is first started without `--no-proof` makes an empty store, and then ignores its copies.
+- `drain` of dead nodes is refused beside a last survivor. In a cluster of mixed releases, `list` and `recover` had not ended after 12 s.
+
+**Not tried:** the TypeScript and C# clients across a recovery, rival recoveries, a drain onto a slow node, and the collapse under overload on real nodes.
