@@ -27,3 +27,22 @@ The runs are short, the world stays packed in one cell, and the loads are well b
 | told `busy` | 66,206; 55,570; 80,156 | 63,968; 76,956; 58,401 |
 
 CPU and the time to recover did not change by more than the runs differ. The log grew by 2 to 3%. The killed node's players took longer to move in all three pairs, though 298533c1 has [also taken 1.3 s](252-storms-and-faults-measured.md). We have not traced that, nor the one late run of `peak`.
+
+## aa036c68
+
+This has the new [evidence of a loss](285-evidence-of-a-loss.md), and the cures for slow disks and for overload, as well.
+
+| | 298533c1 | aa036c68 |
+|---|--:|--:|
+| `peak`: CPU for a task, µs | 71, 73, 74 | 78, 75, 75 |
+| p99, ms | 26, 19, 26 | 23, 56, 20 |
+| bytes of log for a task | 582, 577, 578 | 593, 597, 593 |
+| `boss`: CPU for a task, µs | 74, 73, 76 | 81, 78, 75 |
+| p99, ms | 26, 19, 19 | 101, 29, 21 |
+| bytes of log for a task | 543, 543, 542 | 560, 555, 556 |
+| the kill: back within the tick, s | 3.7, 3.3 (and a second stall), 2.9 | 4.0, 4.2, 3.5 |
+| its players have moved, s | 0.81, 0.74, 1.07 | 1.20, 1.36, 0.77 |
+| told `busy` | 68,815; 63,508; 47,645 | 67,766; 90,259; 71,063 |
+
+By the medians, a task takes 3 to 5% more CPU, and a failover 0.7 s longer. It was longer in each pair. The load generator itself was behind in the late run of `boss`.
+Over both tables, three of the later commits' twelve quiet runs were outside the tick, and none of 298533c1's twelve. That is too few to be sure of, and has not been traced.
