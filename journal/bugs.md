@@ -32,6 +32,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [csharp-null-beside-a-skip](bugs/csharp-null-beside-a-skip.md#what-is-left) | `known_bug_a_default_that_a_reply_skips_is_read_as_null`, in C# |
 | [left-out-field-hides-behind-an-enum](bugs/left-out-field-hides-behind-an-enum.md#what-is-left) | `known_bug_a_new_default_after_a_checked_string_fails_the_check_without_a_schema`, `known_bug_a_new_default_after_a_tagged_enum_in_a_tuple_struct_fails_the_check` |
 | [left-out-tagged-struct](bugs/left-out-tagged-struct.md) | `known_bug_a_tagged_struct_gains_a_field_though_it_would_now_be_left_out` |
+| [socket-address-is-typed-as-text](bugs/socket-address-is-typed-as-text.md) | `known_bug_a_socket_address_in_a_struct_is_not_typed_as_a_string` |
 | [two-seeds-stall](bugs/two-seeds-stall.md) | `known_bug_a_lone_replica_is_founded_again_after_a_power_cut_during_a_drain`, `known_bug_a_task_that_speaks_in_a_storm_is_answered` |
 | [split-takes-every-cell](bugs/split-takes-every-cell.md) | `known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six` |
 | [prefetch-silences-a-cell](bugs/prefetch-silences-a-cell.md) | [`prefetch-silences-a-cell.py`](../testing/open-bugs/cases/prefetch-silences-a-cell.py) |

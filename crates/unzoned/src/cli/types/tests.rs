@@ -173,3 +173,14 @@ fn a_type_is_what_travels_and_not_what_serde_would_write_for_people() {
     check(sockets(), &["message: unknown;"]);
     assert_eq!(Schemas::of(&sockets(), false).undescribed.len(), 1);
 }
+
+/// See journal/bugs/socket-address-is-typed-as-text.md.
+#[test]
+#[should_panic(expected = "server: unknown;")]
+fn known_bug_a_socket_address_in_a_struct_is_not_typed_as_a_string() {
+    #[derive(Serialize, JsonSchema)]
+    struct Match {
+        server: std::net::SocketAddr,
+    }
+    check(Handlers::new().message::<Match>(), &["server: unknown;"]);
+}
