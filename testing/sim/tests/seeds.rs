@@ -232,20 +232,6 @@ fn every_seed_that_ever_failed_passes_when_drawn_plain() {
     }
 }
 
-/// A known bug: `journal/bugs/two-seeds-stall.md`.
-#[test]
-#[should_panic(expected = "a `speak`, is still waiting")]
-fn known_bug_a_task_that_speaks_in_a_storm_is_answered() {
-    all_pass(first(1, &["storms+talk+watchers+packed/88281408"]));
-}
-
-/// A known bug: `journal/bugs/two-seeds-stall.md`.
-#[test]
-#[should_panic(expected = "cell 3 has all the nodes that it needs")]
-fn known_bug_a_lone_replica_is_founded_again_after_a_power_cut_during_a_drain() {
-    all_pass(first(1, &["strains+packed+large/10463280364"]));
-}
-
 fn failed_seeds() -> impl Iterator<Item = Seed> + Send {
     let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
     lines.flat_map(str::split_whitespace).map(Seed::named)

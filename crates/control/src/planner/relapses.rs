@@ -8,8 +8,9 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use unzoned_wire::{NodeId, Time};
+use unzoned_wire::{NodeId, Stage, Time};
 
+use crate::report::led_cells;
 use crate::{ClusterMap, Health, Report};
 
 /// A node that is starting counts as present for as long as a dead one's lease would last.
@@ -53,7 +54,8 @@ impl Relapses {
                 }
                 course.lineage = report.lineage.or(course.lineage);
                 // Or each short life would call its replacement off.
-                if member.lost && course.was_cut_short && course.unsteady_since.is_some() {
+                let has_relapsed = member.lost && course.was_cut_short && course.unsteady_since.is_some();
+                if has_relapsed && can_be_spared(map, health, member.id) {
                     present.to_mut().remove(&member.id);
                 }
                 continue;
@@ -78,4 +80,11 @@ impl Relapses {
     pub fn forgive(&mut self) {
         self.0.values_mut().for_each(|course| course.unsteady_since = None);
     }
+}
+
+/// Whether each of the node's cells has a leader elsewhere. Nothing can replace it in any other, and a muster may need its report.
+fn can_be_spared(map: &ClusterMap, health: &Health, id: NodeId) -> bool {
+    let led = led_cells(health);
+    let mut own = map.cells.iter().filter(|(_, wish)| wish.stage != Stage::Founding && wish.needs(id));
+    own.all(|(cell, _)| led.get(cell).is_some_and(|&led| !health[&id].led.contains(led)))
 }

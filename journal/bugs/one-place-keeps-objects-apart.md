@@ -1,0 +1,39 @@
+# one-place-keeps-objects-apart: cells that admitted one task at a time served 25 a second
+
+**Fixed.** The simulator found it, in `storms+talk+watchers+packed/88281408`. It takes a setting that only the simulator makes, so no real node was affected.
+
+## How it showed
+
+Sixty players sent 4,000 tasks to two channels and five inboxes. A hundred seconds later, with no fault at all, some were still unanswered. No task was stuck: the world answered about 25 a second throughout, and said `busy` to the rest.
+
+## Cause
+
+The seed's cells begin with one place for tasks that gather objects. A real cell has at least 256.
+
+Objects that are needed together come together as loans are kept, and a loan is kept once six tasks have used it. With one place each loan served one task, and went back. So nearly every task needed another cell, and many loans were recalled.
+Admission control adds places only while few are, so the one place stayed one.
+
+Objects also move by their weight, but the seed's caches keep shrinking, and an object that is evicted loses that.
+
+## Fix
+
+Once a cell has seen enough loans to adjust its places, it has at least twelve (`ENOUGH_TO_KEEP`, in `cell/src/leader/tasks/admission.rs`). These are the lengths of twelve runs of the seed's world, with other dice:
+
+| places | 1 | 2 | 4 | 6 | 8 | 12 |
+|---|---|---|---|---|---|---|
+| simulated seconds | 15 to over 100, and five failed | 8 to 96 | 7 to 47 | 6 to 40 | 5 to 26 | 5 to 25 |
+
+## Wrong guesses
+
+- The players' 4,400 reconnections were a result. With patient clients the run still took 71 s.
+- The seed sends idle objects home after 79 ms. Without that one run took 10 s, and another 57 s.
+- The load was spread and gathered seven times. Worlds that are never packed were no faster.
+- We let tasks that were refused a place add to their objects' weight. One run of the twelve still failed, and five more took over 75 s.
+
+## What it cost
+
+Nothing on real nodes. In the simulator, seeds with fewer than twelve places keep so few only for each leader's first 64 loans and waits.
+
+## Test
+
+`a_backlog_on_a_few_channels_is_soon_served_by_cells_that_begin_with_one_place_to_gather`, in `sim/tests/scenarios/contention.rs`, allows 25 s. Its three runs took 40, 98 and 15 s without the fix, and 12, 8 and 9 s with it. The seed passes.
