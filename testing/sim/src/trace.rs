@@ -39,8 +39,9 @@ pub fn print(filter: &str) {
     format.with_env_filter(EnvFilter::new(filter)).with_test_writer().try_init().ok();
 }
 
-/// Runs `body`, and turns a panic into words. Those that the workload's handlers make on purpose stay quiet.
-pub fn catch<T>(body: impl FnOnce() -> T) -> Result<T, String> {
+/// It must come before any handler runs. Or it would hide a panic's place from the runtime's own hook, and the length of a
+/// rejection, and so a run's course, would depend on what the process had run before.
+pub(crate) fn install_hook() {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let usual = panic::take_hook();
@@ -51,6 +52,11 @@ pub fn catch<T>(body: impl FnOnce() -> T) -> Result<T, String> {
             })
         }));
     });
+}
+
+/// Runs `body`, and turns a panic into words. Those that the workload's handlers make on purpose stay quiet.
+pub fn catch<T>(body: impl FnOnce() -> T) -> Result<T, String> {
+    install_hook();
     let outer = PANIC.replace(Some(String::new()));
     let result = panic::catch_unwind(AssertUnwindSafe(body));
     let words = PANIC.replace(outer).unwrap_or_default();

@@ -44,6 +44,7 @@ pub struct World {
 impl World {
     /// A world whose first nodes are about to start.
     pub fn new(setup: Setup) -> World {
+        trace::install_hook();
         trace::enter(0, None);
         let record = Record::new(&setup);
         World {
