@@ -33,7 +33,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [left-out-field-hides-behind-an-enum](bugs/left-out-field-hides-behind-an-enum.md#what-is-left) | `known_bug_a_new_default_after_a_checked_string_fails_the_check_without_a_schema`, `known_bug_a_new_default_after_a_tagged_enum_in_a_tuple_struct_fails_the_check` |
 | [left-out-tagged-struct](bugs/left-out-tagged-struct.md) | `known_bug_a_tagged_struct_gains_a_field_though_it_would_now_be_left_out` |
 | [socket-address-is-typed-as-text](bugs/socket-address-is-typed-as-text.md) | `known_bug_a_socket_address_in_a_struct_is_not_typed_as_a_string` |
-| [two-seeds-stall](bugs/two-seeds-stall.md) | `known_bug_a_lone_replica_is_founded_again_after_a_power_cut_during_a_drain`, `known_bug_a_task_that_speaks_in_a_storm_is_answered` |
 | [split-takes-every-cell](bugs/split-takes-every-cell.md) | `known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six` |
 | [prefetch-silences-a-cell](bugs/prefetch-silences-a-cell.md) | [`prefetch-silences-a-cell.py`](../testing/open-bugs/cases/prefetch-silences-a-cell.py) |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
@@ -136,6 +135,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [minus-one-is-the-largest-u128](bugs/minus-one-is-the-largest-u128.md) | An argument of -1 reached a handler as 2^128 - 1 |
 | [mirrored-pairs-lock-an-object](bugs/mirrored-pairs-lock-an-object.md) | A new build could not read a set that held both (1, 2) and (2, 1) |
 | [moved-field-becomes-zero](bugs/moved-field-becomes-zero.md) | A field that moved into a new struct was read as zero, and then lost |
+| [muster-of-a-relapsed-node-is-unheard](bugs/muster-of-a-relapsed-node-is-unheard.md) | Two reboots in a row kept a cell down for 16 s more |
 | [named-collection-reaches-a-minted-one](bugs/named-collection-reaches-a-minted-one.md) | A player who named a collection could empty another's |
 | [namesake-loses-its-default](bugs/namesake-loses-its-default.md) | A new field was stored as 0, and not as its default |
 | [nan-freezes-an-object](bugs/nan-freezes-an-object.md) | After a rollback, an object with a NaN could not be written |
@@ -159,6 +159,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [old-etcd-condemns-upgraded-disks](bugs/old-etcd-condemns-upgraded-disks.md) | An etcd from before the upgrade condemned disks that had everything |
 | [old-process-cuts-its-successor](bugs/old-process-cuts-its-successor.md) | A replaced node's old process kept cutting the new one's links |
 | [old-release-takes-a-newer-backup](bugs/old-release-takes-a-newer-backup.md) | An earlier release restored a backup that it could not read |
+| [one-place-keeps-objects-apart](bugs/one-place-keeps-objects-apart.md) | Simulated cells that admitted one task at a time served 25 a second |
 | [one-player-holds-up-a-service](bugs/one-player-holds-up-a-service.md) | One player's calls held up everybody's |
 | [overtaken-appends-are-dropped](bugs/overtaken-appends-are-dropped.md) | Under load, a replica behind a slow link never caught up |
 | [passed-events-stay](bugs/passed-events-stay.md) | Events that all readers had passed were kept |
