@@ -142,9 +142,10 @@ impl Track {
         self.waiting.remove(place)
     }
 
+    /// What has been written without a fingerprint cannot be replaced any more, so it stands for no task that has one.
     fn has_written_another(&self, seq: Seq, fingerprint: Option<u64>) -> bool {
         let mut written = self.unacknowledged.iter().filter(|it| it.0 == seq).peekable();
-        written.peek().is_some() && !written.any(|it| are_copies(it.1, fingerprint))
+        fingerprint.is_some() && written.peek().is_some() && written.all(|it| it.1 != fingerprint)
     }
 
     fn remember(&mut self, sent: &Sent, fingerprint: Option<u64>) {

@@ -298,6 +298,20 @@ fn a_task_that_takes_the_number_of_one_that_never_ran_is_recorded_too_and_once()
 }
 
 #[test]
+fn a_task_is_recorded_though_a_stand_in_has_had_its_number() {
+    let mut rig = Rig::new();
+    let Node { tape, ahead_us, .. } = &mut rig.nodes[0];
+    let copy = sent(rig.now_us + *ahead_us + 1, "x", 1, unzoned_protocol::NO_ARGS);
+    tape.as_mut().unwrap().note(&Sent { name: unzoned_protocol::STAND_IN.into(), ..copy });
+    for node in [1, 0] {
+        rig.pass(60_000 * MS);
+        rig.admit(node, "x", 1);
+    }
+    rig.pass(3_000 * MS);
+    assert_eq!(rig.trace.iter().filter(|it| it.name == "hit").count(), 1);
+}
+
+#[test]
 fn what_is_sent_in_place_of_an_expired_task_is_a_copy_of_it() {
     for (node, pause_us) in [(0, 0), (1, 0), (0, 60_000 * MS)] {
         let mut rig = Rig::new();

@@ -7,10 +7,13 @@ use bytes::Bytes;
 use super::node::{Node, Sortable};
 use super::tree::Tree;
 use super::{MAX_PAGE_ENTRIES, Page, handle};
+use crate::host::MAX_REPLY_BYTES;
 use crate::{Result, code, reject};
 
-/// A page ends once its values come to this, so that it leaves room for its keys in a reply.
+/// A page ends once its values come to this.
 const PAGE_BYTES: usize = 128 << 10;
+/// With their keys they never come to more than this. The rest of a reply is for their framing, and for `next`.
+const MAX_BYTES_WITH_KEYS: usize = MAX_REPLY_BYTES - (8 << 10);
 const PAGE_LEAVES: usize = 128;
 const LEAVES_AHEAD: usize = 32;
 
@@ -25,6 +28,7 @@ struct Scan<'s, K> {
     limit: usize,
     entries: Vec<(K, Bytes)>,
     bytes: usize,
+    key_bytes: usize,
     leaves: usize,
     /// The page was full before the span had ended.
     is_cut_short: bool,
@@ -35,7 +39,8 @@ pub(super) fn page<K: Sortable>(tree: &Tree<K>, span: Span<K>, limit: usize) -> 
         return Err(reject!(code = code::BAD_ARGUMENTS, "a page cannot have 0 entries: ask for 1 or more"));
     }
     let limit = limit.min(MAX_PAGE_ENTRIES);
-    let mut scan = Scan { span, limit, entries: Vec::new(), bytes: 0, leaves: 0, is_cut_short: false };
+    let mut scan =
+        Scan { span, limit, entries: Vec::new(), bytes: 0, key_bytes: 0, leaves: 0, is_cut_short: false };
     if let Some(root) = handle::open(tree.tx, &tree.root)? {
         scan.visit(tree, &root)?;
     }
@@ -50,12 +55,18 @@ impl<K: Sortable> Scan<'_, K> {
             places.reverse();
         }
         for (done, &place) in places.iter().enumerate() {
-            if self.entries.len() == self.limit || self.bytes >= PAGE_BYTES || self.leaves >= PAGE_LEAVES {
-                self.is_cut_short = true;
+            self.is_cut_short |=
+                self.entries.len() == self.limit || self.bytes >= PAGE_BYTES || self.leaves >= PAGE_LEAVES;
+            if self.is_cut_short {
                 break;
             }
             if node.is_leaf() {
                 self.bytes += node.values[place].len();
+                self.key_bytes += rmp_serde::to_vec_named(&node.keys[place]).map_or(0, |it| it.len());
+                if self.bytes + self.key_bytes > MAX_BYTES_WITH_KEYS && !self.entries.is_empty() {
+                    self.is_cut_short = true;
+                    break;
+                }
                 self.entries.push((node.keys[place].clone(), node.values[place].clone()));
                 continue;
             }

@@ -1,10 +1,10 @@
 //! What collections touch, how they grow and shrink, and their limits: `docs/collections.md`.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::ops::{Bound, Range};
 
 use unzoned_api::Key;
-use unzoned_api::host::Access;
+use unzoned_api::host::{Access, MAX_REPLY_BYTES};
 use unzoned_api::prelude::*;
 
 use crate::world::{World, assert_rejected, player};
@@ -149,6 +149,27 @@ fn keys_values_and_pages_have_limits() {
     assert!(page.entries.len() == 2 && page.next.is_some());
     assert_rejected(world.eval(move |tx| map().range(..).page(tx, 0)), "bad_arguments", "1 or more");
     assert_eq!(filled(2000).eval(|tx| Ok(sorted().range(..).page(tx, usize::MAX)?.entries.len())), Ok(1000));
+}
+
+#[test]
+fn every_page_fits_in_a_reply_however_long_its_keys_are() {
+    for value_bytes in [0, 150, 60_000] {
+        let (mut world, map) = (World::default(), || SortedMap::<String, String>::named("it"));
+        let keys = Vec::from_iter((0..1100).map(|key| format!("{key:0509}")));
+        for (place, key) in keys.iter().cloned().enumerate() {
+            let value = "v".repeat(if value_bytes < 1000 || place % 450 == 449 { value_bytes } else { 0 });
+            world.eval(move |tx| map().insert(tx, &key, value.clone())).unwrap();
+        }
+        let (mut seen, mut after) = (Vec::new(), Some(String::new()));
+        while let Some(last) = after {
+            let span = (Bound::Excluded(last), Bound::Unbounded);
+            let page = world.eval(move |tx| map().range(span.clone()).page(tx, 1000)).unwrap();
+            assert!(rmp_serde::to_vec_named(&page).unwrap().len() <= MAX_REPLY_BYTES);
+            seen.extend(page.entries.into_iter().map(|(key, _)| key));
+            after = page.next;
+        }
+        assert!(seen == keys);
+    }
 }
 
 #[test]

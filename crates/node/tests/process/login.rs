@@ -202,6 +202,17 @@ async fn a_new_secret_and_a_new_certificate_are_taken_up_without_a_restart() {
 }
 
 #[tokio::test]
+async fn a_new_certificate_is_refused_without_a_panic_while_the_clock_is_beyond_the_year_9999() {
+    let node = Secured::start(true, |_| {}).await;
+    let player = node.open(node.sign("secret", "ann", false)).await.unwrap();
+    // Its token expires with the jump, perhaps before the answer.
+    let _: Result<(), _> =
+        within(player.call("set_clock", &json!({"ahead_s": 9000 * 366 * 86_400_i64}))).await;
+    write_certificate(&node.dir, &node.world.configs[0]);
+    node.world.nodes[0].logged("has expired, or is not valid yet").await;
+}
+
+#[tokio::test]
 async fn an_account_and_an_address_have_only_so_many_connections() {
     let node = Secured::start(false, |config| {
         (config.account_connections, config.address_connections, config.unlimited_from) = (1, 3, vec![]);

@@ -38,6 +38,12 @@ fn tick(tx: &mut Tx) -> Result<()> {
 }
 
 #[task]
+fn close(tx: &mut Tx) -> Result<()> {
+    let was_pending = tx.cancel(tx.read(diary())?.timer.as_ref().unwrap())?;
+    note(was_pending.to_string(), None).run(tx)
+}
+
+#[task]
 fn for_ever(tx: &mut Tx) -> Result<()> {
     tx.schedule(for_ever()).map(drop)
 }
@@ -48,7 +54,7 @@ fn roll(tx: &mut Tx) -> Result<u64> {
 }
 
 fn world(seed: u64) -> World {
-    let game = Game::new().task(note).task(roll).task(for_ever).scheduled(tick);
+    let game = Game::new().task(note).task(roll).task(for_ever).task(close).scheduled(tick);
     let game = game.on_new_world(|tx| tx.create(diary(), Diary::default()));
     World::with_options(game, Options { seed, now_ms: 0, ..Options::default() })
 }
@@ -102,6 +108,19 @@ fn a_periodic_task_outlives_a_rejection_and_may_cancel_itself() {
     assert_eq!(lines(&world), ["tick 1000", "tick 3000", "tick 4000"]);
     let [unheard] = &world.take_unheard()[..] else { panic!("one run was rejected") };
     assert_eq!((&*unheard.task, unheard.at_ms, &*unheard.rejection.message), ("tick", 2000, "not at two"));
+}
+
+#[test]
+fn a_timer_is_pending_until_its_own_task_has_committed() {
+    let world = world(0);
+    let start = |tx: &mut Tx| {
+        tx.write(diary())?.timer = Some(tx.schedule_after(SECOND, close())?);
+        Ok(())
+    };
+    world.run(start).unwrap();
+    world.advance(2 * SECOND);
+    world.run(|tx| close().run(tx)).unwrap();
+    assert_eq!(lines(&world), ["true 1000", "false 2000"]);
 }
 
 #[test]

@@ -146,7 +146,12 @@ impl Line {
         let ids_that_day = self.ids + if before.day == day { before.ids_that_day } else { 0 };
         let dead_alarms_that_day =
             self.dead_alarms + if before.day == day { before.dead_alarms_that_day } else { 0 };
-        let usage = Usage { timers, day, ids_that_day, dead_alarms_that_day };
+        // Or it may still be in the day before, whose counts therefore stay until this day has some.
+        let usage = if day == before.day + 1 && (ids_that_day, dead_alarms_that_day) == (0, 0) {
+            Usage { timers, ..before }
+        } else {
+            Usage { timers, day, ids_that_day, dead_alarms_that_day }
+        };
         let Some(config) = limits else { return Ok(usage) };
         if self.timers > 0 && timers > config.account_timers {
             return Err(format!(
@@ -205,6 +210,21 @@ mod tests {
             Line { ids: 1, ..Line::default() }.charge(before, Some(&config), day).is_ok()
         };
         assert_eq!([7, 8, 9, 10].map(charge_on), [true, false, false, true]);
+    }
+
+    #[test]
+    fn a_timer_that_ends_after_midnight_does_not_start_the_count_again_for_a_clock_that_is_before_it() {
+        let config = Config { account_ids_per_day: 5, ..Config::default() };
+        let stored_after_a_timer_on = |day| {
+            let before = Usage { timers: 1, day: 9, ids_that_day: 5, ..Usage::default() };
+            Line { timers: -1, ..Line::default() }.charge(before, Some(&config), day).unwrap().to_value()
+        };
+        let charge_on = |day| {
+            let before = stored_after_a_timer_on(10).as_ref().and_then(Usage::from_value).unwrap_or_default();
+            Line { ids: 1, ..Line::default() }.charge(before, Some(&config), day).is_ok()
+        };
+        assert_eq!([9, 10].map(charge_on), [false, true]);
+        assert!(stored_after_a_timer_on(11).is_none());
     }
 
     #[test]
