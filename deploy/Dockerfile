@@ -16,6 +16,8 @@ RUN cargo build --release --locked --package "$GAME" --bin "$GAME" \
 
 FROM docker.io/library/debian:bookworm-slim
 COPY --from=build /game /usr/local/bin/game
+# Buckets and outside services are checked against these authorities. The slim image has none.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 RUN install --directory --owner 10001 --group 10001 /var/lib/unzoned
 USER 10001:10001
 VOLUME /var/lib/unzoned

@@ -127,6 +127,10 @@ class Manifests(unittest.TestCase):
     def test_the_dockerfile_passes_hadolint(self):
         run("hadolint", DEPLOY / "Dockerfile")
 
+    def test_the_image_has_certificate_authorities(self) -> None:
+        last_stage = (DEPLOY / "Dockerfile").read_text().rpartition("\nFROM ")[2]
+        self.assertRegex(last_stage, r"\nCOPY --from=build \S+/ca-certificates.crt /etc/ssl/certs/\n")
+
     @unittest.skipUnless(shutil.which("systemd-analyze"), "this machine has no systemd")
     def test_systemd_finds_no_fault_with_the_unit(self):
         with tempfile.TemporaryDirectory() as folder:

@@ -1,0 +1,23 @@
+# `stand-in-hides-a-recorded-task`: a trace lacked a task whose number `$expired` had had
+
+Found by an AI model that tested the system and had not written it, in the fix of [recording-keeps-the-task-that-never-ran](recording-keeps-the-task-that-never-ran.md).
+
+## How it showed
+
+A node admitted `$expired` for a task, and was cut off before it ran. Another device took the session over, and committed its own task under that number. The trace lacked it, and `record` said that nothing was lost.
+
+## Cause
+
+`$expired`, and a task that is only sent for its answer, counted as copies of any task with their number. That is right while they wait, since the task then takes their place. Once they were written, the task was dropped.
+
+## Fix
+
+What has been written counts as a copy only of the very same task.
+
+## What it cost
+
+If a task reaches the recorder seconds after its own repeat, the trace has both.
+
+## Test
+
+`a_task_is_recorded_though_a_stand_in_has_had_its_number` failed before the fix.

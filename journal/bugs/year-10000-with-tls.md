@@ -1,0 +1,23 @@
+# `year-10000-with-tls`: a certificate ended a node whose clock was beyond 9999
+
+Found by an AI model that tested the system and had not written it, beside [year-10000-ends-a-node](year-10000-ends-a-node.md).
+
+## How it showed
+
+A node with such a clock panicked when the players' certificate was renewed, and at every start.
+
+## Cause
+
+The check that a new certificate is in date asked its library, which makes a calendar date of the clock, and panics if there is none.
+
+## Fix
+
+The check compares seconds since 1970. No other code of ours asks that library for the time.
+
+## What it cost
+
+Nothing.
+
+## Test
+
+`a_new_certificate_is_refused_without_a_panic_while_the_clock_is_beyond_the_year_9999` failed before the fix, with that panic.
