@@ -70,7 +70,7 @@ impl StoredType {
 
 /// One step of a path into a type.
 #[derive(Clone, Copy)]
-pub enum Step {
+pub enum Step<'a> {
     /// Into a part of a tuple. A map's key is 0 and its value 1, and any other container has only 0.
     Part(usize),
     /// Into a field or a variant.
@@ -79,8 +79,8 @@ pub enum Step {
     Identify(&'static str),
     /// Gives a struct samples for only some of its names, each a bit by its place, to see what else it insists on.
     Give(u128),
-    /// Gives a tuple samples for only so many of its parts, to the same end.
-    Cut(usize),
+    /// Gives a tuple only its first parts, to the same end. A sample stands in for each `None`.
+    Cut(&'a [Option<serde_json::Value>]),
 }
 
 /// What a type has asked for. `rust` is the name of the type that asked, and is empty for a variant's contents.
@@ -149,7 +149,7 @@ impl de::Error for Stop {
 #[derive(Clone, Copy)]
 struct Probe<'a> {
     /// What is left of it. `None` beside the path, where any sample will do.
-    path: Option<&'a [Step]>,
+    path: Option<&'a [Step<'a>]>,
     within: &'static str,
     depth: u8,
     /// The next of a container's items or entries, and how many it has.
@@ -305,7 +305,7 @@ impl<'de> Deserializer<'de> for Probe<'_> {
         visitor: V,
     ) -> Result<V::Value, Stop> {
         let Some(&[Step::Cut(parts)]) = self.path else { return self.deserialize_tuple(length, visitor) };
-        visitor.visit_seq(Probe { path: None, parts, ..self })?;
+        visitor.visit_seq(FirstParts(parts.iter(), Probe { path: None, ..self }))?;
         Err(Stop(Some(Asked::Missing(None))))
     }
 
@@ -377,7 +377,22 @@ impl<'de> MapAccess<'de> for Probe<'_> {
     }
 }
 
-struct Variant<'a>(Step, Probe<'a>);
+/// See [`Step::Cut`].
+struct FirstParts<'a>(std::slice::Iter<'a, Option<serde_json::Value>>, Probe<'a>);
+
+impl<'de> SeqAccess<'de> for FirstParts<'_> {
+    type Error = Stop;
+
+    fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, Stop> {
+        let part = self.0.next().map(|given| match given {
+            Some(value) => seed.deserialize(value.clone()).map_err(|_| Stop(None)),
+            None => self.1.offer(seed),
+        });
+        part.transpose()
+    }
+}
+
+struct Variant<'a>(Step<'a>, Probe<'a>);
 
 impl<'de, 'a> EnumAccess<'de> for Variant<'a> {
     type Error = Stop;

@@ -6,12 +6,12 @@ use super::outline::{Form, Member, Outline, Outlines};
 
 /// Of one kind or task. Types that hold each other can be reached in very many ways.
 const MAX_CHANGES: usize = 100;
+const UNSEEN: &str = "cannot be checked for a new default, unless both builds derive `JsonSchema` for the object, \
+                      with an `example` for each checked type in a tuple";
 
 /// What a change means for going back, from the mildest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Effect {
-    /// No change was found, but one could not have been seen.
-    Unseen,
     /// The older build keeps the field, but cannot remove an object that has it.
     Kept,
     /// A timer waits for the newer build.
@@ -39,10 +39,7 @@ pub(super) fn releases(old: &Outlines, new: &Outlines) -> Vec<Change> {
         }
     }
     for (task, outline) in &new.tasks {
-        let timers = |change: Change| match change.effect {
-            Effect::Unseen => change,
-            _ => Change { effect: Effect::Timers, ..change },
-        };
+        let timers = |change: Change| Change { effect: Effect::Timers, ..change };
         match old.tasks.get(task) {
             Some(old) => changes.extend(outlines(task, old, outline).into_iter().map(timers)),
             None => changes.push(Change {
@@ -57,7 +54,7 @@ pub(super) fn releases(old: &Outlines, new: &Outlines) -> Vec<Change> {
 
 pub(super) fn outlines(name: &str, old: &Outline, new: &Outline) -> Vec<Change> {
     let mut walk =
-        Walk { old, new, changes: Vec::new(), unseen: Vec::new(), around: Vec::new(), same: BTreeSet::new() };
+        Walk { old, new, changes: Vec::new(), around: Vec::new(), same: BTreeSet::new() };
     match old.version == new.version {
         true => walk.forms(name, &old.form, &new.form, Effect::Kept),
         false => {
@@ -67,17 +64,13 @@ pub(super) fn outlines(name: &str, old: &Outline, new: &Outline) -> Vec<Change> 
     if walk.changes.len() >= MAX_CHANGES {
         walk.note(Effect::Unknown, name, "may have more changes than these");
     }
-    let unseen =
-        |path| Change { effect: Effect::Unseen, path, what: "cannot be checked for a new default".into() };
-    walk.changes.into_iter().chain(walk.unseen.into_iter().map(unseen)).collect()
+    walk.changes
 }
 
 struct Walk<'a> {
     old: &'a Outline,
     new: &'a Outline,
     changes: Vec<Change>,
-    /// The paths of the fields that may have gained a default unnoticed.
-    unseen: Vec<String>,
     /// The pairs of types that the walk is inside, and whether each has been met inside itself.
     around: Vec<((usize, usize), bool)>,
     same: BTreeSet<(usize, usize)>,
@@ -226,7 +219,7 @@ impl Walk<'_> {
     fn defaults(&mut self, path: &str, had: Option<bool>, has: Option<bool>) {
         let verb = match (had, has) {
             (Some(true), _) | (_, Some(false)) => return,
-            (None, _) => return self.unseen.push(path.into()),
+            (None, _) => return self.note(Effect::Unknown, path, UNSEEN),
             (Some(false), Some(true)) => "has",
             (Some(false), None) => "may have",
         };

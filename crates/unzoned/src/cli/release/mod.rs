@@ -2,6 +2,7 @@
 
 mod compare;
 mod dropped;
+mod examples;
 mod outline;
 mod schema;
 #[cfg(test)]
@@ -82,7 +83,6 @@ fn read(path: &Path) -> anyhow::Result<Outlines> {
 
 fn meaning(effect: Effect) -> &'static str {
     match effect {
-        Effect::Unseen => "as before, unless this release may leave it out",
         Effect::Kept => "it is kept, but a task cannot read and then delete what has it",
         Effect::Timers => "if this build has scheduled it, the timer may be stuck",
         Effect::MustDrop => "tasks that change it are rejected, until it is dropped",
@@ -95,13 +95,7 @@ fn verdict(changes: &[Change]) -> anyhow::Result<&'static str> {
     let fields = changes.iter().filter(|it| it.effect == Effect::MustDrop).map(|it| &*it.path);
     match changes.iter().map(|it| it.effect).max() {
         None => Ok("This release can be undone. No type of an object or a task has changed."),
-        Some(Effect::Kept | Effect::Timers) if changes.iter().all(|it| it.effect != Effect::Unseen) => {
-            Ok("This release can be undone.")
-        }
-        Some(Effect::Unseen | Effect::Kept | Effect::Timers) => Ok(
-            "This release can be undone, unless it has given a default to a field that cannot be checked: see to \
-             those yourself. Named fields can be checked if both builds derive `JsonSchema` for the object.",
-        ),
+        Some(Effect::Kept | Effect::Timers) => Ok("This release can be undone."),
         Some(Effect::MustDrop) => bail!(
             "this release can be undone only by losing its new fields: to go back, give the older build \
              --drop-fields '{}'",

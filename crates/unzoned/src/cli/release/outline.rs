@@ -221,7 +221,17 @@ impl Explorer {
 
     fn tuple(&mut self, parts: usize, place: Place) -> Form {
         let form = Form::Tuple((0..parts).map(|at| self.inside(Step::Part(at), place.item(at))).collect());
-        let defaults = Vec::from_iter((0..parts).map(|at| Some(self.missing(Step::Cut(at))?.is_none())));
+        let (mut given, mut defaults) = (Vec::new(), Vec::new());
+        for at in 0..parts {
+            defaults.push(self.missing(Step::Cut(&given)).map(|missing| missing.is_none()));
+            given.push(None);
+            let mut examples = None;
+            while self.missing(Step::Cut(&given)).is_none()
+                && let Some(example) = examples.get_or_insert_with(|| place.item(at).examples().into_iter()).next()
+            {
+                given[at] = Some(example);
+            }
+        }
         if defaults.iter().all(|&it| it == Some(false)) { form } else { Form::Short(defaults, form.into()) }
     }
 

@@ -79,6 +79,11 @@ impl<'a> Place<'a> {
         Some(!list(schema, "required").iter().any(|it| it == name))
     }
 
+    /// Values that the type may take.
+    pub fn examples(self) -> Vec<Value> {
+        super::examples::of(self.schema, self.definitions)
+    }
+
     pub fn has_variants(self) -> bool {
         self.part(|it| &it["oneOf"]).schema.is_array()
     }

@@ -71,28 +71,38 @@ fn a_new_default_in_a_tuple_struct_or_variant_is_noticed_without_a_schema() {
 }
 
 #[test]
-fn fields_whose_defaults_cannot_be_seen_pass_but_are_not_called_unchanged() {
+fn a_new_default_after_a_checked_string_fails_the_check_without_a_schema() {
     knights!([] Code);
     types! { struct Tree { shield: Shield, children: Vec<Tree> } }
-    for said in [said::<Old, Old>(), said::<New, New>(), said::<Tree, Tree>()] {
-        assert!(!said.unwrap().contains("No type"), "{said:?}");
-    }
-    assert_eq!(changes::<Old, New>()[0].1, "it.shield.health");
-}
-
-/// A known bug: `journal/bugs/left-out-field-hides-behind-an-enum.md`.
-#[test]
-#[should_panic(expected = "the release passes")]
-fn known_bug_a_new_default_after_a_checked_string_fails_the_check_without_a_schema() {
-    knights!([] Code);
     assert_eq!(said::<Old, New>(), None, "the release passes");
+    assert_eq!(changes::<Old, New>(), [(Unknown, "it.shield.health".into())]);
+    assert_eq!(changes::<Tree, Tree>(), changes::<Old, New>());
 }
 
-/// A known bug: `journal/bugs/left-out-field-hides-behind-an-enum.md`.
 #[test]
-#[should_panic(expected = "the release passes")]
-fn known_bug_a_new_default_after_a_tagged_enum_in_a_tuple_struct_fails_the_check() {
+fn a_new_default_after_a_tagged_enum_in_a_tuple_struct_fails_the_check() {
     knights!([JsonSchema] { (Make, u32); } { (Make, #[serde(default)] u32); });
-    assert_eq!(changes::<Old, New>()[0].1, "it.shield.1");
     assert_eq!(said::<Old, New>(), None, "the release passes");
+    is_noticed::<Old, New>("it.shield.1");
+}
+
+#[test]
+fn a_new_default_after_a_checked_string_in_a_tuple_struct_fails_the_check_without_an_example() {
+    knights!([JsonSchema] { (Code, u32); } { (Code, #[serde(default)] u32); });
+    assert_eq!(said::<Old, New>(), None, "the release passes");
+}
+
+#[test]
+fn a_tuple_is_checked_with_values_from_its_schema() {
+    types! {
+        #[derive(JsonSchema)] struct Rune { power: u8, owner: Ref<Bag>, next: Option<Box<Rune>> }
+        #[derive(JsonSchema)] #[serde(tag = "is")] enum Charm { Double { of: Box<Charm> }, Carved(Rune) }
+        #[derive(JsonSchema)] #[serde(tag = "t", content = "c")] enum Gem { Cut(Make, [f32; 2]) }
+        #[derive(JsonSchema)] struct Flat { name: String, #[serde(flatten)] make: Make }
+        #[derive(JsonSchema)] #[schemars(example = &"abc")] struct Shown(Code);
+    }
+    knights!([JsonSchema] { (Charm, Queue<u8>, Gem, Flat, Shown, u32); } {
+        (Charm, Queue<u8>, Gem, Flat, Shown, #[serde(default)] u32);
+    });
+    is_noticed::<Old, New>("it.shield.5");
 }
