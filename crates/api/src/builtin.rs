@@ -35,6 +35,7 @@ const ALL: &[(&str, Start, Run)] = &[
     (events::FORWARD, Scheduled(Refused), |it| it.run(events::forward)),
     (events::RELIST_KEYS, Scheduled(Refused), |it| it.run(events::relist_keys)),
     (events::TRIM, Scheduled(Refused), |it| it.run(events::trim)),
+    (events::UNLIST_BATCHES, Scheduled(Refused), |it| it.run(events::unlist_batches)),
     (events::UNLIST_KEY, Scheduled(Refused), |it| it.run(events::unlist_key)),
     (events::READ, FromOperator, |it| it.run(events::read)),
     (mend::MEND, FromOperator, |it| it.run(mend::mend)),

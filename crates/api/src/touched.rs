@@ -51,9 +51,9 @@ enum State {
     /// A write guard has the object.
     Held,
     Written(Arc<dyn AnyObject>),
-    /// A timer that this attempt made or changed.
-    Scheduled {
-        timer: Value,
+    /// A timer that this attempt made or changed, or a session that it changed.
+    Encoded {
+        value: Value,
         /// `None` if it has its alarm already.
         due_ms: Option<u64>,
     },
@@ -102,10 +102,10 @@ impl Touched {
                     let (value, bound) = object.into_value(key, stamp, unknown.take(), before.as_ref())?;
                     (Some(value), bound)
                 }
-                State::Scheduled { timer, due_ms } => {
+                State::Encoded { value, due_ms } => {
                     effects.alarms.extend(due_ms.map(|due_ms| (key.clone(), due_ms)));
-                    let length = timer.len();
-                    (Some(timer), length)
+                    let length = value.len();
+                    (Some(value), length)
                 }
             };
             effects.writes.push((key.clone(), after));
@@ -156,7 +156,7 @@ impl Entry {
     pub fn exists(&self) -> bool {
         match self.state {
             State::Unchanged => self.before.is_some(),
-            State::Held | State::Written(_) | State::Scheduled { .. } => true,
+            State::Held | State::Written(_) | State::Encoded { .. } => true,
             State::Deleted => false,
         }
     }
@@ -189,7 +189,7 @@ impl Entry {
                 let object: Arc<dyn Any + Send + Sync> = object.clone();
                 object.downcast().map(Some).map_err(|_| wrong_type())
             }
-            State::Scheduled { .. } => Err(wrong_type()),
+            State::Encoded { .. } => Err(wrong_type()),
             State::Deleted => Ok(None),
         }
     }
@@ -216,13 +216,13 @@ impl Entry {
     pub fn timer(&self) -> Option<Timer> {
         match &self.state {
             State::Unchanged => Timer::from_value(self.before.as_ref()?),
-            State::Scheduled { timer, .. } => Timer::from_value(timer),
+            State::Encoded { value, .. } => Timer::from_value(value),
             State::Held | State::Written(_) | State::Deleted => None,
         }
     }
 
-    pub fn schedule(&mut self, timer: Value, due_ms: Option<u64>) {
-        self.state = State::Scheduled { timer, due_ms };
+    pub fn store(&mut self, value: Value, due_ms: Option<u64>) {
+        self.state = State::Encoded { value, due_ms };
     }
 
     /// Says whether there was anything to delete.

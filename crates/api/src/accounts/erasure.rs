@@ -1,7 +1,7 @@
 //! Erasing an account: a chain of short tasks, during which it cannot log in.
 //!
 //! ```text
-//!   its sessions end ──> its timers ──> its events ──> on_erase ──> its memberships, messages and ids ──> its inbox, usage and lists
+//!   its sessions end ──> its timers ──> its events ──> readers' batches ──> on_erase ──> its memberships, messages and ids ──> its inbox, usage and lists
 //! ```
 //!
 //! After the first two, no task has the account as its caller, so nothing more of its own can appear.
@@ -11,7 +11,7 @@ use smol_str::SmolStr;
 
 use super::{Account, Terms};
 use crate::channels::Inbox;
-use crate::events::{Found, Search};
+use crate::events::{Found, Search, withdraw_batches};
 use crate::host::USAGE_KIND;
 use crate::{Error, Key, Name, Object, Ref, Result, Tx, code, reject};
 
@@ -40,6 +40,7 @@ pub(crate) struct Erasure {
 enum Stage {
     Timers,
     Events { search: Search, since_ms: u64 },
+    Batches { after: Option<String> },
     Game,
     Rest,
 }
@@ -155,7 +156,12 @@ impl Stage {
                         ));
                     }
                     Found::MoreToSearch => {}
-                    Found::NoMore => *self = Stage::Game,
+                    Found::NoMore => *self = Stage::Batches { after: None },
+                }
+            }
+            Stage::Batches { after } => {
+                if withdraw_batches(tx, name, &terms.topics, after)? {
+                    *self = Stage::Game;
                 }
             }
             Stage::Game if terms.has_on_erase && settings.on_erase.is_none() => {

@@ -7,6 +7,7 @@
 //! A task writes only the outbox, which is named after the key. So tasks with different keys share no object, and none
 //! waits for a part or a reader.
 
+mod batches;
 mod erasure;
 mod outbox;
 mod parts;
@@ -16,6 +17,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::batches::{UNLIST_BATCHES, unlist_batches, withdraw_batches};
 pub(crate) use self::erasure::{
     Found, KEYS_KIND, RELIST_KEYS, Search, UNLIST_KEY, mend_keys, relist_keys, unlist_key,
 };

@@ -30,9 +30,21 @@ impl Emitter {
     pub fn is(&self, account: &str) -> bool {
         match self {
             Emitter::Named(name) => name == account,
-            Emitter::Hashed(hash) => *hash == xxhash_rust::xxh3::xxh3_64(account.as_bytes()),
+            Emitter::Hashed(hashed) => *hashed == hash(account),
         }
     }
+
+    pub fn hash(&self) -> u64 {
+        match self {
+            Emitter::Named(name) => hash(name),
+            Emitter::Hashed(hashed) => *hashed,
+        }
+    }
+}
+
+/// Of an account or a key. What is stored depends on it, so it never changes.
+pub(super) fn hash(name: &str) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(name.as_bytes())
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -79,7 +91,7 @@ pub(super) fn open<'t>(tx: &'t Tx<'_>, topic: &str, part: u32) -> Result<WriteGu
 }
 
 pub(super) fn append(tx: &Tx<'_>, topic: &str, record: Record) -> Result<()> {
-    let part = xxhash_rust::xxh3::xxh3_64(record.0.as_bytes()) as u32 % PARTS;
+    let part = hash(&record.0) as u32 % PARTS;
     let mut stored = open(tx, topic, part)?;
     stored.last += 1;
     part_of(topic, part).1.insert(tx, &stored.last, record).map(drop)

@@ -6,7 +6,7 @@
 use std::sync::Once;
 
 use super::parts::{Part, Record, open, part_of};
-use super::{Batch, Event, PARTS, Read, Topic};
+use super::{Batch, Event, PARTS, Read, Topic, batches};
 use crate::numbering::Start;
 use crate::{Ref, Result, Tx, code, reject};
 
@@ -33,6 +33,7 @@ pub(crate) fn read(tx: &mut Tx<'_>, Read { topic, reader, part, done }: Read) ->
     // A number that this part never gave is of a world that has been lost, and says nothing of what was read of this one.
     let cursor = stored.cursor_of(&reader).max(if done > last || stored.skips.has(done) { 0 } else { done });
     let unread = events.range(cursor + 1..).page(tx, EVENTS_PER_BATCH)?.entries;
+    batches::list(tx, &topic, &unread)?;
     stored.cursors.insert(reader, cursor);
     if let Some(declared) = declared {
         stored.readers.retain(|reader| !declared.retired.contains(&&**reader));

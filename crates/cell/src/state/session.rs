@@ -21,6 +21,8 @@ use crate::request::{Answer, Connection, Identity, MAX_UNACKNOWLEDGED, Outcome, 
 const MAX_UNACKNOWLEDGED_BYTES: usize = 2 << 20;
 /// A session up to this size is logged whole.
 const SMALL_BYTES: usize = 128;
+/// Stands in for an answer that has been withdrawn. No reply is empty.
+const WITHDRAWN: Answer = Ok(Bytes::new());
 
 /// It is stored in the order of its fields.
 #[derive(Debug)]
@@ -144,6 +146,10 @@ impl Session {
         postcard::from_bytes(value.bytes()).ok()
     }
 
+    pub fn acknowledged_in(value: &Value) -> Option<Seq> {
+        oldest_answer(value.bytes())?.0.checked_sub(1)
+    }
+
     pub fn to_value(&self) -> Value {
         let Session {
             identity, connection, unused, epoch, alarm_ms, used_ms, next, answers, presence, ..
@@ -232,14 +238,31 @@ impl Session {
         *count = left;
     }
 
+    /// Forgets these answers, though they may not have been acknowledged. Only an operator's are ever withdrawn.
+    pub fn withdraw(&mut self, seqs: &[Seq]) {
+        let Answers { count, encoded } = &mut self.answers;
+        let old = std::mem::take(encoded);
+        let mut rest = &old[..];
+        for seq in self.next - *count..self.next {
+            let answer = rest.split_off(..length_of(1, rest).expect(WHOLE)).expect(WHOLE);
+            if seqs.contains(&seq) { append(encoded, &WITHDRAWN) } else { encoded.extend_from_slice(answer) }
+        }
+    }
+
     /// What to say to a task that is not to be run now. `None` if it is.
     #[inline]
     pub fn outcome_without_running(&self, seq: Seq) -> Option<Outcome> {
         if seq < self.next {
             let answer = seq.checked_sub(self.next - self.answers.count).map(|nth| self.answers.get(nth));
-            return Some(
-                answer.map_or(Outcome::Forgotten { seq }, |answer| Outcome::Finished { seq, answer }),
-            );
+            return Some(match answer {
+                Some(answer) if self.identity.operator && answer == WITHDRAWN => Outcome::Refused {
+                    message: format!(
+                        "the answer to task {seq} has been erased with an account: open a new session, and read again"
+                    ),
+                },
+                Some(answer) => Outcome::Finished { seq, answer },
+                None => Outcome::Forgotten { seq },
+            });
         }
         let is_early = seq > self.next && !planted::is(Bug::TaskOutOfTurn);
         (is_early || !self.has_room_after(0, 0)).then_some(Outcome::Busy { seq })
@@ -366,6 +389,19 @@ mod tests {
             outcomes,
             [Some(Outcome::Forgotten { seq: 1 }), Some(second), None, Some(Outcome::Busy { seq: 5 })]
         );
+    }
+
+    #[test]
+    fn a_repeat_is_refused_if_its_answer_has_been_withdrawn_and_the_other_answers_stay() {
+        let mut session = after_tasks(4);
+        session.identity.operator = true;
+        session.acknowledge(1);
+        session.withdraw(&[1, 3, 5]);
+        assert_eq!(Session::acknowledged_in(&session.to_value()), Some(1));
+        let session = Session::from_value(&session.to_value()).unwrap();
+        assert!(matches!(session.outcome_without_running(3), Some(Outcome::Refused { .. })));
+        let kept = |seq: Seq| Some(Outcome::Finished { seq, answer: Ok(seq.to_string().into()) });
+        assert_eq!([2, 4, 5].map(|seq| session.outcome_without_running(seq)), [kept(2), kept(4), None]);
     }
 
     #[test]

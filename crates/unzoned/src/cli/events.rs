@@ -32,14 +32,22 @@ pub(super) struct Events {
 impl Events {
     pub fn run(self) -> anyhow::Result<()> {
         let Events { login, reader, once, topic } = self;
-        login.of_operator().play(async |client: &Client| {
+        let login = login.of_operator();
+        let follow_all = async |client: &Client| {
             let reads =
                 (0..PARTS).map(|part| Read { topic: topic.clone(), reader: reader.clone(), part, done: 0 });
             tokio::select! {
                 ended = try_join_all(reads.map(|read| follow(client, read, once))) => ended.map(drop),
                 _ = tokio::signal::ctrl_c() => Ok(()),
             }
-        })
+        };
+        // A read that is sent again is refused if an erasure has withdrawn its batch.
+        let in_one_session = async |client: &Client| match follow_all(client).await {
+            Err(error) if matches!(error.downcast_ref(), Some(Error::Refused(_))) => Ok(false),
+            ended => ended.map(|()| true),
+        };
+        while !login.play(&in_one_session)? {}
+        Ok(())
     }
 }
 

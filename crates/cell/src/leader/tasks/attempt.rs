@@ -6,6 +6,7 @@ use unzoned_api::{Key, SLOTS, Slot};
 use super::waiting::Waiting;
 use crate::Run;
 use crate::leader::objects::Objects;
+use crate::request::Seq;
 use crate::state::books::Books;
 use crate::state::session::Session;
 use crate::wire::errand::{Age, Need, Needs};
@@ -24,6 +25,8 @@ pub(super) struct Attempt<'a> {
     /// It has ended for having decoded enough, which counts as a miss too.
     pub has_paused: bool,
     pub id: Option<&'a Key>,
+    /// See [`Host::sent_as`].
+    pub sent_as: Option<(&'a Key, Seq)>,
 }
 
 /// Makes keys that have never been used.
@@ -104,6 +107,7 @@ impl<'a> Attempt<'a> {
             missed: false,
             has_paused: false,
             id: None,
+            sent_as: None,
         }
     }
 
@@ -152,6 +156,20 @@ impl Host for Attempt<'_> {
 
     fn account_in(&self, session: &Value) -> Option<String> {
         Session::identity_in(session).map(|identity| identity.account.into())
+    }
+
+    fn sent_as(&self) -> Option<(Key, Seq)> {
+        self.sent_as.map(|(session, seq)| (session.clone(), seq))
+    }
+
+    fn acknowledged_in(&self, session: &Value) -> Option<Seq> {
+        Session::acknowledged_in(session)
+    }
+
+    fn without_answers(&self, session: &Value, seqs: &[Seq]) -> Option<Value> {
+        let mut session = Session::from_value(session)?;
+        session.withdraw(seqs);
+        Some(session.to_value())
     }
 
     fn task_id(&self) -> Option<Key> {

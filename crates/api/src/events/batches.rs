@@ -1,0 +1,104 @@
+//! The batches that readers' sessions hold, listed so that an erasure finds those with its account's events.
+//!
+//! A session stores each answer until it is acknowledged. An erasure withdraws the answer, which only a repeat of that very
+//! read can notice.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::parts::{Emitter, Record, hash};
+use crate::collections::SortedMap;
+use crate::host::SESSION_KIND;
+use crate::{Key, Object, Ref, Result, Tx};
+
+pub(crate) const UNLIST_BATCHES: &str = "$unlist_batches";
+/// How often a listed session is looked at, to see whether it has ended.
+const LISTED_MS: u64 = 600_000;
+/// A session has up to 2.25 MiB of answers, and its list may be as large as any object.
+const SESSIONS_PER_STEP: usize = 2;
+
+/// It is named after the session. While it exists, that is among the [`holders`], and an [`UNLIST_BATCHES`] is pending.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Batches {
+    batches: Vec<Held>,
+}
+
+#[diagnostic::do_not_recommend]
+impl Object for Batches {
+    const KIND: &'static str = "@batches";
+}
+
+/// Names would not fit, so it has their hashes. If two collide, an answer is withdrawn for nothing.
+#[derive(Clone, Serialize, Deserialize)]
+struct Held {
+    seq: u64,
+    topic: String,
+    emitters: BTreeSet<u32>,
+    keys: BTreeSet<u32>,
+}
+
+/// The names of the sessions.
+fn holders() -> SortedMap<String, ()> {
+    SortedMap::of_kind("@holders", "all")
+}
+
+/// The read that is running is about to reply with these events.
+pub(super) fn list(tx: &Tx<'_>, topic: &str, events: &[(u64, Record)]) -> Result<()> {
+    let records = || events.iter().map(|(_, record)| record);
+    let emitters = records().filter_map(|(.., emitter)| emitter.as_ref().map(Emitter::hash));
+    let emitters = BTreeSet::from_iter(emitters.map(|hash| hash as u32));
+    let may_be_erased = !emitters.is_empty() || tx.handlers.accounts.are_tracked && !events.is_empty();
+    let Some((session, seq)) = tx.sent_as().filter(|_| may_be_erased) else { return Ok(()) };
+    let (name, list) = (session.name(), Ref::<Batches>::named(session.name()));
+    if tx.try_write(&list)?.is_none() {
+        holders().insert(tx, &name.into(), ())?;
+        tx.schedule_builtin(UNLIST_BATCHES, &name, "", LISTED_MS)?;
+    }
+    let keys = records().map(|(key, ..)| hash(key) as u32).collect();
+    tx.write_or_create(&list)?.batches.push(Held { seq, topic: topic.into(), emitters, keys });
+    unlist_acknowledged(tx, name).map(drop)
+}
+
+/// Says whether none is left.
+fn unlist_acknowledged(tx: &Tx<'_>, session: &str) -> Result<bool> {
+    let acknowledged = tx.acknowledged_by(&Key::new(SESSION_KIND, session))?.unwrap_or(u64::MAX);
+    let batches = &mut tx.write(Ref::<Batches>::named(session))?.batches;
+    batches.retain(|held| held.seq > acknowledged);
+    Ok(batches.is_empty())
+}
+
+/// The handler of [`UNLIST_BATCHES`].
+pub(crate) fn unlist_batches(tx: &mut Tx<'_>, session: String) -> Result<()> {
+    if !unlist_acknowledged(tx, &session)? {
+        return tx.schedule_builtin(UNLIST_BATCHES, &session, "", LISTED_MS).map(drop);
+    }
+    holders().discard(tx, &session)?;
+    tx.delete(Ref::<Batches>::named(session))
+}
+
+/// Withdraws the batches with an event of the account from some of the sessions `after` this one, and says whether those
+/// were the last. `topics` say whether their keys are accounts.
+pub(crate) fn withdraw_batches(
+    tx: &Tx<'_>,
+    account: &str,
+    topics: &BTreeMap<String, bool>,
+    after: &mut Option<String>,
+) -> Result<bool> {
+    let account = hash(account) as u32;
+    let is_its = |held: &mut Held| {
+        held.emitters.contains(&account) || held.keys.contains(&account) && topics.get(&held.topic) == Some(&true)
+    };
+    let page = holders().range(..).after(after.take()).page(tx, SESSIONS_PER_STEP)?;
+    for (session, ()) in &page.entries {
+        let list = Ref::<Batches>::named(session);
+        let mut batches = tx.read(&list)?.batches.clone();
+        let seqs = Vec::from_iter(batches.extract_if(.., is_its).map(|held| held.seq));
+        if !seqs.is_empty() {
+            tx.withdraw_answers(&Key::new(SESSION_KIND, session), &seqs)?;
+            tx.write(&list)?.batches = batches;
+        }
+    }
+    *after = page.next;
+    Ok(after.is_none())
+}
