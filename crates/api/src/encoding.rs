@@ -148,7 +148,10 @@ pub(crate) fn decode_object<T: Object>(
             Ok(object) => return Ok(object),
             Err(other) => other,
         };
-        if let Some(Partial(object, more)) = cached.downcast_ref::<Partial<T>>() {
+        // It may have been cached while no field could be dropped.
+        if let Some(Partial(object, more)) = cached.downcast_ref::<Partial<T>>()
+            && !Reading::new(value.bytes(), stamp, key).has_fields_to_drop::<T>()
+        {
             unknown.get_or_init(|| more.clone());
             return Ok(object.clone());
         }

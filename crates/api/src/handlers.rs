@@ -207,7 +207,7 @@ impl Handlers {
         closure: impl FnOnce(&mut Tx<'_>) -> Result<R>,
     ) -> Result<(R, Effects), Rejection> {
         let mut reply = None;
-        let effects = dropping(&self.dropped, || {
+        let effects = dropping(&self.dropped, host, |host| {
             Tx::attempt(self, call, host, |tx| closure(tx).map(|value| reply = Some(value)))
         });
         let effects = effects.map_err(|error| error.into_rejection())?;
@@ -334,7 +334,7 @@ impl Handlers {
 
 impl Logic for Handlers {
     fn run(&self, call: &Call<'_>, host: &mut dyn Host) -> Result<Effects, Rejection> {
-        dropping(&self.dropped, || self.attempt(call, host)).map_err(|error| {
+        dropping(&self.dropped, host, |host| self.attempt(call, host)).map_err(|error| {
             let rejection = error.into_rejection();
             // Whoever runs a hook logs its failures.
             if rejection.code == code::PANICKED && !matches!(call.origin, Origin::Hook(_)) {

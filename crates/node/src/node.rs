@@ -197,7 +197,7 @@ async fn serve(
     runaway::leaks::inherit(&bans, &router.board);
     router.board.bans.get_or_init(|| bans.clone());
     let deaths = Arc::new(Deaths::open(&config.data, &profile.build.id, &bans)?);
-    let rollout = Rollout::follow(&profile.build, control.maps());
+    let rollout = Rollout::follow(&profile.build, &control);
 
     if let Some(services) = logic.services() {
         let id = GatewayId { node: control.id(), shard: shards as u16 };

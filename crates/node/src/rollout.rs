@@ -4,11 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use tokio::sync::watch;
 use tracing::info;
 use unzoned_api::code;
 use unzoned_api::host::{Call, Logic, Origin, Rejection};
-use unzoned_control::{Build, ClusterMap};
+use unzoned_control::{Build, ClusterMap, Control};
 use unzoned_protocol::STAND_IN;
 
 use crate::{NodeConfig, clock};
@@ -36,12 +35,16 @@ pub fn this_build(config: &NodeConfig, logic: &dyn Logic) -> Build {
 pub struct Rollout {
     is_mixed_in_map: AtomicBool,
     is_mixed_until_us: AtomicU64,
+    /// Even one that has died and been replaced, since what it has stored is still there.
+    has_member_of_other_build: AtomicBool,
+    control: Option<Control>,
 }
 
 impl Rollout {
     /// Must be called within a runtime.
-    pub fn follow(build: &Build, mut maps: watch::Receiver<Arc<ClusterMap>>) -> Arc<Rollout> {
-        let (rollout, id) = (Arc::new(Rollout::default()), build.id.clone());
+    pub fn follow(build: &Build, control: &Control) -> Arc<Rollout> {
+        let rollout = Arc::new(Rollout { control: Some(control.clone()), ..Rollout::default() });
+        let (mut maps, id) = (control.maps(), build.id.clone());
         rollout.read(&maps.borrow_and_update(), &id);
         let following = rollout.clone();
         tokio::spawn(async move {
@@ -53,8 +56,9 @@ impl Rollout {
         rollout
     }
 
-    /// A node that holds nothing does not count, or one that has died would keep the builds mixed for ever.
     fn read(&self, map: &ClusterMap, id: &str) {
+        self.has_member_of_other_build.store(map.nodes.iter().any(|it| it.profile.build.id != id), Relaxed);
+        // A node that holds nothing does not count, or one that has died would keep the builds mixed for ever.
         let seats = map.cells.values().flat_map(|wish| &wish.seats);
         let is_mixed = seats.filter_map(|&node| map.member(node)).any(|it| it.profile.build.id != id);
         if self.is_mixed_in_map.swap(is_mixed, Relaxed) != is_mixed {
@@ -75,6 +79,13 @@ impl Rollout {
         let message =
             format!("the game is being upgraded, so try again soon. For now, {}", rejection.message);
         Rejection::new("unavailable", message)
+    }
+
+    /// See [`unzoned_api::host::Host::is_only_build`]. Without etcd, the map may be out of date.
+    pub fn is_only_build(&self) -> bool {
+        self.control.as_ref().is_some_and(Control::is_in_touch)
+            && !self.has_member_of_other_build.load(Relaxed)
+            && !self.is_mixed()
     }
 
     fn is_mixed(&self) -> bool {

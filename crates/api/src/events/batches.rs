@@ -87,7 +87,8 @@ pub(crate) fn withdraw_batches(
 ) -> Result<bool> {
     let account = hash(account) as u32;
     let is_its = |held: &mut Held| {
-        held.emitters.contains(&account) || held.keys.contains(&account) && topics.get(&held.topic) == Some(&true)
+        held.emitters.contains(&account)
+            || held.keys.contains(&account) && topics.get(&held.topic) == Some(&true)
     };
     let page = holders().range(..).after(after.take()).page(tx, SESSIONS_PER_STEP)?;
     for (session, ()) in &page.entries {

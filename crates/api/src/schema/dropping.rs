@@ -1,6 +1,9 @@
 //! Fields that a build has been told to forget, such as one that a newer build added before it was rolled back.
 //!
 //! They are taken out of a value as it is read, so they are gone once it is next written.
+//!
+//! A value does not tell whether it was written before a rollback, or just now, in the next rollout. So while another build
+//! may be running, fields are dropped only from the values that this one vouches for.
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -9,28 +12,35 @@ use rmpv::ValueRef;
 
 use super::unknown::parse_in_place;
 use super::within::text;
+use crate::host::Host;
 
 /// Paths such as `player.bag.*.traded`. Each begins with a kind, or with the task of a timer.
 pub(crate) type Dropped = Arc<[String]>;
 
 thread_local! {
-    static DROPPED: RefCell<Option<Dropped>> = const { RefCell::new(None) };
+    /// With [`Host::is_only_build`].
+    static DROPPED: RefCell<Option<(Dropped, bool)>> = const { RefCell::new(None) };
 }
 
 /// Has all that `attempt` reads lose these fields.
 #[inline]
-pub(crate) fn dropping<R>(fields: &Dropped, attempt: impl FnOnce() -> R) -> R {
-    let outer = (!fields.is_empty()).then(|| DROPPED.replace(Some(fields.clone())));
-    let outcome = attempt();
+pub(crate) fn dropping<R>(
+    fields: &Dropped,
+    host: &mut dyn Host,
+    attempt: impl FnOnce(&mut dyn Host) -> R,
+) -> R {
+    let outer = (!fields.is_empty()).then(|| DROPPED.replace(Some((fields.clone(), host.is_only_build()))));
+    let outcome = attempt(host);
     if let Some(outer) = outer {
         DROPPED.set(outer);
     }
     outcome
 }
 
-/// A value of this kind without its dropped fields. `None` if it has none.
-pub(super) fn strip(kind: &str, body: &[u8]) -> Option<Vec<u8>> {
-    let fields = DROPPED.with_borrow(Clone::clone)?;
+/// A value of this kind without its dropped fields. `None` if it has none, or must keep them for now.
+pub(super) fn strip(kind: &str, body: &[u8], is_trusted: bool) -> Option<Vec<u8>> {
+    let (fields, _) =
+        DROPPED.with_borrow(Clone::clone).filter(|&(_, is_only_build)| is_only_build || is_trusted)?;
     let mut paths = fields.iter().filter_map(|path| path.strip_prefix(kind)?.strip_prefix('.')).peekable();
     paths.peek()?;
     let (mut value, mut stripped) = (parse_in_place(body).ok()?, Vec::with_capacity(body.len()));

@@ -7,7 +7,7 @@ use axum::response::IntoResponse;
 use serde_json::{Value, json};
 use unzoned_client::Client;
 use unzoned_e2e::payments::Payments;
-use unzoned_e2e::{Cluster, Program, until};
+use unzoned_e2e::{Cluster, Program, Socket, until};
 
 use crate::{call, is_unavailable};
 
@@ -100,11 +100,15 @@ async fn a_call_that_is_cancelled_during_a_try_leaves_nothing_of_an_erased_accou
     until("a backup without the account", async || !is_in_a_backup(&cluster, "annabel").await).await;
 }
 
-/// A session must repeat an answer until that is acknowledged.
-#[tokio::test]
-#[should_panic(expected = "a reader's session has an erased account's event")]
-async fn known_bug_an_erasure_leaves_an_event_in_the_last_batch_of_a_reader_that_has_stopped() {
-    let cluster = shop(&Payments::start(|_| None).await, &[]).await;
+async fn erase(cluster: &Cluster, account: &str) {
+    let (op, account) =
+        (Client::open(cluster.options(0, "dev-operator:op")).await.unwrap(), json!({"account": account}));
+    call::<()>(&op, "erase", account.clone()).await;
+    until("the erasure", async || !call::<bool>(&op, "is_being_erased", account.clone()).await).await;
+}
+
+/// Returns a reader that has just got an event of annabel's, and the arguments of that read.
+async fn read_an_event(cluster: &Cluster) -> (Client, Value) {
     let event = json!({"key": "stall of annabel", "from": 0, "count": 1, "commits": true});
     call::<()>(&cluster.client(0, "annabel").await, "report", event).await;
     let reader = Client::open(cluster.options(0, "dev-operator:reader")).await.unwrap();
@@ -113,13 +117,43 @@ async fn known_bug_an_erasure_leaves_an_event_in_the_last_batch_of_a_reader_that
         call::<Value>(&reader, "$read_events", read.clone()).await["events"] != json!([])
     })
     .await;
+    (reader, read)
+}
 
-    let (op, account) =
-        (Client::open(cluster.options(0, "dev-operator:op")).await.unwrap(), json!({"account": "annabel"}));
-    call::<()>(&op, "erase", account.clone()).await;
-    until("the erasure", async || !call::<bool>(&op, "is_being_erased", account.clone()).await).await;
+#[tokio::test]
+async fn an_erasure_takes_its_event_out_of_the_last_batches_of_readers_that_have_stopped_and_they_can_go_on()
+{
+    let cluster = shop(&Payments::start(|_| None).await, &[]).await;
+    let mut readers = Vec::new();
+    for _ in 0..5 {
+        readers.push(read_an_event(&cluster).await);
+    }
+    erase(&cluster, "annabel").await;
     assert!(
         !is_in_a_backup(&cluster, "stall of annabel").await,
         "a reader's session has an erased account's event"
     );
+    for (reader, read) in readers {
+        assert_eq!(call::<Value>(&reader, "$read_events", read).await["events"], json!([]));
+    }
+}
+
+#[tokio::test]
+async fn a_read_that_is_sent_again_gets_the_same_batch_until_an_account_in_that_is_erased() {
+    let cluster = shop(&Payments::start(|_| None).await, &[]).await;
+    let ((_, read), url, token) = (read_an_event(&cluster).await, cluster.node(0).url, "dev-operator:slow");
+    let ((mut socket, session), mut seq, mut first) = (Socket::open(&url, token).await, 0, Value::Null);
+    until("a batch", async || {
+        seq += 1;
+        first = socket.task(seq, "$read_events", read.clone()).await;
+        first["type"] == "committed"
+    })
+    .await;
+    let repeat =
+        async || Socket::resume(&url, token, &session).await.0.task(seq, "$read_events", read.clone()).await;
+
+    erase(&cluster, "bertrand").await;
+    assert_eq!(repeat().await, first);
+    erase(&cluster, "annabel").await;
+    assert_eq!(repeat().await["code"], "refused");
 }

@@ -84,7 +84,7 @@ async fn after_a_rollback_status_shows_the_rejections_and_dropping_the_field_end
     dropping("hero.sword.rune").succeeds().await;
     cluster.up(&[]).await;
     let client = Client::open(cluster.options(0, "dev-operator:ann")).await.unwrap();
-    act(&client, "sharpen", "bob").await;
+    sharpen_once_the_field_is_dropped(&client).await;
     cluster.kill(0).await;
     act(&client, "sharpen", "bob").await;
 
@@ -95,6 +95,41 @@ async fn after_a_rollback_status_shows_the_rejections_and_dropping_the_field_end
         act(&client, "show", "bob").await,
         json!({"gold": 2, "sword": {"edge": 4, "rune": 0}, "title": "Sir"})
     );
+}
+
+#[tokio::test]
+async fn no_field_is_dropped_until_the_last_node_of_another_build_has_gone_back() {
+    let cluster = Cluster::new(ARCHIVE);
+    let client = start_as(&cluster, "wider").await;
+    let bob = json!({"gold": 2, "sword": {"edge": 2, "rune": 7}, "title": "Sir"});
+    call::<()>(&client, "enlist", json!({"hero": "bob", "value": bob})).await;
+    let newer =
+        Program::new(cluster.node(2).command).args(&["--build", "next"]).env("ARCHIVE_BUILD", Some("wider"));
+
+    cluster.down().await;
+    cluster.up(&["--", "--drop-fields", "hero.sword.rune"]).await;
+    cluster.kill(2).await;
+    let mut newer = newer.start(&cluster.log("n3"));
+    let knows_of_it = |node| cluster.saved_map(node)["nodes"].to_string().contains(r#""id":"next""#);
+    until("word of the rollout", async || (0..2).all(knows_of_it)).await;
+    // So only the older build is left to run the task.
+    newer.kill().await.unwrap();
+    let client = Client::open(cluster.options(0, "dev-operator:ann")).await.unwrap();
+    assert_outdated(&client, "sharpen", "bob", "`rune`").await;
+
+    let _older = cluster.start_by_hand(2);
+    sharpen_once_the_field_is_dropped(&client).await;
+}
+
+/// A node drops none while it has lost touch with etcd, as it may on a slow machine.
+async fn sharpen_once_the_field_is_dropped(client: &Client) {
+    until("the field to be dropped", async || {
+        match client.call::<Value, _>("sharpen", &json!({"hero": "bob"})).await {
+            Err(Error::Rejected(it)) if ["outdated", "unavailable"].contains(&&*it.code) => false,
+            other => other.map(|_| true).unwrap(),
+        }
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -53,8 +53,7 @@ pub(super) fn releases(old: &Outlines, new: &Outlines) -> Vec<Change> {
 }
 
 pub(super) fn outlines(name: &str, old: &Outline, new: &Outline) -> Vec<Change> {
-    let mut walk =
-        Walk { old, new, changes: Vec::new(), around: Vec::new(), same: BTreeSet::new() };
+    let mut walk = Walk { old, new, changes: Vec::new(), around: Vec::new(), same: BTreeSet::new() };
     match old.version == new.version {
         true => walk.forms(name, &old.form, &new.form, Effect::Kept),
         false => {

@@ -153,7 +153,7 @@ impl Form {
 
 struct Explorer {
     stored: StoredType,
-    path: Vec<Step>,
+    path: Vec<Step<'static>>,
     types: Vec<Form>,
     seen: BTreeMap<(&'static str, &'static [&'static str]), usize>,
 }
@@ -193,7 +193,7 @@ impl Explorer {
         }
     }
 
-    fn inside(&mut self, step: Step, place: Place) -> Form {
+    fn inside(&mut self, step: Step<'static>, place: Place) -> Form {
         self.path.push(step);
         let form = self.form(place);
         self.path.pop();
@@ -227,7 +227,8 @@ impl Explorer {
             given.push(None);
             let mut examples = None;
             while self.missing(Step::Cut(&given)).is_none()
-                && let Some(example) = examples.get_or_insert_with(|| place.item(at).examples().into_iter()).next()
+                && let Some(example) =
+                    examples.get_or_insert_with(|| place.item(at).examples().into_iter()).next()
             {
                 given[at] = Some(example);
             }
