@@ -16,16 +16,14 @@ use crate::{NodeConfig, clock};
 const MEMORY: Duration = Duration::from_secs(10);
 
 /// Tells this build from others in what it stores: by its program, and by its name if it is given one.
-pub fn build_hash(name: Option<&str>) -> Option<u32> {
-    Some(xxhash_rust::xxh3::xxh3_64_with_seed(
-        name.unwrap_or_default().as_bytes(),
-        crate::program::hash()?.into(),
-    ) as u32)
+pub fn build_hash(name: Option<&str>) -> u32 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(name.unwrap_or_default().as_bytes(), crate::program::hash().into())
+        as u32
 }
 
 /// Unless it is given a name, a build is known by a hash of the program.
 pub fn this_build(config: &NodeConfig, logic: &dyn Logic) -> Build {
-    let hash = || format!("{:08x}", crate::program::hash().unwrap_or_default());
+    let hash = || format!("{:08x}", crate::program::hash());
     let game = config.game.clone().unwrap_or_else(|| logic.game().into());
     Build { game, id: config.build.clone().unwrap_or_else(hash), ..Build::default() }
 }

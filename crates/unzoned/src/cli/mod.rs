@@ -124,7 +124,7 @@ fn run(command: Command, logic: Handlers) -> anyhow::Result<()> {
         Command::Node(node) => {
             check_allocator()?;
             let build = unzoned_node::build_hash(node.0.build.as_deref());
-            run_node(node.0, logic.built_as(build))
+            run_node(node.0, logic.built_as(Some(build)))
         }
         Command::Found(found) => found.run(),
         Command::Cluster(command) => command.run(&logic),
