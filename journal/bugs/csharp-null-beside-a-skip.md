@@ -15,17 +15,22 @@ C# set to null an `Option<u32>` with `#[serde(default = "hundred", skip_serializ
 Every `Option` field that may be left out knows whether it has been set, whatever the schema says of its default.
 The new test showed the opposite fault too: in a class that is also a reply, an option that was never set was sent as null. It is now left out if it has a default.
 
+For replies, the prelude now has a `JsonSchema` derive of its own (`crates/macros/src/json_schema.rs`). It shows the derive of `schemars` a copy of the type in which such a default is never skipped, so the schema has it and the field stays optional.
+C# fills it in, also if it is a list, an enum or a struct. TypeScript gives `undefined` for such a field, which is not null, and Rust uses serde itself.
+
+The default cannot be learnt at run time: a value that is read without the field skips it again when it is written.
+
 ## What it cost
 
-More generated fields are properties.
+More generated fields are properties. A left-out field with a default of its own is no longer null in newly generated C#. `check-release` says once that the schema of a tagged type with such a field has changed.
 
 ## What is left
 
-A skipped default in a reply is still read as null. Its value is neither on the wire nor in the schema, and a reply's type need not have a `Deserialize` from which to learn it. With `#[schemars(!skip_serializing_if)]` the schema has it, and C# reads it.
+The default is still read as null if JSON has it in another form than MessagePack: if it holds an address, a UUID or a map with numbers as keys, or is infinite. So it is with the derive of `schemars` itself, unless the field has `#[schemars(!skip_serializing_if)]`.
 
 ## Tests
 
-"null is sent for an option whose default the schema does not have" failed before the fix. In the case that first showed it, the handler now gets `None`, and the reply is still read as null. `known_bug_a_default_that_a_reply_skips_is_read_as_null` shows that.
+"null is sent for an option whose default the schema does not have" and "a default that a reply skips is read, and so is null" fail without their fixes. `known_bug_an_address_that_a_reply_skips_is_read_as_null` shows what is left.
 
 ## Attempts to break it
 

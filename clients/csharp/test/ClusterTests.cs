@@ -47,10 +47,21 @@ namespace Unzoned.Tests
                 Assert.Equal(terms.Told, 100u);
                 Assert.Same((await tasks.Agree(new() { Terse = null, Range = null, Host = null })).Item2, new[] { false, false, false });
             } },
-            { "known_bug_a_default_that_a_reply_skips_is_read_as_null", async () =>
+            { "a default that a reply skips is read, and so is null", async () =>
             {
                 using var client = await Client.Connect(cluster.For("seller"));
-                Assert.Equal((await new GameClient(client).Tasks.Agree(new())).Item1.Terse, null);
+                var tasks = new GameClient(client).Tasks;
+                var (terms, _) = await tasks.Agree(new());
+                Assert.Equal(terms.Terse, 100u);
+                Assert.Same(terms.Colours!, new[] { Colour.Red });
+                Assert.Equal($"{terms.Delivery?.Days} {terms.Delivery?.Fee}", "-3 100");
+                (terms, _) = await tasks.Agree(new() { Terse = null, Colours = null, Delivery = null });
+                Assert.Equal(terms.Terse == null && terms.Colours == null && terms.Delivery == null, true);
+            } },
+            { "known_bug_an_address_that_a_reply_skips_is_read_as_null", async () =>
+            {
+                using var client = await Client.Connect(cluster.For("seller"));
+                Assert.Equal((await new GameClient(client).Tasks.Agree(new())).Item1.Depot is null, true);
             } },
             { "a walker enters a watcher's sight, moves and leaves it", async () =>
             {

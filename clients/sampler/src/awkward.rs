@@ -141,7 +141,7 @@ pub fn sell(_tx: &mut Tx, offer: Offer, #[serde(default = "hundred")] floor: Opt
     Ok(format!("{:?} {:?} {floor:?}", offer.price, offer.colours.map(|it| it.len())))
 }
 
-/// The schema has none of these defaults, but for the last.
+/// By itself, `schemars` gives none of these defaults but that of `told`.
 #[derive(Serialize, Deserialize, JsonSchema)]
 pub struct Terms {
     #[serde(default = "hundred", skip_serializing_if = "is_hundred")]
@@ -153,6 +153,42 @@ pub struct Terms {
     #[serde(default = "hundred", skip_serializing_if = "is_hundred")]
     #[schemars(!skip_serializing_if)]
     told: Option<u32>,
+    #[serde(default = "red", skip_serializing_if = "is_red")]
+    colours: Option<Vec<Colour>>,
+    #[serde(default = "usual", skip_serializing_if = "is_usual")]
+    delivery: Option<Delivery>,
+    #[serde(default = "home", skip_serializing_if = "is_home")]
+    depot: Option<IpAddr>,
+}
+
+#[derive(Serialize, Deserialize, JsonSchema, PartialEq)]
+#[serde(default)]
+pub struct Delivery {
+    days: i8,
+    #[serde(skip_serializing_if = "is_hundred")]
+    fee: Option<u32>,
+}
+
+impl Default for Delivery {
+    fn default() -> Delivery {
+        Delivery { days: -3, fee: hundred() }
+    }
+}
+
+fn usual() -> Option<Delivery> {
+    Some(Delivery::default())
+}
+
+fn is_usual(delivery: &Option<Delivery>) -> bool {
+    *delivery == usual()
+}
+
+fn is_red(colours: &Option<Vec<Colour>>) -> bool {
+    matches!(colours.as_deref(), Some([Colour::Red]))
+}
+
+fn is_home(address: &Option<IpAddr>) -> bool {
+    *address == home()
 }
 
 fn is_hundred(price: &Option<u32>) -> bool {

@@ -83,15 +83,21 @@ pub use timers::TimerHandle;
 pub use tx::Tx;
 pub use unzoned_macros::{Codec, Object, task};
 
+/// The name also stands for the derive of `schemars`. Ours takes the place of that only if this is imported with `*`.
+mod schema_trait {
+    pub use schemars::JsonSchema;
+}
+
 /// What nearly every file of a game uses. Deriving `Serialize` also needs `serde` among its dependencies.
 pub mod prelude {
     pub use rand::Rng as _;
     // The derive finds its crate by this name, so a game need not depend on it.
-    pub use schemars::{self, JsonSchema};
+    pub use schemars;
     pub use serde::{Deserialize, Serialize};
-    pub use unzoned_macros::{Codec, task};
+    pub use unzoned_macros::{Codec, JsonSchema, task};
 
     pub use crate::collections::{Map, Page, Queue, RankedMap, SortedMap};
+    pub use crate::schema_trait::*;
     pub use crate::space::{Eye, Looks, Space, Spot};
     pub use crate::{Bytes, Leaving, Object, Ref, Result, Task as _, TimerHandle, Tx, reject, watch};
 }
@@ -99,10 +105,15 @@ pub mod prelude {
 /// For the macros' output only.
 #[doc(hidden)]
 pub mod __private {
+    pub use unzoned_macros::remove;
     pub use {inventory, serde};
 
     pub use crate::schema::{Reading, version_before};
     pub use crate::task::Outcome;
+
+    pub fn never<T>(_: &T) -> bool {
+        false
+    }
 
     pub mod codec {
         pub use crate::codec::{Changes, Codec, Input, Proof, Prover, Sink, Unproved, deepest};

@@ -1,8 +1,9 @@
-//! `#[task]`, `#[derive(Object)]` and `#[derive(Codec)]`. Games get them from `unzoned::prelude`.
+//! `#[task]`, and the derives of `Object`, `Codec` and `JsonSchema`. Games get them from `unzoned::prelude`.
 //!
 //! None adds a name to the module that uses it. Their compile errors are pinned in `crates/api/tests/ui`.
 
 mod codec;
+mod json_schema;
 mod object;
 mod shape;
 mod task;
@@ -42,6 +43,19 @@ pub fn object(item: TokenStream) -> TokenStream {
 #[proc_macro_derive(Codec, attributes(serde))]
 pub fn codec(item: TokenStream) -> TokenStream {
     codec::expand(&parse_macro_input!(item)).unwrap_or_else(Error::into_compile_error).into()
+}
+
+/// Describes a type for generated clients. It is the derive of `schemars`, but also gives a default that would be skipped.
+#[proc_macro_derive(JsonSchema, attributes(schemars, serde, validate, garde))]
+pub fn json_schema(item: TokenStream) -> TokenStream {
+    json_schema::expand(parse_macro_input!(item)).into()
+}
+
+/// For that derive's output only.
+#[doc(hidden)]
+#[proc_macro_attribute]
+pub fn remove(_options: TokenStream, _item: TokenStream) -> TokenStream {
+    TokenStream::new()
 }
 
 /// Where the calling crate finds the API: in `unzoned` if it depends on that, or else in `unzoned-api`.

@@ -2,6 +2,7 @@
 
 use serde_json::Value;
 
+use super::defaults::fill_in;
 use super::forms::{Content, Field, Form, Variant};
 use super::names::{Scope, block, comment, literal};
 use super::types::{Type, Types};
@@ -17,6 +18,8 @@ pub(super) struct Member<'a> {
     pub is_optional: bool,
     /// For an option whose default need not be `None`. It is left out until it is set, and null is then sent.
     pub sends_null: bool,
+    /// The game's. It is null if the schema has none.
+    default: &'a Value,
 }
 
 impl<'a> Member<'a> {
@@ -30,7 +33,8 @@ impl<'a> Member<'a> {
         let is_option =
             matches!(of, Type::Option(_)) || list(schema, "anyOf").iter().any(|it| it["type"] == "null");
         let sends_null = may_have_default && is_option;
-        Member { key, name, of: if is_optional { of.optional() } else { of }, is_optional, sends_null }
+        let of = if is_optional { of.optional() } else { of };
+        Member { key, name, of, is_optional, sends_null, default: &schema["default"] }
     }
 
     pub fn as_parameter(&self) -> String {
@@ -42,8 +46,16 @@ impl<'a> Member<'a> {
         }
     }
 
-    fn as_field(&self, default: &Value) -> String {
-        let (name, of) = (&self.name, self.of.name());
+    /// What a reader does if the field has not come.
+    fn if_left_out(&self) -> Option<String> {
+        let name = Some(&self.name).filter(|_| self.is_optional)?;
+        let is_left_out =
+            if self.sends_null { format!("!v.__{name}.IsSet") } else { format!("v.{name} is null") };
+        Some(format!("if ({is_left_out}) {}\n", fill_in(&format!("v.{name}"), &self.of, self.default)?))
+    }
+
+    fn as_field(&self) -> String {
+        let (name, of, default) = (&self.name, self.of.name(), self.default);
         if !self.sends_null {
             return declare_field(name, &self.of, default);
         }
@@ -62,7 +74,7 @@ pub(super) fn write_members(members: &[Member], owner: &str, tag: Option<(&str, 
     let mut writes = String::from_iter(
         tag.map(|(key, it)| format!("\n    .String({}).String({})", literal(key), literal(it))),
     );
-    for Member { key, name, of, is_optional, sends_null } in members {
+    for Member { key, name, of, is_optional, sends_null, .. } in members {
         let (key, value) = (literal(key), format!("{owner}{name}"));
         writes += &match of {
             _ if *sends_null => {
@@ -182,13 +194,14 @@ fn write_by_variant(name: &str, arms: &str) -> String {
 
 fn declare_fields<'a>(types: &Types, mut scope: Scope, fields: &[Field<'a>]) -> (Vec<Member<'a>>, String) {
     let members = Vec::from_iter(fields.iter().map(|field| {
-        // The schema lacks a default that would be skipped or cannot be written, and has null for an infinite one.
+        // The schema may lack a default that would be skipped or cannot be written, and has null for an infinite one.
         let may_have_default = field.is_optional || field.schema.get("default").is_some();
         Member::new(types, scope.upper(field.name), field, may_have_default)
     }));
-    let lines = members.iter().zip(fields).map(|(member, Field { schema, .. })| {
-        comment(&description(schema)) + &member.as_field(&schema["default"])
-    });
+    let lines = members
+        .iter()
+        .zip(fields)
+        .map(|(member, Field { schema, .. })| comment(&description(schema)) + &member.as_field());
     let lines = lines.collect();
     (members, lines)
 }
@@ -208,5 +221,6 @@ fn read_members(class: &str, members: &[Member]) -> String {
     };
     let cases = members.iter().map(case).collect::<String>() + "default: r.Value(); break;";
     let each = block("for (int left = r.Map(); left > 0; left--)", &block("switch (r.Key())", &cases));
-    format!("var v = new G::{class}();\n{each}return v;")
+    let defaults = String::from_iter(members.iter().filter_map(Member::if_left_out));
+    format!("var v = new G::{class}();\n{each}{defaults}return v;")
 }

@@ -4,6 +4,7 @@
 //! compilers strip. `U::` and `G::` say whose a type is, so that a game may call its own whatever it likes.
 
 mod classes;
+mod defaults;
 mod forms;
 mod names;
 mod types;
