@@ -1,6 +1,6 @@
-# `left-out-tagged-struct`: a tagged struct that would be left out cannot gain a field
+# `left-out-tagged-struct`: a tagged struct that would be left out could not gain a field
 
-Found by an AI model that tested the system and had not written it. It is open.
+Found by an AI model that tested the system and had not written it.
 
 ## How it showed
 
@@ -12,8 +12,17 @@ A tag is [told from a renamed field](tagged-struct-beside-an-alias.md) only by b
 
 ## Fix
 
-None has been tried. The read is refused, so nothing is lost.
+If the first search for tags does not help, two more give each missing field of such a struct a sample, and then another. At most one is the field's default, and a struct that differs from its default must be written.
+Only the tags are kept from those passes. A tagged struct whose fields are all zero or empty also counts as blank, so to leave it out needs no new revision.
+
+To take a first field whose value is the struct's name for its tag would be simpler. But a renamed field may hold that very text.
+
+A new field that refuses both samples, as a checked string may, still leaves the read refused. Nothing that serde shows then tells the tag from a rename.
+
+## What it cost
+
+A value that is `wrong_type` is decoded at least twice more.
 
 ## Tests
 
-`known_bug_a_tagged_struct_gains_a_field_though_it_would_now_be_left_out` shows it.
+`a_tagged_struct_gains_a_field_though_it_would_now_be_left_out` and `tagged_structs_that_would_be_left_out_gain_fields_of_all_sorts_and_a_rename_is_still_refused` fail without the fix.

@@ -3,7 +3,7 @@
 //! They are taken out of a value as it is read, so they are gone once it is next written.
 //!
 //! A value does not tell whether it was written before a rollback, or just now, in the next rollout. So while another build
-//! may be running, fields are dropped only from the values that this one vouches for.
+//! may be running, fields are dropped only from the values of lower revisions.
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -38,9 +38,9 @@ pub(crate) fn dropping<R>(
 }
 
 /// A value of this kind without its dropped fields. `None` if it has none, or must keep them for now.
-pub(super) fn strip(kind: &str, body: &[u8], is_trusted: bool) -> Option<Vec<u8>> {
+pub(super) fn strip(kind: &str, body: &[u8], is_older: bool) -> Option<Vec<u8>> {
     let (fields, _) =
-        DROPPED.with_borrow(Clone::clone).filter(|&(_, is_only_build)| is_only_build || is_trusted)?;
+        DROPPED.with_borrow(Clone::clone).filter(|&(_, is_only_build)| is_only_build || is_older)?;
     let mut paths = fields.iter().filter_map(|path| path.strip_prefix(kind)?.strip_prefix('.')).peekable();
     paths.peek()?;
     let (mut value, mut stripped) = (parse_in_place(body).ok()?, Vec::with_capacity(body.len()));

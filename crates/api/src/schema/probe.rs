@@ -125,7 +125,12 @@ pub enum Asked {
 type Names = &'static [&'static str];
 
 fn probe<T: DeserializeOwned>(path: &[Step]) -> Option<Asked> {
-    T::deserialize(Probe { path: Some(path), within: type_name::<T>(), depth: 0, part: 0, parts: 0 }).err()?.0
+    T::deserialize(Probe { path: Some(path), within: type_name::<T>(), ..Probe::default() }).err()?.0
+}
+
+/// Some value of a type, or another one. So at most one of the two is its default.
+pub(super) fn sample<'de, S: DeserializeSeed<'de>>(seed: S, is_other: bool) -> Option<S::Value> {
+    Probe { is_other, ..Probe::default() }.offer(seed).ok()
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -146,11 +151,13 @@ impl de::Error for Stop {
     }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Probe<'a> {
     /// What is left of it. `None` beside the path, where any sample will do.
     path: Option<&'a [Step<'a>]>,
     within: &'static str,
+    /// See [`sample`].
+    is_other: bool,
     depth: u8,
     /// The next of a container's items or entries, and how many it has.
     part: usize,
@@ -184,9 +191,9 @@ impl Probe<'_> {
         Probe { parts, ..self }
     }
 
-    /// A sample of a list or a map is empty.
+    /// The usual sample of a list or a map is empty.
     fn with_one_on_the_path(self) -> Self {
-        self.with_parts(self.path.is_some().into())
+        Probe { is_other: false, ..self }.with_parts((self.path.is_some() || self.is_other).into())
     }
 
     fn next_part(&mut self) -> Option<Self> {
@@ -229,10 +236,10 @@ impl Probe<'_> {
 }
 
 macro_rules! plain {
-    ($($($method:ident $word:literal)|+ => $visit:ident $sample:tt,)*) => {$($(
+    ($($($method:ident $word:literal)|+ => $visit:ident $sample:tt or $other:tt,)*) => {$($(
         fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Stop> {
             self.stop_if_there(Asked::Plain { word: $word, within: self.within::<V::Value>() })?;
-            visitor.$visit $sample
+            if self.is_other { visitor.$visit $other } else { visitor.$visit $sample }
         }
     )+)*};
 }
@@ -242,21 +249,22 @@ impl<'de> Deserializer<'de> for Probe<'_> {
 
     // The samples suit a number that may not be zero, a timer's handle and a UUID.
     plain! {
-        deserialize_bool "bool" => visit_bool(false),
-        deserialize_u8 "u8" | deserialize_u16 "u16" | deserialize_u32 "u32" | deserialize_u64 "u64" => visit_u64(1),
-        deserialize_i8 "i8" | deserialize_i16 "i16" | deserialize_i32 "i32" | deserialize_i64 "i64" => visit_i64(1),
-        deserialize_u128 "u128" | deserialize_i128 "i128" => visit_u64(1),
-        deserialize_f32 "f32" | deserialize_f64 "f64" => visit_f64(1.0),
-        deserialize_char "char" => visit_char('a'),
-        deserialize_identifier "a name" => visit_str("~1"),
-        deserialize_bytes "bytes" | deserialize_byte_buf "bytes" => visit_bytes(&[0; 16]),
-        deserialize_unit "nothing" | deserialize_ignored_any "anything" => visit_unit(),
+        deserialize_bool "bool" => visit_bool(false) or (true),
+        deserialize_u8 "u8" | deserialize_u16 "u16" | deserialize_u32 "u32" | deserialize_u64 "u64" => visit_u64(1) or (2),
+        deserialize_i8 "i8" | deserialize_i16 "i16" | deserialize_i32 "i32" | deserialize_i64 "i64" => visit_i64(1) or (2),
+        deserialize_u128 "u128" | deserialize_i128 "i128" => visit_u64(1) or (2),
+        deserialize_f32 "f32" | deserialize_f64 "f64" => visit_f64(1.0) or (2.0),
+        deserialize_char "char" => visit_char('a') or ('b'),
+        deserialize_identifier "a name" => visit_str("~1") or ("~2"),
+        deserialize_bytes "bytes" | deserialize_byte_buf "bytes" => visit_bytes(&[0; 16]) or (&[1; 16]),
+        deserialize_unit "nothing" | deserialize_ignored_any "anything" => visit_unit() or (),
     }
 
     fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Stop> {
         let within = self.within::<V::Value>();
         self.stop_if_there(Asked::Plain { word: "a string", within })?;
-        visitor.visit_str(crate::collections::sample_handle(within).as_deref().unwrap_or("~1"))
+        let text = if self.is_other { "~2" } else { "~1" };
+        visitor.visit_str(crate::collections::sample_handle(within).as_deref().unwrap_or(text))
     }
 
     fn deserialize_string<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Stop> {
@@ -273,8 +281,8 @@ impl<'de> Deserializer<'de> for Probe<'_> {
         let some = type_name::<V::Value>().strip_prefix("core::option::Option<");
         let within = some.and_then(|it| it.strip_suffix('>')).unwrap_or_default();
         match self.stop_if_there(Asked::Option)?.path {
-            Some(_) => visitor.visit_some(Probe { within, ..self.inside(0) }),
-            None => visitor.visit_none(),
+            None if !self.is_other => visitor.visit_none(),
+            _ => visitor.visit_some(Probe { within, is_other: false, ..self.inside(0) }),
         }
     }
 
@@ -335,9 +343,12 @@ impl<'de> Deserializer<'de> for Probe<'_> {
     fn deserialize_enum<V: Visitor<'de>>(self, _: &str, names: Names, visitor: V) -> Result<V::Value, Stop> {
         let step = match self.stop_if_there(Asked::Enum { rust: type_name::<V::Value>(), names })?.path {
             Some(path) => path[0],
-            None => Step::Named(names.first().ok_or(Stop(None))?),
+            None => Step::Named(if self.is_other { names.last() } else { names.first() }.ok_or(Stop(None))?),
         };
-        visitor.visit_enum(Variant(step, self.inside(0)))
+        visitor.visit_enum(Variant(
+            step,
+            Probe { is_other: self.is_other && names.len() == 1, ..self.inside(0) },
+        ))
     }
 
     fn is_human_readable(&self) -> bool {

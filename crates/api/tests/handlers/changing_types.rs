@@ -529,10 +529,34 @@ fn a_tagged_struct_gains_fields_as_any_other_does_also_under_an_alias() {
     }
 }
 
-/// A known bug: `journal/bugs/left-out-tagged-struct.md`.
 #[test]
-#[should_panic(expected = "a sound object is refused")]
-fn known_bug_a_tagged_struct_gains_a_field_though_it_would_now_be_left_out() {
+fn tagged_structs_that_would_be_left_out_gain_fields_of_all_sorts_and_a_rename_is_still_refused() {
+    fn is_default<T: Default + PartialEq>(it: &T) -> bool {
+        *it == T::default()
+    }
+    parts! {
+        #[derive(Default)] enum Metal { #[default] Tin, Gold }
+        #[derive(Default)] #[serde(tag = "is", default)] struct Rank<T: Default> { stars: u8, new: T }
+    }
+    heroes! {
+        #[derive(Default)] #[serde(default)] struct Badge {
+            #[serde(skip_serializing_if = "is_default")] a: Rank<Option<Metal>>,
+            #[serde(skip_serializing_if = "is_default")] b: Rank<Vec<String>>,
+            #[serde(skip_serializing_if = "is_default", alias = "c")] renamed: Rank<Metal>,
+            #[serde(skip_serializing_if = "is_default")] d: (u8, Rank<bool>),
+        }
+    }
+    let old = json!({"is": "Rank", "stars": 0});
+    let mut world = revised(json!({"a": old, "b": old, "c": old, "d": [0, old]}));
+    assert_eq!(read(&mut world), Ok(Badge::default()));
+    change::<Badge>(&mut world, |badge| badge.a.stars = 2).unwrap();
+    assert_eq!(read::<Badge>(&mut world).unwrap().a, Rank { stars: 2, new: None });
+    let renamed = json!({"a": {"is": "Rank", "stars": 0, "former": "Rank"}});
+    assert_rejected(read::<Badge>(&mut world_with(renamed)), "wrong_type", "`former` is stored but unknown");
+}
+
+#[test]
+fn a_tagged_struct_gains_a_field_though_it_would_now_be_left_out() {
     fn is_blank(rank: &Rank) -> bool {
         (rank.stars, rank.bars) == (0, 0)
     }
