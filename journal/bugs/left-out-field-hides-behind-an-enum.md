@@ -14,18 +14,18 @@ In a tuple struct the object was `wrong_type`. After a `Queue` the check was sil
 ## Fix
 
 Collections get a sample that they take, and tuple structs and variants are probed. Where the probe gives up, the schema's `required` list decides (`cli/release/outline.rs`).
-A field of which neither can tell is listed, and the verdict no longer says that nothing has changed. A zero that has been stored cannot be told from a real one, so nothing heals.
+A zero that has been stored cannot be told from a real one, so nothing heals.
 
-The schema's `minItems` was proposed for tuple structs. But schemars 1.2.3 always gives their whole length there.
+At first a field of which neither could tell was only listed, so that an unchanged program would pass. A script that read the exit status still missed it. Now it fails as "not known", as a tagged type without a schema always has.
+
+That alone would have failed every release of a game with a tagged enum early in a tuple variant, with no remedy. So where a part of a tuple refuses its sample, the probe gives it values that are made from its schema, or that schema's own examples (`cli/release/examples.rs`).
+The schema's `minItems` was proposed instead. But schemars 1.2.3 always gives a tuple struct's whole length there.
 
 ## What it cost
 
-More releases that only add a default fail as "not known". An unchanged program may get a list of fields, and so does a comparison with what an earlier release of Unzoned printed.
-
-## What is left
-
-A listed field does not fail the check, since the two builds print the same, and an unchanged program must pass. So a script that reads only the exit status still misses a new default after a type that refuses its sample, if the object has no schema or the field is in a tuple struct.
+More releases that only add a default fail as "not known". So does an unchanged program with a checked type before a nested field, until it derives `JsonSchema`, and a comparison with what 298533c1 printed, if a nested field has a default.
 
 ## Tests
 
-They are in `cli/release/tests/defaults.rs`. Five failed without the fix, among them `a_new_default_after_a_tagged_enum_is_noticed`. The two `known_bug_` tests show what is left.
+They are in `cli/release/tests/defaults.rs`. Five failed without the first fix, among them `a_new_default_after_a_tagged_enum_is_noticed`.
+`a_new_default_after_a_checked_string_fails_the_check_without_a_schema` and `a_new_default_after_a_tagged_enum_in_a_tuple_struct_fails_the_check` failed without the second.
