@@ -18,7 +18,7 @@ Of 166 promises, 139 held, 15 were broken and 12 were not checked. Many of the 1
 
 **Leads**
 
-- An erasure prefetches 128 timers or replies, whatever their size.
+- An erasure prefetches 128 timers or replies, whatever their size. Tried since, once: 128 timers of 780 KB, nearly the whole default quota, were erased in 4 s on three unoptimized nodes.
 - With 300 players who pinned 1,000 objects each, a bystander was turned away in 2 runs of 3. That may have been the machine.
 - A task at all limits at once took over 15 s, once.
 

@@ -17,6 +17,8 @@ Only the tags are kept from those passes. A tagged struct whose fields are all z
 
 To take a first field whose value is the struct's name for its tag would be simpler. But a renamed field may hold that very text.
 
+## What is left
+
 A new field that refuses both samples, as a checked string may, still leaves the read refused. Nothing that serde shows then tells the tag from a rename.
 
 ## What it cost
@@ -26,3 +28,4 @@ A value that is `wrong_type` is decoded at least twice more.
 ## Tests
 
 `a_tagged_struct_gains_a_field_though_it_would_now_be_left_out` and `tagged_structs_that_would_be_left_out_gain_fields_of_all_sorts_and_a_rename_is_still_refused` fail without the fix.
+`known_bug_a_tagged_struct_that_would_be_left_out_gains_a_field_that_takes_no_sample` shows what is left.

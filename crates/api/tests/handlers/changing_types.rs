@@ -567,6 +567,24 @@ fn a_tagged_struct_gains_a_field_though_it_would_now_be_left_out() {
     assert!(badge(0).is_ok(), "a sound object is refused");
 }
 
+/// A known bug: `journal/bugs/left-out-tagged-struct.md`.
+#[test]
+#[should_panic(expected = "a sound object is refused")]
+fn known_bug_a_tagged_struct_that_would_be_left_out_gains_a_field_that_takes_no_sample() {
+    fn is_blank(rank: &Rank) -> bool {
+        rank.metal == Metal::Tin
+    }
+    parts! {
+        #[derive(Default)] #[serde(tag = "of")] enum Metal { #[default] Tin, Gold }
+        #[derive(Default)] #[serde(tag = "is")] struct Rank { #[serde(default)] metal: Metal }
+    }
+    heroes! { struct Badge { #[serde(default, skip_serializing_if = "is_blank")] rank: Rank } }
+    assert!(
+        read::<Badge>(&mut revised(json!({"rank": {"is": "Rank"}}))).is_ok(),
+        "a sound object is refused"
+    );
+}
+
 #[test]
 fn a_new_spot_or_key_is_not_made_up_of_zeros() {
     use unzoned_api::space;

@@ -46,7 +46,7 @@ impl Events {
             Err(error) if matches!(error.downcast_ref(), Some(Error::Refused(_))) => Ok(false),
             ended => ended.map(|()| true),
         };
-        while !login.play(&in_one_session)? {}
+        while !login.play(in_one_session)? {}
         Ok(())
     }
 }
