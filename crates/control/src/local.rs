@@ -103,6 +103,11 @@ impl SecretsFolder {
         self.0.join("ca.pem")
     }
 
+    /// Holds the name of the cluster for which the nodes' certificates are made.
+    pub fn cluster_name_file(&self) -> PathBuf {
+        self.0.join("cluster-name")
+    }
+
     pub fn admin_token(&self) -> PathBuf {
         self.0.join("admin.token")
     }

@@ -1,7 +1,6 @@
 //! The checks that come before a node writes anything about itself to etcd.
 
 use serde_json::Value;
-use tokio::time::{Instant, timeout_at};
 
 use super::{Etcd, Setback, presence};
 use crate::{ClusterMap, ControlError, Profile, Settings, Terms, admission};
@@ -48,7 +47,7 @@ pub(super) async fn check<F: Future<Output = Result<ClusterMap, Setback>>>(
         return Ok(());
     }
     // Nodes that have just been stopped for an upgrade still hold their leases.
-    let give_up = Instant::now() + presence::PATIENCE;
+    let mut vigil = presence::Vigil::default();
     loop {
         let (entries, seen) = etcd.client.list::<Value>(&etcd.live_prefix).await?;
         // After the keys, so that it describes every node that they show to have registered.
@@ -59,9 +58,10 @@ pub(super) async fn check<F: Future<Output = Result<ClusterMap, Setback>>>(
             presence::is_registered(&entry.value, &member.profile).then(|| member.profile.name.clone())
         });
         let Err(why) = admission::judge(map, &profile, &Vec::from_iter(names)) else { return Ok(()) };
-        if Instant::now() >= give_up || admission::judge(map, &profile, &[]).is_err() {
+        if admission::judge(map, &profile, &[]).is_err()
+            || !vigil.goes_on(etcd, &etcd.live_prefix, seen).await?
+        {
             return Err(ControlError::Unwelcome(why).into());
         }
-        timeout_at(give_up, etcd.client.watch(&etcd.live_prefix, seen)).await.unwrap_or(Ok(()))?;
     }
 }

@@ -12,14 +12,32 @@ use tracing::info;
 
 use super::client::{Guard, Hiccup, Lease, Revision, Status};
 use super::{Etcd, Setback};
-use crate::{ClusterMap, ControlError, Health, Profile, Report, Span, Trust};
+use crate::{ClusterMap, ControlError, EtcdTerm, Health, Profile, Report, Span, Trust};
 
 /// Cells fail over by themselves, long before this. It only starts the planner's much longer wait.
 const LEASE_TTL: Duration = Duration::from_secs(5);
 const RENEW_INTERVAL: Duration = Duration::from_millis(1500);
 const ALARM_INTERVAL: Duration = Duration::from_secs(5);
 /// By now a dead holder's lease has run out, even if etcd has just restarted and extended it.
-pub(super) const PATIENCE: Duration = Duration::from_secs(8);
+const PATIENCE: Duration = Duration::from_secs(8);
+
+/// Outwaits the leases of dead nodes. Each new leader of etcd renews them all, and so begins the wait again.
+#[derive(Default)]
+pub(super) struct Vigil(Option<(EtcdTerm, Instant)>);
+
+impl Vigil {
+    /// Waits until `key` is worth reading again. False if its holders have outlived their leases, and so are alive.
+    pub async fn goes_on(&mut self, etcd: &Etcd, key: &str, seen: Revision) -> Result<bool, Hiccup> {
+        let (.., term) = etcd.client.last_changed(key).await?;
+        self.0.take_if(|&mut (began_in, _)| began_in != term);
+        let (_, give_up) = *self.0.get_or_insert((term, Instant::now() + PATIENCE));
+        if Instant::now() >= give_up {
+            return Ok(false);
+        }
+        timeout_at(give_up, etcd.client.watch(key, seen)).await.unwrap_or(Ok(()))?;
+        Ok(true)
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Record {
@@ -56,17 +74,17 @@ impl<'a> Presence<'a> {
     /// Takes the node's name, unless another live process has it.
     pub async fn claim(etcd: &'a Etcd, profile: &'a Profile) -> Result<Presence<'a>, Setback> {
         let key = format!("{}{}", etcd.live_prefix, profile.name);
-        let give_up = Instant::now() + PATIENCE;
+        let mut vigil = Vigil::default();
         while let (Some(holder), seen) = etcd.client.get::<Record>(&key).await? {
             let peer = holder.value.peer;
             if peer == profile.peer {
                 // We listen on the holder's address, so it is dead, or it is this very process.
                 etcd.client.revoke(holder.lease).await?;
-            } else if Instant::now() >= give_up {
-                return Err(ControlError::NameTaken { name: profile.name.clone(), peer }.into());
             } else {
                 info!("waiting to see if the node of this name at {peer} is still alive");
-                timeout_at(give_up, etcd.client.watch(&key, seen)).await.unwrap_or(Ok(()))?;
+                if !vigil.goes_on(etcd, &key, seen).await? {
+                    return Err(ControlError::NameTaken { name: profile.name.clone(), peer }.into());
+                }
             }
         }
         let presence = Presence { etcd, profile, key, lease: etcd.client.grant(LEASE_TTL).await? };

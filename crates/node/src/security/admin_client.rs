@@ -34,10 +34,15 @@ impl AdminAccess {
     /// A client for the cluster at these addresses. What no flag gave comes from its folder, if it has one.
     pub fn client(&self, cluster: &Addresses) -> anyhow::Result<AdminClient> {
         let secrets = cluster.secrets.as_ref();
+        let name_in_folder =
+            || Some(std::fs::read_to_string(secrets?.cluster_name_file()).ok()?.trim().into());
         AdminClient::new(
             self.admin_token_file.clone().or(secrets.map(SecretsFolder::admin_token)),
             self.cluster_ca_file.clone().or(secrets.map(SecretsFolder::authorities)),
-            self.cluster_name.clone().unwrap_or_else(|| NodeConfig::default().cluster_name),
+            self.cluster_name
+                .clone()
+                .or_else(name_in_folder)
+                .unwrap_or_else(|| NodeConfig::default().cluster_name),
         )
     }
 }

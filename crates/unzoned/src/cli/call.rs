@@ -1,6 +1,5 @@
 //! `call`: plays one task from the command line, through the same client and protocol as any player.
 
-use std::io::Write;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -8,9 +7,9 @@ use serde_json::Value;
 use unzoned_api::Handlers;
 use unzoned_client::Client;
 
-use super::arguments;
 use super::login::Login;
 use super::schemas::Schemas;
+use super::{arguments, output};
 
 #[derive(clap::Args)]
 pub(super) struct Call {
@@ -45,8 +44,7 @@ impl Call {
             }
         })?;
         let reply = unpack(&reply.0)?;
-        // A reader such as `head` may leave early.
-        let _ = writeln!(std::io::stdout(), "{}", json(reply));
+        output::print(&json(reply)).context("the task has committed, but its reply is lost")?;
         Ok(())
     }
 }

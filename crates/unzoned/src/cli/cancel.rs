@@ -67,9 +67,12 @@ fn cancel_all(login: &Login, timers: impl Iterator<Item = Key>, ends_sessions: b
         let mut failures = 0;
         while let Some((timer, outcome)) = outcomes.next().await {
             match outcome {
-                Ok(true) => output::print(&format!("{timer}: cancelled")),
+                Ok(true) => _ = output::print(&format!("{timer}: cancelled"))?,
                 Ok(false) => {
-                    output::print(&format!("{timer}: no such {}. It has run, or been cancelled", noun(timer)))
+                    output::print(&format!(
+                        "{timer}: no such {}. It has run, or been cancelled",
+                        noun(timer)
+                    ))?;
                 }
                 Err(error) => {
                     eprintln!("{timer}: {error:#}");

@@ -21,7 +21,6 @@ const AUTHORITY_DAYS: f64 = 7300.0;
 /// Another machine's clock may be behind this one's.
 const BACKDATING: Duration = Duration::from_secs(3600);
 const AUTHORITY: &str = "ca";
-const CLUSTER_NAME_FILE: &str = "cluster-name";
 /// In every certificate, for tools on the same machine. etcd also calls itself there.
 const LOOPBACK: [&str; 3] = ["localhost", "127.0.0.1", "::1"];
 
@@ -98,7 +97,7 @@ pub(super) fn init(dir: &Path, cluster_name: &str) -> anyhow::Result<()> {
             write(&file, &format!("{:032x}{:032x}\n", rand::random::<u128>(), rand::random::<u128>()))?;
         }
     }
-    write(&dir.join(CLUSTER_NAME_FILE), &format!("{cluster_name}\n"))?;
+    write(&SecretsFolder(dir.into()).cluster_name_file(), &format!("{cluster_name}\n"))?;
     let key = new_key()?;
     let mut params =
         params(&format!("{cluster_name} authority {:08x}", rand::random::<u32>()), AUTHORITY_DAYS);
@@ -110,7 +109,7 @@ pub(super) fn init(dir: &Path, cluster_name: &str) -> anyhow::Result<()> {
 
 impl Leaf {
     pub fn issue_for_node(&self) -> anyhow::Result<()> {
-        let cluster_name = read(&self.dir.join(CLUSTER_NAME_FILE))?;
+        let cluster_name = read(&SecretsFolder(self.dir.clone()).cluster_name_file())?;
         self.issue(Some(&cluster_host(cluster_name.trim())?.to_str()))
     }
 

@@ -30,7 +30,7 @@ impl Inspect {
         let answer =
             Admin::new(&self.access, &cluster)?.ask_any(&cluster, "api/object", &[("key", key.as_str())])?;
         let inspection: Inspection = serde_json::from_str(&answer)?;
-        output::print(&if self.json { output::pretty(&answer) } else { describe(&inspection) });
+        output::print(&if self.json { output::pretty(&answer) } else { describe(&inspection) })?;
         ensure!(
             self.json || inspection.stored.is_some(),
             "there is no such object: a key is a kind and a name, as in ship/7"

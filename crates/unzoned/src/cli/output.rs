@@ -1,7 +1,8 @@
 //! Tables and JSON for a terminal. Players choose keys, values and accounts, so none of them may steer it.
 
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 
+use anyhow::Context;
 use comfy_table::{Table, presets};
 use unzoned_api::Key;
 
@@ -19,9 +20,12 @@ pub(super) fn pretty(json: &str) -> String {
     Vec::from_iter(text.lines().map(harmless)).join("\n")
 }
 
-pub(super) fn print(text: &str) {
-    // A reader such as `head` may leave early.
-    let _ = writeln!(std::io::stdout(), "{text}");
+/// False if the reader has left, as `head` does. That is no failure.
+pub(super) fn print(text: &str) -> anyhow::Result<bool> {
+    match writeln!(std::io::stdout(), "{text}") {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(false),
+        printed => printed.map(|()| true).context("cannot print"),
+    }
 }
 
 /// Besides controls, there are marks that end a line, or turn it round.

@@ -65,7 +65,7 @@ impl Status {
         } else {
             tables(&nodes, &cells)
         };
-        output::print(&text);
+        output::print(&text)?;
         for node in &nodes {
             if let Err(AdminError::Refused(why)) = &node.answer {
                 bail!("cannot ask {}: {why}", node.admin);

@@ -58,7 +58,7 @@ impl ListStuck {
             format!(
                 "{table}\n\nEach is tried again and again. `cancel` deletes the game's timers, by name or by --task."
             )
-        });
+        })?;
         listing.check_whole()
     }
 }

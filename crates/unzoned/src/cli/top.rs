@@ -75,7 +75,7 @@ impl Top {
                 output::pretty(&Value::from_iter(part.fields().iter().filter_map(field)).to_string())
             }
             (false, _) => self.tables(serde_json::from_str(&answer)?),
-        });
+        })?;
         Ok(())
     }
 

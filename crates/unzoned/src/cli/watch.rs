@@ -1,11 +1,10 @@
 //! `watch`: prints what a player would see of one object, each time that it changes.
 
-use std::io::Write;
-
 use unzoned_client::Client;
 
 use super::call::json;
 use super::login::Login;
+use super::output;
 
 #[derive(clap::Args)]
 pub(super) struct Watch {
@@ -27,8 +26,7 @@ impl Watch {
                     value = watch.changed() => value?.unwrap_or(rmpv::Value::Nil),
                     _ = tokio::signal::ctrl_c() => return Ok(()),
                 };
-                // A reader such as `head` may leave early.
-                if writeln!(std::io::stdout(), "{}", json(value)).is_err() || self.once {
+                if !output::print(&json(value))? || self.once {
                     return Ok(());
                 }
             }

@@ -130,3 +130,10 @@ async fn status_takes_a_folder_or_addresses_and_copes_with_dead_nodes() {
     cluster.down().await;
     cluster.command(&["status", "--cluster", "DIR"]).fails_saying(&["no node answers"]).await;
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_command_fails_if_its_output_meets_a_full_disk() {
+    let print = Program::new(["sh", "-c", "\"$0\" check-release --print > /dev/full", TESTBED]);
+    print.fails_saying(&["cannot print", "No space left"]).await;
+}

@@ -225,3 +225,10 @@ async fn a_secret_whose_stat_fails_is_not_written_over() {
     init.fails_saying(&["cannot look for"]).await;
     assert_eq!(std::fs::read_to_string(secret).unwrap(), "ours");
 }
+
+#[tokio::test]
+async fn a_secured_cluster_may_have_a_name_of_its_own() {
+    let cluster = cluster(&["--secure", "--nodes", "1", "--", "--cluster-name", "beta"]).await;
+    assert_eq!(secret(&cluster, "secrets/cluster-name"), "beta\n");
+    cluster.command(&["status", "--cluster", "DIR"]).succeeds().await;
+}

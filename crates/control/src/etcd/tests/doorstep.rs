@@ -1,12 +1,15 @@
 //! Which nodes are let in while the others change builds.
 
+use std::time::Duration;
+
 use serde_json::json;
 
 use super::server::Server;
 use super::{profile, settings, store_a_world};
-use crate::Span;
-use crate::etcd::Etcd;
+use crate::etcd::presence::Presence;
 use crate::etcd::registry::Registry;
+use crate::etcd::{Etcd, Setback, doorstep};
+use crate::{Profile, Span};
 
 #[tokio::test]
 async fn a_node_is_not_refused_for_one_that_was_upgraded_after_it_read_the_map() {
@@ -20,4 +23,26 @@ async fn a_node_is_not_refused_for_one_that_was_upgraded_after_it_read_the_map()
 
     let registry = Registry::new(&etcd, &settings, None).unwrap();
     assert!(registry.map_to_join(Some(&as_read)).await.is_ok(), "it is refused for a build that has stopped");
+}
+
+#[tokio::test]
+async fn a_dead_node_keeps_nobody_out_though_elections_in_etcd_prolong_its_lease() {
+    let (server, dir) = (Server::start(3).await, tempfile::tempdir().unwrap());
+    let (mut map, mut old) = (store_a_world(&server, 3).await, profile(1));
+    old.build.wire = Span { oldest: 1, newest: 1 };
+    map.register(old.clone());
+    let (etcd, settings) = (Etcd::new(server.new_client(), "/c"), settings(&dir, server.url(), 3));
+    assert!(Presence::claim(&etcd, &old).await.is_ok());
+
+    let moved = Profile { peer: "elsewhere:1".into(), ..profile(1) };
+    let elect_twice = async {
+        for _ in 0..2 {
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            server.elect().await;
+        }
+    };
+    let check = doorstep::check(&etcd, &settings, &map, || async { Ok(map.clone()) });
+    let (checked, claimed, ()) = tokio::join!(check, Presence::claim(&etcd, &moved), elect_twice);
+    let is_refused = |outcome| matches!(outcome, Err(Setback::Refused(_)));
+    assert_eq!([checked, claimed.map(drop)].map(is_refused), [false; 2]);
 }

@@ -5,7 +5,6 @@
 use std::path::Path;
 
 use unzoned_control::local::{ClusterFile, SecretsFolder};
-use unzoned_node::NodeConfig;
 
 use super::commands::{SECURE_LAST_FLAG, is_last_flag, set_flag};
 use crate::cli::certs::{self, Leaf};
@@ -14,11 +13,12 @@ const ETCD: &str = "etcd";
 const DAYS: f64 = 3650.0;
 
 /// Keeps the secrets of an earlier attempt.
-pub(super) fn begin(dir: &Path) -> anyhow::Result<()> {
+pub(super) fn begin(dir: &Path, node_flags: &[String]) -> anyhow::Result<()> {
     if SecretsFolder::find(dir).is_some() {
         return Ok(());
     }
-    certs::init(&SecretsFolder::of_cluster(dir).0, &NodeConfig::default().cluster_name)
+    let config = crate::cli::node_config(&[&[crate::cli::program()?, "node".into()], node_flags].concat())?;
+    certs::init(&SecretsFolder::of_cluster(dir).0, &config.cluster_name)
 }
 
 /// Gives each process of a secured cluster a certificate, if it has none yet, and the flags that use it.

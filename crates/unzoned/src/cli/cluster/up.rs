@@ -64,7 +64,7 @@ impl Up {
             None => commands::new_cluster(&folder.path, self.shape(), &mut ports)?,
         };
         if self.secure && is_new {
-            super::secure::begin(&folder.path)?;
+            super::secure::begin(&folder.path, &self.node_flags)?;
         }
         ensure!(
             !self.secure || SecretsFolder::find(&folder.path).is_some(),

@@ -34,7 +34,7 @@ impl CheckRelease {
     pub fn run(self, game: &Handlers) -> anyhow::Result<()> {
         let new = Outlines::of(game);
         let Some(path) = self.from else {
-            output::print(&serde_json::to_string_pretty(&new)?);
+            output::print(&serde_json::to_string_pretty(&new)?)?;
             return Ok(());
         };
         let old = read(&path).with_context(|| format!("cannot learn what {} stores", path.display()))?;
@@ -48,9 +48,9 @@ impl CheckRelease {
         let changes = compare::releases(&old, &new);
         if !changes.is_empty() {
             let row = |it: &Change| vec![format!("{} {}", it.path, it.what), meaning(it.effect).into()];
-            output::print(&(table(["CHANGE", "AFTER A ROLLBACK"], changes.iter().map(row)) + "\n"));
+            output::print(&(table(["CHANGE", "AFTER A ROLLBACK"], changes.iter().map(row)) + "\n"))?;
         }
-        output::print(verdict(&changes)?);
+        output::print(verdict(&changes)?)?;
         Ok(())
     }
 }

@@ -1,0 +1,23 @@
+# `full-disk-output-is-a-success`: commands succeeded though their output was lost
+
+Found by an AI model that tested the system and had not written it.
+
+## How it showed
+
+On a full disk, `check-release --print > FILE`, `status --json` and `inspect` wrote nothing, said nothing and exited with 0.
+
+## Cause
+
+They ignored every error of printing, where only a reader that had left was meant. So did `call`, `watch`, `cancel`, `stuck` and `top`.
+
+## Fix
+
+They all print by one function, which ignores only a broken pipe. `call` says that its task has committed, so that nobody sends it again.
+
+## What it cost
+
+Nothing.
+
+## Test
+
+`a_command_fails_if_its_output_meets_a_full_disk` failed before the fix.

@@ -1,0 +1,25 @@
+# `upgrade-refused-after-an-etcd-election`: an election in etcd made dead nodes look alive
+
+Found by an AI model that tested the system and had not written it.
+
+## How it showed
+
+All nodes of 298533c1 were killed, and new ones started at once. Three seconds later etcd changed its leader. All new nodes exited, blaming an old node that did not run.
+
+## Cause
+
+A starting node waited 8 s for a dead one's lease of 5 s to run out. But each new leader of etcd gives every lease its full time again.
+
+A node that came back at another address waited in the same way for its own name.
+
+## Fix
+
+Both waits are now one, which begins again whenever etcd's term changes (`Vigil`, in `control/src/etcd/presence.rs`).
+
+## What it cost
+
+One more read of etcd at each turn of the wait. A real clash is reported only once etcd has had one leader for 8 s.
+
+## Test
+
+`a_dead_node_keeps_nobody_out_though_elections_in_etcd_prolong_its_lease`, on an etcd of three, was refused in both ways before the fix.
