@@ -1,11 +1,11 @@
-# drain-is-outrun: players who make keys fast enough draw a drain out
+# drain-is-outrun: players who make keys fast enough drew a drain out
 
-**Open.** No data is lost, and the cell serves its players meanwhile.
+**Fixed.** No data was lost, and the cell served its players meanwhile. The simulator showed it.
 
 ## How it showed
 
 It was suspected from [79](../79-seats-that-move.md), and then staged in the simulator. A retiring cell has about 400 idle keys, and may move 20 a second.
-If its slots gain 20 keys a second at first, the drain takes 28 s. With 200 it has not ended after 40 s.
+If its slots gain 20 keys a second at first, the drain took 28 s. With 200 it had not ended after 40 s.
 
 The first staging did not show this. Its keys were all in use, so nearly all slots went within seconds. What it timed was the moving of the keys that players had made before the drain began.
 
@@ -18,19 +18,32 @@ Each has at least one, so the drain does end. But its time grows exponentially w
 
 ## Fix
 
-None. Each of these was considered, and is worse than a slow drain, which an operator can shorten by raising `--move-rate`:
+A new key must be moved, or be on record in memory, or be refused. It is now moved, on top of `--move-rate`, as [a snapshot keeps pace with its log](small-entries-outrun-every-snapshot.md).
 
-- Slots could go ahead of their objects. But each object that waits has a record in both cells' books, so players could fill their memory.
-  We tried it, in three lines: the mover went on handing over while fewer than N objects waited. With no bound, the drain that is outrun took 22 s, but all of the cell's 413 keys were on record at once. With N at 40, or at 160, it was outrun as before.
-  So the bound has to be near the number of the cell's keys, which may be tens of millions. One that fits in memory would pass the test, and not help a cell that gains tens of thousands of keys a second.
-- Whoever makes a key could keep the object, so that it never comes to the retiring cell. That too needs a record in both cells for each, and when players are faster than the mover, those are more than the cell has keys.
-- The mover could exceed `--move-rate` by as much as players add. But that rate is what an operator has said the disks can spare.
-  We tried it, in about ten lines: each byte that a retiring cell gained let one more go. Both drains above then took 20 s. But by default the mover's reads are the tighter limit, at 2,560 objects a second,
-  so it would have broken that flag's promise and helped mostly where the rate was lowered. To read further ahead needs a bound in bytes, and sizes are known only after the read.
-- The cell could answer `busy` to tasks that make keys. Then a drain would be an outage.
+A leader counts the objects and bytes that tasks add to its cell, less those that they take away (`leader/objects/growth.rs`). During a move, the mover may send that much more, and as much faster as they added it in their busiest second (`leader/reshape/pace.rs`).
+Its batches grow by one such second. The credit is kept until the move ends, since a new key is in use, and so goes last.
 
-A new key must be moved, or be on record in memory, or be refused. A cure needs a fourth way: the new home would ask the old one about each key that it does not know, with no title. That is another protocol for handovers.
+A cell that gives only some slots away, as when the world grows, could be outrun likewise. It counts those slots' share of what it gains.
+
+Both drains above now take 20 s, which is what their 400 idle keys need.
+
+## What we considered
+
+| option | why not |
+|---|---|
+| Slots go ahead of their objects | Each object that waits has a record in both cells' memory. With no bound the drain took 22 s, and all 413 keys were on record at once. With a bound of 40 or 160 it was outrun as before |
+| Whoever makes a key keeps the object | That too needs two records for each |
+| Tasks that make keys get `busy` | A drain would be an outage |
+| The new home asks the old one about each key that it does not know | It would keep to the rate, but is another protocol for handovers |
+
+## What it cost
+
+`--move-rate` now limits only what was there before the move. The receiving cells take the new keys' traffic a little sooner than they would have anyway, and the giving cell reads each once.
+
+A new leader starts without credit, so what was added before it goes at the plain rate. That adds to the time, but does not compound. Nor can a mover be faster than its disk and its link. The fix has run only in the simulator.
 
 ## Tests
 
-`known_bug_a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them`, in `sim/tests/scenarios/draining.rs`, is expected to fail. Its twin, with equal rates, passes.
+`a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them`, in `sim/tests/scenarios/draining.rs`, was expected to fail, and passes. It and its twin now also demand that the idle keys keep to the rate. The tests in `pace.rs` bound the excess.
+
+Seeds that drain under load used to get slower players and more time if they outran the mover. That excuse is gone.

@@ -213,7 +213,7 @@ pub struct NodeConfig {
     /// On SIGTERM, how long this node may take to hand over its cells' leads and its players
     #[arg(long, env = "UNZONED_STOP_WITHIN_MS", default_value_t = 20_000, value_name = "MS", help_heading = TUNING)]
     pub stop_within_ms: u64,
-    /// How many bytes a second a cell sends to others when the world grows or shrinks [default: 4MiB]
+    /// How many bytes a second a cell sends to others when the world grows or shrinks, beside what tasks add meanwhile [default: 4MiB]
     #[arg(long, env = "UNZONED_MOVE_RATE", value_name = "SIZE", help_heading = TUNING)]
     pub move_rate: Option<ByteSize>,
     /// The most threads that serve players [default: one for every 2 of this node's cores]

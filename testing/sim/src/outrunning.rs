@@ -1,27 +1,18 @@
 //! Demands that the planner finishes, also while the players play on.
-//!
-//! It has `PATIENCE`, like everything else. The one excuse is a cell that is still retiring because the players made
-//! new keys in it faster than the seed allows it to move them, which draws a drain out exponentially. They then play on
-//! at a rate that the cell can beat, and it has `PATIENCE` once more.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tracing::info;
-use unzoned_api::Key;
-use unzoned_cell::{CellId, Event, Layout, NodeId, Stage};
+use unzoned_cell::{CellId, Event, NodeId, Stage};
 
+use crate::World;
 use crate::disk::Volume;
 use crate::env::{MS, SECOND};
 use crate::world::PATIENCE;
-use crate::{World, unruly};
 
-/// The mover takes at least one batch in each sweep.
-const BATCHES_PER_S: u64 = 40;
 /// What the smallest object costs of `move_bytes_per_s`.
 const KEY_BYTES: u64 = 1024;
-/// A batch grows by a key for this much cache: one in 32 of its entries, at 256 bytes each.
-const CACHE_PER_KEY: usize = 32 * 256;
 /// For how long after the last move a cell that is closing counts as still moving.
 const CLOSING: u64 = 2 * SECOND;
 
@@ -30,33 +21,7 @@ impl World {
         info!("calm, with players");
         self.cluster.mend(self.latest_wall_us());
         self.recover_if_asked();
-        let batches = |world: &World| world.coverage().times("slots_handed_over");
-        let (keys_before, batches_before) = (self.keys_made(), batches(self));
-        let layout_before = Layout::clone(&self.cluster.layout());
-        let Some(obstacle) = self.reshape_patiently() else { return };
-
-        let (cell, new_keys) = (&self.cluster.setup.cell, &self.keys_made() - &keys_before);
-        let layout = self.cluster.layout();
-        let retiring = layout.cell_ids().filter(|&it| layout.stage(it) == Some(Stage::Retiring));
-        let gained = |cell| {
-            new_keys.iter().filter(|key| layout_before.home(key) == cell || layout.home(key) == cell).count()
-        };
-        let keys = retiring.map(gained).max().unwrap_or(0) as u64;
-        let batch_keys = cell.handover_keys.max(cell.cache_bytes / CACHE_PER_KEY);
-        let moves_per_s = (batch_keys as u64 * BATCHES_PER_S).min(cell.move_bytes_per_s / KEY_BYTES);
-        let made_per_s = keys * SECOND / PATIENCE;
-        let moved_per_s = (batches(self) - batches_before) * batch_keys as u64 * SECOND / PATIENCE;
-        let is_outrun = made_per_s > moves_per_s && 2 * moved_per_s >= moves_per_s;
-        assert!(is_outrun, "no progress: {obstacle}{}", self.describe());
-
-        // At half the mover's pace, new keys add less than a third to the time.
-        for habits in self.players.iter_mut().flat_map(|player| &mut player.habits) {
-            habits.pause *= (2 * made_per_s).div_ceil(moves_per_s);
-        }
-        info!(keys, made_per_s, moves_per_s, "the players outrun the mover, and slow down");
-        if let Some(obstacle) = self.reshape_patiently() {
-            panic!("too slow for {keys} keys at {moves_per_s} a second: {obstacle}{}", self.describe());
-        }
+        self.run_while(50 * MS, |world| world.cluster.unhealthy());
     }
 
     /// Waits until the cluster is healthy and in shape. If nothing is left but to move slots, it is given back the time that
@@ -97,27 +62,8 @@ impl World {
         counts
     }
 
-    /// Returns what is still to do after `PATIENCE`.
-    fn reshape_patiently(&mut self) -> Option<String> {
-        let end = self.now() + PATIENCE - SECOND;
-        self.run_while(50 * MS, |world| world.cluster.unhealthy().filter(|_| world.now() < end));
-        self.cluster.unhealthy()
-    }
-
     fn keys_stored(&self) -> u64 {
         let volumes = self.cluster.nodes.iter().flat_map(|node| node.machine.disk.volumes.values());
         BTreeSet::from_iter(volumes.flat_map(Volume::keys)).len() as u64
-    }
-
-    /// The lists, the callers' ids and the tokens that tasks have named. The cluster keeps an object for each id.
-    /// Ids and tokens have stand-ins here, which are spread over the slots just as evenly.
-    fn keys_made(&self) -> BTreeSet<Key> {
-        let tasks = &self.record.history.tasks;
-        let lists = tasks.iter().flat_map(|task| &task.intends).map(|name| Key::new("list", name));
-        let ids = tasks.iter().flat_map(|task| &task.id).map(|id| Key::new("id", id));
-        let tokens = self.record.calls.iter().flat_map(|((session, seq), (_, call))| {
-            (0..unruly::tokens_made(call)).map(move |n| Key::new("token", &format!("{session}-{seq}-{n}")))
-        });
-        lists.chain(ids).chain(tokens).collect()
     }
 }

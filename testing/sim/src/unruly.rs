@@ -6,7 +6,6 @@ use std::time::Duration;
 use unzoned_api::prelude::*;
 use unzoned_api::{Handlers, code};
 use unzoned_check::{Mark, Reply};
-use unzoned_client::Call;
 
 use crate::World;
 use crate::game::{Witness, chase, named, require};
@@ -65,18 +64,6 @@ pub(crate) fn add_to(handlers: Handlers) -> Handlers {
 /// Whether a correct runtime may reject this task so.
 pub(crate) fn may_be_rejected(task: &str, why: &str) -> bool {
     matches!((task, why), ("wander", code::UNSETTLED) | ("flood" | "renew", code::OVER_QUOTA))
-}
-
-/// How many tokens this task creates, if it commits.
-pub(crate) fn tokens_made(call: &Call) -> usize {
-    #[derive(Deserialize)]
-    struct Arguments {
-        names: usize,
-    }
-    if call.name != "christen" {
-        return 0;
-    }
-    1 + rmp_serde::from_slice::<Arguments>(&call.args).expect("they are the handler's own").names
 }
 
 pub(crate) fn order(mark: Mark, task: Unruly) -> Order {

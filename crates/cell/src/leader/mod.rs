@@ -321,7 +321,7 @@ impl Leader {
             .then_some(cx.now.time);
         let loans = self.broker.wake_at().map(|at| at.max(self.listens_from(cx.now)));
         let pass = self.publisher.wake_at(&self.objects).map(|at| at.max(self.listens_from(cx.now)));
-        let moves = self.mover.wake_at(cx).map(|at| at.max(self.listens_from(cx.now)));
+        let moves = self.mover.wake_at().map(|at| at.max(self.listens_from(cx.now)));
         [alarm, jobs, self.jobs.next_batch(), loans, pass, moves, self.group_commit.wake_at(draft)]
             .into_iter()
             .flatten()

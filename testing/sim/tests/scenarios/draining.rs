@@ -49,11 +49,12 @@ fn drain_while_players_make_keys(tasks_per_s: u64) {
     stage.run_for(10 * SECOND);
     stage.apply(Fault::Drain(stage.leader(D), true));
     stage.until("the drain to begin", |world| !world.cluster.layout().moves.is_empty());
-    let give_up = stage.now() + 40 * SECOND;
+    let (began, give_up) = (stage.now(), stage.now() + 40 * SECOND);
     while stage.cluster.layout().stage(D).is_some() {
         assert!(stage.now() < give_up, "the players have outrun the drain");
         make_key(&mut stage);
     }
+    assert!(stage.now() - began > 15 * SECOND, "the idle keys have gone faster than they may");
     stage.finish();
 }
 
@@ -64,8 +65,7 @@ fn a_drain_ends_though_its_cell_gains_keys_as_fast_as_it_may_move_them() {
 
 /// See journal/bugs/drain-is-outrun.md.
 #[test]
-#[should_panic(expected = "the players have outrun the drain")]
-fn known_bug_a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them() {
+fn a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them() {
     drain_while_players_make_keys(800);
 }
 

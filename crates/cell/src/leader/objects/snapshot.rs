@@ -108,6 +108,7 @@ impl Objects {
             self.loans[nth].logged = logged;
             return std::mem::swap(&mut self.loans[nth].value, value);
         }
+        self.growth.note(self.cache.entries()[position].logged.len as usize, logged.len as usize);
         let key = self.cache.exchange(now, position, self.draft.index(), value, logged);
         self.subjects.note_change(key);
     }

@@ -16,6 +16,7 @@ use indexmap::IndexSet;
 use unzoned_api::Key;
 use unzoned_api::host::Salted;
 
+use super::pace::Pace;
 use crate::disk::{DiskRequest, Garbage};
 use crate::leader::Context;
 use crate::leader::commit::Draft;
@@ -35,10 +36,6 @@ const SEEN_PER_MOVE: usize = 32;
 const IN_USE_FOR: Duration = Duration::from_secs(10);
 /// How many objects are read from disk before their turn.
 const READ_AHEAD: usize = 64;
-/// What a move costs beyond the object's bytes.
-const MOVE_BYTES: f32 = 1024.0;
-/// How long the allowance is saved up for.
-const BURST: Duration = Duration::from_millis(50);
 /// How many objects that need not go are passed over at a time.
 const SKIPS_AT_A_TIME: usize = 4096;
 const ALARMS_AT_A_TIME: usize = 1024;
@@ -55,9 +52,9 @@ pub(crate) struct Mover {
     seen: usize,
     /// Guests that should go home.
     leaving: VecDeque<Key>,
-    /// How many bytes may be sent now.
-    allowance: f32,
-    allowed_at: Time,
+    pace: Pace,
+    /// The share of the cell's slots that had yet to go when it last looked, if there was a move.
+    share_to_go: Option<f64>,
     /// The cell is retiring, and has come to its last slot. Until then, what is in use leaves by shedding.
     is_clearing_out: bool,
     /// Where in the books a retiring cell looks for more guests.
@@ -141,8 +138,8 @@ impl Mover {
             is_due_to_look: false,
             seen: 0,
             leaving,
-            allowance: 0.0,
-            allowed_at: now,
+            pace: Pace::new(now),
+            share_to_go: None,
             is_clearing_out: false,
             position: 0,
         }
@@ -168,12 +165,11 @@ impl Mover {
     }
 
     /// When its rest ends, or its rate allows the next object.
-    pub fn wake_at(&self, cx: &Context) -> Option<Time> {
+    pub fn wake_at(&self) -> Option<Time> {
         if self.leaving.is_empty() {
             return (self.is_due_to_look && self.listing.is_none()).then_some(self.rests_until);
         }
-        let owed_s = -self.allowance / cx.config.move_bytes_per_s as f32;
-        (owed_s >= 0.0).then(|| self.allowed_at + Duration::from_secs_f32(owed_s) + Duration::from_millis(1))
+        self.pace.wake_at()
     }
 
     fn rest(&mut self, now: Time, keys: usize) {
@@ -183,7 +179,7 @@ impl Mover {
     }
 
     fn batch_keys(&self, cx: &Context) -> usize {
-        cx.config.handover_keys.max(self.seen / SEEN_PER_MOVE)
+        cx.config.handover_keys.max(self.seen / SEEN_PER_MOVE) + self.pace.extra_objects_per_s()
     }
 
     pub fn sweep(&mut self, cx: &mut Context, objects: &mut Objects, peers: &Peers) {
@@ -220,6 +216,8 @@ impl Mover {
             // Objects that are still here when the last slot goes could not be used, so the guests go before it.
             let order = next_move(cx, &objects.draft);
             let held = objects.draft.books().slots();
+            let share = order.as_ref().map(|it| it.slots.len() as f64 / f64::from(held));
+            self.share_to_go = if is_retiring(cx, objects) { Some(1.0) } else { share };
             self.is_clearing_out = is_retiring(cx, objects) && held <= 1;
             if self.is_clearing_out {
                 self.find_guests(cx, objects, peers);
@@ -306,9 +304,8 @@ impl Mover {
         peers: &Peers,
         placement: &mut Placement,
     ) {
-        let (now, rate) = (cx.now.time, cx.config.move_bytes_per_s as f32);
-        let elapsed = now - std::mem::replace(&mut self.allowed_at, now);
-        self.allowance = (self.allowance + rate * elapsed.as_secs_f32()).min(rate * BURST.as_secs_f32());
+        let now = cx.now.time;
+        self.pace.advance(now, cx.config.move_bytes_per_s, objects.take_growth(), self.share_to_go);
         let (mut position, mut skips) = (0, 0);
         while let Some(key) =
             self.leaving.get(position).filter(|_| position < READ_AHEAD && skips < SKIPS_AT_A_TIME)
@@ -323,8 +320,7 @@ impl Mover {
             };
             objects.load(cx, key);
             match objects.size(key) {
-                Some(bytes) if self.allowance > 0.0 && !peers.is_congested(now, home) => {
-                    self.allowance -= MOVE_BYTES + bytes as f32;
+                Some(bytes) if !peers.is_congested(now, home) && self.pace.take(bytes) => {
                     cx.counters.count(Event::ObjectsResettled);
                     placement.send_away(self.leaving.remove(position), home);
                 }
