@@ -44,7 +44,11 @@ impl Pace {
             Gain { unsent: self.gain.unsent + gained, per_s, most_per_s: self.gain.most_per_s.max(per_s) }
         });
         self.configured_per_s = configured_per_s as f64;
-        self.allowance = (self.allowance + self.per_s() * elapsed_s).min(self.per_s() * BURST.as_secs_f64());
+        let most = self.per_s() * BURST.as_secs_f64();
+        self.allowance = (self.allowance + self.configured_per_s * elapsed_s).min(most);
+        let extra = (self.extra_per_s() * elapsed_s).min(self.gain.unsent).clamp(0.0, most - self.allowance);
+        self.allowance += extra;
+        self.gain.unsent -= extra;
     }
 
     /// Whether an object of this size may go now. If so, it is counted.
@@ -52,7 +56,6 @@ impl Pace {
         let (cost, may_go) = (MOVE_BYTES + bytes as f64, self.allowance > 0.0);
         if may_go {
             self.allowance -= cost;
-            self.gain.unsent -= cost * self.extra_per_s() / self.per_s();
         }
         may_go
     }
