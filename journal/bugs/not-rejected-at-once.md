@@ -22,6 +22,9 @@ A leader now also probes a cell that is said to be lost, and counts the time tha
 A suspect that misses its first probe makes suspects of the cells that have half or more of their seats on its nodes, and they inherit its time (`Peers::suspect_further`). So the search crosses a stretch of dead nodes, and ends at
 the cells that answer within 0.1 s. Each hint reaches a cell only once.
 
+A step takes 0.1 s, so far inside a long stretch the search came too late. If one of those neighbours misses its probe too, a leader now probes every other cell at once, in a world of up to 64 nodes.
+Any cell that is failing over just then can meet the early rejections [below](#attempts-to-break-it). The figures there are from before this step.
+
 All of these are hints. The cell must still miss four of the leader's own probes, so a replica that is merely cut from its fellows gets no task rejected.
 
 ## What it cost
@@ -37,6 +40,7 @@ In `sim/tests/scenarios/outages.rs`, the first task to need a lost cell must be 
 with no replica left. Both tests failed before the fix. So did the one with neither a replica nor etcd, until neighbours were probed. Another cuts one replica from its cell, and demands that every task commits.
 
 `nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either` and `a_lost_cell_in_the_midst_of_nine_dead_nodes_is_known_after_a_second_and_a_half` fail without the search.
+The like test with seventeen dead nodes failed while the search went only from cell to cell. Another has thirty-three.
 `cells_that_are_slow_to_answer_do_not_keep_each_other_under_suspicion`, in `peers/mod.rs`, fails if a hint may reach a cell twice.
 
 In a simulated ring of 20 nodes without etcd, a task for the middle of a dead stretch was sent 1.5 s after the deaths. With 5, 7 or 9 dead it waited 2 ms, and 1.7 s without the search. With 13 it waited up to 0.1 s.
@@ -65,8 +69,8 @@ Two lesser gaps could be closed without idle traffic, and are not. Their tests a
 
 - The dead shared cells with the living, but each of those kept its majority, or had lost it earlier. Leaders would have to search whenever they miss a follower, and go on probing the edge of what is dead. Every crash of one node would pay for that.
   `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_keep_their_majority` passed when one such cell lost its majority, and `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_were_lost_earlier` when all seven nodes died at once.
-- The search takes 0.1 s a step, so far inside a long stretch of dead nodes it arrives after the 1.5 s.
-  `known_bug_a_lost_cell_in_the_midst_of_seventeen_dead_nodes_is_known_after_a_second_and_a_half` passed when its task was sent a second later.
+- In a world of over 64 nodes the search still goes from cell to cell, since to probe all would have every node call every other. Far inside a long stretch of dead nodes it arrives after the 1.5 s.
+  `known_bug_a_lost_cell_in_the_midst_of_many_dead_nodes_is_known_after_a_second_and_a_half_in_a_large_world` shows that the task waits.
 
 A ring of probes would give up the quiet, and not be enough by itself: whoever misses its neighbour must then probe every cell, to find the rest of the dead, and tell every leader, who must each confirm it.
 That barely fits in 1.5 s, and not at all if the prober has lost its own leader too. A planner that kept the groups joined would not be enough either, since earlier deaths can part them.

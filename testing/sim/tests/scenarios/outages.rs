@@ -176,10 +176,28 @@ fn known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_n
     });
 }
 
-/// The same bug.
+fn in_the_midst_of_thirty_three_dead_nodes(cell: Config) {
+    let mut stage = Stage::new(Setup { cell, ..Setup::quiet(0, 40, 3) });
+    stage.apply(Fault::EtcdDown(true));
+    let nodes = stage.cluster.node_ids();
+    first_need_after_the_death_of(&mut stage, &[&nodes[25..], &nodes[..18]].concat(), 1500 * MS, false);
+}
+
+#[test]
+fn a_lost_cell_in_the_midst_of_thirty_three_dead_nodes_is_known_after_a_second_and_a_half() {
+    in_the_midst_of_thirty_three_dead_nodes(Config::default());
+}
+
+/// A known bug: `journal/bugs/not-rejected-at-once.md`.
 #[test]
 #[should_panic(expected = "the first task to need a lost cell is not rejected at once")]
-fn known_bug_a_lost_cell_in_the_midst_of_seventeen_dead_nodes_is_known_after_a_second_and_a_half() {
+fn known_bug_a_lost_cell_in_the_midst_of_many_dead_nodes_is_known_after_a_second_and_a_half_in_a_large_world()
+{
+    in_the_midst_of_thirty_three_dead_nodes(Config { all_get_news: 32, ..Config::default() });
+}
+
+#[test]
+fn a_lost_cell_in_the_midst_of_seventeen_dead_nodes_is_known_after_a_second_and_a_half() {
     play(24, 3, |stage| {
         stage.apply(Fault::EtcdDown(true));
         let nodes = stage.cluster.node_ids();

@@ -44,11 +44,21 @@ pub(crate) struct Peers {
     unsettled: BTreeSet<CellId>,
     /// The cells that have left something unanswered, and not written since: how often each has been probed, and when last.
     doubted: BTreeMap<CellId, (u32, Time)>,
-    /// The cells that have been suspected since the last hint, and whether each has yet to miss a probe.
-    suspected: BTreeMap<CellId, bool>,
+    /// The cells that have been suspected since the last hint, with the ground, until each answers or misses a probe.
+    suspected: BTreeMap<CellId, Option<Ground>>,
     /// The mail that the next [`Peers::send`] sends, even if it is empty.
     bags: BTreeMap<CellId, Bag>,
     responses: Replies,
+}
+
+/// Why a cell is suspected. Each that does not answer widens the search by one step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Ground {
+    Hint,
+    /// It has half of its seats on the nodes of such cells.
+    Neighbour,
+    /// A neighbour is gone too. The rest are all probed at once, since a search from cell to cell would take too long.
+    WideOutage,
 }
 
 #[derive(Debug, Default)]
@@ -116,7 +126,7 @@ impl Peers {
     fn suspect_the_lost(&mut self, cx: &Context, before: Option<&Layout>) {
         let was_lost = |cell| before.and_then(|it| it.cells.get(cell)).is_some_and(Wish::seems_lost);
         for (&cell, _) in cx.layout.cells.iter().filter(|(cell, wish)| wish.seems_lost() && !was_lost(cell)) {
-            self.suspect(cx, cell, Duration::MAX);
+            self.suspect(cx, cell, Ground::Hint, Duration::MAX);
         }
     }
 
@@ -190,7 +200,7 @@ impl Peers {
     pub fn note_mail(&mut self, now: Time, mail: &Mail) {
         if !mail.load.stuck {
             self.doubted.remove(&mail.from.cell);
-            self.suspected.entry(mail.from.cell).and_modify(|is_fresh| *is_fresh = false);
+            self.suspected.entry(mail.from.cell).and_modify(|ground| *ground = None);
         }
         self.lags.note(now, mail.from.cell, mail.load.mail_lag);
         let peer = self.peers.entry(mail.from.cell).or_default();
@@ -231,16 +241,16 @@ impl Peers {
 
     /// The teller's fellows may be dead. Then so is any cell that needs them, which may have nobody left to say so.
     pub fn handle_leaderless(&mut self, cx: &Context, (cell, teller): (CellId, NodeId), lasted: Duration) {
-        self.suspected.retain(|_, is_fresh| *is_fresh);
-        self.suspect(cx, cell, lasted);
+        self.suspected.retain(|_, ground| ground.is_some());
+        self.suspect(cx, cell, Ground::Hint, lasted);
         let fellows = cx.layout.replicas(cell).iter().copied().filter(|&node| node != teller);
         for other in cx.layout.cells_lost_with(&fellows.collect()).filter(|&other| other != cell) {
-            self.suspect(cx, other, lasted);
+            self.suspect(cx, other, Ground::Hint, lasted);
         }
     }
 
     /// The cell is said to have been out of service for this long. Probes it, as if we had been doing so all along.
-    fn suspect(&mut self, cx: &Context, cell: CellId, lasted: Duration) {
+    fn suspect(&mut self, cx: &Context, cell: CellId, ground: Ground, lasted: Duration) {
         if [cell, self.here.cell].iter().any(|&it| cx.layout.stage(it) <= Some(Stage::Founding)) {
             return;
         }
@@ -248,7 +258,7 @@ impl Peers {
         if let Some((probes, _)) = self.doubted.get_mut(&cell) {
             let missed = lasted.div_duration_f32(cx.config.election_timeout / 3) as u32;
             *probes = missed.min(PROBES_TO_SILENCE + 1 - OWN_PROBES).max(*probes);
-            self.suspected.insert(cell, true);
+            self.suspected.insert(cell, Some(ground));
             // If it is well it answers this, and no other replica need be tried.
             self.hint(cell, Hint::HowBusy);
         }
@@ -308,7 +318,7 @@ impl Peers {
     pub fn sweep(&mut self, cx: &mut Context, objects: &Objects) {
         let now = cx.now.time;
         self.lags.sweep(now);
-        let (mut unheard, mut most_probes) = (BTreeSet::new(), 0);
+        let (mut unheard, mut most_probes, mut widest) = (BTreeSet::new(), 0, Ground::Hint);
         for (&cell, (probes, at)) in &mut self.doubted {
             if now - *at >= cx.config.election_timeout / 3 {
                 if self
@@ -320,7 +330,8 @@ impl Peers {
                     self.routes.doubt(now, cell);
                 }
                 (*probes, *at) = (probes.saturating_add(1), now);
-                if self.suspected.get_mut(&cell).is_some_and(std::mem::take) {
+                if let Some(ground) = self.suspected.get_mut(&cell).and_then(Option::take) {
+                    widest = widest.max(ground);
                     unheard.extend(cx.layout.replicas(cell));
                     most_probes = most_probes.max(*probes);
                 }
@@ -334,7 +345,8 @@ impl Peers {
             }
         }
         if !unheard.is_empty() {
-            self.suspect_further(cx, &unheard, (cx.config.election_timeout / 3).saturating_mul(most_probes));
+            let lasted = (cx.config.election_timeout / 3).saturating_mul(most_probes);
+            self.suspect_further(cx, &unheard, widest, lasted);
         }
         let mut overdue = Vec::new();
         self.unsettled.retain(|&cell| {
@@ -356,10 +368,22 @@ impl Peers {
 
     /// Suspects on these nodes have not answered, so the dead may reach further than any survivor can tell.
     /// A hint reaches each cell only once, or slow cells would keep each other under suspicion.
-    fn suspect_further(&mut self, cx: &Context, unheard: &BTreeSet<NodeId>, lasted: Duration) {
-        for cell in cx.layout.cells_lost_with(unheard) {
+    fn suspect_further(
+        &mut self,
+        cx: &Context,
+        unheard: &BTreeSet<NodeId>,
+        theirs: Ground,
+        lasted: Duration,
+    ) {
+        // In a large world, to probe all would have every node call every other, and the handshakes bring elections.
+        let may_ask_all = cx.layout.nodes.len() <= cx.config.all_get_news;
+        let (ground, cells) = match theirs > Ground::Hint && may_ask_all {
+            false => (Ground::Neighbour, Vec::from_iter(cx.layout.cells_lost_with(unheard))),
+            true => (Ground::WideOutage, Vec::from_iter(cx.layout.cell_ids())),
+        };
+        for cell in cells {
             if !self.suspected.contains_key(&cell) {
-                self.suspect(cx, cell, lasted);
+                self.suspect(cx, cell, ground, lasted);
             }
         }
     }
