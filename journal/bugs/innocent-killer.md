@@ -26,10 +26,16 @@ process still did so only twice each. But a fork does not contain a killer that 
 - With one trial for each call, it killed the node twice in the one run. Probably the trial was spent on an attempt that ended on a missing object, which shows nothing, and would leave an innocent call barred too.
   A trial that does get as far as the harm is a third death, where two are promised.
 
-So it trades a refusal that changes nothing for another death of each node, and needs a `fork` in a process with many threads. These were only thought through:
+So it trades a refusal that changes nothing for another death of each node, and needs a `fork` in a process with many threads.
+
+A second cure was built and thrown away: count a death only if the kernel's count of kills for lack of memory has risen since the last start. The innocent call then ran. But the two timers killed their node a fifth time,
+and in `a_handler_that_kills_its_process_twice_is_rejected` no answer came in 90 s. A supervisor that kills for memory by a plain signal would be missed in the same way.
+
+These were only thought through:
 
 - Let the ban lapse, after twice as long each time. A timer that really kills would then take its nodes down again.
-- Convict only if the attempt had allocated much, or the kernel has counted a kill for lack of memory. A handler that gets its process killed in any other way would go free.
+- Convict only if the attempt had allocated much. That fails as the second cure did.
+- Allow more deaths where there is no such evidence. That only moves the bug to a later death.
 
 ## What it cost
 

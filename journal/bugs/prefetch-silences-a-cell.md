@@ -1,19 +1,28 @@
-# On narrow links, a timer that prefetches much never runs
+# On narrow links, a timer that prefetched much never ran
 
-**Open.** Found by an AI model that tested the system and had not written it, in the fix of [prefetch-outlasts-its-deadline](prefetch-outlasts-its-deadline.md).
+Found by an AI model that tested the system and had not written it, in the fix of [prefetch-outlasts-its-deadline](prefetch-outlasts-its-deadline.md).
 
-## How it shows
+## How it showed
 
-A timer that prefetched 120 objects of 1 MB had not run after 90 s, in 3 runs of 3 at 20 Mbit/s and 2 of 3 at 30. `stuck` said that one "cannot be reached". One by one, it read them in 32 s. At 50 Mbit/s it ran.
+A timer that prefetched 120 objects of 1 MB had not run after 90 s, in 3 runs of 3 at 20 Mbit/s and 2 of 3 at 30. `stuck` said that one "cannot be reached". One by one, it read them in 32 s.
 
 ## Cause
 
-Not confirmed. Answers to probes probably wait behind the copies, so a sound cell is taken for lost. A scene of two cells in which a letter arrived only every 3 s did not show it.
+A cell that answers no probe for 1.6 s is taken for lost. Its answers waited in one queue with its copies, of which 4 MiB may be on their way. Those of two cells take over 3 s at 20 Mbit/s.
 
-## The cure to try
+## Fix
 
-Count arriving bytes as a sign of life, or keep fewer copies in flight. Neither has been built.
+Mail that will wait behind a backlog sends a *sign of life* ahead, with the heartbeats (`node/src/peers/outbound.rs`). That is the same mail with only its sender, its load and any probe. So it makes no difference what fills the link, or in which direction.
+The wire is unchanged, and the simulator's links do the same.
 
-## Test
+Our first draft would have done harm. It kept the postmark, so the mail itself would have been taken for a repeat, and lost its tasks. Nor may the receipt go ahead: requests that it overtook would have [copies sent again](copies-sent-again-and-again.md).
+A smaller window would only have moved the limit.
 
-[Its case](../../testing/open-bugs/cases/prefetch-silences-a-cell.py) runs in `make test`.
+## What it cost
+
+One small packet more for each mail, while 256 KiB are waiting for a link. Players' own packets still wait their turn: at 10 Mbit/s, a bystander's connection was closed as `unavailable` during such a prefetch.
+
+## Tests
+
+`mail_behind_a_backlog_sends_only_its_probe_ahead_under_a_postmark_of_its_own` and the simulator's `a_cell_whose_values_fill_a_narrow_link_for_seconds_is_not_taken_for_lost` failed without the fix.
+On real processes, the timer with 120 objects now runs after 49 s at 20 Mbit/s, and `stuck` lists nothing meanwhile.

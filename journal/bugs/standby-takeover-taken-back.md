@@ -18,9 +18,9 @@ A session that has made an offer refuses every block above those that it has giv
 
 A device whose takeover was lost may be told `superseded` though nobody has taken the session since, if there had been an earlier takeover.
 
-## What remains
+## What the fix missed
 
-The tester also saw lost blocks offered again, after 30 takeovers of one session in the seconds between two accepted losses. Each uses up two seconds of the start. No wrong answer was shown, and there is no test.
+Sessions that had made no offer, and lost blocks that were offered again after 30 takeovers between two losses. See [lost-takeover-gets-anothers-reply](lost-takeover-gets-anothers-reply.md).
 
 ## Tests
 

@@ -148,6 +148,7 @@ class Session:
         self.tasks, self.answers = {}, {}
         self.last = self.sent = self.ack = 0
         self.window, self.patience, self.refused = 1024, 3, False
+        self.patiences = [1, 3, 10]  # One of these follows each patience that has run out.
         self.hint, self.wish = None, {"moves": True} if record.moves and rng.random() < 0.8 else {}
 
     def submit(self, task):
@@ -249,7 +250,7 @@ class Session:
             self.take(*await within(self.inbox.get(), 0.5))
         except asyncio.TimeoutError:
             if time.monotonic() - self.heard > self.patience:
-                self.patience = self.rng.choice([1, 3, 10])
+                self.patience = self.rng.choice(self.patiences)
                 await self.connect()
         self.drain()
 

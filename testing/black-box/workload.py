@@ -24,9 +24,21 @@ class Workload:
         self.read_at = self.reread_at = None
         # The plans that ask for a timer, by tag, and which of their tags and their timers' tags the audit has read.
         self.timer_plans, self.found = {}, set()
+        self.sessions: set[Session] = set()
 
+    @contextlib.contextmanager
     def session(self, account):
-        return contextlib.closing(Session(self.record, self.nodes, self.rng, account))
+        with contextlib.closing(Session(self.record, self.nodes, self.rng, account)) as session:
+            self.sessions.add(session)
+            try:
+                yield session
+            finally:
+                self.sessions.remove(session)
+
+    def is_setting_timers(self) -> bool:
+        """Whether a task that would set one still lacks its answer. It may not even have been sent."""
+        tasks = (it.tasks[seq] for it in self.sessions for seq in range(it.ack + 1, it.last + 1))
+        return any("timer_ms" in task["args"].get("plan", {}) for task in tasks)
 
     def step(self, plan, **more):
         self.lists.update(plan.get("writes", []))
@@ -66,9 +78,10 @@ class Workload:
         return self.step(plan)
 
     async def player(self, me, choose=None, depths=(1, 1, 4, 12)):
+        choose = choose or (lambda me, room: self.choose(me, room))  # A stage may replace it in the middle of a session.
         while self.playing:
             with self.session(me) as session:
-                await self.play(session, me, choose or self.choose, self.rng.choice(depths))
+                await self.play(session, me, choose, self.rng.choice(depths))
 
     async def play(self, session, me, choose, depth):
         rng, move_at = self.rng, 0

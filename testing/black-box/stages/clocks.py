@@ -64,6 +64,8 @@ class Clocks(Stage):
                 while session.waiting():
                     await session.turn()
             self.workload.choose = without_timers
+            while self.workload.is_setting_timers():
+                await asyncio.sleep(0.1)
             await asyncio.sleep(2)
             [node] = self.pick(1)
             self.set_clock(node, 0 if how == "control" else 3000)

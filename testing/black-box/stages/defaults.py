@@ -245,11 +245,17 @@ class Defaults(Stage):
         stale, wrong = {"type": "task", "seq": 1, "name": "step", "args": {"tag": 2, "plan": {"writes": ["usurped"]}, "hints": []}}, []
         for fault in self.kill, self.kill_all, self.empty_disk, self.kill_all:
             for key in highest:
-                highest[key] = highest[key] + 2**20 if fault != self.empty_disk else 2**63 + 1
+                if fault == self.empty_disk:  # A number that was never offered is refused, and the takeover goes on from there.
+                    got = await resume(*key, 2**63 + 1, True)
+                    if got["is"] == "error superseded" and isinstance(told := got.get("highest"), int) and told > 2**63 + 1:
+                        highest[key] = told
+                    else:
+                        wrong.append(got)
+                highest[key] += 2**20
                 got = await resume(*key, highest[key], False)
-                if got["is"] == "opened" and fault != self.empty_disk:
+                if got["is"] == "opened":
                     wrong.append(got)
-                if fault != self.empty_disk and got["is"] == "error superseded" and isinstance(offer := got.get("highest"), int) and offer > highest[key]:
+                if got["is"] == "error superseded" and isinstance(offer := got.get("highest"), int) and offer > highest[key]:
                     highest[key] = offer + 2**20
                     got = await resume(*key, highest[key], False)
                 if got["is"] != "opened" and got.get("highest") != highest[key]:

@@ -73,7 +73,7 @@ class Handlers(Stage):
 
         async def walk(me):
             with self.workload.session(me) as session:
-                session.patience = 30
+                session.patience, session.patiences = 30, [30]  # Each resume ends the walk, which then begins again.
                 return (await session.call("prospect", {"first": 1000 * next(self.fresh), "count": 900})).get("code", "committed")
 
         def walks():

@@ -101,7 +101,13 @@ impl Network {
 
     pub fn send(&mut self, env: &mut Env, packet: &Packet) {
         let overtaking = self.links.as_ref().and_then(|links| links.overtaking(env.now, packet));
-        let packet = overtaking.as_ref().unwrap_or(packet);
+        if let Some(sign) = self.links.as_ref().and_then(|links| links.sign_of_life(env.now, packet)) {
+            self.transmit(env, &sign, true);
+        }
+        self.transmit(env, overtaking.as_ref().unwrap_or(packet), false);
+    }
+
+    fn transmit(&mut self, env: &mut Env, packet: &Packet, is_sign: bool) {
         let mut flight = InFlight { sent_at: env.now, bytes: Vec::with_capacity(128) };
         packet.encode(&mut flight.bytes);
         let bytes = flight.bytes.len();
@@ -111,7 +117,9 @@ impl Network {
         if env.dice.chance(self.weather.loss) {
             return trace!(target: "sim::packet", "lost {packet:?}");
         }
-        let Some(queued) = self.links.as_mut().map_or(Some(0), |it| it.queue(env.now, packet, bytes)) else {
+        let Some(queued) =
+            self.links.as_mut().map_or(Some(0), |it| it.queue(env.now, packet, bytes, is_sign))
+        else {
             env.coverage.count("sim_links_overflowed");
             return trace!(target: "sim::packet", "no room for {packet:?}");
         };

@@ -7,10 +7,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use unzoned_api::Key;
-use unzoned_api::host::{HookSet, Rejection, Value};
+use unzoned_api::host::{HookSet, Rejection, Start, Value};
 
 use super::delta::Delta;
-use super::takeover;
+use super::takeover::{self, Offers};
 use crate::Now;
 use crate::encoding::{append, length};
 use crate::finding::SessionRecord;
@@ -45,8 +45,8 @@ pub(crate) struct Session {
     pub hooks: HookSet,
     /// The runtime has refused the hook that its alarm was to run, and it has not been used since.
     pub is_stuck: bool,
-    /// What it last told a program that asked to take it over, or 0. It is stored at the very end, unless it is 0.
-    last_offer: u64,
+    /// What it has told programs that asked to take it over. It is stored at the very end, unless none has.
+    offers: Offers,
 }
 
 /// They stay encoded, since few are ever read again.
@@ -105,7 +105,7 @@ impl Session {
             presence: Presence::Ignored,
             hooks: HookSet::default(),
             is_stuck: false,
-            last_offer: 0,
+            offers: Offers::default(),
         }
     }
 
@@ -121,7 +121,8 @@ impl Session {
         let (answers, rest) = answers.split_at(length_of(count, answers).filter(|_| count < next)?);
         let (presence, rest) = postcard::take_from_bytes(rest).ok()?;
         let ((hooks, resume, is_stuck), rest) = take_unless_ended::<(_, Option<StoredResume>, _)>(rest)?;
-        let (last_offer, _) = take_unless_ended(rest)?;
+        let (last, rest) = take_unless_ended(rest)?;
+        let (run, _) = take_unless_ended(rest)?;
         Some(Session {
             identity,
             connection,
@@ -135,7 +136,7 @@ impl Session {
             presence,
             hooks: HookSet(hooks),
             is_stuck,
-            last_offer,
+            offers: Offers { last, run },
         })
     }
 
@@ -151,7 +152,7 @@ impl Session {
         let head = (identity, connection, [unused, epoch, alarm_ms, used_ms, next], answers.count);
         let resume = StoredResume { unused: [0; 4], highest: self.highest_resume };
         let trailer = (self.hooks.0, (resume.highest > 0).then_some(resume), self.is_stuck);
-        let offer = Some(self.last_offer).filter(|&offer| offer > 0);
+        let offer = Some((self.offers.last, self.offers.run)).filter(|&(last, _)| last > 0);
         let trailer = (offer.is_some() || trailer != (0, None, false)).then_some(trailer);
         // With no room to spare, the buffer is taken over as it is.
         let length = length(&(&head, presence))
@@ -187,29 +188,36 @@ impl Session {
     }
 
     /// If this resume asks to take the session over, reserves numbers for it, and returns the `highest` that leads to them.
-    /// They are above the world's `start`, since a restore or a recovery may forget the last offers.
-    pub fn offer(&mut self, connection: Connection, number: u64, start: u64) -> Option<u64> {
+    pub fn offer(&mut self, connection: Connection, number: u64, start: Start) -> Option<u64> {
         if connection == self.connection || !takeover::is_request(number, self.highest_resume) {
             return None;
         }
-        // The first to come gets in, so that a holder can fetch its answers after the upgrade. No second can follow it.
-        if self.last_offer == 0 && takeover::counts_on(number, self.highest_resume) {
-            self.last_offer = number;
+        // Format 7 let programs into odd blocks, so this may be the holder or a taker. The first to come gets in, so that
+        // a holder can fetch its answers after the upgrade. No second can follow it.
+        if self.offers.last == 0 && takeover::counts_on(number, self.highest_resume) {
+            self.offers.last = number;
             return None;
         }
-        self.last_offer =
-            takeover::offer_above(number.max(self.highest_resume).max(self.last_offer).max(start));
-        Some(self.last_offer)
+        Some(self.offers.make(number.max(self.highest_resume), start))
+    }
+
+    /// The `highest` with which to refuse a resume that asks for no offer, unless it may come in.
+    pub fn refusal(&self, connection: Connection, number: u64, start: Start) -> Option<u64> {
+        if self.is_late(connection, number) {
+            return Some(self.highest_resume);
+        }
+        let has_right = connection == self.connection
+            || takeover::counts_on(number, self.highest_resume)
+            || self.offers.lead_to(number, start);
+        (!has_right).then(|| takeover::rebuff(number))
     }
 
     /// Whether the player may have sent this resume before the last one, and given it up. The same resume may come twice.
-    pub fn is_late(&self, connection: Connection, number: u64) -> bool {
-        connection != self.connection
-            && (number <= self.highest_resume
-                || takeover::is_foreign(number, self.highest_resume, self.last_offer))
+    fn is_late(&self, connection: Connection, number: u64) -> bool {
+        connection != self.connection && number <= self.highest_resume
     }
 
-    /// Takes a resume that is not late. Returns the connection that this shuts out.
+    /// Takes a resume that is not refused. Returns the connection that this shuts out.
     pub fn resume(&mut self, connection: Connection, number: u64) -> Option<Connection> {
         if connection == self.connection {
             return None;
@@ -217,6 +225,13 @@ impl Session {
         self.highest_resume = number;
         self.epoch += u64::from(!planted::is(Bug::TaskAfterResume));
         Some(std::mem::replace(&mut self.connection, connection))
+    }
+
+    /// Whether a connection that was opened with this epoch still has the session. The epoch alone cannot tell, since
+    /// a recovery may lose a resume, and the next then gets the same one.
+    #[inline]
+    pub fn is_held_by(&self, connection: Connection, epoch: u64) -> bool {
+        self.epoch == epoch && (self.connection == connection || planted::is(Bug::TaskAfterResume))
     }
 
     pub fn note_use(&mut self, now: Now) {
@@ -396,35 +411,41 @@ mod tests {
     #[test]
     fn an_offer_is_stored_and_never_made_twice_and_leaves_the_holder_alone() {
         let mut session = after_tasks(1);
-        let first = session.offer(connection(2), 1 << 20, 0).unwrap();
+        let first = session.offer(connection(2), 1 << 20, Start::default()).unwrap();
         let mut session = Session::from_value(&session.to_value()).unwrap();
-        assert!(session.offer(connection(3), 1 << 20, 0).unwrap() > first);
+        assert!(session.offer(connection(3), 1 << 20, Start::default()).unwrap() > first);
         assert_eq!((session.epoch, session.is_late(connection(4), 1)), (1, false));
+    }
+
+    fn restored_at(restore: u64) -> Start {
+        Start { restore, recovery: 0 }
     }
 
     #[test]
     fn a_restored_session_does_not_repeat_an_offer_of_the_lost_world() {
-        let [lost, restored] = [0, 1 << 50].map(|start| after_tasks(1).offer(connection(2), 1 << 20, start));
+        let [lost, restored] =
+            [0, 1 << 50].map(|start| after_tasks(1).offer(connection(2), 1 << 20, restored_at(start)));
         assert_ne!(lost, restored);
     }
 
     #[test]
     fn numbers_that_a_lost_world_gave_do_not_undo_a_takeover_in_one_whose_start_is_lower() {
         let mut session = after_tasks(1);
-        let lost = after_tasks(1).offer(connection(2), 1 << 20, 1 << 50).unwrap() + (1 << 20);
-        let own = session.offer(connection(3), 1 << 20, 1 << 49).unwrap() + (1 << 20);
-        assert!(!session.is_late(connection(3), own + 2));
+        let lost = after_tasks(1).offer(connection(2), 1 << 20, restored_at(1 << 50)).unwrap() + (1 << 20);
+        let own = session.offer(connection(3), 1 << 20, restored_at(1 << 49)).unwrap() + (1 << 20);
+        assert_eq!(session.refusal(connection(3), own + 2, restored_at(1 << 49)), None);
         session.resume(connection(3), own + 2);
-        assert_eq!([lost + 1, own + 3].map(|number| session.is_late(connection(4), number)), [true, false]);
+        let is_refused = |number| session.refusal(connection(4), number, restored_at(1 << 49)).is_some();
+        assert_eq!([lost + 1, own + 3].map(is_refused), [true, false]);
     }
 
     #[test]
     fn a_session_that_was_taken_over_under_format_7_lets_only_one_more_resume_into_that_block() {
         let (mut session, first) = (after_tasks(1), 1 << 20);
         session.resume(connection(2), first);
-        assert_eq!(session.offer(connection(3), first + 1, 0), None);
+        assert_eq!(session.offer(connection(3), first + 1, Start::default()), None);
         session.resume(connection(3), first + 1);
-        assert!(session.offer(connection(4), first + 2, 0).is_some());
+        assert!(session.offer(connection(4), first + 2, Start::default()).is_some());
     }
 
     #[test]

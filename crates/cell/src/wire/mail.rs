@@ -237,6 +237,15 @@ pub(crate) struct Visit {
     pub loans: Option<LoanId>,
 }
 
+impl Mail {
+    /// Only who sent it, and whether it asks for an answer. Even the receipt is left out: the requests that it overtook
+    /// would be taken to mean that their copies had been lost.
+    pub fn sign_of_life(&self) -> Mail {
+        let probe = self.unnumbered.iter().find(|it| matches!(it, Unnumbered::Hint(Hint::HowBusy)));
+        Mail { taken: LetterNo(0), parcels: Vec::new(), unnumbered: Vec::from_iter(probe.cloned()), ..*self }
+    }
+}
+
 impl Parcel {
     pub fn size(&self) -> usize {
         let size_of = |titles: &Titles| titles.iter().map(|(key, ..)| key.as_str().len() + 16).sum();

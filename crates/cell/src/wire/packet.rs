@@ -133,6 +133,18 @@ impl CellMessage {
             other => CellMessage(other),
         }
     }
+
+    /// What to send ahead of mail that will wait behind a backlog. Without it, a cell whose probes or answers wait for
+    /// longer than a failover takes would be taken for lost.
+    pub fn sign_of_life(&self) -> Option<CellMessage> {
+        let Message::ForLeader { input: Input::Mail(postmark, mail), passed_on } = &self.0 else {
+            return None;
+        };
+        // With the same postmark, the mail itself would be taken for a repeat.
+        let postmark = Postmark { sender: postmark.sender.wrapping_add(1), ..*postmark };
+        let input = Input::Mail(postmark, mail.sign_of_life());
+        Some(CellMessage(Message::ForLeader { input, passed_on: *passed_on }))
+    }
 }
 
 impl From<ToCell> for Packet {

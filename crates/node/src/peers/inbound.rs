@@ -226,6 +226,8 @@ async fn read_frames(
                 }
                 Kind::Probe => batch.add(Arrival::Probe(postcard::from_bytes(&body)?)),
                 Kind::Echo => batch.add(Arrival::Echo(postcard::from_bytes(&body)?)),
+                // This build may be the fix, and would bar the call until its next restart.
+                Kind::Offence if !accord.is_same_build => {}
                 Kind::Offence => bans.learn(postcard::from_bytes(&body)?),
                 Kind::Piece => unreachable!("the reader joins pieces"),
                 Kind::Hello | Kind::Welcome | Kind::Relay => bail!("it repeated the handshake"),

@@ -67,6 +67,7 @@ impl Links {
                 *writes_itself = true;
                 outbox.is_vital.store(true, Relaxed);
             }
+            self.push_sign_of_life(outbox, packet);
             dropped += usize::from(!self.push(outbox, packet));
         }
         used.iter().filter(|(.., writes_itself)| !writes_itself).for_each(|(_, outbox, _)| outbox.flush());
@@ -74,6 +75,19 @@ impl Links {
             .filter(|(.., writes_itself)| *writes_itself)
             .for_each(|(_, outbox, _)| outbox.flush_now());
         dropped
+    }
+
+    fn push_sign_of_life(&self, outbox: &Outbox, packet: &Packet) {
+        if let Body::Cell { cell, message } = &packet.body
+            && let Some(message) = message.sign_of_life()
+            && outbox.needs_signs_of_life()
+        {
+            let (sign, mut frame) =
+                (Packet { body: Body::Cell { cell: *cell, message }, ..*packet }, Vec::new());
+            // Only entries of the log are ever left out.
+            frame::write(&mut frame, Kind::Packet, |body| drop(self.births.encode(&sign, body)));
+            outbox.push_heartbeat(&frame);
+        }
     }
 
     fn push(&self, outbox: &Outbox, packet: &Packet) -> bool {

@@ -1,7 +1,7 @@
 //! The frames that wait to go to one node. Replication overtakes the rest, and neither lane starves.
 //!
 //! A heartbeat overtakes a backlog of replication too. Otherwise an entry that takes longer to send than an election timeout
-//! would depose every leader that proposed it.
+//! would depose every leader that proposed it. Mail that must wait sends a sign of life the same way.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -20,6 +20,8 @@ use super::wire::Wire;
 const OVERTAKING_BYTES: usize = 1 << 20;
 const URGENT_BYTES: usize = 64 << 20;
 const ORDINARY_BYTES: usize = 32 << 20;
+/// Signs of life leave the rest of their lane to heartbeats.
+const SIGNS_BYTES: usize = OVERTAKING_BYTES / 16;
 /// Frames are gathered in chunks of about this size. A heartbeat waits for one chunk of each lane at most.
 const CHUNK_BYTES: usize = 256 << 10;
 /// A chunk starts with this much room, which spares most of them from growing. The allocator is slow with much more.
@@ -152,7 +154,13 @@ impl Outbox {
         self.lanes.lock().urgent.bytes >= CHUNK_BYTES
     }
 
-    /// Puts a heartbeat, or the answer to one, ahead of that.
+    /// Whether mail would wait behind a backlog, and there is room ahead of it.
+    pub fn needs_signs_of_life(&self) -> bool {
+        let lanes = self.lanes.lock();
+        lanes.ordinary.bytes >= CHUNK_BYTES && lanes.overtaking.bytes < SIGNS_BYTES
+    }
+
+    /// Puts a heartbeat, the answer to one, or a sign of life ahead of all backlogs.
     pub fn push_heartbeat(&self, frame: &[u8]) -> bool {
         self.lanes.lock().overtaking.push(frame, Vec::new(), OVERTAKING_BYTES)
     }

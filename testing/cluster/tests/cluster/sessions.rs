@@ -1,12 +1,15 @@
 //! What a session promises: send order, at most once, and resuming anywhere.
 
 use futures_util::future::join_all;
-use serde_json::json;
+use serde_json::{Value, json};
 use unzoned_client::{Call, Client, Encoding, Options};
-use unzoned_e2e::{Socket, until, within};
+use unzoned_e2e::{Cluster, Socket, until, within};
 
 use crate::backups::{back_up, restore};
 use crate::{append, cluster, entries};
+
+/// What a takeover adds to each `highest`.
+const STEP: u64 = 1 << 20;
 
 #[tokio::test]
 async fn both_encodings_play_in_the_same_world() {
@@ -131,7 +134,6 @@ async fn superseded_tells_the_highest_number_even_after_a_restart_and_a_restore(
 /// Each device numbers its resumes as docs/protocol.md says, and some of those are lost.
 #[tokio::test]
 async fn a_device_that_was_taken_over_never_gets_its_session_back_whichever_resumes_are_lost() {
-    const STEP: u64 = 1 << 20;
     let cluster = cluster(&["--nodes", "1"]).await;
     let url = cluster.node(0).url;
     for both_ask_at_once in [false, true] {
@@ -157,5 +159,61 @@ async fn a_device_that_was_taken_over_never_gets_its_session_back_whichever_resu
         let laptop = within("the laptop", insist(laptop + 1)).await;
         assert!(!take(phone + 5).await.0, "the phone is back, and would be given the laptop's answers");
         assert!(take(laptop).await.0);
+    }
+}
+
+async fn resume(cluster: &Cluster, session: &Value, number: u64) -> Value {
+    let resume = json!({"type": "resume", "token": "dev:1", "session": session, "number": number});
+    Socket::log_in(&cluster.node(0).url, resume).await.1
+}
+
+/// Goes on from this number as docs/protocol.md says, and returns the one that got in.
+async fn take_over(cluster: &Cluster, session: &Value, mut number: u64) -> u64 {
+    for _ in 0..3 {
+        let answer = resume(cluster, session, number).await;
+        if answer["type"] == "opened" {
+            return number;
+        }
+        number = answer["highest"].as_u64().unwrap() + STEP;
+    }
+    panic!("the takeover does not get in");
+}
+
+#[tokio::test]
+async fn a_device_whose_takeover_a_restore_has_lost_is_told_to_stop() {
+    let old = cluster(&["--nodes", "1"]).await;
+    let mut holders = Vec::new();
+    for was_taken_over in [false, true] {
+        let (_, session) = Socket::open(&old.node(0).url, "dev:1").await;
+        holders.push((if was_taken_over { take_over(&old, &session, STEP).await } else { 0 }, session));
+    }
+    let new = restore(&back_up(&old, &[]).await, "1").await;
+    let mut wrong = Vec::new();
+    for (holder, session) in holders {
+        let phone = take_over(&old, &session, STEP).await + 1;
+        assert_eq!(resume(&new, &session, holder + 1).await["type"], "opened");
+        // Let in, it would get the holder's answers. Told a lower number, it would take that for its own, and try for ever.
+        let answer = resume(&new, &session, phone).await;
+        wrong.extend((answer["highest"].as_u64() <= Some(phone)).then_some(answer));
+        // One that had yet to hear `opened` goes on, and gets in.
+        take_over(&new, &session, phone + 1).await;
+    }
+    assert!(wrong.is_empty(), "{wrong:?}");
+}
+
+#[tokio::test]
+async fn a_world_gives_none_of_the_numbers_that_a_lost_one_gave_just_before() {
+    let old = cluster(&["--nodes", "1"]).await;
+    let (_, session) = Socket::open(&old.node(0).url, "dev:1").await;
+    let backup = back_up(&old, &[]).await;
+    let (lost, new) = (restore(&backup, "1").await, restore(&backup, "1").await);
+    take_over(&new, &session, STEP).await;
+    for _ in 0..30 {
+        let phone = take_over(&lost, &session, STEP).await + 1;
+        let answer = resume(&new, &session, phone).await;
+        assert_eq!(
+            answer["code"], "superseded",
+            "the phone is back, and would be given the laptop's answers"
+        );
     }
 }

@@ -103,6 +103,21 @@ fn tasks_and_timers_that_decode_more_than_the_cache_holds_run_once_while_others_
 }
 
 #[test]
+fn a_cell_whose_values_fill_a_narrow_link_for_seconds_is_not_taken_for_lost() {
+    let setup = |seed| Setup { link_bytes_per_s: Some(1_250_000), ..Setup::quiet(seed, 3, 3) };
+    play_on(setup, |stage| {
+        let [student, first, second] = [A, B, C].map(|cell| stage.player_in(cell));
+        for (tome, author) in (0..16).zip([first, second].into_iter().cycle()) {
+            assert_eq!(answer(stage, author, Unruly::Pen(tome)), "committed");
+        }
+        assert_eq!(
+            answer(stage, student, Unruly::Study { tomes: 16, writes: false, later: false }),
+            "committed"
+        );
+    });
+}
+
+#[test]
 fn the_list_of_stuck_tasks_goes_with_the_lead() {
     play(3, 3, |stage| {
         let player = stage.player_in(A);

@@ -99,10 +99,10 @@ impl Serving<'_> {
             }
             (Some(session), _) if let Some(refusal) = presence::refusal(&session) => refusal,
             (Some(session), Work::Resume { number, .. }) => self.resume(request, *number, key, session)?,
-            (Some(session), Work::Tasks { epoch, .. }) if session.epoch == *epoch => {
+            (Some(session), Work::Tasks { epoch, .. }) if session.is_held_by(request.connection, *epoch) => {
                 return Ok(self.run_tasks(request, key, session, owner)?);
             }
-            (Some(session), Work::Logout { epoch, .. }) if session.epoch == *epoch => {
+            (Some(session), Work::Logout { epoch, .. }) if session.is_held_by(request.connection, *epoch) => {
                 presence::log_out(self, &key, session)?
             }
             (Some(session), Work::Tasks { .. } | Work::Logout { .. }) => {
@@ -152,12 +152,12 @@ impl Serving<'_> {
         mut session: Session,
     ) -> Result<Outcome, Halt> {
         let start = self.objects.draft.start();
-        if let Some(highest) = session.offer(request.connection, number, start.restore.max(start.recovery)) {
+        if let Some(highest) = session.offer(request.connection, number, start) {
             self.write(key, &session);
             return Ok(Outcome::Superseded { highest });
         }
-        if session.is_late(request.connection, number) {
-            return Ok(Outcome::Superseded { highest: session.highest_resume });
+        if let Some(highest) = session.refusal(request.connection, number, start) {
+            return Ok(Outcome::Superseded { highest });
         }
         let is_login = session.presence == Presence::Arriving;
         if let Some(refusal) = presence::arrive(self, &key, &mut session, request.connection, number)? {

@@ -4,6 +4,7 @@ use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -12,6 +13,7 @@ use unzoned_cell::packet::{Body, LeaderNews, Packet};
 use unzoned_control::{ClusterId, ClusterMap, Profile};
 
 use super::*;
+use crate::peers::frame::{MAX_BODY_BYTES, Reader};
 use crate::peers::hello::{self, Call, Card};
 use crate::peers::{Links, Sender};
 
@@ -248,4 +250,38 @@ async fn a_packet_of_any_length_arrives_whole() {
         }
     };
     assert!(received == sent);
+}
+
+/// Mail that asks for an answer, and has a receipt and another hint too.
+fn probe(to: NodeId) -> Packet {
+    let zero = json!({"secs": 0, "nanos": 0});
+    let load = json!({
+        "tasks_per_s": 0, "delay": zero, "mail_lag": zero, "congested": false, "stuck": false, "room": 0,
+        "crew": {"edition": 0, "last": 0},
+    });
+    let mail = json!({
+        "from": LeaderNews { cell: CellId(0), leader: SENDER, term: 1 }, "load": load,
+        "dateline": {"cut": 0, "committed": 0}, "taken": 7, "rewinds": 0, "parcels": [],
+        "unnumbered": [{"Hint": {"Sent": {"letter": 3, "rewinds": 0}}}, {"Hint": "HowBusy"}],
+    });
+    let input = json!({"Mail": [{"term": 1, "sender": 5, "serial": 1}, mail]});
+    let message = serde_json::from_value(json!({"ForLeader": {"input": input, "passed_on": false}})).unwrap();
+    Packet { from: SENDER, to, body: Body::Cell { cell: CellId(1), message } }
+}
+
+#[tokio::test]
+async fn mail_behind_a_backlog_sends_only_its_probe_ahead_under_a_postmark_of_its_own() {
+    let stage = Stage::new(1).await;
+    stage.links.send(std::iter::repeat_n(&probe(stage.nodes[0].0), 20_000), Sender::Replica);
+    let (mut stream, mut reader) = (stage.accept(0).await, Reader::default());
+    stage.greet(&mut stream).await;
+    let first = loop {
+        match reader.next(MAX_BODY_BYTES).unwrap() {
+            Some((_, body)) => break json!(Packet::decode(&body).unwrap()),
+            None => assert!(reader.fill(&mut stream).await.unwrap()),
+        }
+    };
+    let sign = &first["body"]["Cell"]["message"]["ForLeader"]["input"]["Mail"];
+    assert_eq!(json!([sign[1]["taken"], sign[1]["unnumbered"]]), json!([0, [{"Hint": "HowBusy"}]]));
+    assert_ne!(sign[0]["sender"], 5);
 }

@@ -217,7 +217,7 @@ impl Results {
 }
 
 #[inline]
-fn origin(scene: Scene, source: Source) -> (GatewayId, Path) {
+pub(super) fn origin(scene: Scene, source: Source) -> (GatewayId, Path) {
     match source {
         Source::Arrival(arrival) => {
             let ((since, gateway), mut path) = (scene.arrivals.origin(arrival), Path::default());

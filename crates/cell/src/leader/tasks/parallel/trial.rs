@@ -10,13 +10,14 @@ use unzoned_api::Key;
 use unzoned_api::host::{Access, Call, Host, Logic, MAX_OBJECT_BYTES, Missing, Origin, Value};
 
 use super::order::Order;
+use super::results::origin;
 use super::{Scene, Source};
 use crate::leader::objects::Place;
 use crate::leader::placement::is_own;
 use crate::leader::tasks::attempt::Placeholders;
 use crate::leader::tasks::dice::Throw;
 use crate::leader::tasks::serving::TASKS_AT_A_TIME;
-use crate::request::{Answer, Header, TaskRef, answer_size};
+use crate::request::{Answer, Connection, Header, TaskRef, answer_size};
 use crate::state::session::{Presence, Session};
 use crate::wire::errand::{Age, Need, Needs};
 
@@ -92,8 +93,9 @@ impl<'r> Ordinary<'r> {
         let age = Age::of(header.born_us, scene.now, scene.here);
         let (place, value) = scene.objects.find(&key, Access::Write).filter(|_| Session::is_key(&key))?;
         let session = Session::from_value(value.as_ref()?)?;
+        let connection = Connection { gateway: origin(scene, source).0, number: header.connection };
         let is_served = matches!(session.presence, Presence::Ignored | Presence::Present)
-            && session.epoch == header.epoch
+            && session.is_held_by(connection, header.epoch)
             && !session.identity.operator
             && !tasks.is_empty()
             && !scene.objects.at(place).is_borrowed

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use unzoned_api::host::{Access, Logic};
 use unzoned_api::{Handlers, Key, reject};
 
-use super::{GATEWAY, lead};
+use super::{GATEWAY, lead, mail_of};
 use crate::Event;
 use crate::leader::testing::{A, B, Bench, x};
-use crate::request::{Connection, Identity, Request, Work};
+use crate::request::{Connection, Identity, Outcome, Request, TaskRef, Work};
 use crate::state::session::{Presence, Session};
 use crate::wire::errand::Errand;
 
@@ -45,6 +45,21 @@ fn a_session_is_listed_and_unlisted_though_the_games_hooks_reject() {
         bench.objects.get(&list, Access::Read).unwrap().is_some()
     });
     assert_eq!((is_listed, bench.cx.counters.get(Event::HooksFailed)), ([true, false], 2));
+}
+
+#[test]
+fn a_connection_whose_resume_was_lost_is_not_served_though_another_has_been_given_its_epoch() {
+    let (mut bench, game): (_, Arc<dyn Logic>) = (Bench::new(A), Arc::new(Handlers::new()));
+    let mut stored = Session::new(identity(), Connection { gateway: GATEWAY, number: 1 }, 0, 1);
+    stored.resume(Connection { gateway: GATEWAY, number: 3 }, 1);
+    stored.finish(&Ok("the other's reply".into()));
+    bench.objects.write(bench.cx.now.time, SESSION.into(), Some(stored.to_value()));
+    let (epoch, mut outcomes) = (stored.epoch, Vec::new());
+    let tasks = [TaskRef { seq: 1, name: "buy", args: b"", id: None }.into()].into();
+    serve(&mut bench, &game, Work::Tasks { session: SESSION.into(), epoch, ack: 0, tasks });
+    serve(&mut bench, &game, Work::Logout { session: SESSION.into(), epoch });
+    lead(&mut bench, &game, 1, |leader| drop(mail_of(leader, &mut outcomes)));
+    assert!(matches!(outcomes[..], [Outcome::Superseded { .. }, Outcome::Superseded { .. }]), "{outcomes:?}");
 }
 
 #[test]
