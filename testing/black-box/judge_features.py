@@ -11,7 +11,7 @@ from features import CLERKS, FORBIDDEN
 from history import mix
 
 TICK, CHANNEL_WINDOW, INBOX_WINDOW = 0.05, 1024, 256
-# Stands among a channel's or an inbox's entries for all the numbers that a restore leaves out. Only a gap may pass it.
+# Stands among a channel's or an inbox's entries for all the numbers that a restore or a recovery leaves out. Only a gap may pass it.
 SKIP = types.SimpleNamespace(sent=-math.inf), "skip", None
 FAR = 1 << 32
 
@@ -109,7 +109,7 @@ class Post:
 
     def __init__(self, h):
         self.entries, self.terms, self.wrong = collections.defaultdict(list), collections.defaultdict(list), []
-        self.is_restored = any(kind == "backup" for _, kind, _ in h.events["origin"])
+        self.origin = next((kind for _, kind, _ in h.events["origin"]), None)
         changes = {}
         for channel in filter(re.compile(r"talk\d").fullmatch, h.lists):
             sent, members = self.entries[channel], {}
@@ -136,19 +136,27 @@ class Post:
                 elif task.tag in changes:
                     inbox.append((task, "joined" if verb == "join" else "left", what[0]))
                     changes[task.tag][2 if verb == "join" else 3] = len(inbox)
-        self.held = {name: entries.index(SKIP) for name, entries in self.entries.items() if self.is_restored}
+        self.held = {name: entries.index(SKIP) for name, entries in self.entries.items() if self.origin}
         self.start = next(self.starts(h), FAR)
+        # After a recovery an inbox skips only for its next entry, and tells of no gap before its first.
+        inboxes = (name for name in self.entries if name.startswith("in-") and self.origin == "recover")
+        self.gapless = {name for name in inboxes if self.held[name] in (0, len(self.entries[name]) - 1)}
+        for name in self.gapless:
+            self.entries[name].remove(SKIP)
+        for (account, _), terms in self.terms.items():
+            for term in terms if f"in-{account}" in self.gapless and not self.held[f"in-{account}"] else []:
+                term[2:] = term[2] - 1, term[3] - 1
 
     def deeds(self, h, name):
-        """In a restored world, the skip follows those that the backup held."""
+        """In a restored or recovered world, the skip follows those that were kept."""
         done = list(deeds(h, name))
-        if self.is_restored:
+        if self.origin:
             done.insert(sum(task.tag in h.past.by_tag for task, *_ in done), SKIP)
         return done
 
     def starts(self, h):
         """The number that the world skipped to, as each new message implies it. All else is then held to the first one's."""
-        for link in h.links.values() if self.is_restored else []:
+        for link in h.links.values() if self.origin else []:
             for _, message in link.messages:
                 if message["type"] == "message" and message["number"] > FAR:
                     name = message.get("channel") or f"in-{link.account}"
@@ -160,10 +168,11 @@ class Post:
         """The message, with places in place of its numbers. A number that was skipped has none."""
 
         def place(channel, number):
-            held = self.held.get(channel or f"in-{account}", 0)
-            return number if number <= held else held + 1 + number - self.start if number >= self.start else math.inf
+            name = channel or f"in-{account}"
+            held, gaps = self.held.get(name, 0), name not in self.gapless
+            return number if number <= held else held + gaps + number - self.start if number >= self.start else math.inf
 
-        if not self.is_restored:
+        if not self.origin:
             return message
         kind, channel, placed = message["type"], message.get("channel"), dict(message)
         if cursors := message.get("cursors"):
@@ -189,6 +198,10 @@ class Post:
             return True
         leave = inbox[term[3] - 1][0]
         return leave.sent < time and leave.answered >= asked
+
+    def lacks_any(self, channel: str, held: int, until: int) -> bool:
+        """Whether a message lies between those places. A leave does not make a channel skip, so a membership may end before that."""
+        return held < until and self.entries[channel][held:until] != [SKIP]
 
     def follow(self, account, at, time, message):
         """Moves the cursors `at` over one message, and says what is wrong with it, if anything."""
@@ -217,7 +230,7 @@ class Post:
                 return f"the membership is {term}, and it had {held}"
         elif kind == "left":
             term, held = self.memberships(account, number - (not repair)).get(channel), at.pop(channel, None)
-            if held is None or (term and held > term[0] if repair else held < term[1]):
+            if held is None or (term and held > term[0] if repair else self.lacks_any(channel, held, term[1])):
                 return f"the membership is {term}, and it had {held}"
         return None
 

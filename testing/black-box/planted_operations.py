@@ -238,6 +238,9 @@ def excuse_trials(folder):
         yield judge.one_past, plant, sequel, checks.Sequel(events, past)
         task.copies, task.answers = copies, answers
         task.conclude()
+    for plant in SEQUEL_PLANTS[judge_features.messages]:
+        plant(sequel, changed := load(f"{folder}/recovered/record.jsonl"))
+        yield judge_features.messages, plant, sequel, checks.Sequel(changed, past)
 
 
 def trials(folder):
