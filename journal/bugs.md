@@ -28,11 +28,9 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [jumps-forget-ids](bugs/jumps-forget-ids.md#what-is-left) | `known_bug_an_id_holds_though_each_new_leader_has_long_been_further_ahead_than_any_before`, `known_bug_the_time_for_which_all_machines_were_off_ages_an_id` |
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `known_bug_two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
 | [founder-is-a-world-of-one](bugs/founder-is-a-world-of-one.md) | `known_bug_a_founder_that_goes_back_with_etcd_to_before_the_world_grew_serves_nothing_old` |
-| [erased-event-stays-in-a-readers-session](bugs/erased-event-stays-in-a-readers-session.md) | `known_bug_an_erasure_leaves_an_event_in_the_last_batch_of_a_reader_that_has_stopped` |
-| [csharp-null-beside-a-skip](bugs/csharp-null-beside-a-skip.md#what-is-left) | `known_bug_a_default_that_a_reply_skips_is_read_as_null`, in C# |
-| [left-out-field-hides-behind-an-enum](bugs/left-out-field-hides-behind-an-enum.md#what-is-left) | `known_bug_a_new_default_after_a_checked_string_fails_the_check_without_a_schema`, `known_bug_a_new_default_after_a_tagged_enum_in_a_tuple_struct_fails_the_check` |
-| [left-out-tagged-struct](bugs/left-out-tagged-struct.md) | `known_bug_a_tagged_struct_gains_a_field_though_it_would_now_be_left_out` |
-| [two-seeds-stall](bugs/two-seeds-stall.md) | `known_bug_a_lone_replica_is_founded_again_after_a_power_cut_during_a_drain`, `known_bug_a_task_that_speaks_in_a_storm_is_answered` |
+| [csharp-null-beside-a-skip](bugs/csharp-null-beside-a-skip.md#what-is-left) | `known_bug_an_address_that_a_reply_skips_is_read_as_null`, in C# |
+| [left-out-tagged-struct](bugs/left-out-tagged-struct.md#what-is-left) | `known_bug_a_tagged_struct_that_would_be_left_out_gains_a_field_that_takes_no_sample` |
+| [socket-address-is-typed-as-text](bugs/socket-address-is-typed-as-text.md) | `known_bug_a_socket_address_in_a_struct_is_not_typed_as_a_string` |
 | [split-takes-every-cell](bugs/split-takes-every-cell.md) | `known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six` |
 | [prefetch-silences-a-cell](bugs/prefetch-silences-a-cell.md) | [`prefetch-silences-a-cell.py`](../testing/open-bugs/cases/prefetch-silences-a-cell.py) |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
@@ -92,7 +90,9 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [dead-cell-stops-others-calls](bugs/dead-cell-stops-others-calls.md) | A dead cell stopped the calls of living ones |
 | [deposed-leader-overflows](bugs/deposed-leader-overflows.md) | A long linked list ended each node that lost the lead |
 | [dice-follow-the-clusters-id](bugs/dice-follow-the-clusters-id.md) | Whoever read the cluster's id could foresee every roll |
+| [drop-fields-left-on](bugs/drop-fields-left-on.md) | With `--drop-fields` left on, older nodes dropped a field during the next rollout |
 | [erased-account-stays-in-a-session](bugs/erased-account-stays-in-a-session.md) | An erased account's request stayed in a node's own session |
+| [erased-event-stays-in-a-readers-session](bugs/erased-event-stays-in-a-readers-session.md) | An erased account's event stayed in the session of a reader that had stopped |
 | [erasure-misses-leftovers](bugs/erasure-misses-leftovers.md) | An erasure missed a removed topic's events, and a cancelled call |
 | [erasure-skips-on-erase](bugs/erasure-skips-on-erase.md) | An older build finished an erasure without `on_erase` |
 | [erasure-takes-others-events](bugs/erasure-takes-others-events.md) | Erasing player 17 deleted the events of market 17 |
@@ -110,6 +110,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [huge-settings-panic](bugs/huge-settings-panic.md) | Two settings at their largest made a node panic |
 | [hung-map-write-goes-unnoticed](bugs/hung-map-write-goes-unnoticed.md) | A spare whose disk hung stayed ready, and blocked rebuilds |
 | [id-listed-twice-expires-early](bugs/id-listed-twice-expires-early.md) | After `track-ids`, an id was forgotten within its period |
+| [image-cannot-reach-a-bucket](bugs/image-cannot-reach-a-bucket.md) | The container image had no certificate authorities |
 | [inbox-comes-again](bugs/inbox-comes-again.md) | After a restore and two recoveries, direct messages came twice |
 | [json-turns-infinity-into-none](bugs/json-turns-infinity-into-none.md) | The Rust client sent infinity as null |
 | [kept-fields-change-places](bugs/kept-fields-change-places.md) | An older build swapped the values of an object that is written as a hash map |
@@ -122,6 +123,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [leave-holds-a-restored-inbox](bugs/leave-holds-a-restored-inbox.md) | In a restored world, leaving a silent channel held up the inbox |
 | [left-out-field-hides-behind-an-enum](bugs/left-out-field-hides-behind-an-enum.md) | `check-release` missed a field that is left out after a tagged enum, and in a tuple struct |
 | [left-out-field-passes-check-release](bugs/left-out-field-passes-check-release.md) | `check-release` passed a release that leaves an old field out |
+| [left-out-tagged-struct](bugs/left-out-tagged-struct.md) | A tagged struct that would be left out could not gain a field |
 | [list-after-skips-keys](bugs/list-after-skips-keys.md) | Paging skipped keys |
 | [listener-dropped-without-etcd](bugs/listener-dropped-without-etcd.md) | After a recovery without etcd, a listener lost its channels' cursors |
 | [lone-node-starts-empty](bugs/lone-node-starts-empty.md) | A lone node moved its only copy aside |
@@ -135,6 +137,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [minus-one-is-the-largest-u128](bugs/minus-one-is-the-largest-u128.md) | An argument of -1 reached a handler as 2^128 - 1 |
 | [mirrored-pairs-lock-an-object](bugs/mirrored-pairs-lock-an-object.md) | A new build could not read a set that held both (1, 2) and (2, 1) |
 | [moved-field-becomes-zero](bugs/moved-field-becomes-zero.md) | A field that moved into a new struct was read as zero, and then lost |
+| [muster-of-a-relapsed-node-is-unheard](bugs/muster-of-a-relapsed-node-is-unheard.md) | Two reboots in a row kept a cell down for 16 s more |
 | [named-collection-reaches-a-minted-one](bugs/named-collection-reaches-a-minted-one.md) | A player who named a collection could empty another's |
 | [namesake-loses-its-default](bugs/namesake-loses-its-default.md) | A new field was stored as 0, and not as its default |
 | [nan-freezes-an-object](bugs/nan-freezes-an-object.md) | After a rollback, an object with a NaN could not be written |
@@ -158,8 +161,10 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [old-etcd-condemns-upgraded-disks](bugs/old-etcd-condemns-upgraded-disks.md) | An etcd from before the upgrade condemned disks that had everything |
 | [old-process-cuts-its-successor](bugs/old-process-cuts-its-successor.md) | A replaced node's old process kept cutting the new one's links |
 | [old-release-takes-a-newer-backup](bugs/old-release-takes-a-newer-backup.md) | An earlier release restored a backup that it could not read |
+| [one-place-keeps-objects-apart](bugs/one-place-keeps-objects-apart.md) | Simulated cells that admitted one task at a time served 25 a second |
 | [one-player-holds-up-a-service](bugs/one-player-holds-up-a-service.md) | One player's calls held up everybody's |
 | [overtaken-appends-are-dropped](bugs/overtaken-appends-are-dropped.md) | Under load, a replica behind a slow link never caught up |
+| [page-of-long-keys-is-no-reply](bugs/page-of-long-keys-is-no-reply.md) | A page with long keys was too large to return |
 | [passed-events-stay](bugs/passed-events-stay.md) | Events that all readers had passed were kept |
 | [paused-planner-outlives-a-restore](bugs/paused-planner-outlives-a-restore.md) | Nodes took a plan that was made before etcd was restored |
 | [players-text-is-a-log-write](bugs/players-text-is-a-log-write.md) | A player's text was replayed as a write of the log |
@@ -206,10 +211,12 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [slow-reader-cut-off](bugs/slow-reader-cut-off.md) | A node shed a player who was reading all the time |
 | [small-entries-outrun-every-snapshot](bugs/small-entries-outrun-every-snapshot.md) | With small log limits, a slow rebuild never ended |
 | [stale-token-shuts-out-a-new-etcd](bugs/stale-token-shuts-out-a-new-etcd.md) | Nodes never reached an etcd with users that had lost its data |
+| [stand-in-hides-a-recorded-task](bugs/stand-in-hides-a-recorded-task.md) | A trace lacked a task whose number `$expired` had had |
 | [standby-takeover-taken-back](bugs/standby-takeover-taken-back.md) | In a cluster that had stood by, a device took its session back |
 | [storm-refuses-bystanders](bugs/storm-refuses-bystanders.md) | A storm of slow tasks on one object had other players refused |
 | [tagged-struct-beside-an-alias](bugs/tagged-struct-beside-an-alias.md) | Two changes of a type that are each allowed made an object unreadable |
 | [takeover-taken-back](bugs/takeover-taken-back.md) | A device took its session back, and was given another's answer |
+| [timer-resets-yesterdays-quota](bugs/timer-resets-yesterdays-quota.md) | A timer at midnight began a day's quota afresh |
 | [timers-turned-out-of-line](bugs/timers-turned-out-of-line.md) | A long line dropped timers, which then ran late |
 | [thread-panic-kills-nodes](bugs/thread-panic-kills-nodes.md) | A panic on a handler's own thread ended nodes |
 | [track-ids-lists-twice](bugs/track-ids-lists-twice.md) | After `track-ids`, a task with an id committed twice |
@@ -220,6 +227,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [unchecked-condemns-mended-disks](bugs/unchecked-condemns-mended-disks.md) | Disks that had caught up without etcd were condemned when it returned |
 | [uncounted-ranks-use-a-timer-up](bugs/uncounted-ranks-use-a-timer-up.md) | A timer that asked for ranks too early never ran |
 | [unreachable-newcomer-wedges-the-planner](bugs/unreachable-newcomer-wedges-the-planner.md) | A node that reached only etcd was given work, and never replaced |
+| [unreadable-programs-share-a-build](bugs/unreadable-programs-share-a-build.md) | Programs that could not read their own files counted as one build |
 | [unsendable-call-churns](bugs/unsendable-call-churns.md) | Calls that could never be sent were tried for a day |
 | [upgrade-forgets-the-earlier-note](bugs/upgrade-forgets-the-earlier-note.md) | The upgrade forgot the right folder after a start on a wrong one |
 | [upgrade-refuses-the-slower-node](bugs/upgrade-refuses-the-slower-node.md) | An upgrade refused the slower node |
@@ -230,6 +238,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [weak-login-keys](bugs/weak-login-keys.md) | Keys were judged by their length in bytes |
 | [year-10000-ends-a-node](bugs/year-10000-ends-a-node.md) | A clock beyond the year 9999 ended a node |
 | [wrong-folder-erases-the-milestone](bugs/wrong-folder-erases-the-milestone.md) | A start on a wrong folder made etcd pass the next old copy |
+| [year-10000-with-tls](bugs/year-10000-with-tls.md) | A certificate ended a node whose clock was beyond 9999 |
 
 The simulator found one more: [watches-starve-a-timer](bugs/watches-starve-a-timer.md).
 
