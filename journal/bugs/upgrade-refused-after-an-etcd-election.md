@@ -14,11 +14,13 @@ A node that came back at another address waited in the same way for its own name
 
 ## Fix
 
-Both waits are now one, which begins again whenever etcd's term changes (`Vigil`, in `control/src/etcd/presence.rs`).
+Both waits are now one, which begins again whenever etcd's term changes (`Vigil`, in `control/src/etcd/presence.rs`). It lasts until 3 s after the end that etcd gives for the leases.
+
+At first it only began its 8 s again, and the test still failed. etcd adds its election timeout to each lease, and the test's is 5 s.
 
 ## What it cost
 
-One more read of etcd at each turn of the wait. A real clash is reported only once etcd has had one leader for 8 s.
+A node that waits asks etcd about each lease once a term. A real clash is reported only once etcd has had one leader for 8 s or more.
 
 ## Test
 

@@ -208,6 +208,11 @@ impl Client {
         renewed.then_some(()).ok_or_else(|| Hiccup("this node's lease ran out".into()))
     }
 
+    /// Rounded down to whole seconds.
+    pub async fn time_left(&self, lease: Lease) -> Result<Duration, Hiccup> {
+        Ok(Duration::from_secs(number(&self.read("lease/timetolive", json!({"ID": lease.0})).await?["TTL"])))
+    }
+
     /// `None` if this user is not allowed to ask.
     pub async fn status(&self) -> Result<Option<Status>, Hiccup> {
         let status = match self.ask("maintenance/status", &json!({})).await? {

@@ -18,10 +18,10 @@ use crate::{ClusterMap, ControlError, EtcdTerm, Health, Profile, Report, Span, T
 const LEASE_TTL: Duration = Duration::from_secs(5);
 const RENEW_INTERVAL: Duration = Duration::from_millis(1500);
 const ALARM_INTERVAL: Duration = Duration::from_secs(5);
-/// By now a dead holder's lease has run out, even if etcd has just restarted and extended it.
-const PATIENCE: Duration = Duration::from_secs(8);
+/// By this long after the end of a lease, etcd has deleted its key.
+const EXPIRY_LAG: Duration = Duration::from_secs(3);
 
-/// Outwaits the leases of dead nodes. Each new leader of etcd renews them all, and so begins the wait again.
+/// Outwaits the leases of dead nodes. Each new leader of etcd extends them all by its election timeout, and so begins the wait again.
 #[derive(Default)]
 pub(super) struct Vigil(Option<(EtcdTerm, Instant)>);
 
@@ -29,8 +29,16 @@ impl Vigil {
     /// Waits until `key` is worth reading again. False if its holders have outlived their leases, and so are alive.
     pub async fn goes_on(&mut self, etcd: &Etcd, key: &str, seen: Revision) -> Result<bool, Hiccup> {
         let (.., term) = etcd.client.last_changed(key).await?;
-        self.0.take_if(|&mut (began_in, _)| began_in != term);
-        let (_, give_up) = *self.0.get_or_insert((term, Instant::now() + PATIENCE));
+        let give_up = match self.0 {
+            Some((began_in, give_up)) if began_in == term => give_up,
+            _ => {
+                let mut longest = LEASE_TTL;
+                for entry in etcd.client.list::<Value>(key).await?.0 {
+                    longest = longest.max(etcd.client.time_left(entry.lease).await?);
+                }
+                self.0.insert((term, Instant::now() + longest + EXPIRY_LAG)).1
+            }
+        };
         if Instant::now() >= give_up {
             return Ok(false);
         }

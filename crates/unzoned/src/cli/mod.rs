@@ -161,15 +161,21 @@ fn run_node(config: NodeConfig, logic: Handlers) -> anyhow::Result<()> {
 
 /// The settings that a node would have, if it were started with this whole command line.
 fn node_config(command: &[String]) -> anyhow::Result<NodeConfig> {
+    let config = parse_node_flags(command.get(2..).unwrap_or_default())?;
+    config.validate()?;
+    Ok(config)
+}
+
+fn parse_node_flags(flags: &[String]) -> anyhow::Result<NodeConfig> {
     let parsed = NodeArgs::augment_args(clap::Command::new("node"))
-        .try_get_matches_from(command.iter().skip(1))
+        .no_binary_name(true)
+        .try_get_matches_from(flags)
         .and_then(|matches| NodeArgs::from_arg_matches(&matches));
     let NodeArgs(config) = parsed.map_err(|error| {
         let text = error.to_string();
         let reason = text.lines().next().unwrap_or_default().trim_start_matches("error: ");
         anyhow!("a node would refuse these flags: {reason}. `node --help-all` lists them")
     })?;
-    config.validate()?;
     Ok(config)
 }
 

@@ -17,7 +17,7 @@ pub(super) fn begin(dir: &Path, node_flags: &[String]) -> anyhow::Result<()> {
     if SecretsFolder::find(dir).is_some() {
         return Ok(());
     }
-    let config = crate::cli::node_config(&[&[crate::cli::program()?, "node".into()], node_flags].concat())?;
+    let config = crate::cli::parse_node_flags(node_flags)?;
     certs::init(&SecretsFolder::of_cluster(dir).0, &config.cluster_name)
 }
 
