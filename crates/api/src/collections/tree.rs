@@ -1,8 +1,11 @@
 //! The B+ tree behind both maps. It is wide, since each level that is elsewhere costs a task a round trip.
 //!
-//! A change reads the branches and writes one leaf. A branch is written only when a child splits or merges,
-//! so cells keep copies of the branches, and the leaf is all that a task has to fetch. But a branch that has
-//! counts is written whenever an entry below it comes or goes.
+//! A change reads the branches and writes one leaf. A branch is written only when a child splits, merges or loses
+//! its least key, so cells keep copies of the branches, and the leaf is all that a task has to fetch. But a branch
+//! that has counts is written whenever an entry below it comes or goes.
+//!
+//! Each bound in a branch is the least key that is stored after it. So a removed key, which may name an erased
+//! account, stays nowhere.
 
 use bytes::Bytes;
 
@@ -54,7 +57,10 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
     /// As `get`, but fetches the leaf for writing. To ask for one and then the other could take two trips.
     pub fn get_to_change(&self, key: &K) -> Result<Option<Bytes>> {
         let Some(path) = self.descend(|branch| branch.child_for(key))? else { return Ok(None) };
-        Ok(self.tx.write(path.node)?.value(key).cloned())
+        let value = self.tx.write(&path.node)?.value(key).cloned();
+        // Earlier releases left removed keys as bounds.
+        self.tighten(&path)?;
+        Ok(value)
     }
 
     /// Sets or removes an entry.
@@ -67,10 +73,16 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
             return if root.is_empty() { Ok(()) } else { self.tx.put(self.root.key(), root) };
         };
         let mut leaf = self.tx.write(&path.node)?;
+        let removes_least = value.is_none() && leaf.keys.binary_search(key) == Ok(0);
         let (before, has_shrunk) = (leaf.keys.len(), leaf.put(key, value));
         self.count(&path.above, leaf.keys.len() as i64 - before as i64)?;
         drop(leaf);
-        self.mend(path, has_shrunk)
+        self.mend(path, has_shrunk)?;
+        // Mending may have moved the bound to another branch, or put another leaf after it.
+        if removes_least && let Some(path) = self.descend(|branch| branch.child_for(key))? {
+            self.tighten(&path)?;
+        }
+        Ok(())
     }
 
     /// Fetches the leaves of all these keys for writing, with one wait for each level.
@@ -127,6 +139,18 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
             path.above.push((std::mem::replace(&mut path.node, branch.children[place].clone()), place));
         }
         Ok(Some(path))
+    }
+
+    /// Raises the bound before a leaf to the leaf's least key. The first leaf has no bound.
+    fn tighten(&self, path: &Path<K>) -> Result<()> {
+        let Some((branch, place)) = path.above.iter().rfind(|(_, place)| *place > 0) else { return Ok(()) };
+        let leaf = self.tx.read(&path.node)?;
+        if let Some(least) = leaf.keys.first()
+            && self.tx.read(branch)?.keys[place - 1] < *least
+        {
+            self.tx.write(branch)?.keys[place - 1] = least.clone();
+        }
+        Ok(())
     }
 
     /// Entries have come or gone at the end of a path.

@@ -17,6 +17,7 @@ mod reading_back;
 mod rebuilds;
 mod references;
 mod registry;
+mod removed_keys;
 mod renames;
 mod revisions;
 mod timers;

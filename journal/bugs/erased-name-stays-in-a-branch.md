@@ -1,0 +1,29 @@
+# `erased-name-stays-in-a-branch`: a removed key stayed in a branch of its map
+
+Found by an AI model that tested the system and had not written it.
+
+## How it showed
+
+One player sent direct messages to 200 others, and 50 of those were erased. A later backup still named 5 of them, in the runtime's `@sent` map. So it was with a game's `SortedMap` whose entries `on_erase` had removed.
+
+## Cause
+
+A split copies a leaf's least key into the branch above, as a bound. Nothing replaced the bound when that key was removed. All three sorts of map share this tree.
+
+## Fix
+
+A bound is always the least key that is stored after it (`Tree::tighten`). After a leaf's least key is removed, and the tree has been mended, the bound is raised. Doing so before the mending would miss a leaf that is emptied, whose bound passes to a neighbour.
+
+A bound that an earlier release left is raised when its leaf is next fetched for a change, even one that changes nothing. So removing a key again clears it.
+
+## What it cost
+
+About one removal in 40 also writes a branch, and more do if the values are large. The format is the same.
+
+## What remains
+
+Nothing sweeps old trees. A bound that an earlier release left stays while no task sets or removes a key of its leaf. An erased account no longer knows whose `@sent` named it, so a second erasure reaches only the game's maps.
+
+## Tests
+
+Both tests of `crates/api/tests/handlers/removed_keys.rs` failed without the fix. The case that first showed it now passes, in both forms.
