@@ -92,6 +92,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [drop-fields-left-on](bugs/drop-fields-left-on.md) | With `--drop-fields` left on, older nodes dropped a field during the next rollout |
 | [erased-account-stays-in-a-session](bugs/erased-account-stays-in-a-session.md) | An erased account's request stayed in a node's own session |
 | [erased-event-stays-in-a-readers-session](bugs/erased-event-stays-in-a-readers-session.md) | An erased account's event stayed in the session of a reader that had stopped |
+| [erased-name-stays-in-a-branch](bugs/erased-name-stays-in-a-branch.md) | A backup named erased accounts, as bounds in the branches of maps |
 | [erasure-misses-leftovers](bugs/erasure-misses-leftovers.md) | An erasure missed a removed topic's events, and a cancelled call |
 | [erasure-skips-on-erase](bugs/erasure-skips-on-erase.md) | An older build finished an erasure without `on_erase` |
 | [erasure-takes-others-events](bugs/erasure-takes-others-events.md) | Erasing player 17 deleted the events of market 17 |
