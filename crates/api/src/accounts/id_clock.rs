@@ -1,15 +1,18 @@
 //! The clock by which an account's ids grow old.
 //!
 //! A wall clock can be put forward by any amount, so the difference of two readings is no age. This one goes by a node's
-//! uptime. Only a tick that ends on another node, or after a restart, has to go by wall clocks.
+//! uptime. Only a tick that ends on another node, or after a restart, has to go by wall clocks. That is a guess, and an id's
+//! life has room for only a few. Any further such tick counts for nothing, so ticks are short until there is room again.
 
 use serde::{Deserialize, Serialize};
 
 use crate::host::Clocks;
 
 const TICKS_PER_PERIOD: u64 = 32;
-/// An id is kept this much longer. A machine that is further ahead than any before it gains one tick at most.
+/// An id is kept this much longer. A guess gains one tick at most.
 const SPARE_TICKS: u64 = 3;
+const SHORT_TICKS_PER_TICK: u64 = 16;
+const SHORTEST_TICK_MS: u64 = 100;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct IdClock {
@@ -22,6 +25,9 @@ pub(super) struct IdClock {
     /// The boot in which it began, and the uptime.
     #[serde(default)]
     began_in: Option<(u64, u64)>,
+    /// What it showed after each guess within an id's life.
+    #[serde(default)]
+    guesses: Vec<u64>,
 }
 
 impl IdClock {
@@ -33,15 +39,34 @@ impl IdClock {
 
     /// Ends a tick, and begins the next. Returns what the clock shows.
     pub fn tick(&mut self, now: Clocks, period_ms: u64) -> u64 {
-        let by_wall_ms = now.wall_ms.saturating_sub(self.began_ms).min(now.steady_ms).min(self.tick_ms);
-        let shown_ms = self.read(now).unwrap_or(self.shown_ms.saturating_add(by_wall_ms));
+        let mut guesses = std::mem::take(&mut self.guesses);
+        guesses.retain(|&at_ms| self.shown_ms - at_ms < life_of(period_ms));
+        let may_guess = |guesses: &[u64]| (guesses.len() as u64) < SPARE_TICKS;
+        let shown_ms = match self.read(now) {
+            Some(shown_ms) => shown_ms,
+            None if self.tick_ms > 0 && may_guess(&guesses) => {
+                let by_wall_ms =
+                    now.wall_ms.saturating_sub(self.began_ms).min(now.steady_ms).min(self.tick_ms);
+                let shown_ms = self.shown_ms.saturating_add(by_wall_ms);
+                guesses.push(shown_ms);
+                shown_ms
+            }
+            None => self.shown_ms,
+        };
+        let whole_ms = tick_of(period_ms);
+        let short_ms = (whole_ms / SHORT_TICKS_PER_TICK).max(SHORTEST_TICK_MS).min(whole_ms);
         *self = IdClock {
             shown_ms,
-            tick_ms: tick_of(period_ms),
+            tick_ms: if may_guess(&guesses) { whole_ms } else { short_ms },
+            guesses,
             began_ms: now.wall_ms.max(self.began_ms.saturating_add(shown_ms - self.shown_ms)),
             began_in: Some((now.boot, now.uptime_ms)),
         };
         shown_ms
+    }
+
+    pub fn tick_ms(&self) -> u64 {
+        self.tick_ms
     }
 
     /// None of the time before the next tick counts.
@@ -58,7 +83,7 @@ impl IdClock {
     }
 }
 
-pub(super) fn tick_of(period_ms: u64) -> u64 {
+fn tick_of(period_ms: u64) -> u64 {
     period_ms.div_ceil(TICKS_PER_PERIOD)
 }
 

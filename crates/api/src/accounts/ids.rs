@@ -3,7 +3,7 @@
 use serde::Deserialize;
 use smol_str::SmolStr;
 
-use super::id_clock::{IdClock, life_of, tick_of};
+use super::id_clock::{IdClock, life_of};
 use crate::collections::{MAX_PAGE_ENTRIES, SortedMap};
 use crate::host::{Access, TIMER_KIND};
 use crate::{Key, Need, Ref, Result, Tx, code, reject};
@@ -46,8 +46,8 @@ impl Tx<'_> {
             let (clock, now) = (&mut stored.id_clock, self.clocks());
             if stored.id_expiry.is_none() || clock.needs_a_tick(now, period_ms) {
                 let former = stored.id_expiry.take().map(|timer| self.remove(&timer.0)).transpose()?;
-                let delay_ms = if former.is_some() { 0 } else { tick_of(period_ms) };
                 clock.tick(now, period_ms);
+                let delay_ms = if former.is_some() { 0 } else { clock.tick_ms() };
                 stored.id_expiry = Some(self.schedule_builtin(EXPIRE_IDS, &account, "", delay_ms)?);
             }
             Ok(clock.read(now).unwrap_or(UNDATED))
@@ -120,7 +120,7 @@ pub(crate) fn expire_ids(tx: &mut Tx<'_>, account: SmolStr) -> Result<()> {
             (*clock, *searched) = (IdClock::default(), None);
             return Ok(());
         }
-        let delay_ms = if has_dated_ids || searched.is_some() { 0 } else { tick_of(period_ms) };
+        let delay_ms = if has_dated_ids || searched.is_some() { 0 } else { clock.tick_ms() };
         stored.id_expiry = Some(tx.schedule_builtin(EXPIRE_IDS, &account, "", delay_ms)?);
         Ok(())
     })

@@ -1,7 +1,10 @@
 //! An id's age, on machines whose clocks jump and differ.
 
+use std::cell::RefCell;
 use std::time::Duration;
 
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use serde_json::json;
 use unzoned_api::Handlers;
 use unzoned_api::host::{Call, Clocks, Origin, Timer, Value, key_of_id};
@@ -140,10 +143,32 @@ fn an_outage_ages_the_ids_from_before_it_and_not_one_that_commits_ahead_of_the_o
     }
 }
 
-/// A known bug: `journal/bugs/jumps-forget-ids.md`.
 #[test]
-#[should_panic(expected = "an id was forgotten early")]
-fn known_bug_an_id_holds_though_each_new_leader_has_long_been_further_ahead_than_any_before() {
+fn no_mix_of_jumps_failovers_and_new_machines_shortens_the_life_of_an_id_of_any_age() {
+    for seed in 0..20 {
+        let rng = RefCell::new(SmallRng::seed_from_u64(seed));
+        let fault = |_, machines: &mut [Clocks; 3]| {
+            let mut rng = rng.borrow_mut();
+            if rng.random_ratio(1, 2 + seed as u32) {
+                machines.rotate_left(1);
+                machines[0].boot += 10 * rng.random_range(0..2);
+                machines[0].wall_ms = machines[2].wall_ms + rng.random_range(0..3 * TICK_MS);
+            }
+        };
+        let mut cluster = Cluster::new();
+        for _ in 0..15 * seed {
+            fault(0, &mut cluster.machines);
+            cluster.fire();
+            cluster.wait(STEP_MS);
+        }
+        cluster.commit("tuesday");
+        let life_ms = cluster.life_ms("tuesday", fault);
+        assert!(life_ms >= PERIOD_MS, "seed {seed}: an id was forgotten early, after {life_ms} ms");
+    }
+}
+
+#[test]
+fn an_id_holds_though_each_new_leader_has_long_been_further_ahead_than_any_before() {
     assert_on_time(Cluster::new().life_ms("monday", |ms, machines| {
         if ms % (TICK_MS + STEP_MS) == 0 {
             machines.rotate_left(1);
