@@ -23,7 +23,8 @@ was furthest ahead so far, so machines that take turns gain their difference onc
 
 An id that is listed on another machine than the tick began on is dated by the next search. A task with an id replaces a timer that is overdue or too far off. So a long tick can count in full without ageing a new id.
 
-An id has three ticks to spare, so only three ticks within any id's life may go by wall clocks. Further ones count for nothing, so no clocks can shorten a period. Until the oldest of the three is a life ago, ticks are a sixteenth as long, and a move loses little.
+An id has three ticks to spare, so within any id's life no more time than that is counted by wall clocks. Beyond it, such a tick counts for nothing, so no clocks can shorten a period.
+Once over one spare tick is used, ticks are a sixteenth as long, and a move loses little. We first allowed three such ticks, whatever each counted. An id of 32 s then lived for 36.5 s among machines that took turns.
 
 Always to count nothing would be simpler. But with whole ticks an active account's ids might never expire, since a timer follows its player, and with short ones every account would pay.
 To make up the lost time on a return to the same process was thought through: it would age the ids that were listed meanwhile.
@@ -33,10 +34,11 @@ To make up the lost time on a return to the same process was thought through: it
 A machine cannot tell how long ago another did something, except by their wall clocks.
 
 So an id may be kept too long. The time for which a machine was off looks just like a jump of its clock, and we chose safety. So a tick that ends on a node that has just started counts little, unless it began in the same boot.
+And once the spare ticks are used, each move costs a short tick. With a failover every 1.1 s, an id of 32 s lives for 36.2 s.
 
 ## What it cost
 
-An account with ids stores up to five more numbers. One whose timer has met three moves or restarts within a period runs 16 times as many ticks, but at most ten a second. An id that is listed away from the timer's machine is written twice.
+An account with ids stores two more numbers, and two for each recent move. One whose timer has moved twice within a period runs 16 times as many ticks, but at most ten a second. An id that is listed away from the timer's machine is written twice.
 
 ## Tests
 
@@ -44,7 +46,7 @@ These failed before the fix: `no_number_of_jumps_changes_the_life_of_an_id`, `ju
 `an_outage_ages_the_ids_from_before_it_and_not_one_that_commits_ahead_of_the_overdue_timer`, in `crates/api/tests/handlers/id_clock.rs`, and the kit's `an_outage_ages_ids` and `a_new_id_goes_on_time_after_a_release_has_shortened_the_period`.
 `a_new_id_does_not_wait_for_the_timer_that_format_7_has_set` has that build's bytes, and `an_id_holds_through_fifty_jumps_of_the_clock` runs on a real node.
 
-`an_id_holds_though_each_new_leader_has_long_been_further_ahead_than_any_before` failed until such ticks were limited to three. The `known_bug_` test in `id_clock.rs` shows what is left.
+`an_id_holds_though_each_new_leader_has_long_been_further_ahead_than_any_before` failed until the wall clocks' share was limited. The two `known_bug_` tests in `id_clock.rs` show what is left.
 
 ## Attempts to break it
 

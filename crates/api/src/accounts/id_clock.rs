@@ -2,15 +2,16 @@
 //!
 //! A wall clock can be put forward by any amount, so the difference of two readings is no age. This one goes by a node's
 //! uptime. Only a tick that ends on another node, or after a restart, has to go by wall clocks. That is a guess, and an id's
-//! life has room for only a few. Any further such tick counts for nothing, so ticks are short until there is room again.
+//! life has room for only a few. Any further such tick counts for nothing, so ticks are short while there is little room.
 
 use serde::{Deserialize, Serialize};
 
 use crate::host::Clocks;
 
 const TICKS_PER_PERIOD: u64 = 32;
-/// An id is kept this much longer. A guess gains one tick at most.
+/// An id is kept this much longer. All the guesses within its life add up to no more.
 const SPARE_TICKS: u64 = 3;
+const MAX_GUESSES: usize = 32;
 const SHORT_TICKS_PER_TICK: u64 = 16;
 const SHORTEST_TICK_MS: u64 = 100;
 
@@ -25,9 +26,9 @@ pub(super) struct IdClock {
     /// The boot in which it began, and the uptime.
     #[serde(default)]
     began_in: Option<(u64, u64)>,
-    /// What it showed after each guess within an id's life.
+    /// What it showed after each guess within an id's life, and how much that added.
     #[serde(default)]
-    guesses: Vec<u64>,
+    guesses: Vec<(u64, u64)>,
 }
 
 impl IdClock {
@@ -39,25 +40,20 @@ impl IdClock {
 
     /// Ends a tick, and begins the next. Returns what the clock shows.
     pub fn tick(&mut self, now: Clocks, period_ms: u64) -> u64 {
-        let mut guesses = std::mem::take(&mut self.guesses);
-        guesses.retain(|&at_ms| self.shown_ms - at_ms < life_of(period_ms));
-        let may_guess = |guesses: &[u64]| (guesses.len() as u64) < SPARE_TICKS;
-        let shown_ms = match self.read(now) {
-            Some(shown_ms) => shown_ms,
-            None if self.tick_ms > 0 && may_guess(&guesses) => {
-                let by_wall_ms =
-                    now.wall_ms.saturating_sub(self.began_ms).min(now.steady_ms).min(self.tick_ms);
-                let shown_ms = self.shown_ms.saturating_add(by_wall_ms);
-                guesses.push(shown_ms);
-                shown_ms
-            }
-            None => self.shown_ms,
-        };
-        let whole_ms = tick_of(period_ms);
+        let (mut guesses, whole_ms) = (std::mem::take(&mut self.guesses), tick_of(period_ms));
+        guesses.retain(|&(at_ms, _)| self.shown_ms - at_ms < life_of(period_ms));
+        let shown_ms = self.read(now).unwrap_or_else(|| {
+            let by_wall_ms = now.wall_ms.saturating_sub(self.began_ms).min(now.steady_ms).min(self.tick_ms);
+            let guess_ms = by_wall_ms.min(room_ms(&guesses, whole_ms));
+            let shown_ms = self.shown_ms.saturating_add(guess_ms);
+            guesses.extend((guess_ms > 0).then_some((shown_ms, guess_ms)));
+            shown_ms
+        });
         let short_ms = (whole_ms / SHORT_TICKS_PER_TICK).max(SHORTEST_TICK_MS).min(whole_ms);
         *self = IdClock {
             shown_ms,
-            tick_ms: if may_guess(&guesses) { whole_ms } else { short_ms },
+            // The last spare tick is saved for short ones, of which it covers many.
+            tick_ms: if room_ms(&guesses, whole_ms) >= 2 * whole_ms { whole_ms } else { short_ms },
             guesses,
             began_ms: now.wall_ms.max(self.began_ms.saturating_add(shown_ms - self.shown_ms)),
             began_in: Some((now.boot, now.uptime_ms)),
@@ -81,6 +77,12 @@ impl IdClock {
                 .began_in
                 .is_some_and(|(boot, ms)| boot == now.boot && ms.abs_diff(now.uptime_ms) / 2 >= self.tick_ms)
     }
+}
+
+/// How much more time may be guessed.
+fn room_ms(guesses: &[(u64, u64)], tick_ms: u64) -> u64 {
+    let guessed_ms = guesses.iter().map(|&(_, ms)| ms).sum();
+    if guesses.len() < MAX_GUESSES { (SPARE_TICKS * tick_ms).saturating_sub(guessed_ms) } else { 0 }
 }
 
 fn tick_of(period_ms: u64) -> u64 {
