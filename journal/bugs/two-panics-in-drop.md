@@ -23,7 +23,10 @@ harness showed. Every game would also have paid a lock and a queue for each such
 ## What is left
 
 The copy must panic as the cached object would. It need not if a `Drop` depends on something that is not stored: a clock, a static, or a skipped field of one of its parts. The last matters only after a write, where the task drops what its handler wrote
-and the cache gets what was read back. One more decoding of every write would cover that. We did not build it, since every game would pay on every write, and a clock or a static would still end the node.
+and the cache gets what was read back. One more decoding of every write should move that abort into the task. It was built, and dropped before it was tried on a node: two tests that allow a write one decoding failed,
+every game would pay on every write, and a clock or a static would still end the node. Its cost was lost in the noise of a crowded machine.
+
+A thread of its own for drops could be stopped at the abort's signal, as a runaway's is, and would then hold no lock on the hook. That has not been built.
 
 Nor can the abort be treated as a runaway's is, by stopping its thread for good. That is safe within a task, where the runtime holds no lock. But the last reference to a cached object may go anywhere, and a thread
 that is stopped there may leave its node hanging. This was only thought through.
