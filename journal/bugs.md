@@ -24,7 +24,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [innocent-killer](bugs/innocent-killer.md) | `known_bug_a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
 | [accounts-bar-a-task](bugs/accounts-bar-a-task.md) | `known_bug_thirty_five_accounts_take_a_task_from_nobody_else` |
 | [others-charged-for-spoilt-objects](bugs/others-charged-for-spoilt-objects.md) | `known_bug_a_player_is_not_barred_for_watching_objects_that_another_spoilt_long_ago` |
-| [jumps-forget-ids](bugs/jumps-forget-ids.md#what-is-left) | `known_bug_an_id_holds_though_each_new_leader_has_long_been_further_ahead_than_any_before`, `known_bug_the_time_for_which_all_machines_were_off_ages_an_id` |
+| [jumps-forget-ids](bugs/jumps-forget-ids.md#what-is-left) | `known_bug_an_id_goes_on_time_though_nearly_every_tick_has_a_failover`, `known_bug_the_time_for_which_all_machines_were_off_ages_an_id` |
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `known_bug_two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
 | [founder-is-a-world-of-one](bugs/founder-is-a-world-of-one.md) | `known_bug_a_founder_that_goes_back_with_etcd_to_before_the_world_grew_serves_nothing_old` |
 | [csharp-null-beside-a-skip](bugs/csharp-null-beside-a-skip.md#what-is-left) | `known_bug_an_address_that_a_reply_skips_is_read_as_null`, in C# |
