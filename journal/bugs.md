@@ -104,6 +104,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [failed-backup-has-a-manifest](bugs/failed-backup-has-a-manifest.md) | A failed backup left a `backup.json` |
 | [failed-stat-drops-a-log-file](bugs/failed-stat-drops-a-log-file.md) | One failed `stat` dropped a file of the log |
 | [failed-up-deletes-a-live-world](bugs/failed-up-deletes-a-live-world.md) | `cluster up` deleted a world that had opened |
+| [full-disk-output-is-a-success](bugs/full-disk-output-is-a-success.md) | Commands succeeded though their output was lost |
 | [heartbeat-commits-a-stale-tail](bugs/heartbeat-commits-a-stale-tail.md) | A resumed replica applied entries that had never committed, and reported a fork |
 | [high-cursor-reads-before-the-join](bugs/high-cursor-reads-before-the-join.md) | In a restored world, a new member could read what was said before it joined |
 | [handover-on-slow-disks](bugs/handover-on-slow-disks.md) | On slow disks, elections and handovers failed again and again |
@@ -206,6 +207,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [salvage-drops-what-was-on-loan](bugs/salvage-drops-what-was-on-loan.md) | Acknowledged objects in preserved copies were in no salvage, and were not named |
 | [scrub-forgets-its-place](bugs/scrub-forgets-its-place.md) | A node that restarted often never checked its last files |
 | [second-recover-erases-the-living](bugs/second-recover-erases-the-living.md) | A second `recover` gave up a node that answered |
+| [secure-cluster-cannot-be-named](bugs/secure-cluster-cannot-be-named.md) | `cluster up --secure` failed with `--cluster-name` |
 | [sent-after-its-time](bugs/sent-after-its-time.md) | A task was first sent long after its time to live |
 | [session-expires-early](bugs/session-expires-early.md) | A session's time ran from its last keep-alive |
 | [skewed-clock-forgets-ids](bugs/skewed-clock-forgets-ids.md) | The fix for a clock that jumps made ids expire where clocks differ |
@@ -234,6 +236,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [unreadable-programs-share-a-build](bugs/unreadable-programs-share-a-build.md) | Programs that could not read their own files counted as one build |
 | [unsendable-call-churns](bugs/unsendable-call-churns.md) | Calls that could never be sent were tried for a day |
 | [upgrade-forgets-the-earlier-note](bugs/upgrade-forgets-the-earlier-note.md) | The upgrade forgot the right folder after a start on a wrong one |
+| [upgrade-refused-after-an-etcd-election](bugs/upgrade-refused-after-an-etcd-election.md) | An election in etcd made dead nodes look alive |
 | [upgrade-refuses-the-slower-node](bugs/upgrade-refuses-the-slower-node.md) | An upgrade refused the slower node |
 | [old-etcd-condemns-after-a-missed-run](bugs/old-etcd-condemns-after-a-missed-run.md) | An earlier etcd condemned sound disks that were upgraded after wrong ones |
 | [upgrade-serves-a-left-folder](bugs/upgrade-serves-a-left-folder.md) | The upgrade served disks that had been replaced |
