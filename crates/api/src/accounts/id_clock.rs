@@ -70,12 +70,14 @@ impl IdClock {
         (self.tick_ms, self.began_in) = (0, None);
     }
 
-    /// Whether it stands, its tick is too long for this period, or its timer is late by a whole tick.
+    /// Whether it stands, its tick is too long for this period, or its timer may be late by a whole tick.
     pub fn needs_a_tick(&self, now: Clocks, period_ms: u64) -> bool {
         !(1..=tick_of(period_ms)).contains(&self.tick_ms)
-            || self
-                .began_in
-                .is_some_and(|(boot, ms)| boot == now.boot && ms.abs_diff(now.uptime_ms) / 2 >= self.tick_ms)
+            || match self.began_in.filter(|&(boot, _)| boot == now.boot) {
+                Some((_, ms)) => ms.abs_diff(now.uptime_ms) / 2 >= self.tick_ms,
+                // Here that tick would count for nothing anyway.
+                None => self.began_ms > now.wall_ms.saturating_add(self.tick_ms),
+            }
     }
 }
 

@@ -144,6 +144,17 @@ fn an_outage_ages_the_ids_from_before_it_and_not_one_that_commits_ahead_of_the_o
 }
 
 #[test]
+fn a_new_id_goes_on_time_after_a_clock_was_far_ahead_and_its_node_has_restarted() {
+    let (mut cluster, day_ms) = (Cluster::new(), 86_400_000);
+    jump(&mut cluster.machines[0], day_ms);
+    cluster.fire();
+    cluster.machines[0].wall_ms -= day_ms;
+    cluster.machines[0].boot += 10;
+    cluster.commit("tuesday");
+    assert_on_time(cluster.life_ms("tuesday", |_, _| {}));
+}
+
+#[test]
 fn no_mix_of_jumps_failovers_and_new_machines_shortens_the_life_of_an_id_of_any_age() {
     for seed in 0..20 {
         let rng = RefCell::new(SmallRng::seed_from_u64(seed));
