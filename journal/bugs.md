@@ -114,6 +114,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [image-cannot-reach-a-bucket](bugs/image-cannot-reach-a-bucket.md) | The container image had no certificate authorities |
 | [inbox-comes-again](bugs/inbox-comes-again.md) | After a restore and two recoveries, direct messages came twice |
 | [json-turns-infinity-into-none](bugs/json-turns-infinity-into-none.md) | The Rust client sent infinity as null |
+| [jump-and-restart-keep-ids](bugs/jump-and-restart-keep-ids.md) | A clock that had been ahead, and a restart, stopped an account's ids from expiring |
 | [kept-fields-change-places](bugs/kept-fields-change-places.md) | An older build swapped the values of an object that is written as a hash map |
 | [kick-counts-the-cancelled](bugs/kick-counts-the-cancelled.md) | `end_sessions` counted a session that an operator had cancelled |
 | [kick-counts-the-departed](bugs/kick-counts-the-departed.md) | `end_sessions` counted sessions whose `on_leave` had rejected |
