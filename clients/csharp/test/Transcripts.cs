@@ -79,6 +79,7 @@ namespace Unzoned.Tests
                     string[] key = $"{(string?)json}/".Split('/');
                     watches[json.ToString()] = client.Watch(key[0], key[1], value => See(("key", json), ("value", value)), no => See(("key", json), ("error", no.Code)));
                     break;
+                case "join": client.Watch((string)json!, "", _ => { }, _ => { }); break;
                 case "near":
                     var (space, account) = ((string)json["space"]!, (string)json["account"]!);
                     client.Near(space, account, r => r.Value(), it => See("entered", it), it => See("changed", it), it => See(("left", it.Id)),

@@ -7,6 +7,11 @@ import { Rejection } from "./errors.js";
 import { tell } from "./options.js";
 import { MAX_KEY_BYTES, byteLength } from "./protocol.js";
 import { stringify } from "./json.js";
+import { type Timer, after } from "./time.js";
+
+/** A node may have no room for a fresh start, as for any new watch. For the older watchers' sake it is tried again. */
+const MAX_RETRIES = 30;
+const RETRY_MS = 1000;
 
 export interface Watcher {
   onValue(value: unknown): void;
@@ -22,7 +27,9 @@ interface Watch {
    */
   readonly newcomers: Set<Watcher>;
   /** Until then, how many pongs come before that. */
-  startsAfter: number | undefined;
+  startsAfter?: number | undefined;
+  retriesLeft: number;
+  retry?: Timer;
 }
 
 export class Watches {
@@ -41,7 +48,7 @@ export class Watches {
   /** Returns the function that takes the watcher off again. */
   add(key: string, watcher: Watcher): () => void {
     if (byteLength(key) > MAX_KEY_BYTES) throw new RangeError(`a key has at most ${MAX_KEY_BYTES} bytes`);
-    const watch = this.#byKey.get(key) ?? { served: new Map(), newcomers: new Set(), startsAfter: undefined };
+    const watch = this.#byKey.get(key) ?? { served: new Map(), newcomers: new Set(), retriesLeft: 0 };
     watch.newcomers.add(watcher);
     if (this.#byKey.has(key)) this.#restartOrStop(key, watch);
     else this.#start(key, watch);
@@ -54,6 +61,7 @@ export class Watches {
     [this.#pings, this.#pongs, this.#hasUnwatched] = [0, 0, false];
     for (const [key, watch] of this.#byKey) {
       for (const watcher of watch.served.keys()) watch.served.set(watcher, 0);
+      clearTimeout(watch.retry);
       this.#start(key, watch);
     }
   }
@@ -62,6 +70,7 @@ export class Watches {
     const watch = this.#byKey.get(key);
     if (!watch) return;
     const told = this.#heard(watch);
+    if (watch.startsAfter === undefined) watch.retriesLeft = 0;
     this.#restartOrStop(key, watch);
     // A callback may stop other watchers, or add some.
     for (const watcher of told) if (watch.served.has(watcher)) tell(watcher.onValue, value);
@@ -70,6 +79,11 @@ export class Watches {
   refused(key: string, code: string, message: string): void {
     const watch = this.#byKey.get(key);
     if (!watch) return;
+    if (code === "too_many_watches" && watch.retriesLeft > 0) {
+      watch.retriesLeft--;
+      watch.retry = after(RETRY_MS, () => this.#start(key, watch));
+      return;
+    }
     const told = this.#heard(watch);
     for (const watcher of told) watch.served.delete(watcher);
     // The node has dropped the watch already.
@@ -88,6 +102,8 @@ export class Watches {
     const { served, newcomers, startsAfter } = watch;
     if (served.size > 0 && (newcomers.size === 0 || startsAfter !== undefined)) return;
     this.#unwatch(key);
+    clearTimeout(watch.retry);
+    watch.retriesLeft = served.size > 0 ? MAX_RETRIES : 0;
     if (newcomers.size > 0) this.#start(key, watch);
     else this.#byKey.delete(key);
   }

@@ -78,6 +78,11 @@ class Stage {
           this.#client.watch(kind, name, (value) => this.#see({ key, value }), onRefused),
         );
       }
+      case "join": {
+        const [kind, name] = json.split("/");
+        const ignore = () => {};
+        return void this.#client.watch(kind, name, ignore, ignore);
+      }
       case "near":
         return void this.#client.near(json.space as string, json.account, {
           onEnter: ({ id, ...rest }) => this.#see({ entered: id, ...rest }),

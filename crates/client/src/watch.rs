@@ -177,6 +177,9 @@ impl Watchers {
     fn start_or_stop(&mut self, key: &SmolStr, session: &mut Session) {
         let Some(OfKey { served, newcomers, is_starting }) = self.0.get_mut(key) else { return };
         if !newcomers.is_empty() && (!*is_starting || served.is_empty()) {
+            if served.is_empty() {
+                session.unwatch(key);
+            }
             served.handles.append(&mut newcomers.handles);
             served.listener |= std::mem::take(&mut newcomers.listener);
             *is_starting = true;

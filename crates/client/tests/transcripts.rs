@@ -60,7 +60,7 @@ impl Stage {
                 };
                 self.unanswered.push_back(self.session.submit(call));
             }
-            "watch" => self.session.watch(json.as_str().unwrap()),
+            "watch" | "join" => self.session.watch(json.as_str().unwrap()),
             "near" => {
                 self.near = Some(Default::default());
                 let [space, account] = ["space", "account"].map(|it| json[it].as_str().unwrap());

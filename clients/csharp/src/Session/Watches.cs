@@ -10,6 +10,9 @@ namespace Unzoned
 {
     internal sealed class Watches
     {
+        /// <summary>A node may have no room for a fresh start, as for any new watch. For the older watchers' sake it is tried again.</summary>
+        const int MaxRetries = 30, RetryMs = 1_000;
+
         readonly Host host;
         readonly Session session;
         readonly SortedDictionary<string, Watch> byKey = new SortedDictionary<string, Watch>(StringComparer.Ordinal);
@@ -37,6 +40,7 @@ namespace Unzoned
             foreach (var watch in byKey.Values)
             {
                 foreach (var watcher in watch.Served) watcher.StartsAfter = 0;
+                watch.Retry?.Cancel();
                 Start(watch);
             }
         }
@@ -45,7 +49,13 @@ namespace Unzoned
         public void Received(Message message)
         {
             if (message.Key == null || !byKey.TryGetValue(message.Key, out var watch)) return;
-            if (watch.StartsAfter <= pongs) watch.StartsAfter = null;
+            if (message.Type == "error" && message.Code == "too_many_watches" && watch.RetriesLeft > 0)
+            {
+                watch.RetriesLeft--;
+                watch.Retry = host.After(RetryMs, () => Start(watch));
+                return;
+            }
+            if (watch.StartsAfter <= pongs) (watch.StartsAfter, watch.RetriesLeft) = (null, 0);
             foreach (var watcher in watch.Served)
             {
                 if (watcher.StartsAfter <= pongs) watcher.Show(message);
@@ -60,6 +70,8 @@ namespace Unzoned
             if (watch.Served.Count > 0 && (watch.Newcomers.Count == 0 || watch.StartsAfter != null)) return;
             hasUnwatched = true;
             Send("unwatch", watch);
+            watch.Retry?.Cancel();
+            watch.RetriesLeft = watch.Served.Count > 0 ? MaxRetries : 0;
             if (watch.Newcomers.Count > 0) Start(watch);
             else byKey.Remove(watch.Key);
         }
@@ -93,6 +105,8 @@ namespace Unzoned
             public readonly List<Watcher> Newcomers = new List<Watcher>();
             /// <summary>Until then, how many pongs come before that.</summary>
             public long? StartsAfter;
+            public int RetriesLeft;
+            public Alarm? Retry;
 
             public Watch(string key) => Key = key;
         }

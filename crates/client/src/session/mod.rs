@@ -296,12 +296,12 @@ impl Session {
             ServerMessage::Pong => self.watches.handle_pong(),
             ServerMessage::LoggedOut => self.end_with(Error::LoggedOut),
             ServerMessage::Changed { key, value } => {
-                if self.watches.expects(&key) {
+                if self.watches.handle_changed(&key) {
                     self.actions.push_back(Action::Changed { key, sight: Ok(value.map(Reply)) });
                 }
             }
             ServerMessage::WatchEnded { key, code, message } => {
-                if self.watches.handle_ended(&key) {
+                if self.watches.handle_ended(now, &key, &code) {
                     self.actions.push_back(Action::Changed { key, sight: Err(Rejection { code, message }) });
                 }
             }
@@ -321,6 +321,10 @@ impl Session {
     pub fn poll(&mut self, now: Duration) -> Option<Action> {
         while let Some((ticket, rejection)) = self.tasks.pop_expired(now) {
             self.withdrawn(ticket, rejection);
+        }
+        let retries = self.watches.take_retries(now);
+        if self.can_send() {
+            self.actions.extend(retries.into_iter().map(Action::Send));
         }
         if self.actions.is_empty() {
             self.advance_move(now);
@@ -362,6 +366,7 @@ impl Session {
             .chain(self.gives_up_at())
             .chain(self.move_wakes_at())
             .chain(self.tasks.expires_at())
+            .chain(self.watches.retries_at())
             .min()
     }
 
