@@ -1,5 +1,6 @@
 //! A backup's files in an S3-compatible store.
 
+use std::borrow::Cow;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +11,9 @@ use object_store::aws::{AmazonS3Builder, AwsCredential};
 use object_store::buffered::BufWriter;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, RetryConfig, StaticCredentialProvider};
+use object_store::{
+    Attribute, AttributeValue, GetOptions, ObjectStore, RetryConfig, StaticCredentialProvider,
+};
 use reqwest::Url;
 use tokio::io::AsyncWriteExt;
 use unzoned_backup::Bucket;
@@ -20,6 +23,7 @@ const PIECE_BYTES: usize = 16 << 20;
 const PIECES_AT_ONCE: usize = 2;
 /// Within a tool's patience, so that the operator hears the store's own words.
 const RETRY_FOR: Duration = Duration::from_secs(20);
+const MARK: Attribute = Attribute::Metadata(Cow::Borrowed("upload"));
 
 /// It talks to the bucket's endpoint, and to nothing else. Without credentials of ours, the library would go and ask the
 /// machine's metadata service for some, so there is no way to leave them out.
@@ -52,28 +56,45 @@ pub fn open(bucket: &Bucket) -> anyhow::Result<Arc<dyn ObjectStore>> {
     Ok(Arc::new(PrefixStore::new(store.build()?, prefix)))
 }
 
-/// `None` once it is being finished.
-pub struct Upload(Option<Box<BufWriter>>);
+pub struct Upload {
+    /// `None` once it is being finished.
+    writer: Option<Box<BufWriter>>,
+    store: Arc<dyn ObjectStore>,
+    path: Path,
+    /// Random. It is stored with the file, and tells that from an earlier one of the same name.
+    mark: AttributeValue,
+}
 
 impl Upload {
     pub fn new(store: Arc<dyn ObjectStore>, name: &str) -> Upload {
-        let writer = BufWriter::with_capacity(store, name.into(), PIECE_BYTES);
-        Upload(Some(Box::new(writer.with_max_concurrency(PIECES_AT_ONCE))))
+        let (path, mark) = (Path::from(name), AttributeValue::from(rand::random::<u64>().to_string()));
+        let writer = BufWriter::with_capacity(store.clone(), path.clone(), PIECE_BYTES)
+            .with_max_concurrency(PIECES_AT_ONCE)
+            .with_attributes([(MARK, mark.clone())].into_iter().collect());
+        Upload { writer: Some(Box::new(writer)), store, path, mark }
     }
 
     pub async fn append(&mut self, bytes: Bytes) -> io::Result<()> {
-        Ok(self.0.as_mut().expect("it is not finished").put(bytes).await?)
+        Ok(self.writer.as_mut().expect("it is not finished").put(bytes).await?)
     }
 
     pub async fn finish(mut self) -> io::Result<()> {
-        self.0.take().expect("it is not finished").shutdown().await
+        let finished = self.writer.take().expect("it is not finished").shutdown().await;
+        // A completion whose answer was lost is sent again, and the store then no longer knows the upload.
+        if finished.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+            && let Ok(file) = self.store.get_opts(&self.path, GetOptions::new().with_head(true)).await
+            && file.attributes.get(&MARK) == Some(&self.mark)
+        {
+            return Ok(());
+        }
+        finished
     }
 }
 
 impl Drop for Upload {
     /// The store would keep the pieces, and charge for them.
     fn drop(&mut self) {
-        if let Some(mut writer) = self.0.take() {
+        if let Some(mut writer) = self.writer.take() {
             tokio::spawn(async move { writer.abort().await });
         }
     }
@@ -88,6 +109,13 @@ mod tests {
 
     const FILE_MIB: usize = 15;
 
+    fn upload_to(address: std::net::SocketAddr) -> Upload {
+        let [region, name, prefix, key_id, secret] = ["word"; 5].map(String::from);
+        let endpoint = format!("http://{address}");
+        let store = open(&Bucket { endpoint, region, name, prefix, key_id, secret, session_token: None });
+        Upload::new(store.unwrap(), "0.objects")
+    }
+
     /// To a store that takes three seconds for each MiB, and falls silent after so many.
     async fn upload(taken_mib: usize) -> io::Result<()> {
         // While this thread lives, the clock moves only when it is told to.
@@ -95,9 +123,7 @@ mod tests {
         tokio::task::spawn_blocking(move || ended.recv());
         let socket = TcpSocket::new_v4()?;
         socket.set_recv_buffer_size(128 << 10).and(socket.bind(([127, 0, 0, 1], 0).into()))?;
-        let [region, name, prefix, key_id, secret] = ["word"; 5].map(String::from);
-        let (endpoint, port) = (format!("http://{}", socket.local_addr()?), socket.listen(1)?);
-        let store = open(&Bucket { endpoint, region, name, prefix, key_id, secret, session_token: None });
+        let (mut upload, port) = (upload_to(socket.local_addr()?), socket.listen(1)?);
         tokio::spawn(async move {
             let _keeps_it_alive = keeps_it_alive;
             let (mut link, mut head) = (BufReader::new(port.accept().await?.0), String::new());
@@ -116,9 +142,47 @@ mod tests {
             }
             link.read_u8().await
         });
-        let mut upload = Upload::new(store.unwrap(), "0.objects");
         upload.append(vec![0; FILE_MIB << 20].into()).await?;
         upload.finish().await
+    }
+
+    /// In pieces, to a store that hangs up on the completion, and has forgotten the upload when that comes again. The
+    /// file that it then has is this upload's if it `completes`, and else an earlier one's.
+    async fn upload_unanswered(completes: bool) -> io::Result<()> {
+        let port = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+        let mut upload = upload_to(port.local_addr()?);
+        tokio::spawn(async move {
+            let (mut metadata, mut has_hung_up) = (String::new(), false);
+            while let Ok((link, _)) = port.accept().await {
+                let (mut link, mut head) = (BufReader::new(link), String::new());
+                while link.read_line(&mut head).await? > 2 {}
+                let length = head.lines().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
+                link.read_exact(&mut vec![0; length.unwrap_or(0)]).await?;
+                let (status, body) = if head.contains("?uploads") {
+                    let lines = head.lines().filter(|it| it.starts_with("x-amz-meta-"));
+                    metadata = lines.flat_map(|it| [it, if completes { "" } else { "0" }, "\r\n"]).collect();
+                    (200, "<Result><UploadId>1</UploadId></Result>")
+                } else if !head.starts_with("POST") {
+                    (200, "")
+                } else if std::mem::replace(&mut has_hung_up, true) {
+                    (404, "<Error><Code>NoSuchUpload</Code></Error>")
+                } else {
+                    continue;
+                };
+                let headers =
+                    format!("ETag: 1\r\nConnection: close\r\n{metadata}Content-Length: {}", body.len());
+                link.write_all(format!("HTTP/1.1 {status} -\r\n{headers}\r\n\r\n{body}").as_bytes()).await?;
+            }
+            io::Result::Ok(())
+        });
+        upload.append(vec![0; PIECE_BYTES + 1].into()).await?;
+        upload.finish().await
+    }
+
+    #[tokio::test]
+    async fn an_upload_whose_completion_goes_unanswered_succeeds_only_if_the_stored_file_is_its_own() {
+        upload_unanswered(true).await.unwrap();
+        assert!(upload_unanswered(false).await.unwrap_err().to_string().contains("NoSuchUpload"));
     }
 
     #[tokio::test(start_paused = true)]
