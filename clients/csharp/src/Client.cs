@@ -12,7 +12,7 @@ namespace Unzoned
         readonly Session session;
         readonly Watches watches;
         readonly Promise<Client> opened;
-        readonly Promise<SessionException> ended;
+        readonly Ending ending;
         readonly Alarm openDeadline;
         Listener? listener;
         volatile bool isDisposed;
@@ -22,7 +22,7 @@ namespace Unzoned
             host = new Host(options, platform);
             session = new Session(host, this);
             watches = new Watches(host, session);
-            (opened, ended) = (new Promise<Client>(host.Options), new Promise<SessionException>(host.Options));
+            (opened, ending) = (new Promise<Client>(host.Options), new Ending(host));
             lock (host.Gate)
             {
                 openDeadline = host.After(options.OpenTimeout.TotalMilliseconds,
@@ -32,7 +32,7 @@ namespace Unzoned
         }
 
         /// <summary>Completes with the reason when the session is over.</summary>
-        public Task<SessionException> Ended => ended.Task;
+        public Task<SessionException> Ended => ending.Shared();
 
         /// <summary>Whether it is connected, and to which node.</summary>
         public Status Status { get { lock (host.Gate) return session.Status; } }
@@ -171,7 +171,7 @@ namespace Unzoned
         public async Task LogOut()
         {
             lock (host.Gate) session.LogOut();
-            var error = await Ended.ConfigureAwait(false);
+            var error = await ending.Own().ConfigureAwait(false);
             if (error.Code != "logged_out") throw error;
         }
 
@@ -204,7 +204,7 @@ namespace Unzoned
             {
                 opened.Reject(error);
                 started?.Reject(error);
-                ended.Resolve(error);
+                ending.Tell(error);
             });
         }
     }

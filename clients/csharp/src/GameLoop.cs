@@ -12,10 +12,7 @@ namespace Unzoned
         readonly Queue<(SendOrPostCallback Run, object? State)> posted = new Queue<(SendOrPostCallback, object?)>();
         /// <summary>While this thread completes a task: for which loop, and what that has posted to it.</summary>
         [ThreadStatic] static (GameLoop? Loop, Action? Posted) completing;
-        /// <summary>The threads that have polled. A game that awaits its next frame has several.</summary>
-        readonly HashSet<int> pollers = new HashSet<int>();
-
-        internal static (int Id, bool IsPooled) ThisThread => (Environment.CurrentManagedThreadId, Thread.CurrentThread.IsThreadPoolThread);
+        readonly Frames frames = new Frames();
 
         /// <inheritdoc/>
         public override void Post(SendOrPostCallback callback, object? state)
@@ -41,7 +38,7 @@ namespace Unzoned
             {
                 if (posted.Count == 0 && wait != TimeSpan.Zero) Monitor.Wait(posted, wait);
                 due = posted.Count;
-                pollers.Add(ThisThread.Id);
+                frames.Begin();
             }
             var before = Current;
             SetSynchronizationContext(this);
@@ -56,12 +53,8 @@ namespace Unzoned
             return due > 0;
         }
 
-        /// <summary>During a poll: whether the game may have run on that thread. One that moves about the pool may have run on any of its threads.</summary>
-        internal bool IsGames((int Id, bool IsPooled) thread)
-        {
-            if (thread.Id == ThisThread.Id) return true;
-            lock (posted) return pollers.Contains(thread.Id) || thread.IsPooled && ThisThread.IsPooled && pollers.Count > 1;
-        }
+        /// <summary>Returns what tells whether the calling code is the game's, and not a worker's. See <see cref="Frames"/>.</summary>
+        internal Func<bool> NoteCaller() => Current == this || completing.Loop == this ? () => true : frames.NoteCaller();
 
         /// <summary>
         /// Completes a task so that all who await it go on at once, on this thread. An <c>await</c> that began outside a poll has no

@@ -17,6 +17,7 @@ namespace Unzoned.Tests
         /// <summary>Nothing runs on it until the test says so, as in a game that is loading a scene.</summary>
         readonly GameLoop loop = new GameLoop();
         readonly List<string> seen = new List<string>();
+        readonly ThreadLocal<bool> isInFrame = new ThreadLocal<bool>();
         readonly Client client;
 
         ClientTests(int maxBacklog = 65_536, Func<Task<string>>? getToken = null)
@@ -45,6 +46,28 @@ namespace Unzoned.Tests
         void Pass(int ms)
         {
             for (; ms > 0; ms -= 10) platform.Advance(10);
+        }
+
+        /// <summary>Answers these tasks, and polls.</summary>
+        void Frame(params int[] answered)
+        {
+            foreach (int seq in answered) Node.Say($"{{'type': 'committed', 'seq': {seq}, 'reply': 0}}");
+            isInFrame.Value = true;
+            loop.Poll();
+            isInFrame.Value = false;
+        }
+
+        async Task<bool> GoesOnInFrame(Task task)
+        {
+            await task;
+            return isInFrame.Value;
+        }
+
+        static void OnNewThread(Action action)
+        {
+            var thread = new Thread(() => action());
+            thread.Start();
+            thread.Join();
         }
 
         static string Refusal(Task call) => ((RejectionException)call.Exception!.InnerException!).Code;
@@ -107,15 +130,14 @@ namespace Unzoned.Tests
                     return isPolling.Value;
                 }
                 Task<bool> first = null!, second = null!;
-                var main = new Thread(() =>
+                var loop = Task.CompletedTask;
+                OnNewThread(() => loop = Loop());
+                await loop;
+                async Task Loop()
                 {
                     first = GoesOnInside();
                     it.loop.Poll();
-                });
-                main.Start();
-                main.Join();
-                await Task.Run(() =>
-                {
+                    await Task.Yield();
                     second = GoesOnInside();
                     foreach (int n in new[] { 1, 2 }) it.Node.Say($"{{'type': 'committed', 'seq': {n}, 'reply': 0}}");
                     var polled = new ManualResetEventSlim();
@@ -127,7 +149,7 @@ namespace Unzoned.Tests
                         polled.Set();
                     });
                     polled.Wait();
-                });
+                }
                 Assert.Equal((await first, await second), (true, true));
             } },
             { "awaits go on inside a poll though the frames run on two threads of the game's own", async () =>
@@ -149,6 +171,71 @@ namespace Unzoned.Tests
                 next.Start();
                 next.Join();
                 Assert.Equal(await isInside, true);
+            } },
+            { "a thread that has handed the loop over is a worker", async () =>
+            {
+                Task<bool> isInside = null!;
+                OnNewThread(() =>
+                {
+                    var it = new ClientTests();
+                    OnNewThread(() => it.Frame());
+                    isInside = it.GoesOnInFrame(it.client.Call("go"));
+                    OnNewThread(() => it.Frame(answered: 1));
+                });
+                Assert.Equal(await isInside, false);
+            } },
+            { "the game's awaits of a logout and of the end go on inside a poll, and a worker's do not", async () =>
+            {
+                var awaits = new List<Task<bool>>();
+                OnNewThread(() =>
+                {
+                    var it = new ClientTests();
+                    void Await() => awaits.AddRange(new[] { it.client.Ended, it.client.LogOut() }.Select(it.GoesOnInFrame));
+                    Await();
+                    OnNewThread(Await);
+                    it.Node.Say("{'type': 'logged_out'}");
+                    it.Frame();
+                });
+                Assert.Same(await Task.WhenAll(awaits), new[] { true, true, false, false });
+            } },
+            { "a loop that awaits twice in a frame keeps its own awaits, and takes none of its workers' on the pool", () => Task.Run(async () =>
+            {
+                var it = new ClientTests();
+                for (int sent = 0; sent < 200;)
+                {
+                    await Task.Yield();
+                    var games = it.GoesOnInFrame(it.client.Call("go"));
+                    var worker = await Task.Run<Task<(bool, Task<bool>)>>(Work);
+                    await Task.Yield();
+                    it.Frame(++sent, ++sent);
+                    var (first, second) = await worker;
+                    it.Frame(++sent);
+                    Assert.Equal((await games, first, await second), (true, false, false));
+                }
+
+                async Task<(bool, Task<bool>)> Work() => (await it.GoesOnInFrame(it.client.Call("go")), it.GoesOnInFrame(it.client.Call("go")));
+            }) },
+            { "a loop with a new thread for each frame keeps the awaits from before and after its poll", async () =>
+            {
+                var (it, awaits) = (new ClientTests(), new List<Task<bool>>());
+                OnNewThread(() =>
+                {
+                    awaits.Add(it.GoesOnInFrame(it.client.Call("go")));
+                    it.Frame();
+                    awaits.Add(it.GoesOnInFrame(it.client.Call("go")));
+                });
+                foreach (int n in new[] { 1, 2 }) OnNewThread(() => it.Frame(n));
+                Assert.Same(await Task.WhenAll(awaits), new[] { true, true });
+            } },
+            { "a number that its float cannot hold is of the wrong type", () =>
+            {
+                static (float, double) Read(Value narrow, Value wide) =>
+                    Value.Map(("floats", new Writer().Array(2).Value(narrow).Value(wide).ToValue())).Read().ReadEverything().Floats;
+                Assert.Equal(Read(0.5, 1UL << 63), (0.5f, 9223372036854775808.0));
+                Assert.Equal(Read(double.NaN, long.MinValue), (float.NaN, -9223372036854775808.0));
+                Assert.Equal(Read(double.PositiveInfinity, 0.1), (float.PositiveInfinity, 0.1));
+                foreach (var narrow in new Value[] { 1000000031.0, 1000000031, 1e39, 0.1 }) Assert.Throws<FormatException>(() => Read(narrow, 0));
+                foreach (var wide in new Value[] { ulong.MaxValue, (1L << 53) + 1, long.MinValue + 1 }) Assert.Throws<FormatException>(() => Read(0, wide));
             } },
             { "a busy game gets only a watch's latest value, and none after it has stopped the watch", () =>
             {

@@ -80,13 +80,28 @@ namespace Unzoned
             return value >= ~most ? value : throw new FormatException($"{value} is less than {~most}");
         }
 
-        /// <summary>Reads any number.</summary>
-        public double Double() => Next switch
+        /// <summary>Reads any number that a <c>double</c> holds exactly.</summary>
+        public double Double()
         {
-            ValueKind.Unsigned => UInt(),
-            ValueKind.Negative => Int(),
-            _ => BitConverter.Int64BitsToDouble((long)Expect(ValueKind.Float)),
-        };
+            if (Next == ValueKind.Unsigned) return Exact(UInt());
+            if (Next == ValueKind.Negative) return -Exact((ulong)~Int() + 1);
+            return BitConverter.Int64BitsToDouble((long)Expect(ValueKind.Float));
+
+            static double Exact(ulong whole)
+            {
+                ulong digits = whole;
+                while (digits >> 53 != 0 && digits % 2 == 0) digits /= 2;
+                return digits >> 53 == 0 ? whole : throw new FormatException($"a double cannot hold {whole} exactly");
+            }
+        }
+
+        /// <summary>Reads any number that a <c>float</c> holds exactly.</summary>
+        public float Single()
+        {
+            double wide = Double();
+            float narrow = (float)wide;
+            return wide.Equals(narrow) ? narrow : throw new FormatException($"a float cannot hold {wide:R} exactly");
+        }
 
         /// <summary>Reads text.</summary>
         public string String()

@@ -85,7 +85,12 @@ namespace Unzoned
         public static explicit operator ulong(Value value) => value.Read().UInt();
 
         /// <summary>Reads any number.</summary>
-        public static explicit operator double(Value value) => value.Read().Double();
+        public static explicit operator double(Value value) => value.Kind switch
+        {
+            ValueKind.Unsigned => value.Read().UInt(),
+            ValueKind.Negative => value.Read().Int(),
+            _ => value.Read().Double(),
+        };
 
         /// <summary>Reads text, or null for nil.</summary>
         public static explicit operator string?(Value value) => value.Kind == ValueKind.Nil ? null : value.Read().String();

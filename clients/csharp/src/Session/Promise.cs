@@ -9,13 +9,14 @@ namespace Unzoned
     {
         readonly TaskCompletionSource<T> source;
         readonly GameLoop? loop;
-        readonly (int Id, bool IsPooled) caller = GameLoop.ThisThread;
+        readonly Func<bool>? isGames;
 
         public Promise(Options options)
         {
             // On the thread pool, whoever awaits it must not hold up the callbacks behind it.
             source = new TaskCompletionSource<T>(options.Context == null ? TaskCreationOptions.RunContinuationsAsynchronously : TaskCreationOptions.None);
             loop = options.Context as GameLoop;
+            isGames = loop?.NoteCaller();
         }
 
         public Task<T> Task => source.Task;
@@ -28,7 +29,7 @@ namespace Unzoned
         /// <summary>A worker's code may block, so it is not brought onto the game's thread.</summary>
         void Complete(Action complete)
         {
-            if (loop != null && loop.IsGames(caller)) loop.CompleteHere(complete);
+            if (loop != null && isGames!()) loop.CompleteHere(complete);
             else complete();
         }
     }

@@ -162,7 +162,7 @@ impl Type {
             Type::Integer { name, is_signed } => {
                 format!("({name})r.{}({name}.MaxValue)", if *is_signed { "Int" } else { "UInt" })
             }
-            Type::Single => "(float)r.Double()".into(),
+            Type::Single => "r.Single()".into(),
             Type::Ref(kind) => format!("r.Ref<G::Kind.{kind}>()"),
             Type::Class(name) | Type::Enum(name) => format!("r.Read{name}()"),
             Type::Option(some) => format!("r.TakeNil() ? default({}) : {}", self.name(), some.read()),
