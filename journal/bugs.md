@@ -19,23 +19,18 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md) | `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind`, `known_bug_a_return_to_the_old_disk_is_noticed_though_the_clock_of_the_new_one_was_far_behind` |
 | [waits-for-a-map](bugs/waits-for-a-map.md#what-is-left) | `known_bug_two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart` |
 | [refused-again-after-recover](bugs/refused-again-after-recover.md#what-is-left) | `known_bug_disks_that_were_given_up_are_not_missed_again_after_a_muster_that_came_to_nothing` |
-| [not-rejected-at-once](bugs/not-rejected-at-once.md) | `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_keep_their_majority`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_were_lost_earlier`, `known_bug_a_lost_cell_in_the_midst_of_seventeen_dead_nodes_is_known_after_a_second_and_a_half` |
-| [drain-is-outrun](bugs/drain-is-outrun.md) | `known_bug_a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them` |
+| [not-rejected-at-once](bugs/not-rejected-at-once.md) | `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_keep_their_majority`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_were_lost_earlier`, `known_bug_a_lost_cell_in_the_midst_of_many_dead_nodes_is_known_after_a_second_and_a_half_in_a_large_world` |
 | [blip-still-freezes-ticks](bugs/blip-still-freezes-ticks.md#what-is-left) | `known_bug_a_timer_comes_back_from_a_clock_that_went_ahead_in_six_steps` |
 | [innocent-killer](bugs/innocent-killer.md) | `known_bug_a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
 | [accounts-bar-a-task](bugs/accounts-bar-a-task.md) | `known_bug_thirty_five_accounts_take_a_task_from_nobody_else` |
 | [others-charged-for-spoilt-objects](bugs/others-charged-for-spoilt-objects.md) | `known_bug_a_player_is_not_barred_for_watching_objects_that_another_spoilt_long_ago` |
-| [jumps-forget-ids](bugs/jumps-forget-ids.md#what-is-left) | `known_bug_an_id_holds_though_each_new_leader_has_long_been_further_ahead_than_any_before`, `known_bug_the_time_for_which_all_machines_were_off_ages_an_id` |
+| [jumps-forget-ids](bugs/jumps-forget-ids.md#what-is-left) | `known_bug_an_id_goes_on_time_though_nearly_every_tick_has_a_failover`, `known_bug_the_time_for_which_all_machines_were_off_ages_an_id` |
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `known_bug_two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
 | [founder-is-a-world-of-one](bugs/founder-is-a-world-of-one.md) | `known_bug_a_founder_that_goes_back_with_etcd_to_before_the_world_grew_serves_nothing_old` |
-| [erased-event-stays-in-a-readers-session](bugs/erased-event-stays-in-a-readers-session.md) | `known_bug_an_erasure_leaves_an_event_in_the_last_batch_of_a_reader_that_has_stopped` |
-| [csharp-null-beside-a-skip](bugs/csharp-null-beside-a-skip.md#what-is-left) | `known_bug_a_default_that_a_reply_skips_is_read_as_null`, in C# |
-| [left-out-field-hides-behind-an-enum](bugs/left-out-field-hides-behind-an-enum.md#what-is-left) | `known_bug_a_new_default_after_a_checked_string_fails_the_check_without_a_schema`, `known_bug_a_new_default_after_a_tagged_enum_in_a_tuple_struct_fails_the_check` |
-| [left-out-tagged-struct](bugs/left-out-tagged-struct.md) | `known_bug_a_tagged_struct_gains_a_field_though_it_would_now_be_left_out` |
+| [csharp-null-beside-a-skip](bugs/csharp-null-beside-a-skip.md#what-is-left) | `known_bug_an_address_that_a_reply_skips_is_read_as_null`, in C# |
+| [left-out-tagged-struct](bugs/left-out-tagged-struct.md#what-is-left) | `known_bug_a_tagged_struct_that_would_be_left_out_gains_a_field_that_takes_no_sample` |
 | [socket-address-is-typed-as-text](bugs/socket-address-is-typed-as-text.md) | `known_bug_a_socket_address_in_a_struct_is_not_typed_as_a_string` |
-| [two-seeds-stall](bugs/two-seeds-stall.md) | `known_bug_a_lone_replica_is_founded_again_after_a_power_cut_during_a_drain`, `known_bug_a_task_that_speaks_in_a_storm_is_answered` |
 | [split-takes-every-cell](bugs/split-takes-every-cell.md) | `known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six` |
-| [prefetch-silences-a-cell](bugs/prefetch-silences-a-cell.md) | [`prefetch-silences-a-cell.py`](../testing/open-bugs/cases/prefetch-silences-a-cell.py) |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
 
 **Suspected, and not reproduced.** The page that is named says more.
@@ -93,7 +88,11 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [dead-cell-stops-others-calls](bugs/dead-cell-stops-others-calls.md) | A dead cell stopped the calls of living ones |
 | [deposed-leader-overflows](bugs/deposed-leader-overflows.md) | A long linked list ended each node that lost the lead |
 | [dice-follow-the-clusters-id](bugs/dice-follow-the-clusters-id.md) | Whoever read the cluster's id could foresee every roll |
+| [drain-is-outrun](bugs/drain-is-outrun.md) | Players who made keys faster than `--move-rate` drew a drain out almost without end |
+| [drop-fields-left-on](bugs/drop-fields-left-on.md) | With `--drop-fields` left on, older nodes dropped a field during the next rollout |
 | [erased-account-stays-in-a-session](bugs/erased-account-stays-in-a-session.md) | An erased account's request stayed in a node's own session |
+| [erased-event-stays-in-a-readers-session](bugs/erased-event-stays-in-a-readers-session.md) | An erased account's event stayed in the session of a reader that had stopped |
+| [erased-name-stays-in-a-branch](bugs/erased-name-stays-in-a-branch.md) | A backup named erased accounts, as bounds in the branches of maps |
 | [erasure-misses-leftovers](bugs/erasure-misses-leftovers.md) | An erasure missed a removed topic's events, and a cancelled call |
 | [erasure-skips-on-erase](bugs/erasure-skips-on-erase.md) | An older build finished an erasure without `on_erase` |
 | [erasure-takes-others-events](bugs/erasure-takes-others-events.md) | Erasing player 17 deleted the events of market 17 |
@@ -105,12 +104,14 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [failed-backup-has-a-manifest](bugs/failed-backup-has-a-manifest.md) | A failed backup left a `backup.json` |
 | [failed-stat-drops-a-log-file](bugs/failed-stat-drops-a-log-file.md) | One failed `stat` dropped a file of the log |
 | [failed-up-deletes-a-live-world](bugs/failed-up-deletes-a-live-world.md) | `cluster up` deleted a world that had opened |
+| [full-disk-output-is-a-success](bugs/full-disk-output-is-a-success.md) | Commands succeeded though their output was lost |
 | [heartbeat-commits-a-stale-tail](bugs/heartbeat-commits-a-stale-tail.md) | A resumed replica applied entries that had never committed, and reported a fork |
 | [high-cursor-reads-before-the-join](bugs/high-cursor-reads-before-the-join.md) | In a restored world, a new member could read what was said before it joined |
 | [handover-on-slow-disks](bugs/handover-on-slow-disks.md) | On slow disks, elections and handovers failed again and again |
 | [huge-settings-panic](bugs/huge-settings-panic.md) | Two settings at their largest made a node panic |
 | [hung-map-write-goes-unnoticed](bugs/hung-map-write-goes-unnoticed.md) | A spare whose disk hung stayed ready, and blocked rebuilds |
 | [id-listed-twice-expires-early](bugs/id-listed-twice-expires-early.md) | After `track-ids`, an id was forgotten within its period |
+| [image-cannot-reach-a-bucket](bugs/image-cannot-reach-a-bucket.md) | The container image had no certificate authorities |
 | [inbox-comes-again](bugs/inbox-comes-again.md) | After a restore and two recoveries, direct messages came twice |
 | [json-turns-infinity-into-none](bugs/json-turns-infinity-into-none.md) | The Rust client sent infinity as null |
 | [kept-fields-change-places](bugs/kept-fields-change-places.md) | An older build swapped the values of an object that is written as a hash map |
@@ -123,11 +124,13 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [leave-holds-a-restored-inbox](bugs/leave-holds-a-restored-inbox.md) | In a restored world, leaving a silent channel held up the inbox |
 | [left-out-field-hides-behind-an-enum](bugs/left-out-field-hides-behind-an-enum.md) | `check-release` missed a field that is left out after a tagged enum, and in a tuple struct |
 | [left-out-field-passes-check-release](bugs/left-out-field-passes-check-release.md) | `check-release` passed a release that leaves an old field out |
+| [left-out-tagged-struct](bugs/left-out-tagged-struct.md) | A tagged struct that would be left out could not gain a field |
 | [list-after-skips-keys](bugs/list-after-skips-keys.md) | Paging skipped keys |
 | [listener-dropped-without-etcd](bugs/listener-dropped-without-etcd.md) | After a recovery without etcd, a listener lost its channels' cursors |
 | [lone-node-starts-empty](bugs/lone-node-starts-empty.md) | A lone node moved its only copy aside |
 | [long-task-never-answered](bugs/long-task-never-answered.md) | TypeScript and C# started a long task afresh for ever |
 | [looped-views-change-places](bugs/looped-views-change-places.md) | Views that a loop added were shown to the wrong team |
+| [lost-takeover-gets-anothers-reply](bugs/lost-takeover-gets-anothers-reply.md) | A device whose takeover a restore or a recovery had lost got another's reply |
 | [lower-era-reuses-numbers](bugs/lower-era-reuses-numbers.md) | A second recovery by a slower clock gave lost numbers out again |
 | [member-goes-back](bugs/member-goes-back.md) | A member in sight went back to an older state |
 | [member-hidden-after-recover](bugs/member-hidden-after-recover.md) | After a recovery, a member in sight stayed hidden from open watches |
@@ -136,6 +139,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [minus-one-is-the-largest-u128](bugs/minus-one-is-the-largest-u128.md) | An argument of -1 reached a handler as 2^128 - 1 |
 | [mirrored-pairs-lock-an-object](bugs/mirrored-pairs-lock-an-object.md) | A new build could not read a set that held both (1, 2) and (2, 1) |
 | [moved-field-becomes-zero](bugs/moved-field-becomes-zero.md) | A field that moved into a new struct was read as zero, and then lost |
+| [muster-of-a-relapsed-node-is-unheard](bugs/muster-of-a-relapsed-node-is-unheard.md) | Two reboots in a row kept a cell down for 16 s more |
 | [named-collection-reaches-a-minted-one](bugs/named-collection-reaches-a-minted-one.md) | A player who named a collection could empty another's |
 | [namesake-loses-its-default](bugs/namesake-loses-its-default.md) | A new field was stored as 0, and not as its default |
 | [nan-freezes-an-object](bugs/nan-freezes-an-object.md) | After a rollback, an object with a NaN could not be written |
@@ -152,6 +156,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [numbered-objects-starve](bugs/numbered-objects-starve.md) | Tasks that named an object after a counter were rejected |
 | [odd-redirect-is-an-answer](bugs/odd-redirect-is-an-answer.md) | A redirect that could not be read counted as the answer |
 | [old-asks-wait-one-at-a-time](bugs/old-asks-wait-one-at-a-time.md) | In a cell that stayed full, a watch was never shown anything |
+| [old-build-bars-its-fix](bugs/old-build-bars-its-fix.md) | During a rollout, the old build had a call barred on the mended one |
 | [old-build-deletes-unread-events](bugs/old-build-deletes-unread-events.md) | During a rollout, the older build deleted a new reader's events |
 | [old-build-sweeps-a-channel-early](bugs/old-build-sweeps-a-channel-early.md) | An older build deleted an empty channel before its time |
 | [old-copy-waits-for-etcd](bugs/old-copy-waits-for-etcd.md) | A preserved copy with an earlier release's map could not be read |
@@ -159,14 +164,17 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [old-etcd-condemns-upgraded-disks](bugs/old-etcd-condemns-upgraded-disks.md) | An etcd from before the upgrade condemned disks that had everything |
 | [old-process-cuts-its-successor](bugs/old-process-cuts-its-successor.md) | A replaced node's old process kept cutting the new one's links |
 | [old-release-takes-a-newer-backup](bugs/old-release-takes-a-newer-backup.md) | An earlier release restored a backup that it could not read |
+| [one-place-keeps-objects-apart](bugs/one-place-keeps-objects-apart.md) | Simulated cells that admitted one task at a time served 25 a second |
 | [one-player-holds-up-a-service](bugs/one-player-holds-up-a-service.md) | One player's calls held up everybody's |
 | [overtaken-appends-are-dropped](bugs/overtaken-appends-are-dropped.md) | Under load, a replica behind a slow link never caught up |
+| [page-of-long-keys-is-no-reply](bugs/page-of-long-keys-is-no-reply.md) | A page with long keys was too large to return |
 | [passed-events-stay](bugs/passed-events-stay.md) | Events that all readers had passed were kept |
 | [paused-planner-outlives-a-restore](bugs/paused-planner-outlives-a-restore.md) | Nodes took a plan that was made before etcd was restored |
 | [players-text-is-a-log-write](bugs/players-text-is-a-log-write.md) | A player's text was replayed as a write of the log |
 | [pod-returns-to-its-machine](bugs/pod-returns-to-its-machine.md) | A folder that returned to a machine was taken for one with a loss |
 | [pool-race-leaks-threads](bugs/pool-race-leaks-threads.md) | A runaway in a batch could leave its leader's other threads behind |
 | [prefetch-outlasts-its-deadline](bugs/prefetch-outlasts-its-deadline.md) | A task whose objects took over 5 s to arrive never ran |
+| [prefetch-silences-a-cell](bugs/prefetch-silences-a-cell.md) | On narrow links, a timer that prefetched much never ran |
 | [preserved-copy-cannot-be-salvaged](bugs/preserved-copy-cannot-be-salvaged.md) | The copy of a retired cell seemed to be empty |
 | [quota-drops-the-answer](bugs/quota-drops-the-answer.md) | A quota threw a service's answer away |
 | [reader-skips-after-a-restore](bugs/reader-skips-after-a-restore.md) | After a restore, a reader had events deleted unread |
@@ -179,6 +187,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [recover-condemns-a-whole-world](bugs/recover-condemns-a-whole-world.md) | `recover` asked for a salvage of a world that was whole |
 | [recover-erases-the-longest-log](bugs/recover-erases-the-longest-log.md) | The advice of `recover` erased the best copy |
 | [recover-mints-names-again](bugs/recover-mints-names-again.md) | After a recovery, a new session got a lost one's name, and a device got another's answer |
+| [recover-reuses-an-epoch](bugs/recover-reuses-an-epoch.md) | After `recover`, a takeover did not shut out the old connection |
 | [recover-reuses-numbers](bugs/recover-reuses-numbers.md) | After `recover` or `accept-loss`, new events were deleted unread, and listeners missed new messages |
 | [redirect-borrows-a-secret](bugs/redirect-borrows-a-secret.md) | A redirect had the use of another service's secret |
 | [redirect-posts-again](bugs/redirect-posts-again.md) | A payment that was redirected to its receipt read as declined |
@@ -198,6 +207,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [salvage-drops-what-was-on-loan](bugs/salvage-drops-what-was-on-loan.md) | Acknowledged objects in preserved copies were in no salvage, and were not named |
 | [scrub-forgets-its-place](bugs/scrub-forgets-its-place.md) | A node that restarted often never checked its last files |
 | [second-recover-erases-the-living](bugs/second-recover-erases-the-living.md) | A second `recover` gave up a node that answered |
+| [secure-cluster-cannot-be-named](bugs/secure-cluster-cannot-be-named.md) | `cluster up --secure` failed with `--cluster-name` |
 | [sent-after-its-time](bugs/sent-after-its-time.md) | A task was first sent long after its time to live |
 | [session-expires-early](bugs/session-expires-early.md) | A session's time ran from its last keep-alive |
 | [skewed-clock-forgets-ids](bugs/skewed-clock-forgets-ids.md) | The fix for a clock that jumps made ids expire where clocks differ |
@@ -207,10 +217,12 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [slow-reader-cut-off](bugs/slow-reader-cut-off.md) | A node shed a player who was reading all the time |
 | [small-entries-outrun-every-snapshot](bugs/small-entries-outrun-every-snapshot.md) | With small log limits, a slow rebuild never ended |
 | [stale-token-shuts-out-a-new-etcd](bugs/stale-token-shuts-out-a-new-etcd.md) | Nodes never reached an etcd with users that had lost its data |
+| [stand-in-hides-a-recorded-task](bugs/stand-in-hides-a-recorded-task.md) | A trace lacked a task whose number `$expired` had had |
 | [standby-takeover-taken-back](bugs/standby-takeover-taken-back.md) | In a cluster that had stood by, a device took its session back |
 | [storm-refuses-bystanders](bugs/storm-refuses-bystanders.md) | A storm of slow tasks on one object had other players refused |
 | [tagged-struct-beside-an-alias](bugs/tagged-struct-beside-an-alias.md) | Two changes of a type that are each allowed made an object unreadable |
 | [takeover-taken-back](bugs/takeover-taken-back.md) | A device took its session back, and was given another's answer |
+| [timer-resets-yesterdays-quota](bugs/timer-resets-yesterdays-quota.md) | A timer at midnight began a day's quota afresh |
 | [timers-turned-out-of-line](bugs/timers-turned-out-of-line.md) | A long line dropped timers, which then ran late |
 | [thread-panic-kills-nodes](bugs/thread-panic-kills-nodes.md) | A panic on a handler's own thread ended nodes |
 | [track-ids-lists-twice](bugs/track-ids-lists-twice.md) | After `track-ids`, a task with an id committed twice |
@@ -221,8 +233,10 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [unchecked-condemns-mended-disks](bugs/unchecked-condemns-mended-disks.md) | Disks that had caught up without etcd were condemned when it returned |
 | [uncounted-ranks-use-a-timer-up](bugs/uncounted-ranks-use-a-timer-up.md) | A timer that asked for ranks too early never ran |
 | [unreachable-newcomer-wedges-the-planner](bugs/unreachable-newcomer-wedges-the-planner.md) | A node that reached only etcd was given work, and never replaced |
+| [unreadable-programs-share-a-build](bugs/unreadable-programs-share-a-build.md) | Programs that could not read their own files counted as one build |
 | [unsendable-call-churns](bugs/unsendable-call-churns.md) | Calls that could never be sent were tried for a day |
 | [upgrade-forgets-the-earlier-note](bugs/upgrade-forgets-the-earlier-note.md) | The upgrade forgot the right folder after a start on a wrong one |
+| [upgrade-refused-after-an-etcd-election](bugs/upgrade-refused-after-an-etcd-election.md) | An election in etcd made dead nodes look alive |
 | [upgrade-refuses-the-slower-node](bugs/upgrade-refuses-the-slower-node.md) | An upgrade refused the slower node |
 | [old-etcd-condemns-after-a-missed-run](bugs/old-etcd-condemns-after-a-missed-run.md) | An earlier etcd condemned sound disks that were upgraded after wrong ones |
 | [upgrade-serves-a-left-folder](bugs/upgrade-serves-a-left-folder.md) | The upgrade served disks that had been replaced |
@@ -231,6 +245,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [weak-login-keys](bugs/weak-login-keys.md) | Keys were judged by their length in bytes |
 | [year-10000-ends-a-node](bugs/year-10000-ends-a-node.md) | A clock beyond the year 9999 ended a node |
 | [wrong-folder-erases-the-milestone](bugs/wrong-folder-erases-the-milestone.md) | A start on a wrong folder made etcd pass the next old copy |
+| [year-10000-with-tls](bugs/year-10000-with-tls.md) | A certificate ended a node whose clock was beyond 9999 |
 
 The simulator found one more: [watches-starve-a-timer](bugs/watches-starve-a-timer.md).
 
