@@ -85,6 +85,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [crash-loop-is-never-replaced](bugs/crash-loop-is-never-replaced.md) | A node that failed at every start was never replaced |
 | [csharp-null-becomes-the-default](bugs/csharp-null-becomes-the-default.md) | C# could not send `None` for an option with a default |
 | [csharp-null-beside-a-skip](bugs/csharp-null-beside-a-skip.md) | In C#, null still became a default that the schema did not have |
+| [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md) | An old C# client read 1000000031 as 1e9 |
 | [dead-cell-stops-others-calls](bugs/dead-cell-stops-others-calls.md) | A dead cell stopped the calls of living ones |
 | [deposed-leader-overflows](bugs/deposed-leader-overflows.md) | A long linked list ended each node that lost the lead |
 | [dice-follow-the-clusters-id](bugs/dice-follow-the-clusters-id.md) | Whoever read the cluster's id could foresee every roll |
@@ -131,6 +132,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [lone-node-starts-empty](bugs/lone-node-starts-empty.md) | A lone node moved its only copy aside |
 | [long-task-never-answered](bugs/long-task-never-answered.md) | TypeScript and C# started a long task afresh for ever |
 | [looped-views-change-places](bugs/looped-views-change-places.md) | Views that a loop added were shown to the wrong team |
+| [lost-completion-fails-a-backup](bugs/lost-completion-fails-a-backup.md) | A backup to a bucket failed if the answer to an upload's completion was lost |
 | [lost-takeover-gets-anothers-reply](bugs/lost-takeover-gets-anothers-reply.md) | A device whose takeover a restore or a recovery had lost got another's reply |
 | [lower-era-reuses-numbers](bugs/lower-era-reuses-numbers.md) | A second recovery by a slower clock gave lost numbers out again |
 | [member-goes-back](bugs/member-goes-back.md) | A member in sight went back to an older state |
@@ -148,6 +150,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [new-node-not-refused-without-etcd](bugs/new-node-not-refused-without-etcd.md) | Without etcd, a new release converted its folder beside old nodes |
 | [new-spot-is-all-zeros](bugs/new-spot-is-all-zeros.md) | A new `Spot` or `Key` field was filled with zeros |
 | [new-tool-calls-an-old-world-dead](bugs/new-tool-calls-an-old-world-dead.md) | A new `recover` called a healthy cluster of the last release lost |
+| [newcomer-ends-older-watchers](bugs/newcomer-ends-older-watchers.md) | A second watcher's `too_many_watches` ended the first watcher too |
 | [next-turn-asks-one-node](bugs/next-turn-asks-one-node.md) | `next-turn` took one node for all |
 | [next-turn-by-an-old-map](bugs/next-turn-by-an-old-map.md) | `next-turn` approved a stop by an old map |
 | [ninth-backup-fails](bugs/ninth-backup-fails.md) | A backup failed where it should have waited |
@@ -244,6 +247,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [upgrade-doubles-an-ids-life](bugs/upgrade-doubles-an-ids-life.md) | After the upgrade, a new id was kept for two periods |
 | [watches-depose-every-leader](bugs/watches-depose-every-leader.md) | Thousands of slow views caused elections without end |
 | [weak-login-keys](bugs/weak-login-keys.md) | Keys were judged by their length in bytes |
+| [workers-await-freezes-the-game](bugs/workers-await-freezes-the-game.md) | A C# worker's `await` went on inside `Poll()`, and froze the game when it blocked |
 | [year-10000-ends-a-node](bugs/year-10000-ends-a-node.md) | A clock beyond the year 9999 ended a node |
 | [wrong-folder-erases-the-milestone](bugs/wrong-folder-erases-the-milestone.md) | A start on a wrong folder made etcd pass the next old copy |
 | [year-10000-with-tls](bugs/year-10000-with-tls.md) | A certificate ended a node whose clock was beyond 9999 |
