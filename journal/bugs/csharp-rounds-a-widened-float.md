@@ -21,6 +21,7 @@ The package must be updated and the types generated again. A client with an `f32
 ## The other clients
 
 TypeScript has no narrow float, and reads large integers as `bigint`. The Rust client reads into the program's own type by serde's rules, under which an `f32` takes any number and rounds it. That is unchanged: its manual does not promise otherwise, and a program that asks for an `f64` as an `f32` on purpose would break.
+It has no generated types that could tell the two apart. `known_bug_a_number_that_an_f32_cannot_hold_is_a_bad_reply` is expected to fail.
 
 ## Tests
 

@@ -21,7 +21,7 @@ To end the permission for good at the first sight of another build was considere
 ## What it does not cover
 
 A newer node that starts without reaching etcd is not in the map. An older one that does reach etcd, and gets the object through a third without hearing from the newer one, still drops the field. So it does once the newer one has been silent for 10 s.
-To close that, each packet would have to say which builds its sender knows of.
+To close that, each packet would have to say which builds its sender knows of. `known_bug_no_field_is_dropped_after_a_newer_node_has_served_without_etcd` is expected to fail.
 
 ## What it cost
 

@@ -16,6 +16,8 @@ A session stores each answer until it is acknowledged, so that a repeat gets the
 A read lists its session, its `seq`, and hashes of its batch's accounts and keys (`api/src/events/batches.rs`). After the events, an erasure withdraws those answers that have one of its own.
 A reader that has had its answer notices nothing. One that asks for it again can be given neither the same answer nor another, so it gets the error `refused`. It opens a new session and loses nothing, since cursors are durable.
 
+A read that is sent with an `id` also stores its reply there. So it lists the id with the same hashes, and an erasure forgets that id. A repeat then reads afresh, which does no harm.
+
 These were considered, and not built.
 
 - Reading again for a repeat, or editing the stored batch, gives a repeat another answer.
@@ -24,14 +26,20 @@ These were considered, and not built.
 
 ## What it does not cover
 
-A batch that was read before the upgrade is on no list. It goes with its reader's next task, or with its session.
-A read that is sent with an `id` leaves its reply for good, as any operator's task does.
+Two sorts of batch are on no list. Each goes with its reader's next task, or with its session.
+
+- One that was read before the upgrade, or by a build without tracking if no player emitted any of it. A session stores no task's name with an answer, so `mend` could not tell it from other replies. `known_bug_an_erasure_finds_a_batch_that_was_read_before_batches_were_listed` shows the second way.
+- One that a reader got by repeating an `id`. No handler runs for that: `known_bug_an_erasure_finds_a_batch_that_a_reader_got_by_repeating_an_id`.
+
+An `id` whose read was of the first sort keeps its reply for good, as that of any operator's task does.
 
 ## What it cost
 
 In a game that tracks accounts, a read with events writes one more object. A session's first such read also needs the list of all of them, and sets a timer. An erasure takes one more step for each two listed sessions, and at least one.
+It takes one more for each 128 reads that had an `id`, and at least one.
 A reader of one's own may meet `refused`, if it loses an answer and an erasure comes before its repeat.
 
 ## Tests
 
 `an_erasure_takes_its_event_out_of_the_last_batches_of_readers_that_have_stopped_and_they_can_go_on` and `a_read_that_is_sent_again_gets_the_same_batch_until_an_account_in_that_is_erased` run on a real node. Both fail without the fix.
+`a_reads_id_keeps_its_batch_until_an_account_in_that_is_erased` is for ids.

@@ -20,9 +20,9 @@ A bound that an earlier release left is raised when its leaf is next fetched for
 
 About one removal in 40 also writes a branch, and more do if the values are large. The format is the same.
 
-## What remains
+## Worlds that were harmed
 
-Nothing sweeps old trees. A bound that an earlier release left stays while no task sets or removes a key of its leaf. An erased account no longer knows whose `@sent` named it, so a second erasure reaches only the game's maps.
+`mend` goes through each `@sent` that it is given, and raises all its bounds: `mending_clears_the_erased_names_that_an_earlier_release_left_as_bounds_in_a_list_of_places`. It cannot do so for a game's maps, since it does not know how their keys are ordered. A second erasure clears those, if `on_erase` removes the key again.
 
 ## Tests
 

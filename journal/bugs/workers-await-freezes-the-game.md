@@ -28,6 +28,8 @@ A few small allocations for each poll and each call.
 
 Until the next poll, two kinds of code cannot be told from the loop: the thread that has just handed it over, and a worker that a loop which awaits has started in this frame, once it has awaited something else. Beside a loop that a timer drives, so is a worker that has awaited and then lands on the thread of the frame's poll.
 
+`known_bug_a_thread_that_has_handed_the_loop_over_is_the_games_until_the_next_poll` shows the first. The client sees just what it sees of a loop with a new thread for each frame, whose call must go on inside the poll.
+
 ## Tests
 
 Three tests in `ClientTests.cs` with "worker" in their names failed without the fix, and pass on .NET and Mono. The case that first showed it now passes.

@@ -184,6 +184,18 @@ namespace Unzoned.Tests
                 });
                 Assert.Equal(await isInside, false);
             } },
+            { "known_bug_a_thread_that_has_handed_the_loop_over_is_the_games_until_the_next_poll", async () =>
+            {
+                Task<bool> isInside = null!;
+                OnNewThread(() =>
+                {
+                    var it = new ClientTests();
+                    it.Frame();
+                    isInside = it.GoesOnInFrame(it.client.Call("go"));
+                    OnNewThread(() => it.Frame(answered: 1));
+                });
+                Assert.Equal(await isInside, true);
+            } },
             { "the game's awaits of a logout and of the end go on inside a poll, and a worker's do not", async () =>
             {
                 var awaits = new List<Task<bool>>();

@@ -29,6 +29,9 @@ const ALL: &[(&str, Start, Run)] = &[
     (calls::DUE, Scheduled(EndsCall), |it| it.run(calls::fall_due)),
     (calls::CLAIM, FromNode, |it| it.run(calls::claim)),
     (calls::REPORT, FromNode, |it| it.run(calls::report)),
+    (channels::MEND_PLACES, Scheduled(Refused), |it| {
+        it.run(|tx, (account, after): (String, _)| channels::mend_places(tx, &account, after))
+    }),
     (channels::SWEEP, Scheduled(Refused), |Attempt { handlers, call, host }| {
         Tx::attempt(handlers, call, host, |tx| tx.sweep(str::from_utf8(call.args)?))
     }),

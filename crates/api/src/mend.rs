@@ -1,10 +1,10 @@
-//! Taking up work that has lost its timer. In format 7 an operator could cancel the runtime's own.
+//! Taking up work that format 7 left undone. There an operator could cancel the runtime's own timers.
 //!
 //! No task can search the world, so an operator names the objects. Mending one that is sound does no harm.
 
 use serde::Deserialize;
 
-use crate::channels::Channel;
+use crate::channels::{self, Channel};
 use crate::collections::given_name;
 use crate::host::Access;
 use crate::outside::calls;
@@ -16,10 +16,11 @@ pub const MEND: &str = "$mend";
 /// It is given the object's name.
 type Mender = fn(&Tx<'_>, &str) -> Result<()>;
 
-const MENDERS: [(&str, Mender); 6] = [
+const MENDERS: [(&str, Mender); 7] = [
     (accounts::KIND, accounts::mend),
     (calls::KIND, calls::mend),
     (Channel::KIND, |tx, name| tx.mend_channel(name)),
+    (channels::PLACES_KIND, |tx, name| channels::mend_places(tx, name, None)),
     (events::KEYS_KIND, events::mend_keys),
     (events::OUTBOX_KIND, events::mend_outbox),
     (events::PART_KIND, events::mend_part),

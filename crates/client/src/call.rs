@@ -73,7 +73,7 @@ pub type Answer = Result<Reply, Rejection>;
 pub struct Reply(pub Bytes);
 
 impl Reply {
-    /// Reads the reply as an `R`, or fails with [`Error::BadReply`].
+    /// Reads the reply as an `R`, or fails with [`Error::BadReply`]. A float takes any number, and rounds it.
     pub fn decode<R: DeserializeOwned>(&self) -> Result<R, Error> {
         rmp_serde::from_slice(&self.0).map_err(|error| Error::BadReply(error.to_string()))
     }
@@ -87,4 +87,17 @@ pub struct Rejection {
     pub code: SmolStr,
     /// For people.
     pub message: String,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A known bug: `journal/bugs/csharp-rounds-a-widened-float.md`.
+    #[test]
+    #[should_panic(expected = "it was rounded")]
+    fn known_bug_a_number_that_an_f32_cannot_hold_is_a_bad_reply() {
+        let read = Reply(rmp_serde::to_vec(&1_000_000_031.0_f64).unwrap().into()).decode::<f32>();
+        assert!(matches!(read, Err(Error::BadReply(_))), "it was rounded to {read:?}");
+    }
 }

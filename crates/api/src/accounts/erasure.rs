@@ -11,7 +11,7 @@ use smol_str::SmolStr;
 
 use super::{Account, Terms};
 use crate::channels::Inbox;
-use crate::events::{Found, Search, withdraw_batches};
+use crate::events::{Found, Search, forget_read_ids, withdraw_batches};
 use crate::host::USAGE_KIND;
 use crate::{Error, Key, Name, Object, Ref, Result, Tx, code, reject};
 
@@ -40,6 +40,7 @@ pub(crate) struct Erasure {
 enum Stage {
     Timers,
     Events { search: Search, since_ms: u64 },
+    ReadIds { after: Option<String> },
     Batches { after: Option<String> },
     Game,
     Rest,
@@ -88,7 +89,10 @@ impl Tx<'_> {
         for channel in channels.iter().take(CHANNELS_PER_STEP) {
             self.leave(channel, name)?;
         }
-        let is_done = channels.is_empty() && self.unsend(name, CHANNELS_PER_STEP)? && self.erase_ids(name)?;
+        let is_done = channels.is_empty()
+            && self.unsend(name, CHANNELS_PER_STEP)?
+            && self.erase_ids(name)?
+            && self.forget_disowned(name)?;
         if is_done {
             let stored = self.read(account)?;
             stored.id_expiry.iter().try_for_each(|timer| self.delete_timer(timer).map(drop))?;
@@ -156,7 +160,12 @@ impl Stage {
                         ));
                     }
                     Found::MoreToSearch => {}
-                    Found::NoMore => *self = Stage::Batches { after: None },
+                    Found::NoMore => *self = Stage::ReadIds { after: None },
+                }
+            }
+            Stage::ReadIds { after } => {
+                if forget_read_ids(tx, name, &terms.topics, after)? {
+                    *self = Stage::Batches { after: None };
                 }
             }
             Stage::Batches { after } => {

@@ -12,7 +12,7 @@ use crate::{Key, Need, Result, TimerHandle, Tx, code, timers};
 /// Takes the place of a timer whose task was rejected, and so could not take it off the list. Its argument is the account.
 pub(crate) const UNLIST_TIMER: &str = "$unlist_timer";
 /// Each has to be fetched from its home.
-const TIMERS_PER_STEP: usize = 128;
+pub(super) const TIMERS_PER_STEP: usize = 128;
 
 /// By their names.
 fn timers_of(account: &str) -> SortedMap<String, ()> {
@@ -38,13 +38,34 @@ impl Tx<'_> {
     pub(crate) fn list_timer(&self, caller: &str, timer: &Key) -> Result<()> {
         if self.tracks(caller) {
             timers_of(caller).insert(self, &timer.name().into(), ())?;
+        } else if caller == ERASED
+            && let Some(running) = self.task_id()
+        {
+            self.list_disowned_like(&running, timer)?;
         }
         Ok(())
+    }
+
+    /// Deletes a timer whose work `next` carries on. That is listed in its place, even by a build that tracks no accounts.
+    pub(crate) fn hand_over_timer(
+        &self,
+        caller: &str,
+        earlier: &TimerHandle,
+        next: &TimerHandle,
+    ) -> Result<()> {
+        if caller == ERASED {
+            self.list_disowned_like(&earlier.0, &next.0)?;
+        } else if is_player(caller) && timers_of(caller).discard(self, &earlier.0.name().into())? {
+            timers_of(caller).insert(self, &next.0.name().into(), ())?;
+        }
+        self.delete_timer(earlier).map(drop)
     }
 
     pub(crate) fn unlist_timer(&self, caller: &str, timer: &Key) -> Result<()> {
         if is_player(caller) {
             timers_of(caller).discard(self, &timer.name().into())?;
+        } else if caller == ERASED {
+            self.unlist_disowned(timer)?;
         }
         Ok(())
     }
@@ -61,7 +82,8 @@ impl Tx<'_> {
 
     /// The timer has started this task.
     pub(crate) fn track_run(&self, key: &Key) -> Result<()> {
-        if is_player(self.caller()) && self.timer(key)?.is_some_and(|timer| timer.period_ms.is_none()) {
+        let may_be_listed = is_player(self.caller()) || self.caller() == ERASED;
+        if may_be_listed && self.timer(key)?.is_some_and(|timer| timer.period_ms.is_none()) {
             self.unlist_timer(self.caller(), key)?;
         }
         Ok(())
@@ -70,7 +92,10 @@ impl Tx<'_> {
     /// Cancels or disowns some of the account's timers, and says whether those were the last.
     pub(super) fn erase_timers(&self, account: &str, terms: &Terms) -> Result<bool> {
         let names = timers_of(account).range(..).page(self, TIMERS_PER_STEP)?.entries;
-        let keys = Vec::from_iter(names.iter().map(|(name, ())| Key::new(TIMER_KIND, name)));
+        let spared_too_soon = || self.some_disowned(account, terms.cancelled.len());
+        let keys = names.iter().map(|(name, ())| Key::new(TIMER_KIND, name)).chain(spared_too_soon()?);
+        let keys = Vec::from_iter(keys.take(TIMERS_PER_STEP));
+        self.prefetch_tags(&keys)?;
         self.prefetch(keys.iter().map(|key| Need { key, access: Access::Write }))?;
         let is_cancelled = |task: &str| terms.cancelled.contains(task);
         let mut written_bytes = 0;
@@ -79,6 +104,7 @@ impl Tx<'_> {
                 break;
             }
             self.unlist_timer(account, &key)?;
+            self.unlist_disowned(&key)?;
             let Some(timer) = self.timer(&key)? else { continue };
             let goes_on = if timer.name == calls::DUE {
                 written_bytes += calls::MAX_STORED_BYTES;
@@ -89,10 +115,11 @@ impl Tx<'_> {
             };
             if goes_on {
                 self.replace_timer(&key, &Timer { caller: ERASED.into(), ..timer })?;
+                self.list_disowned(account, terms, &key)?;
             } else {
                 self.delete_timer(&TimerHandle(key))?;
             }
         }
-        timers_of(account).is_empty(self)
+        Ok(timers_of(account).is_empty(self)? && spared_too_soon()?.is_empty())
     }
 }

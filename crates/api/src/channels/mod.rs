@@ -16,6 +16,7 @@ use smol_str::SmolStr;
 pub use self::log::{Entry, Log, Window};
 pub use self::stored::{Channel, Inbox, Membership, Notice, Roster};
 pub(crate) use self::sweep::SWEEP;
+pub(crate) use self::unsend::{MEND_PLACES, PLACES_KIND, mend_places};
 use crate::{Name, Object, Ref, Result, Tx, WriteGuard, code, encoding, reject};
 
 /// The largest encoded message.

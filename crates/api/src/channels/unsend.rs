@@ -7,16 +7,17 @@
 
 use super::log::Sender;
 use super::{Channel, Inbox};
-use crate::collections::SortedMap;
+use crate::collections::{MAX_PAGE_ENTRIES, SortedMap};
 use crate::host::Access;
 use crate::tx::check_name;
 use crate::{Key, Need, Object, Ref, Result, Tx};
 
-const KIND: &str = "@sent";
+pub(crate) const PLACES_KIND: &str = "@sent";
+pub(crate) const MEND_PLACES: &str = "$mend_places";
 
 /// The keys of channels and inboxes.
 fn places_of(account: &str) -> SortedMap<String, ()> {
-    SortedMap::of_kind(KIND, account)
+    SortedMap::of_kind(PLACES_KIND, account)
 }
 
 fn inbox_of(account: &str) -> String {
@@ -63,4 +64,14 @@ impl Tx<'_> {
         }
         places.is_empty(self)
     }
+}
+
+/// The handler of [`MEND_PLACES`]. Earlier releases left erased accounts as bounds in the list's tree. An update raises the
+/// bound before its leaf, even if it changes nothing.
+pub(crate) fn mend_places(tx: &Tx<'_>, account: &str, after: Option<String>) -> Result<()> {
+    let places = places_of(account);
+    let page = places.range(..).after(after).page(tx, MAX_PAGE_ENTRIES)?;
+    places.prefetch(tx, page.entries.iter().map(|(place, ())| place))?;
+    page.entries.iter().try_for_each(|(place, ())| places.update(tx, place, |_| ()))?;
+    page.next.map_or(Ok(()), |next| tx.schedule_builtin(MEND_PLACES, &(account, next), "", 0).map(drop))
 }

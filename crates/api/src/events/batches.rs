@@ -1,7 +1,7 @@
 //! The batches that readers' sessions hold, listed so that an erasure finds those with its account's events.
 //!
 //! A session stores each answer until it is acknowledged. An erasure withdraws the answer, which only a repeat of that very
-//! read can notice.
+//! read can notice. A read's `id` stores the answer too. An erasure forgets the id, so a repeat reads afresh.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,13 +10,15 @@ use serde::{Deserialize, Serialize};
 use super::parts::{Emitter, Record, hash};
 use crate::collections::SortedMap;
 use crate::host::SESSION_KIND;
-use crate::{Key, Object, Ref, Result, Tx};
+use crate::{Key, Object, Ref, Result, Storable, Tx};
 
 pub(crate) const UNLIST_BATCHES: &str = "$unlist_batches";
 /// How often a listed session is looked at, to see whether it has ended.
 const LISTED_MS: u64 = 600_000;
 /// A session has up to 2.25 MiB of answers, and its list may be as large as any object.
 const SESSIONS_PER_STEP: usize = 2;
+/// Each may have to be fetched from its home.
+const IDS_PER_STEP: usize = 128;
 
 /// It is named after the session. While it exists, that is among the [`holders`], and an [`UNLIST_BATCHES`] is pending.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -38,6 +40,25 @@ struct Held {
     keys: BTreeSet<u32>,
 }
 
+impl Held {
+    /// `topics` say whether their keys are accounts.
+    fn has_event_of(&self, account: &str, topics: &BTreeMap<String, bool>) -> bool {
+        let account = hash(account) as u32;
+        self.emitters.contains(&account)
+            || self.keys.contains(&account) && topics.get(&self.topic) == Some(&true)
+    }
+}
+
+#[diagnostic::do_not_recommend]
+impl Storable for Held {
+    const STORED_NAME: &'static str = "@held";
+}
+
+/// By the keys of the ids.
+fn held_by_ids() -> SortedMap<String, Held> {
+    SortedMap::of_kind("@read_ids", "all")
+}
+
 /// The names of the sessions.
 fn holders() -> SortedMap<String, ()> {
     SortedMap::of_kind("@holders", "all")
@@ -49,14 +70,21 @@ pub(super) fn list(tx: &Tx<'_>, topic: &str, events: &[(u64, Record)]) -> Result
     let emitters = records().filter_map(|(.., emitter)| emitter.as_ref().map(Emitter::hash));
     let emitters = BTreeSet::from_iter(emitters.map(|hash| hash as u32));
     let may_be_erased = !emitters.is_empty() || tx.handlers.accounts.are_tracked && !events.is_empty();
-    let Some((session, seq)) = tx.sent_as().filter(|_| may_be_erased) else { return Ok(()) };
+    if !may_be_erased {
+        return Ok(());
+    }
+    let keys = records().map(|(key, ..)| hash(key) as u32).collect();
+    let held = Held { seq: 0, topic: topic.into(), emitters, keys };
+    if let Some(id) = tx.task_id() {
+        held_by_ids().insert(tx, &id.as_str().into(), held.clone())?;
+    }
+    let Some((session, seq)) = tx.sent_as() else { return Ok(()) };
     let (name, list) = (session.name(), Ref::<Batches>::named(session.name()));
     if tx.try_write(&list)?.is_none() {
         holders().insert(tx, &name.into(), ())?;
         tx.schedule_builtin(UNLIST_BATCHES, &name, "", LISTED_MS)?;
     }
-    let keys = records().map(|(key, ..)| hash(key) as u32).collect();
-    tx.write_or_create(&list)?.batches.push(Held { seq, topic: topic.into(), emitters, keys });
+    tx.write_or_create(&list)?.batches.push(Held { seq, ..held });
     unlist_acknowledged(tx, name).map(drop)
 }
 
@@ -78,18 +106,14 @@ pub(crate) fn unlist_batches(tx: &mut Tx<'_>, session: String) -> Result<()> {
 }
 
 /// Withdraws the batches with an event of the account from some of the sessions `after` this one, and says whether those
-/// were the last. `topics` say whether their keys are accounts.
+/// were the last.
 pub(crate) fn withdraw_batches(
     tx: &Tx<'_>,
     account: &str,
     topics: &BTreeMap<String, bool>,
     after: &mut Option<String>,
 ) -> Result<bool> {
-    let account = hash(account) as u32;
-    let is_its = |held: &mut Held| {
-        held.emitters.contains(&account)
-            || held.keys.contains(&account) && topics.get(&held.topic) == Some(&true)
-    };
+    let is_its = |held: &mut Held| held.has_event_of(account, topics);
     let page = holders().range(..).after(after.take()).page(tx, SESSIONS_PER_STEP)?;
     for (session, ()) in &page.entries {
         let list = Ref::<Batches>::named(session);
@@ -99,6 +123,22 @@ pub(crate) fn withdraw_batches(
             tx.withdraw_answers(&Key::new(SESSION_KIND, session), &seqs)?;
             tx.write(&list)?.batches = batches;
         }
+    }
+    *after = page.next;
+    Ok(after.is_none())
+}
+
+/// As [`withdraw_batches`], for the ids of reads.
+pub(crate) fn forget_read_ids(
+    tx: &Tx<'_>,
+    account: &str,
+    topics: &BTreeMap<String, bool>,
+    after: &mut Option<String>,
+) -> Result<bool> {
+    let page = held_by_ids().range(..).after(after.take()).page(tx, IDS_PER_STEP)?;
+    for (id, _) in page.entries.iter().filter(|(_, held)| held.has_event_of(account, topics)) {
+        tx.remove(&Key::from(&**id))?;
+        held_by_ids().discard(tx, id)?;
     }
     *after = page.next;
     Ok(after.is_none())

@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::batches::{UNLIST_BATCHES, unlist_batches, withdraw_batches};
+pub(crate) use self::batches::{UNLIST_BATCHES, forget_read_ids, unlist_batches, withdraw_batches};
 pub(crate) use self::erasure::{
     Found, KEYS_KIND, RELIST_KEYS, Search, UNLIST_KEY, mend_keys, relist_keys, unlist_key,
 };

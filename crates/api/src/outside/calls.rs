@@ -221,7 +221,8 @@ impl Pending {
     fn wake_after(&mut self, tx: &Tx<'_>, call: &Ref<Pending>, delay_ms: u64) -> Result<()> {
         let due = Due { call: call.key().clone(), bytes: self.tried.request.bytes() + self.then.len() };
         let next = tx.schedule_builtin(DUE, &due, &self.caller, delay_ms)?;
-        self.timer.replace(next).map_or(Ok(()), |earlier| tx.delete_timer(&earlier).map(drop))
+        let earlier = self.timer.replace(next.clone());
+        earlier.map_or(Ok(()), |earlier| tx.hand_over_timer(&self.caller, &earlier, &next))
     }
 
     fn hint(&self, call: &Ref<Pending>) -> Hint {
@@ -256,11 +257,11 @@ impl Pending {
 
 fn finish(tx: &Tx<'_>, call: &Ref<Pending>, outcome: &Outcome) -> Result<()> {
     let pending = tx.read(call)?;
-    pending.timer.iter().try_for_each(|timer| tx.delete_timer(timer).map(drop))?;
     let then: Timer = rmp_serde::from_slice(&pending.then)?;
     let args = [&[HAS_OUTCOME], &*rmp_serde::to_vec_named(outcome)?, &then.args].concat().into();
     let then = Timer { args, due_ms: tx.now_ms(), caller: pending.caller.clone(), ..then };
-    tx.store_timer(then.to_value(), &then.caller, then.due_ms)?;
+    let next = tx.store_timer(then.to_value(), &then.caller, then.due_ms)?;
+    pending.timer.iter().try_for_each(|timer| tx.hand_over_timer(&then.caller, timer, &next))?;
     tx.delete(call)
 }
 

@@ -145,3 +145,21 @@ fn mending_takes_up_all_work_that_has_lost_its_timer_and_harms_no_other() {
     world.advance(SECOND);
     assert_eq!((world.traces_of("annabel").len(), world.traces_of("charge").len()), (0, 1));
 }
+
+#[test]
+fn mending_clears_the_erased_names_that_an_earlier_release_left_as_bounds_in_a_list_of_places() {
+    let world = World::new(shop());
+    let children = Vec::from_iter((0..40).map(|leaf| format!("~1.{leaf}")));
+    let bounds = Vec::from_iter((1..40).map(|leaf| format!("@inbox/{leaf:02} erased")));
+    world.plant_raw("@sent/ann", &json!({"height": 1, "keys": bounds, "values": [], "children": children}));
+    for (leaf, name) in children.iter().enumerate() {
+        let keys = Vec::from_iter((0..50).map(|place| format!("@inbox/{leaf:02} kept {place:02}")));
+        let node = json!({"height": 0, "keys": keys, "values": vec![[0xc0]; 50], "children": []});
+        world.plant_raw(&format!("@node/{name}"), &node);
+    }
+    assert_eq!(world.traces_of(" erased"), ["@sent/ann"]);
+    world.operator("op").call_by_name::<()>("$mend", &json!({"keys": ["@sent/ann"]})).unwrap();
+    world.advance(SECOND);
+    // Each leaf's least key is now its bound in the root.
+    assert_eq!([" erased", " kept 00", " kept 49"].map(|text| world.traces_of(text).len()), [0, 41, 40]);
+}

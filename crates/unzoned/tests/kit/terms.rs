@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use serde_json::json;
 use unzoned::events::{Batch, READ, Read};
+use unzoned::outside::{Request, Service};
 use unzoned::prelude::*;
 use unzoned::testing::World;
 use unzoned_shop::accounts::{Customer, quit, say};
@@ -204,4 +206,58 @@ fn an_empty_channel_is_kept_as_long_as_the_build_which_emptied_it_would() {
             assert_eq!(world.traces_of("hello").len(), usize::from(is_kept));
         }
     }
+}
+
+#[task]
+fn fret(tx: &mut Tx, secret: String) -> Result<()> {
+    tx.schedule_after(SECOND, fret(secret)).map(drop)
+}
+
+#[task]
+fn confide(tx: &mut Tx, secret: String) -> Result<()> {
+    tx.call(Request::get("friend", "/"), brood(secret))
+}
+
+fn with_worries(game: Game) -> Game {
+    game.task(fret).task(confide).service("friend", Service::at("https://friend.invalid"))
+}
+
+#[test]
+fn an_erasure_cancels_the_timers_and_calls_that_a_build_names_which_comes_while_it_waits_for_readers() {
+    let older = || with_worries(read_by(&["warehouse"])).erase_events_after(Duration::MAX);
+    for (task, is_named) in ["brood", "fret", "confide"].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let world = World::new(older());
+        world.serve("friend", |_| None);
+        let call =
+            |account, secret| world.player(account).call_by_name::<()>(task, &json!({"secret": secret}));
+        call("robert", "his secret").unwrap();
+        let annabel = world.player("annabel");
+        // More than one step's worth.
+        (0..130).for_each(|_| annabel.call_by_name(task, &json!({"secret": "her secret"})).unwrap());
+        sell(&world, "annabel", "market", 1);
+        ["annabel", "robert"].into_iter().for_each(|account| erase(&world, account));
+        world.advance(20 * SECOND);
+        let newer = older().cancel_on_erase(say);
+        world.deploy(if is_named { newer.cancel_on_erase(brood).cancel_on_erase(fret) } else { newer });
+        assert_eq!(sales(&world, "warehouse"), 1);
+        world.advance(10 * SECOND);
+        let left = ["her secret", "his secret", "annabel", "robert"].map(|text| world.traces_of(text).len());
+        assert_eq!(left, [if is_named { 0 } else { 130 }, 1, 0, 0], "{task}");
+    }
+}
+
+#[test]
+fn an_erasure_finds_a_call_that_a_build_without_tracking_has_tried_again() {
+    let tracking = || with_worries(plain()).cancel_on_erase(brood);
+    let world = World::new(tracking());
+    world.serve("friend", |_| None);
+    world.player("annabel").call(confide("her secret".into())).unwrap();
+    world.deploy(with_worries(Game::new().task(brood)));
+    world.advance(30 * SECOND);
+    world.deploy(tracking());
+    assert_eq!(world.traces_of("her secret").len(), 1);
+    erase(&world, "annabel");
+    world.advance(SECOND);
+    assert_eq!(["her secret", "annabel"].map(|text| world.traces_of(text)).concat(), [""; 0]);
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::response::IntoResponse;
 use serde_json::{Value, json};
-use unzoned_client::Client;
+use unzoned_client::{Call, Client};
 use unzoned_e2e::payments::Payments;
 use unzoned_e2e::{Cluster, Program, Socket, until};
 
@@ -156,4 +156,64 @@ async fn a_read_that_is_sent_again_gets_the_same_batch_until_an_account_in_that_
     assert_eq!(repeat().await, first);
     erase(&cluster, "annabel").await;
     assert_eq!(repeat().await["code"], "refused");
+}
+
+/// Returns how many events it got.
+async fn read_with_an_id(reader: &Client, read: &Value) -> usize {
+    loop {
+        match reader.send(Call::new("$read_events", read).unwrap().with_id("monday")).await {
+            Err(error) if is_unavailable(&error) => {}
+            reply => return reply.unwrap().decode::<Value>().unwrap()["events"].as_array().unwrap().len(),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_reads_id_keeps_its_batch_until_an_account_in_that_is_erased() {
+    let cluster = shop(&Payments::start(|_| None).await, &[]).await;
+    let (reader, read) = read_an_event(&cluster).await;
+    assert_eq!(read_with_an_id(&reader, &read).await, 1);
+    erase(&cluster, "bertrand").await;
+    assert!(is_in_a_backup(&cluster, "monday").await);
+    erase(&cluster, "annabel").await;
+    assert!(!is_in_a_backup(&cluster, "stall of annabel").await, "an id has an erased account's event");
+    assert_eq!(read_with_an_id(&reader, &read).await, 0);
+}
+
+/// A known bug: `journal/bugs/erased-event-stays-in-a-readers-session.md`.
+#[tokio::test]
+#[should_panic(expected = "a session has the event")]
+async fn known_bug_an_erasure_finds_a_batch_that_a_reader_got_by_repeating_an_id() {
+    let cluster = shop(&Payments::start(|_| None).await, &[]).await;
+    let (reader, read) = read_an_event(&cluster).await;
+    for _ in 0..2 {
+        assert_eq!(read_with_an_id(&reader, &read).await, 1);
+    }
+    erase(&cluster, "annabel").await;
+    assert!(!is_in_a_backup(&cluster, "stall of annabel").await, "a session has the event");
+}
+
+/// As the last. A build without tracking lists no batch of events that no player has emitted, and format 7 listed none at all.
+#[tokio::test]
+#[should_panic(expected = "a session has the event")]
+async fn known_bug_an_erasure_finds_a_batch_that_was_read_before_batches_were_listed() {
+    let cluster = Cluster::new(SHOP);
+    let start_with = async |variable| {
+        let up = cluster.up_command(&["--nodes", "1", "--cells-per-node", "2"]);
+        up.env(variable, Some("1")).succeeds().await;
+        Client::open(cluster.options(0, "dev-operator:reader")).await.unwrap()
+    };
+    let read_and_stop = async |reader: Client| {
+        let read = json!({"topic": "sales", "reader": "audit", "part": 8});
+        let events = async || call::<Value>(&reader, "$read_events", read.clone()).await["events"].take();
+        until("the event", async || events().await != json!([])).await;
+        cluster.down().await;
+    };
+    let (reader, account) = (start_with("SHOP_KEYED").await, "stall of annabel");
+    call::<()>(&reader, "report", json!({"key": account, "from": 0, "count": 1, "commits": true})).await;
+    read_and_stop(reader).await;
+    read_and_stop(start_with("SHOP_UNTRACKED").await).await;
+    start_with("SHOP_KEYED").await;
+    erase(&cluster, account).await;
+    assert!(!is_in_a_backup(&cluster, account).await, "a session has the event");
 }

@@ -121,6 +121,31 @@ async fn no_field_is_dropped_until_the_last_node_of_another_build_has_gone_back(
     sharpen_once_the_field_is_dropped(&client).await;
 }
 
+/// A known bug: `journal/bugs/drop-fields-left-on.md`.
+#[tokio::test]
+#[should_panic(expected = "the field was dropped")]
+async fn known_bug_no_field_is_dropped_after_a_newer_node_has_served_without_etcd() {
+    let cluster = Cluster::new(ARCHIVE);
+    let client = start_as(&cluster, "wider").await;
+    let bob = json!({"gold": 2, "sword": {"edge": 2, "rune": 7}, "title": "Sir"});
+    call::<()>(&client, "enlist", json!({"hero": "bob", "value": bob})).await;
+    let (silent, mut command) =
+        (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), cluster.node(2).command);
+    let etcd = command.iter().position(|word| word == "--etcd").unwrap() + 1;
+    command[etcd] = format!("http://{}", silent.local_addr().unwrap());
+    let newer = Program::new(command).args(&["--build", "next"]).env("ARCHIVE_BUILD", Some("wider"));
+
+    cluster.down().await;
+    cluster.up(&["--", "--drop-fields", "hero.sword.rune"]).await;
+    cluster.kill(2).await;
+    let mut newer = newer.start(&cluster.log("n3"));
+    until("the newer node", async || Client::open(cluster.options(2, "dev:bob")).await.is_ok()).await;
+    newer.kill().await.unwrap();
+    let client = Client::open(cluster.options(0, "dev-operator:ann")).await.unwrap();
+    sharpen_once_the_field_is_dropped(&client).await;
+    panic!("the field was dropped, though the newer node has not gone back");
+}
+
 /// A node drops none while it has lost touch with etcd, as it may on a slow machine.
 async fn sharpen_once_the_field_is_dropped(client: &Client) {
     until("the field to be dropped", async || {

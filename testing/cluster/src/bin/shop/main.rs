@@ -1,5 +1,6 @@
 //! The game of `unzoned-shop`. `SHOP_PAYMENTS` and `SHOP_MIRROR` are the URLs of the services that it lists.
 //! With `SHOP_UNTRACKED` it has only the tasks to be timed, and tracks no accounts. With `SHOP_PATIENT` a try may take minutes.
+//! With `SHOP_KEYED` the keys of its sales are accounts.
 
 mod loads;
 mod measure;
@@ -22,6 +23,8 @@ fn main() -> ExitCode {
     };
     let shop =
         Game::from(unzoned_shop::game(service("SHOP_PAYMENTS"))).service("mirror", service("SHOP_MIRROR"));
+    let shop =
+        if std::env::var_os("SHOP_KEYED").is_some() { shop.erase_events_by_key("sales") } else { shop };
     // A game is known by the crate of its first task.
     let untracked = Game::new().task(unzoned_shop::accounts::note);
     loads::add_to(if std::env::var_os("SHOP_UNTRACKED").is_some() { untracked } else { shop }).main()
