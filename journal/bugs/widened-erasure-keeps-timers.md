@@ -30,4 +30,4 @@ A timer that has been missed no longer names its account, so cancel it by hand. 
 
 ## Test
 
-`an_erasure_cancels_the_timers_and_calls_that_a_build_names_which_comes_while_it_waits_for_readers` and `an_erasure_finds_a_call_that_a_build_without_tracking_has_tried_again`.
+`an_erasure_cancels_the_timers_and_calls_that_a_build_names_which_comes_while_it_waits_for_readers` and `an_erasure_finds_a_call_that_a_build_without_tracking_has_tried_again`. Both failed without the fix. The case that first showed it now passes.
