@@ -158,6 +158,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [285](285-evidence-of-a-loss.md) What a folder has, and what its witnesses claim
 - [286](286-replaced-tests-checked-again.md) Replaced tests, checked again
 - [290](290-what-cannot-be-fixed.md) The arguments that a bug has no fix, checked
+- [291](291-the-whole-check-again.md) The whole check from outside, again
 
 ## Speed
 
