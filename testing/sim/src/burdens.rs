@@ -7,10 +7,10 @@ use crate::{Costs, Fault, Habits, MS, Mode, SECOND, Seed, Setup, World};
 
 pub(crate) fn draw(seed: Seed) -> Setup {
     let dice = &mut Dice::new(seed.entropy().rotate_left(36));
-    let mut setup =
-        Setup::draw(seed.base(dice.pick(&[Mode::Plain, Mode::Hooks, Mode::Reshaping]), seed.extras));
-    // How fast a planner can finish under load is a matter of speed.
-    setup.reshapes_under_load = false;
+    let base = dice.pick(&[Mode::Plain, Mode::Hooks, Mode::Reshaping]);
+    let mut setup = Setup::draw(seed.base(base, seed.extras));
+    setup.reshapes_under_load =
+        base == Mode::Reshaping && Dice::new(seed.entropy().rotate_left(38)).chance(0.5);
     match seed.mode {
         Mode::SlowLinks => {
             // A channel is 64 KB, and nearly every task that speaks has it sent somewhere.
@@ -26,9 +26,7 @@ pub(crate) fn draw(seed: Seed) -> Setup {
         }
         Mode::Overloads => {
             setup.storm = setup.storm.min(4 * SECOND);
-            // Their watches would keep up the overload through the calm.
-            let habits =
-                Habits { pause: 100 * MS, burst: 3, window: 8, watches: 0.0, ..setup.players[0].clone() };
+            let habits = Habits { pause: 100 * MS, burst: 3, window: 8, ..setup.players[0].clone() };
             setup.players.resize(dice.scale(40..=120) as usize, habits);
             setup.costs = Some(Costs::times(dice.scale(20..=120)));
         }
@@ -57,8 +55,8 @@ fn add_huge_objects(setup: &mut Setup, dice: &mut Dice) {
 }
 
 impl World {
-    /// The backlog must go while all is as slow as it was, so an overload that feeds itself fails here. Then work becomes
-    /// cheap, since a handler that outlasts a task's deadline is a fault too. The links stay narrow.
+    /// The backlog must go while all is as slow as it was, so an overload that feeds itself fails here. Then the slow tasks
+    /// end, since a handler that outlasts a task's deadline is a fault too. The cores stay slow, and the links narrow.
     pub(crate) fn work_off_burdens(&mut self) {
         let Setup { costs, link_bytes_per_s, .. } = self.cluster.setup;
         if costs.is_none() && link_bytes_per_s.is_none() {
@@ -67,7 +65,7 @@ impl World {
         self.recover_if_asked();
         self.await_answers();
         for node in self.cluster.node_ids() {
-            self.cluster.apply(Fault::Costs(node, Costs::times(1)));
+            self.cluster.apply(Fault::Costs(node, Costs { slow_tasks: None, ..costs.unwrap_or_default() }));
         }
         // The last long turns end.
         self.run_for(2 * SECOND);

@@ -222,8 +222,10 @@ impl World {
         used.filter(|key| !key.starts_with('~')).cloned().collect()
     }
 
+    /// A session's tasks run one after another. On slow cores, four could not read in time all that a crowd makes in a minute.
     fn add_auditors(&mut self) -> Vec<usize> {
-        (0..4).map(|_| self.add_player(None)).collect()
+        let needed = self.cluster.setup.costs.map_or(0, |_| self.used_lists().len() / 500);
+        (0..needed.max(4)).map(|_| self.add_player(None)).collect()
     }
 
     fn write_all(&mut self, auditors: &[usize], lists: &BTreeSet<Key>) {

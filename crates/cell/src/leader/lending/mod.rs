@@ -267,7 +267,7 @@ fn pass_on(now: Time, objects: &Objects, peers: &mut Peers, placement: &Placemen
 
 /// Only one in so many tries of a want or a recall is sent to this cell. The last, or its answer, may be waiting to be read.
 fn stride(now: Time, peers: &Peers, cell: CellId) -> u8 {
-    let lag = peers.lags.of(now, cell).saturating_add(peers.lags.of(now, peers.news().cell));
+    let lag = peers.lag_with(now, cell);
     // Each divides the next, so the cells on a want's way agree. All are odd, so guess and home still take turns.
     [1, 3, 9].into_iter().find(|&stride| ASK_AGAIN_AFTER * u32::from(stride) / 2 > lag).unwrap_or(27)
 }

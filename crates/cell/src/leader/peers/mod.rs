@@ -305,6 +305,11 @@ impl Peers {
         self.heard(cell).is_none_or(|(at, _)| now - at >= MISSED_AFTER)
     }
 
+    /// How long a hint to the cell, and then its answer, would wait to be read.
+    pub fn lag_with(&self, now: Time, cell: CellId) -> Duration {
+        self.lags.of(now, cell).saturating_add(self.lags.of(now, self.here.cell))
+    }
+
     pub fn is_congested(&self, now: Time, cell: CellId) -> bool {
         self.heard(cell).is_some_and(|(at, load)| load.congested && now - at < CONGESTION_LASTS)
     }
