@@ -187,6 +187,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [ready-before-scrubbed](bugs/ready-before-scrubbed.md) | A node was ready with damage that it had not read |
 | [reboot-after-recover](bugs/reboot-after-recover.md) | A survivor that reboots waits for the nodes that were given up |
 | [rebuild-drowns-in-repeats](bugs/rebuild-drowns-in-repeats.md) | A rebuild over a slow link sent the same chunks again and again |
+| [recalls-for-watchers-swamp-a-borrower](bugs/recalls-for-watchers-swamp-a-borrower.md) | An overloaded cell never recovered while its loans were watched |
 | [recording-keeps-the-task-that-never-ran](bugs/recording-keeps-the-task-that-never-ran.md) | A trace lacked a task that had committed |
 | [recover-condemns-a-whole-world](bugs/recover-condemns-a-whole-world.md) | `recover` asked for a salvage of a world that was whole |
 | [recover-erases-the-longest-log](bugs/recover-erases-the-longest-log.md) | The advice of `recover` erased the best copy |
