@@ -17,3 +17,4 @@ A fourth easing was not on the list: `reshapes_under_load = false` in all four m
 
 In the first sweep, 2 of 187 seeds of `overloads` failed, and none of about 280 of the other three modes. The second failure, `overloads/90221508`, was the audit's own doing. Its crowd had played for 70 s, so each of the four auditors had thousands of lists to read, one after another.
 One had had 3,281 answers when the 100 s were up. Where work takes time, there is now an auditor for every 500 lists, if that is more than four. The same lists are read, in the same time.
+An AI model that had not written that change read it, and found it as strict: no list goes unread, and the time was only ever a bound on a stall.
