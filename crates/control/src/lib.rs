@@ -23,6 +23,7 @@ mod placement;
 mod planner;
 mod report;
 mod secret;
+mod strangers;
 mod turns;
 mod versions;
 

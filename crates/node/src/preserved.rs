@@ -6,7 +6,7 @@ use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use tracing::warn;
 use unzoned_store::PRESERVED;
 
@@ -19,13 +19,17 @@ const TRACES: [&str; 2] = ["breadcrumbs", "map.copy"];
 
 /// Whether the node is started as for reading copies, in a folder in which none has run.
 pub(crate) fn is_scratch(config: &NodeConfig) -> io::Result<bool> {
-    TRACES.iter().try_fold(config.no_proof, |is, trace| Ok(is && !config.data.join(trace).try_exists()?))
+    Ok(config.no_proof && is_unused(&config.data)?)
+}
+
+fn is_unused(data: &Path) -> io::Result<bool> {
+    TRACES.iter().try_fold(true, |is, trace| Ok(is && !data.join(trace).try_exists()?))
 }
 
 /// Gives a scratch folder that has no store one with the cells of all the copies that lie in it. A loan begins in one
 /// cell's copy, and its changes are in another's.
 pub(crate) fn join_copies(config: &NodeConfig) -> anyhow::Result<()> {
-    if !is_scratch(config)? || config.store_dir().try_exists()? {
+    if !is_unused(&config.data)? || config.store_dir().try_exists()? {
         return Ok(());
     }
     let mut copies = Vec::new();
@@ -36,6 +40,12 @@ pub(crate) fn join_copies(config: &NodeConfig) -> anyhow::Result<()> {
             copies.push(entry.path());
         }
     }
+    ensure!(
+        config.no_proof || copies.is_empty(),
+        "{} has preserved copies, and no store. To read them, pass --no-proof: see \"Data that is preserved\" in \
+         docs/recovery.md. Otherwise move them out of it",
+        config.data.display()
+    );
     unzoned_store::join_copies(&copies, &config.store_dir()).context("cannot read these copies together")
 }
 

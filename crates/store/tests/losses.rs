@@ -95,6 +95,38 @@ fn the_folder_from_before_a_loss_that_has_been_made_good_is_an_old_copy() {
 }
 
 #[test]
+fn an_old_copy_is_marked_though_the_right_folder_is_still_running() {
+    let machine = Machine::new();
+    let (_, old) = (machine.run(), machine.copy());
+    let is_marked = || {
+        let copy = old.restore();
+        let twin = Node::with(Options { dir: copy.path().into(), ..machine.options() }).unwrap();
+        twin.store.has_lost_writes(CellId(1))
+    };
+    let running = machine.start();
+    write_log(&running);
+    assert!(is_marked(), "beside its twin");
+    drop(running);
+    assert!(is_marked(), "after its twin");
+    assert_eq!(machine.start().store.loss_code(), None);
+    assert_eq!(std::fs::read_dir(machine.note().parent().unwrap()).unwrap().count(), 1);
+    assert!(is_marked(), "after the right folder's next start");
+}
+
+#[test]
+fn what_a_node_logs_after_a_twin_has_taken_its_note_is_missed_in_the_twins_folder() {
+    let machine = Machine::new();
+    let (_, copy) = (machine.run(), machine.copy().restore());
+    let twin = || Node::with(Options { dir: copy.path().into(), ..machine.options() }).unwrap();
+    let running = machine.start();
+    assert_eq!([(); 2].map(|()| twin().store.loss_code()), [None, None]);
+    write_log(&running);
+    drop(running);
+    assert!(twin().store.has_lost_writes(CellId(1)));
+    assert_eq!(machine.start().store.loss_code(), None);
+}
+
+#[test]
 fn a_clock_that_has_gone_back_is_no_sign_of_a_loss() {
     for restarts in [false, true] {
         let machine = Machine::new();

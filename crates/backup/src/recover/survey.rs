@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use futures_util::{StreamExt, TryStreamExt, future, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use unzoned_cell::query::{Looks, Query, Reply};
 use unzoned_cell::{CellId, Era, Layout, NodeId, Origin};
 
@@ -38,17 +38,19 @@ pub async fn survey(reach: &impl Reach, lost: &[NodeId], patience: Duration) -> 
     let cluster = Cluster::find(reach, patience).await?;
     reach.sleep(NEWBORN_SHOWS_IN).await;
     // More may come into it while the others are watched.
-    let (mut watched, mut suspects) = (BTreeSet::new(), Vec::new());
+    let (mut watched, mut suspects, mut last_era) = (BTreeSet::new(), Vec::new(), Era(0));
     loop {
         let new: Vec<CellId> = cluster.cells().into_iter().filter(|&cell| watched.insert(cell)).collect();
         if new.is_empty() {
             break;
         }
-        suspects.extend(leaderless(&cluster, new).await?);
+        suspects.extend(leaderless(&cluster, new, &mut last_era).await?);
         cluster.refresh().await;
     }
     suspects.retain(|&cell| cluster.has(cell));
-    let layout = cluster.layout();
+    let mut layout = Layout::clone(&cluster.layout());
+    // The map lacks the eras that have begun while etcd was away.
+    layout.last_era = layout.last_era.max(last_era);
     let judge = async |&cell: &CellId| {
         let began = reach.now();
         loop {
@@ -84,11 +86,17 @@ pub async fn survey(reach: &impl Reach, lost: &[NodeId], patience: Duration) -> 
 }
 
 /// Those of these cells that show no leader for [`LEADERLESS_FOR`], or one that is held. A leader must commit, or else step down.
-async fn leaderless<R: Reach>(cluster: &Cluster<'_, R>, mut cells: Vec<CellId>) -> Result<Vec<CellId>> {
+///
+/// It raises `last_era` to that of each replica that it sees.
+async fn leaderless<R: Reach>(
+    cluster: &Cluster<'_, R>,
+    mut cells: Vec<CellId>,
+    last_era: &mut Era,
+) -> Result<Vec<CellId>> {
     let reach = cluster.reach;
     let (mut until, give_up) = (reach.now() + LEADERLESS_FOR, reach.now() + cluster.patience);
     while !cells.is_empty() && reach.now() < until {
-        // Unless the cell serves: it, and any node that claims to lead it, and does not commit.
+        // The cell's era. Unless it serves, also the cell, and any node that claims to lead it, and does not commit.
         let probe = async |&cell: &CellId| {
             let (looked, _) = look(cluster, cell, &cluster.replicas(cell)).await;
             let (mut serves, mut is_held, mut claimant) = (false, false, None);
@@ -99,10 +107,12 @@ async fn leaderless<R: Reach>(cluster: &Cluster<'_, R>, mut cells: Vec<CellId>) 
                     _ => claimant = claimant.or(Some(node)),
                 }
             }
-            (is_held || !serves).then_some((cell, claimant))
+            let term = looked.values().flatten().map(|looks| looks.term).max();
+            (Era::of(term.unwrap_or(0)), (is_held || !serves).then_some((cell, claimant)))
         };
-        let left: Vec<_> =
-            stream::iter(&cells).map(probe).buffered(AT_ONCE).filter_map(future::ready).collect().await;
+        let (eras, left): (Vec<_>, Vec<_>) = stream::iter(&cells).map(probe).buffered(AT_ONCE).unzip().await;
+        *last_era = eras.into_iter().fold(*last_era, Era::max);
+        let left = Vec::from_iter(left.into_iter().flatten());
         if let Some((cell, node)) = left.iter().find_map(|&(cell, node)| Some((cell, node?))) {
             ensure!(
                 reach.now() < give_up,

@@ -1,11 +1,13 @@
 //! Notices that etcd has been restored with `snapshot restore`, and doubts the map that it has brought back.
 //!
 //! That begins etcd's terms again, so it may reach the very [term](crate::EtcdTerm) that the map names. But each revision
-//! takes an entry of etcd's own log, and a restore begins that log afresh and keeps the revision.
+//! takes an entry of etcd's own log, and a restore begins that log afresh and keeps the revision. So the log is then too
+//! short: for all revisions, or for those since the planner noted the last restore, with the log's length at that time.
 //!
 //! No guard of a write can see that, so a plan from before a restore may be written after it. It is the readers that keep it
 //! harmless: no node takes a map until the planner has doubted it.
 
+use serde_json::Value;
 use tracing::warn;
 
 use super::Etcd;
@@ -31,12 +33,10 @@ impl Restores {
             }
             return Ok(());
         };
-        let Some(restored) = restored_at(&status) else { return Ok(()) };
-        let (noticed, ..) = etcd.client.last_changed(&etcd.restore_key).await?;
-        if noticed <= restored {
+        if last_restore(etcd, &status).await? == Some(Restore::Unnoticed) {
             put_back(etcd).await?;
             warn!("etcd has been restored from a snapshot, so its map is taken for one that was put back");
-            etcd.client.put_if(&[], &etcd.restore_key, &true, None).await?;
+            etcd.client.put_if(&[], &etcd.restore_key, &status.raft_index, None).await?;
         }
         Ok(())
     }
@@ -44,9 +44,11 @@ impl Restores {
 
 /// Whether a map that has just been read may be one that a restore has brought back, or a plan that was made on such a one.
 pub(super) async fn may_be_undoubted(etcd: &Etcd, read: &Stored) -> Result<bool, Hiccup> {
-    let Some(restored) = status_of(etcd).await?.as_ref().and_then(restored_at) else { return Ok(false) };
-    let (noticed, ..) = etcd.client.last_changed(&etcd.restore_key).await?;
-    Ok(noticed <= restored || read.seen < noticed)
+    let Some(status) = status_of(etcd).await? else { return Ok(false) };
+    Ok(last_restore(etcd, &status).await?.is_some_and(|restore| match restore {
+        Restore::Unnoticed => true,
+        Restore::NoticedAt(noticed) => read.seen < noticed,
+    }))
 }
 
 /// `None` if etcd does not say enough to show a restore.
@@ -54,9 +56,26 @@ async fn status_of(etcd: &Etcd) -> Result<Option<Status>, Hiccup> {
     Ok(etcd.client.status().await?.filter(|it| it.raft_index > 0))
 }
 
-/// If etcd shows that it has been restored, a revision that is no later than the snapshot's.
-fn restored_at(&Status { revision: Revision(revision), raft_index, .. }: &Status) -> Option<Revision> {
-    (raft_index < revision).then_some(Revision(revision - raft_index))
+#[derive(PartialEq)]
+enum Restore {
+    Unnoticed,
+    NoticedAt(Revision),
+}
+
+/// `None` if etcd shows none.
+async fn last_restore(etcd: &Etcd, status: &Status) -> Result<Option<Restore>, Hiccup> {
+    if status.raft_index >= status.revision.0 {
+        return Ok(None);
+    }
+    let (Some(note), _) = etcd.client.get::<Value>(&etcd.restore_key).await? else {
+        return Ok(Some(Restore::Unnoticed));
+    };
+    // Format 7 noted no length.
+    let (entries_before, revisions_since) =
+        (note.value.as_i64().unwrap_or(0), status.revision.0 - note.changed.0);
+    // A status from before the note says nothing of it.
+    let is_too_short = revisions_since >= 0 && status.raft_index - revisions_since <= entries_before;
+    Ok(Some(if is_too_short { Restore::Unnoticed } else { Restore::NoticedAt(note.changed) }))
 }
 
 async fn put_back(etcd: &Etcd) -> Result<(), Hiccup> {

@@ -111,7 +111,7 @@ impl History {
     }
 
     /// The cells that may have logged entries which are not here.
-    fn lacks(&self, claim: Claim) -> Cells {
+    pub(super) fn lacks(&self, claim: Claim) -> Cells {
         match self.has(claim.last) {
             false => ALL_CELLS,
             true if claim.stray_epoch > self.settled => claim.stray_cells,

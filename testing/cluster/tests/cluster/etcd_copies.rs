@@ -73,6 +73,19 @@ async fn await_rolls(cluster: &Cluster, nodes: Value) {
     until("the rolls", async || cluster.saved_map(0)["cells"].as_object().unwrap().values().all(is_so)).await;
 }
 
+async fn await_a_wait_for(cluster: &Cluster, id: u16) {
+    let words = format!("nodes with ids [{id}]");
+    until("the cells to wait for a node", async || {
+        let (admin, url) = (cluster.admin(), cluster.node(0).admin);
+        let status: Value = admin.fetch(&url, "status", unzoned_e2e::PATIENCE).await.unwrap_or_default();
+        let replicas = status["replicas"].as_array().cloned().unwrap_or_default();
+        assert!(replicas.iter().all(|it| it["leader"].is_null()), "a cell goes on without its last commit");
+        let waits = |it: &Value| it["trouble"].as_str().is_some_and(|it| it.contains(&words));
+        !replicas.is_empty() && replicas.iter().all(waits)
+    })
+    .await;
+}
+
 /// In the copy n3 is off the roll. It then returns, and commits with n1 while n2 is down. n1 gets its disk from before.
 async fn lose_nothing_to_a_copy_of_etcd(members: usize) {
     let cluster = cluster(&[]).await;
@@ -97,15 +110,7 @@ async fn lose_nothing_to_a_copy_of_etcd(members: usize) {
     etcd.start_from("copy").await;
 
     let _old = [0, 1].map(|node| cluster.start_by_hand(node));
-    until("the cells to wait for n3", async || {
-        let (admin, url) = (cluster.admin(), cluster.node(0).admin);
-        let status: Value = admin.fetch(&url, "status", unzoned_e2e::PATIENCE).await.unwrap_or_default();
-        let replicas = status["replicas"].as_array().cloned().unwrap_or_default();
-        assert!(replicas.iter().all(|it| it["leader"].is_null()), "a cell goes on without its last commit");
-        let waits = |it: &Value| it["trouble"].as_str().is_some_and(|it| it.contains("nodes with ids [3]"));
-        !replicas.is_empty() && replicas.iter().all(waits)
-    })
-    .await;
+    await_a_wait_for(&cluster, 3).await;
     let _third = cluster.start_by_hand(2);
     let client = cluster.client(1, 2).await;
     for list in 0..LISTS {
@@ -121,6 +126,66 @@ async fn an_old_disk_and_an_old_copy_of_etcd_lose_no_commit() {
 #[tokio::test]
 async fn an_old_disk_and_old_copies_of_three_etcd_members_lose_no_commit() {
     lose_nothing_to_a_copy_of_etcd(3).await;
+}
+
+/// Its name has no number, so it gets the lowest id that is free.
+fn start_spare(cluster: &Cluster, name: &str) -> Running {
+    let (mut command, data) = (cluster.node(0).command, cluster.dir().join(name));
+    let ports = ["--listen", "--admin-listen", "--peer-listen"].map(|flag| (flag, "127.0.0.1:0"));
+    let own = [("--name", name), ("--data", data.to_str().unwrap()), ("--cells-per-node", "0")];
+    for (flag, value) in own.into_iter().chain(ports) {
+        let at = command.iter().position(|word| word == flag).unwrap();
+        command[at + 1] = value.into();
+    }
+    Program::new(command).start(&cluster.log(name))
+}
+
+/// A spare takes n3's seats, and commits with n1. Then n1 gets its disk from before, and etcd and all other maps forget the spare.
+#[tokio::test]
+async fn a_node_that_is_given_a_forgotten_nodes_id_does_not_answer_for_its_disk() {
+    let cluster = cluster(&["--", "--replace-after-ms", "3000"]).await;
+    let mut etcd = Members::replace_etcd(&cluster, 1).await;
+    cluster.kill(2).await;
+    await_rolls(&cluster, json!([1, 2])).await;
+    etcd.copy_to("copy").await;
+    let maps = [0, 1].map(|node| cluster.node(node).data.join("map.json"));
+    let old_maps = maps.clone().map(|path| std::fs::read(path).unwrap());
+
+    let mut forgotten = start_spare(&cluster, "first");
+    until("the spare to vote", async || {
+        let (admin, url) = (cluster.admin(), cluster.node(0).admin);
+        let status: Value = admin.fetch(&url, "status", unzoned_e2e::PATIENCE).await.unwrap_or_default();
+        let votes =
+            |it: &Value| it["voters"].as_array().is_some_and(|all| all.len() == 3 && all.contains(&json!(4)));
+        status["replicas"].as_array().is_some_and(|all| all.iter().all(votes))
+    })
+    .await;
+    let (disk, old_disk) = (cluster.node(0).data, cluster.dir().join("n1-copy"));
+    tokio::join!(cluster.kill(0), cluster.kill(1));
+    copy(&disk, &old_disk).await;
+    let mut first = cluster.start_by_hand(0);
+    append(&cluster.client(0, 1).await, "l", 7).await;
+    for node in [&mut first, &mut forgotten] {
+        node.kill().await.unwrap();
+    }
+    std::fs::remove_dir_all(&disk).unwrap();
+    std::fs::rename(old_disk, disk).unwrap();
+    for (path, old) in maps.iter().zip(old_maps) {
+        std::fs::write(path, &old).and_then(|()| std::fs::write(path.with_extension("copy"), &old)).unwrap();
+        let data = path.parent().unwrap().into();
+        unzoned_node::drop_proof(&unzoned_node::NodeConfig { data, ..Default::default() }).unwrap();
+    }
+    etcd.start_from("copy").await;
+
+    let _second = start_spare(&cluster, "second");
+    cluster.until_logged("second", "registered in etcd").await;
+    let _old = [0, 1, 2].map(|node| cluster.start_by_hand(node));
+    await_a_wait_for(&cluster, 4).await;
+    // That wait also comes just before the newcomer would answer.
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    await_a_wait_for(&cluster, 4).await;
+    let _forgotten = start_spare(&cluster, "first");
+    assert_eq!(entries(&cluster.client(1, 2).await, "l").await, [7]);
 }
 
 /// A known bug: `journal/bugs/founder-is-a-world-of-one.md`.

@@ -119,13 +119,17 @@ async fn a_salvage_of_no_cell_is_refused() {
 }
 
 /// n3 on another folder.
-fn reader(cluster: &Cluster, scratch: &Path) -> Program {
+fn on_folder(cluster: &Cluster, scratch: &Path) -> Program {
     let node = cluster.node(2);
     let is_data = |word: &String| Path::new(word) == node.data;
     let command =
         node.command.iter().map(|word| if is_data(word) { scratch.as_os_str() } else { word.as_ref() });
     assert!(node.command.iter().any(is_data));
-    Program::new(command).args(&["--no-proof"])
+    Program::new(command)
+}
+
+fn reader(cluster: &Cluster, scratch: &Path) -> Program {
+    on_folder(cluster, scratch).args(&["--no-proof"])
 }
 
 async fn start_alone(cluster: &Cluster, scratch: &Path) -> Running {
@@ -182,6 +186,26 @@ async fn a_copy_with_the_map_of_an_earlier_release_is_read_without_etcd() {
         fs::write(scratch.join("map.json"), saved.to_string()).unwrap();
         start_alone(&cluster, &scratch).await.kill().await.unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_are_read_though_the_first_start_forgot_no_proof() {
+    let cluster = cluster(&[]).await;
+    append(&cluster.client(2, 1).await, "l", 7).await;
+    // Once it has caught up again, it has that.
+    cluster.kill(2).await;
+    cluster.up(&[]).await;
+    cluster.down().await;
+    let (data, scratch) = (cluster.node(2).data, cluster.dir().join("scratch"));
+    fs::create_dir(&scratch).unwrap();
+    copy(&data.join("store"), &scratch.join("cell-all")).await;
+    copy(&data.join("map.json"), &scratch).await;
+    on_folder(&cluster, &scratch).fails_saying(&["--no-proof"]).await;
+
+    let _alone = start_alone(&cluster, &scratch).await;
+    recover(&cluster, "n1,n2").start(&cluster.log("recover")).wait().await.unwrap();
+    let restored = restore(&back_up(&cluster, &["--salvage"]).await, "1").await;
+    assert_eq!(entries(&restored.client(0, 1).await, "l").await, [7]);
 }
 
 /// Enough that one more is logged as a patch.

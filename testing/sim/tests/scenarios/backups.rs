@@ -298,6 +298,26 @@ fn a_second_recovery_outranks_a_first_of_which_its_survivor_knows_nothing() {
     assert_eq!(stage.coverage().times("sim_replicas_dismissed"), 3);
 }
 
+/// Numbers skip only for an era that is above all others. The tools have no clock, so a survivor's id would decide that.
+#[test]
+fn a_recovery_goes_above_that_of_other_cells_though_etcd_has_heard_of_neither() {
+    for order in [[A, D], [D, A]] {
+        let mut stage = Stage::new(Setup::quiet(0, 6, 3));
+        stage.run_for(500 * MS);
+        stage.apply(Fault::EtcdDown(true));
+        let [first, second] = order.map(|cell| {
+            let lost = stage.cluster.layout().replicas(cell)[..2].to_vec();
+            all(&mut stage, lost.iter().map(|&node| Fault::PowerCut(node)));
+            let is_up = |node: &NodeId| stage.cluster.statuses().any(|(it, _)| it == *node);
+            let down = Vec::from_iter((1..=6).map(NodeId).filter(|node| !is_up(node)));
+            assert!(stage.recovers_in_place(down));
+            let terms = stage.cluster.statuses().filter(|(_, it)| it.cell == cell).map(|(_, it)| it.term);
+            Era::of(terms.max().unwrap())
+        });
+        assert!(second > first, "{second:?} follows {first:?}");
+    }
+}
+
 /// The simulator's tools have no clock. The first recovery has the higher era in one order, and the lower in the other.
 #[test]
 fn two_recoveries_that_share_neither_etcd_nor_a_clock_both_stop_and_keep_their_data() {

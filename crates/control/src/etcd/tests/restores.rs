@@ -144,6 +144,33 @@ async fn each_restore_from_a_snapshot_is_noticed_once_though_it_keeps_the_term()
     }
 }
 
+/// The second snapshot is from just after the first restore was noticed. Before any node returns, others take leases.
+async fn restore_twice(leases: usize) {
+    let mut server = Server::start(1).await;
+    store_a_world(&server, 3).await;
+    let edition = restore_to_the_same_term(&mut server).await;
+    await_a_doubt(&Node::join(server.url(), 1).await, edition).await;
+    end_the_doubt(&server).await;
+    server.restore_from_a_snapshot().await;
+    assert!(server.map().await.is_believed_in(server.term().await), "the term gives this restore away");
+    for _ in 0..leases {
+        server.client.grant(std::time::Duration::from_secs(600)).await.unwrap();
+    }
+    assert!(Node::join(server.url(), 1).await.wish().doubted, "an old map is believed");
+}
+
+#[tokio::test]
+async fn a_restore_to_just_after_the_last_one_was_noticed_is_noticed_too() {
+    restore_twice(1).await;
+}
+
+/// A known bug: `journal/bugs/second-restore-of-etcd.md`.
+#[tokio::test]
+#[should_panic(expected = "an old map is believed")]
+async fn known_bug_a_restore_is_noticed_though_leases_have_made_etcds_log_as_long_as_it_was() {
+    restore_twice(200).await;
+}
+
 async fn restore_behind_a_proxy(status: u16, refusals: usize) -> (Server, Node) {
     let mut server = Server::start(1).await;
     store_a_world(&server, 3).await;

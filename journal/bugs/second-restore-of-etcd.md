@@ -1,0 +1,25 @@
+# A second restore of etcd went unnoticed
+
+An AI model that tested the system and had not written it suspected this, by reading. The author of the fix showed it on a real etcd. [One case is open](#what-remains).
+
+## How it showed
+
+etcd was restored, and the planner noticed. A snapshot from just after that was restored in turn, and reached the same term. A node believed its map. With an old disk too, an old roll can lose commits. That loss was not staged.
+
+## Cause
+
+A restore shows as a log that has fewer entries than etcd has revisions. Once one had been noted, only the revisions since the note were held against the whole log. Here there were hardly any.
+
+## Fix
+
+The note has the log's length, and the revisions since are held against the entries since. It costs nothing. A note of an earlier build counts as having the length 0, as before.
+
+## What remains
+
+Leases and refused writes take entries and no revisions. If they make the new log as long as the old one before a planner looks, the restore goes unnoticed. That takes a snapshot from early in the life of an etcd, whose term and cluster id the restored one reaches too.
+Its keys, revision, term and log length are then those of an etcd that was never restored, and gave out a few leases. Every new planner could doubt the map, but then the planner's death and one reboot would stop a cell. That was not built.
+
+## Tests
+
+`a_restore_to_just_after_the_last_one_was_noticed_is_noticed_too` failed before the fix.
+**Expected to fail:** `known_bug_a_restore_is_noticed_though_leases_have_made_etcds_log_as_long_as_it_was`.

@@ -1,0 +1,26 @@
+# An old copy that started beside its node was not marked
+
+An AI model that tested the system and had not written it suspected this, by reading. The author of the fix showed it on the real store.
+
+## How it showed
+
+An old copy of a folder was started while the right one ran on the same machine. It was not marked as having lost writes, then or at any later start. Only etcd was left as a witness, and a lone node has none.
+
+## Cause
+
+A start that found its note locked deleted it, with its [claim](../285-evidence-of-a-loss.md). The running process went on writing to a file without a name.
+
+## Fix
+
+The locked note is renamed, and each start judges the claims of all such notes. One is removed when its process has ended, by a folder that has all that it claims. No start that finds one is proved.
+
+To copy the claim once would miss what the first process logs afterwards. The second test has that case.
+
+## What it cost
+
+A start lists the folder of notes once more. A copy that shares its original's `--proof-dir` is now marked while that runs, as it always was once that had stopped.
+A start with `--no-proof` still removes the notes, with their claims.
+
+## Tests
+
+`an_old_copy_is_marked_though_the_right_folder_is_still_running` and `what_a_node_logs_after_a_twin_has_taken_its_note_is_missed_in_the_twins_folder` failed before the fix.
