@@ -24,7 +24,7 @@ These had only been admitted in passing. None has been fixed, and each is now in
 | A raised revision drops a field that the build misses | To raise it is the developer's word that nothing is missed, for types in which the runtime cannot tell that from a removal which was meant |
 | With `--drop-fields`, older nodes drop the field during the next rollout | An older node cannot tell a field that was written before the rollback from one that the same newer build has written since. The flag could be tied to the time of each write, which objects do not store. **A fix may exist, and none was tried** |
 | `found` at an empty etcd, with emptied nodes, makes a second world | All that those nodes can read is as at a first start |
-| An old map in etcd gives a number out twice | The nodes that know better are down, and nodes must be able to join while some are. A node's number has 16 bits, in every stored identity, so it cannot be drawn at random. It could cost commits, which is [fixed](bugs/number-given-twice.md) |
+| An old map in etcd gives a number out twice | The nodes that know better are down, and nodes must be able to join while some are. A node's number has 16 bits, in every stored identity, so it cannot be drawn at random. A [staged case](bugs/number-given-twice.md) lost no commit. A way to spare the operator was built, and given up |
 | `as` cuts a number short, and a crate may have overflow checks turned off by name | Both are what the game's source asks of the compiler. No code of ours runs in that crate |
 
 ## Waits

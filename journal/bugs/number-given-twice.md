@@ -1,28 +1,21 @@
-# A node that was given another's id answered for its disk
+# An old map gives a node's id out twice
 
-The manual admitted that an old map gives out an id twice, and said that no commit is lost. The author of the fix found the loss.
+The manual admits this, and says that no commit is lost. The author of other fixes suspected a loss, and staged it. **There was none.**
 
-## How it showed
+## The suspicion
 
-A spare got the id 4, took a dead node's seats, and committed with n1. Then n1 got an old disk, and etcd and the other nodes' maps went back to before the spare, which was down. Another spare joined, and got the id 4. The cells went on without the first.
+A spare gets the id 4, takes a dead node's seats, and commits with n1. Then n1 gets an old disk, and etcd and the other nodes' maps go back to before the spare, which is down. Another spare joins, and gets the id 4.
+The best log names node 4. The guess was that a muster would take the new node's empty disk for the first one's, and go on.
 
-## Cause
+It does not. While a roll is doubted, the muster allows that such a replica may have moved (`check_no_move_is_forgotten`), and waits.
 
-The best log named node 4, so the muster waited for it, as it should. The new node came with an empty disk, and was taken for the old one.
+## What was tried
 
-## Fix
+A new node started no replica of a cell until the planner had seen that cell's roll undoubted. That was built. On real processes the first owner then took its id back, and the cells went on whole, with no operator.
+It was taken out, since it saved no commit, and added a field to the map and a rule to each join. It would not help once both owners hold replicas.
 
-A new node is a *stranger* to each cell until the planner has seen that cell's roll undoubted (`control/src/strangers.rs`). It starts no replica of such a cell, so the muster waits on.
-A node that no other cell needs gives up the id when its first owner returns.
-
-Ids drawn at random would only make it rarer, since they have 16 bits. Names in the handshake would not help, since no running node knows the first owner's. Neither was built.
-
-## What it cost
-
-One field in a new node's entry in the map, and one more write of the map for each join. If the forgotten node itself returns with an empty folder, the cell now waits for `recover`: nothing tells it from another.
-
-An id can still be given twice. If both owners come to hold replicas, the one that returns stops, and keeps its data, as before.
+Ids drawn at random have only 16 bits. Names in the handshake were not built: by reading, two owners that run at once are to the others like two processes of one node, whose replicas have different identities.
 
 ## Tests
 
-`a_node_that_is_given_a_forgotten_nodes_id_does_not_answer_for_its_disk`, on real processes, failed without the fix.
+`a_node_that_is_given_a_forgotten_nodes_id_does_not_answer_for_its_disk` has the case, on real processes.

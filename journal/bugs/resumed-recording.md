@@ -53,3 +53,5 @@ To report that is to report every interval between two requests. To hold each ta
 
 It is no proof for every design. A task that has run is known to its cell, so cells could log a count for each gateway while a recording lasts, and the recorder could compare. That adds to the log, and was not built.
 Today a forgotten task is counted as missing only if the numbers of its session's other tasks show the gap.
+
+Such counts would only narrow it. A task that was admitted and forgotten before it reached any cell has left no trace outside its player, so only a design that holds tasks up could report it.

@@ -193,9 +193,8 @@ impl ClusterMap {
                 ));
             }
             self.nodes.retain(|ours| !is_rival(ours));
-            match self.nodes.binary_search_by_key(&theirs.id, |ours| ours.id) {
-                Ok(at) => self.nodes[at].stranger.join(&theirs.stranger),
-                Err(at) => self.nodes.insert(at, theirs.clone()),
+            if let Err(at) = self.nodes.binary_search_by_key(&theirs.id, |ours| ours.id) {
+                self.nodes.insert(at, theirs.clone());
             }
         }
         Ok(())

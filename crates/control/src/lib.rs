@@ -23,7 +23,6 @@ mod placement;
 mod planner;
 mod report;
 mod secret;
-mod strangers;
 mod turns;
 mod versions;
 

@@ -44,9 +44,10 @@ impl Roster {
 
     /// Returns the layout to give to every replica and gateway.
     pub fn handle_map(&mut self, map: &ClusterMap) -> Arc<Layout> {
-        self.wanted = map.cells_that_need(self.node).collect();
+        let layout = map.layout();
+        self.wanted = layout.cells_that_need(self.node).collect();
         self.pasts.follow(map);
-        map.layout().into()
+        layout.into()
     }
 
     /// The replicas to start now. They count as running.

@@ -124,7 +124,6 @@ impl Planner {
             }
         }
         rolls::keep(&survey, |node| map.opened && self.away_since.contains_key(&node), &mut next);
-        next.nodes.iter_mut().for_each(|member| member.stranger.review(&next.cells));
         if next == *map {
             return None;
         }
