@@ -128,6 +128,6 @@ That rule fired for the lost branch in the expected failure with `recover`. But 
 In 24 the replica had itself proposed that tail, and had run since, so those could be spared. The other 6 could not.
 
 It was given up. Each is a copy of a whole replica, which no node deletes, and a node that has no room for it stops. So ordinary faults would fill sound disks, and each would look like a loss, with no commit saved.
-To keep only the replaced entries would take little room. That was not built: no command could read them, they would hold erased accounts' data, and nothing would say which of them matter.
+To keep only the replaced entries would take little room. A draft in the store never fired in two tests on real processes, and was not run on a fork, so it shows nothing. It was not kept: no command could read them, they would hold erased accounts' data, and nothing would say which of them matter.
 
 The check also asked what a heartbeat can commit, and found [heartbeat-commits-a-stale-tail](heartbeat-commits-a-stale-tail.md).

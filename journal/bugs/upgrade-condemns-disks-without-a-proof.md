@@ -31,3 +31,5 @@ The map may lag behind a milestone while there is no planner. If the old cluster
 
 `a_new_disk_that_never_had_a_proof_is_served_after_the_upgrade` was the expected failure. It now gives the store the trusted lineage, as a node does.
 `an_old_copy_that_is_upgraded_without_a_proof_is_marked` failed with the first cure. It and `an_old_copy_of_the_trusted_lineage_is_marked_by_a_milestone_of_that_lineage` guard the other side.
+
+Three such nodes of 298533c1 were upgraded on real processes. ffc20696 marked them all, and with the fix all were ready. No test in the repository has the node's part.
