@@ -15,8 +15,9 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [old-etcd-condemns-new-disks](bugs/old-etcd-condemns-new-disks.md#what-remains) | `known_bug_a_folder_that_began_with_an_empty_etcd_is_not_marked_when_an_earlier_etcd_is_restored` |
 | [old-etcd-condemns-upgraded-disks](bugs/old-etcd-condemns-upgraded-disks.md#what-remains) | `known_bug_a_folder_is_served_if_it_is_upgraded_on_a_machine_that_it_had_left`, `known_bug_a_folder_that_was_upgraded_with_an_empty_etcd_is_served_when_an_earlier_etcd_is_restored`, `known_bug_an_old_copy_is_marked_by_a_later_etcd_though_the_clock_went_back` |
 | [old-etcd-condemns-after-a-missed-run](bugs/old-etcd-condemns-after-a-missed-run.md#what-remains) | `known_bug_a_folder_whose_last_run_etcd_missed_before_a_reboot_is_served_when_an_earlier_etcd_is_restored` |
-| [upgrade-condemns-disks-without-a-proof](bugs/upgrade-condemns-disks-without-a-proof.md) | `known_bug_a_new_disk_that_never_had_a_proof_is_served_after_the_upgrade` |
 | [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md) | `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind`, `known_bug_a_return_to_the_old_disk_is_noticed_though_the_clock_of_the_new_one_was_far_behind` |
+| [upgrade-after-two-wrong-folders](bugs/upgrade-after-two-wrong-folders.md) | `known_bug_the_right_folder_is_served_though_its_note_and_etcd_are_of_two_wrong_ones` |
+| [second-restore-of-etcd](bugs/second-restore-of-etcd.md#what-remains) | `known_bug_a_restore_is_noticed_though_leases_have_made_etcds_log_as_long_as_it_was` |
 | [waits-for-a-map](bugs/waits-for-a-map.md#what-is-left) | `known_bug_two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart` |
 | [refused-again-after-recover](bugs/refused-again-after-recover.md#what-is-left) | `known_bug_disks_that_were_given_up_are_not_missed_again_after_a_muster_that_came_to_nothing` |
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_keep_their_majority`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_were_lost_earlier`, `known_bug_a_lost_cell_in_the_midst_of_many_dead_nodes_is_known_after_a_second_and_a_half_in_a_large_world` |
@@ -210,8 +211,10 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [rust-handshake-never-finishes](bugs/rust-handshake-never-finishes.md) | The Rust client gave every handshake the same 2 s |
 | [rust-watcher-never-leaves](bugs/rust-watcher-never-leaves.md) | A Rust client without tasks stayed on a dead connection |
 | [salvage-drops-what-was-on-loan](bugs/salvage-drops-what-was-on-loan.md) | Acknowledged objects in preserved copies were in no salvage, and were not named |
+| [scratch-ignores-its-copies](bugs/scratch-ignores-its-copies.md) | After a start without `--no-proof`, a scratch node ignored its copies |
 | [scrub-forgets-its-place](bugs/scrub-forgets-its-place.md) | A node that restarted often never checked its last files |
 | [second-recover-erases-the-living](bugs/second-recover-erases-the-living.md) | A second `recover` gave up a node that answered |
+| [second-restore-of-etcd](bugs/second-restore-of-etcd.md) | A restore of etcd to just after an earlier one went unnoticed |
 | [secure-cluster-cannot-be-named](bugs/secure-cluster-cannot-be-named.md) | `cluster up --secure` failed with `--cluster-name` |
 | [sent-after-its-time](bugs/sent-after-its-time.md) | A task was first sent long after its time to live |
 | [session-expires-early](bugs/session-expires-early.md) | A session's time ran from its last keep-alive |
@@ -231,6 +234,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [timers-turned-out-of-line](bugs/timers-turned-out-of-line.md) | A long line dropped timers, which then ran late |
 | [thread-panic-kills-nodes](bugs/thread-panic-kills-nodes.md) | A panic on a handler's own thread ended nodes |
 | [track-ids-lists-twice](bugs/track-ids-lists-twice.md) | After `track-ids`, a task with an id committed twice |
+| [twin-drops-the-claim](bugs/twin-drops-the-claim.md) | An old copy that started beside its node was not marked |
 | [two-backups-one-bucket](bugs/two-backups-one-bucket.md) | A backup succeeded, and another had deleted its files |
 | [types-differ-from-the-wire](bugs/types-differ-from-the-wire.md) | A generated type was not what was sent |
 | [typescript-gets-raw-bytes](bugs/typescript-gets-raw-bytes.md) | A reply with a map of tuples lost all its fields in TypeScript |
@@ -240,6 +244,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [unreachable-newcomer-wedges-the-planner](bugs/unreachable-newcomer-wedges-the-planner.md) | A node that reached only etcd was given work, and never replaced |
 | [unreadable-programs-share-a-build](bugs/unreadable-programs-share-a-build.md) | Programs that could not read their own files counted as one build |
 | [unsendable-call-churns](bugs/unsendable-call-churns.md) | Calls that could never be sent were tried for a day |
+| [upgrade-condemns-disks-without-a-proof](bugs/upgrade-condemns-disks-without-a-proof.md) | The upgrade marked new disks that had never had a proof |
 | [upgrade-forgets-the-earlier-note](bugs/upgrade-forgets-the-earlier-note.md) | The upgrade forgot the right folder after a start on a wrong one |
 | [upgrade-refused-after-an-etcd-election](bugs/upgrade-refused-after-an-etcd-election.md) | An election in etcd made dead nodes look alive |
 | [upgrade-refuses-the-slower-node](bugs/upgrade-refuses-the-slower-node.md) | An upgrade refused the slower node |
