@@ -11,7 +11,7 @@ It does not. While a roll is doubted, the muster allows that such a replica may 
 
 ## What was tried
 
-A new node started no replica of a cell until the planner had seen that cell's roll undoubted. That was built. On real processes the first owner then took its id back, and the cells went on whole, with no operator.
+A new node started no replica of a cell until the planner had seen that cell's roll undoubted. That was built, and is [a patch that is not merged](number-given-twice.patch). On real processes the first owner then took its id back, and the cells went on whole, with no operator.
 It was taken out, since it saved no commit, and added a field to the map and a rule to each join. It would not help once both owners hold replicas.
 
 Ids drawn at random have only 16 bits. Names in the handshake were not built: by reading, two owners that run at once are to the others like two processes of one node, whose replicas have different identities.
