@@ -223,6 +223,35 @@ fn a_number_beyond_its_parameters_range_is_rejected_and_not_cast() {
 }
 
 #[test]
+fn a_number_too_large_for_an_f32_is_rejected_also_in_a_tagged_untagged_or_flattened_part() {
+    #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+    #[serde(tag = "is")]
+    enum Order {
+        Sail { speed: f32, far: f64 },
+        Pay(Price),
+    }
+    #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+    struct Price {
+        #[serde(flatten)]
+        amount: Amount,
+    }
+    #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+    #[serde(untagged)]
+    enum Amount {
+        Gold { gold: f32 },
+    }
+    #[task]
+    fn obey(_tx: &mut Tx, order: Order) -> Result<String> {
+        Ok(format!("{order:?}"))
+    }
+    let send = |order| World::new().send(&Handlers::new().task(obey), "obey", json!({"order": order}));
+    assert_rejected(send(json!({"is": "Sail", "speed": 3.5e38, "far": 0})), "bad_arguments", "too large");
+    assert_rejected(send(json!({"is": "Pay", "gold": -1e300})), "bad_arguments", "too large");
+    let fitting = json!({"is": "Sail", "speed": 0.1, "far": 1e39});
+    assert_eq!(send(fitting).unwrap(), "Sail { speed: 0.1, far: 1e39 }");
+}
+
+#[test]
 fn an_integer_of_128_bits_is_taken_as_json_shows_it_which_is_sixteen_numbers() {
     #[task]
     fn owe(_tx: &mut Tx, debt: i128) -> Result<String> {

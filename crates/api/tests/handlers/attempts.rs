@@ -12,6 +12,21 @@ use unzoned_api::{Handlers, Key};
 use crate::world::{NOW_MS, Player, World, assert_rejected, call, pack, pay, player};
 
 #[test]
+fn a_games_own_rejection_as_missing_is_not_the_error_that_ends_an_attempt() {
+    let mut world = World::new();
+    world.elsewhere.insert("player/2".into());
+    static ARE_APART: AtomicBool = AtomicBool::new(false);
+    let outcome = world.run(|tx| {
+        let ending = tx.read(player(2)).map(drop);
+        ARE_APART.store(ending != Err(reject!(code = "missing", "")), Relaxed);
+        ending
+    });
+    assert_rejected(outcome, "missing", "");
+    assert!(ARE_APART.load(Relaxed));
+    assert_eq!(reject!(code = "missing", "").to_string(), "");
+}
+
+#[test]
 fn an_attempt_is_over_once_an_object_is_missing_even_if_the_handler_carries_on() {
     let mut world = World::new();
     world.elsewhere.insert("player/2".into());

@@ -178,6 +178,17 @@ fn an_erasure_whose_handler_fails_waits_for_a_build_that_mends_it() {
 }
 
 #[test]
+fn an_erasure_outlasts_a_handler_that_rejects_with_the_code_missing() {
+    let world = World::new(Game::new().task(quit).on_erase(|_, _| Err(reject!(code = "missing", ""))));
+    world.player("annabel").call(quit()).unwrap();
+    world.advance(60 * SECOND);
+    assert!(!world.take_unheard().is_empty());
+    world.deploy(Game::new().on_erase(|_, _| Ok(true)));
+    world.settle();
+    assert_eq!(world.run(|tx| tx.is_being_erased("annabel")), Ok(false));
+}
+
+#[test]
 fn an_id_holds_for_its_whole_period_and_is_gone_an_eighth_later() {
     let world = World::new(forgetful(Handlers::new()));
     let ann = world.player("ann");

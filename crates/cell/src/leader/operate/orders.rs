@@ -114,6 +114,17 @@ mod tests {
     use crate::leader::testing::{Bench, x};
 
     #[test]
+    fn a_timer_that_was_backed_up_under_a_clock_that_was_ahead_rings_early_once_it_is_restored() {
+        let Bench { cx, objects, .. } = &mut Bench::owner("value");
+        let (name, args, caller, due_ms, unrun) = Default::default();
+        let timer = Timer { name, args, caller, due_ms, period_ms: Some(100), skips: true, unrun };
+        let bytes = timer.next(3_600_000).unwrap().to_value().bytes().clone();
+        assert!(load(cx, &mut objects.draft, vec![(Key::new(TIMER_KIND, "~0.1"), bytes)]).is_ok());
+        let (_, ring) = objects.draft.books().alarms().first_key_value().unwrap();
+        assert!(ring.is_out_of_reach(cx.now.wall_ms()));
+    }
+
+    #[test]
     fn a_backup_is_not_loaded_into_a_live_world() {
         let Bench { cx, objects, .. } = &mut Bench::owner("value");
         let order = Order::Load { backup: 1, objects: vec![(x(), "other".into())] };

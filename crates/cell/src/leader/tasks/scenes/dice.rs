@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rand::Rng;
 use unzoned_api::host::{Access, Call, Effects, Host, Logic, Origin, Rejection, TIMER_KIND, Timer, Value};
-use unzoned_api::{Handlers, Key, code};
+use unzoned_api::{Handlers, Key, Ref, Tx, code, task};
 
-use super::{lead, send};
+use super::{lead, mail_of, send};
 use crate::leader::inbox::Inbox;
 use crate::leader::testing::{A, B, Bench, Game};
+use crate::request::Outcome;
 use crate::state::books::Alarm;
 use crate::wire::errand::Errand;
 use crate::wire::mail::{Hint, Location, Read, ReadTicket};
@@ -80,6 +82,41 @@ fn no_other_task_and_no_other_world_has_a_tasks_dice() {
     assert_eq!(BTreeSet::from_iter(seeds.lock().iter()).len(), cases.len());
 }
 
+fn different_seeds(arguments: &[&[u8]]) -> usize {
+    let (game, seeds) = noting_seeds();
+    for args in arguments {
+        lead(&mut Bench::new(A), &game, 1, |it| send(it, (1, 1, "loot", args)));
+    }
+    BTreeSet::from_iter(seeds.lock().iter()).len()
+}
+
+#[test]
+fn a_task_that_is_encoded_afresh_keeps_its_dice() {
+    assert_eq!(different_seeds(&[b"", b"\xc0", b"\x80", b"\xde\0\0"]), 1);
+    let (x, y) = (&b"\xa1x\x01"[..], &b"\xa1y\xca\x3f\0\0\0"[..]);
+    let (long_x, long_y) = (&b"\xd9\x01x\xd1\0\x01"[..], &b"\xa1y\xcb\x3f\xe0\0\0\0\0\0\0"[..]);
+    for outside in [&b"\x82"[..], b"\x81\xa2to\x91\x82"] {
+        let all = [[outside, x, y], [outside, y, x], [outside, long_y, long_x]].map(|it| it.concat());
+        assert_eq!(different_seeds(&all.each_ref().map(Vec::as_slice)), 1);
+    }
+}
+
+#[test]
+fn arguments_that_a_handler_can_tell_apart_have_other_dice() {
+    let (deep, deeper) = ([0x91; 60_000], [0x91; 60_001]);
+    let all: [&[u8]; 8] = [
+        b"\x82\xa1x\x01\xa1y\x02",
+        b"\x82\xa1x\x02\xa1y\x01",
+        b"\x82\xa1x\x01\xa1x\x02",
+        b"\x82\xa1x\x02\xa1x\x01",
+        b"\x81\xa1x\x92\x01\x02",
+        b"\x81\xa1x\x92\x02\x01",
+        &deep,
+        &deeper,
+    ];
+    assert_eq!(different_seeds(&all), all.len());
+}
+
 #[test]
 fn a_timer_that_is_put_off_keeps_its_dice_and_its_next_run_has_others() {
     let (game, seeds) = noting_seeds();
@@ -99,6 +136,72 @@ fn a_timer_that_is_put_off_keeps_its_dice_and_its_next_run_has_others() {
 
 #[derive(unzoned_api::Object, serde::Serialize, serde::Deserialize, Clone)]
 struct Sword;
+
+/// Its home is [`B`].
+fn far_sword() -> Ref<Sword> {
+    Ref::named("~2000.1")
+}
+
+#[task]
+fn loot(tx: &mut Tx) -> unzoned_api::Result<bool> {
+    Ok(tx.rng().random_bool(0.5) && tx.try_read(far_sword())?.is_none())
+}
+
+#[task]
+fn look_and_loot(tx: &mut Tx) -> unzoned_api::Result<bool> {
+    Ok(tx.try_read(far_sword())?.is_none() && tx.rng().random_bool(0.5))
+}
+
+/// Twenty players each send a task until it commits, and [`B`] hears nothing for so long. Returns who has won, and how many
+/// tasks were `unavailable`. Unless their cell `probes`, it takes [`B`] to be slow, and never to be silent.
+fn play(mut home: Bench, name: &str, outage_s: u64, probes: bool) -> (Vec<bool>, u64) {
+    let game: Arc<dyn Logic> = Arc::new(Handlers::new().task(loot).task(look_and_loot));
+    let mut wins = Vec::new();
+    lead(&mut Bench::new(B), &game, 1, |far| {
+        lead(&mut home, &game, 1, |near| {
+            for player in 0..20 {
+                let mut outcomes = vec![Outcome::Busy { seq: 1 }];
+                let reply = (0..1000).find_map(|round| {
+                    match outcomes.pop() {
+                        Some(Outcome::Finished { answer: Ok(reply), .. }) => return Some(reply),
+                        Some(Outcome::Finished { seq, .. }) => send(near, (player, seq + 1, name, b"")),
+                        Some(Outcome::Busy { seq }) => send(near, (player, seq, name, b"")),
+                        _ => {}
+                    }
+                    let sent = mail_of(near, &mut outcomes).into_iter();
+                    sent.filter(|_| round >= 10 * outage_s).for_each(|mail| far.handle_mail(mail));
+                    mail_of(far, &mut outcomes).into_iter().for_each(|mail| near.handle_mail(mail));
+                    for now in [&mut near.0.cx.now, &mut far.0.cx.now] {
+                        now.time = now.time + Duration::from_millis(100);
+                    }
+                    if probes {
+                        near.0.peers.sweep(near.0.cx, near.0.objects);
+                    }
+                    near.0.sweep();
+                    None
+                });
+                wins.push(reply.expect("it commits in the end")[..] == [0xc3]);
+            }
+        })
+    });
+    (wins, home.cx.counters.get(Event::TasksRejected))
+}
+
+#[test]
+fn the_same_players_win_though_the_prize_is_out_of_reach_for_a_while() {
+    let (fair, _) = play(Bench::new(A), "loot", 0, false);
+    assert!(fair.contains(&true) && fair.contains(&false));
+    for probes in [false, true] {
+        assert_eq!(play(Bench::new(A), "loot", 20, probes), (fair.clone(), 0));
+    }
+}
+
+#[test]
+fn a_task_that_rolls_only_once_it_has_its_objects_is_rejected_while_they_are_out_of_reach() {
+    for probes in [false, true] {
+        assert!(play(Bench::new(A), "look_and_loot", 20, probes).1 > 0);
+    }
+}
 
 /// A game that inserts two swords, and notes their names whenever it has been given the first.
 fn forging() -> (Arc<dyn Logic>, Noted<Option<Key>>) {

@@ -3,6 +3,7 @@
 mod cargo;
 mod dice;
 mod gaps;
+mod heirs;
 mod lines;
 mod players;
 
