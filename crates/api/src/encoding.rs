@@ -209,7 +209,11 @@ fn decode_task<T: Task>(bytes: &[u8], max_values: usize) -> Result<T> {
     };
     let (mut decoder, values) = (rmp_serde::Deserializer::from_read_ref(bytes), Cell::new(max_values));
     reference::take_wrong_kind();
-    T::deserialize(Shallow::new(&mut decoder, &values)).map_err(|error| explain::<T>(bytes, error))
+    T::deserialize(Shallow::new(&mut decoder, &values))
+        .and_then(|task| {
+            schema::check_narrowed(bytes, &task).map(|()| task).map_err(rmp_serde::decode::Error::Syntax)
+        })
+        .map_err(|error| explain::<T>(bytes, error))
 }
 
 #[cold]

@@ -77,20 +77,28 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub struct Error {
     code: &'static str,
     message: Cow<'static, str>,
+    source: Source,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Source {
+    Rejection,
     /// The message is another library's.
-    is_foreign: bool,
+    Library,
+    /// No game can make one, whatever code it gives.
+    MissingObject,
 }
 
 impl Error {
     /// An object is elsewhere. The cell runs the task again, and no client sees this. It has no message,
     /// so that abandoning an attempt allocates nothing.
     pub(crate) const MISSING: Error =
-        Error { code: "missing", message: Cow::Borrowed(""), is_foreign: false };
+        Error { code: "missing", message: Cow::Borrowed(""), source: Source::MissingObject };
 
     /// Usually written as [`reject!`](crate::reject). A message without arguments allocates nothing.
     pub fn new(code: &'static str, message: fmt::Arguments<'_>) -> Error {
         let message = message.as_str().map_or_else(|| message.to_string().into(), Cow::Borrowed);
-        Error { code, message, is_foreign: false }
+        Error { code, message, source: Source::Rejection }
     }
 
     /// One of [`code`], or the game's own.
@@ -99,7 +107,7 @@ impl Error {
     }
 
     pub(crate) fn into_rejection(mut self) -> Rejection {
-        if self.is_foreign {
+        if self.source == Source::Library {
             self.message.to_mut().insert_str(0, PRIVATE);
         }
         if self.message.len() <= MAX_MESSAGE_BYTES {
@@ -119,7 +127,7 @@ impl fmt::Display for Error {
 /// Lets `?` pass on any library's error, with the code `rejected`. Its text goes to the log, and not to the player.
 impl<E: std::error::Error> From<E> for Error {
     fn from(error: E) -> Error {
-        Error { is_foreign: true, ..crate::reject!("{error}") }
+        Error { source: Source::Library, ..crate::reject!("{error}") }
     }
 }
 

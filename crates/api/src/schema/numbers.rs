@@ -7,10 +7,13 @@
 use std::collections::HashMap;
 use std::fmt;
 
+use rmp::Marker;
 use rmpv::ValueRef;
+use serde::Serialize;
 use serde::de::{Error, SeqAccess, Unexpected, Visitor};
 use smallvec::SmallVec;
 
+use super::unknown::parse_in_place;
 use super::within::{Plain, walk};
 use crate::depth::pass_on;
 
@@ -93,11 +96,38 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Narrow<V> {
     }
 
     fn visit_f64<E: Error>(self, sent: f64) -> Result<V::Value, E> {
-        if sent.is_finite() && (sent as f32).is_infinite() {
-            return Err(E::custom(format_args!("the number {sent:?} is too large for an `f32`")));
-        }
+        check_narrow(sent).map_err(E::custom)?;
         self.inner.visit_f64(sent)
     }
+}
+
+fn check_narrow(sent: f64) -> Result<(), String> {
+    if sent.is_finite() && (sent as f32).is_infinite() {
+        return Err(format!("the number {sent:?} is too large for an `f32`"));
+    }
+    Ok(())
+}
+
+/// Does for tagged, untagged and flattened parts, which serde reads out of our sight, what [`Narrow`] does for the rest.
+/// It fails if a number was `sent` that no `f32` holds, and more infinities were `read` than sent.
+pub(crate) fn check_narrowed(sent: &[u8], read: &impl Serialize) -> Result<(), String> {
+    // So begins an `f64` of 2^113 or more.
+    if !sent.windows(2).any(|it| it[0] == Marker::F64.to_u8() && it[1] & 0x7f >= 0x47) {
+        return Ok(());
+    }
+    let [sent, read] = [sent, &rmp_serde::to_vec_named(read).unwrap_or_default()].map(floats_in);
+    let infinities = |floats: &[f64]| floats.iter().filter(|it| it.is_infinite()).count();
+    if infinities(&read) > infinities(&sent) { sent.into_iter().try_for_each(check_narrow) } else { Ok(()) }
+}
+
+fn floats_in(bytes: &[u8]) -> Vec<f64> {
+    let mut floats = Vec::new();
+    walk(&parse_in_place(bytes).unwrap_or(ValueRef::Nil), &mut |part| match *part {
+        ValueRef::F32(it) => floats.push(it.into()),
+        ValueRef::F64(it) => floats.push(it),
+        _ => {}
+    });
+    floats
 }
 
 /// Acts as the visitor of an integer of 128 bits. Serde's own visitors refuse one of the wrong sign.
