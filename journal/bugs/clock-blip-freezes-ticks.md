@@ -23,7 +23,7 @@ The first idea was to pull it back to the next multiple of its period. After a c
 ## What it cost
 
 A timer that has once skipped two seconds or more is up to about 80 bytes larger. A clock that stayed ahead for a minute has used up that minute's ticks, so the timer pauses when the right clock gets there.
-A timer that is set by a wrong clock is still first due by that clock, and one that an earlier build has put ahead still waits. An alarm loses its reach when its cell retires.
+A timer that is set by a wrong clock is still first due by that clock, and one that an earlier build has put ahead still waits. An alarm lost its reach when its cell retired: see [drain-freezes-ticks](drain-freezes-ticks.md).
 
 ## Tests
 

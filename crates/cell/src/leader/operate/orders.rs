@@ -7,10 +7,10 @@ use unzoned_api::host::{TIMER_KIND, Timer, Value};
 use crate::leader::Context;
 use crate::leader::commit::{Draft, MAX_UNCOMMITTED_BYTES};
 use crate::leader::tasks::MAX_DELAY;
-use crate::leader::tasks::{SHEET_KIND, WORLD};
+use crate::leader::tasks::{SHEET_KIND, WORLD, ring_of_session};
 use crate::query::{Order, Reply, Step};
 use crate::request::SESSION_KIND;
-use crate::state::books::{Alarm, Note, Op, Tenure};
+use crate::state::books::{Alarm, Note, Op, Ring, Tenure};
 use crate::state::overlay::Change;
 use crate::state::session::Session;
 use crate::{CellId, Era, Stage};
@@ -90,8 +90,8 @@ fn load(cx: &Context, draft: &mut Draft, objects: Vec<(Key, Bytes)>) -> Result<(
         return Err(Some(Reply::NotHome));
     }
     for (key, bytes) in objects {
-        if let Some(due_ms) = alarm_ms(&key, &bytes) {
-            draft.set_alarm(Alarm { due_ms, key: key.clone() });
+        if let Some(ring) = ring_of(&key, &bytes) {
+            draft.ring_at(ring, Alarm { due_ms: ring.at_ms, key: key.clone() });
         }
         draft.record(Op::Write { key, change: Change::Put(bytes) });
     }
@@ -99,11 +99,11 @@ fn load(cx: &Context, draft: &mut Draft, objects: Vec<(Key, Bytes)>) -> Result<(
 }
 
 /// A timer or a session says itself which alarm counts, so a backup holds no alarms.
-fn alarm_ms(key: &Key, bytes: &Bytes) -> Option<u64> {
+fn ring_of(key: &Key, bytes: &Bytes) -> Option<Ring> {
     let value = || Value::new(bytes.clone());
     match key.kind() {
-        TIMER_KIND => Timer::from_value(&value()).map(|timer| timer.due_ms),
-        SESSION_KIND => Session::from_value(&value()).map(|session| session.alarm_ms),
+        TIMER_KIND => Timer::from_value(&value()).map(|timer| Ring::of_timer(&timer, timer.due_ms)),
+        SESSION_KIND => Session::from_value(&value()).map(|session| ring_of_session(&session, 0)),
         _ => None,
     }
 }

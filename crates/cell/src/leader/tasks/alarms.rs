@@ -117,11 +117,7 @@ fn store(serving: &mut Serving, key: &Key, mut timer: Option<Timer>) {
     serving.objects.write(now.time, key.clone(), timer.as_ref().map(Timer::to_value));
     let Some(timer) = timer else { return };
     // A run that is due already queues behind all else that is, or those that are made up would starve the rest.
-    let at_ms = timer.due_ms.max(now.wall_ms());
-    let ring = match timer.period_ms {
-        Some(period_ms) if !timer.unrun.is_empty() => Ring::within(at_ms, period_ms),
-        _ => Ring { at_ms, tries: 0 },
-    };
+    let ring = Ring::of_timer(&timer, timer.due_ms.max(now.wall_ms()));
     serving.objects.draft.ring_at(ring, alarm_of(&timer));
 }
 

@@ -13,6 +13,8 @@ use siphasher::sip::SipHasher13;
 use unzoned_api::Key;
 use unzoned_api::host::Origin;
 
+use super::spelling;
+
 /// What tells a task from all others of its world.
 pub(super) struct Throw<'a> {
     /// Its session or timer.
@@ -31,7 +33,9 @@ impl Throw<'_> {
         let is_sent = matches!(origin, Origin::Player | Origin::Operator);
         let head = [self.seq, is_sent.into(), anchor.len() as u64, name.len() as u64].map(u64::to_le_bytes);
         let mut hasher = SipHasher13::new_with_key(&secret.to_le_bytes());
-        [head.as_flattened(), anchor, name, self.args].into_iter().for_each(|part| hasher.write(part));
+        let standard = is_sent.then(|| spelling::standard(self.args)).flatten();
+        let args = standard.as_deref().unwrap_or(self.args);
+        [head.as_flattened(), anchor, name, args].into_iter().for_each(|part| hasher.write(part));
         hasher.finish()
     }
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
+use unzoned_api::host::Timer;
 
 use super::{Handover, Note, Stamp, Titles};
 use crate::disk::Damaged;
@@ -260,6 +261,14 @@ impl Ring {
         rings
             .find(|it| it.reach_ms() > Some(lead_ms.saturating_add(1000)))
             .unwrap_or(Ring { at_ms, tries: 0 })
+    }
+
+    /// Only a timer that has left times out can be brought back.
+    pub fn of_timer(timer: &Timer, at_ms: u64) -> Ring {
+        match timer.period_ms {
+            Some(period_ms) if !timer.unrun.is_empty() => Ring::within(at_ms, period_ms),
+            _ => Ring { at_ms, tries: 0 },
+        }
     }
 
     /// From a second, in four steps for each doubling.

@@ -16,7 +16,7 @@ use crate::request::Outcome;
 use crate::state::books::Alarm;
 use crate::wire::errand::Errand;
 use crate::wire::mail::{Hint, Location, Read, ReadTicket};
-use crate::{Event, Workers};
+use crate::{Event, SlotMap, Workers};
 
 type Noted<T> = Arc<Mutex<Vec<T>>>;
 
@@ -139,7 +139,8 @@ struct Sword;
 
 /// Its home is [`B`].
 fn far_sword() -> Ref<Sword> {
-    Ref::named("~2000.1")
+    let homes = SlotMap::founded(3);
+    (0u64..).map(Ref::<Sword>::named).find(|it| homes.holder(it.key().slot()) == B).unwrap()
 }
 
 #[task]
@@ -152,12 +153,31 @@ fn look_and_loot(tx: &mut Tx) -> unzoned_api::Result<bool> {
     Ok(tx.try_read(far_sword())?.is_none() && tx.rng().random_bool(0.5))
 }
 
-/// Twenty players each send a task until it commits, and [`B`] hears nothing for so long. Returns who has won, and how many
-/// tasks were `unavailable`. Unless their cell `probes`, it takes [`B`] to be slow, and never to be silent.
-fn play(mut home: Bench, name: &str, outage_s: u64, probes: bool) -> (Vec<bool>, u64) {
-    let game: Arc<dyn Logic> = Arc::new(Handlers::new().task(loot).task(look_and_loot));
-    let mut wins = Vec::new();
+#[task]
+fn look_and_loot_more(tx: &mut Tx) -> unzoned_api::Result<bool> {
+    let has_won = tx.try_read(far_sword()).map(|_| tx.rng().random_bool(0.5))?;
+    Ok(has_won && tx.try_write(far_sword())?.is_none())
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Trouble {
+    Nothing,
+    /// The players' cell sends no probes, so only their deadline ends the tasks.
+    Slow,
+    Silent,
+    /// And a player who is told `busy` goes on to its next `seq`, as after `$expired`.
+    SilentAndGivenUp,
+}
+
+/// Twenty players each send a task until it commits, and [`B`] hears nothing of it for 20 s. Returns who has won, and how many
+/// tasks were rejected.
+fn play(name: &str, trouble: Trouble) -> (Vec<bool>, u64) {
+    let game: Arc<dyn Logic> =
+        Arc::new(Handlers::new().task(loot).task(look_and_loot).task(look_and_loot_more));
+    let (mut home, mut wins) = (Bench::new(A), Vec::new());
+    let skipped = u64::from(trouble == Trouble::SilentAndGivenUp);
     lead(&mut Bench::new(B), &game, 1, |far| {
+        far.0.objects.note_absent(far.0.cx.now.time, far_sword().key());
         lead(&mut home, &game, 1, |near| {
             for player in 0..20 {
                 let mut outcomes = vec![Outcome::Busy { seq: 1 }];
@@ -165,16 +185,17 @@ fn play(mut home: Bench, name: &str, outage_s: u64, probes: bool) -> (Vec<bool>,
                     match outcomes.pop() {
                         Some(Outcome::Finished { answer: Ok(reply), .. }) => return Some(reply),
                         Some(Outcome::Finished { seq, .. }) => send(near, (player, seq + 1, name, b"")),
-                        Some(Outcome::Busy { seq }) => send(near, (player, seq, name, b"")),
+                        Some(Outcome::Busy { seq }) => send(near, (player, seq + skipped, name, b"")),
                         _ => {}
                     }
                     let sent = mail_of(near, &mut outcomes).into_iter();
-                    sent.filter(|_| round >= 10 * outage_s).for_each(|mail| far.handle_mail(mail));
+                    sent.filter(|_| round >= 200 || trouble == Trouble::Nothing)
+                        .for_each(|mail| far.handle_mail(mail));
                     mail_of(far, &mut outcomes).into_iter().for_each(|mail| near.handle_mail(mail));
                     for now in [&mut near.0.cx.now, &mut far.0.cx.now] {
                         now.time = now.time + Duration::from_millis(100);
                     }
-                    if probes {
+                    if trouble != Trouble::Slow {
                         near.0.peers.sweep(near.0.cx, near.0.objects);
                     }
                     near.0.sweep();
@@ -189,18 +210,33 @@ fn play(mut home: Bench, name: &str, outage_s: u64, probes: bool) -> (Vec<bool>,
 
 #[test]
 fn the_same_players_win_though_the_prize_is_out_of_reach_for_a_while() {
-    let (fair, _) = play(Bench::new(A), "loot", 0, false);
+    let (fair, _) = play("loot", Trouble::Nothing);
     assert!(fair.contains(&true) && fair.contains(&false));
-    for probes in [false, true] {
-        assert_eq!(play(Bench::new(A), "loot", 20, probes), (fair.clone(), 0));
+    for trouble in [Trouble::Slow, Trouble::Silent] {
+        assert_eq!(play("loot", trouble), (fair.clone(), 0));
     }
 }
 
 #[test]
 fn a_task_that_rolls_only_once_it_has_its_objects_is_rejected_while_they_are_out_of_reach() {
-    for probes in [false, true] {
-        assert!(play(Bench::new(A), "look_and_loot", 20, probes).1 > 0);
+    for trouble in [Trouble::Slow, Trouble::Silent] {
+        assert!(play("look_and_loot", trouble).1 > 0);
     }
+}
+
+/// A known bug: `journal/bugs/unavailable-rolls-again.md`.
+#[test]
+#[should_panic(expected = "they have chosen")]
+fn known_bug_players_cannot_choose_their_rolls_by_giving_up_those_that_wait() {
+    let [fair, chosen] = [Trouble::Nothing, Trouble::SilentAndGivenUp].map(|it| play("loot", it).0);
+    assert_eq!(fair, chosen, "they have chosen");
+}
+
+/// A known bug: `journal/bugs/unavailable-rolls-again.md`. Any of these tasks might have won before, and been told `busy`.
+#[test]
+#[should_panic(expected = "they roll afresh")]
+fn known_bug_a_task_keeps_its_dice_at_a_node_where_none_of_its_name_has_got_as_far_as_them() {
+    assert_eq!(play("look_and_loot_more", Trouble::Silent).1, 0, "they roll afresh");
 }
 
 /// A game that inserts two swords, and notes their names whenever it has been given the first.
