@@ -26,3 +26,5 @@ It does not cure [what is left of blip-still-freezes-ticks](blip-still-freezes-t
 
 These failed before the fix: `a_timer_ticks_on_when_the_cell_whose_clock_was_ahead_has_retired`, `a_silent_player_is_dropped_when_the_cell_whose_clock_was_ahead_has_retired`
 and `a_timer_that_was_backed_up_under_a_clock_that_was_ahead_rings_early_once_it_is_restored`.
+
+In the case that showed it, all 24 timers now tick.

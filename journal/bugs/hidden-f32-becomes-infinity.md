@@ -20,4 +20,4 @@ One more pass over the arguments that serde decodes, which was not measured.
 
 ## Test
 
-`a_number_too_large_for_an_f32_is_rejected_also_in_a_tagged_untagged_or_flattened_part`.
+`a_number_too_large_for_an_f32_is_rejected_also_in_a_tagged_untagged_or_flattened_part` failed before the fix.

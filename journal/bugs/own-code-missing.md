@@ -16,4 +16,4 @@ An error has a private source, and no game can make one with that of a missing o
 
 ## Tests
 
-`a_games_own_rejection_as_missing_is_not_the_error_that_ends_an_attempt` and `an_erasure_outlasts_a_handler_that_rejects_with_the_code_missing`.
+`a_games_own_rejection_as_missing_is_not_the_error_that_ends_an_attempt` and `an_erasure_outlasts_a_handler_that_rejects_with_the_code_missing` failed before the fix.

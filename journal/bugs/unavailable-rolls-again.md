@@ -41,3 +41,5 @@ change what the task will read from another session. To make all outcomes wait a
 
 In `crates/cell/src/leader/tasks/scenes/dice.rs`, `the_same_players_win_though_the_prize_is_out_of_reach_for_a_while` and `a_task_that_is_encoded_afresh_keeps_its_dice` fail without the fix.
 `known_bug_players_cannot_choose_their_rolls_by_giving_up_those_that_wait` and `known_bug_a_task_keeps_its_dice_at_a_node_where_none_of_its_name_has_got_as_far_as_them` are expected to fail.
+
+The case that showed it now has 193 wins in 1,952 commits, and with kills 255 in 2,453. No task was `unavailable`. Both runs had an unoptimized build, and so far fewer commits than the first.
