@@ -15,24 +15,23 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [old-etcd-condemns-new-disks](bugs/old-etcd-condemns-new-disks.md#what-remains) | `known_bug_a_folder_that_began_with_an_empty_etcd_is_not_marked_when_an_earlier_etcd_is_restored` |
 | [old-etcd-condemns-upgraded-disks](bugs/old-etcd-condemns-upgraded-disks.md#what-remains) | `known_bug_a_folder_is_served_if_it_is_upgraded_on_a_machine_that_it_had_left`, `known_bug_a_folder_that_was_upgraded_with_an_empty_etcd_is_served_when_an_earlier_etcd_is_restored`, `known_bug_an_old_copy_is_marked_by_a_later_etcd_though_the_clock_went_back` |
 | [old-etcd-condemns-after-a-missed-run](bugs/old-etcd-condemns-after-a-missed-run.md#what-remains) | `known_bug_a_folder_whose_last_run_etcd_missed_before_a_reboot_is_served_when_an_earlier_etcd_is_restored` |
-| [upgrade-condemns-disks-without-a-proof](bugs/upgrade-condemns-disks-without-a-proof.md) | `known_bug_a_new_disk_that_never_had_a_proof_is_served_after_the_upgrade` |
 | [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md) | `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind`, `known_bug_a_return_to_the_old_disk_is_noticed_though_the_clock_of_the_new_one_was_far_behind` |
+| [upgrade-after-two-wrong-folders](bugs/upgrade-after-two-wrong-folders.md) | `known_bug_the_right_folder_is_served_though_its_note_and_etcd_are_of_two_wrong_ones` |
+| [second-restore-of-etcd](bugs/second-restore-of-etcd.md#what-remains) | `known_bug_a_restore_is_noticed_though_leases_have_made_etcds_log_as_long_as_it_was` |
 | [waits-for-a-map](bugs/waits-for-a-map.md#what-is-left) | `known_bug_two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart` |
 | [refused-again-after-recover](bugs/refused-again-after-recover.md#what-is-left) | `known_bug_disks_that_were_given_up_are_not_missed_again_after_a_muster_that_came_to_nothing` |
-| [not-rejected-at-once](bugs/not-rejected-at-once.md) | `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_keep_their_majority`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_were_lost_earlier`, `known_bug_a_lost_cell_in_the_midst_of_seventeen_dead_nodes_is_known_after_a_second_and_a_half` |
-| [drain-is-outrun](bugs/drain-is-outrun.md) | `known_bug_a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them` |
+| [not-rejected-at-once](bugs/not-rejected-at-once.md) | `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_keep_their_majority`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_were_lost_earlier`, `known_bug_a_lost_cell_in_the_midst_of_many_dead_nodes_is_known_after_a_second_and_a_half_in_a_large_world` |
 | [blip-still-freezes-ticks](bugs/blip-still-freezes-ticks.md#what-is-left) | `known_bug_a_timer_comes_back_from_a_clock_that_went_ahead_in_six_steps` |
 | [innocent-killer](bugs/innocent-killer.md) | `known_bug_a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
 | [accounts-bar-a-task](bugs/accounts-bar-a-task.md) | `known_bug_thirty_five_accounts_take_a_task_from_nobody_else` |
 | [others-charged-for-spoilt-objects](bugs/others-charged-for-spoilt-objects.md) | `known_bug_a_player_is_not_barred_for_watching_objects_that_another_spoilt_long_ago` |
-| [jumps-forget-ids](bugs/jumps-forget-ids.md#what-is-left) | `known_bug_an_id_holds_though_each_new_leader_has_long_been_further_ahead_than_any_before`, `known_bug_the_time_for_which_all_machines_were_off_ages_an_id` |
+| [jumps-forget-ids](bugs/jumps-forget-ids.md#what-is-left) | `known_bug_an_id_goes_on_time_though_nearly_every_tick_has_a_failover`, `known_bug_the_time_for_which_all_machines_were_off_ages_an_id` |
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `known_bug_two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
 | [founder-is-a-world-of-one](bugs/founder-is-a-world-of-one.md) | `known_bug_a_founder_that_goes_back_with_etcd_to_before_the_world_grew_serves_nothing_old` |
 | [csharp-null-beside-a-skip](bugs/csharp-null-beside-a-skip.md#what-is-left) | `known_bug_an_address_that_a_reply_skips_is_read_as_null`, in C# |
 | [left-out-tagged-struct](bugs/left-out-tagged-struct.md#what-is-left) | `known_bug_a_tagged_struct_that_would_be_left_out_gains_a_field_that_takes_no_sample` |
 | [socket-address-is-typed-as-text](bugs/socket-address-is-typed-as-text.md) | `known_bug_a_socket_address_in_a_struct_is_not_typed_as_a_string` |
 | [split-takes-every-cell](bugs/split-takes-every-cell.md) | `known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six` |
-| [prefetch-silences-a-cell](bugs/prefetch-silences-a-cell.md) | [`prefetch-silences-a-cell.py`](../testing/open-bugs/cases/prefetch-silences-a-cell.py) |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
 
 **Suspected, and not reproduced.** The page that is named says more.
@@ -87,12 +86,15 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [crash-loop-is-never-replaced](bugs/crash-loop-is-never-replaced.md) | A node that failed at every start was never replaced |
 | [csharp-null-becomes-the-default](bugs/csharp-null-becomes-the-default.md) | C# could not send `None` for an option with a default |
 | [csharp-null-beside-a-skip](bugs/csharp-null-beside-a-skip.md) | In C#, null still became a default that the schema did not have |
+| [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md) | An old C# client read 1000000031 as 1e9 |
 | [dead-cell-stops-others-calls](bugs/dead-cell-stops-others-calls.md) | A dead cell stopped the calls of living ones |
 | [deposed-leader-overflows](bugs/deposed-leader-overflows.md) | A long linked list ended each node that lost the lead |
 | [dice-follow-the-clusters-id](bugs/dice-follow-the-clusters-id.md) | Whoever read the cluster's id could foresee every roll |
+| [drain-is-outrun](bugs/drain-is-outrun.md) | Players who made keys faster than `--move-rate` drew a drain out almost without end |
 | [drop-fields-left-on](bugs/drop-fields-left-on.md) | With `--drop-fields` left on, older nodes dropped a field during the next rollout |
 | [erased-account-stays-in-a-session](bugs/erased-account-stays-in-a-session.md) | An erased account's request stayed in a node's own session |
 | [erased-event-stays-in-a-readers-session](bugs/erased-event-stays-in-a-readers-session.md) | An erased account's event stayed in the session of a reader that had stopped |
+| [erased-name-stays-in-a-branch](bugs/erased-name-stays-in-a-branch.md) | A backup named erased accounts, as bounds in the branches of maps |
 | [erasure-misses-leftovers](bugs/erasure-misses-leftovers.md) | An erasure missed a removed topic's events, and a cancelled call |
 | [erasure-skips-on-erase](bugs/erasure-skips-on-erase.md) | An older build finished an erasure without `on_erase` |
 | [erasure-takes-others-events](bugs/erasure-takes-others-events.md) | Erasing player 17 deleted the events of market 17 |
@@ -104,6 +106,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [failed-backup-has-a-manifest](bugs/failed-backup-has-a-manifest.md) | A failed backup left a `backup.json` |
 | [failed-stat-drops-a-log-file](bugs/failed-stat-drops-a-log-file.md) | One failed `stat` dropped a file of the log |
 | [failed-up-deletes-a-live-world](bugs/failed-up-deletes-a-live-world.md) | `cluster up` deleted a world that had opened |
+| [full-disk-output-is-a-success](bugs/full-disk-output-is-a-success.md) | Commands succeeded though their output was lost |
 | [heartbeat-commits-a-stale-tail](bugs/heartbeat-commits-a-stale-tail.md) | A resumed replica applied entries that had never committed, and reported a fork |
 | [high-cursor-reads-before-the-join](bugs/high-cursor-reads-before-the-join.md) | In a restored world, a new member could read what was said before it joined |
 | [handover-on-slow-disks](bugs/handover-on-slow-disks.md) | On slow disks, elections and handovers failed again and again |
@@ -113,6 +116,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [image-cannot-reach-a-bucket](bugs/image-cannot-reach-a-bucket.md) | The container image had no certificate authorities |
 | [inbox-comes-again](bugs/inbox-comes-again.md) | After a restore and two recoveries, direct messages came twice |
 | [json-turns-infinity-into-none](bugs/json-turns-infinity-into-none.md) | The Rust client sent infinity as null |
+| [jump-and-restart-keep-ids](bugs/jump-and-restart-keep-ids.md) | A clock that had been ahead, and a restart, stopped an account's ids from expiring |
 | [kept-fields-change-places](bugs/kept-fields-change-places.md) | An older build swapped the values of an object that is written as a hash map |
 | [kick-counts-the-cancelled](bugs/kick-counts-the-cancelled.md) | `end_sessions` counted a session that an operator had cancelled |
 | [kick-counts-the-departed](bugs/kick-counts-the-departed.md) | `end_sessions` counted sessions whose `on_leave` had rejected |
@@ -129,6 +133,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [lone-node-starts-empty](bugs/lone-node-starts-empty.md) | A lone node moved its only copy aside |
 | [long-task-never-answered](bugs/long-task-never-answered.md) | TypeScript and C# started a long task afresh for ever |
 | [looped-views-change-places](bugs/looped-views-change-places.md) | Views that a loop added were shown to the wrong team |
+| [lost-completion-fails-a-backup](bugs/lost-completion-fails-a-backup.md) | A backup to a bucket failed if the answer to an upload's completion was lost |
+| [lost-takeover-gets-anothers-reply](bugs/lost-takeover-gets-anothers-reply.md) | A device whose takeover a restore or a recovery had lost got another's reply |
 | [lower-era-reuses-numbers](bugs/lower-era-reuses-numbers.md) | A second recovery by a slower clock gave lost numbers out again |
 | [member-goes-back](bugs/member-goes-back.md) | A member in sight went back to an older state |
 | [member-hidden-after-recover](bugs/member-hidden-after-recover.md) | After a recovery, a member in sight stayed hidden from open watches |
@@ -145,6 +151,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [new-node-not-refused-without-etcd](bugs/new-node-not-refused-without-etcd.md) | Without etcd, a new release converted its folder beside old nodes |
 | [new-spot-is-all-zeros](bugs/new-spot-is-all-zeros.md) | A new `Spot` or `Key` field was filled with zeros |
 | [new-tool-calls-an-old-world-dead](bugs/new-tool-calls-an-old-world-dead.md) | A new `recover` called a healthy cluster of the last release lost |
+| [newcomer-ends-older-watchers](bugs/newcomer-ends-older-watchers.md) | A second watcher's `too_many_watches` ended the first watcher too |
 | [next-turn-asks-one-node](bugs/next-turn-asks-one-node.md) | `next-turn` took one node for all |
 | [next-turn-by-an-old-map](bugs/next-turn-by-an-old-map.md) | `next-turn` approved a stop by an old map |
 | [ninth-backup-fails](bugs/ninth-backup-fails.md) | A backup failed where it should have waited |
@@ -154,6 +161,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [numbered-objects-starve](bugs/numbered-objects-starve.md) | Tasks that named an object after a counter were rejected |
 | [odd-redirect-is-an-answer](bugs/odd-redirect-is-an-answer.md) | A redirect that could not be read counted as the answer |
 | [old-asks-wait-one-at-a-time](bugs/old-asks-wait-one-at-a-time.md) | In a cell that stayed full, a watch was never shown anything |
+| [old-build-bars-its-fix](bugs/old-build-bars-its-fix.md) | During a rollout, the old build had a call barred on the mended one |
 | [old-build-deletes-unread-events](bugs/old-build-deletes-unread-events.md) | During a rollout, the older build deleted a new reader's events |
 | [old-build-sweeps-a-channel-early](bugs/old-build-sweeps-a-channel-early.md) | An older build deleted an empty channel before its time |
 | [old-copy-waits-for-etcd](bugs/old-copy-waits-for-etcd.md) | A preserved copy with an earlier release's map could not be read |
@@ -171,6 +179,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [pod-returns-to-its-machine](bugs/pod-returns-to-its-machine.md) | A folder that returned to a machine was taken for one with a loss |
 | [pool-race-leaks-threads](bugs/pool-race-leaks-threads.md) | A runaway in a batch could leave its leader's other threads behind |
 | [prefetch-outlasts-its-deadline](bugs/prefetch-outlasts-its-deadline.md) | A task whose objects took over 5 s to arrive never ran |
+| [prefetch-silences-a-cell](bugs/prefetch-silences-a-cell.md) | On narrow links, a timer that prefetched much never ran |
 | [preserved-copy-cannot-be-salvaged](bugs/preserved-copy-cannot-be-salvaged.md) | The copy of a retired cell seemed to be empty |
 | [quota-drops-the-answer](bugs/quota-drops-the-answer.md) | A quota threw a service's answer away |
 | [reader-skips-after-a-restore](bugs/reader-skips-after-a-restore.md) | After a restore, a reader had events deleted unread |
@@ -179,10 +188,12 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [ready-before-scrubbed](bugs/ready-before-scrubbed.md) | A node was ready with damage that it had not read |
 | [reboot-after-recover](bugs/reboot-after-recover.md) | A survivor that reboots waits for the nodes that were given up |
 | [rebuild-drowns-in-repeats](bugs/rebuild-drowns-in-repeats.md) | A rebuild over a slow link sent the same chunks again and again |
+| [recalls-for-watchers-swamp-a-borrower](bugs/recalls-for-watchers-swamp-a-borrower.md) | An overloaded cell never recovered while its loans were watched |
 | [recording-keeps-the-task-that-never-ran](bugs/recording-keeps-the-task-that-never-ran.md) | A trace lacked a task that had committed |
 | [recover-condemns-a-whole-world](bugs/recover-condemns-a-whole-world.md) | `recover` asked for a salvage of a world that was whole |
 | [recover-erases-the-longest-log](bugs/recover-erases-the-longest-log.md) | The advice of `recover` erased the best copy |
 | [recover-mints-names-again](bugs/recover-mints-names-again.md) | After a recovery, a new session got a lost one's name, and a device got another's answer |
+| [recover-reuses-an-epoch](bugs/recover-reuses-an-epoch.md) | After `recover`, a takeover did not shut out the old connection |
 | [recover-reuses-numbers](bugs/recover-reuses-numbers.md) | After `recover` or `accept-loss`, new events were deleted unread, and listeners missed new messages |
 | [redirect-borrows-a-secret](bugs/redirect-borrows-a-secret.md) | A redirect had the use of another service's secret |
 | [redirect-posts-again](bugs/redirect-posts-again.md) | A payment that was redirected to its receipt read as declined |
@@ -200,8 +211,11 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [rust-handshake-never-finishes](bugs/rust-handshake-never-finishes.md) | The Rust client gave every handshake the same 2 s |
 | [rust-watcher-never-leaves](bugs/rust-watcher-never-leaves.md) | A Rust client without tasks stayed on a dead connection |
 | [salvage-drops-what-was-on-loan](bugs/salvage-drops-what-was-on-loan.md) | Acknowledged objects in preserved copies were in no salvage, and were not named |
+| [scratch-ignores-its-copies](bugs/scratch-ignores-its-copies.md) | After a start without `--no-proof`, a scratch node ignored its copies |
 | [scrub-forgets-its-place](bugs/scrub-forgets-its-place.md) | A node that restarted often never checked its last files |
 | [second-recover-erases-the-living](bugs/second-recover-erases-the-living.md) | A second `recover` gave up a node that answered |
+| [second-restore-of-etcd](bugs/second-restore-of-etcd.md) | A restore of etcd to just after an earlier one went unnoticed |
+| [secure-cluster-cannot-be-named](bugs/secure-cluster-cannot-be-named.md) | `cluster up --secure` failed with `--cluster-name` |
 | [sent-after-its-time](bugs/sent-after-its-time.md) | A task was first sent long after its time to live |
 | [session-expires-early](bugs/session-expires-early.md) | A session's time ran from its last keep-alive |
 | [skewed-clock-forgets-ids](bugs/skewed-clock-forgets-ids.md) | The fix for a clock that jumps made ids expire where clocks differ |
@@ -220,6 +234,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [timers-turned-out-of-line](bugs/timers-turned-out-of-line.md) | A long line dropped timers, which then ran late |
 | [thread-panic-kills-nodes](bugs/thread-panic-kills-nodes.md) | A panic on a handler's own thread ended nodes |
 | [track-ids-lists-twice](bugs/track-ids-lists-twice.md) | After `track-ids`, a task with an id committed twice |
+| [twin-drops-the-claim](bugs/twin-drops-the-claim.md) | An old copy that started beside its node was not marked |
 | [two-backups-one-bucket](bugs/two-backups-one-bucket.md) | A backup succeeded, and another had deleted its files |
 | [types-differ-from-the-wire](bugs/types-differ-from-the-wire.md) | A generated type was not what was sent |
 | [typescript-gets-raw-bytes](bugs/typescript-gets-raw-bytes.md) | A reply with a map of tuples lost all its fields in TypeScript |
@@ -229,13 +244,16 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [unreachable-newcomer-wedges-the-planner](bugs/unreachable-newcomer-wedges-the-planner.md) | A node that reached only etcd was given work, and never replaced |
 | [unreadable-programs-share-a-build](bugs/unreadable-programs-share-a-build.md) | Programs that could not read their own files counted as one build |
 | [unsendable-call-churns](bugs/unsendable-call-churns.md) | Calls that could never be sent were tried for a day |
+| [upgrade-condemns-disks-without-a-proof](bugs/upgrade-condemns-disks-without-a-proof.md) | The upgrade marked new disks that had never had a proof |
 | [upgrade-forgets-the-earlier-note](bugs/upgrade-forgets-the-earlier-note.md) | The upgrade forgot the right folder after a start on a wrong one |
+| [upgrade-refused-after-an-etcd-election](bugs/upgrade-refused-after-an-etcd-election.md) | An election in etcd made dead nodes look alive |
 | [upgrade-refuses-the-slower-node](bugs/upgrade-refuses-the-slower-node.md) | An upgrade refused the slower node |
 | [old-etcd-condemns-after-a-missed-run](bugs/old-etcd-condemns-after-a-missed-run.md) | An earlier etcd condemned sound disks that were upgraded after wrong ones |
 | [upgrade-serves-a-left-folder](bugs/upgrade-serves-a-left-folder.md) | The upgrade served disks that had been replaced |
 | [upgrade-doubles-an-ids-life](bugs/upgrade-doubles-an-ids-life.md) | After the upgrade, a new id was kept for two periods |
 | [watches-depose-every-leader](bugs/watches-depose-every-leader.md) | Thousands of slow views caused elections without end |
 | [weak-login-keys](bugs/weak-login-keys.md) | Keys were judged by their length in bytes |
+| [workers-await-freezes-the-game](bugs/workers-await-freezes-the-game.md) | A C# worker's `await` went on inside `Poll()`, and froze the game when it blocked |
 | [year-10000-ends-a-node](bugs/year-10000-ends-a-node.md) | A clock beyond the year 9999 ended a node |
 | [wrong-folder-erases-the-milestone](bugs/wrong-folder-erases-the-milestone.md) | A start on a wrong folder made etcd pass the next old copy |
 | [year-10000-with-tls](bugs/year-10000-with-tls.md) | A certificate ended a node whose clock was beyond 9999 |
