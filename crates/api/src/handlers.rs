@@ -2,7 +2,7 @@
 
 use std::any::TypeId;
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -62,7 +62,6 @@ struct Registered {
     stored: StoredType,
     overflow: fn(),
     panics: AtomicU64,
-    waits_by_chance: AtomicBool,
 }
 
 /// Who may start a task, besides timers.
@@ -251,7 +250,6 @@ impl Handlers {
             stored: StoredType::task::<T>(),
             overflow: T::overflow,
             panics: AtomicU64::new(0),
-            waits_by_chance: AtomicBool::new(false),
         };
         assert!(
             self.tasks.insert(T::NAME, registered).is_none(),
@@ -259,13 +257,6 @@ impl Handlers {
             T::NAME
         );
         self
-    }
-
-    /// See [`Logic::waits_by_chance`].
-    pub(crate) fn note_wait_by_chance(&self, name: &str) {
-        if let Some(registered) = self.tasks.get(name) {
-            registered.waits_by_chance.store(true, Ordering::Relaxed);
-        }
     }
 
     /// A timer for a task that is not registered would fail much later, with nobody to tell.
@@ -365,10 +356,6 @@ impl Logic for Handlers {
 
     fn misfits(&self) -> Misfits {
         self.lock_misfits().clone()
-    }
-
-    fn waits_by_chance(&self, name: &str) -> bool {
-        self.tasks.get(name).is_some_and(|it| it.waits_by_chance.load(Ordering::Relaxed))
     }
 
     fn has_task(&self, name: &str) -> bool {

@@ -16,10 +16,6 @@ impl Stream {
         Stream { seed, generator: RefCell::new(None) }
     }
 
-    pub fn is_used(&self) -> bool {
-        self.generator.borrow().is_some()
-    }
-
     fn draw<R>(&self, draw: impl FnOnce(&mut SmallRng) -> R) -> R {
         draw(self.generator.borrow_mut().get_or_insert_with(|| SmallRng::seed_from_u64(self.seed)))
     }

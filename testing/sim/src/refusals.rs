@@ -40,10 +40,6 @@ impl Logic for Refusing {
         outcome
     }
 
-    fn waits_by_chance(&self, name: &str) -> bool {
-        self.game.waits_by_chance(name)
-    }
-
     fn has_task(&self, name: &str) -> bool {
         self.game.has_task(name)
     }

@@ -153,12 +153,6 @@ fn look_and_loot(tx: &mut Tx) -> unzoned_api::Result<bool> {
     Ok(tx.try_read(far_sword())?.is_none() && tx.rng().random_bool(0.5))
 }
 
-#[task]
-fn look_and_loot_more(tx: &mut Tx) -> unzoned_api::Result<bool> {
-    let has_won = tx.try_read(far_sword()).map(|_| tx.rng().random_bool(0.5))?;
-    Ok(has_won && tx.try_write(far_sword())?.is_none())
-}
-
 #[derive(Clone, Copy, PartialEq)]
 enum Trouble {
     Nothing,
@@ -172,8 +166,7 @@ enum Trouble {
 /// Twenty players each send a task until it commits, and [`B`] hears nothing of it for 20 s. Returns who has won, and how many
 /// tasks were rejected.
 fn play(name: &str, trouble: Trouble) -> (Vec<bool>, u64) {
-    let game: Arc<dyn Logic> =
-        Arc::new(Handlers::new().task(loot).task(look_and_loot).task(look_and_loot_more));
+    let game: Arc<dyn Logic> = Arc::new(Handlers::new().task(loot).task(look_and_loot));
     let (mut home, mut wins) = (Bench::new(A), Vec::new());
     let skipped = u64::from(trouble == Trouble::SilentAndGivenUp);
     lead(&mut Bench::new(B), &game, 1, |far| {
@@ -208,12 +201,14 @@ fn play(name: &str, trouble: Trouble) -> (Vec<bool>, u64) {
     (wins, home.cx.counters.get(Event::TasksRejected))
 }
 
+/// A known bug: `journal/bugs/unavailable-rolls-again.md`.
 #[test]
-fn the_same_players_win_though_the_prize_is_out_of_reach_for_a_while() {
+#[should_panic(expected = "they roll afresh")]
+fn known_bug_the_same_players_win_though_the_prize_is_out_of_reach_for_a_while() {
     let (fair, _) = play("loot", Trouble::Nothing);
     assert!(fair.contains(&true) && fair.contains(&false));
     for trouble in [Trouble::Slow, Trouble::Silent] {
-        assert_eq!(play("loot", trouble), (fair.clone(), 0));
+        assert_eq!(play("loot", trouble).0, fair, "they roll afresh");
     }
 }
 
@@ -230,13 +225,6 @@ fn a_task_that_rolls_only_once_it_has_its_objects_is_rejected_while_they_are_out
 fn known_bug_players_cannot_choose_their_rolls_by_giving_up_those_that_wait() {
     let [fair, chosen] = [Trouble::Nothing, Trouble::SilentAndGivenUp].map(|it| play("loot", it).0);
     assert_eq!(fair, chosen, "they have chosen");
-}
-
-/// A known bug: `journal/bugs/unavailable-rolls-again.md`. Any of these tasks might have won before, and been told `busy`.
-#[test]
-#[should_panic(expected = "they roll afresh")]
-fn known_bug_a_task_keeps_its_dice_at_a_node_where_none_of_its_name_has_got_as_far_as_them() {
-    assert_eq!(play("look_and_loot_more", Trouble::Silent).1, 0, "they roll afresh");
 }
 
 /// A game that inserts two swords, and notes their names whenever it has been given the first.
