@@ -92,6 +92,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [dead-cell-stops-others-calls](bugs/dead-cell-stops-others-calls.md) | A dead cell stopped the calls of living ones |
 | [deposed-leader-overflows](bugs/deposed-leader-overflows.md) | A long linked list ended each node that lost the lead |
 | [dice-follow-the-clusters-id](bugs/dice-follow-the-clusters-id.md) | Whoever read the cluster's id could foresee every roll |
+| [drain-freezes-ticks](bugs/drain-freezes-ticks.md) | Draining a node whose clock was ahead stopped its `tick_every` timers |
 | [drain-is-outrun](bugs/drain-is-outrun.md) | Players who made keys faster than `--move-rate` drew a drain out almost without end |
 | [drop-fields-left-on](bugs/drop-fields-left-on.md) | With `--drop-fields` left on, older nodes dropped a field during the next rollout |
 | [erased-account-stays-in-a-session](bugs/erased-account-stays-in-a-session.md) | An erased account's request stayed in a node's own session |
@@ -110,6 +111,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [failed-up-deletes-a-live-world](bugs/failed-up-deletes-a-live-world.md) | `cluster up` deleted a world that had opened |
 | [full-disk-output-is-a-success](bugs/full-disk-output-is-a-success.md) | Commands succeeded though their output was lost |
 | [heartbeat-commits-a-stale-tail](bugs/heartbeat-commits-a-stale-tail.md) | A resumed replica applied entries that had never committed, and reported a fork |
+| [hidden-f32-becomes-infinity](bugs/hidden-f32-becomes-infinity.md) | An argument of 1e39 reached an `f32` in a tagged enum as infinity |
 | [high-cursor-reads-before-the-join](bugs/high-cursor-reads-before-the-join.md) | In a restored world, a new member could read what was said before it joined |
 | [handover-on-slow-disks](bugs/handover-on-slow-disks.md) | On slow disks, elections and handovers failed again and again |
 | [huge-settings-panic](bugs/huge-settings-panic.md) | Two settings at their largest made a node panic |
@@ -174,6 +176,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [one-place-keeps-objects-apart](bugs/one-place-keeps-objects-apart.md) | Simulated cells that admitted one task at a time served 25 a second |
 | [one-player-holds-up-a-service](bugs/one-player-holds-up-a-service.md) | One player's calls held up everybody's |
 | [overtaken-appends-are-dropped](bugs/overtaken-appends-are-dropped.md) | Under load, a replica behind a slow link never caught up |
+| [own-code-missing](bugs/own-code-missing.md) | A game's rejection with the code `missing` was taken for the runtime's own error |
 | [page-of-long-keys-is-no-reply](bugs/page-of-long-keys-is-no-reply.md) | A page with long keys was too large to return |
 | [passed-events-stay](bugs/passed-events-stay.md) | Events that all readers had passed were kept |
 | [paused-planner-outlives-a-restore](bugs/paused-planner-outlives-a-restore.md) | Nodes took a plan that was made before etcd was restored |
