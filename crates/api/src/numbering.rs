@@ -2,12 +2,16 @@
 //!
 //! Listeners and readers outlive the loss, with cursors that may be ahead of what is left. So each run of numbers skips to
 //! the world's [`Start`], which is far from all that the lost tasks can have reached.
+//!
+//! So histories form a tree, and a number tells on which branch it was given. A world's [`Lineage`] is its own way from the root.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 /// Serves if the start is too low: a clock is wrong, or the cluster has stood by since before the backup's world began.
 const LEAST_SKIP: u64 = 1 << 32;
-/// No view of a run is so many numbers out of date.
+/// A number this far beyond all that is known of a branch may be of another, which began a second later.
 const FAR_AHEAD: u64 = 1 << 20;
 
 /// Above which numbers the world's messages and events go on. Each is 0 if there was no such thing.
@@ -19,16 +23,12 @@ pub struct Start {
     pub recovery: u64,
 }
 
-impl Start {
-    /// No run gives so many numbers between two looks.
-    pub const SURELY_A_SKIP: u64 = LEAST_SKIP;
+/// The starts of all the restores and recoveries that have led to this world, also those before its backup.
+pub type Lineage = BTreeSet<u64>;
 
-    /// How many numbers to report as given after the first, up to and including the second, for a run that is gone with its
-    /// skips. Those before a skip cannot be told, so they count as one at most.
-    pub fn least_between(self, after: u64, until: u64) -> u64 {
-        let from = [self.restore, self.recovery].into_iter().filter(|&it| it <= until).fold(after, u64::max);
-        Some(until - from).filter(|&count| count < LEAST_SKIP).unwrap_or(0).max(1)
-    }
+/// Where a run goes on that has come to `last`, and skips for a start.
+fn end_of_skip(last: u64, start: u64) -> u64 {
+    if last < start { start } else { last.saturating_add(LEAST_SKIP + start % (LEAST_SKIP << 8)) }
 }
 
 /// The numbers that a run has left out.
@@ -74,7 +74,7 @@ impl Skips {
     }
 
     fn skip(&mut self, last: &mut u64, to: u64) {
-        let until = if *last < to { to } else { last.saturating_add(LEAST_SKIP + to % (LEAST_SKIP << 8)) };
+        let until = end_of_skip(*last, to);
         let after = self.stretches.pop_if(|(_, end)| end == last).map_or(*last, |(after, _)| after);
         self.stretches.push((after, until));
         *last = until;
@@ -86,10 +86,29 @@ impl Skips {
         skipped.fold(until.saturating_sub(after), u64::saturating_sub)
     }
 
-    /// Where this world's numbers begin, if the cursor is of a world whose start was higher.
-    pub fn rewind(&self, cursor: u64, last: u64) -> Option<u64> {
-        let is_foreign = !self.is_empty() && cursor > last.saturating_add(FAR_AHEAD);
-        is_foreign.then(|| self.stretches.last().map_or(self.start, |&(_, until)| until))
+    /// The same, for numbers that may be of a deleted run of this name, whose skips went with it. Those before such a skip
+    /// cannot be told, so they count as one at most.
+    pub fn least_count(&self, after: u64, until: u64, lineage: &Lineage) -> u64 {
+        let unnoted = lineage.range(..=until).rfind(|&&start| after < start && !self.has(start));
+        let count = unnoted.map_or(self.count(after, until), |&start| self.count(start, until).max(1));
+        if count < LEAST_SKIP { count } else { 1 }
+    }
+
+    /// Whether the cursor was given on a branch that this world does not descend from. It then says nothing of what its
+    /// holder has had, since it does not tell where that branch left ours.
+    pub fn is_foreign(&self, cursor: u64, last: u64, lineage: &Lineage) -> bool {
+        let follows = |number: u64| cursor.checked_sub(number).is_some_and(|by| by <= FAR_AHEAD);
+        let mut ends = self.stretches.iter().flat_map(|&(after, until)| [after, until]).chain([0, last]);
+        cursor >= LEAST_SKIP
+            && !lineage.is_empty()
+            && (cursor > last || self.has(cursor))
+            && !ends.any(|end| follows(end) || lineage.iter().any(|&start| follows(end_of_skip(end, start))))
+    }
+
+    /// The number above which a restored world's own begin.
+    pub fn end_of_backup(&self) -> Option<u64> {
+        let own = self.stretches.iter().find(|&&(after, until)| until == end_of_skip(after, self.start));
+        (self.start > 0).then(|| own.map_or(self.past(self.start), |&(_, until)| until))
     }
 
     pub fn has(&self, number: u64) -> bool {

@@ -20,11 +20,10 @@
 //!     .watch(same_fleet, |ship| (ship.x, ship.y));
 //! ```
 
-use std::any::{type_name, type_name_of_val};
-use std::panic::Location;
+use std::any::type_name;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::Serialize;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::host::{Call, Effects, Host, MAX_NAME_BYTES, Origin, Permit, ViewId};
 use crate::shape::Shape;
@@ -50,35 +49,45 @@ type Rule = dyn Fn(&Tx<'_>, &Key) -> Result<bool> + Send + Sync;
 type Look = dyn Fn(&Handlers, &Call<'_>, &mut dyn Host, &Key) -> Result<Effects> + Send + Sync;
 
 /// A game's views, in the order in which they were added.
-#[derive(Default)]
-pub(crate) struct Views(Vec<View>);
+pub(crate) struct Views {
+    all: Vec<View>,
+    /// Drawn by chance, so a permit holds only in the process that gave it. Nothing shows whether another's rules and views
+    /// mean the same: even in one build, they may depend on settings.
+    first_id: u32,
+}
+
+impl Default for Views {
+    fn default() -> Views {
+        Views {
+            all: Vec::new(),
+            first_id: if ARE_IDS_FIXED.load(Ordering::Relaxed) { 1 << 31 } else { rand::random() },
+        }
+    }
+}
+
+static ARE_IDS_FIXED: AtomicBool = AtomicBool::new(false);
+
+/// Games that are made from now on honour each other's permits. It is for the simulator, whose runs must repeat exactly.
+#[doc(hidden)]
+pub fn fix_ids() {
+    ARE_IDS_FIXED.store(true, Ordering::Relaxed);
+}
 
 struct View {
     kind: &'static str,
-    /// Tells it from others within one program, which may add other views under other settings.
-    signature: String,
     shape: Shape,
     rule: Box<Rule>,
     look: Box<Look>,
 }
 
 impl Views {
-    #[track_caller]
     pub fn add<T: Object, V: Serialize>(
         &mut self,
         rule: impl Fn(&Tx<'_>, &Ref<T>) -> Result<bool> + Send + Sync + 'static,
         view: impl Fn(&T) -> V + Send + Sync + 'static,
     ) {
-        let (line, column) = (Location::caller().line(), Location::caller().column());
-        let mut signature =
-            format!("{line}:{column} {} {}", type_name_of_val(&rule), type_name_of_val(&view));
-        // Another node may add those of a loop in another order, so its permits must not hold here.
-        if self.of(T::KIND).any(|other| other.signature == signature) {
-            signature += &rand::random::<u64>().to_string();
-        }
-        self.0.push(View {
+        self.all.push(View {
             kind: T::KIND,
-            signature,
             shape: if type_name::<V>() == type_name::<T>() { T::shape() } else { Shape::unknown::<V>() },
             rule: Box::new(move |tx, key| rule(tx, &Ref::from_key(key.clone()))),
             look: Box::new(move |handlers, call, host, key| {
@@ -88,40 +97,34 @@ impl Views {
     }
 
     /// An eye may be watched by its account, and by operators. Gateways read it as it is stored, so its view never runs.
-    #[track_caller]
     pub fn add_space<L>(&mut self, space: &Space<L>) {
         let kind: &str = space.eye_kind().to_string().leak();
         assert!(self.of(kind).next().is_none(), "`{kind}` is registered twice: give each space its own name");
         self.add(|tx, eye: &Ref<Eye>| Ok(eye.key().name() == tx.caller() || tx.is_operator()), |_| ());
-        let view = self.0.last_mut().expect("it was just added");
+        let view = self.all.last_mut().expect("it was just added");
         (view.kind, view.shape) = (kind, Shape::unknown::<L>());
     }
 
     /// The kind and the type of each.
     pub fn shapes(&self) -> impl Iterator<Item = (&'static str, Shape)> {
-        self.0.iter().map(|view| (view.kind, view.shape))
+        self.all.iter().map(|view| (view.kind, view.shape))
     }
 
     fn of(&self, kind: &str) -> impl Iterator<Item = &View> {
-        self.0.iter().filter(move |view| view.kind == kind)
+        self.all.iter().filter(move |view| view.kind == kind)
     }
 
-    /// Nothing shows whether another build's rules and views mean the same. So an id holds only in this build, and only
-    /// for this list of the kind's views.
-    fn with_ids(&self, build: u32, kind: &str) -> impl Iterator<Item = (ViewId, &View)> {
-        let list =
-            self.of(kind).fold(build.into(), |hash, view| xxh3_64_with_seed(view.signature.as_bytes(), hash));
-        (0..).map(move |place| ViewId((list as u32).wrapping_add(place))).zip(self.of(kind))
+    fn with_ids(&self, kind: &str) -> impl Iterator<Item = (ViewId, &View)> {
+        (0..).map(|place| ViewId(self.first_id.wrapping_add(place))).zip(self.of(kind))
     }
 
-    /// For [`Origin::Watcher`] and [`Origin::View`]. A view is `forbidden` only if its id is not this build's.
+    /// For [`Origin::Watcher`] and [`Origin::View`]. A view is `forbidden` only if its id is not this process's.
     pub fn attempt(&self, handlers: &Handlers, call: &Call<'_>, host: &mut dyn Host) -> Result<Effects> {
         let key = Key::from(&*String::from_utf8_lossy(call.args));
         let Origin::View(id) = call.origin else { return self.choose(handlers, call, host, &key) };
-        let (_, view) =
-            self.with_ids(handlers.stamp.build, key.kind()).find(|it| it.0 == id).ok_or_else(|| {
-                reject!(code = code::FORBIDDEN, "another build has given this permit to watch {key}")
-            })?;
+        let (_, view) = self.with_ids(key.kind()).find(|it| it.0 == id).ok_or_else(|| {
+            reject!(code = code::FORBIDDEN, "another process has given this permit to watch {key}")
+        })?;
         (view.look)(handlers, call, host, &key)
     }
 
@@ -149,7 +152,7 @@ impl Views {
             return Err(reject!(code = code::BAD_NAME, "a name may have at most {MAX_NAME_BYTES} bytes"));
         }
         let effects = Tx::attempt(handlers, call, host, |tx| {
-            for (id, view) in self.with_ids(handlers.stamp.build, kind) {
+            for (id, view) in self.with_ids(kind) {
                 if (view.rule)(tx, key)? {
                     return Ok(Permit { view: id, is_fickle: tx.is_fickle.get() });
                 }

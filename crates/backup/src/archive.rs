@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
+use unzoned_api::channels::Starts;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::frames::{Cursor, Part, Reader};
@@ -41,6 +42,9 @@ pub struct Manifest {
     /// No key was minted in a slot of this version or a later one.
     pub(crate) slot_version: u32,
     pub(crate) parts: Vec<Part>,
+    /// Of the world that it was made of.
+    #[serde(default, skip_serializing_if = "Starts::is_empty")]
+    pub(crate) starts: Starts,
     /// Of this manifest with 0 here.
     checksum: u64,
 }
@@ -52,7 +56,20 @@ impl Manifest {
         parts: Vec<Part>,
         doubts: Option<Vec<String>>,
     ) -> Manifest {
-        let manifest = Manifest { format: FORMAT, origin, doubts, slot_version, parts, checksum: 0 };
+        Manifest {
+            format: FORMAT,
+            origin,
+            doubts,
+            slot_version,
+            parts,
+            starts: Starts::default(),
+            checksum: 0,
+        }
+        .with_starts(Starts::default())
+    }
+
+    pub(crate) fn with_starts(self, starts: Starts) -> Manifest {
+        let manifest = Manifest { starts, ..self };
         Manifest { checksum: manifest.reckon(), ..manifest }
     }
 

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use futures_util::{TryStreamExt, stream};
+use unzoned_api::channels::Starts;
 use unzoned_cell::CellId;
 use unzoned_cell::query::Order;
 
 use crate::frames::{Cursor, Objects, Part, Reader};
 use crate::reach::Cluster;
-use crate::{Folder, Reach};
+use crate::{Folder, Manifest, Reach};
 
 /// If the node that reads a part fails, another does this much again.
 const STRETCH_BYTES: u64 = 32 << 20;
@@ -88,6 +89,13 @@ impl Sorter {
     fn take_all(&mut self) -> Vec<Objects> {
         std::mem::take(&mut self.0).into_values().map(|(objects, _)| objects).collect()
     }
+}
+
+/// Tells the world which history it continues, so that it knows its own listeners' cursors from others.
+pub(crate) async fn load_ancestor<R: Reach>(cluster: &Cluster<'_, R>, manifest: &Manifest) -> Result<()> {
+    let (key, starts) = (Starts::key_before(cluster.layout().start().restore), &manifest.starts);
+    send(cluster, manifest.origin.id, Vec::from_iter((!starts.is_empty()).then(|| (key, starts.encode()))))
+        .await
 }
 
 async fn send<R: Reach>(cluster: &Cluster<'_, R>, backup: u64, mut objects: Objects) -> Result<()> {

@@ -18,7 +18,7 @@ use unzoned_cell::{Era, NodeId};
 
 use crate::call::{self, Answer, Caller, Load};
 use crate::frames::{Cursor, Part};
-use crate::load::read_stretch;
+use crate::load::{load_ancestor, read_stretch};
 use crate::reach::Cluster;
 use crate::{Archive, Dispatch, Folder, Manifest, Place};
 
@@ -95,6 +95,7 @@ pub async fn restore(
             None => Step::Loading,
             Some(Step::Loading) => {
                 loader.load(&cluster).await.context("cannot go on with the backup")?;
+                load_ancestor(&cluster, source.manifest()).await?;
                 reach.tell("all objects are loaded");
                 Step::Sealed
             }

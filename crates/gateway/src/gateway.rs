@@ -261,7 +261,7 @@ impl Gateway {
                     context.last_era = context.last_era.max(push.last_era);
                     for update in feeds.handle_push(now.time, from, *push, context) {
                         match self.listeners.has(update.id) {
-                            true => self.listeners.handle_update(update, context),
+                            true => self.listeners.handle_update(update, feeds, context),
                             false => self.watches.handle_update(now.time, update, feeds, context),
                         }
                     }

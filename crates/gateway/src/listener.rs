@@ -5,16 +5,16 @@
 //! too, or the very version of the channel that has the message still lists the member.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 
 use smol_str::SmolStr;
 use unzoned_api::Bytes;
 use unzoned_api::channels::{Membership, Notice, Window};
-use unzoned_api::host::Start;
 use unzoned_protocol::{Cursors, Delivery};
 use unzoned_wire::planted::{self, Bug};
 
-use crate::{ChannelView, InboxView};
+use crate::{ChannelView, History, InboxView};
 
 /// About how much one turn delivers. It keeps a crowd that is catching up from filling the node's buffers.
 const TURN_BYTES: usize = 64 << 10;
@@ -25,14 +25,14 @@ const FRAME_BYTES: usize = 48;
 #[derive(Debug)]
 pub struct Listener {
     pub(crate) account: SmolStr,
-    /// As far as this node knows.
-    pub(crate) start: Start,
     /// `None` until a client that gave none has been told where it starts.
     cursors: Option<Cursors>,
     /// The memberships at the inbox's cursor. `None` until the channels' cursors are known to match them.
     memberships: Option<BTreeMap<SmolStr, Membership>>,
     /// The number of a leave whose channel is known to have been deleted since.
     written_off: Option<u64>,
+    /// Turns go round the inbox and the channels. This is where the next begins, and `None` is the inbox.
+    first: Option<SmolStr>,
 }
 
 /// The deliveries of one turn.
@@ -61,7 +61,7 @@ impl Turn {
 
 impl Listener {
     pub fn new(account: SmolStr, cursors: Option<Cursors>) -> Listener {
-        Listener { account, start: Start::default(), cursors, memberships: None, written_off: None }
+        Listener { account, cursors, memberships: None, written_off: None, first: None }
     }
 
     /// Stops waiting for what was [`Turn::missing`]. The client gets a gap in its place.
@@ -77,20 +77,29 @@ impl Listener {
 
     /// Delivers what these versions allow. The inbox must be no older than the cursors or than an earlier
     /// turn's. Any committed version of a channel will do.
-    pub fn turn<'a>(&mut self, inbox: &InboxView, view: impl Fn(&str) -> Option<&'a ChannelView>) -> Turn {
+    pub fn turn<'a>(
+        &mut self,
+        history: &History,
+        inbox: &InboxView,
+        view: impl Fn(&str) -> Option<&'a ChannelView>,
+    ) -> Turn {
         let mut turn = Turn::default();
+        if let Some(cursors) = &mut self.cursors
+            && let Some(gap) = gap_if_foreign(None, &inbox.log, cursors.inbox, 0..u64::MAX, history)
+        {
+            if !history.is_whole() {
+                return turn;
+            }
+            turn.give(cursors, gap);
+            self.memberships = None;
+        }
         // Its last entries were lost in a recovery. The channels' cursors are still good.
         if let Some(cursors) = &mut self.cursors
             && cursors.inbox > inbox.log.last()
-            && inbox.log.awaits(self.start.recovery)
+            && inbox.log.awaits(history.start.recovery)
         {
             turn.give(cursors, Delivery::Gap { channel: None, number: inbox.log.last(), missed: 0 });
             self.memberships = None;
-        }
-        if let Some(cursors) = &mut self.cursors
-            && let Some(number) = inbox.log.rewind(cursors.inbox)
-        {
-            turn.give(cursors, Delivery::Gap { channel: None, number, missed: 0 });
         }
         // Such cursors are of another world, and would skip this one's messages in silence.
         self.cursors.take_if(|cursors| cursors.inbox > inbox.log.last());
@@ -107,12 +116,49 @@ impl Listener {
         if cursors.inbox == 0 && inbox.log.forgotten() == 0 {
             cursors.inbox = inbox.log.past_gap(0);
         }
-        if let Some(gap) = gap(None, &inbox.log, cursors.inbox, u64::MAX) {
+        if let Some(gap) = gap(None, &inbox.log, cursors.inbox, u64::MAX, history) {
             turn.give(cursors, gap);
             self.memberships = None;
         }
-        let memberships = self.memberships.get_or_insert_with(|| reconcile(inbox, cursors, &mut turn));
+        self.memberships.get_or_insert_with(|| reconcile(inbox, cursors, &mut turn));
+        self.go_round(history, inbox, &view, &mut turn);
+        turn
+    }
 
+    /// The source that fills a turn begins the next, unless it began this one. So busy ones cannot shut out the rest.
+    fn go_round<'a>(
+        &mut self,
+        history: &History,
+        inbox: &InboxView,
+        view: &impl Fn(&str) -> Option<&'a ChannelView>,
+        turn: &mut Turn,
+    ) {
+        let first = self.first.take();
+        let (mut source, mut has_read_inbox) = (first.clone(), false);
+        while source.is_some() || !std::mem::replace(&mut has_read_inbox, true) {
+            match &source {
+                None => self.read_inbox(history, inbox, view, turn),
+                Some(channel) => self.read_channel(history, channel, view(channel), turn),
+            }
+            let later = (source.as_ref().map_or(Unbounded, Excluded), Unbounded);
+            let next = self.memberships.as_ref().and_then(|all| all.range::<SmolStr, _>(later).next());
+            let next = next.map(|(channel, _)| channel.clone());
+            if turn.is_full() {
+                self.first = if source == first { next } else { source };
+                return;
+            }
+            source = next;
+        }
+    }
+
+    fn read_inbox<'a>(
+        &mut self,
+        history: &History,
+        inbox: &InboxView,
+        view: &impl Fn(&str) -> Option<&'a ChannelView>,
+        turn: &mut Turn,
+    ) {
+        let (Some(cursors), Some(memberships)) = (&mut self.cursors, &mut self.memberships) else { return };
         while let Some(notice) = inbox.log.get(cursors.inbox + 1).filter(|_| !turn.is_full()) {
             let number = cursors.inbox + 1;
             let delivery = match notice.clone() {
@@ -124,15 +170,16 @@ impl Listener {
                 Notice::Left(channel, Membership { after, .. }, until) => {
                     let is_missing = view(&channel).is_some_and(|view| !view.exists);
                     if let Some(view) = view(&channel).filter(|_| !is_missing) {
-                        relay(&channel, &view.log, after..until, self.start, cursors, &mut turn);
+                        relay(&channel, &view.log, after..until, history, cursors, turn);
                     }
                     if let Some(&cursor) = cursors.channels.get(&channel).filter(|&&cursor| cursor < until) {
                         if self.written_off != Some(number) {
                             turn.missing = is_missing.then_some((channel, number));
                             break;
                         }
-                        let (channel, missed) =
-                            (Some(channel.clone()), self.start.least_between(cursor, until));
+                        let count = |view: &ChannelView| view.log.count(cursor, until, &history.lineage);
+                        let (missed, channel) =
+                            (view(&channel).map_or(0, count).max(1), Some(channel.clone()));
                         turn.give(cursors, Delivery::Gap { channel, number: until, missed });
                     }
                     memberships.remove(&channel);
@@ -140,18 +187,25 @@ impl Listener {
                 }
             };
             turn.give(cursors, delivery);
-            if let Some(skip) = gap(None, &inbox.log, cursors.inbox, u64::MAX) {
+            if let Some(skip) = gap(None, &inbox.log, cursors.inbox, u64::MAX, history) {
                 turn.give(cursors, skip);
             }
         }
-        for (channel, &membership) in memberships.iter() {
-            if let Some(view) = view(channel)
-                && (view.roster.has(&self.account, membership) || planted::is(Bug::TrustInbox))
-            {
-                relay(channel, &view.log, membership.after..u64::MAX, self.start, cursors, &mut turn);
-            }
+    }
+
+    fn read_channel(
+        &mut self,
+        history: &History,
+        channel: &SmolStr,
+        view: Option<&ChannelView>,
+        turn: &mut Turn,
+    ) {
+        let (Some(cursors), Some(memberships)) = (&mut self.cursors, &self.memberships) else { return };
+        if let Some((view, &membership)) = view.zip(memberships.get(channel))
+            && (view.roster.has(&self.account, membership) || planted::is(Bug::TrustInbox))
+        {
+            relay(channel, &view.log, membership.after..u64::MAX, history, cursors, turn);
         }
-        turn
     }
 }
 
@@ -176,32 +230,24 @@ fn relay(
     channel: &SmolStr,
     log: &Window<Bytes>,
     stay: Range<u64>,
-    start: Start,
+    history: &History,
     cursors: &mut Cursors,
     turn: &mut Turn,
 ) {
     let Range { start: after, end: until } = stay;
-    // If a skip is due, the cursor may come from a newer version of this very channel.
-    if !log.awaits(start.recovery)
-        && let Some(&cursor) = cursors.channels.get(channel).filter(|&&cursor| cursor > after)
-        && let Some(number) = log.rewind(cursor)
+    if let Some(&cursor) = cursors.channels.get(channel).filter(|&&cursor| cursor > after)
+        && let Some(gap) = gap_if_foreign(Some(channel), log, cursor, stay, history)
     {
-        turn.give(
-            cursors,
-            Delivery::Gap { channel: Some(channel.clone()), number: number.max(after), missed: 0 },
-        );
+        if !history.is_whole() {
+            return;
+        }
+        turn.give(cursors, gap);
     }
     while let Some(&cursor) =
         cursors.channels.get(channel).filter(|&&cursor| cursor < until && !turn.is_full())
     {
         let next = || Some(message(Some(channel.clone()), cursor + 1, log.get(cursor + 1)?.clone()));
-        let Some(mut delivery) = gap(Some(channel), log, cursor, until).or_else(next) else { return };
-        // A channel that was made again has the numbers of the one before it, but not its skips.
-        if let Delivery::Gap { number, missed, .. } = &mut delivery
-            && *missed >= Start::SURELY_A_SKIP
-        {
-            *missed = start.least_between(cursor, *number);
-        }
+        let Some(delivery) = gap(Some(channel), log, cursor, until, history).or_else(next) else { return };
         turn.give(cursors, delivery);
     }
 }
@@ -214,11 +260,36 @@ fn message(channel: Option<SmolStr>, number: u64, body: Bytes) -> Delivery {
     }
 }
 
-fn gap<T>(channel: Option<&SmolStr>, log: &Window<T>, cursor: u64, until: u64) -> Option<Delivery> {
-    let number = log.past_gap(cursor).min(until);
+/// A skip is crossed only on the way to something. Until then the cursor stays where it is, and so keeps its meaning if this
+/// world is given up for another backup.
+fn gap<T>(
+    channel: Option<&SmolStr>,
+    log: &Window<T>,
+    cursor: u64,
+    until: u64,
+    history: &History,
+) -> Option<Delivery> {
+    let is_last = log.past_gap(cursor) == log.last() && log.last() < until;
+    let number = if is_last && cursor >= log.forgotten() { cursor } else { log.past_gap(cursor).min(until) };
     (cursor < number).then(|| Delivery::Gap {
         channel: channel.cloned(),
         number,
-        missed: log.count(cursor, number),
+        missed: log.count(cursor, number, &history.lineage),
+    })
+}
+
+/// Whatever the holder of a foreign cursor may have had of the `stay` is not sent again, and all of it counts as missed.
+fn gap_if_foreign<T>(
+    channel: Option<&SmolStr>,
+    log: &Window<T>,
+    cursor: u64,
+    stay: Range<u64>,
+    history: &History,
+) -> Option<Delivery> {
+    let number = log.replace_foreign(cursor, &history.lineage)?.min(stay.end).max(stay.start);
+    Some(Delivery::Gap {
+        channel: channel.cloned(),
+        number,
+        missed: log.count(stay.start, number, &history.lineage),
     })
 }

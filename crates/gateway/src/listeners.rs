@@ -5,6 +5,7 @@
 //! memory, and later gets what is still kept.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use smol_str::SmolStr;
 use unzoned_api::channels::{Channel, Inbox};
@@ -12,18 +13,24 @@ use unzoned_api::host::SaltedMap;
 use unzoned_api::{Key, Object};
 use unzoned_protocol::{Cursors, Delivery, ServerMessage, code};
 use unzoned_wire::Time;
-use unzoned_wire::feed::{Round, SubscriptionId, TICK, Update};
+use unzoned_wire::feed::{Round, SubscriptionId, Update};
 
 use crate::context::Context;
 use crate::feeds::Feeds;
+use crate::history::History;
 use crate::listener::Listener;
 use crate::sources::Sources;
 use crate::{ConnectionId, Event};
+
+/// After a full turn, so that the driver can say whether the connection has room for more. It must be far less than the time
+/// between a channel's updates, or a listener that has once fallen behind would never catch up.
+const REST: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(crate) struct Listeners {
     all: SaltedMap<ConnectionId, Seat>,
     sources: Sources,
+    history: History,
     /// The turns that are due, at most one for each seat.
     turns: BTreeSet<(Time, ConnectionId)>,
 }
@@ -87,10 +94,14 @@ impl Listeners {
     }
 
     pub fn has(&self, id: SubscriptionId) -> bool {
-        self.sources.has(id)
+        self.sources.has(id) || self.history.awaits(id)
     }
 
-    pub fn handle_update(&mut self, update: Update, context: &mut Context) {
+    pub fn handle_update(&mut self, update: Update, feeds: &mut Feeds, context: &mut Context) {
+        if self.history.awaits(update.id) {
+            self.history.handle_ancestor(update.content, feeds, context);
+            return self.all.iter_mut().for_each(|(&who, seat)| seat.wake(who, &mut self.turns));
+        }
         for &who in self.sources.handle_update(update, context).into_iter().flatten() {
             self.all.get_mut(&who).expect("a seat leaves its sources").wake(who, &mut self.turns);
         }
@@ -98,11 +109,15 @@ impl Listeners {
 
     /// Gives the turns that are due, and says when more are.
     pub fn poll(&mut self, now: Time, feeds: &mut Feeds, context: &mut Context) -> Option<Time> {
+        if !self.turns.is_empty() {
+            self.history.refresh(feeds, context);
+        }
         while let Some(&(_, who)) = self.turns.first().filter(|(at, _)| *at <= now) {
             self.turns.pop_first();
             let seat = self.all.get_mut(&who).expect("a turn goes with its seat");
             seat.is_due = false;
-            if !seat.is_stalled && seat.take_turn(now, who, &mut self.sources, feeds, context) {
+            if !seat.is_stalled && seat.take_turn(now, who, &self.history, &mut self.sources, feeds, context)
+            {
                 seat.wake(who, &mut self.turns);
             }
         }
@@ -122,17 +137,17 @@ impl Seat {
         &mut self,
         now: Time,
         who: ConnectionId,
+        history: &History,
         sources: &mut Sources,
         feeds: &mut Feeds,
         context: &mut Context,
     ) -> bool {
         let Some(inbox) = self.inbox.and_then(|(id, needs)| sources.inbox(id, needs)) else { return false };
         let id_of = |name: &str| Some(self.channels.iter().find(|(channel, _)| channel == name)?.1);
-        self.listener.start = context.cells.layout().start_after(context.last_era);
-        let turn = self.listener.turn(inbox, |name| sources.channel(id_of(name)?));
+        let turn = self.listener.turn(history, inbox, |name| sources.channel(id_of(name)?));
         let is_full = turn.is_full();
         if is_full {
-            self.rests_until = now + TICK;
+            self.rests_until = now + REST;
         }
         for delivery in turn.deliveries {
             let is_gap = matches!(delivery, Delivery::Gap { .. });

@@ -147,8 +147,10 @@ impl Source {
             return Some(true);
         }
         let mut channel = Channel::decode(&self.stored).ok()?;
-        channel.log.enter_world(start);
         let exists = !self.stored.is_empty();
+        if exists {
+            channel.log.enter_world(start);
+        }
         // Joins and leaves are no news: an older version serves until its messages change.
         if matches!(&self.view, Some(View::Channel(view)) if view.exists == exists && view.log.shows(&channel.log))
         {

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
+use unzoned_api::channels::Starts;
 use unzoned_api::host::Start;
 
 use crate::{CellId, Era, NodeId, Roll, SlotMap};
@@ -188,6 +189,16 @@ impl Layout {
         let times = [if self.restored { self.founded_us } else { 0 }, self.last_era.max(era).began_us()];
         let [restore, recovery] = times.map(|us| us.min(1 << 52));
         Start { restore, recovery }
+    }
+
+    /// With those of the earlier recoveries that the map knows of.
+    pub fn starts(&self) -> Starts {
+        let Start { restore, recovery } = self.start();
+        let eras = self.cells.values().flat_map(|wish| wish.past_eras.iter().copied().chain([wish.era]));
+        Starts {
+            restore,
+            recoveries: eras.map(Era::began_us).chain([recovery]).filter(|&it| it > 0).collect(),
+        }
     }
 
     /// The time by which to choose a new era. Numbers skip only for one that is above those of all cells.

@@ -69,6 +69,7 @@ pub struct Schedule {
 }
 
 pub fn handlers() -> Handlers {
+    watch::fix_ids();
     let lists = crate::collections::add_to(crate::unruly::add_to(crate::near::add_to(Handlers::new())))
         .on_new_world(genesis)
         .task(update)

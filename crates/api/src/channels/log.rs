@@ -10,7 +10,7 @@ use sha2::{Digest, Sha256};
 
 use super::WINDOW_BYTES;
 use crate::Result;
-use crate::numbering::{Skips, Start};
+use crate::numbering::{Lineage, Skips, Start};
 
 /// What a [`Log`] holds.
 pub trait Entry: Serialize + DeserializeOwned {
@@ -166,9 +166,10 @@ impl<T> Window<T> {
         self.skips.past(cursor.max(self.forgotten))
     }
 
-    /// Where this world's entries begin, if the cursor is of another world, whose numbers were higher.
-    pub fn rewind(&self, cursor: u64) -> Option<u64> {
-        self.skips.rewind(cursor, self.last)
+    /// Where to go on, if the cursor is of another history. Its holder may or may not have had the entries up to there.
+    pub fn replace_foreign(&self, cursor: u64, lineage: &Lineage) -> Option<u64> {
+        let instead = || self.skips.end_of_backup().unwrap_or(self.skips.past(cursor.min(self.last)));
+        self.skips.is_foreign(cursor, self.last, lineage).then(instead)
     }
 
     /// Whether it has had no entry since this recovery, so that its next will skip.
@@ -176,14 +177,15 @@ impl<T> Window<T> {
         self.skips.awaits(recovery)
     }
 
-    /// How many entries there have been after the first number, up to and including the second.
-    pub fn count(&self, after: u64, until: u64) -> u64 {
-        self.skips.count(after, until)
+    /// How many entries there have been after the first number, up to and including the second. Of a deleted namesake's, only
+    /// those since its last skip are counted, and at least one.
+    pub fn count(&self, after: u64, until: u64, lineage: &Lineage) -> u64 {
+        self.skips.least_count(after, until, lineage)
     }
 
     /// The kept entries that follow this number.
     pub fn after(&self, number: u64) -> &[T] {
-        self.kept.get(self.count(self.forgotten, number) as usize..).unwrap_or_default()
+        self.kept.get(self.skips.count(self.forgotten, number) as usize..).unwrap_or_default()
     }
 
     /// The number of the latest entry.

@@ -4,6 +4,7 @@
 //! deliver what they find committed there. So messages are atomic with their task, ordered and durable for
 //! the reasons that every write is. Games use the methods of [`Tx`], and never the types here.
 
+mod ancestor;
 mod log;
 mod stored;
 mod sweep;
@@ -13,9 +14,11 @@ use bytes::Bytes;
 use serde::Serialize;
 use smol_str::SmolStr;
 
+pub use self::ancestor::Starts;
 pub use self::log::{Entry, Log, Window};
 pub use self::stored::{Channel, Inbox, Membership, Notice, Roster};
 pub(crate) use self::sweep::SWEEP;
+pub use crate::numbering::Lineage;
 use crate::{Name, Object, Ref, Result, Tx, WriteGuard, code, encoding, reject};
 
 /// The largest encoded message.

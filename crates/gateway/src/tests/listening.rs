@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use unzoned_api::channels::Starts;
 use unzoned_api::host::{Access, Call, Host, Logic, Missing, Origin, Value, ViewId};
 use unzoned_api::{Handlers, Key, Result, Tx};
 use unzoned_protocol::{ClientMessage, Cursors, Delivery, ServerMessage};
@@ -59,8 +60,11 @@ impl Scene {
 
     /// From here on, numbers go on above 1,000.
     fn restore(&mut self) {
-        let layout =
-            unzoned_wire::Layout { restored: true, founded_us: 1000, ..(*super::layout(true)).clone() };
+        self.restore_at(1000);
+    }
+
+    fn restore_at(&mut self, founded_us: u64) {
+        let layout = unzoned_wire::Layout { restored: true, founded_us, ..(*super::layout(true)).clone() };
         self.game.enter_world(layout.start());
         self.gateway.set_layout(layout.into());
     }
@@ -375,4 +379,94 @@ fn a_second_listen_is_an_error_and_a_close_ends_every_subscription() {
     scene.gateway.handle_disconnected(at_ms(scene.now_ms), ANN);
     scene.settle();
     assert_eq!((scene.subscriptions.len(), scene.gateway.status().listeners), (0, 0));
+}
+
+/// A world's start, and a second.
+const NOON: u64 = 1 << 50;
+const S: u64 = 1_000_000;
+
+/// Ann is in the channel `b`. It has two messages, and so has her inbox, after the join.
+fn scene_of_a_backup() -> Scene {
+    let mut scene = Scene::new();
+    scene.commit(|tx| tx.join("b", "ann").map(drop));
+    (0..2).for_each(|_| scene.commit(|tx| tx.send("b", "old").and(tx.send_to("ann", "old"))));
+    scene.restore_at(NOON);
+    scene
+}
+
+#[test]
+fn a_listener_that_hears_nothing_in_a_restored_world_keeps_the_cursors_of_the_one_before() {
+    assert_eq!(scene_of_a_backup().listen(3, &[("b", 2)]), "");
+}
+
+#[test]
+fn a_cursor_of_another_history_is_told_of_all_that_it_may_have_missed_whether_it_is_higher_or_lower() {
+    for (foreign, is_recovered) in
+        [NOON - 5 * S, NOON + 5 * S].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut scene, new) = (scene_of_a_backup(), NOON + 1);
+        scene.commit(|tx| tx.send("b", "new").and(tx.send_to("ann", "new")));
+        if is_recovered {
+            scene.recover(1);
+        }
+        let heard = scene.listen(foreign, &[("b", foreign)]);
+        assert_eq!(heard, format!("3 missed to {NOON}, {new}, 2 missed to {NOON}, b{new}"));
+    }
+}
+
+/// The backup was made of a world that had been restored five seconds before this one.
+fn scene_with_an_ancestor() -> Scene {
+    let (mut scene, starts) = (scene_of_a_backup(), Starts { restore: NOON - 5 * S, ..Starts::default() });
+    scene.objects.0.insert(Starts::key_before(NOON), Value::new(starts.encode()));
+    scene
+}
+
+#[test]
+fn a_cursor_of_the_backups_own_world_has_missed_nothing_though_the_backup_has_none_of_that_worlds_numbers() {
+    let (mut scene, lost, new) = (scene_with_an_ancestor(), NOON - 5 * S + 1, NOON + 1);
+    scene.commit(|tx| tx.send("b", "new").and(tx.send_to("ann", "new")));
+    let heard = scene.listen(lost, &[("b", lost)]);
+    assert_eq!(heard, format!("0 missed to {NOON}, {new}, 0 missed to {NOON}, b{new}"));
+}
+
+#[test]
+fn a_channel_that_was_made_again_does_not_count_a_short_skip_of_its_namesake() {
+    let mut scene = scene_with_an_ancestor();
+    scene.commit(|tx| (0..3).try_for_each(|_| tx.send("b", "new")));
+    scene.commit(|tx| tx.leave("b", "ann").and(tx.forget_messages("b")));
+    scene.commit(|tx| tx.join("b", "bob").map(drop));
+    let heard = scene.listen(3, &[("b", NOON - 5 * S)]);
+    assert_eq!(heard, format!("0 missed to {NOON}, 3 missed to {}, left b", NOON + 3));
+}
+
+#[test]
+fn sources_that_fill_every_turn_do_not_shut_out_a_later_channel() {
+    let (mut scene, long) = (Scene::new(), "x".repeat(16_370));
+    scene.commit(|tx| ["b", "c", "d"].iter().try_for_each(|it| tx.join(*it, "ann").map(drop)));
+    let mut heard = scene.listen(3, &[("b", 0), ("c", 0), ("d", 0)]);
+    scene.commit(|tx| tx.send("d", "quiet"));
+    for _ in 0..4 {
+        for _ in 0..4 {
+            scene.commit(|tx| tx.send_to("ann", &long).and(tx.send("b", &long)).and(tx.send("c", &long)));
+        }
+        scene.now_ms += 50;
+        heard += &scene.publish("@");
+    }
+    assert!(heard.contains("d1"), "{heard}");
+}
+
+#[test]
+fn a_listener_that_is_several_turns_behind_catches_up_before_its_channels_next_change() {
+    let (mut scene, channels) = (Scene::new(), ["b", "c", "d", "e"]);
+    for channel in channels {
+        scene.commit(|tx| {
+            tx.join(channel, "ann").and((0..4).try_for_each(|_| tx.send(channel, &"x".repeat(16_000))))
+        });
+    }
+    let mut heard = scene.listen(4, &channels.map(|channel| (channel, 0)));
+    for _ in 0..9 {
+        scene.now_ms += 5;
+        heard += &scene.settle();
+    }
+    assert!(channels.iter().all(|channel| heard.contains(&format!("{channel}4"))), "{heard}");
 }

@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use unzoned_api::channels::{Channel, Inbox};
 use unzoned_api::{Bytes, Key, Object};
 pub use unzoned_client::Delivery;
-use unzoned_gateway::{ChannelView, InboxView, Listener};
+use unzoned_gateway::{ChannelView, History, InboxView, Listener};
 
 use super::World;
 
@@ -81,7 +81,7 @@ impl Ear {
             };
             let views =
                 BTreeMap::from_iter(self.listener.needs(&inbox).map(|name| (name.clone(), view(name))));
-            let turn = self.listener.turn(&inbox, |name| views.get(name));
+            let turn = self.listener.turn(&History::default(), &inbox, |name| views.get(name));
             if let Some((_, leave)) = turn.missing {
                 self.listener.write_off(leave);
             } else if turn.deliveries.is_empty() && self.listener.needs(&inbox).eq(views.keys()) {

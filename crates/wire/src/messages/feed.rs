@@ -105,7 +105,8 @@ pub enum Content {
     Failed(Rejection),
     /// The object is not this cell's, and the subscription is over. That cell may know more.
     Moved(CellId),
-    /// The view is another build's. This cell shows only what [its own rules](crate::request::Work::WatchHere) allow.
+    /// The view is another process's, which may have another build or other settings.
+    /// This cell shows only what [its own rules](crate::request::Work::WatchHere) allow.
     OtherBuild(CellId),
 }
 
