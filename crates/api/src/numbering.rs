@@ -96,7 +96,7 @@ impl Skips {
 
     /// Whether the cursor was given on a branch that this world does not descend from. It then says nothing of what its
     /// holder has had, since it does not tell where that branch left ours.
-    pub fn is_foreign(&self, cursor: u64, last: u64, lineage: &Lineage) -> bool {
+    fn is_foreign(&self, cursor: u64, last: u64, lineage: &Lineage) -> bool {
         let follows = |number: u64| cursor.checked_sub(number).is_some_and(|by| by <= FAR_AHEAD);
         let mut ends = self.stretches.iter().flat_map(|&(after, until)| [after, until]).chain([0, last]);
         cursor >= LEAST_SKIP
@@ -105,10 +105,15 @@ impl Skips {
             && !ends.any(|end| follows(end) || lineage.iter().any(|&start| follows(end_of_skip(end, start))))
     }
 
-    /// The number above which a restored world's own begin.
-    pub fn end_of_backup(&self) -> Option<u64> {
-        let own = self.stretches.iter().find(|&&(after, until)| until == end_of_skip(after, self.start));
-        (self.start > 0).then(|| own.map_or(self.past(self.start), |&(_, until)| until))
+    /// Where this world's own numbers begin, if the cursor is a foreign one that is above that.
+    pub fn rewind(&self, cursor: u64, last: u64, lineage: &Lineage) -> Option<u64> {
+        let begin = if self.start > 0 {
+            let own = self.stretches.iter().find(|&&(after, until)| until == end_of_skip(after, self.start));
+            own.map_or(self.past(self.start), |&(_, until)| until)
+        } else {
+            self.stretches.last().filter(|_| lineage.last() < Some(&cursor))?.1
+        };
+        (begin < cursor && self.is_foreign(cursor, last, lineage)).then_some(begin)
     }
 
     pub fn has(&self, number: u64) -> bool {

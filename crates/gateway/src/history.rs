@@ -12,6 +12,8 @@ use crate::feeds::Feeds;
 pub struct History {
     pub(crate) lineage: Lineage,
     pub(crate) start: Start,
+    /// The same, as far as the map knows.
+    mapped: Start,
     /// For the next of the earlier worlds' [`Starts`], which are read once.
     subscription: Option<SubscriptionId>,
 }
@@ -22,16 +24,23 @@ impl History {
         self.subscription.is_none()
     }
 
+    /// Whether the cursor may be of a recovery that the lineage lacks. Without etcd, only the latest is known.
+    pub(crate) fn may_lack(&self, cursor: u64) -> bool {
+        (self.mapped.restore.max(self.mapped.recovery)..self.start.recovery).contains(&cursor)
+    }
+
     pub(crate) fn awaits(&self, id: SubscriptionId) -> bool {
         self.subscription == Some(id)
     }
 
     /// Takes in what the map and the cells have said.
     pub(crate) fn refresh(&mut self, feeds: &mut Feeds, context: &Context) {
-        let start = context.cells.layout().start_after(context.last_era);
-        if std::mem::replace(&mut self.start, start) != start {
+        let layout = context.cells.layout();
+        let (start, mapped) = (layout.start_after(context.last_era), layout.start());
+        if (start, mapped) != (self.start, self.mapped) {
+            (self.start, self.mapped) = (start, mapped);
             self.lineage.extend(Some(start.recovery).filter(|&it| it > 0));
-            self.add(context.cells.layout().starts(), feeds, context);
+            self.add(layout.starts(), feeds, context);
         }
     }
 

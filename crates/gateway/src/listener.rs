@@ -85,7 +85,7 @@ impl Listener {
     ) -> Turn {
         let mut turn = Turn::default();
         if let Some(cursors) = &mut self.cursors
-            && let Some(gap) = gap_if_foreign(None, &inbox.log, cursors.inbox, 0..u64::MAX, history)
+            && let Some(gap) = gap_if_foreign(None, &inbox.log, cursors.inbox, 0, history)
         {
             if !history.is_whole() {
                 return turn;
@@ -236,7 +236,7 @@ fn relay(
 ) {
     let Range { start: after, end: until } = stay;
     if let Some(&cursor) = cursors.channels.get(channel).filter(|&&cursor| cursor > after)
-        && let Some(gap) = gap_if_foreign(Some(channel), log, cursor, stay, history)
+        && let Some(gap) = gap_if_foreign(Some(channel), log, cursor, after, history)
     {
         if !history.is_whole() {
             return;
@@ -278,18 +278,14 @@ fn gap<T>(
     })
 }
 
-/// Whatever the holder of a foreign cursor may have had of the `stay` is not sent again, and all of it counts as missed.
+/// Takes a cursor of another history back to where this world's own entries begin, but not beyond `after`.
 fn gap_if_foreign<T>(
     channel: Option<&SmolStr>,
     log: &Window<T>,
     cursor: u64,
-    stay: Range<u64>,
+    after: u64,
     history: &History,
 ) -> Option<Delivery> {
-    let number = log.replace_foreign(cursor, &history.lineage)?.min(stay.end).max(stay.start);
-    Some(Delivery::Gap {
-        channel: channel.cloned(),
-        number,
-        missed: log.count(stay.start, number, &history.lineage),
-    })
+    let number = log.rewind(cursor, &history.lineage).filter(|_| !history.may_lack(cursor))?.max(after);
+    Some(Delivery::Gap { channel: channel.cloned(), number, missed: 0 })
 }

@@ -166,10 +166,9 @@ impl<T> Window<T> {
         self.skips.past(cursor.max(self.forgotten))
     }
 
-    /// Where to go on, if the cursor is of another history. Its holder may or may not have had the entries up to there.
-    pub fn replace_foreign(&self, cursor: u64, lineage: &Lineage) -> Option<u64> {
-        let instead = || self.skips.end_of_backup().unwrap_or(self.skips.past(cursor.min(self.last)));
-        self.skips.is_foreign(cursor, self.last, lineage).then(instead)
+    /// Where this world's own entries begin, if the cursor is of another history and would pass over them.
+    pub fn rewind(&self, cursor: u64, lineage: &Lineage) -> Option<u64> {
+        self.skips.rewind(cursor, self.last, lineage)
     }
 
     /// Whether it has had no entry since this recovery, so that its next will skip.

@@ -400,7 +400,7 @@ fn a_listener_that_hears_nothing_in_a_restored_world_keeps_the_cursors_of_the_on
 }
 
 #[test]
-fn a_cursor_of_another_history_is_told_of_all_that_it_may_have_missed_whether_it_is_higher_or_lower() {
+fn a_cursor_of_another_history_gets_all_of_this_worlds_own_messages_whether_it_is_higher_or_lower() {
     for (foreign, is_recovered) in
         [NOON - 5 * S, NOON + 5 * S].into_iter().flat_map(|it| [(it, false), (it, true)])
     {
@@ -408,10 +408,27 @@ fn a_cursor_of_another_history_is_told_of_all_that_it_may_have_missed_whether_it
         scene.commit(|tx| tx.send("b", "new").and(tx.send_to("ann", "new")));
         if is_recovered {
             scene.recover(1);
+            let layout = unzoned_wire::Layout {
+                restored: true,
+                founded_us: NOON,
+                last_era: Era(1),
+                ..(*super::layout(true)).clone()
+            };
+            scene.gateway.set_layout(layout.into());
         }
         let heard = scene.listen(foreign, &[("b", foreign)]);
-        assert_eq!(heard, format!("3 missed to {NOON}, {new}, 2 missed to {NOON}, b{new}"));
+        assert_eq!(heard, format!("0 missed to {NOON}, {new}, 0 missed to {NOON}, b{new}"));
     }
+}
+
+/// Ann has had a message in a world that was restored from an older backup, which lacks `b1` and `b2`.
+#[test]
+#[should_panic(expected = "neither sent nor counted")]
+fn known_bug_a_listener_that_has_had_a_message_after_an_older_backup_learns_of_what_a_newer_one_has() {
+    let mut scene = scene_of_a_backup();
+    scene.commit(|tx| tx.send("b", "new"));
+    let heard = scene.listen(3, &[("b", NOON - 5 * S + 1)]);
+    assert!(heard.contains("b1, b2") || heard.contains("2 missed"), "neither sent nor counted: {heard}");
 }
 
 /// The backup was made of a world that had been restored five seconds before this one.
@@ -469,4 +486,14 @@ fn a_listener_that_is_several_turns_behind_catches_up_before_its_channels_next_c
         heard += &scene.settle();
     }
     assert!(channels.iter().all(|channel| heard.contains(&format!("{channel}4"))), "{heard}");
+}
+
+#[test]
+#[should_panic(expected = "passed over")]
+fn known_bug_a_cursor_of_another_history_gets_this_worlds_messages_after_a_recovery_that_the_map_lacks() {
+    let mut scene = scene_of_a_backup();
+    scene.commit(|tx| tx.send("b", "new"));
+    scene.recover(1);
+    let heard = scene.listen(3, &[("b", NOON + 5 * S)]);
+    assert!(heard.contains(&format!("b{}", NOON + 1)), "passed over: {heard}");
 }

@@ -1,0 +1,25 @@
+# `permit-outlives-its-setting`: a watcher kept a right that a new setting had withdrawn
+
+Found by an AI model that tested the system and had not written it.
+
+## How it showed
+
+A rule held a list of game masters from the environment. A rolling restart took Eve off it. She began a watch meanwhile, and was still shown secrets once every node had the new list. Where a setting chose the view, red was shown blue's.
+
+## Cause
+
+A permit held wherever the build and the views' names and lines agreed. What a closure holds, or reads from a static, is in none of those.
+
+## Fix
+
+A permit holds only in the process that gave it: each draws its views' ids by chance. The node that shows an object thus always judges its watchers. Nothing compares builds, names or lines any more, which replaces the fixes of [reordered-views-change-places](reordered-views-change-places.md) and [looped-views-change-places](looped-views-change-places.md).
+A renewal goes straight to the cell that last judged the watch, so it needs no new subscription.
+
+## What it cost
+
+A new watch whose session and object are on different nodes takes a second ask and a second subscription, and its first value may come a tick later. When an object moves to another node, or its cell's leader does, each watcher is judged again. None of this was timed.
+The simulator's nodes share one game with fixed ids, so it does not take this path.
+
+## Test
+
+`a_permit_is_not_good_where_the_same_program_has_another_setting`.

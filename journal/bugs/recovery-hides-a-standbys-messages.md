@@ -1,0 +1,32 @@
+# `recovery-hides-a-standbys-messages`: a recovery made another world's cursor pass for this one's
+
+Found by an AI model that tested the system and had not written it.
+
+## How it showed
+
+A cursor from a world with a higher start met a restored standby that had since been recovered. All 10 of that world's messages were passed over, with `missed` 0.
+
+## Cause
+
+A gateway guessed a cursor's history from its size, and from whether there had been any recovery. [inbox-comes-again](inbox-comes-again.md) was the opposite wrong guess.
+
+## Fix
+
+A world knows its *lineage*: the starts of all restores and recoveries that led to it. The map has its own. A backup's manifest takes them along, and a restore stores them as an object `@ancestor/START`, which later backups carry on. A gateway reads that chain once.
+A cursor is of this history if its run gave it, or if it closely follows one of those starts or the end of one of the run's stretches. Any other is foreign, and gets all of this world's own messages. For those of the backup, see [later-backup-hides-messages](later-backup-hides-messages.md).
+
+By reading, events' readers do not have the mistake: a `done` that the part never gave moves nothing.
+
+## What it cost
+
+One small object for each restore of a restored or recovered world, and a field in such a world's manifests.
+A cursor of this history is taken for a foreign one if it is over a million numbers into a lost stretch. In a restored world, its holder then gets that world's kept messages again.
+
+## Test
+
+`a_cursor_of_another_history_gets_all_of_this_worlds_own_messages_whether_it_is_higher_or_lower`.
+
+## What is left
+
+After a recovery that the map lacks, as without etcd, only the latest is known. A cursor between the map's last start and that one may be of a lost recovery, and is taken for this history's: `known_bug_a_cursor_of_another_history_gets_this_worlds_messages_after_a_recovery_that_the_map_lacks`.
+We first took it for a foreign one, which brought [inbox-comes-again](inbox-comes-again.md) back. The cure is for cells to keep all their eras, and push them. It was not built.
