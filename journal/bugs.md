@@ -9,6 +9,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [memory-goes-back](bugs/memory-goes-back.md) | `known_bug_a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `known_bug_no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`, `known_bug_an_etcd_that_is_resumed_with_its_memory_and_one_bad_disk_lose_a_commit` |
 | [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#what-is-left) | `known_bug_a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed` and `known_bug_recover_keeps_a_branch_of_one_commit_whose_replica_died_as_it_committed`, of [fork-across-terms](bugs/fork-across-terms.md#what-is-left) |
 | [busy-after-going-back](bugs/busy-after-going-back.md) | `known_bug_a_gateway_that_has_gone_back_says_no_busy_to_a_task_that_it_has_sent_and_forgotten` |
+| [recovery-hides-a-standbys-messages](bugs/recovery-hides-a-standbys-messages.md#what-is-left) | `known_bug_a_cursor_of_another_history_gets_this_worlds_messages_after_a_recovery_that_the_map_lacks` |
+| [later-backup-hides-messages](bugs/later-backup-hides-messages.md#what-is-left) | `known_bug_a_listener_that_has_had_a_message_after_an_older_backup_learns_of_what_a_newer_one_has` |
 | [resumed-recording](bugs/resumed-recording.md) | `known_bug_a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `known_bug_a_cell_outlives_a_death_and_a_reboot_at_once`, `known_bug_a_cell_outlives_the_death_of_its_stand_in_in_the_middle_of_their_muster`, `known_bug_a_cell_outlives_a_death_though_the_stand_in_restarts_before_word_of_the_founding`, `known_bug_five_replicas_outlive_two_deaths_though_only_some_join_a_second_muster` |
 | [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `known_bug_a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe` |
@@ -64,6 +66,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [batch-rolls-again](bugs/batch-rolls-again.md) | A drop of 10% came 1% of the time |
 | [batch-too-long-to-send](bugs/batch-too-long-to-send.md) | One batch made a log entry that no link would carry |
 | [bucket-goes-through-a-proxy](bugs/bucket-goes-through-a-proxy.md) | Backups went to a proxy that the nodes' environment named |
+| [busy-channel-starves-the-rest](bugs/busy-channel-starves-the-rest.md) | Busy channels shut out a listener's other channels |
 | [busy-rolls-again](bugs/busy-rolls-again.md) | Under overload, a chance of 10% was 8% |
 | [cancel-finds-a-used-up-timer](bugs/cancel-finds-a-used-up-timer.md) | `cancel` said `true` of a timer that had been rejected |
 | [cancel-stops-events-for-good](bugs/cancel-stops-events-for-good.md) | Cancelling what `stuck` listed stopped a key's events for good |
@@ -180,6 +183,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [page-of-long-keys-is-no-reply](bugs/page-of-long-keys-is-no-reply.md) | A page with long keys was too large to return |
 | [passed-events-stay](bugs/passed-events-stay.md) | Events that all readers had passed were kept |
 | [paused-planner-outlives-a-restore](bugs/paused-planner-outlives-a-restore.md) | Nodes took a plan that was made before etcd was restored |
+| [permit-outlives-its-setting](bugs/permit-outlives-its-setting.md) | A watcher kept a right that a new setting had withdrawn |
 | [players-text-is-a-log-write](bugs/players-text-is-a-log-write.md) | A player's text was replayed as a write of the log |
 | [pod-returns-to-its-machine](bugs/pod-returns-to-its-machine.md) | A folder that returned to a machine was taken for one with a loss |
 | [pool-race-leaks-threads](bugs/pool-race-leaks-threads.md) | A runaway in a batch could leave its leader's other threads behind |
@@ -200,6 +204,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [recover-mints-names-again](bugs/recover-mints-names-again.md) | After a recovery, a new session got a lost one's name, and a device got another's answer |
 | [recover-reuses-an-epoch](bugs/recover-reuses-an-epoch.md) | After `recover`, a takeover did not shut out the old connection |
 | [recover-reuses-numbers](bugs/recover-reuses-numbers.md) | After `recover` or `accept-loss`, new events were deleted unread, and listeners missed new messages |
+| [recovery-hides-a-standbys-messages](bugs/recovery-hides-a-standbys-messages.md) | After a recovery, another world's cursor passed over a restored world's messages |
 | [redirect-borrows-a-secret](bugs/redirect-borrows-a-secret.md) | A redirect had the use of another service's secret |
 | [redirect-posts-again](bugs/redirect-posts-again.md) | A payment that was redirected to its receipt read as declined |
 | [refuted-disks-serve](bugs/refuted-disks-serve.md) | Nodes went back to folders that they had left, knew it, and served |
@@ -223,6 +228,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [secure-cluster-cannot-be-named](bugs/secure-cluster-cannot-be-named.md) | `cluster up --secure` failed with `--cluster-name` |
 | [sent-after-its-time](bugs/sent-after-its-time.md) | A task was first sent long after its time to live |
 | [session-expires-early](bugs/session-expires-early.md) | A session's time ran from its last keep-alive |
+| [short-skip-is-counted](bugs/short-skip-is-counted.md) | A short skip was counted as millions of missed messages |
 | [skewed-clock-forgets-ids](bugs/skewed-clock-forgets-ids.md) | The fix for a clock that jumps made ids expire where clocks differ |
 | [slow-disk-never-catches-up](bugs/slow-disk-never-catches-up.md) | Under load, a node with slow syncs never counted as caught up |
 | [slow-handler-deposes-every-leader](bugs/slow-handler-deposes-every-leader.md) | One slow timer caused elections without end |
