@@ -204,7 +204,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [recover-mints-names-again](bugs/recover-mints-names-again.md) | After a recovery, a new session got a lost one's name, and a device got another's answer |
 | [recover-reuses-an-epoch](bugs/recover-reuses-an-epoch.md) | After `recover`, a takeover did not shut out the old connection |
 | [recover-reuses-numbers](bugs/recover-reuses-numbers.md) | After `recover` or `accept-loss`, new events were deleted unread, and listeners missed new messages |
-| [recovery-hides-a-standbys-messages](bugs/recovery-hides-a-standbys-messages.md) | After a recovery, another world's cursor passed over a restored world's messages |
 | [redirect-borrows-a-secret](bugs/redirect-borrows-a-secret.md) | A redirect had the use of another service's secret |
 | [redirect-posts-again](bugs/redirect-posts-again.md) | A payment that was redirected to its receipt read as declined |
 | [refuted-disks-serve](bugs/refuted-disks-serve.md) | Nodes went back to folders that they had left, knew it, and served |
