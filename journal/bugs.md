@@ -68,6 +68,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [bucket-goes-through-a-proxy](bugs/bucket-goes-through-a-proxy.md) | Backups went to a proxy that the nodes' environment named |
 | [busy-channel-starves-the-rest](bugs/busy-channel-starves-the-rest.md) | Busy channels shut out a listener's other channels |
 | [busy-rolls-again](bugs/busy-rolls-again.md) | Under overload, a chance of 10% was 8% |
+| [cached-object-drops-in-a-rollout](bugs/cached-object-drops-in-a-rollout.md) | An object that had been read before a rollout still lost its field |
 | [cancel-finds-a-used-up-timer](bugs/cancel-finds-a-used-up-timer.md) | `cancel` said `true` of a timer that had been rejected |
 | [cancel-stops-events-for-good](bugs/cancel-stops-events-for-good.md) | Cancelling what `stuck` listed stopped a key's events for good |
 | [cancelled-erasure-locks-an-account](bugs/cancelled-erasure-locks-an-account.md) | A cancelled erasure locked its account for good |
@@ -113,6 +114,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [failed-stat-drops-a-log-file](bugs/failed-stat-drops-a-log-file.md) | One failed `stat` dropped a file of the log |
 | [failed-up-deletes-a-live-world](bugs/failed-up-deletes-a-live-world.md) | `cluster up` deleted a world that had opened |
 | [full-disk-output-is-a-success](bugs/full-disk-output-is-a-success.md) | Commands succeeded though their output was lost |
+| [generic-default-no-longer-compiles](bugs/generic-default-no-longer-compiles.md) | The prelude's `JsonSchema` refused a generic default |
 | [heartbeat-commits-a-stale-tail](bugs/heartbeat-commits-a-stale-tail.md) | A resumed replica applied entries that had never committed, and reported a fork |
 | [hidden-f32-becomes-infinity](bugs/hidden-f32-becomes-infinity.md) | An argument of 1e39 reached an `f32` in a tagged enum as infinity |
 | [high-cursor-reads-before-the-join](bugs/high-cursor-reads-before-the-join.md) | In a restored world, a new member could read what was said before it joined |

@@ -170,7 +170,10 @@ pub(crate) fn decode_object<T: Object>(
     if let Some(more) = &more {
         unknown.get_or_init(|| more.clone());
     }
-    value.keep_decoded(|| Decoded::Other(to_cache(object.clone(), more)));
+    // A later attempt may have to keep the dropped fields, so it must decode afresh.
+    let cached =
+        if reading.has_fields_to_drop::<T>() { Arc::new(()) } else { to_cache(object.clone(), more) };
+    value.keep_decoded(|| Decoded::Other(cached));
     Ok(object)
 }
 

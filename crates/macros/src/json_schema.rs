@@ -13,11 +13,12 @@ const SKIP: &str = "skip_serializing_if";
 /// A copy of the item, which is removed once `schemars` has seen it. So the `impl` is for the original.
 pub fn expand(mut item: DeriveInput) -> TokenStream {
     let api = crate::api_path();
-    let never = quote!(#api::__private::never).to_string();
     item.attrs.retain(|it| READ.iter().any(|name| it.path().is_ident(name)));
     let struct_has_default = option(&item.attrs, "default").is_some();
     for field in fields(&mut item.data).into_iter().filter(|it| may_skip_own_default(it, struct_has_default))
     {
+        let of = &field.ty;
+        let never = quote!(#api::__private::never::<#of>).to_string();
         field.attrs.push(parse_quote!(#[schemars(skip_serializing_if = #never)]));
     }
     quote! {
