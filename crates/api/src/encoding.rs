@@ -170,7 +170,10 @@ pub(crate) fn decode_object<T: Object>(
     if let Some(more) = &more {
         unknown.get_or_init(|| more.clone());
     }
-    value.keep_decoded(|| Decoded::Other(to_cache(object.clone(), more)));
+    // A later attempt may have to keep the dropped fields, so it must decode afresh.
+    let cached =
+        if reading.has_fields_to_drop::<T>() { Arc::new(()) } else { to_cache(object.clone(), more) };
+    value.keep_decoded(|| Decoded::Other(cached));
     Ok(object)
 }
 
@@ -209,7 +212,11 @@ fn decode_task<T: Task>(bytes: &[u8], max_values: usize) -> Result<T> {
     };
     let (mut decoder, values) = (rmp_serde::Deserializer::from_read_ref(bytes), Cell::new(max_values));
     reference::take_wrong_kind();
-    T::deserialize(Shallow::new(&mut decoder, &values)).map_err(|error| explain::<T>(bytes, error))
+    T::deserialize(Shallow::new(&mut decoder, &values))
+        .and_then(|task| {
+            schema::check_narrowed(bytes, &task).map(|()| task).map_err(rmp_serde::decode::Error::Syntax)
+        })
+        .map_err(|error| explain::<T>(bytes, error))
 }
 
 #[cold]

@@ -4,6 +4,7 @@
 //! deliver what they find committed there. So messages are atomic with their task, ordered and durable for
 //! the reasons that every write is. Games use the methods of [`Tx`], and never the types here.
 
+mod ancestor;
 mod log;
 mod stored;
 mod sweep;
@@ -13,10 +14,12 @@ use bytes::Bytes;
 use serde::Serialize;
 use smol_str::SmolStr;
 
+pub use self::ancestor::Starts;
 pub use self::log::{Entry, Log, Window};
 pub use self::stored::{Channel, Inbox, Membership, Notice, Roster};
 pub(crate) use self::sweep::SWEEP;
 pub(crate) use self::unsend::{MEND_PLACES, PLACES_KIND, mend_places};
+pub use crate::numbering::Lineage;
 use crate::{Name, Object, Ref, Result, Tx, WriteGuard, code, encoding, reject};
 
 /// The largest encoded message.

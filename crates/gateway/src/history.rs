@@ -1,0 +1,64 @@
+//! What a gateway knows of the restores and recoveries that have led to its world.
+
+use unzoned_api::channels::{Lineage, Starts};
+use unzoned_api::host::Start;
+use unzoned_wire::feed::{Content, Lens, SubscriptionId};
+
+use crate::context::Context;
+use crate::feeds::Feeds;
+
+/// The default is that of a world that has had none.
+#[derive(Debug, Default)]
+pub struct History {
+    pub(crate) lineage: Lineage,
+    pub(crate) start: Start,
+    /// The same, as far as the map knows.
+    mapped: Start,
+    /// For the next of the earlier worlds' [`Starts`], which are read once.
+    subscription: Option<SubscriptionId>,
+}
+
+impl History {
+    /// Until then, a cursor that seems to be foreign may be an ancestor's.
+    pub(crate) fn is_whole(&self) -> bool {
+        self.subscription.is_none()
+    }
+
+    /// Whether the cursor may be of a recovery that the lineage lacks. Without etcd, only the latest is known.
+    pub(crate) fn may_lack(&self, cursor: u64) -> bool {
+        (self.mapped.restore.max(self.mapped.recovery)..self.start.recovery).contains(&cursor)
+    }
+
+    pub(crate) fn awaits(&self, id: SubscriptionId) -> bool {
+        self.subscription == Some(id)
+    }
+
+    /// Takes in what the map and the cells have said.
+    pub(crate) fn refresh(&mut self, feeds: &mut Feeds, context: &Context) {
+        let layout = context.cells.layout();
+        let (start, mapped) = (layout.start_after(context.last_era), layout.start());
+        if (start, mapped) != (self.start, self.mapped) {
+            (self.start, self.mapped) = (start, mapped);
+            self.lineage.extend(Some(start.recovery).filter(|&it| it > 0));
+            self.add(layout.starts(), feeds, context);
+        }
+    }
+
+    pub(crate) fn handle_ancestor(&mut self, content: Content, feeds: &mut Feeds, context: &Context) {
+        self.subscription.take().into_iter().for_each(|id| feeds.cancel(id));
+        if let Content::Shown(Some(stored)) = content
+            && let Some(starts) = Starts::decode(&stored)
+        {
+            self.add(starts, feeds, context);
+        }
+    }
+
+    fn add(&mut self, Starts { restore, recoveries }: Starts, feeds: &mut Feeds, context: &Context) {
+        if restore > 0 && self.lineage.insert(restore) {
+            let key = Starts::key_before(restore);
+            let home = context.cells.layout().home(&key);
+            self.subscription = Some(feeds.subscribe(key, Lens::Stored, home));
+        }
+        self.lineage.extend(recoveries);
+    }
+}
