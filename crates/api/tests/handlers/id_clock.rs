@@ -191,6 +191,7 @@ fn life_among_leaders_that_are_each_further_ahead_ms() -> u64 {
 fn an_id_holds_though_each_new_leader_has_long_been_further_ahead_than_any_before() {
     let life_ms = life_among_leaders_that_are_each_further_ahead_ms();
     assert!(life_ms >= PERIOD_MS, "an id was forgotten early, after {life_ms} ms");
+    assert!(life_ms <= LONGEST_MS + TICK_MS, "an id went over a tick late, after {life_ms} ms");
 }
 
 /// A known bug: `journal/bugs/jumps-forget-ids.md`.

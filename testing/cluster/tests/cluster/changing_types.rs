@@ -1,9 +1,13 @@
 //! One world, started again and again by older and newer builds of its game.
 
+use std::ops::Range;
+use std::time::Duration;
+
 use serde_json::{Value, json};
 use unzoned_client::{Client, Error};
 use unzoned_e2e::{Cluster, Program, until, within};
 
+use crate::observing::{metrics, sample};
 use crate::{ARCHIVE, call, is_unavailable};
 
 async fn start_as(cluster: &Cluster, build: &str) -> Client {
@@ -84,9 +88,9 @@ async fn after_a_rollback_status_shows_the_rejections_and_dropping_the_field_end
     dropping("hero.sword.rune").succeeds().await;
     cluster.up(&[]).await;
     let client = Client::open(cluster.options(0, "dev-operator:ann")).await.unwrap();
-    sharpen_once_the_field_is_dropped(&client).await;
+    sharpen_in_touch_with_etcd(&cluster, 0..3, &client).await;
     cluster.kill(0).await;
-    act(&client, "sharpen", "bob").await;
+    sharpen_in_touch_with_etcd(&cluster, 1..3, &client).await;
 
     cluster.down().await;
     dropping("").env("ARCHIVE_BUILD", Some("wider")).succeeds().await;
@@ -118,7 +122,10 @@ async fn no_field_is_dropped_until_the_last_node_of_another_build_has_gone_back(
     assert_outdated(&client, "sharpen", "bob", "`rune`").await;
 
     let _older = cluster.start_by_hand(2);
-    sharpen_once_the_field_is_dropped(&client).await;
+    until("word of the rollback", async || !(0..3).any(knows_of_it)).await;
+    // The rejections may last for this long after the last node is done, and no longer.
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    sharpen_in_touch_with_etcd(&cluster, 0..3, &client).await;
 }
 
 /// A known bug: `journal/bugs/drop-fields-left-on.md`.
@@ -142,17 +149,43 @@ async fn known_bug_no_field_is_dropped_after_a_newer_node_has_served_without_etc
     until("the newer node", async || Client::open(cluster.options(2, "dev:bob")).await.is_ok()).await;
     newer.kill().await.unwrap();
     let client = Client::open(cluster.options(0, "dev-operator:ann")).await.unwrap();
-    sharpen_once_the_field_is_dropped(&client).await;
+    until("the field to be dropped", async || sharpens(&client).await).await;
     panic!("the field was dropped, though the newer node has not gone back");
 }
 
-/// A node drops none while it has lost touch with etcd, as it may on a slow machine.
-async fn sharpen_once_the_field_is_dropped(client: &Client) {
-    until("the field to be dropped", async || {
-        match client.call::<Value, _>("sharpen", &json!({"hero": "bob"})).await {
-            Err(Error::Rejected(it)) if ["outdated", "unavailable"].contains(&&*it.code) => false,
-            other => other.map(|_| true).unwrap(),
+/// False if the task is rejected for the rune.
+async fn sharpens(client: &Client) -> bool {
+    within("sharpen", async {
+        loop {
+            match client.call::<Value, _>("sharpen", &json!({"hero": "bob"})).await {
+                Err(error) if is_unavailable(&error) => {}
+                Err(Error::Rejected(it)) if it.code == "outdated" && it.message.contains("`rune`") => {
+                    return false;
+                }
+                other => return other.map(|_| true).unwrap(),
+            }
         }
+    })
+    .await
+}
+
+/// The first try must commit, unless a node shows that it lost touch meanwhile, as it may on a slow machine.
+async fn sharpen_in_touch_with_etcd(cluster: &Cluster, nodes: Range<usize>, client: &Client) {
+    let log = |node| std::fs::read_to_string(cluster.log(&cluster.node(node).name)).unwrap();
+    let spells = || nodes.clone().map(|node| log(node).matches("registered in etcd").count()).sum::<usize>();
+    let are_in_touch = async || {
+        let pages = futures_util::future::join_all(nodes.clone().map(|node| metrics(cluster, node))).await;
+        pages.iter().all(|page| sample(page, "etcd_reachable") == Some(1.0))
+    };
+    until("a task to commit while all nodes are in touch with etcd", async || {
+        let before = spells();
+        if !are_in_touch().await {
+            return false;
+        }
+        let has_committed = sharpens(client).await;
+        let is_explained = async || has_committed || !are_in_touch().await || spells() > before;
+        until("a loss of touch with etcd, which alone excuses `outdated`", is_explained).await;
+        has_committed
     })
     .await;
 }

@@ -10,7 +10,7 @@ pub async fn metrics(cluster: &Cluster, node: usize) -> String {
     http.get(cluster.node(node).admin + "/metrics").send().await.unwrap().text().await.unwrap()
 }
 
-fn sample(metrics: &str, name: &str) -> Option<f64> {
+pub fn sample(metrics: &str, name: &str) -> Option<f64> {
     metrics
         .lines()
         .find_map(|line| line.strip_prefix("unzoned_")?.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
