@@ -18,6 +18,10 @@ The wire is unchanged, and the simulator's links do the same.
 Our first draft would have done harm. It kept the postmark, so the mail itself would have been taken for a repeat, and lost its tasks. Nor may the receipt go ahead: requests that it overtook would have [copies sent again](copies-sent-again-and-again.md).
 A smaller window would only have moved the limit.
 
+## What is left
+
+On links that are narrower still, or shared, such a timer can still stall: [prefetch-stalls-on-a-shared-link](prefetch-stalls-on-a-shared-link.md).
+
 ## What it cost
 
 One small packet more for each mail, while 256 KiB are waiting for a link. Players' own packets still wait their turn: at 10 Mbit/s, a bystander's connection was closed as `unavailable` during such a prefetch.

@@ -25,6 +25,28 @@ fn count(tx: &mut Tx, counter: Ref<Counter>) -> Result<u64> {
     Ok(tx.try_read(counter)?.map_or(0, |it| it.value))
 }
 
+#[derive(Object, Codec, Clone)]
+struct Blob {
+    text: String,
+}
+
+#[task]
+fn fill(tx: &mut Tx, blob: Ref<Blob>) -> Result<()> {
+    tx.create(blob, Blob { text: "x".repeat(1_000_000) })
+}
+
+#[task]
+fn survey_later(tx: &mut Tx, blobs: u32) -> Result<()> {
+    tx.schedule(survey(blobs)).map(drop)
+}
+
+#[task]
+fn survey(tx: &mut Tx, blobs: u32) -> Result<()> {
+    let all = Vec::from_iter((0..blobs).map(Ref::<Blob>::named));
+    tx.prefetch(all.iter().map(Ref::for_read))?;
+    increment(tx, Ref::named("surveys"))
+}
+
 fn main() -> std::process::ExitCode {
-    Game::new().task(add).task(count).main()
+    Game::new().task(add).task(count).task(fill).task(survey_later).scheduled(survey).main()
 }
