@@ -34,4 +34,4 @@ Raise `--election-timeout-ms` on such links. Failovers then take longer.
 
 ## Test
 
-[`prefetch-stalls-on-a-shared-link.py`](../../testing/open-bugs/cases/prefetch-stalls-on-a-shared-link.py) is expected to fail. It gives each node 5 Mbit/s, and waits for `stuck` to list the timer. It depends on timing, so it never fails the build.
+[`prefetch-stalls-on-a-shared-link.py`](../../testing/open-bugs/cases/prefetch-stalls-on-a-shared-link.py) is expected to fail. It gives each node 5 Mbit/s, and waits for `stuck` to list the timer. It showed the bug in two runs of three, so it is marked `timing` and never fails the build.
