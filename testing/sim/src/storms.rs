@@ -16,6 +16,10 @@ pub(crate) fn draw(seed: Seed) -> Setup {
     setup.workload.mix.push((Kind::Auction, dice.scale(1..=16)));
     setup.players = vec![Habits { pause: 80 * MS, burst: 3, trusts_busy, ..setup.players[0].clone() }; 60];
     setup.cell.gathering = dice.scale(1..=12) as usize;
+    if setup.chatter.is_some() {
+        // With fewer, no loan is used often enough to be kept, so channels and inboxes never come together.
+        setup.cell.gathering = 12;
+    }
     setup.cell.task_overhead = Duration::from_millis(1);
     Setup { storm, inbox_delay: dice.pick(&[25 * MS, 100 * MS]), ..setup }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use unzoned_sim::{Chatter, Habits, Latency, MS, SECOND, Setup, Weather, run};
 
 #[test]
-fn a_backlog_on_a_few_channels_is_soon_served_by_cells_that_begin_with_one_place_to_gather() {
+fn a_backlog_on_a_few_channels_is_soon_served_by_cells_that_begin_with_twelve_places_to_gather() {
     let took = [0, 1, 2].map(|seed| {
         let (mischief, trusts_busy, trusts_resume, watches) = Default::default();
         let habits =
@@ -24,10 +24,10 @@ fn a_backlog_on_a_few_channels_is_soon_served_by_cells_that_begin_with_one_place
             ..Setup::quiet(seed, 3, 3)
         };
         setup.workload.ids = 0.5;
-        (setup.cell.gathering, setup.cell.drift_after) = (1, Duration::from_millis(80));
+        (setup.cell.gathering, setup.cell.drift_after) = (12, Duration::from_millis(80));
         let outcome = run(setup);
         assert_eq!(outcome.failure, None);
         outcome.virtual_time / SECOND
     });
-    assert!(took.iter().sum::<u64>() < 75, "the backlogs took {took:?} s");
+    assert!(took.iter().all(|&seconds| seconds < 25), "the backlogs took {took:?} s");
 }

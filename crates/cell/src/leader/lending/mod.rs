@@ -16,7 +16,7 @@ use unzoned_api::Key;
 use unzoned_api::host::{Access, SaltedMap};
 
 use self::backlog::Backlog;
-pub(crate) use self::tending::{Tending, USES_TO_KEEP};
+pub(crate) use self::tending::Tending;
 pub(crate) use self::upkeep::Upkeep;
 use super::Context;
 use super::commit::SMALL_BYTES;

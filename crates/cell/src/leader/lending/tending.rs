@@ -21,7 +21,7 @@ use crate::wire::mail::{Hint, Unnumbered, Want};
 use crate::{CellId, Event, Stage};
 
 /// A loan is kept if it has this many more uses than its owner has in a [`REST`]. A busy place must not follow its visitors.
-pub(crate) const USES_TO_KEEP: u32 = 6;
+const USES_TO_KEEP: u32 = 6;
 /// An object that is asked away this often rests for [`REST`] between loans, though no want waits longer.
 const RESTLESS_PER_S: f32 = 10.0;
 const REST: Duration = Duration::from_millis(22);

@@ -15,7 +15,6 @@ use std::time::Duration;
 use super::job::Job;
 use super::waiting::Waiting;
 use crate::leader::Context;
-use crate::leader::lending::USES_TO_KEEP;
 use crate::leader::objects::Objects;
 use crate::leader::peers::Peers;
 use crate::leader::placement::{FEW_CELLS, Placement};
@@ -29,9 +28,6 @@ const MAX_SHARE: usize = 32;
 const CROWD_SHARE: usize = 12;
 /// There are more places while fewer loans than this are recalled, and fewer while half as many again are.
 const CALM: f32 = 0.12;
-/// Objects that are needed together come together only as loans are kept, which takes several jobs that wait for one.
-/// With fewer places than this they stay apart, and the recalls that this causes would keep the places few.
-const ENOUGH_TO_KEEP: usize = 2 * USES_TO_KEEP as usize;
 /// Fewer loans than this say nothing.
 const SAMPLE: u64 = 64;
 /// While a cell is silent, a job that has waited this long is taken to be waiting for it, and gives up its place.
@@ -97,7 +93,7 @@ impl Admission {
             } else {
                 places
             };
-            self.places = places.max(ENOUGH_TO_KEEP).clamp(self.least_places, MAX_SHARE * self.least_places);
+            self.places = places.clamp(self.least_places, MAX_SHARE * self.least_places);
         }
     }
 
