@@ -1,6 +1,6 @@
-# `workers-await-freezes-the-game`: a C# worker's `await` went on inside `Poll()`
+# `workers-await-freezes-the-game`: a C# worker's `await` goes on inside `Poll()`
 
-Found by an AI model that tested the system and had not written it.
+Found by an AI model that tested the system and had not written it. It is partly fixed.
 
 ## How it showed
 
@@ -8,28 +8,30 @@ A worker awaited the client and then blocked on it, which froze the game. The wo
 
 ## Cause
 
-Since [the last fix](awaits-leave-a-loop-of-threads.md), every thread that had ever polled was the game's, by its id. So was the whole pool, beside a loop that awaits. And the session's end was one task, which belonged to the thread that had connected.
+Since [an earlier fix](awaits-leave-a-loop-of-threads.md), every thread that had ever polled was the game's, by its id. So was the whole pool, beside a loop that awaits. And the session's end was one task, which belonged to the thread that had connected.
 
 ## Fix
 
-One rule replaces those: a call is the game's if it comes from the code that polled last or polls next (`Frames.cs`). Outside the pool, that is the same `Thread`. On the pool it is the same task, carrying the frame's number in an `AsyncLocal`, which follows a loop across its awaits and leaves its workers behind. So a worker on the pool may block again, even beside a loop that awaits.
-
-Each `LogOut()` waits on a task of its own. `Ended` is one task for the code that polled last, and another for everybody else (`Ending.cs`).
+The loop remembers the threads themselves, and not their ids (`GameLoop.cs`). Each `LogOut()` waits on a task of its own (`Ending.cs`).
 
 ## Wrong guesses
 
-To go by `SynchronizationContext` alone would bring back [the first bug](awaits-leave-the-game-loop.md). To go by threads alone fails on the pool, where a worker often gets the thread that the loop has just left.
+The first fix took a call for the game's only if it came from the code that polled last or polled next, which it followed across the pool with an `AsyncLocal`. That [sent the game's own code to other threads](awaits-leave-a-loop-that-waits-first.md), which is worse, and was undone.
+
+To keep that rule, with the whole pool as one thread, would still fail a game whose own threads share out each frame's calls and its poll. To go by `SynchronizationContext` alone would bring back [the first bug](awaits-leave-the-game-loop.md).
 
 ## What it cost
 
-A few small allocations for each poll and each call.
+A task for each `LogOut()`.
 
 ## What remains
 
-Until the next poll, two kinds of code cannot be told from the loop: the thread that has just handed it over, and a worker that a loop which awaits has started in this frame, once it has awaited something else. Beside a loop that a timer drives, so is a worker that has awaited and then lands on the thread of the frame's poll.
+Three kinds of worker still go on inside `Poll()`, and freeze the game if they then block on the client.
+
+- A thread that has handed the loop over. It looks like one of the game's that will poll again: `known_bug_a_thread_that_has_handed_the_loop_over_is_still_the_games`.
+- A worker on the pool, beside a loop that has changed threads and is polled there: `known_bug_a_worker_on_the_pool_is_taken_for_a_loop_that_awaits`.
+- A worker that awaits `Ended`. All who await one task go on in the same place, and a task for each caller would break `await Task.WhenAny(client.Ended, other) == client.Ended`: `known_bug_a_workers_await_of_the_end_goes_on_inside_a_poll`.
 
 ## Tests
 
-Three tests in `ClientTests.cs` with "worker" in their names failed without the fix, and pass on .NET and Mono. The case that first showed it now passes.
-
-"awaits go on inside a poll though the loop has moved to another thread" made its second call from a `Task.Run` that never polled, which is a worker. It now makes it from a loop that has awaited, and asserts the same.
+In `ClientTests.cs`, "a worker that gets the id of a thread that has polled is still a worker" and "the game's awaits of a logout and of the end go on inside a poll, and a worker's of a logout does not" failed without the fix. Of the four cases that first showed it, those two pass, and the other two still freeze.

@@ -32,7 +32,7 @@ namespace Unzoned
         }
 
         /// <summary>Completes with the reason when the session is over.</summary>
-        public Task<SessionException> Ended => ending.Shared();
+        public Task<SessionException> Ended => ending.Shared;
 
         /// <summary>Whether it is connected, and to which node.</summary>
         public Status Status { get { lock (host.Gate) return session.Status; } }

@@ -2,6 +2,7 @@
 
 using System;
 using System.Collections.Generic;
+using System.Runtime.CompilerServices;
 using System.Threading;
 
 namespace Unzoned
@@ -12,7 +13,11 @@ namespace Unzoned
         readonly Queue<(SendOrPostCallback Run, object? State)> posted = new Queue<(SendOrPostCallback, object?)>();
         /// <summary>While this thread completes a task: for which loop, and what that has posted to it.</summary>
         [ThreadStatic] static (GameLoop? Loop, Action? Posted) completing;
-        readonly Frames frames = new Frames();
+        /// <summary>The threads that have polled. Not their ids, which new threads get when they have ended.</summary>
+        readonly ConditionalWeakTable<Thread, object> pollers = new ConditionalWeakTable<Thread, object>();
+        int pollerCount;
+
+        internal static (Thread Thread, bool IsPooled) ThisThread => (Thread.CurrentThread, Thread.CurrentThread.IsThreadPoolThread);
 
         /// <inheritdoc/>
         public override void Post(SendOrPostCallback callback, object? state)
@@ -38,7 +43,11 @@ namespace Unzoned
             {
                 if (posted.Count == 0 && wait != TimeSpan.Zero) Monitor.Wait(posted, wait);
                 due = posted.Count;
-                frames.Begin();
+                if (!pollers.TryGetValue(Thread.CurrentThread, out _))
+                {
+                    pollers.Add(Thread.CurrentThread, new object());
+                    pollerCount++;
+                }
             }
             var before = Current;
             SetSynchronizationContext(this);
@@ -53,8 +62,11 @@ namespace Unzoned
             return due > 0;
         }
 
-        /// <summary>Returns what tells whether the calling code is the game's, and not a worker's. See <see cref="Frames"/>.</summary>
-        internal Func<bool> NoteCaller() => Current == this || completing.Loop == this ? () => true : frames.NoteCaller();
+        /// <summary>During a poll: whether the game may have run on that thread. One that moves about the pool may have run on any of its threads.</summary>
+        internal bool IsGames((Thread Thread, bool IsPooled) caller)
+        {
+            lock (posted) return pollers.TryGetValue(caller.Thread, out _) || caller.IsPooled && ThisThread.IsPooled && pollerCount > 1;
+        }
 
         /// <summary>
         /// Completes a task so that all who await it go on at once, on this thread. An <c>await</c> that began outside a poll has no

@@ -1,6 +1,7 @@
 // A task that the game awaits, and the way that it completes, so that the `await` goes on on the game's thread.
 
 using System;
+using System.Threading;
 using System.Threading.Tasks;
 
 namespace Unzoned
@@ -9,14 +10,13 @@ namespace Unzoned
     {
         readonly TaskCompletionSource<T> source;
         readonly GameLoop? loop;
-        readonly Func<bool>? isGames;
+        readonly (Thread Thread, bool IsPooled) caller = GameLoop.ThisThread;
 
         public Promise(Options options)
         {
             // On the thread pool, whoever awaits it must not hold up the callbacks behind it.
             source = new TaskCompletionSource<T>(options.Context == null ? TaskCreationOptions.RunContinuationsAsynchronously : TaskCreationOptions.None);
             loop = options.Context as GameLoop;
-            isGames = loop?.NoteCaller();
         }
 
         public Task<T> Task => source.Task;
@@ -29,7 +29,7 @@ namespace Unzoned
         /// <summary>A worker's code may block, so it is not brought onto the game's thread.</summary>
         void Complete(Action complete)
         {
-            if (loop != null && isGames!()) loop.CompleteHere(complete);
+            if (loop != null && loop.IsGames(caller)) loop.CompleteHere(complete);
             else complete();
         }
     }
