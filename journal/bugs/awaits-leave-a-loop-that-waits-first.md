@@ -28,4 +28,4 @@ As before that fix, a call is taken for a worker's if the loop leaves its thread
 
 ## Tests
 
-"awaits go on inside a poll though the loop has moved to another thread, as an async one does" is back as it was. It failed without this fix, as did "awaits go on inside a poll though one thread of the game's calls while others poll" and "a loop that awaits twice in a frame's own method keeps its awaits". The case that first showed it now passes.
+"awaits go on inside a poll though the loop has moved to another thread, as an async one does" is back as it was. It failed without this fix, as did "awaits go on inside a poll though one thread of the game's calls while others poll" and, on Mono, "a loop that awaits twice in a frame's own method keeps its awaits". The case that first showed it now passes.

@@ -190,14 +190,14 @@ namespace Unzoned.Tests
             { "a worker that gets the id of a thread that has polled is still a worker", async () =>
             {
                 var (it, awaits) = (new ClientTests(), new List<Task<bool>>());
-                OnNewThread(() => it.Frame());
-                for (int seq = 1; seq <= 20; seq++)
+                for (int n = 0; n < 20; n++) OnNewThread(() => it.Frame());
+                for (int n = 0; n < 20; n++)
                 {
                     GC.Collect();
                     GC.WaitForPendingFinalizers();
                     OnNewThread(() => awaits.Add(it.GoesOnInFrame(it.client.Call("go"))));
-                    OnNewThread(() => it.Frame(seq));
                 }
+                it.Frame(Enumerable.Range(1, 20).ToArray());
                 Assert.Same(await Task.WhenAll(awaits), new bool[20]);
             } },
             { "known_bug_a_thread_that_has_handed_the_loop_over_is_still_the_games", async () =>
