@@ -18,6 +18,7 @@ pub use self::ancestor::Starts;
 pub use self::log::{Entry, Log, Window};
 pub use self::stored::{Channel, Inbox, Membership, Notice, Roster};
 pub(crate) use self::sweep::SWEEP;
+pub(crate) use self::unsend::{MEND_PLACES, PLACES_KIND, mend_places};
 pub use crate::numbering::Lineage;
 use crate::{Name, Object, Ref, Result, Tx, WriteGuard, code, encoding, reject};
 
