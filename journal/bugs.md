@@ -33,12 +33,13 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `known_bug_two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
 | [founder-is-a-world-of-one](bugs/founder-is-a-world-of-one.md) | `known_bug_a_founder_that_goes_back_with_etcd_to_before_the_world_grew_serves_nothing_old` |
 | [csharp-null-beside-a-skip](bugs/csharp-null-beside-a-skip.md#what-is-left) | `known_bug_an_address_that_a_reply_skips_is_read_as_null`, in C# |
+| [awaits-leave-a-loop-that-waits-first](bugs/awaits-leave-a-loop-that-waits-first.md#what-remains) | `known_bug_a_loops_call_is_a_workers_if_the_loop_leaves_that_thread_without_a_poll`, in C# |
+| [workers-await-freezes-the-game](bugs/workers-await-freezes-the-game.md#what-remains) | `known_bug_a_thread_that_has_handed_the_loop_over_is_still_the_games`, `known_bug_a_worker_on_the_pool_is_taken_for_a_loop_that_awaits` and `known_bug_a_workers_await_of_the_end_goes_on_inside_a_poll`, in C# |
 | [left-out-tagged-struct](bugs/left-out-tagged-struct.md#what-is-left) | `known_bug_a_tagged_struct_that_would_be_left_out_gains_a_field_that_takes_no_sample` |
 | [socket-address-is-typed-as-text](bugs/socket-address-is-typed-as-text.md) | `known_bug_a_socket_address_in_a_struct_is_not_typed_as_a_string` |
 | [erased-event-stays-in-a-readers-session](bugs/erased-event-stays-in-a-readers-session.md#what-it-does-not-cover) | `known_bug_an_erasure_finds_a_batch_that_was_read_before_batches_were_listed`, `known_bug_an_erasure_finds_a_batch_that_a_reader_got_by_repeating_an_id` |
 | [drop-fields-left-on](bugs/drop-fields-left-on.md#what-it-does-not-cover) | `known_bug_no_field_is_dropped_after_a_newer_node_has_served_without_etcd` |
 | [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#the-other-clients) | `known_bug_a_number_that_an_f32_cannot_hold_is_a_bad_reply`, in the Rust client |
-| [workers-await-freezes-the-game](bugs/workers-await-freezes-the-game.md#what-remains) | `known_bug_a_thread_that_has_handed_the_loop_over_is_the_games_until_the_next_poll`, in C# |
 | [split-takes-every-cell](bugs/split-takes-every-cell.md) | `known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six` |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
 
@@ -61,6 +62,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [answer-outlives-its-session](bugs/answer-outlives-its-session.md) | An answer was lost if the try outlasted the node's session |
 | [await-restore-joins-a-live-world](bugs/await-restore-joins-a-live-world.md) | Nodes that waited for a restore took a live world's cells |
 | [awaits-leave-a-loop-of-threads](bugs/awaits-leave-a-loop-of-threads.md) | C# awaits left a game loop whose frames run on several threads of its own |
+| [awaits-leave-a-loop-that-waits-first](bugs/awaits-leave-a-loop-that-waits-first.md) | C# awaits left a game loop that waits before it polls |
 | [awaits-leave-an-async-loop](bugs/awaits-leave-an-async-loop.md) | C# awaits left a game loop that awaits its next frame |
 | [awaits-leave-the-game-loop](bugs/awaits-leave-the-game-loop.md) | C# awaits went on on the thread pool |
 | [bad-file-blocks-a-revocation](bugs/bad-file-blocks-a-revocation.md) | A bad file of keys kept a replaced secret in use |
@@ -270,7 +272,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [watches-depose-every-leader](bugs/watches-depose-every-leader.md) | Thousands of slow views caused elections without end |
 | [weak-login-keys](bugs/weak-login-keys.md) | Keys were judged by their length in bytes |
 | [widened-erasure-keeps-timers](bugs/widened-erasure-keeps-timers.md) | A release added `cancel_on_erase` during an erasure, and the timer ran |
-| [workers-await-freezes-the-game](bugs/workers-await-freezes-the-game.md) | A C# worker's `await` went on inside `Poll()`, and froze the game when it blocked |
+| [workers-await-freezes-the-game](bugs/workers-await-freezes-the-game.md) | A C# worker's `await` went on inside `Poll()`, after `LogOut()` or with a dead thread's id |
 | [year-10000-ends-a-node](bugs/year-10000-ends-a-node.md) | A clock beyond the year 9999 ended a node |
 | [wrong-folder-erases-the-milestone](bugs/wrong-folder-erases-the-milestone.md) | A start on a wrong folder made etcd pass the next old copy |
 | [year-10000-with-tls](bugs/year-10000-with-tls.md) | A certificate ended a node whose clock was beyond 9999 |
