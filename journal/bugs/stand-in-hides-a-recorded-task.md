@@ -14,9 +14,11 @@ A node admitted `$expired` for a task, and was cut off before it ran. Another de
 
 What has been written counts as a copy only of the very same task.
 
+The first version remembered nothing of a task that was written as sent for its answer, so its original was written again. The simulator caught that, in ten of about 2,000 new seeds and in a kept one.
+
 ## What it cost
 
-If a task reaches the recorder seconds after its own repeat, the trace has both.
+If a task reaches the recorder seconds after its own `$expired`, the trace has both.
 
 ## Test
 

@@ -38,9 +38,9 @@ pub(crate) struct Splicer {
 struct Track {
     /// In rising order of `seq`, and then of time. All but successors are after those that have passed.
     waiting: VecDeque<Waiting>,
-    /// The highest `ack` that has been written, and the number and fingerprint of each written task above it.
+    /// The highest `ack` that has been written, and the number and digest of each written task above it.
     ack: Seq,
-    unacknowledged: Vec<(Seq, Option<u64>)>,
+    unacknowledged: Vec<(Seq, u64)>,
     /// The tasks that have been written, or counted as missing.
     passed: Option<RangeInclusive<Seq>>,
     /// One that had not run yet has passed. Those after it cannot be from before the recording.
@@ -107,14 +107,14 @@ impl Splicer {
         loop {
             let Reverse((at_us, session, seq)) = self.due.peek().filter(|due| due.0.0 <= horizon_us)?;
             if let Some(track) = self.tracks.get_mut(session)
-                && let Some(Waiting { sent, fingerprint, .. }) = track.take_due(*at_us, *seq)
+                && let Some(Waiting { sent, .. }) = track.take_due(*at_us, *seq)
             {
                 self.bytes -= sent.weight();
                 self.written_until_us = self.written_until_us.max(*at_us);
                 if !(self.from_us..self.until_us.unwrap_or(u64::MAX)).contains(&self.written_until_us) {
                     continue;
                 }
-                track.remember(&sent, fingerprint);
+                track.remember(&sent);
                 let skipped = track.pass(sent.seq, self.written_until_us);
                 self.missing = self.missing.saturating_add(skipped);
                 if !track.has_had_new {
@@ -142,15 +142,15 @@ impl Track {
         self.waiting.remove(place)
     }
 
-    /// What has been written without a fingerprint cannot be replaced any more, so it stands for no task that has one.
+    /// What has been written cannot be replaced any more, so it stands for no other task.
     fn has_written_another(&self, seq: Seq, fingerprint: Option<u64>) -> bool {
         let mut written = self.unacknowledged.iter().filter(|it| it.0 == seq).peekable();
-        fingerprint.is_some() && written.peek().is_some() && written.all(|it| it.1 != fingerprint)
+        fingerprint.is_some() && written.peek().is_some() && written.all(|it| Some(it.1) != fingerprint)
     }
 
-    fn remember(&mut self, sent: &Sent, fingerprint: Option<u64>) {
+    fn remember(&mut self, sent: &Sent) {
         self.ack = self.ack.max(sent.ack);
-        self.unacknowledged.push((sent.seq, fingerprint));
+        self.unacknowledged.push((sent.seq, sent.digest()));
         self.unacknowledged.retain(|&(seq, _)| seq > self.ack);
         if self.unacknowledged.len() > MAX_FINGERPRINTS {
             self.unacknowledged.remove(0);

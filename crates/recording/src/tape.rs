@@ -40,8 +40,12 @@ impl Sent {
     /// Tells it from another task of the same number. `None` if it only fetches an answer or gives a task up, and so
     /// stands for whichever has that number.
     pub(crate) fn fingerprint(&self) -> Option<u64> {
-        let hash = || BuildHasherDefault::<DefaultHasher>::new().hash_one((&self.name, &self.args, &self.id));
-        (!self.had_run && self.name != STAND_IN).then(hash)
+        (!self.had_run && self.name != STAND_IN).then(|| self.digest())
+    }
+
+    /// Of what a trace shows it to be.
+    pub(crate) fn digest(&self) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::new().hash_one((&self.name, &self.args, &self.id))
     }
 
     /// Appends its line of a trace.
