@@ -11,7 +11,7 @@ use unzoned_wire::CellId;
 
 use crate::error::{Result, Trouble, contain};
 use crate::folder::{Folder, Mark};
-use crate::lineage::{Loss, Position, Verdict, Witness};
+use crate::lineage::{End, Loss, Position, Verdict, Witness};
 use crate::log::{Change, Log};
 use crate::objects::Objects;
 use crate::record::{self, sync_dir};
@@ -150,15 +150,21 @@ impl Engines {
         objects.finish_recovery()?;
         let mut loss = Loss::read(folder.root())?;
         let (of_log, of_objects) = (log.pairing().position(), objects.pairing().position());
+        let ends = ends(&log, &objects)?;
         // If the last process was killed before its sync, the log's tail is so far only in memory.
-        let verdict =
-            log.begin_run(|history| synced.witness.begin(options, of_log, of_objects, history, &mut loss))?;
+        let verdict = log.begin_run(|history| {
+            history.open(ends);
+            synced.witness.begin(options, of_log, of_objects, history, &mut loss)
+        })?;
         Ok(Engines { log, objects, synced, verdict, loss: Mutex::new(loss), is_scrubbed: false.into() })
     }
 
     pub(crate) fn cells(&self) -> Vec<CellId> {
-        let cells: BTreeSet<_> = self.log.cells().into_iter().chain(self.objects.cells()).collect();
-        cells.into_iter().collect()
+        cells(&self.log, &self.objects).into_iter().collect()
+    }
+
+    pub(crate) fn ends(&self) -> Result<Vec<End>> {
+        ends(&self.log, &self.objects)
     }
 
     /// The first step commits to it, and a start after a crash takes the rest.
@@ -167,6 +173,21 @@ impl Engines {
         self.log.write([(cell, &Change::Erase)])?;
         self.objects.finish_erasing(cell)
     }
+}
+
+fn cells(log: &Log, objects: &Objects) -> BTreeSet<CellId> {
+    log.cells().into_iter().chain(objects.cells()).collect()
+}
+
+fn ends(log: &Log, objects: &Objects) -> Result<Vec<End>> {
+    let mut ends = Vec::new();
+    for cell in cells(log, objects) {
+        let stored = objects
+            .last_checkpoint(cell)?
+            .map(|it| unzoned_wire::Position { term: it.term, index: it.index });
+        ends.extend(log.last(cell).max(stored).map(|end| (cell, end)));
+    }
+    Ok(ends)
 }
 
 fn check_pair(log: Pairing, objects: Pairing) -> Result<()> {

@@ -252,7 +252,8 @@ impl Store {
     pub fn review_loss(&self, caught_up_under: Option<u64>) -> Result<(), Fault> {
         let mut loss = self.engines.loss.lock();
         if caught_up_under == Some(self.lineage()) {
-            self.amend_history(History::catch_up)?;
+            let ends = self.alarm.guard(|| self.engines.ends())?;
+            self.amend_history(|history| history.catch_up(&ends))?;
             self.alarm.guard(|| Ok(loss.forget().and_then(|()| loss.forget_accepted())?))?;
         } else if self.alarm.guard(|| Ok(loss.is_accepted()?))? {
             self.amend_history(History::accept_loss)?;

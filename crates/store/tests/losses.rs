@@ -321,13 +321,15 @@ fn known_bug_a_folder_that_began_with_an_empty_etcd_is_not_marked_when_an_earlie
     assert!(!shows_a_loss_after_a_reboot(&new, restored), "the new folder is marked");
 }
 
-/// An empty folder catches up without etcd, on a machine whose clock is years behind. Returns what etcd then learns.
-fn catch_up_in_the_past(machine: &Machine) -> Option<Milestone> {
+/// An empty folder catches up without etcd, on a machine whose clock is years behind. One cell then goes on.
+/// Returns what etcd learns.
+fn catch_up_in_the_past(machine: &Machine, cell: u32) -> Option<Milestone> {
     let node =
         Node::with(Options { awaits_check: true, clock_us: Some(1 << 50), ..machine.options() }).unwrap();
     write_log(&node);
     assert!(node.store.has_loss_to_review());
     node.store.review_loss(Some(lineage(&node))).and_then(|()| node.store.note_checked()).unwrap();
+    node.replica(cell).unwrap().ask(append(4..=4, 1)).unwrap();
     node.store.milestone()
 }
 
@@ -337,15 +339,44 @@ fn catch_up_in_the_past(machine: &Machine) -> Option<Milestone> {
 fn known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind() {
     let (old, new) = (Machine::new(), Machine::new());
     let witnessed = run_after(&old, None, 1);
-    catch_up_in_the_past(&new);
+    catch_up_in_the_past(&new, 1);
     assert!(!shows_a_loss_after_a_reboot(&new, witnessed), "the new folder is marked");
 }
 
-/// A known bug: `journal/bugs/slow-clock-misorders-disks.md`.
 #[test]
-#[should_panic(expected = "the old folder is not marked")]
-fn known_bug_a_return_to_the_old_disk_is_noticed_though_the_clock_of_the_new_one_was_far_behind() {
+fn a_return_to_the_old_disk_is_noticed_though_the_clock_of_the_new_one_was_far_behind() {
     let (old, new) = (Machine::new(), Machine::new());
     run_after(&old, None, 1);
-    assert!(shows_a_loss_after_a_reboot(&old, catch_up_in_the_past(&new)), "the old folder is not marked");
+    assert!(shows_a_loss_after_a_reboot(&old, catch_up_in_the_past(&new, 1)), "the old folder is not marked");
+}
+
+#[test]
+fn the_note_shows_that_return_too() {
+    let machine = Machine::new();
+    let (_, old) = (run_after(&machine, None, 1), machine.copy());
+    drop_proof(machine.memory.path(), &machine.options().identity).unwrap();
+    machine.put_back(&Image::default());
+    catch_up_in_the_past(&machine, 1);
+    machine.put_back(&old);
+    assert!(machine.start().store.has_lost_writes(CellId(1)));
+}
+
+#[test]
+fn neither_its_own_later_terms_nor_its_milestones_hide_that_return_until_the_loss_is_accepted() {
+    for cell in [1, 2] {
+        let (old, new) = (Machine::new(), Machine::new());
+        run_after(&old, None, 1);
+        old.start().replica(cell).unwrap().ask(append(4..=9, 5)).unwrap();
+        let (copy, of_new) = (old.copy(), catch_up_in_the_past(&new, cell));
+        let node = old.start();
+        node.store.hear_of(of_new.unwrap()).unwrap();
+        assert!(node.store.has_lost_writes(CellId(cell)));
+        let passed_on = node.store.milestone();
+        drop(node);
+        old.put_back(&copy);
+        assert!(shows_a_loss_after_a_reboot(&old, passed_on));
+        let code = old.start().store.loss_code().unwrap();
+        assert!(accept_loss(old.disk.path(), &code).unwrap());
+        assert!(!shows_a_loss_after_a_reboot(&old, of_new));
+    }
 }

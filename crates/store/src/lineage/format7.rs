@@ -65,6 +65,7 @@ pub(super) fn claim_of_note(
             last: last_of(note, epoch | AFTER_WRONG_FOLDERS),
             stray_epoch: UPGRADE,
             stray_cells: touched,
+            ..Claim::default()
         },
         None => Claim { last, ..Claim::default() },
     }

@@ -9,11 +9,14 @@
 //!
 //! A folder that has caught up in the place of another cannot name all that one's runs. It *settles* all up to an epoch.
 //! Each epoch is later than all that its folder has heard of. The clock puts it after the others, unless it has gone back.
+//! So it settles only entries within its [`Bounds`].
 
 use serde::{Deserialize, Serialize};
-use unzoned_wire::disk::{Claim, Stamp};
+use unzoned_wire::CellId;
+use unzoned_wire::disk::{Claim, Ends, Stamp};
 
 use super::Position;
+use super::bounds::Bounds;
 use super::format7::{ANY_RUN, UPGRADE, follows_wrong_folders};
 use super::loss::{ALL_CELLS, Cells};
 
@@ -22,6 +25,8 @@ const RUNS_KEPT: usize = 1024;
 
 /// The last write with entries of one epoch, and the cells that have logged any in it.
 pub(crate) type Stretch = (Stamp, Cells);
+/// The last entry that a folder has of a cell.
+pub(crate) type End = (CellId, unzoned_wire::Position);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct History {
@@ -33,6 +38,12 @@ pub(crate) struct History {
     owed: u64,
     /// It has neither heard from etcd nor caught up since a start that proved nothing. So it may have a loss unawares.
     pub(crate) is_unchecked: bool,
+    /// Stored by themselves. An earlier release kept none.
+    #[serde(skip)]
+    pub(crate) bounds: Option<Bounds>,
+    /// The cell that logged last is first.
+    #[serde(skip)]
+    ends: Vec<End>,
 }
 
 impl History {
@@ -43,6 +54,25 @@ impl History {
         let names = [id, run].into_iter().filter(|_| write > 0);
         let runs = names.map(|run| (Stamp { epoch: UPGRADE, run, write }, 0)).collect();
         History { runs, ..History::default() }
+    }
+
+    /// Takes in what a start has found.
+    pub(crate) fn open(&mut self, ends: Vec<End>) {
+        if self.bounds.is_none() {
+            self.bounds().owe(ends.iter().copied());
+            self.bounds().settle();
+        }
+        self.ends = ends;
+    }
+
+    fn bounds(&mut self) -> &mut Bounds {
+        self.bounds.get_or_insert_default()
+    }
+
+    /// `None` if the cell is erased.
+    pub(crate) fn move_end(&mut self, cell: CellId, end: Option<unzoned_wire::Position>) {
+        self.ends.retain(|&(it, _)| it != cell);
+        self.ends.splice(..0, end.map(|end| (cell, end)));
     }
 
     /// A mark that format 7 left stands for whatever the folder lacks from that time.
@@ -92,8 +122,15 @@ impl History {
         self.end_of(stamp).is_some()
     }
 
-    fn has(&self, stamp: Stamp) -> bool {
-        stamp.epoch <= self.settled || self.reaches(stamp)
+    /// The cells of which it lacks entries up to the claim's last write.
+    fn misses(&self, claim: &Claim) -> Cells {
+        if self.reaches(claim.last) {
+            0
+        } else if claim.last.epoch > self.settled {
+            ALL_CELLS
+        } else {
+            self.bounds.as_ref().map_or(0, |bounds| bounds.passed_by(&claim.ends))
+        }
     }
 
     /// What is to take the place of a write that the folder has.
@@ -112,11 +149,7 @@ impl History {
 
     /// The cells that may have logged entries which are not here.
     pub(super) fn lacks(&self, claim: Claim) -> Cells {
-        match self.has(claim.last) {
-            false => ALL_CELLS,
-            true if claim.stray_epoch > self.settled => claim.stray_cells,
-            true => 0,
-        }
+        self.misses(&claim) | if claim.stray_epoch > self.settled { claim.stray_cells } else { 0 }
     }
 
     /// Returns the cells to mark as having lost writes, unless the loss is one for which `marked` have been already.
@@ -126,16 +159,21 @@ impl History {
         }
         let cells = Some(self.lacks(claim)).filter(|&cells| cells != 0)?;
         let epoch = claim.last.epoch.max(claim.stray_epoch);
-        let is_news = epoch > self.owed || cells & !marked != 0;
+        let is_news = self.bounds().owe(claim.ends.iter()) && self.misses(&claim) != 0
+            || epoch > self.owed
+            || cells & !marked != 0;
         self.owed = self.owed.max(epoch).max(self.latest().0.epoch);
         is_news.then_some(cells)
     }
 
     /// What a witness that had `claim` is to keep from now on.
     pub(crate) fn pass_on(&self, mut claim: Claim) -> Claim {
-        if self.has(claim.last) {
+        if self.misses(&claim) == 0 {
             let strays = if self.lacks(claim) == 0 { Claim::default() } else { claim };
-            return Claim { last: self.successor(claim.last), ..strays };
+            let last = self.successor(claim.last);
+            let ends =
+                if last != claim.last && last.epoch > UPGRADE { Ends::of(&self.ends) } else { claim.ends };
+            return Claim { last, ends, ..strays };
         }
         for (stamp, cells) in self.runs.iter().take_while(|(stamp, _)| *stamp > claim.last) {
             claim.stray_epoch = claim.stray_epoch.max(stamp.epoch);
@@ -147,9 +185,9 @@ impl History {
     /// One claim for two, as when etcd is restored under a running node.
     pub(crate) fn join(&self, one: Claim, other: Claim) -> Claim {
         self.pass_on(Claim {
-            last: std::cmp::max_by_key(one.last, other.last, |&it| (!self.has(it), it)),
             stray_epoch: one.stray_epoch.max(other.stray_epoch),
             stray_cells: one.stray_cells | other.stray_cells,
+            ..std::cmp::max_by_key(one, other, |it| (self.misses(it), it.last))
         })
     }
 
@@ -160,10 +198,12 @@ impl History {
     /// An operator has given up what the folder is known to lack.
     pub(crate) fn accept_loss(&mut self) {
         self.settle(self.owed);
+        self.bounds().settle();
     }
 
     /// Every replica has caught up, so the folder has replaced whichever came before it.
-    pub(crate) fn catch_up(&mut self) {
+    pub(crate) fn catch_up(&mut self, ends: &[End]) {
+        self.bounds().owe(ends.iter().copied());
         self.accept_loss();
         self.settle(self.latest().0.epoch);
         self.is_unchecked = false;

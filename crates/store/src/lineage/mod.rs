@@ -12,6 +12,7 @@
 //!
 //! A disk that is not proved need not have lost anything. [`history`] says when it has.
 
+mod bounds;
 mod folder;
 mod format7;
 mod history;
@@ -33,7 +34,7 @@ use unzoned_wire::disk::{Claim, Milestone, Stamp};
 pub use self::folder::{DEFAULT_PROOF_DIR, drop_proof};
 use self::format7::Earlier;
 pub(crate) use self::format7::settle_replaced;
-pub(crate) use self::history::{History, Stretch};
+pub(crate) use self::history::{End, History, Stretch};
 use self::loss::Cells;
 pub use self::loss::accept_loss;
 pub(crate) use self::loss::{ALL_CELLS, Loss, bit};
@@ -46,7 +47,9 @@ const CLAIM: &[u8] = b"claim";
 const EARLIER: &[u8] = b"earlier";
 /// Of a [`Note`]'s record. A [`Claim`]'s follows it, and then zeros.
 const NOTE_BYTES: usize = 72;
-const FILE_BYTES: usize = 160;
+const FILE_BYTES: usize = 1024;
+/// Of an earlier release's file, whose claim has no ends.
+const SHORT_FILE_BYTES: usize = 160;
 /// The boot of a note that is to prove nothing.
 const RETRACTED: u64 = 0;
 /// A write of the note that takes longer than this costs the proof, if it is the last.
@@ -82,7 +85,7 @@ pub(crate) struct Note {
 
 /// What follows a [`Note`] in its file.
 enum Sequel {
-    Claim(Claim),
+    Claim(Box<Claim>),
     Format7(Option<Earlier>),
 }
 
@@ -125,6 +128,11 @@ impl Note {
         let note = record::decode(NOTE, first).ok()?;
         if bytes.len() == FILE_BYTES && record::begins::<Claim>(CLAIM, rest) {
             return Some((note, Sequel::Claim(postcard::from_bytes(rest).ok()?)));
+        }
+        if bytes.len() == SHORT_FILE_BYTES && record::begins::<(Stamp, u64, Cells)>(CLAIM, rest) {
+            let (last, stray_epoch, stray_cells) = postcard::from_bytes(rest).ok()?;
+            let claim = Claim { last, stray_epoch, stray_cells, ..Claim::default() };
+            return Some((note, Sequel::Claim(claim.into())));
         }
         let earlier = (!rest.is_empty()).then(|| record::decode(EARLIER, rest)).transpose().ok()?;
         Some((note, Sequel::Format7(earlier)))
@@ -200,7 +208,7 @@ impl Reading {
             None => Err(Doubt::DamagedNote),
         };
         let claim_of = |(note, sequel)| match sequel {
-            Sequel::Claim(claim) => claim,
+            Sequel::Claim(claim) => *claim,
             Sequel::Format7(earlier) => format7::claim_of_note(note, earlier, boot, history, marked),
         };
         let twins =
@@ -447,6 +455,26 @@ mod tests {
     #[test]
     fn a_note_has_the_size_by_which_it_is_told_from_what_follows() {
         assert_eq!(record::encode(NOTE, &A_NOTE).len(), NOTE_BYTES);
+    }
+
+    #[test]
+    fn a_claim_is_read_back_from_the_longest_note_and_from_one_without_ends() {
+        let read = |bytes: &[u8]| match Note::parse(bytes) {
+            Some((_, Sequel::Claim(claim))) => *claim,
+            _ => panic!("it has no claim"),
+        };
+        let most = u64::MAX;
+        let last = Stamp { epoch: most, run: most, write: most };
+        let short = Claim { last, stray_epoch: most, stray_cells: most, ..Claim::default() };
+        let mut bytes = [record::encode(NOTE, &A_NOTE), record::encode(CLAIM, &(last, most, most))].concat();
+        bytes.resize(SHORT_FILE_BYTES, 0);
+        assert_eq!(read(&bytes), short);
+
+        let end = (unzoned_wire::CellId(u32::MAX), unzoned_wire::Position { term: most, index: most });
+        let (long, file) =
+            (Claim { ends: vec![end; 100].into(), ..short }, tempfile::NamedTempFile::new().unwrap());
+        { A_NOTE }.write_to(file.as_file(), long).unwrap();
+        assert_eq!(read(&fs::read(&file).unwrap()), long);
     }
 
     #[test]

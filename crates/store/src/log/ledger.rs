@@ -26,6 +26,7 @@ const SEAL_REGION: u64 = 0;
 const SEAL: &[u8] = b"z";
 /// Beside the seal: the folder's history, and its latest stretch, which changes with every write of entries.
 pub(super) const HISTORY: &[u8] = b"y";
+pub(super) const BOUNDS: &[u8] = b"bounds";
 pub(super) const LATEST: &[u8] = b"l";
 /// In some logs that have no history: how far their milestones were ahead of their writes.
 pub(super) const SKIPPED: &[u8] = b"k";

@@ -23,7 +23,7 @@ use unzoned_wire::disk::{Append, Entry};
 use unzoned_wire::query::ENTRY_OVERHEAD_BYTES;
 
 use self::files::{Files, Meter};
-use self::ledger::{HISTORY, LATEST, Ledger, SKIPPED};
+use self::ledger::{BOUNDS, HISTORY, LATEST, Ledger, SKIPPED};
 use crate::engines::{Pairing, Start, Synced};
 use crate::error::{Result, Trouble, contain, contain_with_pool};
 use crate::lineage::{History, Position, Stretch, bit};
@@ -133,6 +133,10 @@ impl Log {
         self.ledger.lock().outlines().get(&cell)?.state.clone()
     }
 
+    pub(crate) fn last(&self, cell: CellId) -> Option<unzoned_wire::Position> {
+        self.ledger.lock().outlines().get(&cell)?.last()
+    }
+
     pub(crate) fn stats(&self) -> Stats {
         self.meter.stats()
     }
@@ -168,6 +172,7 @@ impl Log {
     fn write_history(&self, history: &mut History) -> Result<()> {
         let mut batch = LogBatch::default();
         ledger::put(&mut batch, HISTORY, &Some(&history))?;
+        ledger::put(&mut batch, BOUNDS, &history.bounds)?;
         self.write_after(batch, history, [])?;
         self.is_unchecked.store(history.is_unchecked, Ordering::Release);
         Ok(())
@@ -186,8 +191,13 @@ impl Log {
                 Some(outline) => self.regions.lock().insert(cell, outline.region),
                 None => self.regions.lock().remove(&cell),
             };
-            if matches!(change, Change::Append(append) if !append.entries.is_empty()) {
+            if let Change::Append(append) = change
+                && let Some(&Entry { term, index, .. }) = append.entries.last()
+            {
                 touched |= bit(cell);
+                history.move_end(cell, Some(unzoned_wire::Position { term, index }));
+            } else if matches!(change, Change::Erase) {
+                history.move_end(cell, None);
             }
         }
         if touched != 0 {
@@ -293,6 +303,7 @@ fn read_history(engine: &Engine, Pairing { id, run, own, .. }: Pairing) -> Resul
     if let Some(latest) = ledger::get::<Option<Stretch>>(engine, LATEST)? {
         history.extend(latest);
     }
+    history.bounds = ledger::get(engine, BOUNDS)?;
     Ok(history)
 }
 

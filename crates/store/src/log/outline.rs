@@ -3,8 +3,8 @@
 //! In Raft an index and a term identify an entry, so two logs with the same outline are the same log.
 
 use bytes::Bytes;
-use unzoned_wire::CellId;
 use unzoned_wire::disk::Entry;
+use unzoned_wire::{CellId, Position};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +29,10 @@ impl Outline {
 
     pub(super) fn end(&self) -> u64 {
         self.end
+    }
+
+    pub(super) fn last(&self) -> Option<Position> {
+        self.runs.last().map(|&(_, term)| Position { term, index: self.end - 1 })
     }
 
     /// Whether entries that start at `index` can be added without dropping all that are here.

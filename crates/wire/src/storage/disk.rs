@@ -13,6 +13,7 @@ use unzoned_api::Key;
 
 pub use super::changes::{Changes, Patched};
 pub use super::delta::Delta;
+pub use super::ends::Ends;
 pub use super::job::{CheckpointJob, Encode};
 pub use super::records::{Checkpoint, Damaged, Stored};
 
@@ -144,6 +145,9 @@ pub struct Claim {
     pub stray_epoch: u64,
     /// Their cells, by their numbers modulo 64.
     pub stray_cells: u64,
+    /// Where the folder's logs ended after `last`.
+    #[serde(default)]
+    pub ends: Ends,
 }
 
 /// Names a write of entries to a node's log, and with it all that the folder had before.

@@ -4,6 +4,7 @@
 pub mod changes;
 pub mod delta;
 pub mod disk;
+mod ends;
 pub(crate) mod format;
 mod job;
 pub mod layer;
