@@ -9,6 +9,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [memory-goes-back](bugs/memory-goes-back.md) | `known_bug_a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `known_bug_no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`, `known_bug_an_etcd_that_is_resumed_with_its_memory_and_one_bad_disk_lose_a_commit` |
 | [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#what-is-left) | `known_bug_a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed` and `known_bug_recover_keeps_a_branch_of_one_commit_whose_replica_died_as_it_committed`, of [fork-across-terms](bugs/fork-across-terms.md#what-is-left) |
 | [busy-after-going-back](bugs/busy-after-going-back.md) | `known_bug_a_gateway_that_has_gone_back_says_no_busy_to_a_task_that_it_has_sent_and_forgotten` |
+| [recovery-hides-a-standbys-messages](bugs/recovery-hides-a-standbys-messages.md#what-is-left) | `known_bug_a_cursor_of_another_history_gets_this_worlds_messages_after_a_recovery_that_the_map_lacks` |
+| [later-backup-hides-messages](bugs/later-backup-hides-messages.md#what-is-left) | `known_bug_a_listener_that_has_had_a_message_after_an_older_backup_learns_of_what_a_newer_one_has` |
 | [resumed-recording](bugs/resumed-recording.md) | `known_bug_a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `known_bug_a_cell_outlives_a_death_and_a_reboot_at_once`, `known_bug_a_cell_outlives_the_death_of_its_stand_in_in_the_middle_of_their_muster`, `known_bug_a_cell_outlives_a_death_though_the_stand_in_restarts_before_word_of_the_founding`, `known_bug_five_replicas_outlive_two_deaths_though_only_some_join_a_second_muster` |
 | [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `known_bug_a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe` |
@@ -16,6 +18,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [old-etcd-condemns-upgraded-disks](bugs/old-etcd-condemns-upgraded-disks.md#what-remains) | `known_bug_a_folder_is_served_if_it_is_upgraded_on_a_machine_that_it_had_left`, `known_bug_a_folder_that_was_upgraded_with_an_empty_etcd_is_served_when_an_earlier_etcd_is_restored`, `known_bug_an_old_copy_is_marked_by_a_later_etcd_though_the_clock_went_back` |
 | [old-etcd-condemns-after-a-missed-run](bugs/old-etcd-condemns-after-a-missed-run.md#what-remains) | `known_bug_a_folder_whose_last_run_etcd_missed_before_a_reboot_is_served_when_an_earlier_etcd_is_restored` |
 | [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md) | `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind`, `known_bug_a_return_to_the_old_disk_is_noticed_though_the_clock_of_the_new_one_was_far_behind` |
+| [unavailable-rolls-again](bugs/unavailable-rolls-again.md) | `known_bug_the_same_players_win_though_the_prize_is_out_of_reach_for_a_while`, `known_bug_players_cannot_choose_their_rolls_by_giving_up_those_that_wait` |
+| [lower-era-reuses-numbers](bugs/lower-era-reuses-numbers.md#what-remains) | `known_bug_numbers_skip_for_an_accepted_loss_though_the_map_lacks_the_era_of_a_faster_clock` |
 | [upgrade-after-two-wrong-folders](bugs/upgrade-after-two-wrong-folders.md) | `known_bug_the_right_folder_is_served_though_its_note_and_etcd_are_of_two_wrong_ones` |
 | [second-restore-of-etcd](bugs/second-restore-of-etcd.md#what-remains) | `known_bug_a_restore_is_noticed_though_leases_have_made_etcds_log_as_long_as_it_was` |
 | [waits-for-a-map](bugs/waits-for-a-map.md#what-is-left) | `known_bug_two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart` |
@@ -62,6 +66,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [batch-rolls-again](bugs/batch-rolls-again.md) | A drop of 10% came 1% of the time |
 | [batch-too-long-to-send](bugs/batch-too-long-to-send.md) | One batch made a log entry that no link would carry |
 | [bucket-goes-through-a-proxy](bugs/bucket-goes-through-a-proxy.md) | Backups went to a proxy that the nodes' environment named |
+| [busy-channel-starves-the-rest](bugs/busy-channel-starves-the-rest.md) | Busy channels shut out a listener's other channels |
 | [busy-rolls-again](bugs/busy-rolls-again.md) | Under overload, a chance of 10% was 8% |
 | [cancel-finds-a-used-up-timer](bugs/cancel-finds-a-used-up-timer.md) | `cancel` said `true` of a timer that had been rejected |
 | [cancel-stops-events-for-good](bugs/cancel-stops-events-for-good.md) | Cancelling what `stuck` listed stopped a key's events for good |
@@ -90,6 +95,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [dead-cell-stops-others-calls](bugs/dead-cell-stops-others-calls.md) | A dead cell stopped the calls of living ones |
 | [deposed-leader-overflows](bugs/deposed-leader-overflows.md) | A long linked list ended each node that lost the lead |
 | [dice-follow-the-clusters-id](bugs/dice-follow-the-clusters-id.md) | Whoever read the cluster's id could foresee every roll |
+| [drain-freezes-ticks](bugs/drain-freezes-ticks.md) | Draining a node whose clock was ahead stopped its `tick_every` timers |
 | [drain-is-outrun](bugs/drain-is-outrun.md) | Players who made keys faster than `--move-rate` drew a drain out almost without end |
 | [drop-fields-left-on](bugs/drop-fields-left-on.md) | With `--drop-fields` left on, older nodes dropped a field during the next rollout |
 | [erased-account-stays-in-a-session](bugs/erased-account-stays-in-a-session.md) | An erased account's request stayed in a node's own session |
@@ -108,6 +114,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [failed-up-deletes-a-live-world](bugs/failed-up-deletes-a-live-world.md) | `cluster up` deleted a world that had opened |
 | [full-disk-output-is-a-success](bugs/full-disk-output-is-a-success.md) | Commands succeeded though their output was lost |
 | [heartbeat-commits-a-stale-tail](bugs/heartbeat-commits-a-stale-tail.md) | A resumed replica applied entries that had never committed, and reported a fork |
+| [hidden-f32-becomes-infinity](bugs/hidden-f32-becomes-infinity.md) | An argument of 1e39 reached an `f32` in a tagged enum as infinity |
 | [high-cursor-reads-before-the-join](bugs/high-cursor-reads-before-the-join.md) | In a restored world, a new member could read what was said before it joined |
 | [handover-on-slow-disks](bugs/handover-on-slow-disks.md) | On slow disks, elections and handovers failed again and again |
 | [huge-settings-panic](bugs/huge-settings-panic.md) | Two settings at their largest made a node panic |
@@ -172,9 +179,11 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [one-place-keeps-objects-apart](bugs/one-place-keeps-objects-apart.md) | Simulated cells that admitted one task at a time served 25 a second |
 | [one-player-holds-up-a-service](bugs/one-player-holds-up-a-service.md) | One player's calls held up everybody's |
 | [overtaken-appends-are-dropped](bugs/overtaken-appends-are-dropped.md) | Under load, a replica behind a slow link never caught up |
+| [own-code-missing](bugs/own-code-missing.md) | A game's rejection with the code `missing` was taken for the runtime's own error |
 | [page-of-long-keys-is-no-reply](bugs/page-of-long-keys-is-no-reply.md) | A page with long keys was too large to return |
 | [passed-events-stay](bugs/passed-events-stay.md) | Events that all readers had passed were kept |
 | [paused-planner-outlives-a-restore](bugs/paused-planner-outlives-a-restore.md) | Nodes took a plan that was made before etcd was restored |
+| [permit-outlives-its-setting](bugs/permit-outlives-its-setting.md) | A watcher kept a right that a new setting had withdrawn |
 | [players-text-is-a-log-write](bugs/players-text-is-a-log-write.md) | A player's text was replayed as a write of the log |
 | [pod-returns-to-its-machine](bugs/pod-returns-to-its-machine.md) | A folder that returned to a machine was taken for one with a loss |
 | [pool-race-leaks-threads](bugs/pool-race-leaks-threads.md) | A runaway in a batch could leave its leader's other threads behind |
@@ -218,6 +227,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [secure-cluster-cannot-be-named](bugs/secure-cluster-cannot-be-named.md) | `cluster up --secure` failed with `--cluster-name` |
 | [sent-after-its-time](bugs/sent-after-its-time.md) | A task was first sent long after its time to live |
 | [session-expires-early](bugs/session-expires-early.md) | A session's time ran from its last keep-alive |
+| [short-skip-is-counted](bugs/short-skip-is-counted.md) | A short skip was counted as millions of missed messages |
 | [skewed-clock-forgets-ids](bugs/skewed-clock-forgets-ids.md) | The fix for a clock that jumps made ids expire where clocks differ |
 | [slow-disk-never-catches-up](bugs/slow-disk-never-catches-up.md) | Under load, a node with slow syncs never counted as caught up |
 | [slow-handler-deposes-every-leader](bugs/slow-handler-deposes-every-leader.md) | One slow timer caused elections without end |

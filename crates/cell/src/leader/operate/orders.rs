@@ -7,10 +7,10 @@ use unzoned_api::host::{TIMER_KIND, Timer, Value};
 use crate::leader::Context;
 use crate::leader::commit::{Draft, MAX_UNCOMMITTED_BYTES};
 use crate::leader::tasks::MAX_DELAY;
-use crate::leader::tasks::{SHEET_KIND, WORLD};
+use crate::leader::tasks::{SHEET_KIND, WORLD, ring_of_session};
 use crate::query::{Order, Reply, Step};
 use crate::request::SESSION_KIND;
-use crate::state::books::{Alarm, Note, Op, Tenure};
+use crate::state::books::{Alarm, Note, Op, Ring, Tenure};
 use crate::state::overlay::Change;
 use crate::state::session::Session;
 use crate::{CellId, Era, Stage};
@@ -90,8 +90,8 @@ fn load(cx: &Context, draft: &mut Draft, objects: Vec<(Key, Bytes)>) -> Result<(
         return Err(Some(Reply::NotHome));
     }
     for (key, bytes) in objects {
-        if let Some(due_ms) = alarm_ms(&key, &bytes) {
-            draft.set_alarm(Alarm { due_ms, key: key.clone() });
+        if let Some(ring) = ring_of(&key, &bytes) {
+            draft.ring_at(ring, Alarm { due_ms: ring.at_ms, key: key.clone() });
         }
         draft.record(Op::Write { key, change: Change::Put(bytes) });
     }
@@ -99,11 +99,11 @@ fn load(cx: &Context, draft: &mut Draft, objects: Vec<(Key, Bytes)>) -> Result<(
 }
 
 /// A timer or a session says itself which alarm counts, so a backup holds no alarms.
-fn alarm_ms(key: &Key, bytes: &Bytes) -> Option<u64> {
+fn ring_of(key: &Key, bytes: &Bytes) -> Option<Ring> {
     let value = || Value::new(bytes.clone());
     match key.kind() {
-        TIMER_KIND => Timer::from_value(&value()).map(|timer| timer.due_ms),
-        SESSION_KIND => Session::from_value(&value()).map(|session| session.alarm_ms),
+        TIMER_KIND => Timer::from_value(&value()).map(|timer| Ring::of_timer(&timer, timer.due_ms)),
+        SESSION_KIND => Session::from_value(&value()).map(|session| ring_of_session(&session, 0)),
         _ => None,
     }
 }
@@ -112,6 +112,17 @@ fn alarm_ms(key: &Key, bytes: &Bytes) -> Option<u64> {
 mod tests {
     use super::*;
     use crate::leader::testing::{Bench, x};
+
+    #[test]
+    fn a_timer_that_was_backed_up_under_a_clock_that_was_ahead_rings_early_once_it_is_restored() {
+        let Bench { cx, objects, .. } = &mut Bench::owner("value");
+        let (name, args, caller, due_ms, unrun) = Default::default();
+        let timer = Timer { name, args, caller, due_ms, period_ms: Some(100), skips: true, unrun };
+        let bytes = timer.next(3_600_000).unwrap().to_value().bytes().clone();
+        assert!(load(cx, &mut objects.draft, vec![(Key::new(TIMER_KIND, "~0.1"), bytes)]).is_ok());
+        let (_, ring) = objects.draft.books().alarms().first_key_value().unwrap();
+        assert!(ring.is_out_of_reach(cx.now.wall_ms()));
+    }
 
     #[test]
     fn a_backup_is_not_loaded_into_a_live_world() {
