@@ -39,7 +39,7 @@ None of these was built.
 To settle "all earlier runs" needs an order. Where no witness told a folder of the one before it, only the clock gives one.
 
 - A folder that began on a rebooted machine, with an etcd that had been wiped, is marked if an earlier etcd is then restored. See [old-etcd-condemns-new-disks](bugs/old-etcd-condemns-new-disks.md#what-remains).
-- If such a folder's clock is behind the last start of the one before it, the order is wrong. It may then be marked though it has caught up. And a return to the earlier folder goes unnoticed, if that had itself settled a loss at a time that seems later. See [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md).
+- If such a folder's clock is behind the last start of the one before it, the order is wrong. It may then be marked though it has caught up. A return to the earlier folder is noticed by where their logs end. See [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md).
 - A witness that has missed 1,024 runs marks a sound folder.
 
 ## Tests

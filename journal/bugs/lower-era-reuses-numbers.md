@@ -17,13 +17,23 @@ An era was put above its own cell's only, and a run of numbers takes a lower one
 The map lacks an era until etcd has heard of it, so `recover` also goes above the era of every replica that its survey sees. That needs no further request.
 An id from 2,047 rounds an era up by as much as six days, which acts like a fast clock. The same two rules cover it.
 
-## What remains
+## Numbers no longer need eras in order
 
-`accept-loss` has its era chosen by a muster, which asks no other cell. So it can still choose a lower one, if the map lacks an earlier recovery whose clock was ahead, or whose survivor's id was 2,047 or more.
-A muster needs etcd, so the recovered cell must have had no leader since etcd returned. No cure was built. The comparison that releases the cell sees all eras, but a held cell has a leader, and takes no decree for a higher one.
-`known_bug_numbers_skip_for_an_accepted_loss_though_the_map_lacks_the_era_of_a_faster_clock` shows it on a cell's books. It has not been run on a cluster.
+`accept-loss` has its era chosen by a muster, which asks no other cell. So it could still choose a lower one, if the map lacked an earlier recovery whose clock was ahead.
+
+The comparison that releases a held cell now asks every cell which era its numbers go by. If no new era is in a later second than all of those, it makes one up that is, and that serves only for numbers (`Comparison::raise`).
+The held cell notes it in one entry with its own era, so a second run finds it. Every other cell has it before any is released. It is stored as the fence of a cell that does not exist, so no format changes.
+
+The map never has such an era, and a cell that is born later gets no fence. So each mail now names the era that its sender's numbers go by. No run can reach a cell ahead of that.
+
+To let each cell raise its own start at each new fence was not built. Cells that had seen different fences would then disagree for good.
+
+It costs one byte in each mail, and about six once a world has been recovered. Two comparisons that overlap may skip twice, which gives listeners one more `gap`. Numbers that were already given twice are not mended.
 
 ## Tests
 
 `a_new_era_is_above_that_of_every_cell_though_the_clock_is_behind` and `a_restored_run_skips_for_a_recovery_that_seems_older_than_its_backups` failed before the fix, which costs nothing.
 So did `a_recovery_goes_above_that_of_other_cells_though_etcd_has_heard_of_neither`, in the simulator.
+
+`numbers_skip_in_old_cells_and_new_for_an_era_that_is_below_another_cells`, in the simulator, failed without the raise, and failed for its newborn cell without the mail's era. It replaces an expected failure that looked only at one cell's books.
+It gives `recover` the era that a muster would choose, since the simulator has no `accept-loss`. Both release a cell by the same code. It was not staged on real processes.

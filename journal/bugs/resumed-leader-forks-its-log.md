@@ -128,6 +128,23 @@ That rule fired for the lost branch in the expected failure with `recover`. But 
 In 24 the replica had itself proposed that tail, and had run since, so those could be spared. The other 6 could not.
 
 It was given up. Each is a copy of a whole replica, which no node deletes, and a node that has no room for it stops. So ordinary faults would fill sound disks, and each would look like a loss, with no commit saved.
-To keep only the replaced entries would take little room. A draft in the store never fired in two tests on real processes, and was not run on a fork, so it shows nothing. It was not kept: no command could read them, they would hold erased accounts' data, and nothing would say which of them matter.
 
 The check also asked what a heartbeat can commit, and found [heartbeat-commits-a-stale-tail](heartbeat-commits-a-stale-tail.md).
+
+## Keeping only the replaced entries
+
+That was built too, and is [kept as a patch](resumed-leader-forks-its-log.patch). Each log keeps the last 16 tails that appends have replaced, in the same write, and a reader lists the values in an entry.
+It was wired into the simulator's disk, where the two expected failures run, and not into the real store or a command. Each of the two ran with both its seeds, and through a power cut of all nodes.
+
+| question | result |
+|---|---|
+| Is the lost entry kept? | Yes, in 8 runs of 8. The cell still goes on without it, `recover` still chooses, and no fork is reported |
+| Can its value be read, if the task made the object? | Yes, in 4 of 4 |
+| And if it added to a list of 200? (`EARLIER=200`) | **No, in 4 of 4.** The entry has only a delta to the object's bytes at the fork |
+| Does it last? (`FAILOVERS=20`) | **No.** It was pushed out by 18 ordinary failovers with a task in flight, in both runs that got so far |
+| Does it stand out? | TAILS |
+
+So it was not kept. The live world does not keep the version to which a delta applies. To keep that as well takes the store's objects and the log since their checkpoint, which leads back towards the whole copy.
+Nothing tells the operator to look, or tells a lost commit from a task that was never acknowledged. So without a bound the tails pile up, and with one ordinary faults delete the one that matters.
+
+Each kept entry also held the player's session. No erasure was run on it. By reading none would reach it, and unlike the log, a tail in a calm cell never goes.

@@ -1,6 +1,6 @@
 # A new disk whose clock is far behind seems older than the disk before it
 
-Open. Found by the author of [the design](../285-evidence-of-a-loss.md#what-remains), by reasoning. It has been shown on the real store, and not on a cluster.
+The return to the old disk is fixed. The needless mark on the new one, which loses nothing, is open. Found by the author of [the design](../285-evidence-of-a-loss.md#what-remains), by reasoning. It has been shown on the real store, and not on a cluster.
 
 ## How it shows
 
@@ -15,8 +15,28 @@ A folder that catches up settles all earlier runs. Where no witness has told it 
 
 ## Fix
 
-None has been tried. The order would have to come from the replicas that it catches up with.
+Epochs alone cannot tell the two orders apart: a folder that caught up without etcd sees the same stamp from its predecessor as from a successor with a slow clock. But each cell's log has an order that no clock touches.
+
+A claim now says where the folder's logs ended, by term and index. A folder notes where its own ended when it caught up, and those of a loss that was accepted (`store/src/lineage/bounds.rs`). It settles no claim that goes beyond those, whatever its epoch.
+What the old disk logs later does not move them, so an election of its own hides nothing. A claim that only names a cell of which the folder knew nothing marks that cell alone.
+
+## What it cost
+
+- The note grows from 160 bytes to 1 KiB, and is still one write after each sync. A milestone has about 35 more bytes for each cell. The effect on speed was not measured.
+- Earlier notes and milestones are read, and are judged by their epochs as before. An earlier build takes the new note for a damaged one, and so starts as after a reboot. An upgraded folder's bounds are where its logs end.
+- A new disk that was never told of its predecessor is marked for any cell which that one had, and it has not, until it has caught up once more.
+
+## What is left
+
+The new disk is still marked when etcd returns, and catches up again. Its logs have passed the claim, but so may those of a folder on another branch, so that is not taken as proof.
+
+A claim names 32 cells at most: those that logged last, or after a start the lowest. By reading, a node with more could still miss the return, if none of those 32 had gained an entry since the old disk caught up.
 
 ## Tests
 
-`known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind` and `known_bug_a_return_to_the_old_disk_is_noticed_though_the_clock_of_the_new_one_was_far_behind`.
+`a_return_to_the_old_disk_is_noticed_though_the_clock_of_the_new_one_was_far_behind` was an expected failure. Its new disk logged only the very entries that the old one had, so nothing was lost. It now logs one more.
+With that it fails without the bounds, as do `the_note_shows_that_return_too` and `neither_its_own_later_terms_nor_its_milestones_hide_that_return_until_the_loss_is_accepted`.
+
+In `evidence.rs` a folder "caught up" without getting any data of two of its three cells, and was now marked for those. It now stores a checkpoint of each. Its seeds and demands are unchanged.
+
+**Expected to fail:** `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind`.

@@ -104,6 +104,8 @@ mod tests {
         let newborn = Summary {
             index: 1,
             era: Default::default(),
+            is_settled: true,
+            last_era: Default::default(),
             cut: 0,
             begun: false,
             restore: None,

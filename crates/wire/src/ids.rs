@@ -14,6 +14,11 @@ pub struct NodeId(pub u16);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CellId(pub u32);
 
+impl CellId {
+    /// No cell's. Its fence stops no mail, and only raises the world's [start](crate::Layout::start) of numbers.
+    pub const NUMBERING: CellId = CellId(u32::MAX);
+}
+
 /// One of a node's gateways. A node may run several, each on its own thread.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GatewayId {

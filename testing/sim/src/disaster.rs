@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use tracing::info;
-use unzoned_backup::{Verdict, Wreck, recover, survey};
+use unzoned_backup::{Reach, Verdict, Wreck, recover, survey};
+use unzoned_cell::query::{Order, Query, Reply};
 use unzoned_cell::{CellId, NodeId};
 
 use crate::backups::ENDLESS;
@@ -131,6 +132,17 @@ impl World {
         self.run_while(MS / 10, |world| world.cluster.leader(cell).is_none().then(|| "no leader".into()));
     }
 
+    /// Above which this node, as the cell's leader, numbers messages and events for the last recovery.
+    pub fn start_of_numbers(&mut self, node: NodeId, cell: CellId) -> u64 {
+        let ask = self.start_tool(async move |terminal| {
+            Ok(terminal.ask(node, cell, &Query::Order(Order::Cut(0))).await)
+        });
+        let Some(Reply::Done(summary)) = self.await_tool("question", ask) else {
+            panic!("it gives no summary")
+        };
+        self.cluster.layout().start_after(summary.last_era).recovery
+    }
+
     fn start_recovery(
         &mut self,
         wrecks: Vec<Wreck>,
@@ -140,7 +152,7 @@ impl World {
         self.start_tool(async move |terminal| recover(&terminal, &wrecks, &lost, patience).await)
     }
 
-    pub(crate) fn recovers(&mut self, wrecks: Vec<Wreck>, lost: Vec<NodeId>) -> bool {
+    pub fn recovers(&mut self, wrecks: Vec<Wreck>, lost: Vec<NodeId>) -> bool {
         let run = self.start_recovery(wrecks, lost, ENDLESS);
         matches!(self.await_tool("recovery", run), Verdict::InPlace(_))
     }

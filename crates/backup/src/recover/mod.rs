@@ -4,7 +4,8 @@
 //! 2. The survivors found each cell again. It is then *held*: it commits notes, and runs nothing.
 //! 3. Every cell is asked how far it has come with every held one. If any has acted on something that the
 //!    survivors lack, the world cannot go on as it is, and the cells stay held, for a salvage.
-//! 4. Each held cell notes its own era. Until then it gives way if the lost replicas return.
+//! 4. Each held cell notes its own era. Until then it gives way if the lost replicas return. If that era is too low
+//!    to make numbers skip, it notes one for them too.
 //! 5. Every cell stops taking mail from the lost replicas. That is checked once more, and the cells are released.
 //!
 //! The cure for a crash anywhere is to run it again. After `accept-loss` a cell takes the second step by itself.
@@ -99,6 +100,17 @@ impl Comparison {
     fn held(&self) -> Vec<(CellId, Era)> {
         self.eras(|it| it.held_at.is_some())
     }
+
+    /// A fence that puts numbers above all that the lost tasks gave, unless the new eras do. Each was chosen by a clock,
+    /// and perhaps by a map that lacked another cell's.
+    fn raise(&self, of_map: Era) -> Option<(CellId, Era)> {
+        let new =
+            self.eras(|it| it.held_at.is_some() && !it.is_settled).into_iter().map(|(_, era)| era).max()?;
+        let of_map = Some(of_map).filter(|&era| era > new);
+        let used = self.summaries.values().map(|it| it.last_era).chain(of_map).max()?;
+        let [new_s, used_s] = [new, used].map(|era| era.began_us() / 1_000_000);
+        (new_s <= used_s).then(|| (CellId::NUMBERING, used.next(used_s + 2, NodeId(0))))
+    }
 }
 
 /// The `first` comparison has fenced nothing, so if it fails the lost replicas are still of use, should they return.
@@ -127,11 +139,18 @@ async fn release<R: Reach>(cluster: &Cluster<'_, R>, lost: &[NodeId], first: Com
         return Ok(Verdict::Torn(first.tears));
     }
 
-    let settle = |&(cell, era): &(CellId, Era)| cluster.order(cell, Order::Fence(vec![(cell, era)]));
+    let raise = first.raise(cluster.layout().last_era);
+    let settle =
+        |&own: &(CellId, Era)| cluster.order(own.0, Order::Fence([own].into_iter().chain(raise).collect()));
     let settled = future::try_join_all(held.iter().map(settle)).await?;
     ensure!(settled.iter().flatten().map(|it| it.era).eq(held.iter().map(|&(_, era)| era)), OVERTAKEN);
     // Not only those of the held cells: survivors may have missed an earlier fence.
-    let second = Comparison::after(cluster, Order::Fence(first.eras(|it| it.era > Era(0)))).await?;
+    let mut fences = first.eras(|it| it.era > Era(0));
+    // An earlier run may have raised the numbers in some cells only.
+    let last = first.summaries.values().chain(settled.iter().flatten()).map(|it| it.last_era).max();
+    let raised = last.filter(|&last| fences.iter().all(|&(_, era)| era < last));
+    fences.extend(raised.map(|era| (CellId::NUMBERING, era)));
+    let second = Comparison::after(cluster, Order::Fence(fences)).await?;
     if !second.tears.is_empty() {
         return Ok(Verdict::Torn(second.tears));
     }

@@ -30,7 +30,7 @@ pub struct Wreck {
     pub is_doubted: bool,
     /// The nodes on which an earlier run has held it, from a log that is worse than a survivor's. They give way.
     pub(super) outdone: Vec<NodeId>,
-    pub(super) origin: Origin,
+    pub origin: Origin,
 }
 
 /// Fails if a cell may yet recover by itself, or waits for a node that is not among the `lost`.

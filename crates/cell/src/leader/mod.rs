@@ -306,7 +306,8 @@ impl Leader {
         let patience = STUCK_AFTER * cx.config.election_timeout;
         let stuck = self.objects.draft.stuck_for(cx.now.time) > patience;
         let draft = &self.objects.draft;
-        let dateline = Dateline { cut: draft.books().notes().cut, committed };
+        let notes = draft.books().notes();
+        let dateline = Dateline { cut: notes.cut, committed, last_era: notes.last_era() };
         let unread_for = self.unread.delay(cx.now.time);
         let congested = self.jobs.is_congested(cx, draft) || self.jobs.is_overrun() || unread_for > MAX_DELAY;
         let delay = self.jobs.delay(cx).max(cx.inbox_delay + unread_for);

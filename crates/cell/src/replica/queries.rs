@@ -157,6 +157,8 @@ impl Replica {
         Summary {
             index,
             era: Era::of(self.replication.term()),
+            is_settled: books.notes().of(books.here()).era >= Era::of(self.replication.term()),
+            last_era: books.notes().last_era(),
             cut: books.notes().cut,
             begun: books.begun(),
             restore: books.notes().restore,

@@ -34,6 +34,8 @@ pub(crate) struct Dateline {
     /// The sender's latest cut. It may not have committed, which can only make the receiver's cut earlier.
     pub cut: u64,
     pub committed: u64,
+    /// The one that its numbers go by. A cell that was born since has had no fence, and the map may lack it.
+    pub last_era: crate::Era,
 }
 
 /// How busy a cell is.

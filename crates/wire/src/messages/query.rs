@@ -119,6 +119,10 @@ pub struct Summary {
     /// The log's entry that it reflects.
     pub index: u64,
     pub era: Era,
+    /// It has fenced its own earlier eras.
+    pub is_settled: bool,
+    /// The one that its numbers go by.
+    pub last_era: Era,
     pub cut: u64,
     pub begun: bool,
     pub restore: Option<Restore>,

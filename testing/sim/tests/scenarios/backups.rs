@@ -318,6 +318,39 @@ fn a_recovery_goes_above_that_of_other_cells_though_etcd_has_heard_of_neither() 
     }
 }
 
+/// The second era is chosen as a muster does it, by its own clock and a map that lacks the first.
+#[test]
+fn numbers_skip_in_old_cells_and_new_for_an_era_that_is_below_another_cells() {
+    let stage = &mut Stage::new(Setup::quiet(0, 6, 3));
+    let start_in = |stage: &mut Stage, cell| {
+        let leader = stage.leader(cell);
+        stage.start_of_numbers(leader, cell)
+    };
+    stage.run_for(500 * MS);
+    stage.apply(Fault::EtcdDown(true));
+    let (cells, mut down) = (Vec::from_iter(stage.cluster.layout().cell_ids()), Vec::new());
+    let [first, second] = [(A, 1_800_003_600), (D, 1_800_000_060)].map(|(cell, unix_s)| {
+        let lost = stage.cluster.layout().replicas(cell)[..2].to_vec();
+        all(stage, lost.iter().map(|&node| Fault::PowerCut(node)));
+        down.extend(lost);
+        let mut wrecks = stage.surveys(down.clone()).unwrap();
+        wrecks.iter_mut().for_each(|it| it.origin.era = Era(0).next(unix_s, it.survivors[0]));
+        assert!(stage.recovers(wrecks, down.clone()));
+        let start = start_in(stage, cell);
+        assert!(cells.iter().all(|&cell| start_in(stage, cell) == start), "the cells differ");
+        start
+    });
+    assert!(second > first + 1_000_000, "no number is skipped");
+
+    stage.apply(Fault::EtcdDown(false));
+    let (node, newborn) = (stage.leader(A), CellId(cells.len() as u32));
+    stage.apply(Fault::Resize(node, 8));
+    all(stage, down.iter().flat_map(|&node| [Fault::Damage(node, Damage::Empty), Fault::Start(node)]));
+    stage.until("a new cell", |world| world.cluster.layout().stage(newborn) == Some(Open));
+    stage.settle();
+    assert_eq!(start_in(stage, newborn), second, "a new cell goes by the map");
+}
+
 /// The simulator's tools have no clock. The first recovery has the higher era in one order, and the lower in the other.
 #[test]
 fn two_recoveries_that_share_neither_etcd_nor_a_clock_both_stop_and_keep_their_data() {

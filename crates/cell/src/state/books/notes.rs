@@ -61,10 +61,10 @@ impl Notes {
     }
 
     pub fn peers(&self) -> impl Iterator<Item = CellId> {
-        self.peers.keys().copied()
+        self.peers.keys().copied().filter(|&peer| peer != CellId::NUMBERING)
     }
 
-    /// The highest of any cell, this one included.
+    /// The highest of any cell, this one and [`CellId::NUMBERING`] included.
     pub fn last_era(&self) -> Era {
         self.peers.values().map(|peer| peer.era).fold(self.released, Era::max)
     }
@@ -90,24 +90,5 @@ impl Notes {
                 }
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{Layout, NodeId};
-
-    /// A known bug: `journal/bugs/lower-era-reuses-numbers.md`. Each era is chosen as a muster does it, by a map that lacks the other.
-    #[test]
-    #[should_panic(expected = "no number is skipped")]
-    fn known_bug_numbers_skip_for_an_accepted_loss_though_the_map_lacks_the_era_of_a_faster_clock() {
-        let (layout, mut notes) =
-            (Layout::founded(vec![NodeId(1)], vec![vec![NodeId(1)]; 3], true), Notes::default());
-        let [first, second] = [(1, 1_800_003_600), (2, 1_800_000_060)].map(|(cell, unix_s)| {
-            notes.enter(Note::Fence(CellId(cell), Era(0).next(layout.time_for_era(unix_s), NodeId(1))));
-            layout.start_after(notes.last_era()).recovery
-        });
-        assert!(second > first, "no number is skipped");
     }
 }
