@@ -11,7 +11,7 @@ and for the promise that makes them go on in it. This was done by reading, excep
 | A paused planner outlives a restore of etcd | **[Fixed](bugs/paused-planner-outlives-a-restore.md).** The writer cannot prevent it, but the readers can |
 | [founder-is-a-world-of-one](bugs/founder-is-a-world-of-one.md#the-argument-checked) | It stands |
 | [memory-goes-back](bugs/memory-goes-back.md#the-argument-checked) | It stands |
-| [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#the-argument-checked) | It stands for noticing the fork. To preserve the branch unnoticed is possible: that was built, and given up |
+| [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#the-argument-checked) | It stands for noticing the fork. To preserve the branch unnoticed is possible: that was built, and given up. So was [keeping only its entries](bugs/resumed-leader-forks-its-log.md#keeping-only-the-replaced-entries) |
 | [busy-after-going-back](bugs/busy-after-going-back.md#the-argument-checked) | It stands |
 | [resumed-recording](bugs/resumed-recording.md#the-argument-checked) | It stands while the gateways record. It does not rule out another design |
 

@@ -142,7 +142,7 @@ It was wired into the simulator's disk, where the two expected failures run, and
 | Can its value be read, if the task made the object? | Yes, in 4 of 4 |
 | And if it added to a list of 200? (`EARLIER=200`) | **No, in 4 of 4.** The entry has only a delta to the object's bytes at the fork |
 | Does it last? (`FAILOVERS=20`) | **No.** It was pushed out by 18 ordinary failovers with a task in flight, in both runs that got so far |
-| Does it stand out? | TAILS |
+| Does it stand out? | **No.** 200 plain seeds, which lose no commit, kept 74 tails. They were small: 147 entries and 14 KB in all |
 
 So it was not kept. The live world does not keep the version to which a delta applies. To keep that as well takes the store's objects and the log since their checkpoint, which leads back towards the whole copy.
 Nothing tells the operator to look, or tells a lost commit from a task that was never acknowledged. So without a bound the tails pile up, and with one ordinary faults delete the one that matters.

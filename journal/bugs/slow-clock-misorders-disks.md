@@ -1,6 +1,6 @@
 # A new disk whose clock is far behind seems older than the disk before it
 
-The return to the old disk is fixed. The needless mark on the new one, which loses nothing, is open. Found by the author of [the design](../285-evidence-of-a-loss.md#what-remains), by reasoning. It has been shown on the real store, and not on a cluster.
+The return to the old disk is fixed, but for [two corners](#what-is-left). The needless mark on the new one, which loses nothing, is open. Found by the author of [the design](../285-evidence-of-a-loss.md#what-remains), by reasoning. It has been shown on the real store, and not on a cluster.
 
 ## How it shows
 
@@ -31,6 +31,7 @@ What the old disk logs later does not move them, so an election of its own hides
 The new disk is still marked when etcd returns, and catches up again. Its logs have passed the claim, but so may those of a folder on another branch, so that is not taken as proof.
 
 A claim names 32 cells at most: those that logged last, or after a start the lowest. By reading, a node with more could still miss the return, if none of those 32 had gained an entry since the old disk caught up.
+So could a folder whose loss was accepted, and which never caught up, if the new disk gained entries only in cells of which it knew nothing. To mark those was tried. Seed 9 of `evidence.rs` then had to accept one loss twice.
 
 ## Tests
 

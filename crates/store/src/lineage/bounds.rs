@@ -16,6 +16,8 @@ pub(crate) struct Bounds {
     settled: BTreeMap<CellId, Position>,
     /// What they will be if the present loss is accepted.
     owed: BTreeMap<CellId, Position>,
+    /// An operator has accepted a loss since the folder last caught up, and so that it has nothing of any other cell.
+    pub(super) waives_others: bool,
 }
 
 impl Bounds {
@@ -39,6 +41,7 @@ impl Bounds {
         ends.iter().fold(0, |cells, (cell, end)| match self.settled.get(&cell) {
             Some(&settled) if end <= settled => cells,
             Some(_) => ALL_CELLS,
+            None if self.waives_others => cells,
             None => cells | bit(cell),
         })
     }
