@@ -1,6 +1,6 @@
-# The upgrade condemned new disks that never had a proof
+# The upgrade condemns new disks that never had a proof
 
-Found by an AI model that tested the system and had not written it. 298533c1 serves these disks. Nothing is lost.
+Found by an AI model that tested the system and had not written it. **It is open.** 298533c1 serves these disks. Nothing is lost.
 
 ## How it showed
 
@@ -17,19 +17,13 @@ The tester proposed that a node without a note should make no claim of a milesto
 
 The store of format 7 keeps its last run and its number of writes, and no time. A new disk and a copy from an earlier run both have another run than the milestone, and fewer writes.
 
-## Fix
+A second cure took its evidence from etcd's map (83c6846e): a folder whose last run had the lineage that a cell last trusted settled the milestone. It served the sound disks on real processes, and was merged.
 
-etcd's map tells them apart, with no clock. It has the lineage under which each cell last trusted the node, and each replica's state has the lineage of the run that saved it. A node without a note draws one at each start.
-If the two agree, and the milestone is of another lineage and of format 7, such a node's folder settles that milestone. A copy from an earlier run has another lineage, and is marked.
+## Attempts to break it
 
-## What it cost
-
-A folder that every cell had struck off its roll is still marked, and catches up from the others.
-The map may lag behind a milestone while there is no planner. If the old cluster stopped just then, a copy from the run before is served without a proof, as by 298533c1.
+An AI model that had not written that cure broke it. With the old planner paused, the map lagged, three old copies were served, and 40 acknowledged tasks were lost, in three runs of three. And sound disks were still marked if etcd had restarted between the releases.
+A wait is better than a loss, so the cure was undone.
 
 ## Tests
 
-`a_new_disk_that_never_had_a_proof_is_served_after_the_upgrade` was the expected failure. It now gives the store the trusted lineage, as a node does.
-`an_old_copy_that_is_upgraded_without_a_proof_is_marked` failed with the first cure. It and `an_old_copy_of_the_trusted_lineage_is_marked_by_a_milestone_of_that_lineage` guard the other side.
-
-Three such nodes of 298533c1 were upgraded on real processes. ffc20696 marked them all, and with the fix all were ready. No test in the repository has the node's part.
+`known_bug_a_new_disk_that_never_had_a_proof_is_served_after_the_upgrade` shows it. `an_old_copy_that_is_upgraded_without_a_proof_is_marked` failed with the proposed cure.

@@ -20,7 +20,6 @@ pub use state::flatten;
 pub use state::format::check_readable;
 pub use state::overlay::Filing;
 use unzoned_replica as replication;
-pub use unzoned_replica::saved_lineage;
 use unzoned_wire::encoding;
 pub use unzoned_wire::{
     CellId, Census, Counters, Counts, Era, Estate, Event, FORMAT, GatewayId, Latencies, Layout, Move, NodeId,

@@ -102,7 +102,7 @@ impl Label {
         }
     }
 
-    pub fn split(stored: &Bytes) -> Result<(Option<Birth>, Bytes), Damaged> {
+    fn split(stored: &Bytes) -> Result<(Option<Birth>, Bytes), Damaged> {
         let split = postcard::take_from_bytes(stored).map(|(birth, state)| (birth, stored.slice_ref(state)));
         split.map_err(|error| Damaged(format!("the log's label: {error}")))
     }

@@ -7,13 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use tracing::{error, info};
-use unzoned_cell::disk::Milestone;
-use unzoned_control::Control;
-use unzoned_store::{Fault, Store};
+use unzoned_store::Store;
 
 use crate::NodeConfig;
 use crate::admin::Admin;
-use crate::births::Label;
 
 const INTERVAL: Duration = Duration::from_millis(50);
 
@@ -29,17 +26,6 @@ pub fn accept_loss(data: &Path, code: &str) -> anyhow::Result<()> {
         data.display()
     );
     Ok(())
-}
-
-/// Has the store judge etcd's milestone, in the light of what etcd's map says of this folder.
-pub(crate) fn judge(store: &Store, control: &Control, witnessed: Milestone) -> Result<(), Fault> {
-    let trusted = control.map().cells.iter().find_map(|(&cell, wish)| {
-        let (_, state) = Label::split(&store.state(cell)?).ok()?;
-        let saved = unzoned_cell::saved_lineage(&state)?;
-        (wish.trusted.get(&control.id()) == Some(&saved)).then_some(saved)
-    });
-    trusted.into_iter().try_for_each(|lineage| store.note_last_in_use(lineage, witnessed))?;
-    store.hear_of(witnessed)
 }
 
 /// What a node with such a disk is waiting for.

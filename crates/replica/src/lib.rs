@@ -52,7 +52,7 @@ use self::evidence::standing::{Counted, Standing};
 pub use self::group::Committed;
 use self::group::{ELECTION_TICKS, Group};
 use self::log::{Log, State};
-pub use self::log::{decode_snapshot, saved_lineage, size_of};
+pub use self::log::{decode_snapshot, size_of};
 use self::membership::Membership;
 pub use self::membership::ReplicaId;
 pub use self::message::Message;

@@ -49,11 +49,6 @@ impl State {
     }
 }
 
-/// The disk's lineage when it saved this state of a replica, if the state says.
-pub fn saved_lineage(state: &[u8]) -> Option<u64> {
-    Some(State::decode(state).ok()?.identity?.lineage)
-}
-
 /// A leader has committed on another branch, so this log may be the last copy of its own. It is kept on disk, because the two
 /// cannot be compared once the leader has dropped that part of its log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

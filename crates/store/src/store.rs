@@ -182,19 +182,6 @@ impl Store {
         })
     }
 
-    /// Says, before [`Store::hear_of`], that the folder's last run had the lineage that etcd's map `trusted` last.
-    ///
-    /// A node without a note gives no milestone, and format 7 then judged none. So etcd may still have that of a disk which
-    /// this one replaced long ago.
-    pub fn note_last_in_use(&self, trusted: u64, witnessed: Milestone) -> Result<(), Fault> {
-        let keeps_no_note = matches!(self.doubt(), Some(Doubt::TurnedOff | Doubt::NoPlace(_)));
-        let is_earlier = witnessed.claim.is_none() && ![witnessed.lineage, self.lineage()].contains(&trusted);
-        if keeps_no_note && is_earlier && self.loss_code().is_none() {
-            self.amend_history(|history| crate::lineage::settle_replaced(witnessed, history))?;
-        }
-        Ok(())
-    }
-
     /// Says that etcd has been asked, and that [`Store::hear_of`] has been given whatever it had. It waits for the disk the
     /// first time.
     pub fn note_checked(&self) -> Result<(), Fault> {

@@ -37,8 +37,6 @@ struct Upgrade {
     generation: u64,
     etcd: Option<Milestone>,
     proves: bool,
-    /// The lineage of the folder's last run, if that is the one which etcd's map trusts.
-    trusted: Option<u64>,
 }
 
 impl Upgrade {
@@ -56,7 +54,6 @@ impl Upgrade {
             generation: u64::from_le_bytes(then) ^ now,
             etcd: None,
             proves: true,
-            trusted: None,
         };
         upgrade.note(note).etcd(etcd);
         upgrade
@@ -114,9 +111,6 @@ impl Upgrade {
             ..self.machine.options()
         };
         let node = Node::with(options).unwrap();
-        if let Some((trusted, witnessed)) = self.trusted.zip(self.etcd) {
-            node.store.note_last_in_use(trusted, witnessed).unwrap();
-        }
         self.etcd.into_iter().for_each(|it| node.store.hear_of(it).unwrap());
         node.store.note_checked().unwrap();
         if self.proves {
@@ -272,17 +266,6 @@ fn an_old_copy_that_is_upgraded_without_a_proof_is_marked() {
     }
 }
 
-/// etcd's map trusts the lineage of the second disk.
-fn without_a_proof(etcd: &str) -> Upgrade {
-    let trusted = Upgrade::with(NONE, "right").etcd.map(|it| it.lineage);
-    Upgrade { proves: false, trusted, ..Upgrade::with(NONE, etcd) }
-}
-
-#[test]
-fn an_old_copy_of_the_trusted_lineage_is_marked_by_a_milestone_of_that_lineage() {
-    assert!(without_a_proof("right").refuses("late-copy"));
-}
-
 /// A known bug: `journal/bugs/upgrade-after-two-wrong-folders.md`.
 #[test]
 #[should_panic(expected = "a folder that has everything is marked")]
@@ -291,9 +274,11 @@ fn known_bug_the_right_folder_is_served_though_its_note_and_etcd_are_of_two_wron
     assert!(!upgrade.refuses("right"), "a folder that has everything is marked");
 }
 
+/// A known bug: `journal/bugs/upgrade-condemns-disks-without-a-proof.md`.
 #[test]
-fn a_new_disk_that_never_had_a_proof_is_served_after_the_upgrade() {
-    let mut upgrade = without_a_proof("left");
+#[should_panic(expected = "a folder that has everything is marked")]
+fn known_bug_a_new_disk_that_never_had_a_proof_is_served_after_the_upgrade() {
+    let mut upgrade = Upgrade { proves: false, ..Upgrade::with(NONE, "left") };
     assert!(!upgrade.refuses("right"), "a folder that has everything is marked");
 }
 

@@ -87,11 +87,6 @@ pub(super) fn settle_if_own(witnessed: Milestone, history: &mut History, marked:
     None
 }
 
-/// The folder has been the node's since this milestone, which settles it and all before it.
-pub(crate) fn settle_replaced(witnessed: Milestone, history: &mut History) {
-    history.settle(epoch_at(witnessed.at_ms));
-}
-
 /// `began` is where the last run left the disk, or else where this one found it.
 ///
 /// A milestone of the folder's lineage settles as much as [one of its last run](settle_if_own).

@@ -33,7 +33,6 @@ use unzoned_wire::disk::{Claim, Milestone, Stamp};
 
 pub use self::folder::{DEFAULT_PROOF_DIR, drop_proof};
 use self::format7::Earlier;
-pub(crate) use self::format7::settle_replaced;
 pub(crate) use self::history::{End, History, Stretch};
 use self::loss::Cells;
 pub use self::loss::accept_loss;
