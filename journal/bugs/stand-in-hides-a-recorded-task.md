@@ -14,7 +14,7 @@ A node admitted `$expired` for a task, and was cut off before it ran. Another de
 
 What has been written counts as a copy only of the very same task.
 
-The first version remembered nothing of a task that was written as sent for its answer, so its original was written again. The simulator caught that, in ten of about 2,000 new seeds and in a kept one.
+The first version remembered nothing of a task that was written as sent for its answer, so its original was written again. The simulator caught that, in ten of 3,438 new seeds and in a kept one.
 
 ## What it cost
 
