@@ -18,9 +18,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [old-etcd-condemns-upgraded-disks](bugs/old-etcd-condemns-upgraded-disks.md#what-remains) | `known_bug_a_folder_is_served_if_it_is_upgraded_on_a_machine_that_it_had_left`, `known_bug_a_folder_that_was_upgraded_with_an_empty_etcd_is_served_when_an_earlier_etcd_is_restored`, `known_bug_an_old_copy_is_marked_by_a_later_etcd_though_the_clock_went_back` |
 | [old-etcd-condemns-after-a-missed-run](bugs/old-etcd-condemns-after-a-missed-run.md#what-remains) | `known_bug_a_folder_whose_last_run_etcd_missed_before_a_reboot_is_served_when_an_earlier_etcd_is_restored` |
 | [upgrade-condemns-disks-without-a-proof](bugs/upgrade-condemns-disks-without-a-proof.md) | `known_bug_a_new_disk_that_never_had_a_proof_is_served_after_the_upgrade` |
-| [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md) | `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind`, `known_bug_a_return_to_the_old_disk_is_noticed_though_the_clock_of_the_new_one_was_far_behind` |
+| [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md) | `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind` |
 | [unavailable-rolls-again](bugs/unavailable-rolls-again.md) | `known_bug_the_same_players_win_though_the_prize_is_out_of_reach_for_a_while`, `known_bug_players_cannot_choose_their_rolls_by_giving_up_those_that_wait` |
-| [lower-era-reuses-numbers](bugs/lower-era-reuses-numbers.md#what-remains) | `known_bug_numbers_skip_for_an_accepted_loss_though_the_map_lacks_the_era_of_a_faster_clock` |
 | [upgrade-after-two-wrong-folders](bugs/upgrade-after-two-wrong-folders.md) | `known_bug_the_right_folder_is_served_though_its_note_and_etcd_are_of_two_wrong_ones` |
 | [second-restore-of-etcd](bugs/second-restore-of-etcd.md#what-remains) | `known_bug_a_restore_is_noticed_though_leases_have_made_etcds_log_as_long_as_it_was` |
 | [waits-for-a-map](bugs/waits-for-a-map.md#what-is-left) | `known_bug_two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart` |
