@@ -21,3 +21,7 @@ Nothing.
 ## Tests
 
 `a_call_that_fails_for_lack_of_room_leaves_nothing_though_its_task_commits` failed before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix ran 119 tasks on three nodes that touched 1,008 to 1,024 objects, and then caught any error from `call`, `schedule_after`, `emit`, `join`, `send`, `send_to` or `erase_account`. Each call, timer and event took effect if and only if its method had succeeded, and a backup had no stored call. After the accounts were erased, another had none of their names.

@@ -21,3 +21,7 @@ An event is longer by its account's name. A tracked message takes one SHA-256. N
 ## Tests
 
 `an_erasure_spares_the_events_and_messages_of_an_account_whose_name_has_the_same_xxh3` failed before the fix. `an_erasure_that_format_7_began_ends_and_takes_only_its_own_events_and_messages` has marks of both kinds in one log.
+
+## Attempts to break it
+
+An AI model that had not written the fix had 40 accounts emit events and send messages under 298533c1, and again after the upgrade, so that logs had marks of both kinds, and then erased 20. A backup had none of their names, and the others' 40 events and 40 direct messages were all there. The same held when 151 accounts of 202 were erased while nodes were killed. It had no two names with the same XXH3: the test's pair has characters that a login does not allow.

@@ -21,3 +21,7 @@ A restart is now like a reboot: the time for which a node was down does not age 
 ## Tests
 
 `no_two_processes_share_a_boot`. It was not run on the code before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix retried ids of 16 s at three nodes of one machine, which share a boot id, and killed and restarted a node four times, so that the processes' uptimes differed. All 216 that expired did so after 17.6 to 19.3 s. It did not emulate clones with different system uptimes. It found that a restart now hides a late timer: after a clock had been a day ahead for a second, new ids of 4 s were still there after 25 s, in three runs of three, and not without the restart or on 298533c1 (`jump-and-restart-keep-ids`).

@@ -22,3 +22,7 @@ Calls wait for up to about 10 s, once, for each session in a dead cell. A droppe
 ## Tests
 
 `a_session_whose_cell_never_answers_is_given_up_and_its_tasks_are_told` fails with the fix taken out. In the case that first showed it, all 854 are now sent.
+
+## Attempts to break it
+
+An AI model that had not written the fix paused two nodes of six, so that 3 of 12 cells lost their majority, with a service that failed a third of the tries. In each of two runs, all 462 calls that committed meanwhile were sent during the pause, each under one key. In the first, 9 of all 762 calls did not show exactly one answer 25 s after the nodes went on, probably because pauses between tries reach a minute. The second run waited 70 s, and each had exactly one.

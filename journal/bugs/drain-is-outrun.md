@@ -47,3 +47,7 @@ A new leader starts without credit, so what was added before it goes at the plai
 `a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them`, in `sim/tests/scenarios/draining.rs`, was expected to fail, and passes. It and its twin now also demand that the idle keys keep to the rate. The tests in `pace.rs` bound the excess.
 
 Seeds that drain under load used to get slower players and more time if they outran the mover. That excuse is gone.
+
+## Attempts to break it
+
+An AI model that had not written the fix drained one of four real nodes at a `--move-rate` of 100 KiB, while three players made keys as fast as they could. The drain ended after 79 s, in which they made 440,000 keys, and a sample of 30,000 was right. Without players it took 22 s. On ffc20696 the drain under load had not ended after 101 s. Each was run once, with no faults.

@@ -30,3 +30,7 @@ In a rolling rollback, the rejections last until 10 s after the last node is don
 ## Tests
 
 `no_field_is_dropped_until_the_last_node_of_another_build_has_gone_back` runs on three real nodes, and fails without the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix rolled three nodes back with the flag, let a newer node join, and wrote 30 objects through the older ones. None lost its field, unless the objects had been read before the newer node came. Then 29 did, in three runs of three, since an object stayed cached without its field (`cached-object-drops-in-a-rollout`). The values that were lost were from before the rollback.

@@ -22,3 +22,7 @@ A node holds the requests that wait for a service: 32 MiB at most, besides those
 ## Tests
 
 `a_call_that_is_cancelled_during_a_try_leaves_nothing_of_an_erased_account_in_the_nodes_session` fails with the request put back into the reply. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix had 202 accounts make 606 calls that held their names, to a slow service that echoed each request and failed two tries in three. It erased 151 of the accounts, and killed and restarted nodes seven times meanwhile. A backup 16 s after the erasures had ended had none of their names.

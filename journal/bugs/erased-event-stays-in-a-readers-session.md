@@ -43,3 +43,7 @@ A reader of one's own may meet `refused`, if it loses an answer and an erasure c
 
 `an_erasure_takes_its_event_out_of_the_last_batches_of_readers_that_have_stopped_and_they_can_go_on` and `a_read_that_is_sent_again_gets_the_same_batch_until_an_account_in_that_is_erased` run on a real node. Both fail without the fix.
 `a_reads_id_keeps_its_batch_until_an_account_in_that_is_erased` is for ids.
+
+## Attempts to break it
+
+An AI model that had not written the fix left 9 readers with 144 unacknowledged batches on three nodes, erased 10 of 50 accounts while a node was killed, and then killed each node in turn. In both runs a backup had no erased event, the 72 repeats whose batches had one were refused, and the other 72 got the same answer. When a proxy lost a batch and an erasure came before the repeat, the `events` command opened a new session and printed all 60 other events, in 63 lines. The command of 298533c1 exited with 1 there, and a second run, by the new command, got the rest.

@@ -27,3 +27,7 @@ About one removal in 40 also writes a branch, and more do if the values are larg
 ## Tests
 
 Both tests of `crates/api/tests/handlers/removed_keys.rs` failed without the fix. The case that first showed it now passes, in both forms.
+
+## Attempts to break it
+
+An AI model that had not written the fix checked 22,638 random operations on 8 ranked maps against a model, with values of up to 17 kB and runs of removals in both directions, while each of three nodes was killed. All answers, ranks and lengths were right. A later backup had all 2,116 keys that were left, and none of the 8,761 that had been given to a removal. Trees of an earlier release were not tried.

@@ -23,3 +23,7 @@ A release that removes `on_erase` must keep an empty one until erasures have end
 
 These failed before the fix: `an_erasure_waits_for_a_build_that_has_the_on_erase_with_which_it_began`, `an_erasure_cancels_the_timers_that_the_build_which_began_it_names` and
 `an_erasure_waits_for_readers_as_long_as_the_build_which_began_it_would`. In the case that first showed it, none of 100 is now left, also when the older build tracks no accounts.
+
+## Attempts to break it
+
+An AI model that had not written the fix began 151 erasures on three nodes, killed each node to go back to a build without `on_erase` and `cancel_on_erase`, and then went forward again. 72 erasures waited under the older build. In the end `on_erase` had run exactly 151 times, and a backup had none of the names. The other direction broke: if a build that adds `cancel_on_erase` takes over an erasure that has already disowned a timer, that timer still runs, in three runs of three (`widened-erasure-keeps-timers`).

@@ -17,3 +17,7 @@ If a recovery explains the cursor, it steps back only to the inbox's end. That i
 ## Tests
 
 `a_listener_whose_last_notice_was_lost_with_its_skip_gets_no_older_one_again` failed before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix took six listeners of the three clients through a restore and three recoveries, three times, once with the clients of 298533c1. Each recovery lost messages that they had heard, most of them with the inbox's skip. Every listener got its 75 or 80 messages once and in order. But a cursor from a world with a higher start is now taken for one that a recovery explains: in a restored standby that was then recovered, a listener got none of 10 kept messages, and its gaps said `missed` 0, in 4 runs of 4 (recovery-hides-a-standbys-messages).

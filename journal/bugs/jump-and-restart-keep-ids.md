@@ -21,3 +21,7 @@ One more timer when an account moves to a node whose clock is that far behind.
 ## Tests
 
 `a_new_id_goes_on_time_after_a_clock_was_far_ahead_and_its_node_has_restarted` failed without the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix ran the first case again: the id of 4 s went after 4.5 s. It then set the clocks of three nodes 32 times, up to a day ahead, and 4 times put one right and killed its node. 252 ids of 16 s expired, after 17.5 to 24.3 s, and at the end none of the 12 accounts had one older than about 18 s.

@@ -51,3 +51,5 @@ These failed before the fix: `no_number_of_jumps_changes_the_life_of_an_id`, `ju
 ## Attempts to break it
 
 An AI model that had not written the fix tried. It retried 437 ids of 32 s through three nodes with boots and uptimes of their own, during 176 jumps and 6 reboots: 206 expired, after 35 to 45 s. It upgraded a world of 298533c1 with 330 ids of 40 s, added 20, and put the clocks forward 114 times: none went before 45 s. It found a regression on emulated clones of one running machine, which share a boot id but not an uptime. There an id of 600 s committed twice within 2 s, in five runs of five, and in neither of two before the fix (`clones-forget-ids`).
+
+An AI model that had not written the fix retried ids of 16 s for 12 accounts through three nodes, while their clocks were set 32 times, to between a minute behind and a day ahead, and nodes were killed 4 times. 252 ids expired, after 17.5 to 24.3 s. With one clock 100 s behind throughout and 4 kills, 108 expired and none early, but four accounts that only repeated their ids still had one after 65 s.

@@ -29,3 +29,7 @@ More releases that only add a default fail as "not known". So does an unchanged 
 
 They are in `cli/release/tests/defaults.rs`. Five failed without the first fix, among them `a_new_default_after_a_tagged_enum_is_noticed`.
 `a_new_default_after_a_checked_string_fails_the_check_without_a_schema` and `a_new_default_after_a_tagged_enum_in_a_tuple_struct_fails_the_check` failed without the second.
+
+## Attempts to break it
+
+An AI model that had not written the fix built two programs in which a nested field of each of 12 kinds gains a default and may be left out. The fields stood beside tagged, untagged and flattened enums, an address and a `Queue`, in structs, tuple structs and variants, all with schemas. `check-release` named all 12. With an unchanged program it named only the one whose field has `#[schemars(skip)]`.

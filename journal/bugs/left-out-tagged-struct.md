@@ -29,3 +29,7 @@ A value that is `wrong_type` is decoded at least twice more.
 
 `a_tagged_struct_gains_a_field_though_it_would_now_be_left_out` and `tagged_structs_that_would_be_left_out_gain_fields_of_all_sorts_and_a_rename_is_still_refused` fail without the fix.
 `known_bug_a_tagged_struct_that_would_be_left_out_gains_a_field_that_takes_no_sample` shows what is left.
+
+## Attempts to break it
+
+An AI model that had not written the fix stored 400 random objects with tagged structs, nested and in lists and maps, and changed them with a build that adds fields and leaves defaults out. None was misread, and all 200 with a renamed field were refused. Of 100 that only gained fields, 82 worked. The other 18 were `outdated`, since a struct that would be left out had a default that is not blank.

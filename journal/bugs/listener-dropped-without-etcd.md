@@ -17,3 +17,7 @@ Each push from a cell names the highest era in its books. That costs a byte, or 
 ## Tests
 
 `a_listener_whose_last_notices_were_lost_keeps_its_channels_though_the_map_knows_of_no_recovery` failed before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix ran two chains of a restore and three recoveries of three nodes, with etcd down from the last recovery on. Six listeners of the three clients, in one chain those of 298533c1, had heard direct messages that were then lost, and half of them came back only after new messages. Each kept its channel and got all of its 75 or 80 messages, once and in order. A lone node after `accept-loss` was not tried.

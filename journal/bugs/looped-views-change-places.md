@@ -21,3 +21,7 @@ A watch of such a kind takes a second ask, as does each renewal, whenever its se
 ## Tests
 
 `a_permit_is_not_good_where_one_line_has_added_its_views_in_another_order` failed before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix ran six teams' views from a `HashSet` on three nodes, once packed and once spread, with 12 kills and 4 pauses in all. Of 786,839 values for 5,720 watches, none was another team's, went back or reached a stranger, and all 1,920 permitted watches that were still connected ended on the latest state. But a loop with one team is not noticed: when a rolling restart changed that setting from red to blue, red's watchers were shown blue's view, in 2 runs of 2. Likewise a permit outlived an account's removal from a list that its rule held, in 3 of 3 (permit-outlives-its-setting).

@@ -36,3 +36,7 @@ If a loss forgets a session's leap itself, two worlds can pick the same block: a
 
 `a_device_whose_takeover_a_restore_has_lost_is_told_to_stop` has the first two cases, and `a_world_gives_none_of_the_numbers_that_a_lost_one_gave_just_before` the third. Both failed before the fix.
 The tester's scripts now pass: the restore in all three clients, and `recover` in TypeScript.
+
+## Attempts to break it
+
+An AI model that had not written the fix ran 555 takeovers of 90 sessions on a lone node, some three at once, through 15 restores of earlier backups and 5 returns to an old folder with `accept-loss`. It mixed the TypeScript, C# and Rust clients of this build, 298533c1 and ffc20696, and two of the three runs began with sessions that those builds had stored. No device got another's reply or hung, and no session had two holders, where a shorter run on ffc20696 failed 9 times. The script that first showed the bug passed with all nine clients. With restarts only, every holder from ffc20696 kept its session, while 7 in a world from 298533c1 ended as `superseded`, which fits the cost that [takeover-taken-back](takeover-taken-back.md) records.

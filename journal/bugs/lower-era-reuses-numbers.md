@@ -37,3 +37,9 @@ So did `a_recovery_goes_above_that_of_other_cells_though_etcd_has_heard_of_neith
 
 `numbers_skip_in_old_cells_and_new_for_an_era_that_is_below_another_cells`, in the simulator, failed without the raise, and failed for its newborn cell without the mail's era. It replaces an expected failure that looked only at one cell's books.
 It gives `recover` the era that a muster would choose, since the simulator has no `accept-loss`. Both release a cell by the same code. It was not staged on real processes.
+
+## Attempts to break it
+
+An AI model that had not written the fix recovered two cells of five by a clock that was a year fast, and then two others by a right one. It then restored a backup of that world, and recovered all three of its cells. In that one run, the reader got 10 of 10 new events after each step, with rising numbers.
+
+An AI model that had not written the fix tried its second half once. With etcd down, two cells of five were recovered by a clock that was a year fast, and then two others by a right one. The second eras were above the first, and under ffc20696 they were below. The reader got 10 of 10 new events with both builds, since no loss of events was staged.

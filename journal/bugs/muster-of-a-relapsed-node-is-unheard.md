@@ -28,3 +28,7 @@ While one of its cells has no other leader, a node in a crash loop counts as pre
 ## Test
 
 `a_cell_is_soon_founded_again_though_its_nodes_are_taken_to_be_in_a_crash_loop`, in `sim/tests/scenarios/relapses.rs`, failed without the fix, with one replica and with three. The seed passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix ran three real nodes with one replica for each cell and a `--replace-after-ms` of 8000. It killed two of them three times each, and started them without their notes, as after a reboot. A task that needs every cell committed within 1.5 s of each start, with the right counts. On ffc20696 the same script waited 17.4 s after each node's second start. Cells with three replicas were not tried.

@@ -20,3 +20,7 @@ A node may be shown one expired token. A session whose token has expired still n
 ## Tests
 
 `a session recovers with its last token while the game's thread is busy, unless that is refused` failed without the fix. In the first case the client is connected, and its next task commits.
+
+## Attempts to break it
+
+An AI model that had not written the fix only read this page and the script that showed the bug. It neither read the change nor ran anything, so this is no attempt to break it.

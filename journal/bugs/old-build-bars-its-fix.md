@@ -21,3 +21,7 @@ While two builds run, a call that runs away in both costs a failover in each.
 ## Tests
 
 `a_call_is_not_barred_for_what_it_did_in_another_build` failed without the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix rolled three nodes from a build whose task loops to one where it does not, and had six players send that task after each step. Three calls were rejected as `runaway` while the builds were mixed. After the last step all six committed, and each counter matched its answers. It ran this once, and did not try hooks or timers.

@@ -32,3 +32,7 @@ The second case. A folder of format 7 knows only its last run, so it leaves the 
 
 `a_folder_that_etcd_knew_is_not_marked_by_an_earlier_etcd_though_wrong_ones_were_upgraded_first` failed before. `an_old_folder_that_is_upgraded_after_a_wrong_one_is_still_marked` guards the other side.
 `known_bug_a_folder_whose_last_run_etcd_missed_before_a_reboot_is_served_when_an_earlier_etcd_is_restored` shows what remains. The script that showed the first case passed, in one run.
+
+## Attempts to break it
+
+An AI model that had not written the fix replaced three disks under 298533c1, and started the new build on old copies, then on empty folders, and then on the right ones, without the notes each time. Only the right folders became ready. After an etcd from before the replacement was put back, they still served the right balance. That was one run, and the open case was not tried.

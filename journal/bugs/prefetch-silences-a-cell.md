@@ -26,3 +26,7 @@ One small packet more for each mail, while 256 KiB are waiting for a link. Playe
 
 `mail_behind_a_backlog_sends_only_its_probe_ahead_under_a_postmark_of_its_own` and the simulator's `a_cell_whose_values_fill_a_narrow_link_for_seconds_is_not_taken_for_lost` failed without the fix.
 On real processes, the timer with 120 objects now runs after 49 s at 20 Mbit/s, and `stuck` lists nothing meanwhile.
+
+## Attempts to break it
+
+An AI model that had not written the fix put all traffic of three nodes through one shared narrow link, and had a timer prefetch 45 objects of 1 MB while four other players sent small tasks. At 1 Gbit/s the timer ran after 1 s, and at 25 Mbit/s after 11 s. At 12 and 18 Mbit/s it had not run after 80 s in 3 runs of 4, `stuck` said in 3 of 4 that an object "cannot be reached", and 13 to 32 of the others' tasks were `unavailable`. No answer that was checked was wrong. So the signs of the bug remain on a link that is harsher than the first one, and their cause was not established.

@@ -23,3 +23,7 @@ Nothing.
 `a_remote_read_is_given_no_name_twice`, in `crates/cell/src/leader/tasks/scenes/dice.rs`, failed before the fix, with the second insert refused. It then asked that no name be given at all, and now asks that all differ.
 
 In the case that showed it, all 12 tasks now commit. That is one run of a case that depends on timing.
+
+## Attempts to break it
+
+An AI model that had not written the fix ran 1,200 tasks on three nodes that each read an object which had just been written through another node. A quarter of them then made three maps and inserted three objects. The nodes counted 1,299 remote reads and 204 declined ones. All 900 objects had names of their own and the right values, and no attempt saw `already_exists` for one.

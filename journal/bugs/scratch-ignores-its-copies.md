@@ -13,3 +13,7 @@ A node refuses an unused folder that has copies and no store, unless it has the 
 ## Tests
 
 `copies_are_read_though_the_first_start_forgot_no_proof` failed before the fix, which costs nothing.
+
+## Attempts to break it
+
+An AI model that had not written the fix started a node three times without `--no-proof` on a folder of copies, twice with the cluster running. A copy of a whole store stood for the preserved ones. Each start was refused and added only `node.lock`, and the real node kept its proof. With the flag, `recover` and the salvage then worked, and all 8 objects were right.

@@ -23,3 +23,7 @@ Its keys, revision, term and log length are then those of an etcd that was never
 
 `a_restore_to_just_after_the_last_one_was_noticed_is_noticed_too` failed before the fix.
 **Expected to fail:** `known_bug_a_restore_is_noticed_though_leases_have_made_etcds_log_as_long_as_it_was`.
+
+## Attempts to break it
+
+An AI model that had not written the fix restored etcd four times in a row under three running nodes, the last three times from a snapshot of just after the previous restore was noticed. With one member and with three, each of the 8 restores was noticed once. Then came 21 kills and pauses of members and nodes in each cluster, and none was taken for a restore. All 1,402 tasks had the right answers. The case that remains open was not tried.

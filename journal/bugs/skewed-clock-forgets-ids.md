@@ -21,3 +21,7 @@ While its timer seems late, an account's tasks with ids also fetch that timer. I
 ## Tests
 
 `nodes_whose_clocks_differ_set_no_second_timer_unless_the_first_has_gone`, in `crates/api/tests/handlers/dated_ids.rs`, failed before the fix. The case that first showed it now passes, in one run.
+
+## Attempts to break it
+
+An AI model that had not written the fix had 12 accounts retry ids of 16 s at three nodes at random, with one clock 100 s slow and one 3 s fast. In one run with four kills and one without, 294 ids expired, and none before 17.6 s. But some were late: 6 accounts in the first run and 2 in the second still had ids after about 65 s, and none did with right clocks. That was reported with `jump-and-restart-keep-ids`.

@@ -24,3 +24,7 @@ A start with `--no-proof` still removes the notes, with their claims.
 ## Tests
 
 `an_old_copy_is_marked_though_the_right_folder_is_still_running` and `what_a_node_logs_after_a_twin_has_taken_its_note_is_missed_in_the_twins_folder` failed before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix started one or two old copies, or folders without a store, beside a lone node, in 13 rounds with restarts in several orders. No copy was served, and the right folder always was. Nothing was lost in a cluster of three either, in 14 such rounds and 3 in which a copy took a paused node's place. A copy that shared the original's `--proof-dir`, had its loss accepted and kept running got the sound original marked at its next start, in 3 runs of 3. ffc20696 marked neither, and the recovery guide warns against sharing that folder.

@@ -21,3 +21,7 @@ Nothing. A timer that was used up is gone.
 ## Tests
 
 `a_timer_that_needs_ranks_waits_until_they_are_counted_whatever_it_does_with_the_error`, in `crates/unzoned/tests/kit/ranks.rs`, failed before the fix. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix had 54 timers and answers to calls ask an uncounted map of 20,000 entries for `len`, `rank` or `key_at`, and pass the error on, unwrap it or reject in its place. While they waited, it erased 18 of their accounts, and killed two of three nodes in turn. None ran before the entries were counted. Then each ran exactly once, with the right result.

@@ -22,3 +22,7 @@ Two `unsafe` blocks. A program that can read its file has the hash that it had.
 ## Tests
 
 `programs_that_cannot_read_their_files_have_one_hash_only_if_they_are_the_same` fails without the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix ran three nodes as a user who could execute their programs and not read them. Two copies of one program had the same build, a slightly different program had another, and a restart changed neither. Nothing broke in that one run.

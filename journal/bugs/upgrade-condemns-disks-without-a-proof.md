@@ -24,6 +24,8 @@ A second cure took its evidence from etcd's map (83c6846e): a folder whose last 
 An AI model that had not written that cure broke it. With the old planner paused, the map lagged, three old copies were served, and 40 acknowledged tasks were lost, in three runs of three. And sound disks were still marked if etcd had restarted between the releases.
 A wait is better than a loss, so the cure was undone.
 
+An AI model that had not written the fix upgraded three nodes of 298533c1 with `--no-proof`. Old copies were marked in 4 runs of 4 with a working planner, and sound new disks were served in 3 of 3 with an undisturbed etcd. The admitted case lost 40 acknowledged tasks in 3 runs of 3: the planner was paused, the other two nodes rebooted, and all three got old copies, which ffc20696 marked and 298533c1 served. All three sound disks were still marked if etcd restarted between the two releases, in 3 runs of 3, or if each old node had started once more alone, in 3 of 3.
+
 ## Tests
 
 `known_bug_a_new_disk_that_never_had_a_proof_is_served_after_the_upgrade` shows it. `an_old_copy_that_is_upgraded_without_a_proof_is_marked` failed with the proposed cure.

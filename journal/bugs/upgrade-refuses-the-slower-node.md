@@ -23,3 +23,7 @@ One more read of the map for each look at the keys, while the map has a node tha
 ## Tests
 
 `a_node_is_not_refused_for_one_that_was_upgraded_after_it_read_the_map`, on a real etcd, failed before. The script that showed it passed, in one run.
+
+## Attempts to break it
+
+An AI model that had not written the fix killed three nodes of 298533c1, started the new ones at once, and stopped the leader of a three-member etcd 2.8 s later. In 4 runs of 4 in which they talked to a follower, all three exited and blamed a node of wire 10, though none ran. In two runs in which they talked to the member that stopped, and two without the election, all started. Three upgrades of five nodes with TLS passed, with nodes paused for up to 12 s, and once etcd for 2.5 s.

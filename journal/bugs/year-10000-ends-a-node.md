@@ -21,3 +21,7 @@ The probes get no answer until the clock is set. A jump in the microseconds betw
 ## Tests
 
 `a_node_outlives_a_clock_that_shows_a_year_which_http_cannot_write`, in `crates/node/tests/process/clocks.rs`, failed before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix put a node's clock 8,100 years ahead and asked its admin port. The node lived, where 298533c1 died. But it panicked when the players' certificate was then renewed, and again when it was restarted, in three runs of three, and not with a clock 7,000 years ahead. That was reported as `year-10000-with-tls`.
