@@ -199,6 +199,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [prefetch-outlasts-its-deadline](bugs/prefetch-outlasts-its-deadline.md) | A task whose objects took over 5 s to arrive never ran |
 | [prefetch-silences-a-cell](bugs/prefetch-silences-a-cell.md) | On narrow links, a timer that prefetched much never ran |
 | [preserved-copy-cannot-be-salvaged](bugs/preserved-copy-cannot-be-salvaged.md) | The copy of a retired cell seemed to be empty |
+| [printing-panics](bugs/printing-panics.md) | Commands panicked if they could not print |
 | [quota-drops-the-answer](bugs/quota-drops-the-answer.md) | A quota threw a service's answer away |
 | [reader-skips-after-a-restore](bugs/reader-skips-after-a-restore.md) | After a restore, a reader had events deleted unread |
 | [readers-swell-the-owner](bugs/readers-swell-the-owner.md) | Many readers of large objects made their owner take seven times its memory |

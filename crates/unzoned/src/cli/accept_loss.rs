@@ -14,7 +14,7 @@ pub(super) struct AcceptLoss {
 impl AcceptLoss {
     pub fn run(self) -> anyhow::Result<()> {
         unzoned_node::accept_loss(&self.data, &self.code)?;
-        println!("The node will go on with what its disk has. Tasks that it had acknowledged may be undone.");
+        say!("The node will go on with what its disk has. Tasks that it had acknowledged may be undone.");
         Ok(())
     }
 }

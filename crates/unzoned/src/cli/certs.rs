@@ -62,7 +62,7 @@ impl Command {
             Command::Init { dir, cluster_name } => {
                 init(&dir, &cluster_name)?;
                 let dir = dir.display();
-                println!("Made an authority and tokens in {dir}. Next: `certs node --dir {dir} n1`");
+                say!("Made an authority and tokens in {dir}. Next: `certs node --dir {dir} n1`");
                 return Ok(());
             }
             Command::Node(leaf) => {
@@ -77,7 +77,7 @@ impl Command {
         let folder = SecretsFolder(leaf.dir);
         let files = [folder.authorities(), folder.certificate(&leaf.name), folder.key(&leaf.name)];
         let flags = flags.iter().zip(files).map(|(flag, file)| format!("{flag} {}", file.display()));
-        println!("Start {} with: {}", leaf.name, Vec::from_iter(flags).join(" "));
+        say!("Start {} with: {}", leaf.name, Vec::from_iter(flags).join(" "));
         Ok(())
     }
 }

@@ -71,7 +71,7 @@ impl Dev {
             &"dev", &"--dir", &dir, &"--port", &play.port(), &"--admin-port", &admin.port(), &"--",
         ])?;
         let (url, admin) = (config.play_url(play), format!("http://{admin}"));
-        println!("world    {dir}\nplayers  {url}  (the token dev:17 logs in as 17)\nadmin    {admin}");
+        say!("world    {dir}\nplayers  {url}  (the token dev:17 logs in as 17)\nadmin    {admin}");
         let node = NodeEntry { name: NAME.into(), pid: std::process::id(), url, admin, data, command };
         ClusterFile { nodes: vec![node], etcd: None }.save(&folder.path)?;
         super::run_node(config, logic.built_as(Some(build)))

@@ -35,7 +35,7 @@ impl Drain {
         let admin = Admin::new(&self.access, &self.cluster)?;
         if self.cancel {
             order(&admin, &self.cluster.admin, &DrainOrder { names: self.names, draining: false })?;
-            println!("Called off. The nodes take their shares again");
+            say!("Called off. The nodes take their shares again");
             return Ok(());
         }
         drain(&admin, self.cluster.admin, &self.names)
@@ -53,7 +53,7 @@ pub(super) fn drain(admin: &Admin, mut addresses: Vec<String>, names: &[String])
             Some(map) => {
                 match (outlook(&map, names), ordered_in) {
                     (Outlook::Left, _) => {
-                        println!("{} left the cluster, with nothing", names.join(", "));
+                        say!("{} left the cluster, with nothing", names.join(", "));
                         return Ok(());
                     }
                     (Outlook::Leaving, None) => {

@@ -26,11 +26,11 @@ struct Exported {
 
 impl WithExported {
     pub fn track_ids(self) -> anyhow::Result<()> {
-        self.run(TRACK_IDS, "$id", |count| println!("Tracked {count} ids"))
+        self.run(TRACK_IDS, "$id", |count| say!("Tracked {count} ids"))
     }
 
     pub fn mend(self) -> anyhow::Result<()> {
-        self.run(MEND, "@outbox", |count| println!("Checked {count} objects, and mended any that needed it"))
+        self.run(MEND, "@outbox", |count| say!("Checked {count} objects, and mended any that needed it"))
     }
 
     fn run(self, task: &str, usual_kind: &str, report: fn(usize)) -> anyhow::Result<()> {

@@ -33,7 +33,7 @@ impl Found {
         }
         unzoned_control::order_world(&self.data, self.nodes)?;
         let have = if self.nodes.get() == 1 { "node has" } else { "nodes have" };
-        println!("The node will make a world once {} {have} joined, unless etcd has one.", self.nodes);
+        say!("The node will make a world once {} {have} joined, unless etcd has one.", self.nodes);
         Ok(())
     }
 }

@@ -1,5 +1,8 @@
 //! The commands that every game's binary has.
 
+#[macro_use]
+mod output;
+
 mod accept_loss;
 mod admin;
 mod arguments;
@@ -17,7 +20,6 @@ mod folder;
 mod found;
 mod inspect;
 mod login;
-mod output;
 mod ports;
 mod record;
 mod release;
@@ -109,7 +111,7 @@ enum Command {
 }
 
 pub(crate) fn main(logic: Handlers) -> ExitCode {
-    match run(Cli::parse().command, logic) {
+    match run(Cli::parse().command, logic).and_then(|()| output::check_all_was_said()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

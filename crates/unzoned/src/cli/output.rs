@@ -1,6 +1,7 @@
 //! Tables and JSON for a terminal. Players choose keys, values and accounts, so none of them may steer it.
 
 use std::io::{ErrorKind, Write};
+use std::sync::{Mutex, PoisonError};
 
 use anyhow::Context;
 use comfy_table::{Table, presets};
@@ -18,6 +19,25 @@ pub(super) fn pretty(json: &str) -> String {
     let laid_out = serde_transcode::transcode(&mut from, &mut serde_json::Serializer::pretty(&mut text));
     let text = laid_out.map_or(json.into(), |()| String::from_utf8_lossy(&text));
     Vec::from_iter(text.lines().map(harmless)).join("\n")
+}
+
+/// As `println!`, but the command goes on if that fails, and fails at its end.
+macro_rules! say {
+    ($($words:tt)*) => {
+        $crate::cli::output::say(&format!($($words)*))
+    };
+}
+
+static UNSAID: Mutex<Option<anyhow::Error>> = Mutex::new(None);
+
+pub(super) fn say(text: &str) {
+    if let Err(error) = print(text) {
+        *UNSAID.lock().unwrap_or_else(PoisonError::into_inner) = Some(error);
+    }
+}
+
+pub(super) fn check_all_was_said() -> anyhow::Result<()> {
+    UNSAID.lock().unwrap_or_else(PoisonError::into_inner).take().map_or(Ok(()), Err)
 }
 
 /// False if the reader has left, as `head` does. That is no failure.

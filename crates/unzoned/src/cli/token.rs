@@ -34,7 +34,7 @@ impl Token {
     pub fn run(self) -> anyhow::Result<()> {
         let signer = Signer::new(&self.token_secret_file, self.token_issuer, self.token_audience)?
             .with_operator_claim(self.token_operator_claim);
-        println!("{}", signer.sign(&self.account, self.operator, Duration::from_secs(self.lifetime_s))?);
+        say!("{}", signer.sign(&self.account, self.operator, Duration::from_secs(self.lifetime_s))?);
         Ok(())
     }
 }

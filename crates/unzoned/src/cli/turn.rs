@@ -31,7 +31,7 @@ impl NextTurn {
         let cluster: Addresses = self.cluster.parse()?;
         let (admin, patience) =
             (Admin::new(&self.access, &cluster)?, Duration::from_secs(self.patience_s.into()));
-        await_turn(&admin, &cluster, &self.names, patience)?.iter().for_each(|name| println!("{name}"));
+        await_turn(&admin, &cluster, &self.names, patience)?.iter().for_each(|name| say!("{name}"));
         Ok(())
     }
 }

@@ -134,6 +134,8 @@ async fn status_takes_a_folder_or_addresses_and_copes_with_dead_nodes() {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_command_fails_if_its_output_meets_a_full_disk() {
-    let print = Program::new(["sh", "-c", "\"$0\" check-release --print > /dev/full", TESTBED]);
-    print.fails_saying(&["cannot print", "No space left"]).await;
+    for command in ["check-release --print", "types"] {
+        let print = Program::new(["sh", "-c", &format!("\"$0\" {command} > /dev/full"), TESTBED]);
+        print.fails_saying(&["cannot print", "No space left"]).await;
+    }
 }

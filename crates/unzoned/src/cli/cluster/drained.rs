@@ -28,11 +28,7 @@ pub(super) fn forget(file: &mut ClusterFile, folder: &Folder) -> anyhow::Result<
         process::stop(std::slice::from_ref(&service))?;
         file.nodes.retain(|node| node.name != service.name);
         file.save(&folder.path)?;
-        println!(
-            "Forgot {}, which has been drained. Its folder stays: {}",
-            service.name,
-            service.data.display()
-        );
+        say!("Forgot {}, which has been drained. Its folder stays: {}", service.name, service.data.display());
     }
     Ok(gone)
 }

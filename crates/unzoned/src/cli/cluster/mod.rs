@@ -73,7 +73,7 @@ fn down(dir: &Path) -> anyhow::Result<()> {
     let services = Service::all(&file);
     let (etcd, nodes) = services.split_at(1);
     let stopped = process::stop(nodes)? + process::stop(etcd)?;
-    println!("Stopped {stopped} processes. The world stays in {}", folder.path.display());
+    say!("Stopped {stopped} processes. The world stays in {}", folder.path.display());
     Ok(())
 }
 

@@ -77,7 +77,7 @@ impl Add {
         let is_new = |name: &str| names.iter().any(|it| it == name);
         up::launch_until("world", &mut file, &folder, is_new, TIMEOUT_S, &mut Vec::new())?;
         file.nodes[before.nodes.len()..].iter().for_each(up::print);
-        println!("Serving. They take their shares over the next minutes: see `status`");
+        say!("Serving. They take their shares over the next minutes: see `status`");
         Ok(())
     }
 }
@@ -109,7 +109,7 @@ fn remove(data: &Path) -> anyhow::Result<()> {
         Ok(0) | Err(ErrorKind::NotFound) => {
             fs::remove_dir_all(data).with_context(|| format!("cannot remove {}", data.display()))?
         }
-        _ => println!(
+        _ => say!(
             "The folder {} stays, for the copies in {}. See \"Data that is preserved\" in docs/recovery.md",
             data.display(),
             preserved.display()
@@ -144,7 +144,7 @@ impl Restart {
                 up::print(node);
             }
         }
-        println!("Every node has been restarted");
+        say!("Every node has been restarted");
         Ok(())
     }
 }

@@ -87,13 +87,13 @@ impl Up {
         }
         file.nodes.iter().for_each(print);
         if let Some(delays) = config.and_then(|config| config.simulated_delays()) {
-            println!("Simulated delays: {delays}");
+            say!("Simulated delays: {delays}");
         }
         let is_started = |node: &NodeEntry| started.iter().any(|process| process.service.name == node.name);
         if are_delays_new && !file.nodes.iter().all(is_started) {
-            println!("Nodes that were running keep the delays that they had, until `cluster restart`");
+            say!("Nodes that were running keep the delays that they had, until `cluster restart`");
         }
-        println!("The cluster is serving. Stop it with `cluster down --dir {}`", self.dir.display());
+        say!("The cluster is serving. Stop it with `cluster down --dir {}`", self.dir.display());
         Ok(())
     }
 
@@ -163,7 +163,7 @@ impl Up {
 }
 
 pub(super) fn print(node: &NodeEntry) {
-    println!("{:<4} {}  {}  pid {}", node.name, node.url, node.admin, node.pid);
+    say!("{:<4} {}  {}  pid {}", node.name, node.url, node.admin, node.pid);
 }
 
 /// Starts those of the `chosen` processes that are not running, and waits until the nodes among them serve.

@@ -60,7 +60,7 @@ impl Backup {
         );
         let outcome = remote.run(back_up(&remote, &folder, &plan));
         let manifest = outcome.with_context(|| format!("no backup was made in {place}"))?;
-        println!("Backed up {} to {place} in {:.1?}", describe(&manifest), remote.now());
+        say!("Backed up {} to {place} in {:.1?}", describe(&manifest), remote.now());
         warn_of_doubts(&manifest);
         Ok(())
     }
@@ -72,11 +72,9 @@ pub(super) fn describe(manifest: &Manifest) -> String {
 
 pub(super) fn warn_of_doubts(manifest: &Manifest) {
     let Some(doubts) = &manifest.doubts else { return };
-    println!(
-        "This is a SALVAGE. It may lack acknowledged tasks, and hold some only in part: audit the world."
-    );
-    doubts.iter().take(DOUBTS_SHOWN).for_each(|doubt| println!("  {doubt}"));
+    say!("This is a SALVAGE. It may lack acknowledged tasks, and hold some only in part: audit the world.");
+    doubts.iter().take(DOUBTS_SHOWN).for_each(|doubt| say!("  {doubt}"));
     if doubts.len() > DOUBTS_SHOWN {
-        println!("  The other {} are in backup.json", doubts.len() - DOUBTS_SHOWN);
+        say!("  The other {} are in backup.json", doubts.len() - DOUBTS_SHOWN);
     }
 }

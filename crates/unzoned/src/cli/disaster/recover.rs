@@ -33,10 +33,10 @@ impl Recover {
         };
         let lost: Vec<NodeId> = self.lost.iter().map(id).collect::<Result<_, _>>()?;
         let wrecks = remote.run(survey(&remote, &lost, patience)).context("nothing was changed")?;
-        wrecks.iter().for_each(|wreck| println!("{}", describe(&remote, wreck)));
+        wrecks.iter().for_each(|wreck| say!("{}", describe(&remote, wreck)));
         let whole = wrecks.iter().filter(|wreck| wreck.is_whole).count();
         let gone = wrecks.iter().filter(|wreck| wreck.survivors.is_empty()).count();
-        println!(
+        say!(
             "{} of {} cells have no leader: {whole} with most of their replicas left, {} with fewer, and {gone} with none.",
             wrecks.len(),
             map.cells.len(),
@@ -56,14 +56,14 @@ impl Recover {
         match remote.run(recover(&remote, &wrecks, &lost, patience)).context("run this again to finish it")? {
             Verdict::InPlace(cells) => {
                 ensure!(!cells.is_empty(), "every cell has a leader, so there is nothing to recover");
-                println!("The survivors agree with the rest of the world, and {} cells go on.", cells.len());
-                println!(
+                say!("The survivors agree with the rest of the world, and {} cells go on.", cells.len());
+                say!(
                     "They are short of replicas: start new nodes now. A node in --lost that returns joins afresh."
                 );
                 Ok(())
             }
             Verdict::Torn(tears) => {
-                tears.iter().take(TEARS_SHOWN).for_each(|tear| println!("{tear}"));
+                tears.iter().take(TEARS_SHOWN).for_each(|tear| say!("{tear}"));
                 let gone = wrecks.iter().filter(|wreck| wreck.survivors.is_empty());
                 let without: String = gone.map(|wreck| format!(" --without {}", wreck.cell)).collect();
                 bail!(

@@ -42,7 +42,7 @@ impl Restore {
         let (place, patience) = (self.s3.place(&self.from)?, self.target.patience());
         let Some(cluster) = self.cluster else {
             let manifest = Whole::check(place)?.manifest;
-            println!("The backup is whole: {}", describe(&manifest));
+            say!("The backup is whole: {}", describe(&manifest));
             warn_of_doubts(&manifest);
             return Ok(());
         };
@@ -130,7 +130,7 @@ fn load(remote: &Remote, source: &Source<'_, Storage>, patience: Duration) -> an
     source.manifest().check_game(&remote.game())?;
     let restored = remote.run(restore(remote, source, patience)).context("cannot restore")?;
     if restored == Restored::Now {
-        println!("Restored {}. The world is open", describe(source.manifest()));
+        say!("Restored {}. The world is open", describe(source.manifest()));
         warn_of_doubts(source.manifest());
     }
     Ok(restored)

@@ -59,7 +59,7 @@ impl Types {
             );
         }
         let Some(out) = &self.out else {
-            print!("{text}");
+            say!("{}", text.strip_suffix('\n').unwrap_or(&text));
             return Ok(());
         };
         if self.check {
