@@ -26,3 +26,7 @@ It has no generated types that could tell the two apart. `known_bug_a_number_tha
 ## Tests
 
 "a number that its float cannot hold is of the wrong type" failed without the fix. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix reran the first case, in which both numbers are now errors. It then had a node return 1,000 floats, random but for NaN, both zeros and other edges, as `f32` and as `f64`. A client with `f32` types read all exactly, and refused all 995 doubles that were one step from a float. That was on .NET, and not on Mono.

@@ -21,3 +21,7 @@ Nothing.
 ## Test
 
 `a_command_fails_if_its_output_meets_a_full_disk` failed before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix reran the first case, and then ran 18 command lines into a file, a full disk and a closed pipe. On the full disk all fail but `--help` and `--version`. `token`, `types`, `next-turn`, `backup` and `restore --check` fail by a panic, with status 101, and do so on a closed pipe too.

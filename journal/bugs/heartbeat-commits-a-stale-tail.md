@@ -27,3 +27,7 @@ Nothing that we know of. Such a follower is behind the leader's log, and needs a
 ## Tests
 
 `a_heartbeat_commits_no_tail_that_has_come_back_with_a_machines_memory`, in the simulator, failed before the fix. The seed fails on aac4964a, and passes there with this fix alone. No real process has been put back.
+
+## Attempts to break it
+
+An AI model that had not written the fix ran three nodes under a checked load, with one behind a link of 3, 8 or 40 Mbit/s and log limits of 1 MiB, through 18 wipes, pauses and cuts. The checker found nothing wrong in 65,163 committed tasks. It did not read the change, and put no process back to a copy of its memory. So this shows only that replicas still catch up.

@@ -21,3 +21,7 @@ One header for each file. With a store that drops metadata, such a backup fails 
 ## Tests
 
 `an_upload_whose_completion_goes_unanswered_succeeds_only_if_the_stored_file_is_its_own` failed without the fix. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix reran the first case against MinIO. With the completion's answer lost, or turned into a 500, the backup succeeded, and all 260 objects of 200 KB were restored. It failed, as it should, when the upload was never completed, and when the file's mark was missing or another.

@@ -21,3 +21,7 @@ The key's values are late until a try succeeds.
 ## Tests
 
 Three transcripts in `clients/transcripts/4-pushes.txt`, from "a fresh start that finds no room ends no watcher" on, failed in each client without the fix. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix reran the first case in all three clients. In three runs of 45 s it then added 4,687 watchers to five keys for each client, far over the rate of new watches, through stalls and 34 cuts. No watcher that had had a value ended, none got a value older than itself, and all that were left reached the last value.

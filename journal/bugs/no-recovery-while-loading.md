@@ -24,3 +24,5 @@ A node may be shown one expired token. A session whose token has expired still n
 ## Attempts to break it
 
 An AI model that had not written the fix only read this page and the script that showed the bug. It neither read the change nor ran anything, so this is no attempt to break it.
+
+An AI model that had not written the fix later reran the first case, which passes. Clients with signed tokens then went 28 s without a poll, through six cuts and a killed node, while each sent about 280 tasks. All ran once and in order. A client whose token expired meanwhile had all its answers 1.1 s after its game polled again.

@@ -26,3 +26,7 @@ While its link has a backlog, a follower's knowledge of its leader's progress st
 `a_heartbeat_refutes_an_older_append_unless_it_has_overtaken_it`, in `replica/src/evidence/witness.rs`, shows the append dropped without the change to the heartbeat, and taken with it.
 
 The real node is now ready after 12 s, with 59 MB for a world of 41.
+
+## Attempts to break it
+
+An AI model that had not written the fix ran three nodes under a checked load, with one behind a link of 3, 8 or 40 Mbit/s and log limits of 1 MiB. After each of 18 wipes, pauses and cuts, all nodes were ready within 11 s. The checker found nothing wrong in 65,163 committed tasks. The same runs were not made without the fix.

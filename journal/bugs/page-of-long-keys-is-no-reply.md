@@ -23,3 +23,7 @@ Each key of a page is encoded once more, to measure it. A handler that reads suc
 ## Test
 
 `every_page_fits_in_a_reply_however_long_its_keys_are` failed before the fix. Its first version passed, because the test's world does not encode replies.
+
+## Attempts to break it
+
+An AI model that had not written the fix reran the first case, which now commits. It then paged through nine maps of 2,500 keys of 100 to 509 bytes, with four limits. All 147 pages were returned, with every key once and in order. It did not try large values or reversed pages.

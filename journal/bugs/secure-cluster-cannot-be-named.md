@@ -21,3 +21,7 @@ Nothing. A secured cluster still cannot change its name.
 ## Test
 
 `a_secured_cluster_may_have_a_name_of_its_own` failed before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix reran the first case, and used a named, secured cluster of three with `status`, `top`, `call`, `watch`, `export` and `backup`, and through a restart, a stop and a start. All worked. So did a name from the environment, and a second try in a folder where a bad name had been refused.

@@ -21,3 +21,7 @@ After a snapshot in vain, a leader may pass `--memory` by 128 bytes for each ent
 ## Tests
 
 `after_a_snapshot_in_vain_there_is_room_for_more_small_entries` failed before the fix. In the case that showed it, the node is now ready after 430 s.
+
+## Attempts to break it
+
+An AI model that had not written the fix ran three nodes under a checked load, with one behind a link of 3, 8 or 40 Mbit/s and log limits of 1 MiB. With 400 small tasks a second and 3 Mbit/s, all nodes were ready within 6 s of each of six faults. Its snapshots took only seconds, so it probably never reached the cap that the fix raises. It did not read the change, or rerun the first case.

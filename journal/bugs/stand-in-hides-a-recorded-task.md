@@ -23,3 +23,7 @@ If a task reaches the recorder seconds after its own `$expired`, the trace has b
 ## Test
 
 `a_task_is_recorded_though_a_stand_in_has_had_its_number` failed before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix reran the first case twice, and the task was in the trace. It then had four stand-ins and two tasks that never ran use six numbers, and sent six other tasks under those, three times each, through two nodes. Each was in the trace exactly once.

@@ -23,3 +23,7 @@ A small object may stay a day longer, or until the account's next timer or id.
 ## Test
 
 `a_timer_that_ends_after_midnight_does_not_start_the_count_again_for_a_clock_that_is_before_it` failed before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix reran the first case, in which 10 of 150 ids now commit on a quota of 10. Nine accounts then sent 200 ids and timers each, at random, to clocks astride midnight. None got more than the 20 ids of two days.

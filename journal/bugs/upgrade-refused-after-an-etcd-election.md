@@ -25,3 +25,7 @@ A node that waits asks etcd about each lease once a term. A real clash is report
 ## Test
 
 `a_dead_node_keeps_nobody_out_though_elections_in_etcd_prolong_its_lease`, on an etcd of three, was refused in both ways before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix reran the first case twice, and no node exited. On an etcd of three with users, it then upgraded from 298533c1, and moved all nodes to other addresses, each through three elections, once by handing etcd's lead on and once by killing its leader. All nodes were ready after 17 s in all four. A real second node of the same name was still refused, after 11 s.

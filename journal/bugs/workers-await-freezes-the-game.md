@@ -35,3 +35,7 @@ Three kinds of worker still go on inside `Poll()`, and freeze the game if they t
 ## Tests
 
 In `ClientTests.cs`, "a worker that gets the id of a thread that has polled is still a worker" and "the game's awaits of a logout and of the end go on inside a poll, and a worker's of a logout does not" failed without the fix. Of the four cases that first showed it, those two pass, and the other two still freeze.
+
+## Attempts to break it
+
+An AI model that had not written the fix reran the first case, and none of its four workers froze the game. But it found that the fix sends some loops' own awaits to the thread pool. In a loop that calls and then awaits its first frame, 200 of 200 went on outside `Poll()`, in three runs of three. So did 21 to 64 of 200 in a frame that is an async method with two awaits, and an await of `Ended` beside a poll in an async method. Before the fix none did.

@@ -21,3 +21,7 @@ Nothing.
 ## Test
 
 `a_new_certificate_is_refused_without_a_panic_while_the_clock_is_beyond_the_year_9999` failed before the fix, with that panic.
+
+## Attempts to break it
+
+An AI model that had not written the fix reran the first case, and the node outlived the renewal and the restart. It then renewed the certificate with the clock 50 years behind, and 8,100 and 100,000 years ahead. The node took none of those and did not panic, and took the next one once its clock was right.
