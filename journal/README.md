@@ -159,6 +159,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [286](286-replaced-tests-checked-again.md) Replaced tests, checked again
 - [290](290-what-cannot-be-fixed.md) The arguments that a bug has no fix, checked
 - [291](291-the-whole-check-again.md) The whole check from outside, again
+- [292](292-independent-testing-a-third-time.md) Independent testing a third time
+- [293](293-changed-tests-checked.md) The tests that changed after ffc20696, checked
 
 ## Speed
 
