@@ -14,10 +14,16 @@ A node admitted `$expired` for a task, and was cut off before it ran. Another de
 
 What has been written counts as a copy only of the very same task.
 
+The first version remembered nothing of a task that was written as sent for its answer, so its original was written again. The simulator caught that, in ten of 3,438 new seeds and in a kept one.
+
 ## What it cost
 
-If a task reaches the recorder seconds after its own repeat, the trace has both.
+If a task reaches the recorder seconds after its own `$expired`, the trace has both.
 
 ## Test
 
 `a_task_is_recorded_though_a_stand_in_has_had_its_number` failed before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix reran the first case twice, and the task was in the trace. It then had four stand-ins and two tasks that never ran use six numbers, and sent six other tasks under those, three times each, through two nodes. Each was in the trace exactly once.

@@ -65,6 +65,7 @@ pub(super) fn claim_of_note(
             last: last_of(note, epoch | AFTER_WRONG_FOLDERS),
             stray_epoch: UPGRADE,
             stray_cells: touched,
+            ..Claim::default()
         },
         None => Claim { last, ..Claim::default() },
     }
@@ -84,11 +85,6 @@ pub(super) fn settle_if_own(witnessed: Milestone, history: &mut History, marked:
     }
     history.settle(stamp.epoch);
     None
-}
-
-/// The folder has been the node's since this milestone, which settles it and all before it.
-pub(crate) fn settle_replaced(witnessed: Milestone, history: &mut History) {
-    history.settle(epoch_at(witnessed.at_ms));
 }
 
 /// `began` is where the last run left the disk, or else where this one found it.
