@@ -10,7 +10,7 @@ Each was read by an AI model that had not written the change.
 | A floor of twelve places in the cell | **An easing of every seed, in the product's code** | [Taken out](bugs/one-place-keeps-objects-apart.md). Only storms with talk get twelve |
 | `contention.rs`, which allowed 75 s in all | **Weaker for no reason** | It allows 25 s each again |
 | More auditors on slow cores | [As strict](287-the-eased-modes.md#what-came-of-it) | |
-| The rollback's test, which retried any `outdated` | **A little weaker** | It waits for one build instead |
+| The rollback's test, which retried any `outdated` | **A little weaker** | The first try must commit while the nodes are in touch with etcd |
 | The split test of early ids | As strict, but no passing half had a ceiling | It has one |
 | `fields_whose_defaults_cannot_be_seen_pass…` | It demanded the bug. Its replacement is stricter | |
 | The test of erased events, with five readers | Stricter | |

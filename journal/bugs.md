@@ -225,8 +225,10 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [restore-outlives-a-recover](bugs/restore-outlives-a-recover.md) | A restore opened a world that lacked objects |
 | [restored-call-never-sent](bugs/restored-call-never-sent.md) | A restored world gave up its calls without a try |
 | [restored-twice-shares-sessions](bugs/restored-twice-shares-sessions.md) | Two restores of one backup gave out the same sessions |
+| [retired-cell-marks-a-sound-disk](bugs/retired-cell-marks-a-sound-disk.md) | A sound disk was marked for a cell that had gone |
 | [return-too-long-to-send](bugs/return-too-long-to-send.md) | A loan came back in a letter that no link would carry |
 | [right-folder-condemned-after-a-boot](bugs/right-folder-condemned-after-a-boot.md) | After a boot on empty folders, the right ones were condemned |
+| [roaming-object-starves-its-watcher](bugs/roaming-object-starves-its-watcher.md) | An object moved on before its watcher had been judged |
 | [rust-handshake-never-finishes](bugs/rust-handshake-never-finishes.md) | The Rust client gave every handshake the same 2 s |
 | [rust-watcher-never-leaves](bugs/rust-watcher-never-leaves.md) | A Rust client without tasks stayed on a dead connection |
 | [salvage-drops-what-was-on-loan](bugs/salvage-drops-what-was-on-loan.md) | Acknowledged objects in preserved copies were in no salvage, and were not named |

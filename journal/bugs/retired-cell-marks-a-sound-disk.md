@@ -1,0 +1,23 @@
+# `retired-cell-marks-a-sound-disk`: a sound disk was marked for a cell that had gone
+
+Found by an AI model that tested the system and had not written it, in the fix of [slow-clock-misorders-disks](slow-clock-misorders-disks.md).
+
+## How it showed
+
+After a drain, new disks and a restore of an older etcd, sound disks were marked for the retired cells, and lost their proof until they had caught up again. No release had this.
+
+## Cause
+
+etcd's old claim named cells of which the new disk knew nothing, and each of those was marked.
+
+## Fix
+
+Only a cell that both have had puts two folders in order. That also removes an exception for accepted losses.
+
+## What it cost
+
+A successor with a slow clock goes unnoticed if it logged only in cells that its predecessor did not have when it caught up.
+
+## Test
+
+`a_predecessor_that_had_a_cell_which_has_since_gone_has_passed_nothing` failed before the fix.
