@@ -136,6 +136,13 @@ impl Handlers {
         self
     }
 
+    /// For a host whose runs must repeat exactly. It must then keep its processes' permits apart itself.
+    #[doc(hidden)]
+    pub fn number_views_from_zero(mut self) -> Handlers {
+        self.views.first_id = 0;
+        self
+    }
+
     /// Names a type that handlers send as a message, so that clients' generated types include it.
     pub fn message<T: schemars::JsonSchema>(mut self) -> Handlers {
         self.messages.push(Shape::of::<T>());

@@ -21,7 +21,6 @@
 //! ```
 
 use std::any::type_name;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::Serialize;
 
@@ -53,24 +52,13 @@ pub(crate) struct Views {
     all: Vec<View>,
     /// Drawn by chance, so a permit holds only in the process that gave it. Nothing shows whether another's rules and views
     /// mean the same: even in one build, they may depend on settings.
-    first_id: u32,
+    pub first_id: u32,
 }
 
 impl Default for Views {
     fn default() -> Views {
-        Views {
-            all: Vec::new(),
-            first_id: if ARE_IDS_FIXED.load(Ordering::Relaxed) { 1 << 31 } else { rand::random() },
-        }
+        Views { all: Vec::new(), first_id: rand::random() }
     }
-}
-
-static ARE_IDS_FIXED: AtomicBool = AtomicBool::new(false);
-
-/// Games that are made from now on honour each other's permits. It is for the simulator, whose runs must repeat exactly.
-#[doc(hidden)]
-pub fn fix_ids() {
-    ARE_IDS_FIXED.store(true, Ordering::Relaxed);
 }
 
 struct View {

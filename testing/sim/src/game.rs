@@ -69,8 +69,8 @@ pub struct Schedule {
 }
 
 pub fn handlers() -> Handlers {
-    watch::fix_ids();
-    let lists = crate::collections::add_to(crate::unruly::add_to(crate::near::add_to(Handlers::new())))
+    let game = Handlers::new().number_views_from_zero();
+    let lists = crate::collections::add_to(crate::unruly::add_to(crate::near::add_to(game)))
         .on_new_world(genesis)
         .task(update)
         .task(look)

@@ -35,6 +35,7 @@ mod network;
 mod node;
 mod outrunning;
 mod packing;
+mod permits;
 mod pieces;
 mod player;
 mod process;

@@ -521,14 +521,15 @@ impl Process {
         let disk = volume.recovered(around.machine.lineage);
         let warm = volume.renew_warm(around.setup.cell.cache_bytes);
         let (node, run) = (around.machine.id, around.env.dice.seed());
-        let (mut config, logic) = (around.setup.cell.clone(), around.logic.clone());
+        let logic = crate::permits::in_process(around.logic.clone(), node, around.machine.life);
+        let mut config = around.setup.cell.clone();
         config.pack_to = config.pack_to.filter(|_| around.setup.packs);
         config.file_apart_bytes = if run.is_multiple_of(3) { config.file_apart_bytes } else { 0 };
         config.thread_work = std::time::Duration::ZERO;
-        match Replica::new(around.now(), node, cell, run, config, layout, logic, disk) {
+        match Replica::new(around.now(), node, cell, run, config, layout, logic.clone(), disk) {
             Ok(mut replica) => {
                 if !run.is_multiple_of(5) {
-                    replica.set_workers(Box::new(crate::workers::InTurn::new(around.logic.clone(), run)));
+                    replica.set_workers(Box::new(crate::workers::InTurn::new(logic, run)));
                 }
                 replica.set_warm(warm);
                 if run.is_multiple_of(2) {
