@@ -18,8 +18,11 @@ A renewal goes straight to the cell that last judged the watch, so it needs no n
 ## What it cost
 
 A new watch whose session and object are on different nodes takes a second ask and a second subscription, and its first value may come a tick later. When an object moves to another node, or its cell's leader does, each watcher is judged again. None of this was timed.
-The simulator's nodes share one game with fixed ids, so it does not take this path.
+It also brought [roaming-object-starves-its-watcher](roaming-object-starves-its-watcher.md). The simulator gives each life of each node its own ids, so it takes this path too.
 
 ## Test
 
 `a_permit_is_not_good_where_the_same_program_has_another_setting`.
+
+`a_permit_is_good_only_in_the_build_that_gave_it_though_all_names_are_the_same` demanded that a second process of one build honour a permit, which was the bug. It now demands that of the process that gave it.
+An AI model that had not written that change checked it, and found it as strict: the value and the refusal that it demands are the same, and the case that it lost is demanded the other way round by the test above.

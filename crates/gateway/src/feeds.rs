@@ -70,11 +70,11 @@ impl Feeds {
         Feeds { gateway, subscriptions, feeds, last_id: 0, last_name: seed, round: Round(1) }
     }
 
-    /// `home` is the key's.
-    pub fn subscribe(&mut self, key: Key, lens: Lens, home: CellId) -> SubscriptionId {
+    /// The search begins at `cell`: the key's home, or where the object was last heard of.
+    pub fn subscribe(&mut self, key: Key, lens: Lens, cell: CellId) -> SubscriptionId {
         self.last_id += 1;
         let id = SubscriptionId(self.last_id);
-        self.place(id, Subscription { key, lens, cell: home, since: self.round });
+        self.place(id, Subscription { key, lens, cell, since: self.round });
         id
     }
 
@@ -130,7 +130,7 @@ impl Feeds {
         }
     }
 
-    /// Returns the updates that count, in order. None of them is `Moved`.
+    /// Returns the updates that count, in order. Only a view's may be `Moved`, and it has been followed already.
     pub fn handle_push(
         &mut self,
         now: Time,
@@ -161,10 +161,10 @@ impl Feeds {
         updates.retain(|&Update { id, round, ref content }| {
             let counts = self.subscriptions.get(&id).is_some_and(|it| it.cell == cell && it.since <= round);
             let Content::Moved(to) = *content else { return counts };
-            if let Some(subscription) = counts.then(|| self.take(id)).flatten() {
-                self.place(id, Subscription { cell: to, since: self.round, ..subscription });
-            }
-            false
+            let Some(subscription) = counts.then(|| self.take(id)).flatten() else { return false };
+            let is_view = subscription.lens != Lens::Stored;
+            self.place(id, Subscription { cell: to, since: self.round, ..subscription });
+            is_view
         });
         updates
     }

@@ -450,7 +450,7 @@ impl Player {
         }
     }
 
-    fn set_watched(&mut self, list: Key, is_watched: bool) {
+    pub fn set_watched(&mut self, list: Key, is_watched: bool) {
         for kind in ["list"].into_iter().chain(game::has_flag(&list).then_some("flag")) {
             let key = format!("{kind}/{list}");
             if is_watched { self.client.watch(&key) } else { self.client.unwatch(&key) }

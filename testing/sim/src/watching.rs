@@ -86,6 +86,16 @@ impl Watches {
 }
 
 impl World {
+    pub fn watch(&mut self, player: usize, list: &str) {
+        self.with_player(player, |player, _| player.set_watched(list.into(), true));
+    }
+
+    /// When values of the list have reached its watchers.
+    pub fn sightings(&self, list: &str) -> Vec<Micros> {
+        let watches = self.record.watches.all.iter().filter(|watch| watch.key == list);
+        watches.flat_map(|watch| &watch.sights).map(|sight| sight.at).collect()
+    }
+
     pub(crate) fn check_watches(&self, is_audited: bool) {
         // A tick is measured by its node's clock, which may run fast.
         let fastest = if self.cluster.setup.temper.has(Menace::Clock) { FASTEST_PACE } else { TRUE_PACE };

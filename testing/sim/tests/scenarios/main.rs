@@ -50,4 +50,5 @@ mod successors;
 mod surges;
 mod unasked;
 mod unruly;
+mod watching;
 mod wipes;
