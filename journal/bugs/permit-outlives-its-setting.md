@@ -22,7 +22,7 @@ It also brought [roaming-object-starves-its-watcher](roaming-object-starves-its-
 
 ## Test
 
-`a_permit_is_not_good_where_the_same_program_has_another_setting`.
+`a_permit_is_not_good_where_the_same_program_has_another_setting`. With the old ids put back it fails: the other team's view is shown.
 
 `a_permit_is_good_only_in_the_build_that_gave_it_though_all_names_are_the_same` demanded that a second process of one build honour a permit, which was the bug. It now demands that of the process that gave it.
 An AI model that had not written that change checked it, and found it as strict: the value and the refusal that it demands are the same, and the case that it lost is demanded the other way round by the test above.

@@ -24,7 +24,7 @@ A cursor of this history is taken for a foreign one if it is over a million numb
 
 ## Test
 
-`a_cursor_of_another_history_gets_all_of_this_worlds_own_messages_whether_it_is_higher_or_lower`.
+`a_cursor_of_another_history_gets_all_of_this_worlds_own_messages_whether_it_is_higher_or_lower`. With the old guess put back it fails: the channel's message never comes.
 
 ## What is left
 

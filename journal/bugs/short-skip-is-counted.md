@@ -20,4 +20,4 @@ Nothing more.
 
 ## Test
 
-`a_channel_that_was_made_again_does_not_count_a_short_skip_of_its_namesake`.
+`a_channel_that_was_made_again_does_not_count_a_short_skip_of_its_namesake`. With the old limit of 2^32 put back it fails: 3 missed messages are told as 5,000,003.
