@@ -19,6 +19,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [old-etcd-condemns-after-a-missed-run](bugs/old-etcd-condemns-after-a-missed-run.md#what-remains) | `known_bug_a_folder_whose_last_run_etcd_missed_before_a_reboot_is_served_when_an_earlier_etcd_is_restored` |
 | [upgrade-condemns-disks-without-a-proof](bugs/upgrade-condemns-disks-without-a-proof.md) | `known_bug_a_new_disk_that_never_had_a_proof_is_served_after_the_upgrade` |
 | [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md) | `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind` |
+| [retired-cell-marks-a-sound-disk](bugs/retired-cell-marks-a-sound-disk.md) | `known_bug_a_predecessor_that_had_a_cell_which_has_since_gone_has_passed_nothing` |
 | [unavailable-rolls-again](bugs/unavailable-rolls-again.md) | `known_bug_the_same_players_win_though_the_prize_is_out_of_reach_for_a_while`, `known_bug_players_cannot_choose_their_rolls_by_giving_up_those_that_wait` |
 | [upgrade-after-two-wrong-folders](bugs/upgrade-after-two-wrong-folders.md) | `known_bug_the_right_folder_is_served_though_its_note_and_etcd_are_of_two_wrong_ones` |
 | [second-restore-of-etcd](bugs/second-restore-of-etcd.md#what-remains) | `known_bug_a_restore_is_noticed_though_leases_have_made_etcds_log_as_long_as_it_was` |
@@ -226,7 +227,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [restore-outlives-a-recover](bugs/restore-outlives-a-recover.md) | A restore opened a world that lacked objects |
 | [restored-call-never-sent](bugs/restored-call-never-sent.md) | A restored world gave up its calls without a try |
 | [restored-twice-shares-sessions](bugs/restored-twice-shares-sessions.md) | Two restores of one backup gave out the same sessions |
-| [retired-cell-marks-a-sound-disk](bugs/retired-cell-marks-a-sound-disk.md) | A sound disk was marked for a cell that had gone |
 | [return-too-long-to-send](bugs/return-too-long-to-send.md) | A loan came back in a letter that no link would carry |
 | [right-folder-condemned-after-a-boot](bugs/right-folder-condemned-after-a-boot.md) | After a boot on empty folders, the right ones were condemned |
 | [roaming-object-starves-its-watcher](bugs/roaming-object-starves-its-watcher.md) | An object moved on before its watcher had been judged |

@@ -261,7 +261,7 @@ fn probe(to: NodeId) -> Packet {
     });
     let mail = json!({
         "from": LeaderNews { cell: CellId(0), leader: SENDER, term: 1 }, "load": load,
-        "dateline": {"cut": 0, "committed": 0}, "taken": 7, "rewinds": 0, "parcels": [],
+        "dateline": {"cut": 0, "committed": 0, "last_era": 0}, "taken": 7, "rewinds": 0, "parcels": [],
         "unnumbered": [{"Hint": {"Sent": {"letter": 3, "rewinds": 0}}}, {"Hint": "HowBusy"}],
     });
     let input = json!({"Mail": [{"term": 1, "sender": 5, "serial": 1}, mail]});
