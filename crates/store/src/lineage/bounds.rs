@@ -46,3 +46,20 @@ impl Bounds {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A known bug: `journal/bugs/retired-cell-marks-a-sound-disk.md`.
+    #[test]
+    #[should_panic(expected = "a sound disk is marked")]
+    fn known_bug_a_predecessor_that_had_a_cell_which_has_since_gone_has_passed_nothing() {
+        let end = |cell, index| (CellId(cell), Position { term: 2, index });
+        let mut bounds = Bounds::default();
+        bounds.owe([end(0, 9)].into_iter());
+        bounds.settle();
+        let passed = [9, 10].map(|index| bounds.passed_by(&Ends::of(&[end(0, index), end(3, 5)])));
+        assert_eq!(passed, [0, ALL_CELLS], "a sound disk is marked");
+    }
+}
