@@ -4,7 +4,9 @@
 
 ## How it showed
 
-After a drain, new disks and a restore of an older etcd, sound disks were marked for the retired cells, and lost their proof until they had caught up again.
+After a drain, new disks and a restore of an older etcd, sound disks were marked for the retired cells, and lost their proof until they had caught up again. With the third node down, no cell got a leader.
+
+The fix that caused this stays, since its bug lost commits.
 
 ## Cause
 
