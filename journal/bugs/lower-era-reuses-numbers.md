@@ -43,3 +43,5 @@ It gives `recover` the era that a muster would choose, since the simulator has n
 An AI model that had not written the fix recovered two cells of five by a clock that was a year fast, and then two others by a right one. It then restored a backup of that world, and recovered all three of its cells. In that one run, the reader got 10 of 10 new events after each step, with rising numbers.
 
 An AI model that had not written the fix tried its second half once. With etcd down, two cells of five were recovered by a clock that was a year fast, and then two others by a right one. The second eras were above the first, and under ffc20696 they were below. The reader got 10 of 10 new events with both builds, since no loss of events was staged.
+
+An AI model that had not written the fix read the raising of numbers at a release, and found no fault in it. On six real nodes without etcd it ran `recover` by a clock an hour fast, and a reader got 10 of 10 new events in each of 5 runs. The `accept-loss` that followed never came to a release, with or without the fix, since cells waited for the dead nodes or for etcd. So those runs did not exercise the raise, or backups, drains and listeners after it.

@@ -18,20 +18,19 @@ A folder that catches up settles all earlier runs. Where no witness has told it 
 Epochs alone cannot tell the two orders apart: a folder that caught up without etcd sees the same stamp from its predecessor as from a successor with a slow clock. But each cell's log has an order that no clock touches.
 
 A claim now says where the folder's logs ended, by term and index. A folder notes where its own ended when it caught up, and those of a loss that was accepted (`store/src/lineage/bounds.rs`). It settles no claim that goes beyond those, whatever its epoch.
-What the old disk logs later does not move them, so an election of its own hides nothing. A claim that only names a cell of which the folder knew nothing marks that cell alone.
+What the old disk logs later does not move them, so an election of its own hides nothing.
 
 ## What it cost
 
 - The note grows from 160 bytes to 1 KiB, and is still one write after each sync. A milestone has about 35 more bytes for each cell. The effect on speed was not measured.
 - Earlier notes and milestones are read, and are judged by their epochs as before. An earlier build takes the new note for a damaged one, and so starts as after a reboot. An upgraded folder's bounds are where its logs end.
-- A new disk that was never told of its predecessor is marked for any cell which that one had, and it has not, until it has caught up once more.
 
 ## What is left
 
 The new disk is still marked when etcd returns, and catches up again. Its logs have passed the claim, but so may those of a folder on another branch, so that is not taken as proof.
 
 A claim names 32 cells at most: those that logged last, or after a start the lowest. By reading, a node with more could still miss the return, if none of those 32 had gained an entry since the old disk caught up.
-So could a folder whose loss was accepted, and which never caught up, if the new disk gained entries only in cells of which it knew nothing. To mark those was tried. Seed 9 of `evidence.rs` then had to accept one loss twice.
+So could any, if the new disk gained entries only in cells that the old one did not have when it caught up. To mark those [condemned sound disks](retired-cell-marks-a-sound-disk.md).
 
 ## Tests
 
@@ -41,3 +40,7 @@ With that it fails without the bounds, as do `the_note_shows_that_return_too` an
 In `evidence.rs` a folder "caught up" without getting any data of two of its three cells, and was now marked for those. It now stores a checkpoint of each. Its seeds and demands are unchanged.
 
 **Expected to fail:** `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind`.
+
+## Attempts to break it
+
+An AI model that had not written the fix staged the bug on three real nodes, whose new disks caught up without etcd by a clock a day slow. Without the fix the old disks were served and 40 tasks were lost, and with it all three were marked (one run each). With right clocks it found a new needless mark: after a drain had retired two cells, the disks had been replaced and an older etcd had been restored, two of three sound disks were marked at their next start, in 3 of 3 runs, and in 0 of 2 without the fix. That cleared itself with all nodes up, but with the third down no cell had a leader. Five other runs with replaced disks and a restored etcd marked nothing, among them upgrades from 298533c1 and ffc20696.

@@ -13,7 +13,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use support::image::Image;
-use support::{Node, append, checkpoint, options};
+use support::{Node, append, options};
 use tempfile::{TempDir, tempdir_in};
 use unzoned_store::{DEFAULT_PROOF_DIR, Options, accept_loss, drop_proof};
 use unzoned_wire::CellId;
@@ -196,10 +196,6 @@ impl World {
                     self.folder.settled = self.cells.len();
                 }
                 self.folder.excused = self.cells.len();
-                // It then has the data of every cell, also of those in which it has logged nothing.
-                for cell in 1..=3 {
-                    node.replica(cell).unwrap().ask(checkpoint(1, &["a"], b"value")).unwrap();
-                }
                 review(node, Some(node.store.lineage()));
             }
         }

@@ -9,15 +9,13 @@ use serde::{Deserialize, Serialize};
 use unzoned_wire::disk::Ends;
 use unzoned_wire::{CellId, Position};
 
-use super::loss::{ALL_CELLS, Cells, bit};
+use super::loss::{ALL_CELLS, Cells};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Bounds {
     settled: BTreeMap<CellId, Position>,
     /// What they will be if the present loss is accepted.
     owed: BTreeMap<CellId, Position>,
-    /// An operator has accepted a loss since the folder last caught up, and so that it has nothing of any other cell.
-    pub(super) waives_others: bool,
 }
 
 impl Bounds {
@@ -38,12 +36,8 @@ impl Bounds {
     /// The cells in which a folder with these ends may have more. One that is further on in any came later. One that only
     /// has other cells may have come before.
     pub(super) fn passed_by(&self, ends: &Ends) -> Cells {
-        ends.iter().fold(0, |cells, (cell, end)| match self.settled.get(&cell) {
-            Some(&settled) if end <= settled => cells,
-            Some(_) => ALL_CELLS,
-            None if self.waives_others => cells,
-            None => cells | bit(cell),
-        })
+        let is_passed = |(cell, end)| self.settled.get(&cell).is_some_and(|&settled| end > settled);
+        if ends.iter().any(is_passed) { ALL_CELLS } else { 0 }
     }
 }
 
@@ -51,15 +45,13 @@ impl Bounds {
 mod tests {
     use super::*;
 
-    /// A known bug: `journal/bugs/retired-cell-marks-a-sound-disk.md`.
     #[test]
-    #[should_panic(expected = "a sound disk is marked")]
-    fn known_bug_a_predecessor_that_had_a_cell_which_has_since_gone_has_passed_nothing() {
+    fn a_predecessor_that_had_a_cell_which_has_since_gone_has_passed_nothing() {
         let end = |cell, index| (CellId(cell), Position { term: 2, index });
         let mut bounds = Bounds::default();
         bounds.owe([end(0, 9)].into_iter());
         bounds.settle();
         let passed = [9, 10].map(|index| bounds.passed_by(&Ends::of(&[end(0, index), end(3, 5)])));
-        assert_eq!(passed, [0, ALL_CELLS], "a sound disk is marked");
+        assert_eq!(passed, [0, ALL_CELLS]);
     }
 }

@@ -199,14 +199,12 @@ impl History {
     pub(crate) fn accept_loss(&mut self) {
         self.settle(self.owed);
         self.bounds().settle();
-        self.bounds().waives_others = true;
     }
 
     /// Every replica has caught up, so the folder has replaced whichever came before it.
     pub(crate) fn catch_up(&mut self, ends: &[End]) {
         self.bounds().owe(ends.iter().copied());
         self.accept_loss();
-        self.bounds().waives_others = false;
         self.settle(self.latest().0.epoch);
         self.is_unchecked = false;
     }
