@@ -17,5 +17,7 @@ Each was read by an AI model that had not written the change.
 | The C# test of a loop that has moved | **Weaker, and it hid [a regression](bugs/awaits-leave-a-loop-that-waits-first.md)** | Put back |
 | `a_new_disk_that_never_had_a_proof…` | **Narrower** | Put back, as an expected failure |
 | `etcd_copies.rs` and `preserved.rs` | As strict | |
+| `a_return_to_the_old_disk…` | It was wrong, and the new one fails without the fix | |
+| `evidence.rs`, with more checkpoints | **Weaker, and it hid [a regression](bugs/retired-cell-marks-a-sound-disk.md)** | Put back |
 
 The new test in `relapses.rs` first allowed 3 s, failed, and was given 7 s by its author. Without its fix the wait is 16 s.

@@ -18,8 +18,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [old-etcd-condemns-upgraded-disks](bugs/old-etcd-condemns-upgraded-disks.md#what-remains) | `known_bug_a_folder_is_served_if_it_is_upgraded_on_a_machine_that_it_had_left`, `known_bug_a_folder_that_was_upgraded_with_an_empty_etcd_is_served_when_an_earlier_etcd_is_restored`, `known_bug_an_old_copy_is_marked_by_a_later_etcd_though_the_clock_went_back` |
 | [old-etcd-condemns-after-a-missed-run](bugs/old-etcd-condemns-after-a-missed-run.md#what-remains) | `known_bug_a_folder_whose_last_run_etcd_missed_before_a_reboot_is_served_when_an_earlier_etcd_is_restored` |
 | [upgrade-condemns-disks-without-a-proof](bugs/upgrade-condemns-disks-without-a-proof.md) | `known_bug_a_new_disk_that_never_had_a_proof_is_served_after_the_upgrade` |
-| [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md) | `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind` |
-| [retired-cell-marks-a-sound-disk](bugs/retired-cell-marks-a-sound-disk.md) | `known_bug_a_predecessor_that_had_a_cell_which_has_since_gone_has_passed_nothing` |
+| [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md) | `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind`, `known_bug_that_return_is_noticed_though_the_new_disk_logged_only_in_another_cell` |
 | [unavailable-rolls-again](bugs/unavailable-rolls-again.md) | `known_bug_the_same_players_win_though_the_prize_is_out_of_reach_for_a_while`, `known_bug_players_cannot_choose_their_rolls_by_giving_up_those_that_wait` |
 | [upgrade-after-two-wrong-folders](bugs/upgrade-after-two-wrong-folders.md) | `known_bug_the_right_folder_is_served_though_its_note_and_etcd_are_of_two_wrong_ones` |
 | [second-restore-of-etcd](bugs/second-restore-of-etcd.md#what-remains) | `known_bug_a_restore_is_noticed_though_leases_have_made_etcds_log_as_long_as_it_was` |
@@ -38,6 +37,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [workers-await-freezes-the-game](bugs/workers-await-freezes-the-game.md#what-remains) | `known_bug_a_thread_that_has_handed_the_loop_over_is_still_the_games`, `known_bug_a_worker_on_the_pool_is_taken_for_a_loop_that_awaits` and `known_bug_a_workers_await_of_the_end_goes_on_inside_a_poll`, in C# |
 | [left-out-tagged-struct](bugs/left-out-tagged-struct.md#what-is-left) | `known_bug_a_tagged_struct_that_would_be_left_out_gains_a_field_that_takes_no_sample` |
 | [socket-address-is-typed-as-text](bugs/socket-address-is-typed-as-text.md) | `known_bug_a_socket_address_in_a_struct_is_not_typed_as_a_string` |
+| [spare-infinity-hides-an-overflow](bugs/spare-infinity-hides-an-overflow.md) | `known_bug_a_number_too_large_for_an_f32_is_rejected_beside_an_ignored_infinity` |
 | [erased-event-stays-in-a-readers-session](bugs/erased-event-stays-in-a-readers-session.md#what-it-does-not-cover) | `known_bug_an_erasure_finds_a_batch_that_was_read_before_batches_were_listed`, `known_bug_an_erasure_finds_a_batch_that_a_reader_got_by_repeating_an_id` |
 | [drop-fields-left-on](bugs/drop-fields-left-on.md#what-it-does-not-cover) | `known_bug_no_field_is_dropped_after_a_newer_node_has_served_without_etcd` |
 | [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#the-other-clients) | `known_bug_a_number_that_an_f32_cannot_hold_is_a_bad_reply`, in the Rust client |
@@ -227,6 +227,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [restore-outlives-a-recover](bugs/restore-outlives-a-recover.md) | A restore opened a world that lacked objects |
 | [restored-call-never-sent](bugs/restored-call-never-sent.md) | A restored world gave up its calls without a try |
 | [restored-twice-shares-sessions](bugs/restored-twice-shares-sessions.md) | Two restores of one backup gave out the same sessions |
+| [retired-cell-marks-a-sound-disk](bugs/retired-cell-marks-a-sound-disk.md) | A sound disk was marked for a cell that had gone |
 | [return-too-long-to-send](bugs/return-too-long-to-send.md) | A loan came back in a letter that no link would carry |
 | [right-folder-condemned-after-a-boot](bugs/right-folder-condemned-after-a-boot.md) | After a boot on empty folders, the right ones were condemned |
 | [roaming-object-starves-its-watcher](bugs/roaming-object-starves-its-watcher.md) | An object moved on before its watcher had been judged |

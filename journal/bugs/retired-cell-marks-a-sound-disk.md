@@ -4,7 +4,7 @@ Found by an AI model that tested the system and had not written it, in the fix o
 
 ## How it showed
 
-After a drain, new disks and a restore of an older etcd, sound disks were marked for the retired cells, and lost their proof until they had caught up again. No release had this.
+After a drain, new disks and a restore of an older etcd, sound disks were marked for the retired cells, and lost their proof until they had caught up again. With the third node down, no cell got a leader. No release had this.
 
 ## Cause
 
@@ -16,7 +16,9 @@ Only a cell that both have had puts two folders in order. That also removes an e
 
 ## What it cost
 
-A successor with a slow clock goes unnoticed if it logged only in cells that its predecessor did not have when it caught up.
+A successor with a slow clock goes unnoticed if it logged only in cells that its predecessor did not have when it caught up. That was so before the bounds too, and half of one new test became an expected failure.
+
+We first kept the marks, as the safe side. Then the check of the changed tests showed that `evidence.rs` had failed on this very bug, and had been altered to pass. It is as it was again.
 
 ## Test
 

@@ -37,9 +37,7 @@ So could any, if the new disk gained entries only in cells that the old one did 
 `a_return_to_the_old_disk_is_noticed_though_the_clock_of_the_new_one_was_far_behind` was an expected failure. Its new disk logged only the very entries that the old one had, so nothing was lost. It now logs one more.
 With that it fails without the bounds, as do `the_note_shows_that_return_too` and `neither_its_own_later_terms_nor_its_milestones_hide_that_return_until_the_loss_is_accepted`.
 
-In `evidence.rs` a folder "caught up" without getting any data of two of its three cells, and was now marked for those. It now stores a checkpoint of each. Its seeds and demands are unchanged.
-
-**Expected to fail:** `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind`.
+**Expected to fail:** `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind`, and `known_bug_that_return_is_noticed_though_the_new_disk_logged_only_in_another_cell`.
 
 ## Attempts to break it
 

@@ -374,19 +374,18 @@ fn known_bug_that_return_is_noticed_though_the_new_disk_logged_only_in_another_c
 }
 
 fn return_after_a_successor_that_logged_in(cell: u32) {
-        let (old, new) = (Machine::new(), Machine::new());
-        run_after(&old, None, 1);
-        old.start().replica(cell).unwrap().ask(append(4..=9, 5)).unwrap();
-        let (copy, of_new) = (old.copy(), catch_up_in_the_past(&new, cell));
-        let node = old.start();
-        node.store.hear_of(of_new.unwrap()).unwrap();
-        assert!(node.store.has_lost_writes(CellId(cell)));
-        let passed_on = node.store.milestone();
-        drop(node);
-        old.put_back(&copy);
-        assert!(shows_a_loss_after_a_reboot(&old, passed_on));
-        let code = old.start().store.loss_code().unwrap();
-        assert!(accept_loss(old.disk.path(), &code).unwrap());
-        assert!(!shows_a_loss_after_a_reboot(&old, of_new));
-    }
+    let (old, new) = (Machine::new(), Machine::new());
+    run_after(&old, None, 1);
+    old.start().replica(cell).unwrap().ask(append(4..=9, 5)).unwrap();
+    let (copy, of_new) = (old.copy(), catch_up_in_the_past(&new, cell));
+    let node = old.start();
+    node.store.hear_of(of_new.unwrap()).unwrap();
+    assert!(node.store.has_lost_writes(CellId(cell)));
+    let passed_on = node.store.milestone();
+    drop(node);
+    old.put_back(&copy);
+    assert!(shows_a_loss_after_a_reboot(&old, passed_on));
+    let code = old.start().store.loss_code().unwrap();
+    assert!(accept_loss(old.disk.path(), &code).unwrap());
+    assert!(!shows_a_loss_after_a_reboot(&old, of_new));
 }

@@ -222,6 +222,31 @@ fn a_number_beyond_its_parameters_range_is_rejected_and_not_cast() {
     assert_eq!(reply, pack(&json!(format!("{} {} inf", u128::MAX, i128::MIN))));
 }
 
+/// A known bug: `journal/bugs/spare-infinity-hides-an-overflow.md`.
+#[test]
+#[should_panic(expected = "it has become infinite")]
+fn known_bug_a_number_too_large_for_an_f32_is_rejected_beside_an_ignored_infinity() {
+    #[derive(Clone, serde::Serialize, serde::Deserialize)]
+    #[serde(tag = "is")]
+    enum Order {
+        Sail { speed: f32 },
+    }
+    #[derive(serde::Serialize)]
+    struct Sent {
+        is: &'static str,
+        speed: f64,
+        spare: f64,
+    }
+    #[task]
+    fn obey(_tx: &mut Tx, order: Order) -> Result<Order> {
+        Ok(order)
+    }
+    let order = Sent { is: "Sail", speed: 1e39, spare: f64::INFINITY };
+    let args = rmp_serde::to_vec_named(&std::collections::BTreeMap::from([("order", order)])).unwrap();
+    let outcome = World::new().attempt(&Handlers::new().task(obey), crate::world::call("obey", &args));
+    assert!(outcome.is_err(), "it has become infinite");
+}
+
 #[test]
 fn a_number_too_large_for_an_f32_is_rejected_also_in_a_tagged_untagged_or_flattened_part() {
     #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
