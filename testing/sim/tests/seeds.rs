@@ -284,3 +284,10 @@ fn every_planted_bug_is_caught() {
         assert_eq!(run(Setup::draw(seed)).failure, None, "seed {seed} fails even without {bug}");
     }
 }
+
+/// A known bug: `journal/bugs/overloaded-watch-never-begins.md`.
+#[test]
+#[should_panic(expected = "no progress: Watching")]
+fn known_bug_a_watch_that_began_in_an_overload_gets_its_value() {
+    all_pass(first(1, &["overloads+talk+watchers+packed/55213833"]));
+}
