@@ -46,3 +46,31 @@ This has the new [evidence of a loss](285-evidence-of-a-loss.md), and the cures 
 
 By the medians, a task takes 3 to 5% more CPU, and a failover 0.7 s longer. It was longer in each pair. The load generator itself was behind in the late run of `boss`.
 Over both tables, three of the later commits' twelve quiet runs were outside the tick, and none of 298533c1's twelve. That is too few to be sure of, and has not been traced.
+
+## 971f2367
+
+Only the first pair can be compared. In the other two, the machine's CPUs waited long for their host's, and both commits fell far behind. Every run passed its check and its audit. X is the wait of a task that was refused, or never answered.
+
+| | 298533c1 | 971f2367 |
+|---|--:|--:|
+| the CPUs waited for the host, over all three commands, s | 5; 832; 1,143 | 9; 1,281; 3,461 |
+| `peak`: thousands of tasks a second, of 150 | 150, 150, 150 | 150, 138, 56 |
+| CPU for a task, µs | 78, 75, 77 | 76, 84, 137 |
+| p99, ms | 26, 24, 23 | 23, X, X |
+| bytes of log for a task | 580, 577, 578 | 593, 595, 515 |
+| told `busy` | 0; 0; 0 | 0; 77,128; 576,555 |
+| `boss`: thousands of tasks a second, of 128 | 128, 128, 128 | 128, 44, 49 |
+| CPU for a task, µs | 75, 79, 77 | 80, 151, 143 |
+| p99, ms | 20, 33, 25 | 41, X, X |
+| bytes of log for a task | 543, 549, 544 | 558, 567, 669 |
+| told `busy` | 0; 0; 0 | 0; 422,481; 542,292 |
+| the kill: thousands of tasks a second, of 100 | 100, 56, 49 | 100, 102, 42 |
+| CPU for a task, µs | 80, 124, 138 | 85, 86, 160 |
+| back within the tick, s | 4.1, not recovered, not recovered | 3.4, not recovered, not recovered |
+| a second stall | no, yes, yes | no, no, yes |
+| its players have moved, s | 0.87, 1.02, 3.32 | 0.74, 1.65, 1.40 |
+| told `busy` | 44,564; 663,875; 730,981 | 57,140; 277,012; 879,149 |
+
+In the first pair, a task took 3% less CPU in `peak`, 7% more in `boss` and 6% more in the kill. The log grew by 2 to 3%, as before. The failover was 0.7 s shorter, with 28% more told `busy`. One pair is too few to be sure of.
+
+Five of 971f2367's six quiet runs were outside the tick, and none of 298533c1's six. Four fell in the disturbed pairs, where the host is the likely cause, though these runs cannot rule out the code. The fifth, the first `boss`, had a calm host and has not been traced. The four kills that did not recover were already late before the kill. The series needs repeating on a calm host.

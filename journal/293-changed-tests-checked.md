@@ -21,3 +21,8 @@ Each was read by an AI model that had not written the change.
 | `evidence.rs`, with more checkpoints | **Weaker, and it hid [a regression](bugs/retired-cell-marks-a-sound-disk.md)** | Put back |
 
 The new test in `relapses.rs` first allowed 3 s, failed, and was given 7 s by its author. Without its fix the wait is 16 s.
+
+## A test that sent no task
+
+`mail_that_a_cell_cannot_explain_stops_that_cell_and_not_its_node` failed once in `make test`, and then in 20 of 84 crowded runs. Its `call` named no account, so it never sent a task, and the error was ignored.
+By reading, it passed only if a new leader's one receipt reached the other cell. It now names an account, and its demands are the same. An AI model that had not proposed that change checked it.

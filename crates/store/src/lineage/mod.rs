@@ -441,7 +441,7 @@ mod tests {
         let (long, file) =
             (Claim { ends: vec![end; 100].into(), ..short }, tempfile::NamedTempFile::new().unwrap());
         { A_NOTE }.write_to(file.as_file(), long).unwrap();
-        assert_eq!(read(&fs::read(&file).unwrap()), long);
+        assert_eq!(read(&std::fs::read(&file).unwrap()), long);
     }
 
     #[test]

@@ -90,7 +90,7 @@ async fn mail_that_a_cell_cannot_explain_stops_that_cell_and_not_its_node() {
     let mut nodes = [0, 1].map(|node| cluster.start_by_hand(node));
     until("a cell to stop", async || {
         assert!(nodes.iter_mut().all(|it| it.try_wait().unwrap().is_none()), "a node has ended");
-        let pay = ["call", "--cluster", "DIR", "--timeout-s", "2", "gold"];
+        let pay = ["call", "--cluster", "DIR", "--as", "auditor", "--timeout-s", "2", "gold"];
         let wallet = format!("of={}", rand::random_range(100..220));
         cluster.command(&pay).args(&[&wallet]).prints().await;
         cluster.command(&["status", "--cluster", "DIR"]).prints().await.contains("its books cannot explain")
