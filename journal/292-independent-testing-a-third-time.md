@@ -34,7 +34,7 @@ Six more AI models had 20 to 30 minutes each. Each fix's page tells of the attem
 [that of the upgrade without a proof](bugs/upgrade-condemns-disks-without-a-proof.md), and most of [that of C# workers](bugs/workers-await-freezes-the-game.md). [That of twins](bugs/twin-drops-the-claim.md) was undone when it failed an older test.
 One find was left as it is: ffc20696, which is no release, calls a newer backup of a restored world damaged.
 
-**No attempt was made on** [widened-erasure-keeps-timers](bugs/widened-erasure-keeps-timers.md), the erasure of reads' ids, the healing of bounds by `mend`, or the mendings of what these six found.
+**No attempt was made on** [widened-erasure-keeps-timers](bugs/widened-erasure-keeps-timers.md), the erasure of reads' ids, the healing of bounds by `mend`, [roaming-object-starves-its-watcher](bugs/roaming-object-starves-its-watcher.md), the container image, or the mendings of what these six found. The one on [numbers after `accept-loss`](bugs/lower-era-reuses-numbers.md) did not reach the new code.
 
 ## Leads
 

@@ -43,6 +43,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [drop-fields-left-on](bugs/drop-fields-left-on.md#what-it-does-not-cover) | `known_bug_no_field_is_dropped_after_a_newer_node_has_served_without_etcd` |
 | [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#the-other-clients) | `known_bug_a_number_that_an_f32_cannot_hold_is_a_bad_reply`, in the Rust client |
 | [split-takes-every-cell](bugs/split-takes-every-cell.md) | `known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six` |
+| [a-cell-is-not-back](bugs/a-cell-is-not-back.md) | `known_bug_every_cell_of_a_large_strained_world_comes_back` |
 | [overloaded-watch-never-begins](bugs/overloaded-watch-never-begins.md) | `known_bug_a_watch_that_began_in_an_overload_gets_its_value` |
 | [prefetch-stalls-on-a-shared-link](bugs/prefetch-stalls-on-a-shared-link.md) | [`prefetch-stalls-on-a-shared-link.py`](../testing/open-bugs/cases/prefetch-stalls-on-a-shared-link.py) |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |

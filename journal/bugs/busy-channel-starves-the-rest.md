@@ -22,3 +22,7 @@ A listener that catches up is sent its backlog sooner.
 ## Test
 
 `sources_that_fill_every_turn_do_not_shut_out_a_later_channel` and `a_listener_that_is_several_turns_behind_catches_up_before_its_channels_next_change`.
+
+## Attempts to break it
+
+An AI model that had not written the fix reran the case that showed it: twice with 6 busy channels, once with 20, and once without the pause. The quiet channel delivered about 200 messages in 10 s each time, and lost none.

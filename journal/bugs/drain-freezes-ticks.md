@@ -28,3 +28,7 @@ These failed before the fix: `a_timer_ticks_on_when_the_cell_whose_clock_was_ahe
 and `a_timer_that_was_backed_up_under_a_clock_that_was_ahead_rings_early_once_it_is_restored`.
 
 In the case that showed it, all 24 timers now tick.
+
+## Attempts to break it
+
+An AI model that had not written the fix reran the case that showed it once, and all 24 timers ticked. It tried nothing else.

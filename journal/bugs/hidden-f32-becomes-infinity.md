@@ -21,3 +21,7 @@ One more pass over the arguments that serde decodes, which was not measured.
 ## Test
 
 `a_number_too_large_for_an_f32_is_rejected_also_in_a_tagged_untagged_or_flattened_part` failed before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix sent about 30 arguments around the limit of an `f32` in tagged, untagged and flattened parts. Overflows were refused, and large `f64` values and true infinities passed. But 1e39 still becomes infinity if an ignored field holds an infinity, since only counts are compared.

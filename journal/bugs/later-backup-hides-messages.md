@@ -33,3 +33,7 @@ A listener that has had an entry of that channel or inbox in the middle world, o
 | Send them all again | They would come twice in that same case |
 | Put the parting point into the numbers | 53 bits have no room for it beside the start |
 | A mark in the cursors | It would be exact, but only for new clients. It was not built |
+
+## Attempts to break it
+
+An AI model that had not written the fix listened with the cursors of every earlier world in two chains of four restores. Each got exactly the later messages, and no gap counted any as missed. It did not restore an older backup and then a newer one.

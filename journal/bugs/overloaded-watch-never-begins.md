@@ -8,7 +8,10 @@ Work took 20 to 120 times as long as on a server, and a crowd watched. A hundred
 
 ## Cause
 
-It has not been traced. Suspect [the permits of each process](permit-outlives-its-setting.md), and the renewals of [a crowd that now watches](../287-the-eased-modes.md#what-came-of-it).
+An AI model that had not written the code traced most of both runs. They have about 4,000 watches, and cells that let two asks wait. The watch's first ask was sent 63 and 41 times, and got only `busy` or silence. Its cell was sent 1,700 and 5,400 asks a second, and allowed about 50 and 130.
+So refusing the repeats probably uses up the slow core. Renewals and [the permits of each process](permit-outlives-its-setting.md) add to them. The cure to try is a longer back-off in the gateway's `List::ask`.
+
+Two more seeds of that mode stalled, and were not traced: `overloads+watchers+packed/55227288`, with an unanswered task, and `overloads+watchers+packed/55229795`. In all, 5 of 19,406 new seeds of all modes failed.
 
 ## Test
 

@@ -17,3 +17,7 @@ An error has a private source, and no game can make one with that of a missing o
 ## Tests
 
 `a_games_own_rejection_as_missing_is_not_the_error_that_ends_an_attempt` and `an_erasure_outlasts_a_handler_that_rejects_with_the_code_missing` failed before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix rejected a task with the code `missing` and no message, on three nodes: the client got that code, and nothing was written. An `on_erase` that rejected so was listed by `stuck`, and the erasure ended within a second once it stopped rejecting.

@@ -26,3 +26,7 @@ It also brought [roaming-object-starves-its-watcher](roaming-object-starves-its-
 
 `a_permit_is_good_only_in_the_build_that_gave_it_though_all_names_are_the_same` demanded that a second process of one build honour a permit, which was the bug. It now demands that of the process that gave it.
 An AI model that had not written that change checked it, and found it as strict: the value and the refusal that it demands are the same, and the case that it lost is demanded the other way round by the test above.
+
+## Attempts to break it
+
+An AI model that had not written the fix kept 144 watches with four kinds of rule on five nodes, through 10 kills and stops and about 10,000 moves of subscriptions. None of 63,000 values went back or came twice, every watch ended on the last state, and the longest silence was 1.84 s. With 6,000 watches whose rule reads one hot object, all got a first value, but in one pair of runs on a busy machine the longest silence was 1.16 s, against 0.43 s on ffc20696. It did not try spaces, or rerun the case with a changed setting.

@@ -22,3 +22,7 @@ If a recall to a cell that is behind is lost, watchers wait up to 4 s longer for
 ## Tests
 
 `a_watched_object_is_not_recalled_again_before_its_borrower_can_have_read_the_last_recall` failed without the fix. The seed is kept.
+
+## Attempts to break it
+
+An AI model that had not written the fix read the change, and watched 12 contended objects on five nodes through 10 kills and stops, with at least 167 recalls for watchers. Every watch ended on the last state. It did not overload a borrower.

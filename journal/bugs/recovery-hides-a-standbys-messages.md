@@ -30,3 +30,7 @@ A cursor of this history is taken for a foreign one if it is over a million numb
 
 After a recovery that the map lacks, as without etcd, only the latest is known. A cursor between the map's last start and that one may be of a lost recovery, and is taken for this history's: `known_bug_a_cursor_of_another_history_gets_this_worlds_messages_after_a_recovery_that_the_map_lacks`.
 We first took it for a foreign one, which brought [inbox-comes-again](inbox-comes-again.md) back. The cure is for cells to keep all their eras, and push them. It was not built.
+
+## Attempts to break it
+
+An AI model that had not written the fix ran two chains of four restores that began with backups of ffc20696, and killed the tool eight times before each restore. Cursors of every ancestor got exactly the later messages, and `list`, `export` and `inspect` showed the `@ancestor` objects. It found that ffc20696 calls a sound backup with the new field damaged, since the format's number was not raised. It did not try recoveries, foreign cursors or backups of 298533c1.

@@ -21,3 +21,7 @@ Nothing more.
 ## Test
 
 `a_channel_that_was_made_again_does_not_count_a_short_skip_of_its_namesake`. With the old limit of 2^32 put back it fails: 3 missed messages are told as 5,000,003.
+
+## Attempts to break it
+
+An AI model that had not written the fix restored four times within a minute, twice over, and no gap counted a skip as missed. It only read the part for channels that are deleted and made again.

@@ -42,3 +42,7 @@ change what the task will read from another session. To make all outcomes wait a
 
 In `crates/cell/src/leader/tasks/scenes/dice.rs`, `a_task_that_is_encoded_afresh_keeps_its_dice` fails without the fix.
 `known_bug_the_same_players_win_though_the_prize_is_out_of_reach_for_a_while` and `known_bug_players_cannot_choose_their_rolls_by_giving_up_those_that_wait` are expected to fail.
+
+## Attempts to break it
+
+An AI model that had not written the fix only read the change to the spelling of arguments, and saw no fault.
