@@ -74,3 +74,16 @@ Only the first pair can be compared. In the other two, the machine's CPUs waited
 In the first pair, a task took 3% less CPU in `peak`, 7% more in `boss` and 6% more in the kill. The log grew by 2 to 3%, as before. The failover was 0.7 s shorter, with 28% more told `busy`. One pair is too few to be sure of.
 
 Five of 971f2367's six quiet runs were outside the tick, and none of 298533c1's six. Four fell in the disturbed pairs, where the host is the likely cause, though these runs cannot rule out the code. The fifth, the first `boss`, had a calm host and has not been traced. The four kills that did not recover were already late before the kill. The series needs repeating on a calm host.
+
+## 80cf33ba
+
+`peak` and `boss` were repeated on a calmer host, and the kill was not.
+
+| | 298533c1 | 80cf33ba |
+|---|--:|--:|
+| `peak`: CPU for a task, µs | 74, 71, 74 | 75, 76, 76 |
+| p99, ms | 47, 24, 20 | 22, 22, 37 |
+| `boss`: CPU for a task, µs | 72, 70, 78 | 75, 78, 83 |
+| p99, ms | 18, 19, 25 | 24, 25, 50 |
+
+One run of six was outside the tick on each side. In that of 80cf33ba, the CPUs waited 102 s for their host.
