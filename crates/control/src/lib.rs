@@ -30,6 +30,7 @@ pub use admission::{Credentials, Trust};
 pub use control::{Backend, Control, Owner, Settings};
 pub use descent::{Ancestry, Birth};
 pub use error::{ControlError, DrainError};
+pub use etcd::client::etcd_http;
 pub use etcd::login::EtcdLogin;
 #[doc(hidden)]
 pub use etcd::map_in_etcd;

@@ -145,7 +145,7 @@ async fn serve(
         board,
         joined: OnceLock::new(),
         router: OnceLock::new(),
-        client: AdminClient::of_node(&config)?,
+        client: AdminClient::of_node(&config, certificate.clone())?,
         build: profile.build.clone(),
         logic: logic.clone(),
         certificate: certificate.clone(),

@@ -110,6 +110,11 @@ pub(super) struct Client {
     token: Mutex<Token>,
 }
 
+/// How any client for etcd begins. Logins and the map go to its endpoints, and nowhere else.
+pub fn etcd_http() -> reqwest::ClientBuilder {
+    reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none())
+}
+
 impl Client {
     pub fn new(
         endpoints: &[String],
@@ -128,7 +133,7 @@ impl Client {
         if endpoints.is_empty() {
             return Err(ControlError::EtcdAddress(String::new()));
         }
-        let plain = reqwest::Client::builder().no_proxy().build().expect("plain HTTP needs nothing set up");
+        let plain = etcd_http().build().expect("plain HTTP needs nothing set up");
         Ok(Client { plain, credentials, endpoints, turn: AtomicUsize::new(0), token: Mutex::default() })
     }
 
@@ -386,4 +391,29 @@ fn decode(field: &Value) -> Vec<u8> {
 /// The gateway writes 64-bit numbers as strings, and leaves out zeros.
 fn number<T: FromStr + Default>(field: &Value) -> T {
     field.as_str().and_then(|text| text.parse().ok()).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::TcpListener;
+
+    #[tokio::test]
+    async fn a_redirect_is_not_followed() {
+        let port = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let elsewhere = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = super::Client::new(&[port.local_addr().unwrap().to_string()], None).unwrap();
+        let redirect = async {
+            let mut link = BufReader::new(port.accept().await.unwrap().0);
+            link.read_until(b'}', &mut Vec::new()).await.unwrap();
+            let to = elsewhere.local_addr().unwrap();
+            let answer = format!("HTTP/1.1 307 -\r\nLocation: http://{to}/\r\nContent-Length: 0\r\n\r\n");
+            link.write_all(answer.as_bytes()).await.unwrap();
+            elsewhere.accept().await
+        };
+        tokio::select! {
+            _ = redirect => panic!("it was followed"),
+            read = client.get::<u8>("key") => assert!(read.is_err_and(|why| why.0.contains("307"))),
+        }
+    }
 }

@@ -185,6 +185,26 @@ mod tests {
         assert!(upload_unanswered(false).await.unwrap_err().to_string().contains("NoSuchUpload"));
     }
 
+    #[tokio::test]
+    async fn a_redirect_is_not_followed() {
+        let port = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let elsewhere = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (upload, to) = (upload_to(port.local_addr().unwrap()), elsewhere.local_addr().unwrap());
+        tokio::spawn(async move {
+            while let Ok((link, _)) = port.accept().await {
+                let (mut link, mut head) = (BufReader::new(link), String::new());
+                while link.read_line(&mut head).await? > 2 {}
+                let headers = format!("Location: http://{to}/\r\nConnection: close\r\nContent-Length: 0");
+                link.write_all(format!("HTTP/1.1 303 -\r\n{headers}\r\n\r\n").as_bytes()).await?;
+            }
+            io::Result::Ok(())
+        });
+        tokio::select! {
+            _ = elsewhere.accept() => panic!("it was followed"),
+            ended = upload.finish() => assert!(ended.unwrap_err().to_string().contains("303")),
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn an_upload_takes_as_long_as_it_needs_while_the_store_takes_its_bytes() {
         upload(FILE_MIB).await.unwrap();

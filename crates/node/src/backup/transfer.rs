@@ -35,8 +35,8 @@ pub struct Connector;
 
 impl HttpConnector for Connector {
     fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client =
-            http::Client::builder().connect_timeout(CONNECT_WITHIN).http1_only().no_gzip().no_proxy().build();
+        let client = http::Client::builder().no_proxy().redirect(http::redirect::Policy::none());
+        let client = client.connect_timeout(CONNECT_WITHIN).http1_only().no_gzip().build();
         let client =
             client.map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
         Ok(HttpClient::new(Watched(client)))

@@ -1,11 +1,9 @@
 //! The certificate that a node shows to players.
 
 use std::cell::Cell;
-use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, bail, ensure};
 use tokio_rustls::rustls::ServerConfig;
-use x509_parser::certificate::Validity;
 
 use crate::security::{self, Texts};
 
@@ -19,8 +17,7 @@ pub fn reader() -> impl Fn(Texts<'_>) -> anyhow::Result<ServerConfig> {
 fn server(texts: Texts<'_>, is_start: bool) -> anyhow::Result<ServerConfig> {
     let [Some(chain), Some(key)] = texts else { bail!("pass both --tls-cert-file and --tls-key-file") };
     let (chain, key) = security::chain_and_key(chain, key, "tls")?;
-    let mut parsed = chain.iter().filter_map(|it| x509_parser::parse_x509_certificate(it).ok());
-    if parsed.any(|(_, it)| !is_current(it.validity())) {
+    if !security::tls::is_current(&chain) {
         let why = "a certificate in --tls-cert-file has expired, or is not valid yet";
         ensure!(is_start, why);
         tracing::warn!("players cannot connect: {why}");
@@ -33,12 +30,6 @@ fn server(texts: Texts<'_>, is_start: bool) -> anyhow::Result<ServerConfig> {
     // Players who come back mostly go to another node, where a ticket of this one's is worth nothing.
     config.send_tls13_tickets = 0;
     Ok(config)
-}
-
-/// [`Validity::is_valid`] panics if the clock is beyond the year 9999.
-fn is_current(validity: &Validity) -> bool {
-    let span = validity.not_before.timestamp()..=validity.not_after.timestamp();
-    UNIX_EPOCH.elapsed().is_ok_and(|now| span.contains(&(now.as_secs() as i64)))
 }
 
 #[cfg(test)]

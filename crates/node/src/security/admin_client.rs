@@ -1,6 +1,6 @@
 //! The one client for admin ports: the command line's, the load generator's, and a node's for the others.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
@@ -9,8 +9,9 @@ use serde::de::DeserializeOwned;
 use tokio_rustls::rustls::RootCertStore;
 use unzoned_control::local::{Addresses, SecretsFolder};
 
+use super::files::read_key_file;
 use super::verifiers::Members;
-use super::{Renewed, Texts, admin_port, cluster_host, guard, tls};
+use super::{Certificate, Renewed, Texts, admin_port, cluster_host, guard, tls};
 use crate::NodeConfig;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -37,6 +38,7 @@ impl AdminAccess {
         let name_in_folder =
             || Some(std::fs::read_to_string(secrets?.cluster_name_file()).ok()?.trim().into());
         AdminClient::new(
+            read_key_file,
             self.admin_token_file.clone().or(secrets.map(SecretsFolder::admin_token)),
             self.cluster_ca_file.clone().or(secrets.map(SecretsFolder::authorities)),
             self.cluster_name
@@ -79,14 +81,27 @@ impl AdminClient {
     }
 
     /// For calling the other nodes of this node's cluster.
-    pub fn of_node(config: &NodeConfig) -> anyhow::Result<AdminClient> {
+    pub(crate) fn of_node(
+        config: &NodeConfig,
+        certificate: Option<Renewed<Certificate>>,
+    ) -> anyhow::Result<AdminClient> {
         let (token, authorities) = (config.admin_token_file.clone(), config.cluster_ca_file.clone());
-        AdminClient::new(token, authorities, config.cluster_name.clone())
+        AdminClient::new(
+            Certificate::reader(config, certificate),
+            token,
+            authorities,
+            config.cluster_name.clone(),
+        )
     }
 
-    fn new(token: Option<PathBuf>, ca: Option<PathBuf>, cluster_name: String) -> anyhow::Result<AdminClient> {
+    fn new(
+        text_of: impl Fn(&Path) -> anyhow::Result<String> + Send + 'static,
+        token: Option<PathBuf>,
+        ca: Option<PathBuf>,
+        cluster_name: String,
+    ) -> anyhow::Result<AdminClient> {
         let scheme = if ca.is_some() { "https" } else { "http" };
-        let http = match Renewed::start([token, ca], move |texts| http(texts, &cluster_name))? {
+        let http = match Renewed::start_with(text_of, [token, ca], move |texts| http(texts, &cluster_name))? {
             Some(http) => http,
             None => Renewed::fixed(http([None; 2], "")?),
         };

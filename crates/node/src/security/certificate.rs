@@ -4,6 +4,7 @@
 //! `CLUSTER.unzoned.internal`. That name is never looked up. So one authority can serve many clusters, and
 //! nodes can change their addresses. The members of a cluster trust each other fully.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, bail};
@@ -13,6 +14,7 @@ use tokio_rustls::rustls::version::TLS13;
 use tokio_rustls::rustls::{ClientConfig, Error, RootCertStore, ServerConfig};
 use unzoned_control::Trust;
 
+use super::files::read_key_file;
 use super::verifiers::Members;
 use super::{Renewed, Texts, tls};
 use crate::NodeConfig;
@@ -34,18 +36,31 @@ pub struct Certificate {
     pub expires_s: u64,
     chain: Vec<CertificateDer<'static>>,
     trust: Trust,
+    texts: [String; 3],
 }
 
 impl Certificate {
     /// `None` if the node has none. Fails if the node's own authorities would refuse it.
     pub fn load(config: &NodeConfig) -> anyhow::Result<Option<Renewed<Certificate>>> {
-        let files = [&config.cluster_ca_file, &config.node_cert_file, &config.node_key_file];
         let cluster_name = config.cluster_name.clone();
-        Renewed::start(files.map(Clone::clone), move |texts| Certificate::new(texts, &cluster_name))
+        Renewed::start(files(config), move |texts| Certificate::new(texts, &cluster_name))
+    }
+
+    /// Reads files for the node's clients. Its own three are as it has them in use, so that none takes up what it refused.
+    pub fn reader(
+        config: &NodeConfig,
+        certificate: Option<Renewed<Certificate>>,
+    ) -> impl Fn(&Path) -> anyhow::Result<String> + use<> {
+        let files = files(config);
+        move |path| match certificate.as_ref().zip(files.iter().position(|it| it.as_deref() == Some(path))) {
+            Some((certificate, at)) => Ok(certificate.get().texts[at].clone()),
+            None => read_key_file(path),
+        }
     }
 
     pub fn new(texts: Texts<'_, 3>, cluster_name: &str) -> anyhow::Result<Certificate> {
         let [Some(ca), Some(chain), Some(key)] = texts else { bail!("a node's three files go together") };
+        let texts = [ca, chain, key].map(String::from);
         let (roots, host) = (tls::authorities(ca, "--cluster-ca-file")?, cluster_host(cluster_name)?);
         let (chain, key) = tls::chain_and_key(chain, key, "node")?;
         let members = Arc::new(Members::new(roots.clone(), host.clone())?);
@@ -78,6 +93,7 @@ impl Certificate {
             expires_s: chain.iter().filter_map(expiry_s).min().unwrap_or(0),
             chain,
             trust,
+            texts,
         })
     }
 
@@ -85,6 +101,10 @@ impl Certificate {
     pub fn trust(&self) -> Result<Trust, String> {
         self.members.check(&self.chain, UnixTime::now()).map(|()| self.trust.clone()).map_err(own_flaw)
     }
+}
+
+fn files(config: &NodeConfig) -> [Option<PathBuf>; 3] {
+    [&config.cluster_ca_file, &config.node_cert_file, &config.node_key_file].map(Clone::clone)
 }
 
 fn own_flaw(error: Error) -> String {

@@ -1,6 +1,6 @@
 //! Keys and certificates that follow their files, so that they can be replaced without a restart.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +27,15 @@ impl<T: Send + Sync + 'static> Renewed<T> {
         paths: [Option<PathBuf>; N],
         parse: impl Fn(Texts<'_, N>) -> anyhow::Result<T> + Send + 'static,
     ) -> anyhow::Result<Option<Renewed<T>>> {
+        Renewed::start_with(read_key_file, paths, parse)
+    }
+
+    /// The same, with another way of getting at a file's text.
+    pub fn start_with<const N: usize>(
+        text_of: impl Fn(&Path) -> anyhow::Result<String> + Send + 'static,
+        paths: [Option<PathBuf>; N],
+        parse: impl Fn(Texts<'_, N>) -> anyhow::Result<T> + Send + 'static,
+    ) -> anyhow::Result<Option<Renewed<T>>> {
         if paths.iter().all(Option::is_none) {
             return Ok(None);
         }
@@ -37,14 +46,14 @@ impl<T: Send + Sync + 'static> Renewed<T> {
             }
             parse(texts)
         };
-        let mut in_use = read(&paths);
+        let mut in_use = read(&paths, &text_of);
         let first = parse(&in_use).with_context(|| format!("cannot use {}", names(&paths, |_| true)))?;
         let (renew, current) = watch::channel(Arc::new(first));
         std::thread::Builder::new().name("renewer".into()).spawn_own(move || {
             let mut complaint = None;
             while !renew.is_closed() {
                 std::thread::sleep(LOOK_EVERY);
-                let (found, mut refusal) = (read(&paths), None);
+                let (found, mut refusal) = (read(&paths, &text_of), None);
                 // What is refused is tried again, since a certificate may be too new for this machine's clock.
                 for mixture in mixtures(&in_use, &found) {
                     match parse(&mixture) {
@@ -90,8 +99,11 @@ impl<T> Clone for Renewed<T> {
     }
 }
 
-fn read<const N: usize>(paths: &[Option<PathBuf>; N]) -> Files<N> {
-    let text = |path: &PathBuf| read_key_file(path).map_err(|error| format!("{error:#}"));
+fn read<const N: usize>(
+    paths: &[Option<PathBuf>; N],
+    text_of: impl Fn(&Path) -> anyhow::Result<String>,
+) -> Files<N> {
+    let text = |path: &PathBuf| text_of(path).map_err(|error| format!("{error:#}"));
     paths.each_ref().map(|path| path.as_ref().map(text).transpose())
 }
 

@@ -2,6 +2,7 @@
 
 use std::error::Error;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
 use tokio::net::TcpStream;
@@ -36,6 +37,14 @@ pub fn chain_and_key(
     let key = PrivateKeyDer::from_pem_slice(key.as_bytes())
         .with_context(|| format!("--{stem}-key-file must hold a private key in PEM, without a passphrase"))?;
     Ok((chain, key))
+}
+
+/// Whether this machine's clock is within the dates of each. The library's own check panics beyond the year 9999.
+pub fn is_current(chain: &[CertificateDer<'_>]) -> bool {
+    chain.iter().filter_map(|it| x509_parser::parse_x509_certificate(it).ok()).all(|(_, it)| {
+        let span = it.validity().not_before.timestamp()..=it.validity().not_after.timestamp();
+        UNIX_EPOCH.elapsed().is_ok_and(|now| span.contains(&(now.as_secs() as i64)))
+    })
 }
 
 pub fn authorities(pem: &str, flag: &str) -> anyhow::Result<RootCertStore> {

@@ -145,6 +145,22 @@ async fn a_node_with_the_wrong_certificate_is_told_why_and_never_joins() {
 }
 
 #[tokio::test]
+async fn files_that_a_running_node_refuses_are_not_taken_up_by_its_clients() {
+    let cluster = cluster(&["--secure"]).await;
+    certs(&cluster, "init --dir DIR/other").await;
+    replace(&cluster, "secrets/ca.pem", &secret(&cluster, "other/ca.pem"));
+    cluster.until_logged("n1", "ignoring the change").await;
+    // The admin client reads this file together with the authority's.
+    replace(&cluster, "secrets/admin.token", &(secret(&cluster, "secrets/admin.token") + "\n# Looked at.\n"));
+    let taken = || {
+        let log = fs::read_to_string(cluster.log("n1")).unwrap();
+        Vec::from_iter(log.lines().filter(|it| it.contains("took up the change")).map(String::from))
+    };
+    until("the port and the client to have read it", async || taken().len() >= 2).await;
+    assert!(taken().iter().all(|it| it.contains("admin.token") && !it.contains("ca.pem")), "{:?}", taken());
+}
+
+#[tokio::test]
 async fn the_authority_is_replaced_under_load_without_a_restart() {
     let cluster = cluster(&["--secure"]).await;
     certs(&cluster, "init --dir DIR/next").await;
