@@ -77,6 +77,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [batch-mints-one-name](bugs/batch-mints-one-name.md) | In a batch, every insert was given the same name |
 | [batch-rolls-again](bugs/batch-rolls-again.md) | A drop of 10% came 1% of the time |
 | [batch-too-long-to-send](bugs/batch-too-long-to-send.md) | One batch made a log entry that no link would carry |
+| [bucket-follows-redirects](bugs/bucket-follows-redirects.md) | A bucket's redirect took the session token to another host |
 | [bucket-goes-through-a-proxy](bugs/bucket-goes-through-a-proxy.md) | Backups went to a proxy that the nodes' environment named |
 | [busy-channel-starves-the-rest](bugs/busy-channel-starves-the-rest.md) | Busy channels shut out a listener's other channels |
 | [busy-rolls-again](bugs/busy-rolls-again.md) | Under overload, a chance of 10% was 8% |
@@ -177,6 +178,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [next-turn-by-an-old-map](bugs/next-turn-by-an-old-map.md) | `next-turn` approved a stop by an old map |
 | [ninth-backup-fails](bugs/ninth-backup-fails.md) | A backup failed where it should have waited |
 | [no-recovery-while-loading](bugs/no-recovery-while-loading.md) | A C# session waited for a busy game thread to resume |
+| [no-seal-steps-leave-the-world-down](bugs/no-seal-steps-leave-the-world-down.md) | The changelog's repair left out a step |
 | [none-key-ends-the-pages](bugs/none-key-ends-the-pages.md) | A page that ended on a key of `None` looked like the last |
 | [none-key-meets-null](bugs/none-key-meets-null.md) | The keys `None` and `"null"` became one in TypeScript and C# |
 | [numbered-objects-starve](bugs/numbered-objects-starve.md) | Tasks that named an object after a counter were rejected |
@@ -221,6 +223,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [recover-reuses-numbers](bugs/recover-reuses-numbers.md) | After `recover` or `accept-loss`, new events were deleted unread, and listeners missed new messages |
 | [redirect-borrows-a-secret](bugs/redirect-borrows-a-secret.md) | A redirect had the use of another service's secret |
 | [redirect-posts-again](bugs/redirect-posts-again.md) | A payment that was redirected to its receipt read as declined |
+| [refused-certificate-goes-to-etcd](bugs/refused-certificate-goes-to-etcd.md) | A node showed etcd a certificate that it said it ignored |
 | [refuted-disks-serve](bugs/refuted-disks-serve.md) | Nodes went back to folders that they had left, knew it, and served |
 | [rejected-resume-escapes-erasure](bugs/rejected-resume-escapes-erasure.md) | An erasure missed a live session whose `on_resume` had rejected |
 | [remade-channel-counts-the-skip](bugs/remade-channel-counts-the-skip.md) | After a recovery, a gap said that 1.8e15 messages were missed |
