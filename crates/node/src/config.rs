@@ -586,7 +586,7 @@ impl FromArgMatches for NodeArgs {
         let flags = NodeConfig::from_arg_matches(matches)?;
         let merged = refuse_gone(|flag| matches.contains_id(flag)).and_then(|()| {
             let Some(path) = matches.get_one::<PathBuf>("config") else { return Ok(flags) };
-            merge(&flags, matches, path).with_context(|| format!("cannot use {}", path.display()))
+            merge(matches, path).with_context(|| format!("cannot use {}", path.display()))
         });
         merged
             .map(NodeArgs)
@@ -607,15 +607,21 @@ fn refuse_gone(is_given: impl Fn(&str) -> bool) -> anyhow::Result<()> {
 }
 
 /// Takes from the file each setting that neither a flag nor the environment gave.
-fn merge(flags: &NodeConfig, matches: &ArgMatches, path: &Path) -> anyhow::Result<NodeConfig> {
+fn merge(matches: &ArgMatches, path: &Path) -> anyhow::Result<NodeConfig> {
     let given = |name: &str| {
         matches.ids().any(|id| id == name) && matches.value_source(name) != Some(ValueSource::DefaultValue)
     };
     let file: toml::Table = std::fs::read_to_string(path)?.parse()?;
     refuse_gone(|flag| file.contains_key(&flag.replace('-', "_")))?;
-    let mut settings = toml::Table::try_from(flags)?;
+    let mut settings = toml::Table::try_from(NodeConfig::default())?;
     settings.extend(file.into_iter().filter(|(name, _)| !given(name)));
-    Ok(settings.try_into()?)
+    // The flags are not written as TOML, which would round their sizes.
+    let (mut config, mut flags): (NodeConfig, _) = (settings.try_into()?, matches.clone());
+    for id in matches.ids().filter(|id| !given(id.as_str())) {
+        flags.try_clear_id(id.as_str())?;
+    }
+    config.update_from_arg_matches(&flags)?;
+    Ok(config)
 }
 
 #[cfg(test)]
@@ -638,6 +644,13 @@ mod tests {
             let refusal = check("9000000000000000000").unwrap_err().to_string();
             assert!(refusal.starts_with(&format!("{flag} is too large")), "{refusal}");
         }
+    }
+
+    #[test]
+    fn a_flag_is_exact_beside_a_file() {
+        let config = parse("no_proof = true", &["--memory", "1075MiB", "--insecure"]).unwrap();
+        let memory = Some(ByteSize::mib(1075));
+        assert_eq!(config, NodeConfig { memory, insecure: true, no_proof: true, ..NodeConfig::default() });
     }
 
     #[test]
