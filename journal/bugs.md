@@ -119,6 +119,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [erasure-skips-on-erase](bugs/erasure-skips-on-erase.md) | An older build finished an erasure without `on_erase` |
 | [erasure-takes-others-events](bugs/erasure-takes-others-events.md) | Erasing player 17 deleted the events of market 17 |
 | [event-lacks-three-bytes](bugs/event-lacks-three-bytes.md) | An event could have only 16,381 bytes |
+| [event-line-loses-its-number](bugs/event-line-loses-its-number.md) | `events` printed an event without its part, number and key |
 | [events-lost-in-a-file](bugs/events-lost-in-a-file.md) | `events` moved its cursor before its file was synced |
 | [expired-certificate-replaces-a-good-one](bugs/expired-certificate-replaces-a-good-one.md) | An expired certificate replaced a good one |
 | [expired-told-to-retry](bugs/expired-told-to-retry.md) | A task that was given up was told to try again |

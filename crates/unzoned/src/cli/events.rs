@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures_util::future::try_join_all;
-use unzoned_api::events::{Batch, PARTS, READ, Read};
+use serde_json::value::RawValue;
+use unzoned_api::events::{Batch, Event, PARTS, READ, Read};
 use unzoned_client::{Client, Error};
 
 use super::login::Login;
@@ -59,10 +60,7 @@ async fn follow(client: &Client, mut read: Read, once: bool) -> anyhow::Result<(
             batch => batch?.events,
         };
         let mut lines = Vec::new();
-        for event in &events {
-            unzoned_protocol::write_json(&rmp_serde::to_vec_named(event)?, &mut lines);
-            lines.push(b'\n');
-        }
+        events.iter().try_for_each(|event| write_line(event, &mut lines))?;
         print(&lines).context("cannot print events, so they stay unread")?;
         match events.last() {
             Some(last) => read.done = last.number,
@@ -71,9 +69,40 @@ async fn follow(client: &Client, mut read: Read, once: bool) -> anyhow::Result<(
     }
 }
 
+/// Only the body is sent as bytes, if JSON cannot say it.
+fn write_line(event: &Event<rmpv::Value>, lines: &mut Vec<u8>) -> anyhow::Result<()> {
+    let (&Event { part, number, at_ms, .. }, mut body) = (event, Vec::new());
+    unzoned_protocol::write_json(&rmp_serde::to_vec_named(&event.body)?, &mut body);
+    let body = RawValue::from_string(String::from_utf8(body)?)?;
+    serde_json::to_writer(&mut *lines, &Event { part, number, key: event.key.clone(), at_ms, body })?;
+    lines.push(b'\n');
+    Ok(())
+}
+
 /// The cursor moves next, and then a file has the only copy. So that must survive a power cut.
 fn print(lines: &[u8]) -> io::Result<()> {
     let mut out = File::from(io::stdout().as_fd().try_clone_to_owned()?);
     out.write_all(lines)?;
     if !lines.is_empty() && out.metadata()?.is_file() { out.sync_data() } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use rmpv::Value;
+
+    use super::*;
+
+    #[test]
+    fn a_body_that_json_cannot_say_leaves_the_rest_of_its_line_readable() {
+        let mut lines = Vec::new();
+        for key in [Value::from("a"), Value::Nil] {
+            let body = Value::Map(vec![(key, 7.into())]);
+            write_line(&Event { part: 1, number: 2, key: "k".into(), at_ms: 3, body }, &mut lines).unwrap();
+        }
+        let line = |body| format!("{{\"part\":1,\"number\":2,\"key\":\"k\",\"at_ms\":3,\"body\":{body}}}\n");
+        assert_eq!(
+            String::from_utf8(lines).unwrap(),
+            line(r#"{"a":7}"#) + &line(r#"{"$msgpack":[129,192,7]}"#)
+        );
+    }
 }
