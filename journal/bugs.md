@@ -118,6 +118,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [erasure-misses-leftovers](bugs/erasure-misses-leftovers.md) | An erasure missed a removed topic's events, and a cancelled call |
 | [erasure-skips-on-erase](bugs/erasure-skips-on-erase.md) | An older build finished an erasure without `on_erase` |
 | [erasure-takes-others-events](bugs/erasure-takes-others-events.md) | Erasing player 17 deleted the events of market 17 |
+| [etcd-login-takes-a-comment](bugs/etcd-login-takes-a-comment.md) | A comment became part of etcd's password |
 | [event-lacks-three-bytes](bugs/event-lacks-three-bytes.md) | An event could have only 16,381 bytes |
 | [event-line-loses-its-number](bugs/event-line-loses-its-number.md) | `events` printed an event without its part, number and key |
 | [events-lost-in-a-file](bugs/events-lost-in-a-file.md) | `events` moved its cursor before its file was synced |

@@ -16,12 +16,13 @@ pub struct EtcdLogin {
     password: String,
 }
 
-/// Reads `NAME:PASSWORD`, as `etcdctl --user` does. Empty lines around it are passed over. No error quotes the text.
+/// Reads `NAME:PASSWORD`, as `etcdctl --user` does. Empty lines around it, and a comment after it, are passed over. No error quotes the text.
 impl FromStr for EtcdLogin {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<EtcdLogin, &'static str> {
-        match text.trim().split_once(':') {
+        let comment = text.match_indices('#').find(|&(at, _)| text[..at].ends_with([' ', '\t']));
+        match text[..comment.map_or(text.len(), |(at, _)| at)].trim().split_once(':') {
             Some((name, password))
                 if !name.is_empty() && !password.is_empty() && !text.trim().contains('\n') =>
             {
@@ -66,11 +67,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_login_is_one_line_whose_password_may_have_any_character_and_is_never_shown() {
-        let login: EtcdLogin = "\n\nann:a:b #c\n".parse().unwrap();
-        assert_eq!((login.name.as_str(), login.password.as_str()), ("ann", "a:b #c"));
+    fn a_login_is_one_line_that_may_end_in_a_comment_and_its_password_is_never_shown() {
+        let login: EtcdLogin = "\n\nann:a:b c#d  # since May #2\n".parse().unwrap();
+        assert_eq!((login.name.as_str(), login.password.as_str()), ("ann", "a:b c#d"));
         assert!(!format!("{login:?}").contains("a:b"));
-        for bad in ["", "ann", "ann:", ":word", "ann:word\nbob:word"] {
+        for bad in
+            ["", "ann", "ann:", ":word", "ann: # word", "ann:word # old\nbob:word", "ann:word\nbob:word"]
+        {
             assert!(bad.parse::<EtcdLogin>().is_err(), "{bad:?}");
         }
     }
