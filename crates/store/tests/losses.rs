@@ -94,10 +94,8 @@ fn the_folder_from_before_a_loss_that_has_been_made_good_is_an_old_copy() {
     assert!(machine.start().store.has_lost_writes(CellId(1)));
 }
 
-/// A known bug: `journal/bugs/twin-drops-the-claim.md`.
 #[test]
-#[should_panic(expected = "beside its twin")]
-fn known_bug_an_old_copy_is_marked_though_the_right_folder_is_still_running() {
+fn an_old_copy_is_marked_though_the_right_folder_is_still_running() {
     let machine = Machine::new();
     let (_, old) = (machine.run(), machine.copy());
     let is_marked = || {
@@ -115,10 +113,8 @@ fn known_bug_an_old_copy_is_marked_though_the_right_folder_is_still_running() {
     assert!(is_marked(), "after the right folder's next start");
 }
 
-/// A known bug: `journal/bugs/twin-drops-the-claim.md`.
 #[test]
-#[should_panic(expected = "twin().store.has_lost_writes")]
-fn known_bug_what_a_node_logs_after_a_twin_has_taken_its_note_is_missed_in_the_twins_folder() {
+fn what_a_node_logs_after_a_twin_has_taken_its_note_is_missed_in_the_twins_folder() {
     let machine = Machine::new();
     let (_, copy) = (machine.run(), machine.copy().restore());
     let twin = || Node::with(Options { dir: copy.path().into(), ..machine.options() }).unwrap();
@@ -392,4 +388,33 @@ fn return_after_a_successor_that_logged_in(cell: u32) {
     let code = old.start().store.loss_code().unwrap();
     assert!(accept_loss(old.disk.path(), &code).unwrap());
     assert!(!shows_a_loss_after_a_reboot(&old, of_new));
+}
+
+/// Both disks have `cells` cells with the same entries, but that the new one has one more in the first cell to catch up.
+fn return_after_a_successor_with(cells: u32) {
+    let (old, new) = (Machine::new(), Machine::new());
+    let catch_up = |machine: &Machine, clock_us, first_cells_end| {
+        let node = Node::with(Options { awaits_check: true, clock_us, ..machine.options() }).unwrap();
+        for cell in 1..=cells {
+            let end = if cell == 1 { first_cells_end } else { 3 };
+            node.replica(cell).unwrap().ask(append(1..=end, 1)).unwrap();
+        }
+        node.store.review_loss(Some(lineage(&node))).and_then(|()| node.store.note_checked()).unwrap();
+        node.store.milestone()
+    };
+    catch_up(&old, None, 3);
+    let of_new = catch_up(&new, Some(1 << 50), 4);
+    assert!(shows_a_loss_after_a_reboot(&old, of_new), "the old folder is not marked");
+}
+
+#[test]
+fn that_return_is_noticed_though_31_other_cells_have_logged_since() {
+    return_after_a_successor_with(32);
+}
+
+/// A known bug: `journal/bugs/slow-clock-misorders-disks.md`.
+#[test]
+#[should_panic(expected = "the old folder is not marked")]
+fn known_bug_that_return_is_noticed_though_32_other_cells_have_logged_since() {
+    return_after_a_successor_with(33);
 }

@@ -53,6 +53,25 @@ async fn refusal(world: &World) -> String {
 }
 
 #[tokio::test]
+async fn an_old_copy_of_a_lone_nodes_folder_is_refused_while_the_node_runs() {
+    let (mut world, mut twin) = (World::start(1).await, World::start(1).await);
+    count(&world.player().await).await;
+    kill(&mut world).await;
+    kill(&mut twin).await;
+    copy(&world.configs[0].data, &twin.configs[0].data);
+    twin.configs[0].proof_dir = world.configs[0].proof_dir.clone();
+    for expected in 2..=3 {
+        start(&mut world);
+        world.ready().await;
+        assert_eq!(count(&world.player().await).await, expected);
+        start(&mut twin);
+        refusal(&twin).await;
+        kill(&mut world).await;
+        kill(&mut twin).await;
+    }
+}
+
+#[tokio::test]
 async fn a_lone_node_that_has_lost_writes_waits_through_restarts_until_that_very_loss_is_accepted() {
     let mut world = World::start(1).await;
     let data = world.configs[0].data.clone();

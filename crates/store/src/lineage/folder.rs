@@ -1,7 +1,8 @@
 //! Where the notes are: a folder in the machine's memory, which only this user can write to.
 //!
 //! A note is named after its cluster and node, and not after the data folder. To run a node from a second
-//! folder must end the proof of the first.
+//! folder must end the proof of the first. If that one still runs, its note is *displaced*: it gets another name, under which
+//! it proves nothing, and goes on telling of the entries that its process logs.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind};
@@ -12,6 +13,7 @@ use rustix::fs::{Mode, OFlags};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::Identity;
+use crate::record::if_present;
 
 /// Where Linux keeps files in memory.
 pub const DEFAULT_PROOF_DIR: &str = "/dev/shm";
@@ -22,6 +24,7 @@ const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// Removes a node's note, as a reboot would. Its next start cannot prove its disk.
 pub fn drop_proof(proof_dir: &Path, identity: &Identity) -> io::Result<()> {
     let path = note_path(proof_dir, identity);
+    displaced(&path).unwrap_or_default().iter().for_each(|(path, _)| drop(fs::remove_file(path)));
     let may_be_ours = || match fs::symlink_metadata(&path) {
         Ok(it) => it.is_file() && it.uid() == user(),
         Err(error) => !matches!(
@@ -44,23 +47,37 @@ pub(super) fn boot() -> io::Result<u64> {
     fs::read(BOOT_ID).map(|id| xxh3_64(&id)).map_err(unusable(Path::new(BOOT_ID)))
 }
 
-/// The node's note, locked, and whether a running process had it. That one is left with a file that has no name.
-pub(super) fn claim(proof_dir: &Path, identity: &Identity) -> io::Result<(File, bool)> {
+/// A displaced note, and whether its process has ended.
+pub(super) type Displaced = (PathBuf, bool);
+
+/// The node's note, locked, and those that this start or an earlier one has displaced.
+pub(super) fn claim(proof_dir: &Path, identity: &Identity) -> io::Result<(File, Vec<Displaced>)> {
     let (folder, path) = (own_folder(proof_dir), note_path(proof_dir, identity));
     // A note on a disk could be put back together with an old copy.
     if !is_in_memory(proof_dir).map_err(unusable(proof_dir))? {
         return Err(about(proof_dir, "is not on a tmpfs. Choose a folder that is"));
     }
     make_private(&folder)?;
-    let claimed = match lock(&path, OFlags::CREATE)? {
-        Some(file) => (file, false),
-        None => {
-            drop_proof(proof_dir, identity)?;
-            (lock(&path, OFlags::CREATE | OFlags::EXCL)?.ok_or_else(|| about(&path, "is in use"))?, true)
+    let file = loop {
+        if let Some(file) = lock(&path, OFlags::CREATE)? {
+            break file;
         }
+        if_present(fs::rename(&path, path.with_extension(format!("{:016x}", rand::random::<u64>()))))?;
     };
     sweep(&folder, MAX_NOTES);
-    Ok(claimed)
+    Ok((file, displaced(&path)?))
+}
+
+fn displaced(note: &Path) -> io::Result<Vec<Displaced>> {
+    let mut found = Vec::new();
+    for entry in fs::read_dir(note.parent().expect("a note is in a folder"))? {
+        let path = entry?.path();
+        if path.extension().is_some() && path.file_stem() == note.file_name() {
+            let has_ended = matches!(lock(&path, OFlags::empty()), Ok(Some(_)));
+            found.push((path, has_ended));
+        }
+    }
+    Ok(found)
 }
 
 fn own_folder(proof_dir: &Path) -> PathBuf {

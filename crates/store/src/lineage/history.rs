@@ -148,7 +148,7 @@ impl History {
     }
 
     /// The cells that may have logged entries which are not here.
-    fn lacks(&self, claim: Claim) -> Cells {
+    pub(super) fn lacks(&self, claim: Claim) -> Cells {
         self.misses(&claim) | if claim.stray_epoch > self.settled { claim.stray_cells } else { 0 }
     }
 

@@ -18,9 +18,10 @@ mod format7;
 mod history;
 mod loss;
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -52,6 +53,8 @@ const SHORT_FILE_BYTES: usize = 160;
 const RETRACTED: u64 = 0;
 /// A write of the note that takes longer than this costs the proof, if it is the last.
 const WRITE_MS: i64 = 250;
+/// A read that meets a twin's write may be torn. A note that fails so many is damaged.
+const READS: usize = 100;
 
 /// Names one write of one engine, and with it all that came before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,7 +103,7 @@ pub enum Doubt {
     OtherBoot,
     #[error("its note has been put back from a copy")]
     CopiedNote,
-    #[error("another process is running as this node, with another data folder")]
+    #[error("another process is running as this node, or has been, with another data folder")]
     Twin,
     #[error("it lacks writes to the {0} that this node had synced: it is an old copy, or has been damaged")]
     Behind(&'static str),
@@ -132,6 +135,10 @@ impl Note {
         }
         let earlier = (!rest.is_empty()).then(|| record::decode(EARLIER, rest)).transpose().ok()?;
         Some((note, Sequel::Format7(earlier)))
+    }
+
+    fn read_unlocked(path: &Path) -> Option<(Note, Sequel)> {
+        (0..READS).find_map(|_| Note::parse(&fs::read(path).ok()?))
     }
 
     fn milestone(&self, claim: Option<Claim>) -> Milestone {
@@ -169,6 +176,10 @@ struct Reading {
     /// The lineage, and when the note was written.
     proved: Result<(u64, i64), Doubt>,
     claim: Claim,
+    /// Those of the displaced notes.
+    twins: Vec<Claim>,
+    /// The displaced notes that will claim no more.
+    ended: Vec<PathBuf>,
 }
 
 impl Reading {
@@ -180,13 +191,13 @@ impl Reading {
         marked: Cells,
     ) -> io::Result<Reading> {
         let boot = folder::boot()? ^ options.generation;
-        let (file, was_in_use) = folder::claim(&options.proof_dir, &options.identity)?;
+        let (file, displaced) = folder::claim(&options.proof_dir, &options.identity)?;
         let mut bytes = Vec::new();
         (&file).take(FILE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
         let changed_ms = file.metadata().map(|it| it.ctime() * 1000 + it.ctime_nsec() / 1_000_000)?;
         let both = Note::parse(&bytes);
         let proved = match &both {
-            _ if was_in_use => Err(Doubt::Twin),
+            _ if !displaced.is_empty() => Err(Doubt::Twin),
             Some((note, _)) => note.vouch(boot, log, objects).and_then(|lineage| {
                 (changed_ms <= note.written_ms.saturating_add(WRITE_MS))
                     .then_some((lineage, note.written_ms))
@@ -195,11 +206,30 @@ impl Reading {
             None if bytes.is_empty() => Err(Doubt::NoNote),
             None => Err(Doubt::DamagedNote),
         };
-        let claim = both.map(|(note, sequel)| match sequel {
+        let claim_of = |(note, sequel)| match sequel {
             Sequel::Claim(claim) => *claim,
             Sequel::Format7(earlier) => format7::claim_of_note(note, earlier, boot, history, marked),
-        });
-        Ok(Reading { file, boot, proved, claim: claim.unwrap_or_default() })
+        };
+        let twins =
+            displaced.iter().filter_map(|(path, _)| Note::read_unlocked(path)).map(claim_of).collect();
+        let ended = displaced.into_iter().filter_map(|(path, has_ended)| has_ended.then_some(path)).collect();
+        Ok(Reading { file, boot, proved, claim: both.map(claim_of).unwrap_or_default(), twins, ended })
+    }
+
+    /// Marks the folder if it lacks what any of the notes claims. Only a folder that has it all can stand for the displaced ones.
+    fn judge(&mut self, history: &mut History, loss: &mut Loss) -> io::Result<()> {
+        for &claim in [&self.claim].into_iter().chain(&self.twins) {
+            history.judge(claim, loss.cells()).map(|cells| loss.record(cells)).transpose()?;
+        }
+        for &twin in &self.twins {
+            if history.lacks(self.claim) == 0 {
+                self.claim = history.join(self.claim, twin);
+            }
+        }
+        if history.lacks(self.claim) != 0 {
+            self.ended.clear();
+        }
+        Ok(())
     }
 }
 
@@ -278,7 +308,7 @@ impl Witness {
         loss: &mut Loss,
     ) -> Result<Verdict> {
         let no_place = |error: io::Error| Doubt::NoPlace(error.to_string());
-        let reading = if options.proves {
+        let mut reading = if options.proves {
             Reading::of(options, log, objects, history, loss.cells()).map_err(no_place)
         } else {
             Err(Doubt::TurnedOff)
@@ -287,8 +317,8 @@ impl Witness {
         if loss.cells() == 0 && loss.accepted_cells() != 0 {
             history.accept_loss();
         }
-        if let Some(cells) = reading.as_ref().ok().and_then(|it| history.judge(it.claim, loss.cells())) {
-            loss.record(cells)?;
+        if let Ok(reading) = &mut reading {
+            reading.judge(history, loss)?;
         }
         let attempt = reading.and_then(|reading| self.take_over(reading, log, objects).map_err(no_place));
         let verdict = attempt.or_else(|doubt| {
@@ -302,13 +332,15 @@ impl Witness {
     }
 
     fn take_over(&self, reading: Reading, log: Position, objects: Position) -> io::Result<Verdict> {
-        let Reading { file, boot, proved, claim } = reading;
+        let Reading { file, boot, proved, claim, ended, .. } = reading;
         if proved == Err(Doubt::DamagedNote) {
             file.set_len(0)?;
         }
         let lineage = proved.as_ref().map_or_else(|_| rand::random(), |&(lineage, _)| lineage);
         let mut note = Note { boot, lineage, run: self.run, log, objects, written_ms: 0 };
         note.write_to(&file, claim)?;
+        // One that stays only costs the next start its proof.
+        ended.iter().for_each(|path| drop(fs::remove_file(path)));
         let at_ms = proved.as_ref().map_or(note.written_ms, |&(_, at_ms)| at_ms);
         self.began.get_or_init(|| Milestone { at_ms, ..note.milestone(None) });
         *self.kept.lock() = Some((file, note, claim));

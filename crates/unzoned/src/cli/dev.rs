@@ -1,13 +1,14 @@
 //! `dev`: a whole world in one process.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{bail, ensure};
 use unzoned_api::Handlers;
 use unzoned_control::local::{ClusterFile, NodeEntry};
 
 use super::folder::Folder;
+use super::notes;
 use super::ports::{self, Ports};
 
 const NAME: &str = "dev";
@@ -29,7 +30,7 @@ pub(super) struct Dev {
 }
 
 impl Dev {
-    pub fn run(self, logic: Handlers) -> anyhow::Result<()> {
+    pub fn run(mut self, logic: Handlers) -> anyhow::Result<()> {
         let folder = Folder::lock(&self.dir)?;
         let dir = folder.path.display();
         let last = ClusterFile::load(&folder.path)?.unwrap_or_default();
@@ -51,6 +52,7 @@ impl Dev {
         let play = choose(self.port, had("--port").unwrap_or(7001), "--port")?;
         let admin = choose(self.admin_port, had("--admin-port").unwrap_or(7002), "--admin-port")?;
         let (peer, data) = (ports.any()?, folder.path.join(NAME));
+        last.nodes.first().map(|last| self.keep_notes_apart(last, &data)).transpose()?;
         let command = |words: &[&dyn ToString]| -> anyhow::Result<Vec<String>> {
             let words = words.iter().map(|word| word.to_string()).chain(self.node_flags.iter().cloned());
             Ok([super::program()?].into_iter().chain(words).collect())
@@ -75,6 +77,17 @@ impl Dev {
         let node = NodeEntry { name: NAME.into(), pid: std::process::id(), url, admin, data, command };
         ClusterFile { nodes: vec![node], etcd: None }.save(&folder.path)?;
         super::run_node(config, logic.built_as(Some(build)))
+    }
+
+    /// A folder that was copied or moved gets a place for its note, and keeps it.
+    fn keep_notes_apart(&mut self, last: &NodeEntry, data: &Path) -> anyhow::Result<()> {
+        let had = notes::given(&last.command).filter(|place| notes::is_of_copy(place));
+        let place = if last.data == data { had } else { Some(notes::for_copy(had)?) };
+        if let Some(place) = place.filter(|_| notes::given(&self.node_flags).is_none()) {
+            self.node_flags.extend([notes::FLAG.into(), place.display().to_string()]);
+        }
+        notes::prepare(&self.node_flags);
+        Ok(())
     }
 }
 

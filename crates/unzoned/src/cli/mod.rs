@@ -20,6 +20,7 @@ mod folder;
 mod found;
 mod inspect;
 mod login;
+mod notes;
 mod ports;
 mod record;
 mod release;

@@ -86,6 +86,48 @@ async fn a_copy_of_a_clusters_folder_runs_beside_the_original() {
     assert_eq!(entries(&original.client(0, 1).await, "l").await, [1]);
 }
 
+async fn copy_of(original: &Cluster) -> Cluster {
+    let copy = Cluster::new(TESTBED);
+    Program::new(["cp".into(), "-R".into(), original.dir().join("."), copy.dir().into()]).succeeds().await;
+    copy
+}
+
+#[tokio::test]
+async fn a_cluster_and_its_copy_each_go_on_after_the_other_has_written() {
+    let original = cluster(&["--nodes", "1"]).await;
+    original.down().await;
+    let copy = copy_of(&original).await;
+    for round in 1..=2 {
+        for world in [&original, &copy] {
+            world.down().await;
+            // New flags replace only the user's own.
+            world.up(&["--", "--build", "same"]).await;
+            assert_eq!(append(&world.client(0, 1).await, "l", 0).await, round);
+        }
+    }
+    let log = std::fs::read_to_string(copy.log("n1")).unwrap();
+    assert!(log.rsplit_once("the disk is ").unwrap().1.starts_with("proved"), "the copy keeps no note");
+}
+
+#[tokio::test]
+async fn a_world_of_dev_and_its_copy_each_go_on_after_the_other_has_written() {
+    let original = Cluster::new(TESTBED);
+    let mut first = dev(&original).await;
+    append(&original.client(0, 1).await, "l", 0).await;
+    first.kill().await.unwrap();
+    let copy = copy_of(&original).await;
+    let mut running: [Option<Running>; 2] = [None, None];
+    for round in 2..=3 {
+        for (world, process) in [&original, &copy].into_iter().zip(&mut running) {
+            if let Some(last) = process {
+                last.kill().await.unwrap();
+            }
+            *process = Some(dev(world).await);
+            assert_eq!(append(&world.client(0, 1).await, "l", 0).await, round);
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_failed_up_gives_the_nodes_reason_and_leaves_no_cluster() {
     let cluster = Cluster::new(TESTBED);

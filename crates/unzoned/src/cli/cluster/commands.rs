@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use unzoned_control::local::{ClusterFile, EtcdEntry, NodeEntry};
 
+use crate::cli::notes;
 use crate::cli::ports::Ports;
 
 const ETCD_VARIABLE: &str = "UNZONED_ETCD_BIN";
@@ -91,6 +92,15 @@ pub(super) fn relocate(file: &mut ClusterFile, dir: &Path) -> bool {
     *file != before
 }
 
+/// For a folder that was copied or moved.
+pub(super) fn assign_notes(file: &mut ClusterFile) -> anyhow::Result<()> {
+    for node in &mut file.nodes {
+        let place = notes::for_copy(notes::take(&mut node.command))?;
+        set_flag(&mut node.command, notes::FLAG, place.display());
+    }
+    Ok(())
+}
+
 pub(super) fn assign_ports(file: &mut ClusterFile, ports: &mut Ports) -> anyhow::Result<()> {
     let Some(etcd) = &mut file.etcd else { return Ok(()) };
     let (client, peer) = (format!("http://{}", ports.any()?), format!("http://{}", ports.any()?));
@@ -152,6 +162,9 @@ pub(super) fn set_programs(file: &mut ClusterFile, node_flags: &[String]) -> any
     }
     for node in &mut file.nodes {
         node.command.splice(..node.command.len().min(1), [crate::cli::program()?]);
+        if notes::given(node_flags).is_some() {
+            notes::take(&mut node.command);
+        }
         if !node_flags.is_empty() {
             let ours = node.command.iter().position(|word| is_last_flag(word)).map(|at| at + 1);
             node.command.splice(ours.unwrap_or(node.command.len()).., node_flags.iter().cloned());

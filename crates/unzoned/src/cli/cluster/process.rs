@@ -15,7 +15,7 @@ use sysinfo::{Process, ProcessRefreshKind, ProcessesToUpdate, Signal, System, Up
 use unzoned_control::local::ClusterFile;
 
 use super::commands;
-use crate::cli::ports;
+use crate::cli::{notes, ports};
 
 /// How long a process gets to obey each signal. A node hands over its work first.
 const GRACE: Duration = Duration::from_secs(25);
@@ -55,6 +55,7 @@ impl Service {
         if let Some(taken) = commands::listens_on(&self.command).find(|&port| !ports::becomes_free(port)) {
             bail!("{name} cannot start, because another program listens on {taken}: stop that program");
         }
+        notes::prepare(&self.command);
         let log = File::options().create(true).append(true).open(self.log());
         let log = log.with_context(|| format!("cannot write to {}", self.log().display()))?;
         let log_start = log.metadata()?.len();

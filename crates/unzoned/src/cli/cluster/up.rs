@@ -139,9 +139,10 @@ impl Up {
         folder: &Folder,
         ports: &mut Ports,
     ) -> anyhow::Result<ClusterFile> {
-        // A copy must not take the ports of its original, which may be running.
+        // A copy must not take the ports or the notes of its original, which may be running.
         if commands::relocate(&mut file, &folder.path) {
             commands::assign_ports(&mut file, ports)?;
+            commands::assign_notes(&mut file)?;
         }
         drained::forget(&mut file, folder)?;
         let shape = Shape::of(&file);
