@@ -18,18 +18,33 @@ Values of lower revisions are dropped as before: the build vouches for those. An
 
 To end the permission for good at the first sight of another build was considered. But then all nodes would need a restart after one had tried a release and gone back.
 
-## What it does not cover
+## A newer node without etcd
 
-A newer node that starts without reaching etcd is not in the map. An older one that does reach etcd, and gets the object through a third without hearing from the newer one, still drops the field. So it does once the newer one has been silent for 10 s.
-To close that, each packet would have to say which builds its sender knows of. `known_bug_no_field_is_dropped_after_a_newer_node_has_served_without_etcd` is expected to fail.
+A newer node that started without reaching etcd was not in the map. An older one still dropped the field, if it got the object through a third, or once the newer one had been silent for 10 s.
+
+Now the map cannot be wrong in that way. A node registers that it drops fields, and notes that in `map.json` first. With that note it starts no other build until it has registered again. And nobody drops until every member has registered so.
+
+| option | why not |
+|---|---|
+| Remember for good that another build was heard | Each node would have to store that, and pass it on with each packet |
+| Drop only while all members hold leases | Every node that is down would bring the rejections back, and a lease outlives its process |
+| Every new build waits for etcd | No game could be patched during an outage of etcd |
+| The node goes by its own entry in its saved map | The first form. It may have registered, and then started on its old map while there was no planner |
+
+By reading, an older node still learns of the new build only with its next map. Until then, for a moment or until it notices that it has lost etcd, only a frame from the newer node stops it. That was not staged.
 
 ## What it cost
 
-In a rolling rollback, the rejections last until 10 s after the last node is done. They come back during any rollout and any outage of etcd, for objects that still have the field. A dead node of another build must be drained. Nothing more is stored.
+In a rolling rollback, the rejections last until 10 s after the last node is done. They come back during any rollout and any outage of etcd, for objects that still have the field. A dead node of another build must be drained. Fields are dropped only once all nodes have the flag.
+A node that has dropped fields, by the flag or by `drop_field`, cannot change its build while it is out of touch with etcd. Its profile and `map.json` have one more field each.
 
 ## Tests
 
 `no_field_is_dropped_until_the_last_node_of_another_build_has_gone_back` runs on three real nodes, and fails without the fix.
+
+The expected failure for a node without etcd meant to wait for that node to serve, which it now must not. Its client could also log in at another node. It became `a_newer_node_does_not_serve_without_etcd_while_the_others_drop_fields`, and
+`no_field_is_dropped_after_a_newer_node_has_served_without_etcd`, whose third node never had the flag. `a_node_that_has_registered_as_dropping_fields_awaits_etcd_before_another_build_and_only_once` has the start without a planner.
+The test of a rollback with the flag now waits until every node's map has all three flags.
 
 ## Attempts to break it
 

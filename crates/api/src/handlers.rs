@@ -361,6 +361,10 @@ impl Logic for Handlers {
         })
     }
 
+    fn drops_fields(&self) -> bool {
+        !self.dropped.is_empty()
+    }
+
     fn misfits(&self) -> Misfits {
         self.lock_misfits().clone()
     }

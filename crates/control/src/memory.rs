@@ -8,6 +8,7 @@
 //!
 //! A node of a cluster keeps a copy too. Without either, it could not tell an old map in etcd from a new one.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -16,7 +17,7 @@ use serde_json::Value;
 use tracing::warn;
 use unzoned_wire::NodeId;
 
-use crate::{Backend, Build, ClusterMap, ControlError, Settings, Terms, files};
+use crate::{Backend, Build, ClusterMap, ControlError, Profile, Settings, Terms, files};
 
 /// On the second line, of the lines after it.
 const CHECKSUM: &str = "crc32";
@@ -32,6 +33,9 @@ pub(crate) struct Memory {
     pub embedded: bool,
     /// Always a founded one.
     pub map: Arc<ClusterMap>,
+    /// The builds under which etcd may list this node as one that [drops fields](Build::drops_fields).
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub dropping_builds: BTreeSet<String>,
 }
 
 impl Memory {
@@ -106,7 +110,24 @@ impl Memory {
 
     pub fn new(settings: &Settings, id: NodeId, map: Arc<ClusterMap>) -> Memory {
         let embedded = settings.backend == Backend::Embedded;
-        Memory { name: settings.profile.name.clone(), id, embedded, map }
+        let Profile { name, build, .. } = &settings.profile;
+        let dropping_builds = build.drops_fields.then(|| build.id.clone()).into_iter().collect();
+        Memory { name: name.clone(), id, embedded, map, dropping_builds }
+    }
+
+    /// Others act on what the node is about to register, so it must not forget that.
+    pub async fn note_dropping(&mut self, settings: &Settings) -> Result<(), ControlError> {
+        let build = &settings.profile.build;
+        if build.drops_fields && self.dropping_builds.insert(build.id.clone()) {
+            Memory::set_aside_if_damaged(settings)?;
+            self.save(&settings.dir).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether others may be dropping fields that `build` would store, since they take this node for one of their own build.
+    pub fn would_lose_fields(&self, build: &Build) -> bool {
+        self.dropping_builds.iter().any(|id| *id != build.id)
     }
 
     /// Syncs on another thread, as the caller's may be serving players.
@@ -184,7 +205,7 @@ mod tests {
     use std::fs;
 
     use super::*;
-    use crate::{ClusterId, Owner, Policy, Profile};
+    use crate::{ClusterId, Owner, Policy};
 
     /// Saves a memory in `dir`, and returns the settings that load it.
     async fn saved(dir: &Path, backend: Backend) -> Settings {

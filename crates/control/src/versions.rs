@@ -44,6 +44,9 @@ pub struct Build {
     pub runtime: String,
     pub wire: Span,
     pub formats: Span,
+    /// It forgets stored fields once the map says this of every node, and shows no other build.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub drops_fields: bool,
     #[serde(flatten)]
     pub unknown: Unknown,
 }
@@ -106,8 +109,16 @@ impl fmt::Display for Span {
 impl Default for Build {
     /// This runtime, with no game.
     fn default() -> Build {
-        let (game, id, unknown) = Default::default();
-        Build { game, id, runtime: env!("CARGO_PKG_VERSION").into(), wire: WIRE, formats: FORMATS, unknown }
+        let (game, id, drops_fields, unknown) = Default::default();
+        Build {
+            game,
+            id,
+            runtime: env!("CARGO_PKG_VERSION").into(),
+            wire: WIRE,
+            formats: FORMATS,
+            drops_fields,
+            unknown,
+        }
     }
 }
 

@@ -25,7 +25,8 @@ pub fn build_hash(name: Option<&str>) -> u32 {
 pub fn this_build(config: &NodeConfig, logic: &dyn Logic) -> Build {
     let hash = || format!("{:08x}", crate::program::hash());
     let game = config.game.clone().unwrap_or_else(|| logic.game().into());
-    Build { game, id: config.build.clone().unwrap_or_else(hash), ..Build::default() }
+    let id = config.build.clone().unwrap_or_else(hash);
+    Build { game, id, drops_fields: logic.drops_fields(), ..Build::default() }
 }
 
 /// Whether builds are mixed. The map tells before the first frame, and links tell when etcd is down.
@@ -33,8 +34,9 @@ pub fn this_build(config: &NodeConfig, logic: &dyn Logic) -> Build {
 pub struct Rollout {
     is_mixed_in_map: AtomicBool,
     is_mixed_until_us: AtomicU64,
-    /// Even one that has died and been replaced, since what it has stored is still there.
-    has_member_of_other_build: AtomicBool,
+    /// Every member has this build, and drops fields. So none starts another build before the map shows it. Even one that has
+    /// died and been replaced counts, since what it has stored is still there.
+    do_all_drop: AtomicBool,
     control: Option<Control>,
 }
 
@@ -55,7 +57,8 @@ impl Rollout {
     }
 
     fn read(&self, map: &ClusterMap, id: &str) {
-        self.has_member_of_other_build.store(map.nodes.iter().any(|it| it.profile.build.id != id), Relaxed);
+        let mut builds = map.nodes.iter().map(|it| &it.profile.build);
+        self.do_all_drop.store(builds.all(|build| build.id == id && build.drops_fields), Relaxed);
         // A node that holds nothing does not count, or one that has died would keep the builds mixed for ever.
         let seats = map.cells.values().flat_map(|wish| &wish.seats);
         let is_mixed = seats.filter_map(|&node| map.member(node)).any(|it| it.profile.build.id != id);
@@ -82,7 +85,7 @@ impl Rollout {
     /// See [`unzoned_api::host::Host::is_only_build`]. Without etcd, the map may be out of date.
     pub fn is_only_build(&self) -> bool {
         self.control.as_ref().is_some_and(Control::is_in_touch)
-            && !self.has_member_of_other_build.load(Relaxed)
+            && self.do_all_drop.load(Relaxed)
             && !self.is_mixed()
     }
 

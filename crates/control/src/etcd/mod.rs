@@ -139,10 +139,8 @@ async fn stay(
             }
             _ => {}
         }
-        if complain && registry.is_upgrading() {
-            warn!(
-                "the first start of this release waits for etcd, to see that no node of the last one still runs"
-            );
+        if let Some(why) = registry.awaits_etcd().filter(|_| complain) {
+            warn!("the first start of this release waits for etcd, {why}");
         }
         // Every endpoint gets its chance to object to this node before the node goes ahead without etcd.
         if failures >= endpoints.len() as u64 {

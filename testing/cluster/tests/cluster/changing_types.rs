@@ -87,6 +87,10 @@ async fn after_a_rollback_status_shows_the_rejections_and_dropping_the_field_end
         |path| cluster.up_command(&["--", "--drop-fields", path]).env("ARCHIVE_BUILD", Some("first"));
     dropping("hero.sword.rune").succeeds().await;
     cluster.up(&[]).await;
+    until("word that the last node has the flag", async || {
+        (0..3).all(|node| flags_known_to(&cluster, node) == 3)
+    })
+    .await;
     let client = Client::open(cluster.options(0, "dev-operator:ann")).await.unwrap();
     sharpen_in_touch_with_etcd(&cluster, 0..3, &client).await;
     cluster.kill(0).await;
@@ -128,29 +132,76 @@ async fn no_field_is_dropped_until_the_last_node_of_another_build_has_gone_back(
     sharpen_in_touch_with_etcd(&cluster, 0..3, &client).await;
 }
 
-/// A known bug: `journal/bugs/drop-fields-left-on.md`.
-#[tokio::test]
-#[should_panic(expected = "the field was dropped")]
-async fn known_bug_no_field_is_dropped_after_a_newer_node_has_served_without_etcd() {
+/// How many nodes drop fields, by this node's map.
+fn flags_known_to(cluster: &Cluster, node: usize) -> usize {
+    cluster.saved_map(node)["nodes"].to_string().matches("drops_fields").count()
+}
+
+/// The command of the third node, with the newer build, and with `etcd` in the place of the cluster's.
+fn newer_node(cluster: &Cluster, etcd: &str) -> Program {
+    let mut command = cluster.node(2).command;
+    let at = command.iter().position(|word| word == "--etcd").unwrap() + 1;
+    command[at] = etcd.into();
+    Program::new(command).args(&["--build", "next"]).env("ARCHIVE_BUILD", Some("wider"))
+}
+
+async fn log_in_at_the_third_node(cluster: &Cluster) {
+    let mut options = cluster.options(2, "dev:bob");
+    options.urls.truncate(1);
+    until("the third node", async || Client::open(options.clone()).await.is_ok()).await;
+}
+
+/// Bob's sword has a rune. The listener stands for an etcd that never answers.
+async fn cluster_with_a_rune() -> (Cluster, std::net::TcpListener, String) {
     let cluster = Cluster::new(ARCHIVE);
     let client = start_as(&cluster, "wider").await;
     let bob = json!({"gold": 2, "sword": {"edge": 2, "rune": 7}, "title": "Sir"});
     call::<()>(&client, "enlist", json!({"hero": "bob", "value": bob})).await;
-    let (silent, mut command) =
-        (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), cluster.node(2).command);
-    let etcd = command.iter().position(|word| word == "--etcd").unwrap() + 1;
-    command[etcd] = format!("http://{}", silent.local_addr().unwrap());
-    let newer = Program::new(command).args(&["--build", "next"]).env("ARCHIVE_BUILD", Some("wider"));
-
     cluster.down().await;
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", silent.local_addr().unwrap());
+    (cluster, silent, url)
+}
+
+#[tokio::test]
+async fn a_newer_node_does_not_serve_without_etcd_while_the_others_drop_fields() {
+    let (cluster, _silent, url) = cluster_with_a_rune().await;
+    let (cut_off, in_touch) = (newer_node(&cluster, &url), newer_node(&cluster, &cluster.etcd().url));
     cluster.up(&["--", "--drop-fields", "hero.sword.rune"]).await;
+    until("word of the flag", async || flags_known_to(&cluster, 0) == 3).await;
     cluster.kill(2).await;
-    let mut newer = newer.start(&cluster.log("n3"));
-    until("the newer node", async || Client::open(cluster.options(2, "dev:bob")).await.is_ok()).await;
+    let mut newer = cut_off.start(&cluster.log("newer"));
+    cluster.until_logged("newer", "out of touch with etcd").await;
+    let serving = tokio::time::timeout(Duration::from_secs(5), log_in_at_the_third_node(&cluster)).await;
+    assert!(serving.is_err(), "it can store a field that the others drop");
+    cluster.until_logged("newer", "the nodes which drop fields").await;
+
     newer.kill().await.unwrap();
+    let _newer = in_touch.start(&cluster.log("newer"));
+    log_in_at_the_third_node(&cluster).await;
+}
+
+/// The third node has no flag, so nothing keeps it from starting another build without etcd.
+#[tokio::test]
+async fn no_field_is_dropped_after_a_newer_node_has_served_without_etcd() {
+    let (cluster, _silent, url) = cluster_with_a_rune().await;
+    let newer = newer_node(&cluster, &url);
+    cluster.up(&[]).await;
+    let mut older = Vec::new();
+    for node in [2, 0, 1] {
+        cluster.kill(node).await;
+    }
+    for node in 0..2 {
+        let program = Program::new(cluster.node(node).command).args(&["--drop-fields", "hero.sword.rune"]);
+        older.push(program.start(&cluster.log(&cluster.node(node).name)));
+    }
+    let mut newer = newer.start(&cluster.log("n3"));
+    log_in_at_the_third_node(&cluster).await;
+    newer.kill().await.unwrap();
+    // By now the others have forgotten its last frame.
+    tokio::time::sleep(Duration::from_secs(11)).await;
     let client = Client::open(cluster.options(0, "dev-operator:ann")).await.unwrap();
-    until("the field to be dropped", async || sharpens(&client).await).await;
-    panic!("the field was dropped, though the newer node has not gone back");
+    assert!(!sharpens(&client).await, "the field was dropped, though the newer node has not gone back");
 }
 
 /// False if the task is rejected for the rune.

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use serde_json::json;
 
-use super::server::Server;
-use super::{profile, settings, store_a_world};
+use super::server::{MAP, Server};
+use super::{Node, delete, profile, settings, store_a_world, until};
 use crate::etcd::presence::Presence;
 use crate::etcd::registry::Registry;
 use crate::etcd::{Etcd, Setback, doorstep};
-use crate::{Profile, Span};
+use crate::memory::Memory;
+use crate::{Control, Profile, Span};
 
 #[tokio::test]
 async fn a_node_is_not_refused_for_one_that_was_upgraded_after_it_read_the_map() {
@@ -45,4 +46,36 @@ async fn a_dead_node_keeps_nobody_out_though_elections_in_etcd_prolong_its_lease
     let (checked, claimed, ()) = tokio::join!(check, Presence::claim(&etcd, &moved), elect_twice);
     let is_refused = |outcome| matches!(outcome, Err(Setback::Refused(_)));
     assert_eq!([checked, claimed.map(drop)].map(is_refused), [false; 2]);
+}
+
+/// No planner renews the map, so the node registers, and then starts on the one that it had.
+#[tokio::test]
+async fn a_node_that_has_registered_as_dropping_fields_awaits_etcd_before_another_build_and_only_once() {
+    let server = Server::start(1).await;
+    store_a_world(&server, 3).await;
+    let Node { control, dir } = Node::join(server.url(), 1).await;
+    drop(control);
+    let running = |id: &str, drops_fields| {
+        let mut settings = settings(&dir, server.url(), 1);
+        (settings.profile.build.id, settings.profile.build.drops_fields) = (id.into(), drops_fields);
+        settings
+    };
+    let etcd = Etcd::new(server.new_client(), "/c");
+    let awaits_etcd = |id| {
+        let settings = running(id, false);
+        Registry::new(&etcd, &settings, Memory::load(&settings).unwrap()).unwrap().awaits_etcd().is_some()
+    };
+    assert_eq!(["older", "newer"].map(awaits_etcd), [false, false]);
+
+    server.client.put_if(&[], "/c/planner", &"a dead node", None).await.unwrap();
+    server.client.put_if(&[], MAP, &server.map().await.put_back(None), None).await.unwrap();
+    let control = Control::join(running("older", true)).await.unwrap();
+    until("it to register", async || server.map().await.nodes[0].profile.build.drops_fields).await;
+    assert!(!control.map().nodes[0].profile.build.drops_fields);
+    drop(control);
+    assert_eq!(["older", "newer"].map(awaits_etcd), [false, true]);
+
+    delete(&server, "/c/planner").await;
+    drop(Control::join(running("newer", false)).await.unwrap());
+    assert_eq!(["older", "newer"].map(awaits_etcd), [false, false]);
 }

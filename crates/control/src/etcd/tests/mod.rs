@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use unzoned_wire::{CellId, NodeId, Stage, Wish};
 
 use self::server::{MAP, Server};
+use super::client::Op;
 use super::history::{self, Limits};
 use crate::{Backend, ClusterId, ClusterMap, Control, Credentials, Policy, Profile, Settings};
 
@@ -28,6 +29,10 @@ async fn until(what: &str, done: impl AsyncFn() -> bool) {
     };
     let patience = Duration::from_secs(120);
     tokio::time::timeout(patience, polling).await.unwrap_or_else(|_| panic!("gave up waiting for {what}"));
+}
+
+async fn delete(server: &Server, key: &str) {
+    server.client.write_if(&[], &[Op::Delete(key.into()..format!("{key}\0"))]).await.unwrap();
 }
 
 fn profile(number: u16) -> Profile {

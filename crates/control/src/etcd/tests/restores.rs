@@ -1,9 +1,9 @@
 //! etcd goes back, or only seems to. No node that reaches it has seen a later map.
 
 use super::server::{MAP, Server};
-use super::{CELL, Node, STRUCK, proxy, store_a_world, until};
+use super::{CELL, Node, STRUCK, delete, proxy, store_a_world, until};
 use crate::ClusterMap;
-use crate::etcd::client::{Client, Op};
+use crate::etcd::client::Client;
 
 /// Doubts make the edition jump by more than this, and nothing else does.
 const JUMP: u64 = 1000;
@@ -231,10 +231,6 @@ async fn a_planner_with_nothing_to_write_notices_a_restore() {
     let edition = server.map().await.cells[&CELL].roll.edition;
     delete(&server, "/c/restored").await;
     await_a_doubt(&node, edition).await;
-}
-
-async fn delete(server: &Server, key: &str) {
-    server.client.write_if(&[], &[Op::Delete(key.into()..format!("{key}\0"))]).await.unwrap();
 }
 
 #[tokio::test]
