@@ -171,6 +171,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [nan-freezes-an-object](bugs/nan-freezes-an-object.md) | After a rollback, an object with a NaN could not be written |
 | [new-field-locks-a-hash-map](bugs/new-field-locks-a-hash-map.md) | Adding a field to a hash map's values made the object `outdated` |
 | [new-node-not-refused-without-etcd](bugs/new-node-not-refused-without-etcd.md) | Without etcd, a new release converted its folder beside old nodes |
+| [new-reach-blinds-eyes](bugs/new-reach-blinds-eyes.md) | After a change of reach, an eye lost each member that moved |
 | [new-spot-is-all-zeros](bugs/new-spot-is-all-zeros.md) | A new `Spot` or `Key` field was filled with zeros |
 | [new-tool-calls-an-old-world-dead](bugs/new-tool-calls-an-old-world-dead.md) | A new `recover` called a healthy cluster of the last release lost |
 | [newcomer-ends-older-watchers](bugs/newcomer-ends-older-watchers.md) | A second watcher's `too_many_watches` ended the first watcher too |
@@ -207,6 +208,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [prefetch-silences-a-cell](bugs/prefetch-silences-a-cell.md) | On narrow links, a timer that prefetched much never ran |
 | [preserved-copy-cannot-be-salvaged](bugs/preserved-copy-cannot-be-salvaged.md) | The copy of a retired cell seemed to be empty |
 | [printing-panics](bugs/printing-panics.md) | Commands panicked if they could not print |
+| [printing-to-stderr-panics](bugs/printing-to-stderr-panics.md) | `backup` panicked at its first line of progress |
 | [quota-drops-the-answer](bugs/quota-drops-the-answer.md) | A quota threw a service's answer away |
 | [reader-skips-after-a-restore](bugs/reader-skips-after-a-restore.md) | After a restore, a reader had events deleted unread |
 | [readers-swell-the-owner](bugs/readers-swell-the-owner.md) | Many readers of large objects made their owner take seven times its memory |
@@ -264,6 +266,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [timer-resets-yesterdays-quota](bugs/timer-resets-yesterdays-quota.md) | A timer at midnight began a day's quota afresh |
 | [timers-turned-out-of-line](bugs/timers-turned-out-of-line.md) | A long line dropped timers, which then ran late |
 | [thread-panic-kills-nodes](bugs/thread-panic-kills-nodes.md) | A panic on a handler's own thread ended nodes |
+| [trace-with-a-bom](bugs/trace-with-a-bom.md) | The load generator refused a trace with a byte-order mark |
 | [track-ids-lists-twice](bugs/track-ids-lists-twice.md) | After `track-ids`, a task with an id committed twice |
 | [twin-drops-the-claim](bugs/twin-drops-the-claim.md) | An old copy that started beside its node was served |
 | [two-backups-one-bucket](bugs/two-backups-one-bucket.md) | A backup succeeded, and another had deleted its files |

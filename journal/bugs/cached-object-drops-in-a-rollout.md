@@ -21,3 +21,7 @@ Such an object is decoded at each use, until it is next written.
 ## Test
 
 `a_field_is_kept_during_a_rollout_though_its_object_was_read_without_it_before` failed before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix read the change and found no fault in it. It reran the case that showed the bug twice, on three real nodes, and none of 30 objects lost its field. It staged nothing new.

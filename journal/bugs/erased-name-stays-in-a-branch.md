@@ -31,3 +31,5 @@ Both tests of `crates/api/tests/handlers/removed_keys.rs` failed without the fix
 ## Attempts to break it
 
 An AI model that had not written the fix checked 22,638 random operations on 8 ranked maps against a model, with values of up to 17 kB and runs of removals in both directions, while each of three nodes was killed. All answers, ranks and lengths were right. A later backup had all 2,116 keys that were left, and none of the 8,761 that had been given to a removal. Trees of an earlier release were not tried.
+
+An AI model that had not written the fix had 298533c1 erase 514 of the 2,600 accounts that one player had messaged, on one real node. One name stayed in a backup, also after the upgrade, and none after `mend`, in each of two runs. The list could then be erased in full. It did not try several nodes, or faults during `mend`.

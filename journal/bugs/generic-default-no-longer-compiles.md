@@ -21,3 +21,7 @@ Nothing.
 ## Test
 
 `a_skipped_default_may_come_from_a_generic_function` did not compile before the fix. It then had only the field with `Vec::new`, which `schemars` alone refuses too.
+
+## Attempts to break it
+
+An AI model that had not written the fix compiled ten small programs with skipped defaults, among them `Self`, lifetimes, generic enums and arrays. Nine compiled, with the case that showed the bug. A field whose type a macro writes as `$crate::Gem` did not, though the derive of `schemars` takes it.

@@ -45,3 +45,5 @@ An AI model that had not written the fix recovered two cells of five by a clock 
 An AI model that had not written the fix tried its second half once. With etcd down, two cells of five were recovered by a clock that was a year fast, and then two others by a right one. The second eras were above the first, and under ffc20696 they were below. The reader got 10 of 10 new events with both builds, since no loss of events was staged.
 
 An AI model that had not written the fix read the raising of numbers at a release, and found no fault in it. On six real nodes without etcd it ran `recover` by a clock an hour fast, and a reader got 10 of 10 new events in each of 5 runs. The `accept-loss` that followed never came to a release, with or without the fix, since cells waited for the dead nodes or for etcd. So those runs did not exercise the raise, or backups, drains and listeners after it.
+
+An AI model that had not written the fix reached the raise on eight real nodes: `recover` by a fast clock without etcd, its survivors paused, and then `accept-loss` of two other cells. Numbers skipped again, and in two runs, one with a kill near the release, the reader got 10 of 10 events after the release, a restart, and backups with a drain. No loss of events was staged. It found that a backup's manifest lacks a raised start, so after a restore 3 missed messages of a channel that was made again were told as millions, in 5 of 5 runs.

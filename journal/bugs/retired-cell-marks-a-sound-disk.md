@@ -23,3 +23,7 @@ We first kept the marks, as the safe side. Then the check of the changed tests s
 ## Test
 
 `a_predecessor_that_had_a_cell_which_has_since_gone_has_passed_nothing` failed before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix reran the case that showed the bug, on five real nodes. The sound disks were not marked and became ready, with all three up and with one down (one run each). After reboots with one down they waited for that node, and not for `accept-loss`. Old disks that returned after successors with a slow clock were still all marked (one run).

@@ -23,3 +23,7 @@ If a rule's answer changes from one view to another, a watcher of such an object
 ## Test
 
 `a_watcher_keeps_up_with_an_object_that_goes_from_node_to_node`.
+
+## Attempts to break it
+
+An AI model that had not written the fix drew two objects round three real nodes, in four runs of 30 s with 10 to 15 watchers and about 16,000 moves of subscriptions. No value went backwards, each watch ended on the latest, and banned watchers were cut off within 3.4 s. The longest wait between values was 0.29 s, or 0.56 s with round trips of 20 ms and 0.78 s with a killed node (one run each). It did not try a rule that changes its view, or the code without the fix.

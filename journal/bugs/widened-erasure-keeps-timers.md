@@ -31,3 +31,7 @@ A timer that has been missed no longer names its account, so cancel it by hand. 
 ## Test
 
 `an_erasure_cancels_the_timers_and_calls_that_a_build_names_which_comes_while_it_waits_for_readers` and `an_erasure_finds_a_call_that_a_build_without_tracking_has_tried_again`. Both failed without the fix. The case that first showed it now passes.
+
+## Attempts to break it
+
+An AI model that had not written the fix twice erased 30 accounts on three real nodes, with periodic timers, tasks that schedule themselves and failing calls, while a build with `cancel_on_erase` came in by kills. No name or tag was left in a backup, and all 208 spared timers and 30 spared chains went on. It found that a timer's tag counts among a task's objects even where there is none: a task that cancels 600 timers of an erased player was rejected as `too_large` in 3 of 3 runs, and committed on 298533c1. A spared timer that schedules 600 tasks was put off until the erasure had ended.

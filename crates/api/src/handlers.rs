@@ -394,6 +394,10 @@ impl Logic for Handlers {
         self.hooks.as_ref().map(Hooks::set).unwrap_or_default()
     }
 
+    fn reaches(&self) -> crate::space::Reaches {
+        self.views.reaches.clone()
+    }
+
     fn kinds(&self) -> Vec<&'static str> {
         let kinds = crate::schema::probe::StoredType::objects()
             .map(|it| it.name)

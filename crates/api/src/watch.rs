@@ -26,7 +26,7 @@ use serde::Serialize;
 
 use crate::host::{Call, Effects, Host, MAX_NAME_BYTES, Origin, Permit, ViewId};
 use crate::shape::Shape;
-use crate::space::{Eye, Space};
+use crate::space::{Eye, Reaches, Space};
 use crate::{Handlers, Key, Object, Ref, Result, Tx, code, reject};
 
 /// A rule that lets in everybody who has logged in.
@@ -53,11 +53,12 @@ pub(crate) struct Views {
     /// Drawn by chance, so a permit holds only in the process that gave it. Nothing shows whether another's rules and views
     /// mean the same: even in one build, they may depend on settings.
     pub first_id: u32,
+    pub reaches: Reaches,
 }
 
 impl Default for Views {
     fn default() -> Views {
-        Views { all: Vec::new(), first_id: rand::random() }
+        Views { all: Vec::new(), first_id: rand::random(), reaches: Reaches::new() }
     }
 }
 
@@ -91,6 +92,7 @@ impl Views {
         self.add(|tx, eye: &Ref<Eye>| Ok(eye.key().name() == tx.caller() || tx.is_operator()), |_| ());
         let view = self.all.last_mut().expect("it was just added");
         (view.kind, view.shape) = (kind, Shape::unknown::<L>());
+        self.reaches.insert(space.name, space.reach);
     }
 
     /// The kind and the type of each.

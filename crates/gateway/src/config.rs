@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use unzoned_api::space::Reaches;
+
 use crate::{MovePolicy, Rate};
 
 /// How long a right to watch that may lapse is good for, from when it was first asked for.
@@ -56,6 +58,8 @@ pub struct Config {
     pub target_latency: Duration,
     /// When a player is told to move to the node that leads its session's cell. `None` is never.
     pub moves: Option<MovePolicy>,
+    /// An eye looks into the tiles of this build's space, whichever build set it.
+    pub reaches: Reaches,
 }
 
 impl Default for Config {
@@ -82,6 +86,7 @@ impl Default for Config {
             max_in_flight: 32_768,
             target_latency: Duration::from_millis(100),
             moves: Some(MovePolicy::default()),
+            reaches: Reaches::new(),
         }
     }
 }

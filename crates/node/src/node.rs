@@ -214,7 +214,7 @@ async fn serve(
         let tokens = Checker::new(login.clone(), greeters.clone(), router.gateways[at].clone());
         all.push(Shard::new(
             number,
-            gateway(&config, &control, tokens, number, shards),
+            gateway(&config, &control, &*logic, tokens, number, shards),
             router.clone(),
             poll,
             config.gateway_buffer_bytes(shards),
@@ -329,7 +329,14 @@ async fn open_store(config: &NodeConfig, control: &Control, fatal: Fatal) -> any
     Ok(tokio::task::spawn_blocking(|| Store::open(options, move |fault| fatal.raise(fault))).await??)
 }
 
-fn gateway(config: &NodeConfig, control: &Control, tokens: Checker, shard: u16, shards: usize) -> Gateway {
+fn gateway(
+    config: &NodeConfig,
+    control: &Control,
+    logic: &dyn Logic,
+    tokens: Checker,
+    shard: u16,
+    shards: usize,
+) -> Gateway {
     let (cell, default) = (config.cell(1), unzoned_gateway::Config::default());
     let limits = unzoned_gateway::Config {
         max_connections: config.max_connections.div_ceil(shards),
@@ -337,6 +344,7 @@ fn gateway(config: &NodeConfig, control: &Control, tokens: Checker, shard: u16, 
         keep_alive: cell.keep_alive(),
         answer_deadline: default.answer_deadline.max(cell.task_deadline + Duration::from_secs(3)),
         moves: default.moves.filter(|_| !config.no_player_moves),
+        reaches: logic.reaches(),
         ..default
     };
     let id = GatewayId { node: control.id(), shard };

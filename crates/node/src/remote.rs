@@ -233,7 +233,7 @@ impl Reach for Remote {
 
     fn tell(&self, news: &str) {
         if self.is_watched {
-            eprintln!("{news}");
+            crate::remark!("{news}");
         }
     }
 }

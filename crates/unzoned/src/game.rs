@@ -112,7 +112,7 @@ impl Game {
     /// A release build needs `overflow-checks = true` under `[profile.release]`. Without it, this says so and fails.
     pub fn main(self) -> ExitCode {
         if let Err(error) = self.0.check_overflow() {
-            eprintln!("error: {error}");
+            unzoned_node::remark!("error: {error}");
             return ExitCode::FAILURE;
         }
         crate::cli::main(self.0)

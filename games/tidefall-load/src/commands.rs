@@ -143,7 +143,7 @@ fn run(options: Run) -> Result<bool> {
     options.out.iter().try_for_each(|out| part::save(out, &part))?;
     if let Some(path) = &options.summary {
         if let Err(error) = await_rest(&world, part.script.size(), &part.played.history) {
-            eprintln!("warning: a lot may still be waiting to be settled: {error:#}");
+            unzoned_node::remark!("warning: a lot may still be waiting to be settled: {error:#}");
         }
         leave(path, &Summary::Run(Box::new(fleet::run::Run::of(&part, None)?)))?;
     } else if let Some(out) = &options.out {

@@ -60,7 +60,7 @@ impl Progress {
 
 /// Reports one step of the work, in line with the bars.
 pub fn step(name: &str, message: &str) {
-    eprintln!("{name:>18} {message}");
+    unzoned_node::remark!("{name:>18} {message}");
 }
 
 /// The progress of the players.

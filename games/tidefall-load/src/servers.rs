@@ -84,7 +84,7 @@ async fn watch(client: &AdminClient, admin: String, clock: Clock, timed_us: Rang
             Ok(status) => load.add(last.replace(status.clone()), status),
             Err(error) => {
                 if load.missed_samples == 0 && matches!(error, AdminError::Refused(_)) {
-                    eprintln!("warning: the report will lack the figures of {admin}: {error}");
+                    unzoned_node::remark!("warning: the report will lack the figures of {admin}: {error}");
                 }
                 load.missed_samples += 1;
             }

@@ -21,7 +21,7 @@ pub struct Eye {
     radius: u32,
     most: u32,
     tags: Vec<SmolStr>,
-    /// The space's, and so the side of its tiles.
+    /// The space's when this was set, and so the side of its tiles.
     reach: u32,
 }
 
@@ -57,7 +57,7 @@ impl Eye {
         at_most("the number of members in sight", self.most as usize, MAX_IN_SIGHT as usize)?;
         at_most("the number of an eye's tags", self.tags.len(), MAX_TAGS)?;
         at_most("the length of a tag", longest, MAX_TAG_BYTES)?;
-        Ok(Eye { reach, ..self })
+        Ok(self.under(reach))
     }
 }
 
@@ -66,6 +66,11 @@ impl Eye {
     /// The space's name, if this is the key of an eye.
     pub fn space_of(key: &Key) -> Option<&str> {
         key.kind().strip_prefix(Eye::KIND)?.strip_prefix(':')
+    }
+
+    /// As a build whose space has this reach takes it. That may not be the build which set it.
+    pub fn under(self, reach: u32) -> Eye {
+        Eye { radius: self.radius.min(reach), reach, ..self }
     }
 
     /// The tiles that it may see into.

@@ -46,10 +46,14 @@ use crate::{Codec, Name, Object, Ref, Result, Tx, WriteGuard, code, reject};
 /// A position, in whatever unit the game chooses.
 pub type Point = (i32, i32);
 
+/// The reach of each of a build's spaces, by name.
+#[doc(hidden)]
+pub type Reaches = std::collections::BTreeMap<&'static str, u32>;
+
 /// A plane whose members are shown as `L`s. Declare it as a `const`, and register it with `Game::space`.
 pub struct Space<L> {
-    name: &'static str,
-    reach: u32,
+    pub(crate) name: &'static str,
+    pub(crate) reach: u32,
     looks: PhantomData<fn(L) -> L>,
 }
 
@@ -213,7 +217,8 @@ impl<L: DeserializeOwned> Space<L> {
 
     /// The same for the account's own eye: what its watch shows. Use it to refuse a target that a player cannot see.
     pub fn in_sight(&self, tx: &Tx<'_>, account: impl Name) -> Result<Vec<Member<L>>> {
-        tx.try_read(self.eye(account))?.map_or(Ok(Vec::new()), |eye| self.look(tx, &eye))
+        let eye = tx.try_read(self.eye(account))?.map(|eye| Eye::clone(&eye).under(self.reach));
+        eye.map_or(Ok(Vec::new()), |eye| self.look(tx, &eye))
     }
 
     fn look(&self, tx: &Tx<'_>, eye: &Eye) -> Result<Vec<Member<L>>> {

@@ -136,7 +136,10 @@ impl Near {
         let Update { id, round, content } = update;
         let watcher = self.all.get_mut(&id)?;
         watcher.stored = stored_after(content, &watcher.stored)?;
-        watcher.eye = tile::decode(&watcher.stored);
+        watcher.eye = match (tile::decode(&watcher.stored), context.config.reaches.get(&*watcher.space)) {
+            (Some(eye), Some(&reach)) => Some(Eye::under(eye, reach)),
+            (eye, _) => eye,
+        };
         if let Some((_, at)) = watcher.inquiry.take_if(|(needs, _)| *needs <= round) {
             watcher.eye_asked_at = Some(at);
             self.renewals.insert((at + RENEW_AFTER, id));

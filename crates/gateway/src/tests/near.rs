@@ -33,6 +33,20 @@ fn after_a_tick(scene: &mut Scene, prefix: &str) -> String {
 }
 
 #[test]
+fn an_eye_that_an_earlier_build_set_looks_into_the_tiles_of_this_one() {
+    const WIDER: Space<()> = Space::new("road", 20);
+    let mut scene = Scene::new();
+    let reaches = unzoned_api::host::Logic::reaches(&unzoned_api::Handlers::new().space(WIDER));
+    scene.gateway = super::gateway(crate::Config { reaches, ..Default::default() });
+    scene.commit(|tx| ROAD.set_eye(tx, "ann", Eye::new((0, 0), 5)));
+    scene.commit(|tx| WIDER.move_to(tx, &mut ROAD.enter(tx, (1, 0), ())?, (2, 0)));
+    scene.listen(0, &[]);
+    let watch = ClientMessage::Watch { key: near::key("road", "ann") };
+    scene.gateway.handle_message(at_ms(scene.now_ms), ANN, watch);
+    assert_eq!(scene.settle(), "[2]");
+}
+
+#[test]
 fn a_member_that_crosses_is_seen_once_all_the_while_whichever_tile_comes_first() {
     for (order, sights) in [([WEST, EAST], ["", "[1]"]), ([EAST, WEST], ["[1]", ""])] {
         let (mut scene, mut spot) = watching();

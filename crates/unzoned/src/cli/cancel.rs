@@ -75,7 +75,7 @@ fn cancel_all(login: &Login, timers: impl Iterator<Item = Key>, ends_sessions: b
                     ))?;
                 }
                 Err(error) => {
-                    eprintln!("{timer}: {error:#}");
+                    unzoned_node::remark!("{timer}: {error:#}");
                     failures += 1;
                 }
             }

@@ -72,7 +72,7 @@ pub(super) fn drain(admin: &Admin, mut addresses: Vec<String>, names: &[String])
             None => "no node answers: still trying".into(),
         };
         if news != said {
-            eprintln!("{news}");
+            unzoned_node::remark!("{news}");
             said = news;
         }
         std::thread::sleep(POLL_INTERVAL);

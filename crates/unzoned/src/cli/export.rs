@@ -76,7 +76,7 @@ impl List {
         print(|out| Ok(listing.keys.iter().try_for_each(|key| writeln!(out, "{}", printable_key(key)))?))?;
         let advice =
             if listing.more { ". For more, raise --limit, or give the last one to --after" } else { "" };
-        eprintln!("{} of {} keys{advice}", listing.keys.len(), listing.total);
+        unzoned_node::remark!("{} of {} keys{advice}", listing.keys.len(), listing.total);
         Ok(())
     }
 }
@@ -103,7 +103,7 @@ impl Export {
                 archive.for_each(|key, bytes| Ok(writeln!(out, "{}", harmless(&json_line(&key, &bytes)))?)),
             )
         })?;
-        eprintln!("Exported {} objects", archive.manifest.objects());
+        unzoned_node::remark!("Exported {} objects", archive.manifest.objects());
         Ok(())
     }
 }

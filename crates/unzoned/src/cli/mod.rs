@@ -115,7 +115,7 @@ pub(crate) fn main(logic: Handlers) -> ExitCode {
     match run(Cli::parse().command, logic).and_then(|()| output::check_all_was_said()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            unzoned_node::remark!("error: {error:#}");
             ExitCode::FAILURE
         }
     }

@@ -89,7 +89,10 @@ impl Listing {
     pub fn gather_patiently(access: &AdminAccess, cluster: &Addresses) -> anyhow::Result<Listing> {
         let (began, mut listing) = (Instant::now(), Listing::gather(access, cluster)?);
         if listing.untried > 0 {
-            eprintln!("A cell has a new leader. Waiting up to {} s for its list.", REFILL.as_secs());
+            unzoned_node::remark!(
+                "A cell has a new leader. Waiting up to {} s for its list.",
+                REFILL.as_secs()
+            );
         }
         while listing.untried > 0 && began.elapsed() < REFILL {
             std::thread::sleep(Duration::from_secs(1));

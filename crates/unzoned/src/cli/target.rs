@@ -31,7 +31,7 @@ impl Target {
         if !admin.lacks_world(&addresses.admin) {
             return Ok(());
         }
-        eprintln!("waiting for the nodes to have a world");
+        unzoned_node::remark!("waiting for the nodes to have a world");
         while admin.lacks_world(&addresses.admin) {
             ensure!(
                 Instant::now() < give_up,

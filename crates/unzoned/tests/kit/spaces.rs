@@ -65,6 +65,21 @@ fn a_build_with_another_reach_takes_a_member_over_when_it_moves() {
 }
 
 #[test]
+fn an_eye_that_an_earlier_build_set_sees_those_who_have_moved_as_far_as_the_new_reach_allows() {
+    for (reach, expected) in [(25, vec![(32, 30), (39, 30)]), (4, vec![(32, 30)])] {
+        let changed: Space<String> = Space::new("field", reach);
+        let seen = world().run(|tx| {
+            FIELD.set_eye(tx, "ann", Eye::new((30, 30), 10))?;
+            for x in [32, 39] {
+                changed.move_to(tx, &mut FIELD.enter(tx, (30, 30), String::new())?, (x, 30))?;
+            }
+            Ok(std::collections::BTreeSet::from_iter(changed.in_sight(tx, "ann")?.iter().map(|it| it.at)))
+        });
+        assert_eq!(Vec::from_iter(seen.unwrap()), expected);
+    }
+}
+
+#[test]
 fn what_is_beyond_a_limit_or_no_longer_there_is_refused_clearly() {
     let world = world();
     let refusal = |task: &dyn Fn(&Tx) -> Result<()>| world.run(|tx| task(tx)).unwrap_err().to_string();

@@ -191,3 +191,10 @@ fn a_recording_is_played_without_what_is_not_tidefalls_and_need_not_describe_its
     assert_eq!((last_us, skipped.lines), (3, 2));
     assert_eq!(trace::Reader::open_in(file.path(), Some(SIZE)).unwrap().size, SIZE);
 }
+
+#[test]
+fn a_trace_may_have_a_byte_order_mark_and_crlf() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "\u{feff}{\"players\": 3000, \"accounts\": 12000}\r\n").unwrap();
+    assert_eq!(trace::Reader::open(file.path()).unwrap().size.players, 3000);
+}

@@ -47,7 +47,10 @@ impl Lines {
         match self.0.by_ref().take(MAX_LINE_BYTES).read_line(&mut line) {
             Ok(0) => None,
             Ok(length) if length as u64 == MAX_LINE_BYTES => Some(Err(anyhow!("a line must be under 2 MiB"))),
-            read => Some(read.map(|_| line).map_err(Into::into)),
+            read => Some(
+                read.map(|_| line.strip_prefix('\u{feff}').map(String::from).unwrap_or(line))
+                    .map_err(Into::into),
+            ),
         }
     }
 }

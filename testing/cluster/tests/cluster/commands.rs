@@ -175,6 +175,16 @@ async fn status_takes_a_folder_or_addresses_and_copes_with_dead_nodes() {
 
 #[cfg(target_os = "linux")]
 #[tokio::test]
+async fn a_command_does_its_work_though_its_remarks_meet_a_full_disk() {
+    let cluster = cluster(&[]).await;
+    let (dir, backup) = (cluster.dir().display(), cluster.dir().join("backup"));
+    let muted = |words: String| Program::new(["sh", "-c", &format!("\"$0\" {words} 2> /dev/full"), TESTBED]);
+    muted(format!("backup --cluster {dir} --to {}", backup.display())).succeeds().await;
+    muted(format!("export --cluster {dir}")).succeeds().await;
+    muted(format!("status --cluster {dir}/none")).fails_saying(&[]).await;
+}
+
+#[tokio::test]
 async fn a_command_fails_if_its_output_meets_a_full_disk() {
     for command in ["check-release --print", "types"] {
         let print = Program::new(["sh", "-c", &format!("\"$0\" {command} > /dev/full"), TESTBED]);

@@ -237,7 +237,7 @@ fn start_missing(
 fn undo(folder: &Folder, file: &ClusterFile, started: Vec<Started>, is_new: bool) {
     let is_founded = || file.nodes.iter().any(|node| unzoned_control::has_joined(&node.data).unwrap_or(true));
     if is_new && is_founded() {
-        return eprintln!(
+        return unzoned_node::remark!(
             "The world has been founded, so its nodes are left running. Run `cluster up` again, or `cluster down --dir {}`",
             folder.path.display()
         );

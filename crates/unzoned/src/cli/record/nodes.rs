@@ -96,9 +96,9 @@ impl Nodes {
     pub fn note(&mut self, name: &str, failure: Option<&AdminError>) {
         match failure {
             Some(why) if self.failing.insert(name.into()) => {
-                eprintln!("{name} is not being heard, at {}: {why}", self.addresses[name]);
+                unzoned_node::remark!("{name} is not being heard, at {}: {why}", self.addresses[name]);
             }
-            None if self.failing.remove(name) => eprintln!("{name} is being heard again"),
+            None if self.failing.remove(name) => unzoned_node::remark!("{name} is being heard again"),
             _ => {}
         }
     }

@@ -39,7 +39,7 @@ impl CheckRelease {
         };
         let old = read(&path).with_context(|| format!("cannot learn what {} stores", path.display()))?;
         if old.objects.values().any(|it| !it.is_detailed) {
-            eprintln!(
+            unzoned_node::remark!(
                 "warning: {} is from an earlier release of Unzoned, which does not tell a set from a list, or one kind of \
                  reference from another: build its source with this release",
                 path.display()

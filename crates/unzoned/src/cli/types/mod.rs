@@ -53,7 +53,7 @@ impl Types {
             }
         };
         for rust in schemas.undescribed {
-            eprintln!(
+            unzoned_node::remark!(
                 "warning: `{rust}` is {untyped}: derive `JsonSchema` for your types in it, \
                  and if it is a view, name it with `.describe`. A socket's address has no type"
             );

@@ -1,0 +1,23 @@
+# `trace-with-a-bom`: the load generator refused a trace that an editor had saved
+
+Found by an AI model that tested the system and had not written it.
+
+## How it showed
+
+A trace that began with a byte-order mark was refused, with the advice that its first line must describe the world. It did.
+
+## Cause
+
+The mark was given to the parser of JSON.
+
+## Fix
+
+It is passed over.
+
+## What it cost
+
+Nothing.
+
+## Test
+
+`a_trace_may_have_a_byte_order_mark_and_crlf` fails without the fix.
