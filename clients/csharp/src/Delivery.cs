@@ -49,19 +49,27 @@ namespace Unzoned
         /// <summary>Those of the channels that the account is in.</summary>
         public Dictionary<string, ulong> Channels { get; set; } = new Dictionary<string, ulong>();
 
+        /// <summary>It is empty until a restore or a recovery. Keep it with the rest.</summary>
+        public CursorTrail Trail { get; set; } = new CursorTrail();
+
         internal static Cursors From(Value value) => new Cursors
         {
             Inbox = (ulong)value["inbox"],
             Channels = value["channels"].Read().Dictionary(r => r.String(), r => r.UInt()),
+            Trail = CursorTrail.From(value["trail"]),
         };
 
         /// <summary>The <c>listen</c> that asks for what follows these, or else for what is sent from now on.</summary>
-        internal static Value Request(Cursors? cursors) => cursors == null
-            ? Protocol.Frame("listen", 0).ToValue()
-            : Protocol.Frame("listen", 1).String("cursors").Map(2).String("inbox").UInt(cursors.Inbox)
-                .String("channels").Dictionary(cursors.Channels, (w, v) => w.String(v), (w, v) => w.UInt(v)).ToValue();
+        internal static Value Request(Cursors? cursors)
+        {
+            if (cursors == null) return Protocol.Frame("listen", 0).ToValue();
+            var frame = Protocol.Frame("listen", cursors.Trail.IsEmpty ? 1 : 2).String("cursors").Map(2).String("inbox").UInt(cursors.Inbox)
+                .String("channels").Dictionary(cursors.Channels, (w, v) => w.String(v), (w, v) => w.UInt(v));
+            return (cursors.Trail.IsEmpty ? frame : cursors.Trail.Write(frame.String("trail"))).ToValue();
+        }
 
-        internal Cursors Copy() => new Cursors { Inbox = Inbox, Channels = new Dictionary<string, ulong>(Channels) };
+        internal Cursors Copy() =>
+            new Cursors { Inbox = Inbox, Channels = new Dictionary<string, ulong>(Channels), Trail = Trail.Copy(Channels.Keys) };
 
         internal void Check()
         {
@@ -71,10 +79,20 @@ namespace Unzoned
 
         internal void Advance(DeliveryType type, Message message)
         {
-            if (type == DeliveryType.Joined || type == DeliveryType.Left || message.Channel == null) Inbox = message.Number;
+            Move(type == DeliveryType.Joined || type == DeliveryType.Left ? null : message.Channel, message.Number);
             if (message.Channel == null) return;
-            if (type == DeliveryType.Left) Channels.Remove(message.Channel);
-            else Channels[message.Channel] = type == DeliveryType.Joined ? message.After : message.Number;
+            if (type == DeliveryType.Joined) Move(message.Channel, message.After);
+            if (type != DeliveryType.Left) return;
+            Channels.Remove(message.Channel);
+            Trail.Channels.Remove(message.Channel);
+        }
+
+        /// <summary>Without a channel, it moves the inbox's cursor.</summary>
+        void Move(string? channel, ulong to)
+        {
+            Trail.Note(channel, channel == null ? Inbox : Channels.GetValueOrDefault(channel), to);
+            if (channel == null) Inbox = to;
+            else Channels[channel] = to;
         }
     }
 }

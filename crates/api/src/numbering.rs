@@ -94,8 +94,8 @@ impl Skips {
         if count < LEAST_SKIP { count } else { 1 }
     }
 
-    /// Whether the cursor was given on a branch that this world does not descend from. It then says nothing of what its
-    /// holder has had, since it does not tell where that branch left ours.
+    /// Whether the cursor was given on a branch that this world does not descend from. By itself it says nothing of what
+    /// its holder has had, since it does not tell where that branch left ours.
     fn is_foreign(&self, cursor: u64, last: u64, lineage: &Lineage) -> bool {
         let follows = |number: u64| cursor.checked_sub(number).is_some_and(|by| by <= FAR_AHEAD);
         let mut ends = self.stretches.iter().flat_map(|&(after, until)| [after, until]).chain([0, last]);
@@ -105,15 +105,24 @@ impl Skips {
             && !ends.any(|end| follows(end) || lineage.iter().any(|&start| follows(end_of_skip(end, start))))
     }
 
-    /// Where this world's own numbers begin, if the cursor is a foreign one that is above that.
-    pub fn rewind(&self, cursor: u64, last: u64, lineage: &Lineage) -> Option<u64> {
+    /// Where a foreign cursor goes on: at the furthest of its earlier places that is of this history. Without one, where this
+    /// world's own numbers begin, if it is above that.
+    pub fn rewind(&self, cursor: u64, trail: &[u64], last: u64, lineage: &Lineage) -> Option<u64> {
+        if !self.is_foreign(cursor, last, lineage) {
+            return None;
+        }
+        let parting = trail.iter().copied().filter(|&place| !self.is_foreign(place, last, lineage)).max();
+        parting.or_else(|| self.begin_below(cursor, lineage))
+    }
+
+    fn begin_below(&self, cursor: u64, lineage: &Lineage) -> Option<u64> {
         let begin = if self.start > 0 {
             let own = self.stretches.iter().find(|&&(after, until)| until == end_of_skip(after, self.start));
             own.map_or(self.past(self.start), |&(_, until)| until)
         } else {
             self.stretches.last().filter(|_| lineage.last() < Some(&cursor))?.1
         };
-        (begin < cursor && self.is_foreign(cursor, last, lineage)).then_some(begin)
+        (begin < cursor).then_some(begin)
     }
 
     pub fn has(&self, number: u64) -> bool {

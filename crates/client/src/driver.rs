@@ -14,6 +14,7 @@ use unzoned_protocol::{ClientMessage, ServerMessage};
 
 use crate::keep_alive::Step;
 use crate::link;
+use crate::listening::Listening;
 use crate::session::{Action, Session, Ticket};
 use crate::watch::{Interest, Watchers};
 use crate::wire::{Input, Wire};
@@ -99,7 +100,7 @@ impl Driver {
         if let Some(since) = &options.listen {
             options
                 .encoding
-                .encode_client(&since.request())
+                .encode_client(&Listening::new(since.clone()).request())
                 .map_err(|error| Error::CannotOpen(error.message))?;
             session.listen(since.clone());
         }

@@ -46,7 +46,7 @@ pub use near::{Change, Known, Near};
 pub use options::{Options, Timeouts};
 pub use trust::Trust;
 pub use unzoned_protocol::near::{Member, Scene};
-pub use unzoned_protocol::{Cursors, Delivery, Encoding, Seq};
+pub use unzoned_protocol::{Cursors, Delivery, Encoding, Seq, Trail};
 pub use watch::{Sight, Watch};
 
 /// Among thousands of sessions, a buffer that one keeps has left the processor's cache by its next task. One that is

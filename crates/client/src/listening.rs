@@ -1,7 +1,7 @@
 //! A session's part in channels and direct messages: it keeps the cursors, and gives them to each new node.
 
 use serde::de::DeserializeOwned;
-use unzoned_protocol::{ClientMessage, Cursors, Delivery};
+use unzoned_protocol::{ClientMessage, Cursors, Delivery, Trail};
 
 use crate::{Error, Reply};
 
@@ -12,13 +12,16 @@ pub enum Since {
     Now,
     /// From where an earlier client of the account had got. The default cursors ask for all that is kept.
     Cursors(Cursors),
+    /// The same, with what it takes to go on exactly if a restored world is given up for another backup. To keep one of
+    /// these, start with the defaults.
+    Trail(Cursors, Trail),
 }
 
 impl Since {
-    pub(crate) fn request(&self) -> ClientMessage {
+    fn cursors(&self) -> Option<&Cursors> {
         match self {
-            Since::Now => ClientMessage::Listen { cursors: None },
-            Since::Cursors(cursors) => ClientMessage::Listen { cursors: Some(cursors.clone()) },
+            Since::Now => None,
+            Since::Cursors(cursors) | Since::Trail(cursors, _) => Some(cursors),
         }
     }
 
@@ -26,9 +29,40 @@ impl Since {
     pub fn advance(&mut self, delivery: &Delivery) {
         match (&mut *self, delivery) {
             (Since::Cursors(cursors), _) => cursors.advance(delivery),
+            (Since::Trail(cursors, trail), _) => {
+                trail.note(cursors, delivery);
+                cursors.advance(delivery);
+            }
             (Since::Now, Delivery::Listening { cursors }) => *self = Since::Cursors(cursors.clone()),
             (Since::Now, _) => {}
         }
+    }
+}
+
+/// A session keeps a trail for its own connections, though it was given none.
+#[derive(Debug)]
+pub(crate) struct Listening {
+    since: Since,
+    trail: Trail,
+}
+
+impl Listening {
+    pub fn new(since: Since) -> Listening {
+        let trail = if let Since::Trail(_, trail) = &since { trail.clone() } else { Trail::default() };
+        Listening { since, trail }
+    }
+
+    pub fn since(&self) -> &Since {
+        &self.since
+    }
+
+    pub fn request(&self) -> ClientMessage {
+        ClientMessage::Listen { cursors: self.since.cursors().cloned(), trail: self.trail.clone() }
+    }
+
+    pub fn advance(&mut self, delivery: &Delivery) {
+        self.since.cursors().into_iter().for_each(|cursors| self.trail.note(cursors, delivery));
+        self.since.advance(delivery);
     }
 }
 

@@ -68,7 +68,11 @@ impl Stage {
             }
             "unwatch" => self.session.unwatch(json.as_str().unwrap()),
             "listen" => {
-                self.session.listen(serde_json::from_value(json.clone()).map_or(Since::Now, Since::Cursors))
+                let since = |cursors| match serde_json::from_value(json["trail"].clone()) {
+                    Ok(trail) => Since::Trail(cursors, trail),
+                    Err(_) => Since::Cursors(cursors),
+                };
+                self.session.listen(serde_json::from_value(json.clone()).map_or(Since::Now, since))
             }
             "logout" => self.session.log_out(),
             "wait" | "await" => {

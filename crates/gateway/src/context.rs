@@ -1,10 +1,11 @@
 //! What all of a gateway's connections share.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use unzoned_protocol::{Seq, ServerMessage, code};
 use unzoned_recording::Tape;
-use unzoned_wire::Latencies;
+use unzoned_wire::{Era, Latencies};
 
 use crate::cells::Cells;
 use crate::limiter::Limiter;
@@ -15,8 +16,8 @@ pub(crate) struct Context {
     pub config: Config,
     pub authenticator: Box<dyn Authenticator>,
     pub cells: Cells,
-    /// The highest that any cell has told of.
-    pub last_era: unzoned_wire::Era,
+    /// All that any cell has told of.
+    pub eras: BTreeSet<Era>,
     pub limiter: Limiter,
     pub pause: Pause,
     /// Of all connections together.

@@ -68,7 +68,7 @@ impl Gateway {
     ) -> Gateway {
         let mut rng = StdRng::seed_from_u64(seed);
         let context = Context {
-            last_era: Default::default(),
+            eras: Default::default(),
             cells: Cells::new(id.node, layout, config.unreachable_after, rng.random()),
             limiter: Limiter::new(&config),
             pause: Pause::new(),
@@ -181,8 +181,8 @@ impl Gateway {
             ClientMessage::Watch { key } if has_logged_in() => {
                 self.watches.watch(now.time, id, key.as_str().into(), &mut self.feeds, &mut self.context);
             }
-            ClientMessage::Listen { cursors } if has_logged_in() => {
-                self.listeners.listen(id, cursors, &mut self.context);
+            ClientMessage::Listen { cursors, trail } if has_logged_in() => {
+                self.listeners.listen(id, cursors, trail, &mut self.context);
                 self.start_listener(id);
             }
             ClientMessage::Unwatch { key } if has_logged_in() => {
@@ -258,7 +258,7 @@ impl Gateway {
             match response.outcome {
                 Outcome::Push(push) => {
                     let from = (response.session_at, response.connection);
-                    context.last_era = context.last_era.max(push.last_era);
+                    context.eras.extend(&push.eras);
                     for update in feeds.handle_push(now.time, from, *push, context) {
                         match self.listeners.has(update.id) {
                             true => self.listeners.handle_update(update, feeds, context),

@@ -14,6 +14,8 @@ pub struct History {
     pub(crate) start: Start,
     /// The same, as far as the map knows.
     mapped: Start,
+    /// How many the cells have told of.
+    eras: usize,
     /// For the next of the earlier worlds' [`Starts`], which are read once.
     subscription: Option<SubscriptionId>,
 }
@@ -24,11 +26,6 @@ impl History {
         self.subscription.is_none()
     }
 
-    /// Whether the cursor may be of a recovery that the lineage lacks. Without etcd, only the latest is known.
-    pub(crate) fn may_lack(&self, cursor: u64) -> bool {
-        (self.mapped.restore.max(self.mapped.recovery)..self.start.recovery).contains(&cursor)
-    }
-
     pub(crate) fn awaits(&self, id: SubscriptionId) -> bool {
         self.subscription == Some(id)
     }
@@ -36,10 +33,12 @@ impl History {
     /// Takes in what the map and the cells have said.
     pub(crate) fn refresh(&mut self, feeds: &mut Feeds, context: &Context) {
         let layout = context.cells.layout();
-        let (start, mapped) = (layout.start_after(context.last_era), layout.start());
-        if (start, mapped) != (self.start, self.mapped) {
-            (self.start, self.mapped) = (start, mapped);
-            self.lineage.extend(Some(start.recovery).filter(|&it| it > 0));
+        let start = layout.start_after(context.eras.last().copied().unwrap_or_default());
+        let known = (start, layout.start(), context.eras.len());
+        if known != (self.start, self.mapped, self.eras) {
+            (self.start, self.mapped, self.eras) = known;
+            let recoveries = context.eras.iter().map(|era| era.began_us()).chain([start.recovery]);
+            self.lineage.extend(recoveries.filter(|&it| it > 0));
             self.add(layout.starts(), feeds, context);
         }
     }

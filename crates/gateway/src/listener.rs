@@ -11,7 +11,7 @@ use std::ops::Range;
 use smol_str::SmolStr;
 use unzoned_api::Bytes;
 use unzoned_api::channels::{Membership, Notice, Window};
-use unzoned_protocol::{Cursors, Delivery};
+use unzoned_protocol::{Cursors, Delivery, Trail};
 use unzoned_wire::planted::{self, Bug};
 
 use crate::{ChannelView, History, InboxView};
@@ -27,6 +27,8 @@ pub struct Listener {
     pub(crate) account: SmolStr,
     /// `None` until a client that gave none has been told where it starts.
     cursors: Option<Cursors>,
+    /// As the client gave it. It counts only for a cursor of another history.
+    trail: Trail,
     /// The memberships at the inbox's cursor. `None` until the channels' cursors are known to match them.
     memberships: Option<BTreeMap<SmolStr, Membership>>,
     /// The number of a leave whose channel is known to have been deleted since.
@@ -61,7 +63,18 @@ impl Turn {
 
 impl Listener {
     pub fn new(account: SmolStr, cursors: Option<Cursors>) -> Listener {
-        Listener { account, cursors, memberships: None, written_off: None, first: None }
+        Listener {
+            account,
+            cursors,
+            trail: Trail::default(),
+            memberships: None,
+            written_off: None,
+            first: None,
+        }
+    }
+
+    pub fn with_trail(self, trail: Trail) -> Listener {
+        Listener { trail, ..self }
     }
 
     /// Stops waiting for what was [`Turn::missing`]. The client gets a gap in its place.
@@ -85,7 +98,7 @@ impl Listener {
     ) -> Turn {
         let mut turn = Turn::default();
         if let Some(cursors) = &mut self.cursors
-            && let Some(gap) = gap_if_foreign(None, &inbox.log, cursors.inbox, 0, history)
+            && let Some(gap) = gap_if_foreign(None, &inbox.log, cursors.inbox, 0, history, &self.trail)
         {
             if !history.is_whole() {
                 return turn;
@@ -170,7 +183,7 @@ impl Listener {
                 Notice::Left(channel, Membership { after, .. }, until) => {
                     let is_missing = view(&channel).is_some_and(|view| !view.exists);
                     if let Some(view) = view(&channel).filter(|_| !is_missing) {
-                        relay(&channel, &view.log, after..until, history, cursors, turn);
+                        relay(&channel, &view.log, after..until, history, &self.trail, cursors, turn);
                     }
                     if let Some(&cursor) = cursors.channels.get(&channel).filter(|&&cursor| cursor < until) {
                         if self.written_off != Some(number) {
@@ -204,7 +217,7 @@ impl Listener {
         if let Some((view, &membership)) = view.zip(memberships.get(channel))
             && (view.roster.has(&self.account, membership) || planted::is(Bug::TrustInbox))
         {
-            relay(channel, &view.log, membership.after..u64::MAX, history, cursors, turn);
+            relay(channel, &view.log, membership.after..u64::MAX, history, &self.trail, cursors, turn);
         }
     }
 }
@@ -231,12 +244,13 @@ fn relay(
     log: &Window<Bytes>,
     stay: Range<u64>,
     history: &History,
+    trail: &Trail,
     cursors: &mut Cursors,
     turn: &mut Turn,
 ) {
     let Range { start: after, end: until } = stay;
     if let Some(&cursor) = cursors.channels.get(channel).filter(|&&cursor| cursor > after)
-        && let Some(gap) = gap_if_foreign(Some(channel), log, cursor, after, history)
+        && let Some(gap) = gap_if_foreign(Some(channel), log, cursor, after, history, trail)
     {
         if !history.is_whole() {
             return;
@@ -278,14 +292,15 @@ fn gap<T>(
     })
 }
 
-/// Takes a cursor of another history back to where this world's own entries begin, but not beyond `after`.
+/// Takes a cursor of another history back into this one, but not beyond `after`.
 fn gap_if_foreign<T>(
     channel: Option<&SmolStr>,
     log: &Window<T>,
     cursor: u64,
     after: u64,
     history: &History,
+    trail: &Trail,
 ) -> Option<Delivery> {
-    let number = log.rewind(cursor, &history.lineage).filter(|_| !history.may_lack(cursor))?.max(after);
+    let number = log.rewind(cursor, trail.of(channel), &history.lineage)?.max(after);
     Some(Delivery::Gap { channel: channel.cloned(), number, missed: 0 })
 }

@@ -11,7 +11,7 @@ use smol_str::SmolStr;
 use unzoned_api::channels::{Channel, Inbox};
 use unzoned_api::host::SaltedMap;
 use unzoned_api::{Key, Object};
-use unzoned_protocol::{Cursors, Delivery, ServerMessage, code};
+use unzoned_protocol::{Cursors, Delivery, ServerMessage, Trail, code};
 use unzoned_wire::Time;
 use unzoned_wire::feed::{Round, SubscriptionId, Update};
 
@@ -54,12 +54,18 @@ impl Listeners {
     }
 
     /// Nothing is delivered before [`Listeners::handle_open`].
-    pub fn listen(&mut self, who: ConnectionId, cursors: Option<Cursors>, context: &mut Context) {
+    pub fn listen(
+        &mut self,
+        who: ConnectionId,
+        cursors: Option<Cursors>,
+        trail: Trail,
+        context: &mut Context,
+    ) {
         if self.all.contains_key(&who) {
             let message = "this connection listens already; use a new one to start from other cursors";
             return context.error(who, code::ALREADY_LISTENING, message);
         }
-        let listener = Listener::new(SmolStr::default(), cursors);
+        let listener = Listener::new(SmolStr::default(), cursors).with_trail(trail);
         let (inbox, channels, inquiry, rests_until, is_due, is_stalled) = Default::default();
         self.all.insert(who, Seat { listener, inbox, channels, inquiry, rests_until, is_due, is_stalled });
     }

@@ -156,9 +156,9 @@ impl Encoding {
                 let frame = frame.kind("resume").field("token", token).field("session", session);
                 frame.optional("moves", moves.then_some(true)).optional("cell", *cell).field("number", number)
             }
-            ClientMessage::Listen { cursors: None } => frame.kind("listen"),
-            ClientMessage::Listen { cursors: Some(cursors) } => {
-                frame.kind("listen").field("cursors", cursors)
+            ClientMessage::Listen { cursors, trail } => {
+                let trail = Some(trail).filter(|it| !it.is_empty());
+                frame.kind("listen").optional("cursors", cursors.as_ref()).optional("trail", trail)
             }
             ClientMessage::Watch { key } => frame.kind("watch").field("key", key),
             ClientMessage::Unwatch { key } => frame.kind("unwatch").field("key", key),

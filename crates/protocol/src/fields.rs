@@ -9,7 +9,9 @@ use serde::{Deserialize, Deserializer};
 use smol_str::{SmolStr, ToSmolStr};
 
 use crate::payload::{self, NIL, Payload, Reader};
-use crate::{ClientMessage, Cursors, Delivery, Encoding, Malformed, NO_ARGS, ServerMessage, Task, code};
+use crate::{
+    ClientMessage, Cursors, Delivery, Encoding, Malformed, NO_ARGS, ServerMessage, Task, Trail, code,
+};
 
 #[derive(Default, Deserialize)]
 pub(crate) struct Fields {
@@ -29,6 +31,7 @@ pub(crate) struct Fields {
     message: Option<String>,
     retry_after_ms: Option<u64>,
     cursors: Option<Cursors>,
+    trail: Option<Trail>,
     channel: Option<SmolStr>,
     number: Option<u64>,
     body: Option<Payload>,
@@ -98,6 +101,7 @@ impl Fields {
             "message" => self.message = Deserialize::deserialize(reader)?,
             "retry_after_ms" => self.retry_after_ms = Deserialize::deserialize(reader)?,
             "cursors" => self.cursors = Deserialize::deserialize(reader)?,
+            "trail" => self.trail = Deserialize::deserialize(reader)?,
             "channel" => self.channel = Deserialize::deserialize(reader)?,
             "number" => self.number = Deserialize::deserialize(reader)?,
             "body" => self.body = copy(payload::skip(reader)?),
@@ -122,7 +126,9 @@ impl Fields {
                 ack: self.ack.unwrap_or(0),
                 id: self.id.map(|id| id.0),
             }),
-            "listen" => ClientMessage::Listen { cursors: self.cursors },
+            "listen" => {
+                ClientMessage::Listen { cursors: self.cursors, trail: self.trail.unwrap_or_default() }
+            }
             "open" => ClientMessage::Open { token: need(self.token, "token")?, moves },
             "logout" => ClientMessage::Logout,
             "ping" => ClientMessage::Ping,

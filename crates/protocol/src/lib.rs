@@ -11,12 +11,14 @@ mod message;
 pub mod near;
 mod payload;
 mod skim;
+mod trail;
 
 pub use delivery::{Cursors, Delivery, MAX_CHANNELS};
 pub use encoding::{Encoding, Malformed};
 pub use message::{ClientMessage, Seq, ServerMessage, Task, code};
 pub use payload::write_json;
 pub use skim::Numbers;
+pub use trail::Trail;
 
 /// The largest frame that a client may send.
 pub const MAX_FRAME_BYTES: usize = 256 << 10;

@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use smol_str::SmolStr;
 
-use crate::{Cursors, Delivery, MAX_ID_BYTES, MAX_KEY_BYTES, MAX_NAME_BYTES, MAX_TOKEN_BYTES, Malformed};
+use crate::{
+    Cursors, Delivery, MAX_ID_BYTES, MAX_KEY_BYTES, MAX_NAME_BYTES, MAX_TOKEN_BYTES, Malformed, Trail,
+};
 
 /// A task's place in its session, from 1.
 pub type Seq = u64;
@@ -30,6 +32,7 @@ pub enum ClientMessage {
     /// Asks for the account's messages, from these cursors or from now.
     Listen {
         cursors: Option<Cursors>,
+        trail: Trail,
     },
     /// Ends the session for good, after the tasks before it.
     Logout,
@@ -104,7 +107,9 @@ impl ClientMessage {
             ClientMessage::Resume { token, session, .. } => {
                 at_most("token", token, MAX_TOKEN_BYTES).and(at_most("session", session, MAX_NAME_BYTES))
             }
-            ClientMessage::Listen { cursors } => cursors.as_ref().map_or(Ok(()), Cursors::check),
+            ClientMessage::Listen { cursors, trail } => {
+                cursors.as_ref().map_or(Ok(()), Cursors::check).and(trail.check())
+            }
             ClientMessage::Logout | ClientMessage::Ping => Ok(()),
             ClientMessage::Task(task) => match task.id.as_deref() {
                 Some("") => Err(Malformed::new("`id` is empty; leave it out, or give the task an id")),

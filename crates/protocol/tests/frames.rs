@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use unzoned_protocol::{
     ClientMessage, Cursors, Delivery, Encoding, MAX_DEPTH, MAX_FRAME_BYTES, Malformed, Numbers,
-    ServerMessage, Task,
+    ServerMessage, Task, Trail,
 };
 
 fn msgpack(value: &impl Serialize) -> Bytes {
@@ -283,10 +283,29 @@ fn cursors_may_be_absent_or_partial_but_not_endless() {
         assert_eq!(Encoding::MessagePack.decode_client(&msgpack(&frame)), by_json);
         by_json
     };
-    assert_eq!(listen(Value::Null), Ok(ClientMessage::Listen { cursors: None }));
-    assert_eq!(listen(json!({})), Ok(ClientMessage::Listen { cursors: Some(Cursors::default()) }));
+    assert_eq!(listen(Value::Null), Ok(ClientMessage::Listen { cursors: None, trail: Trail::default() }));
+    assert_eq!(
+        listen(json!({})),
+        Ok(ClientMessage::Listen { cursors: Some(Cursors::default()), trail: Trail::default() })
+    );
     let channels = Value::from_iter((0..65).map(|n| (n.to_string(), 1)));
     assert!(listen(json!({"channels": channels})).unwrap_err().message.contains("64 channels"));
+}
+
+#[test]
+fn a_trail_may_be_partial_but_not_endless() {
+    let listen = |trail: Value| {
+        let frame = json!({"type": "listen", "trail": trail});
+        let by_json = Encoding::Json.decode_client(frame.to_string().as_bytes());
+        assert_eq!(Encoding::MessagePack.decode_client(&msgpack(&frame)), by_json);
+        by_json
+    };
+    let trail = Trail { inbox: vec![7], ..Trail::default() };
+    assert_eq!(listen(json!({"inbox": [7]})), Ok(ClientMessage::Listen { cursors: None, trail }));
+    let (long, wide) = (vec![1; 9], Value::from_iter((0..65).map(|n| (n.to_string(), vec![1]))));
+    for trail in [json!({"inbox": long}), json!({"channels": {"a": long}}), json!({"channels": wide})] {
+        assert!(listen(trail).unwrap_err().message.contains("`trail` may have"));
+    }
 }
 
 #[test]

@@ -166,9 +166,9 @@ impl<T> Window<T> {
         self.skips.past(cursor.max(self.forgotten))
     }
 
-    /// Where this world's own entries begin, if the cursor is of another history and would pass over them.
-    pub fn rewind(&self, cursor: u64, lineage: &Lineage) -> Option<u64> {
-        self.skips.rewind(cursor, self.last, lineage)
+    /// Where a cursor of another history goes on. `trail` has earlier places of that cursor.
+    pub fn rewind(&self, cursor: u64, trail: &[u64], lineage: &Lineage) -> Option<u64> {
+        self.skips.rewind(cursor, trail, self.last, lineage)
     }
 
     /// Whether it has had no entry since this recovery, so that its next will skip.

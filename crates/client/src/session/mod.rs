@@ -22,6 +22,7 @@ use unzoned_protocol::{ClientMessage, Delivery, Seq, ServerMessage, TAKEOVER_STE
 use self::moving::Move;
 use self::tasks::Tasks;
 use self::watching::Watches;
+use crate::listening::Listening;
 use crate::sending::Sending;
 use crate::{Answer, Call, Error, Rejection, Reply, Sight, Since, Timeouts};
 
@@ -84,7 +85,7 @@ pub struct Session {
     /// The number of its last resume. Each is higher than the one before, so that none can undo a later one.
     resumes: u64,
     /// Where the next connection is to listen from, if the session listens.
-    listens: Option<Since>,
+    listens: Option<Listening>,
     logout: Logout,
     /// Whether it asks nodes where it would be better off.
     moves: bool,
@@ -144,6 +145,7 @@ impl Session {
 
     /// Asks for the account's messages, on this connection and all later ones. A second call does nothing.
     pub fn listen(&mut self, since: Since) {
+        let since = Listening::new(since);
         if self.listens.is_none() && self.can_send() {
             self.actions.push_back(Action::Send(since.request()));
         }
@@ -152,7 +154,7 @@ impl Session {
 
     /// How far it has listened. A later session of the account can go on from there.
     pub fn listened(&self) -> Option<&Since> {
-        self.listens.as_ref()
+        self.listens.as_ref().map(Listening::since)
     }
 
     /// The cluster's name for the session, once it has been opened.

@@ -76,13 +76,7 @@ impl Scene {
             let updates = Vec::from_iter(subscription.map(|(id, round)| Update { id, round, content }));
             let (name, push) = (
                 *name,
-                Push {
-                    incarnation: 1,
-                    number: *pushes,
-                    taken: *taken,
-                    last_era: Default::default(),
-                    updates,
-                },
+                Push { incarnation: 1, number: *pushes, taken: *taken, eras: Default::default(), updates },
             );
             self.respond(0, name, 0, Outcome::Push(Box::new(push)));
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use unzoned_api::channels::Starts;
 use unzoned_api::host::{Access, Call, Host, Logic, Missing, Origin, Value, ViewId};
 use unzoned_api::{Handlers, Key, Result, Tx};
-use unzoned_protocol::{ClientMessage, Cursors, Delivery, ServerMessage};
+use unzoned_protocol::{ClientMessage, Cursors, Delivery, ServerMessage, Trail};
 use unzoned_wire::feed::{Content, Order, Push, Round, SubscriptionId, Update, Verdict};
 use unzoned_wire::request::{Outcome, Request, Response, SESSION_KIND, Work};
 use unzoned_wire::{CellId, Era};
@@ -19,7 +19,7 @@ pub(super) struct Scene {
     pub(super) gateway: Gateway,
     pub(super) now_ms: u64,
     game: Handlers,
-    era: Era,
+    eras: Vec<Era>,
     objects: Objects,
     sight: unzoned_protocol::near::Scene,
     /// For each cell: the feed's name, its pushes so far, and the last round.
@@ -48,7 +48,7 @@ impl Scene {
             gateway: gateway(Config::default()),
             now_ms: 1000,
             game: Handlers::new(),
-            era: Era(0),
+            eras: Vec::new(),
             objects,
             sight,
             feeds,
@@ -80,8 +80,8 @@ impl Scene {
 
     /// The cells hear of a recovery, and the map does not. Returns the number above which entries go on.
     fn recover(&mut self, era: u64) -> u64 {
-        self.era = Era(era);
-        let start = super::layout(true).start_after(self.era);
+        self.eras.push(Era(era));
+        let start = super::layout(true).start_after(Era(era));
         self.game.enter_world(start);
         start.recovery
     }
@@ -99,11 +99,15 @@ impl Scene {
 
     /// Ann logs in, and listens without waiting.
     pub(super) fn listen(&mut self, inbox: u64, channels: &[(&str, u64)]) -> String {
+        self.listen_with(inbox, channels, Trail::default())
+    }
+
+    fn listen_with(&mut self, inbox: u64, channels: &[(&str, u64)], trail: Trail) -> String {
         let channels = channels.iter().map(|&(name, number)| (name.into(), number)).collect();
         let (now, cursors) = (at_ms(self.now_ms), Some(Cursors { inbox, channels }));
         self.gateway.handle_connected(now, ANN);
         self.gateway.handle_message(now, ANN, ClientMessage::Open { token: "dev:ann".into(), moves: false });
-        self.gateway.handle_message(now, ANN, ClientMessage::Listen { cursors });
+        self.gateway.handle_message(now, ANN, ClientMessage::Listen { cursors, trail });
         self.settle()
     }
 
@@ -188,7 +192,7 @@ impl Scene {
             cell,
             name,
             0,
-            Outcome::Push(Box::new(Push { incarnation: 1, number, taken, last_era: self.era, updates })),
+            Outcome::Push(Box::new(Push { incarnation: 1, number, taken, eras: self.eras.clone(), updates })),
         );
     }
 
@@ -374,7 +378,11 @@ fn a_second_listen_is_an_error_and_a_close_ends_every_subscription() {
     let mut scene = Scene::new();
     scene.commit(|tx| tx.join("a", "ann").map(drop));
     scene.listen(0, &[]);
-    scene.gateway.handle_message(at_ms(scene.now_ms), ANN, ClientMessage::Listen { cursors: None });
+    scene.gateway.handle_message(
+        at_ms(scene.now_ms),
+        ANN,
+        ClientMessage::Listen { cursors: None, trail: Trail::default() },
+    );
     assert_eq!(scene.settle(), "already_listening");
     scene.gateway.handle_disconnected(at_ms(scene.now_ms), ANN);
     scene.settle();
@@ -421,10 +429,50 @@ fn a_cursor_of_another_history_gets_all_of_this_worlds_own_messages_whether_it_i
     }
 }
 
-/// Ann has had a message in a world that was restored from an older backup, which lacks `b1` and `b2`.
+fn trail(inbox: &[u64], b: &[u64]) -> Trail {
+    Trail { inbox: inbox.into(), channels: [("b".into(), b.into())].into() }
+}
+
+#[test]
+fn a_trail_gets_exactly_what_its_world_lacked_whichever_backup_that_was_made_of() {
+    let (new, then) = (NOON + 1, format!("0 missed to {NOON}"));
+    for middle in [NOON - 5 * S + 1, NOON + 5 * S + 1] {
+        for (inbox, b, expected) in [
+            (1, 0, format!("gap to 1, 2, 3, {then}, {new}, gap to 0, b1, b2, {then}, b{new}")),
+            (2, 1, format!("gap to 2, 3, {then}, {new}, gap to 1, b2, {then}, b{new}")),
+            (3, 2, format!("gap to 3, {then}, {new}, gap to 2, {then}, b{new}")),
+            (9, 9, format!("gap to 9, {then}, {new}, gap to 9, {then}, b{new}")),
+        ] {
+            let mut scene = scene_of_a_backup();
+            scene.commit(|tx| tx.send("b", "new").and(tx.send_to("ann", "new")));
+            let another = NOON - 9 * S;
+            let trail = trail(&[inbox, another], &[b, another]);
+            assert_eq!(scene.listen_with(middle, &[("b", middle)], trail), expected);
+        }
+    }
+}
+
+#[test]
+fn a_trail_counts_for_nothing_while_the_cursors_are_of_this_history() {
+    let mut scene = scene_of_a_backup();
+    (0..3).for_each(|_| scene.commit(|tx| tx.send("b", "new").and(tx.send_to("ann", "new"))));
+    let (heard, trail) = (NOON + 2, trail(&[1, NOON + 3], &[0, NOON + 3]));
+    assert_eq!(scene.listen_with(heard, &[("b", heard)], trail), format!("{0}, b{0}", NOON + 3));
+}
+
+#[test]
+fn a_forged_trail_opens_no_past() {
+    let mut scene = Scene::new();
+    scene.commit(|tx| tx.join("b", "bob").and(tx.send("b", "secret")).and(tx.join("b", "ann")).map(drop));
+    scene.restore_at(NOON);
+    assert_eq!(scene.listen_with(1, &[("b", NOON + 5 * S)], trail(&[], &[0])), "gap to 1");
+}
+
+/// Ann has had a message in a world that was restored from an older backup, which lacks `b1` and `b2`. She keeps no trail.
 #[test]
 #[should_panic(expected = "neither sent nor counted")]
-fn known_bug_a_listener_that_has_had_a_message_after_an_older_backup_learns_of_what_a_newer_one_has() {
+fn known_bug_a_listener_without_a_trail_that_has_had_a_message_after_an_older_backup_learns_of_what_a_newer_one_has()
+ {
     let mut scene = scene_of_a_backup();
     scene.commit(|tx| tx.send("b", "new"));
     let heard = scene.listen(3, &[("b", NOON - 5 * S + 1)]);
@@ -489,8 +537,7 @@ fn a_listener_that_is_several_turns_behind_catches_up_before_its_channels_next_c
 }
 
 #[test]
-#[should_panic(expected = "passed over")]
-fn known_bug_a_cursor_of_another_history_gets_this_worlds_messages_after_a_recovery_that_the_map_lacks() {
+fn a_cursor_of_another_history_gets_this_worlds_messages_after_a_recovery_that_the_map_lacks() {
     let mut scene = scene_of_a_backup();
     scene.commit(|tx| tx.send("b", "new"));
     scene.recover(1);

@@ -125,7 +125,7 @@ impl Scene {
                 incarnation: 1,
                 number: feed.pushes,
                 taken: feed.taken,
-                last_era: Default::default(),
+                eras: Default::default(),
                 updates,
             },
         );

@@ -82,8 +82,8 @@ pub struct Push {
     pub number: u64,
     /// The last orders that have been taken.
     pub taken: Round,
-    /// The highest that the cell knows of. The map lacks it after a recovery without etcd.
-    pub last_era: crate::Era,
+    /// All that the cell knows of, or none if an earlier push has had them. The map lacks those that began without etcd.
+    pub eras: Vec<crate::Era>,
     pub updates: Vec<Update>,
 }
 

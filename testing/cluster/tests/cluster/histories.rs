@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use unzoned_client::Client;
+use unzoned_client::{Client, Delivery, Event, Options, Since, decode_body};
 use unzoned_e2e::{Cluster, Program, Socket, until};
 
 use crate::accepted_losses::{copy_the_first_folder, put_the_copy_back, start_and_accept};
@@ -88,6 +88,48 @@ async fn listeners_get_all_of_a_restored_worlds_messages_wherever_their_cursors_
     assert_eq!(hear(&new, "ann", &mut ahead, 13, 2).await, twice(&[10, 11, 12, 13]));
     assert_eq!(hear(&new, "ann", &mut behind, 13, 2).await, twice(&[1, 10, 11, 12, 13]));
     assert_eq!(hear(&new, "cy", &mut newcomer, 13, 1).await, [10, 11, 12, 13]);
+}
+
+/// As [`hear`], for Ann with the Rust client.
+async fn hear_since(world: &Cluster, since: &mut Since, last: u32) -> Vec<u32> {
+    let (sender, mut events) = tokio::sync::mpsc::unbounded_channel();
+    let options = Options { listen: Some(since.clone()), ..world.options(0, "dev:ann") };
+    let _ann = Client::open_with(options, move |event| _ = sender.send(event)).await.unwrap();
+    let mut heard = Vec::new();
+    while heard.iter().filter(|&&number| number == last).count() < 2 {
+        let Event::Delivered { delivery, .. } = events.recv().await.unwrap() else { continue };
+        since.advance(&delivery);
+        assert!(!matches!(delivery, Delivery::Gap { missed: 1.., .. }), "{delivery:?}");
+        if let Delivery::Message { body, .. } = delivery {
+            let text = decode_body::<String>(&body).unwrap();
+            heard.extend(text.strip_prefix("bob: ").and_then(|it| it.parse::<u32>().ok()));
+        }
+    }
+    heard.sort();
+    heard
+}
+
+#[tokio::test]
+async fn a_listener_that_has_had_messages_after_an_older_backup_gets_what_only_a_newer_one_has_and_only_once()
+{
+    let (first, mut since) = (shop(&[]).await, Since::Trail(Default::default(), Default::default()));
+    call::<()>(&first.client(0, "ann").await, "say", json!({"room": "inn", "text": "hello"})).await;
+    talk(&first, 0..1, &["ann"]).await;
+    assert_eq!(hear_since(&first, &mut since, 0).await, [0, 0]);
+    let older = first.dir().join("older").display().to_string();
+    std::fs::rename(back_up(&first, &[]).await, &older).unwrap();
+    talk(&first, 1..3, &["ann"]).await;
+    let newer = back_up(&first, &[]).await;
+
+    for (backup, new, expected) in
+        [(&older, 10, &[10, 10][..]), (&newer, 20, &[1, 1, 2, 2, 20, 20]), (&newer, 30, &[30, 30])]
+    {
+        // Worlds are told apart by when they began, to about a second.
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let world = shop(&["--restore", backup]).await;
+        talk(&world, new..new + 1, &["ann"]).await;
+        assert_eq!(hear_since(&world, &mut since, new).await, expected);
+    }
 }
 
 async fn emit(world: &Cluster, from: i64, count: i64) {

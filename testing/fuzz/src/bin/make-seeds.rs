@@ -135,7 +135,7 @@ fn players() {
     for encoding in Encoding::ALL {
         let frame = |message: &ClientMessage| encoding.encode_client(message).unwrap();
         let watch = ClientMessage::Watch { key: "ship/1".into() };
-        let listen = ClientMessage::Listen { cursors: Some(cursors()) };
+        let listen = ClientMessage::Listen { cursors: Some(cursors()), trail: Default::default() };
         [open(), resume.clone(), watch, listen.clone(), task(3, &tasks[0])]
             .iter()
             .for_each(|it| save("frames", &[frame(it)]));

@@ -70,6 +70,8 @@ struct Feed {
     name: u64,
     incarnation: u64,
     pushes: u64,
+    /// How many it has been told of.
+    eras: usize,
     taken: Round,
     renewed_at: Time,
     owes_push: bool,
@@ -342,12 +344,13 @@ impl Publisher {
             let updates = std::mem::take(&mut feed.updates);
             cx.counters.count(Event::Pushes);
             cx.counters.add(Event::UpdatesPushed, updates.len() as u64);
-            let last_era = objects.draft.books().notes().last_era();
+            let eras = objects.draft.books().notes().eras();
+            let is_news = std::mem::replace(&mut feed.eras, eras.len()) != eras.len();
             let push = Push {
                 incarnation: feed.incarnation,
                 number: feed.pushes,
                 taken: feed.taken,
-                last_era,
+                eras: if is_news { eras.iter().copied().collect() } else { Vec::new() },
                 updates,
             };
             let outcome = Outcome::Push(Box::new(push));
@@ -397,9 +400,10 @@ mod tests {
     use unzoned_api::host::{Call, Effects, Host, ViewId};
 
     use super::*;
-    use crate::NodeId;
     use crate::leader::testing::{A, B, Bench, Game, clock, work_for, x};
     use crate::packet::Body;
+    use crate::state::books::{Note, Op};
+    use crate::{Era, NodeId};
 
     #[test]
     fn a_watched_object_is_not_recalled_again_before_its_borrower_can_have_read_the_last_recall() {
@@ -446,6 +450,31 @@ mod tests {
         let mut owner = Bench::owner("value");
         owner.objects.lend(&mut owner.cx, &x(), B, false);
         assert_eq!(updates(owner), [0, 0]);
+    }
+
+    #[test]
+    fn a_gateway_is_told_of_all_eras_at_first_and_after_each_new_one() {
+        let (mut bench, mut publisher) = (Bench::new(A), Publisher::new(Arc::new(Handlers::new()), 1));
+        let mut push = |node, fences: &[u64]| {
+            fences.iter().for_each(|&era| bench.objects.draft.record(Op::Note(Note::Fence(B, Era(era)))));
+            let from = Connection { gateway: GatewayId { node: NodeId(node), shard: 0 }, number: 1 };
+            let orders = Orders { round: Round(1), confirms: 0, orders: Vec::new() };
+            publisher.handle_orders(bench.cx.now.time, bench.objects.subjects_mut(), from, orders);
+            publisher.work(&mut bench.cx, &mut bench.objects, &mut bench.peers, &Placement::default());
+            bench.commit();
+            bench.peers.send(&mut bench.cx, Default::default(), Default::default());
+            let responses = bench.cx.output.packets.drain(..).flat_map(|packet| match packet.body {
+                Body::Gateway { responses, .. } => responses.owned().collect(),
+                _ => Vec::new(),
+            });
+            let eras = responses
+                .flat_map(|it| if let Outcome::Push(push) = it.outcome { push.eras } else { vec![] });
+            Vec::from_iter(eras.map(|era| era.0))
+        };
+        assert_eq!(push(1, &[3, 5]), [3, 5]);
+        assert_eq!(push(1, &[5]), [0; 0]);
+        assert_eq!(push(2, &[]), [3, 5]);
+        assert_eq!(push(1, &[8]), [3, 5, 8]);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! The part of the books that backups, restores and recoveries leave behind. No task reads it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,16 @@ pub(crate) enum Note {
     Born(Vec<CellId>),
 }
 
+impl Note {
+    fn era(&self) -> Option<Era> {
+        match *self {
+            Note::Heard { at, .. } => Some(Era::of(at.term)),
+            Note::Fence(_, era) | Note::Release(era) => Some(era),
+            Note::Cut(_) | Note::Restore(_) | Note::Born(_) => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Notes {
     pub cut: u64,
@@ -35,6 +45,9 @@ pub(crate) struct Notes {
     /// It has never dealt with any other cell that is older than itself.
     pub elders: Option<Vec<CellId>>,
     peers: BTreeMap<CellId, Acquaintance>,
+    /// Every era that has been noted, except the first. They are stored after the books.
+    #[serde(skip)]
+    eras: BTreeSet<Era>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,11 +79,23 @@ impl Notes {
 
     /// The highest of any cell, this one and [`CellId::NUMBERING`] included.
     pub fn last_era(&self) -> Era {
-        self.peers.values().map(|peer| peer.era).fold(self.released, Era::max)
+        self.eras.last().copied().unwrap_or_default()
+    }
+
+    /// Numbers may have skipped for any of them, so a listener's cursor may follow one though its task was lost.
+    pub fn eras(&self) -> &BTreeSet<Era> {
+        &self.eras
+    }
+
+    /// Takes the eras that were stored after the books. Without those, only the latest of each cell are known.
+    pub(super) fn recall(&mut self, stored: BTreeSet<Era>) {
+        let latest = self.peers.values().map(|peer| peer.era).chain([self.released]);
+        self.eras = latest.chain(stored).filter(|&era| era > Era(0)).collect();
     }
 
     /// Nothing here ever goes back, so an order that comes twice, or late, does no harm.
     fn enter(&mut self, note: Note) {
+        self.eras.extend(note.era().filter(|&era| era > Era(0)));
         match note {
             Note::Cut(number) => self.cut = self.cut.max(number),
             Note::Heard { from, at } => {
