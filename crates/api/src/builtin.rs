@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 
 use self::OnCancel::{EndsCall, FindsNothing, Refused};
 use self::Start::{FromNode, FromOperator, Scheduled};
-use crate::host::{Call, Effects, Host, MAX_OBJECT_BYTES, Origin, Rejection, Timer};
+use crate::host::{Call, Effects, Host, LIST_REPEAT, MAX_OBJECT_BYTES, Origin, Rejection, Timer};
 use crate::outside::calls;
 use crate::{Error, Handlers, Result, TimerHandle, Tx};
 use crate::{accounts, channels, code, encoding, events, mend, reject, timers};
@@ -36,6 +36,9 @@ const ALL: &[(&str, Start, Run)] = &[
         Tx::attempt(handlers, call, host, |tx| tx.sweep(str::from_utf8(call.args)?))
     }),
     (events::FORWARD, Scheduled(Refused), |it| it.run(events::forward)),
+    (LIST_REPEAT, FromOperator, |Attempt { handlers, call, host }| {
+        Tx::attempt(handlers, call, host, |tx| events::list_repeat(tx))
+    }),
     (events::RELIST_KEYS, Scheduled(Refused), |it| it.run(events::relist_keys)),
     (events::TRIM, Scheduled(Refused), |it| it.run(events::trim)),
     (events::UNLIST_BATCHES, Scheduled(Refused), |it| it.run(events::unlist_batches)),

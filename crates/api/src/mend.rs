@@ -1,4 +1,5 @@
-//! Taking up work that format 7 left undone. There an operator could cancel the runtime's own timers.
+//! Taking up work that format 7 left undone. There an operator could cancel the runtime's own timers, and
+//! readers' batches were on no list.
 //!
 //! No task can search the world, so an operator names the objects. Mending one that is sound does no harm.
 
@@ -6,7 +7,7 @@ use serde::Deserialize;
 
 use crate::channels::{self, Channel};
 use crate::collections::given_name;
-use crate::host::Access;
+use crate::host::{Access, SESSION_KIND};
 use crate::outside::calls;
 use crate::{Key, Need, Object, Result, Tx, accounts, code, events, reject};
 
@@ -16,7 +17,7 @@ pub const MEND: &str = "$mend";
 /// It is given the object's name.
 type Mender = fn(&Tx<'_>, &str) -> Result<()>;
 
-const MENDERS: [(&str, Mender); 7] = [
+const MENDERS: [(&str, Mender); 9] = [
     (accounts::KIND, accounts::mend),
     (calls::KIND, calls::mend),
     (Channel::KIND, |tx, name| tx.mend_channel(name)),
@@ -24,6 +25,8 @@ const MENDERS: [(&str, Mender); 7] = [
     (events::KEYS_KIND, events::mend_keys),
     (events::OUTBOX_KIND, events::mend_outbox),
     (events::PART_KIND, events::mend_part),
+    (accounts::OPERATOR_ID_KIND, events::mend_read_id),
+    (SESSION_KIND, events::mend_session),
 ];
 
 #[derive(Deserialize)]

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use unzoned_api::Handlers;
+use unzoned_api::events::{Batch, Event};
 use unzoned_api::prelude::*;
 
 #[derive(Object, Serialize, Deserialize, Clone, Default)]
@@ -30,6 +31,7 @@ pub fn add_to(game: Handlers) -> Handlers {
         .operator(restockers)
         .operator(is_being_erased)
         .operator(exits)
+        .operator(unlisted_batch)
         .watch(watch::anyone, |it: &Customer| it.notes)
 }
 
@@ -155,6 +157,12 @@ pub fn erase(tx: &mut Tx, account: String) -> Result<()> {
 #[task]
 pub fn is_being_erased(tx: &mut Tx, account: String) -> Result<bool> {
     tx.is_being_erased(account)
+}
+
+/// What a session or an id got from a read in format 7, which listed none.
+#[task]
+pub fn unlisted_batch(_: &mut Tx, key: String) -> Result<Batch<i64>> {
+    Ok(Batch { events: vec![Event { part: 8, number: 1, key, at_ms: 0, body: 0 }], more: 0 })
 }
 
 #[task]

@@ -8,6 +8,7 @@ use crate::collections::{MAX_PAGE_ENTRIES, SortedMap};
 use crate::host::{Access, TIMER_KIND};
 use crate::{Key, Need, Ref, Result, Tx, code, reject};
 
+pub(crate) const OPERATOR_ID_KIND: &str = "$operator_id";
 pub(crate) const EXPIRE_IDS: &str = "$expire_ids";
 /// The task by which an operator lists ids and timers from before the game tracked accounts. It takes their objects' `keys`.
 pub const TRACK_IDS: &str = "$track_ids";
@@ -18,7 +19,7 @@ const UNDATED: u64 = u64::MAX;
 
 /// The object that remembers one of an account's own ids for a task.
 pub fn key_of_id(account: &str, is_operator: bool, id: &str) -> Key {
-    Key::new(if is_operator { "$operator_id" } else { "$id" }, &format!("{}:{account}:{id}", account.len()))
+    Key::new(if is_operator { OPERATOR_ID_KIND } else { "$id" }, &format!("{}:{account}:{id}", account.len()))
 }
 
 /// By their keys, so none is listed twice. Each has the start of its period, by the account's [`IdClock`], and the period

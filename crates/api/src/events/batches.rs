@@ -7,11 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::Batch;
 use super::parts::{Emitter, Record, hash};
+use crate::accounts::OPERATOR_ID_KIND;
 use crate::collections::SortedMap;
-use crate::host::SESSION_KIND;
-use crate::{Key, Object, Ref, Result, Storable, Tx};
+use crate::host::{MAX_REPLY_BYTES, SESSION_KIND};
+use crate::{Key, Object, Ref, Result, Storable, Tx, encoding};
 
+/// A cell runs this in place of an operator's task whose `id` has committed, if the reply [`is_batch`].
+pub const LIST_REPEAT: &str = "$list_repeat";
 pub(crate) const UNLIST_BATCHES: &str = "$unlist_batches";
 /// How often a listed session is looked at, to see whether it has ended.
 const LISTED_MS: u64 = 600_000;
@@ -64,20 +68,37 @@ fn holders() -> SortedMap<String, ()> {
     SortedMap::of_kind("@holders", "all")
 }
 
-/// The read that is running is about to reply with these events.
+/// Whether the reply is, byte for byte, one that a read with events could have given.
+pub fn is_batch(reply: &[u8]) -> bool {
+    let is_as_encoded =
+        |batch| encoding::encode(&batch, "a batch", MAX_REPLY_BYTES).is_ok_and(|it| it == reply);
+    rmp_serde::from_slice::<Batch<rmpv::Value>>(reply)
+        .is_ok_and(|it| !it.events.is_empty() && is_as_encoded(it))
+}
+
+/// The read that is running is about to reply with these events. A build without tracking lists them too, for a later one.
 pub(super) fn list(tx: &Tx<'_>, topic: &str, events: &[(u64, Record)]) -> Result<()> {
-    let records = || events.iter().map(|(_, record)| record);
-    let emitters = records().filter_map(|(.., emitter)| emitter.as_ref().map(Emitter::hash));
-    let emitters = BTreeSet::from_iter(emitters.map(|hash| hash as u32));
-    let may_be_erased = !emitters.is_empty() || tx.handlers.accounts.are_tracked && !events.is_empty();
-    if !may_be_erased {
+    if events.is_empty() {
         return Ok(());
     }
+    let records = || events.iter().map(|(_, record)| record);
+    let emitters = records().filter_map(|(.., emitter)| emitter.as_ref().map(Emitter::hash));
+    let emitters = emitters.map(|hash| hash as u32).collect();
     let keys = records().map(|(key, ..)| hash(key) as u32).collect();
     let held = Held { seq: 0, topic: topic.into(), emitters, keys };
     if let Some(id) = tx.task_id() {
         held_by_ids().insert(tx, &id.as_str().into(), held.clone())?;
     }
+    list_in_session(tx, held)
+}
+
+/// The handler of [`LIST_REPEAT`].
+pub(crate) fn list_repeat(tx: &Tx<'_>) -> Result<()> {
+    let Some(id) = tx.task_id() else { return Ok(()) };
+    held_by_ids().get(tx, &id.as_str().into())?.map_or(Ok(()), |held| list_in_session(tx, held))
+}
+
+fn list_in_session(tx: &Tx<'_>, held: Held) -> Result<()> {
     let Some((session, seq)) = tx.sent_as() else { return Ok(()) };
     let (name, list) = (session.name(), Ref::<Batches>::named(session.name()));
     if tx.try_write(&list)?.is_none() {
@@ -142,4 +163,29 @@ pub(crate) fn forget_read_ids(
     }
     *after = page.next;
     Ok(after.is_none())
+}
+
+/// Forgets an operator's id if it has a batch that is on no list. Nothing tells whose events those are.
+pub(crate) fn mend_read_id(tx: &Tx<'_>, name: &str) -> Result<()> {
+    let id = Key::new(OPERATOR_ID_KIND, name);
+    if tx.reply_of(&id)?.is_some_and(|it| is_batch(&it))
+        && !held_by_ids().contains_key(tx, &id.as_str().into())?
+    {
+        tx.remove(&id)?;
+    }
+    Ok(())
+}
+
+/// Likewise withdraws such batches from a session.
+pub(crate) fn mend_session(tx: &Tx<'_>, name: &str) -> Result<()> {
+    let session = Key::new(SESSION_KIND, name);
+    let replies = tx.operators_replies(&session)?;
+    let mut seqs = Vec::from_iter(replies.iter().filter(|(_, it)| is_batch(it)).map(|&(seq, _)| seq));
+    if seqs.is_empty() || tx.sent_as().is_some_and(|(own, _)| own == session) {
+        return Ok(());
+    }
+    if let Some(list) = tx.try_read(Ref::<Batches>::named(name))? {
+        seqs.retain(|&seq| list.batches.iter().all(|held| held.seq != seq));
+    }
+    tx.withdraw_answers(&session, &seqs)
 }

@@ -7,7 +7,7 @@
 //! A task writes only the outbox, which is named after the key. So tasks with different keys share no object, and none
 //! waits for a part or a reader.
 
-mod batches;
+pub(crate) mod batches;
 mod erasure;
 mod outbox;
 mod parts;
@@ -17,7 +17,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::batches::{UNLIST_BATCHES, forget_read_ids, unlist_batches, withdraw_batches};
+pub(crate) use self::batches::{
+    UNLIST_BATCHES, forget_read_ids, list_repeat, mend_read_id, mend_session, unlist_batches,
+    withdraw_batches,
+};
 pub(crate) use self::erasure::{
     Found, KEYS_KIND, RELIST_KEYS, Search, UNLIST_KEY, mend_keys, relist_keys, unlist_key,
 };

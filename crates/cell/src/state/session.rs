@@ -253,6 +253,12 @@ impl Session {
         *count = left;
     }
 
+    /// Those of the committed tasks whose answers it holds.
+    pub fn replies(&self) -> impl Iterator<Item = (Seq, Bytes)> {
+        let first = self.next - self.answers.count;
+        (0..self.answers.count).filter_map(move |nth| Some((first + nth, self.answers.get(nth).ok()?)))
+    }
+
     /// Forgets these answers, though they may not have been acknowledged. Only an operator's are ever withdrawn.
     pub fn withdraw(&mut self, seqs: &[Seq]) {
         let Answers { count, encoded } = &mut self.answers;

@@ -158,14 +158,18 @@ async fn a_read_that_is_sent_again_gets_the_same_batch_until_an_account_in_that_
     assert_eq!(repeat().await["code"], "refused");
 }
 
-/// Returns how many events it got.
-async fn read_with_an_id(reader: &Client, read: &Value) -> usize {
+async fn send_with_an_id(client: &Client, task: &str, args: &Value, id: &str) -> Value {
     loop {
-        match reader.send(Call::new("$read_events", read).unwrap().with_id("monday")).await {
+        match client.send(Call::new(task, args).unwrap().with_id(id)).await {
             Err(error) if is_unavailable(&error) => {}
-            reply => return reply.unwrap().decode::<Value>().unwrap()["events"].as_array().unwrap().len(),
+            reply => return reply.unwrap().decode().unwrap(),
         }
     }
+}
+
+/// Returns how many events it got.
+async fn read_with_an_id(reader: &Client, read: &Value) -> usize {
+    send_with_an_id(reader, "$read_events", read, "monday").await["events"].as_array().unwrap().len()
 }
 
 #[tokio::test]
@@ -180,10 +184,8 @@ async fn a_reads_id_keeps_its_batch_until_an_account_in_that_is_erased() {
     assert_eq!(read_with_an_id(&reader, &read).await, 0);
 }
 
-/// A known bug: `journal/bugs/erased-event-stays-in-a-readers-session.md`.
 #[tokio::test]
-#[should_panic(expected = "a session has the event")]
-async fn known_bug_an_erasure_finds_a_batch_that_a_reader_got_by_repeating_an_id() {
+async fn an_erasure_finds_a_batch_that_a_reader_got_by_repeating_an_id() {
     let cluster = shop(&Payments::start(|_| None).await, &[]).await;
     let (reader, read) = read_an_event(&cluster).await;
     for _ in 0..2 {
@@ -193,10 +195,8 @@ async fn known_bug_an_erasure_finds_a_batch_that_a_reader_got_by_repeating_an_id
     assert!(!is_in_a_backup(&cluster, "stall of annabel").await, "a session has the event");
 }
 
-/// As the last. A build without tracking lists no batch of events that no player has emitted, and format 7 listed none at all.
 #[tokio::test]
-#[should_panic(expected = "a session has the event")]
-async fn known_bug_an_erasure_finds_a_batch_that_was_read_before_batches_were_listed() {
+async fn an_erasure_finds_a_batch_that_was_read_in_a_build_without_tracking() {
     let cluster = Cluster::new(SHOP);
     let start_with = async |variable| {
         let up = cluster.up_command(&["--nodes", "1", "--cells-per-node", "2"]);
@@ -216,4 +216,37 @@ async fn known_bug_an_erasure_finds_a_batch_that_was_read_before_batches_were_li
     start_with("SHOP_KEYED").await;
     erase(&cluster, account).await;
     assert!(!is_in_a_backup(&cluster, account).await, "a session has the event");
+}
+
+#[tokio::test]
+async fn a_repeat_of_a_reads_id_gets_its_batch_under_any_name_and_an_erasure_finds_that() {
+    let cluster = shop(&Payments::start(|_| None).await, &[]).await;
+    let (reader, read) = read_an_event(&cluster).await;
+    assert_eq!(read_with_an_id(&reader, &read).await, 1);
+    let other = Client::open(cluster.options(0, "dev-operator:reader")).await.unwrap();
+    let reply = send_with_an_id(&other, "erase", &json!({"account": "bertrand"}), "monday").await;
+    assert_eq!(reply["events"][0]["key"], "stall of annabel");
+    erase(&cluster, "annabel").await;
+    assert!(!is_in_a_backup(&cluster, "stall of annabel").await, "a session has the event");
+}
+
+#[tokio::test]
+async fn mend_removes_the_batches_that_are_on_no_list_and_no_other_reply() {
+    let cluster = shop(&Payments::start(|_| None).await, &[]).await;
+    let (reader, read) = read_an_event(&cluster).await;
+    read_with_an_id(&reader, &read).await;
+    let operator = async || Client::open(cluster.options(0, "dev-operator:old")).await.unwrap();
+    let (old, other) = (operator().await, operator().await);
+    send_with_an_id(&old, "unlisted_batch", &json!({"key": "stall of bertrand"}), "sunday").await;
+    send_with_an_id(&other, "is_being_erased", &json!({"account": "cy"}), "saturday").await;
+    assert!(is_in_a_backup(&cluster, "stall of bertrand").await);
+
+    let script = r#"for kind in '$operator_id' '$s'; do
+        "$0" export --cluster "$1" --kind $kind | "$0" mend --cluster "$1" --as op || exit
+    done"#;
+    Program::new(["sh", "-c", script, SHOP, cluster.dir().to_str().unwrap()]).succeeds().await;
+    assert!(!is_in_a_backup(&cluster, "stall of bertrand").await, "a batch is still on no list");
+    let ids = export(&cluster, "$operator_id").await;
+    assert!(ids.contains("monday") && ids.contains("saturday"), "{ids}");
+    assert!(!call::<bool>(&old, "is_being_erased", json!({"account": "cy"})).await);
 }

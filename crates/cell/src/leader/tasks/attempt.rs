@@ -166,6 +166,10 @@ impl Host for Attempt<'_> {
         Session::acknowledged_in(session)
     }
 
+    fn operators_replies_in(&self, session: &Value) -> Option<Vec<(Seq, bytes::Bytes)>> {
+        Some(Session::from_value(session).filter(|it| it.identity.operator)?.replies().collect())
+    }
+
     fn without_answers(&self, session: &Value, seqs: &[Seq]) -> Option<Value> {
         let mut session = Session::from_value(session)?;
         session.withdraw(seqs);
