@@ -14,10 +14,25 @@ An alarm's tries and its reach share a byte, so one that was put off no longer r
 
 An alarm that has been tried, and yet is not due for over 30 s, rings early too. That costs nothing while clocks are right.
 
+A replica notices when its wall clock jumps against the steady one (`cell/src/leader/clock_jumps.rs`). A timer marks the stretch that it skips for such a jump, and keeps up to 256 of those, where it keeps only four of any other sort.
+
+These were considered, and not built.
+
+- To keep the earliest stretch helps only a timer that has never met an outage, and only until the right clock reaches the second.
+- To keep more of every sort would make timers larger under overload, when each run is late and skips a stretch.
+
+## What it cost
+
+Each jump that a timer meets adds 20 bytes to it, for good unless the clock comes back. Nothing changes while clocks are not stepped.
+
 ## What is left
 
-The steps. To keep the earliest stretch would help only a timer that has never met an outage, and to keep all has no bound. Nothing was built for it.
+Steps that no running node has seen: more than four restarts or failovers, each to a clock that is further ahead. Or a timer that has met over 256 jumps.
+
+No fix is possible in a timer of bounded size. To the next node, such a step is just like an outage, of which a timer may meet any number. If it forgets a stretch, it cannot tell those times from ones for which it has run.
+It must then wait through them, or risk running twice for one due time, which the guarantees forbid.
 
 ## Tests
 
-`a_timer_that_was_put_off_under_a_wrong_clock_comes_back_when_that_is_put_right` failed before the fix. `known_bug_a_timer_comes_back_from_a_clock_that_went_ahead_in_six_steps` is expected to fail.
+`a_timer_that_was_put_off_under_a_wrong_clock_comes_back_when_that_is_put_right` failed before the fix. `a_timer_ticks_on_when_a_clock_that_went_ahead_in_six_steps_is_put_right` runs on a real node.
+`known_bug_a_timer_comes_back_from_six_steps_that_no_node_has_seen` is expected to fail.

@@ -24,18 +24,22 @@ These were considered, and not built.
 - Ending the sessions that have the event cuts off a reader that is only slow.
 - Waiting for those sessions lets an idle reader keep the account locked.
 
-## What it does not cover
+## Batches that were on no list
 
-Two sorts of batch are on no list. Each goes with its reader's next task, or with its session.
+The author of the fix found three sorts that it missed.
 
-- One that was read before the upgrade, or by a build without tracking if no player emitted any of it. A session stores no task's name with an answer, so `mend` could not tell it from other replies. `known_bug_an_erasure_finds_a_batch_that_was_read_before_batches_were_listed` shows the second way.
-- One that a reader got by repeating an `id`. No handler runs for that: `known_bug_an_erasure_finds_a_batch_that_a_reader_got_by_repeating_an_id`.
+| the batch | cause | fix |
+|---|---|---|
+| came by repeating an `id` | No handler runs for a repeat | If an operator's repeat has a batch for its reply, the cell runs `$list_repeat`, which lists the session with the id's hashes. It goes by the reply, since a repeat may name any task |
+| was read in a build without tracking | That listed only events that a tracked player had emitted | Every batch is listed |
+| was read before the upgrade | Format 7 listed none | `mend` takes operators' ids and sessions, and removes each unlisted reply that is byte for byte a batch |
 
-An `id` whose read was of the first sort keeps its reply for good, as that of any operator's task does.
+We had thought that `mend` could not tell a batch from other replies, since a session stores no task's name. Its form is enough, unless a game's own task for operators replies with that very type.
+`mend` does not list such a batch for a later erasure: it has no emitters, and its account may be erased already. No task can search the world, so this step needs the operator, as `track-ids` does.
 
 ## What it cost
 
-In a game that tracks accounts, a read with events writes one more object. A session's first such read also needs the list of all of them, and sets a timer. An erasure takes one more step for each two listed sessions, and at least one.
+A read with events writes one more object. A session's first such read also needs the list of all of them, and sets a timer. An erasure takes one more step for each two listed sessions, and at least one.
 It takes one more for each 128 reads that had an `id`, and at least one.
 A reader of one's own may meet `refused`, if it loses an answer and an erasure comes before its repeat.
 
@@ -43,6 +47,7 @@ A reader of one's own may meet `refused`, if it loses an answer and an erasure c
 
 `an_erasure_takes_its_event_out_of_the_last_batches_of_readers_that_have_stopped_and_they_can_go_on` and `a_read_that_is_sent_again_gets_the_same_batch_until_an_account_in_that_is_erased` run on a real node. Both fail without the fix.
 `a_reads_id_keeps_its_batch_until_an_account_in_that_is_erased` is for ids.
+`an_erasure_finds_a_batch_that_a_reader_got_by_repeating_an_id` and `an_erasure_finds_a_batch_that_was_read_in_a_build_without_tracking` failed before their fixes. `mend_removes_the_batches_that_are_on_no_list_and_no_other_reply` is for the third sort.
 
 ## Attempts to break it
 

@@ -36,6 +36,18 @@ A machine cannot tell how long ago another did something, except by their wall c
 So an id may be kept too long. The time for which a machine was off looks just like a jump of its clock, and we chose safety. So a tick that ends on a node that has just started counts little, unless it began in the same boot.
 And once the spare ticks are used, each move costs a short tick. With a failover every 1.1 s, an id of 32 s lives for 36.2 s.
 
+### Why neither can be fixed
+
+Both are a choice between two runs that no node can tell apart. In each, to be on time in the first run is to forget an id early in the second, and a retry would then commit twice.
+
+| the id is late | the twin, in which it is still young |
+|---|---|
+| All machines were off for a period | All were rebooted at once, and their clocks were put forward by a period. Disks, etcd and every clock read the same |
+| Each tick ends on another node, whose clock is further ahead | The timer moved sooner after each tick began, and the next clock was that much further ahead. The new node reads the same stored tick and the same wall clock |
+
+The first needs a witness that stays up, and there is none. The second holds for what a task can read today. A replica could also note its own uptime when it applies each tick, and so measure a failover's tick by itself.
+That takes memory on every follower for each account with ids, and does not help when the account has moved to another cell, or the node has restarted. It would only narrow a delay of a few thirty-seconds of the period, so it was not built.
+
 ## What it cost
 
 An account with ids stores two more numbers, and two for each recent move. One whose timer has moved twice within a period runs 16 times as many ticks, but at most ten a second. An id that is listed away from the timer's machine is written twice.

@@ -22,17 +22,36 @@ The `gap` of a restore comes with the next message, as that of a recovery does.
 
 `a_listener_that_hears_nothing_in_a_restored_world_keeps_the_cursors_of_the_one_before`.
 
+## The trail
+
+A listener that had had an entry of that channel or inbox in the middle world still missed the newer backup's messages, with `missed` 0.
+[The lineage](recovery-hides-a-standbys-messages.md) shows that its cursor is foreign, but not where the two histories parted. Only the client knows that: it is where its cursor stood before it jumped.
+
+So all three clients keep a *trail*: for each cursor, the last 8 numbers from which it jumped far ahead. They send it with `listen`. A gateway takes a foreign cursor back to the highest of those that is of its own history (`api/src/numbering.rs`).
+Nothing new is sent to clients, and one that has seen no jump sends what it did before.
+
+The TypeScript and C# clients have the trail inside their cursors. In Rust, a new field of `Cursors` would break programs that build or match one. So a session keeps a trail by itself, and `Since::Trail` carries it to the next client.
+
+We first meant to move any cursor to the highest such number, also forwards, so that a return to the middle world would repeat nothing. But a busy channel can count up to a number that another world gave, and the listener would then pass over messages.
+
+A client that has met a restore or a recovery stores up to 8 more numbers for each cursor. A listener that has left and joined a channel in the middle world gets what is kept of its earlier membership again, as after any lost leave.
+
+`a_listener_that_has_had_messages_after_an_older_backup_gets_what_only_a_newer_one_has_and_only_once` runs the Rust client through three restores. `a_trail_gets_exactly_what_its_world_lacked_whichever_backup_that_was_made_of` tests the gateway, and three transcripts test each client.
+
 ## What is left
 
-A listener that has had an entry of that channel or inbox in the middle world, or `listening`, still misses the newer backup's messages with `missed` 0: `known_bug_a_listener_that_has_had_a_message_after_an_older_backup_learns_of_what_a_newer_one_has`.
-[The lineage](recovery-hides-a-standbys-messages.md) shows that its cursor is foreign, but not where the two histories parted. If one backup is restored twice, the last world and the cursor are exactly the same, and nothing has been missed. So no gateway can answer both rightly.
+A listener without a trail still misses those messages: `known_bug_a_listener_without_a_trail_that_has_had_a_message_after_an_older_backup_learns_of_what_a_newer_one_has`. That is a client built at 298533c1, or a program that stores only the numbers, as `Since::Cursors` does.
+
+No node can fix that. Take two runs: the middle world is made of the older backup, or of the newer one. The last world and the cursor are exactly the same in both. In the first, the listener has missed messages, and in the second it has had them all.
 
 | option | why not |
 |---|---|
 | Count all of the backup's entries as missed | Built in 975de5b7. It reports losses that did not happen whenever one backup is restored twice, which `listeners_and_readers_miss_nothing_in_a_cluster_that_has_stood_by_since_before_the_last_restore` forbids |
 | Send them all again | They would come twice in that same case |
 | Put the parting point into the numbers | 53 bits have no room for it beside the start |
-| A mark in the cursors | It would be exact, but only for new clients. It was not built |
+| Hide it in the cursor of a made-up channel | Old clients would show that channel to the game |
+
+A listener that began with `listening` in the middle world does not get them either. It had asked only for what is sent from then on.
 
 ## Attempts to break it
 

@@ -26,10 +26,18 @@ A cursor of this history is taken for a foreign one if it is over a million numb
 
 `a_cursor_of_another_history_gets_all_of_this_worlds_own_messages_whether_it_is_higher_or_lower`. With the old guess put back it fails: the channel's message never comes.
 
-## What is left
+## Recoveries that the map lacks
 
-After a recovery that the map lacks, as without etcd, only the latest is known. A cursor between the map's last start and that one may be of a lost recovery, and is taken for this history's: `known_bug_a_cursor_of_another_history_gets_this_worlds_messages_after_a_recovery_that_the_map_lacks`.
-We first took it for a foreign one, which brought [inbox-comes-again](inbox-comes-again.md) back. The cure is for cells to keep all their eras, and push them. It was not built.
+Without etcd, a gateway knew only the latest recovery. So it took any cursor between the map's last start and that one for this history's, since it might be of a lost recovery, and the messages were hidden again. The author of the fix found that.
+To take such a cursor for a foreign one had brought [inbox-comes-again](inbox-comes-again.md) back.
+
+Now each cell keeps every era that it has noted (`cell/src/state/books/notes.rs`), and pushes them all with a feed's first push and after each new one. The guess is gone.
+
+The eras follow the books in a checkpoint, and are left out if there are none. A checkpoint without them gives the latest of each cell. A push's list is one zero byte if it is empty, as its single era was. So nothing changes in a world that has never been recovered.
+
+One case has changed sides. If a restored world is recovered twice without etcd, and the second survivors never heard of the first recovery, a cursor of the first is like a foreign one in every way. Its holder gets that world's kept messages again, unless it keeps [a trail](later-backup-hides-messages.md#the-trail).
+
+`a_cursor_of_another_history_gets_this_worlds_messages_after_a_recovery_that_the_map_lacks` failed before. `a_gateway_is_told_of_all_eras_at_first_and_after_each_new_one` and `a_checkpoint_keeps_every_era_and_one_from_before_they_were_listed_has_the_latest` test the cell's part.
 
 ## Attempts to break it
 

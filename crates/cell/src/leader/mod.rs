@@ -17,6 +17,7 @@
 //!
 //! This file and [`inbox`] hand each input to the rooms that it concerns.
 
+mod clock_jumps;
 mod commit;
 mod context;
 mod inbox;

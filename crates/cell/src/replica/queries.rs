@@ -39,7 +39,7 @@ struct Committing {
 impl Replica {
     /// The reply comes with a later poll. `ticket` must differ from that of every query that is unanswered.
     pub fn handle_query(&mut self, now: Now, ticket: u64, query: Query) {
-        self.cx.now = now;
+        self.cx.set_now(now);
         let is_crowded = self.queries.committing.len() >= MAX_UNDER_WAY;
         let reply = if is_crowded { Some(self.later()) } else { self.answer(ticket, query) };
         self.cx.output.replies.extend(reply.map(|reply| (ticket, reply)));

@@ -81,6 +81,20 @@ async fn a_timer_ticks_on_when_a_clock_that_was_ahead_is_put_right_with_or_witho
 }
 
 #[tokio::test]
+async fn a_timer_ticks_on_when_a_clock_that_went_ahead_in_six_steps_is_put_right() {
+    let world = World::start(1).await;
+    within(world.player().await.call::<(), _>("start_ticks", &json!({}))).await.unwrap();
+    for years in 1..=6 {
+        let landed_ms = (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + (years * YEAR_S) as u64) * 1000;
+        set_clock(&world, years * YEAR_S).await;
+        let player = world.player().await;
+        until(async || count(&player).await >= landed_ms).await;
+    }
+    set_clock(&world, 0).await;
+    await_a_tick(&world, false).await;
+}
+
+#[tokio::test]
 async fn a_dead_nodes_player_drops_and_leaves_though_the_clock_has_gone_back_since_its_login() {
     let mut world = World::start_with(1, |config| config.cluster_name = crate::game::WITH_HOOKS.into()).await;
     set_clock(&world, YEAR_S).await;

@@ -100,6 +100,10 @@ fn fire(serving: &mut Serving, alarm: &Alarm, timer: Timer, now_ms: u64) -> Resu
     }
     serving.cx.counters.count(Event::TimersFired);
     let cancelled_itself = !matches!(serving.objects.get(key, Access::Write), Some(Some(_)));
+    let timer = match serving.cx.clock_jumps.landed_ms() {
+        Some(landed_ms) if landed_ms <= now_ms => timer.after_jump(landed_ms),
+        _ => timer,
+    };
     let next =
         timer.after_run(now_ms, verdict.as_ref(), serving.runner.logic.hooks()).filter(|_| !cancelled_itself);
     store(serving, key, next);
