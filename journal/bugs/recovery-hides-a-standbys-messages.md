@@ -33,11 +33,11 @@ To take such a cursor for a foreign one had brought [inbox-comes-again](inbox-co
 
 Now each cell keeps every era that it has noted (`cell/src/state/books/notes.rs`), and pushes them all with a feed's first push and after each new one. The guess is gone.
 
-The eras follow the books in a checkpoint, and are left out if there are none. A checkpoint without them gives the latest of each cell. A push's list is one zero byte if it is empty, as its single era was. So nothing changes in a world that has never been recovered.
+A checkpoint stores the replaced eras as peers with ids that no cell has, so its layout is the same. We first put them after the books, where a checkpoint has its marks and its digest. A push's list is one zero byte if it is empty, as its single era was. So nothing changes in a world that has never been recovered.
 
 One case has changed sides. If a restored world is recovered twice without etcd, and the second survivors never heard of the first recovery, a cursor of the first is like a foreign one in every way. Its holder gets that world's kept messages again, unless it keeps [a trail](later-backup-hides-messages.md#the-trail).
 
-`a_cursor_of_another_history_gets_this_worlds_messages_after_a_recovery_that_the_map_lacks` failed before. `a_gateway_is_told_of_all_eras_at_first_and_after_each_new_one` and `a_checkpoint_keeps_every_era_and_one_from_before_they_were_listed_has_the_latest` test the cell's part.
+`a_cursor_of_another_history_gets_this_worlds_messages_after_a_recovery_that_the_map_lacks` failed before. `a_gateway_is_told_of_all_eras_at_first_and_after_each_new_one` and `a_checkpoint_keeps_every_era_and_takes_none_for_a_peer` test the cell's part.
 
 ## Attempts to break it
 

@@ -95,21 +95,12 @@ impl Books {
     }
 
     pub fn encode(&self) -> Bytes {
-        let encoded = match self.notes.eras() {
-            eras if eras.is_empty() => postcard::to_stdvec(&(FORMAT, self)),
-            eras => postcard::to_stdvec(&(FORMAT, self, eras)),
-        };
-        encoded.expect("the books are plain data").into()
+        postcard::to_stdvec(&(FORMAT, self)).expect("the books are plain data").into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Books, Damaged> {
         let bytes = format::strip("the checkpoint", bytes)?;
-        let damaged = |error| Damaged(format!("the checkpoint: {error}"));
-        let (mut books, rest) = postcard::take_from_bytes::<Books>(bytes).map_err(damaged)?;
-        let eras =
-            if rest.is_empty() { Default::default() } else { postcard::from_bytes(rest).map_err(damaged)? };
-        books.notes.recall(eras);
-        Ok(books)
+        postcard::from_bytes(bytes).map_err(|error| Damaged(format!("the checkpoint: {error}")))
     }
 
     pub fn tenure(&self, key: &Key) -> Tenure {

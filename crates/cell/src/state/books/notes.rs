@@ -1,6 +1,7 @@
 //! The part of the books that backups, restores and recoveries leave behind. No task reads it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +38,7 @@ impl Note {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredNotes", into = "StoredNotes")]
 pub(crate) struct Notes {
     pub cut: u64,
     /// While the cell's term is of a later era than this, it is *held*: it runs nothing, and has no mail.
@@ -45,9 +47,46 @@ pub(crate) struct Notes {
     /// It has never dealt with any other cell that is older than itself.
     pub elders: Option<Vec<CellId>>,
     peers: BTreeMap<CellId, Acquaintance>,
-    /// Every era that has been noted, except the first. They are stored after the books.
-    #[serde(skip)]
+    /// Every era that has been noted, except the first.
     eras: BTreeSet<Era>,
+}
+
+/// The format has no field for the eras that others have replaced, so those are among the peers, under [`SPARE_IDS`].
+#[derive(Serialize, Deserialize)]
+struct StoredNotes {
+    cut: u64,
+    released: Era,
+    restore: Option<Restore>,
+    elders: Option<Vec<CellId>>,
+    peers: BTreeMap<CellId, Acquaintance>,
+}
+
+/// No cell has one of these.
+const SPARE_IDS: Range<u32> = 1 << 31..CellId::NUMBERING.0;
+
+impl StoredNotes {
+    fn eras(&self) -> BTreeSet<Era> {
+        self.peers.values().map(|peer| peer.era).chain([self.released]).filter(|&era| era > Era(0)).collect()
+    }
+}
+
+impl From<Notes> for StoredNotes {
+    fn from(Notes { cut, released, restore, elders, peers, eras }: Notes) -> StoredNotes {
+        let mut stored = StoredNotes { cut, released, restore, elders, peers };
+        let latest = stored.eras();
+        let replaced = eras.difference(&latest).map(|&era| Acquaintance { era, ..Acquaintance::default() });
+        stored.peers.extend(SPARE_IDS.map(CellId).zip(replaced));
+        stored
+    }
+}
+
+impl From<StoredNotes> for Notes {
+    fn from(stored: StoredNotes) -> Notes {
+        let eras = stored.eras();
+        let StoredNotes { cut, released, restore, elders, mut peers } = stored;
+        peers.retain(|cell, _| !SPARE_IDS.contains(&cell.0));
+        Notes { cut, released, restore, elders, peers, eras }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,12 +124,6 @@ impl Notes {
     /// Numbers may have skipped for any of them, so a listener's cursor may follow one though its task was lost.
     pub fn eras(&self) -> &BTreeSet<Era> {
         &self.eras
-    }
-
-    /// Takes the eras that were stored after the books. Without those, only the latest of each cell are known.
-    pub(super) fn recall(&mut self, stored: BTreeSet<Era>) {
-        let latest = self.peers.values().map(|peer| peer.era).chain([self.released]);
-        self.eras = latest.chain(stored).filter(|&era| era > Era(0)).collect();
     }
 
     /// Nothing here ever goes back, so an order that comes twice, or late, does no harm.

@@ -299,15 +299,15 @@ fn writing_a_lent_object_is_a_broken_invariant() {
 }
 
 #[test]
-fn a_checkpoint_keeps_every_era_and_one_from_before_they_were_listed_has_the_latest() {
+fn a_checkpoint_keeps_every_era_and_takes_none_for_a_peer() {
     use crate::Era;
     let mut world = World::new();
     for note in [Note::Fence(B, Era(3)), Note::Fence(B, Era(7)), Note::Release(Era(4)), Note::Release(Era(5))]
     {
         world.apply(A, Op::Note(note));
     }
-    let eras_in =
-        |bytes: &[u8]| Vec::from_iter(Books::decode(bytes).unwrap().notes().eras().iter().map(|era| era.0));
-    assert_eq!(eras_in(&world.books[0].encode()), [3, 4, 5, 7]);
-    assert_eq!(eras_in(&postcard::to_stdvec(&(FORMAT, &world.books[0])).unwrap()), [5, 7]);
+    let restarted = Books::decode(&world.books[0].encode()).unwrap();
+    assert_eq!(Vec::from_iter(restarted.notes().eras().iter().map(|era| era.0)), [3, 4, 5, 7]);
+    assert_eq!(Vec::from_iter(restarted.notes().peers()), [B]);
+    assert_eq!(restarted, world.books[0]);
 }
