@@ -456,6 +456,7 @@ mod tests {
     fn a_gateway_is_told_of_all_eras_at_first_and_after_each_new_one() {
         let (mut bench, mut publisher) = (Bench::new(A), Publisher::new(Arc::new(Handlers::new()), 1));
         let mut push = |node, fences: &[u64]| {
+            bench.cx.now.time = bench.cx.now.time + PASS_INTERVAL;
             fences.iter().for_each(|&era| bench.objects.draft.record(Op::Note(Note::Fence(B, Era(era)))));
             let from = Connection { gateway: GatewayId { node: NodeId(node), shard: 0 }, number: 1 };
             let orders = Orders { round: Round(1), confirms: 0, orders: Vec::new() };
