@@ -27,14 +27,15 @@ The `gap` of a restore comes with the next message, as that of a recovery does.
 A listener that had had an entry of that channel or inbox in the middle world still missed the newer backup's messages, with `missed` 0.
 [The lineage](recovery-hides-a-standbys-messages.md) shows that its cursor is foreign, but not where the two histories parted. Only the client knows that: it is where its cursor stood before it jumped.
 
-So all three clients keep a *trail*: for each cursor, the last 8 numbers from which it jumped far ahead. They send it with `listen`. A gateway takes a foreign cursor back to the highest of those that is of its own history (`api/src/numbering.rs`).
+So all three clients keep a *trail*: for each cursor, its last 8 far jumps. They send it with `listen`. A gateway takes a foreign cursor back to the furthest place of its own history from which it jumped (`api/src/numbering.rs`).
 Nothing new is sent to clients, and one that has seen no jump sends what it did before.
 
 The TypeScript and C# clients have the trail inside their cursors. In Rust, a new field of `Cursors` would break programs that build or match one. So a session keeps a trail by itself, and `Since::Trail` carries it to the next client.
 
-We first meant to move any cursor to the highest such number, also forwards, so that a return to the middle world would repeat nothing. But a busy channel can count up to a number that another world gave, and the listener would then pass over messages.
+The first form had only the numbers before the jumps. But a cursor that is over a million numbers into a lost stretch looks foreign, and would have got the backup's messages again. Where its jump landed tells its branch.
+We also meant to move any cursor to the furthest such place, also forwards, so that a return to the middle world would repeat nothing. But a busy channel can count up to a number that another world gave, and the listener would then pass over messages.
 
-A client that has met a restore or a recovery stores up to 8 more numbers for each cursor. A listener that has left and joined a channel in the middle world gets what is kept of its earlier membership again, as after any lost leave.
+A client that has met a restore or a recovery stores up to 16 more numbers for each cursor. A listener that has left and joined a channel in the middle world gets what is kept of its earlier membership again, as after any lost leave.
 
 `a_listener_that_has_had_messages_after_an_older_backup_gets_what_only_a_newer_one_has_and_only_once` runs the Rust client through three restores. `a_trail_gets_exactly_what_its_world_lacked_whichever_backup_that_was_made_of` tests the gateway, and three transcripts test each client.
 

@@ -1,10 +1,12 @@
-// Where the cursors stood before their far jumps. If a restored world is given up for another backup, nothing else tells how far
+// The far jumps that the cursors have made. If a restored world is given up for another backup, nothing else tells how far
 // the client had got.
 
-/** For the inbox and each channel, the numbers from which its cursor has jumped far ahead. The oldest comes first. */
+type Jump = [from: number, to: number];
+
+/** For the inbox and each channel, the far jumps of its cursor. The oldest comes first. */
 export interface Trail {
-  inbox?: number[];
-  channels?: { [channel: string]: number[] };
+  inbox?: Jump[];
+  channels?: { [channel: string]: Jump[] };
 }
 
 /** The jump of any restore or recovery is longer. */
@@ -13,7 +15,7 @@ const MAX_JUMPS = 8;
 
 /** Where a channel is `undefined`, it is the inbox. */
 export class Jumps {
-  #jumps = new Map<string | undefined, number[]>();
+  #jumps = new Map<string | undefined, Jump[]>();
 
   /** Takes what the trail has of the inbox and of these channels. */
   constructor({ inbox, channels = {} }: Trail = {}, kept: string[] = []) {
@@ -30,8 +32,9 @@ export class Jumps {
   }
 
   note(channel: string | undefined, from: number, to: number): void {
-    if (to - from <= FAR) return;
-    this.#jumps.set(channel, [...(this.#jumps.get(channel) ?? []), from].slice(-MAX_JUMPS));
+    if (Math.abs(to - from) <= FAR) return;
+    const jump: Jump = [from, to];
+    this.#jumps.set(channel, [...(this.#jumps.get(channel) ?? []), jump].slice(-MAX_JUMPS));
   }
 
   forget(channel: string): void {

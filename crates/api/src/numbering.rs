@@ -107,12 +107,18 @@ impl Skips {
 
     /// Where a foreign cursor goes on: at the furthest of its earlier places that is of this history. Without one, where this
     /// world's own numbers begin, if it is above that.
-    pub fn rewind(&self, cursor: u64, trail: &[u64], last: u64, lineage: &Lineage) -> Option<u64> {
-        if !self.is_foreign(cursor, last, lineage) {
+    pub fn rewind(&self, cursor: u64, trail: &[(u64, u64)], last: u64, lineage: &Lineage) -> Option<u64> {
+        let is_ours = |number| !self.is_foreign(number, last, lineage);
+        if is_ours(cursor) {
             return None;
         }
-        let parting = trail.iter().copied().filter(|&place| !self.is_foreign(place, last, lineage)).max();
-        parting.or_else(|| self.begin_below(cursor, lineage))
+        // A place is on the branch where the jump before it landed, however far it has come since.
+        let places = trail.iter().map(|&(from, _)| from).chain([cursor]);
+        let landings = [None].into_iter().chain(trail.iter().map(|&(_, to)| Some(to)));
+        let ours =
+            places.zip(landings).filter(|&(place, landing)| is_ours(place) || landing.is_some_and(is_ours));
+        let ours = BTreeSet::from_iter(ours.map(|(place, _)| place));
+        ours.last().copied().or_else(|| self.begin_below(cursor, lineage)).filter(|_| !ours.contains(&cursor))
     }
 
     fn begin_below(&self, cursor: u64, lineage: &Lineage) -> Option<u64> {

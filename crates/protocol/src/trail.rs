@@ -1,4 +1,4 @@
-//! Where a client's cursors stood before their far jumps.
+//! The far jumps that a client's cursors have made.
 //!
 //! A number of a restored world does not tell which backup that was made of. If the world is given up for another backup,
 //! only the client knows how far it had got before.
@@ -15,12 +15,12 @@ const FAR: u64 = 100_000;
 /// For each cursor, the latest so many are kept.
 const MAX_JUMPS: usize = 8;
 
-/// For the inbox and each channel, the numbers from which its cursor has jumped far ahead. The oldest comes first.
+/// For the inbox and each channel, from where to where its cursor has jumped. The oldest comes first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Trail {
-    pub inbox: Vec<u64>,
-    pub channels: BTreeMap<SmolStr, Vec<u64>>,
+    pub inbox: Vec<(u64, u64)>,
+    pub channels: BTreeMap<SmolStr, Vec<(u64, u64)>>,
 }
 
 impl Trail {
@@ -44,16 +44,16 @@ impl Trail {
 
     fn note_move(&mut self, cursors: &Cursors, channel: Option<&SmolStr>, to: u64) {
         let from = channel.map_or(cursors.inbox, |name| cursors.channels.get(name).copied().unwrap_or(0));
-        if to.saturating_sub(from) > FAR {
+        if to.abs_diff(from) > FAR {
             let jumps =
                 channel.map_or(&mut self.inbox, |name| self.channels.entry(name.clone()).or_default());
-            jumps.push(from);
+            jumps.push((from, to));
             jumps.drain(..jumps.len().saturating_sub(MAX_JUMPS));
         }
     }
 
     /// A channel's, or else the inbox's.
-    pub fn of(&self, channel: Option<&SmolStr>) -> &[u64] {
+    pub fn of(&self, channel: Option<&SmolStr>) -> &[(u64, u64)] {
         channel.map_or(Some(&self.inbox), |name| self.channels.get(name)).map_or(&[], Vec::as_slice)
     }
 
@@ -62,8 +62,9 @@ impl Trail {
     }
 
     pub(crate) fn check(&self) -> Result<(), Malformed> {
-        let fits =
-            |(name, jumps): (&SmolStr, &Vec<u64>)| name.len() <= MAX_NAME_BYTES && jumps.len() <= MAX_JUMPS;
+        let fits = |(name, jumps): (&SmolStr, &Vec<(u64, u64)>)| {
+            name.len() <= MAX_NAME_BYTES && jumps.len() <= MAX_JUMPS
+        };
         if self.inbox.len() <= MAX_JUMPS
             && self.channels.len() <= MAX_CHANNELS
             && self.channels.iter().all(fits)
@@ -71,7 +72,7 @@ impl Trail {
             return Ok(());
         }
         Err(Malformed::new(format!(
-            "`trail` may have {MAX_JUMPS} numbers for the inbox and for each of {MAX_CHANNELS} channels, whose names \
+            "`trail` may have {MAX_JUMPS} jumps for the inbox and for each of {MAX_CHANNELS} channels, whose names \
              have {MAX_NAME_BYTES} bytes at most; drop the oldest, and a channel's at `left`"
         )))
     }

@@ -300,9 +300,9 @@ fn a_trail_may_be_partial_but_not_endless() {
         assert_eq!(Encoding::MessagePack.decode_client(&msgpack(&frame)), by_json);
         by_json
     };
-    let trail = Trail { inbox: vec![7], ..Trail::default() };
-    assert_eq!(listen(json!({"inbox": [7]})), Ok(ClientMessage::Listen { cursors: None, trail }));
-    let (long, wide) = (vec![1; 9], Value::from_iter((0..65).map(|n| (n.to_string(), vec![1]))));
+    let trail = Trail { inbox: vec![(7, 9)], ..Trail::default() };
+    assert_eq!(listen(json!({"inbox": [[7, 9]]})), Ok(ClientMessage::Listen { cursors: None, trail }));
+    let (long, wide) = (vec![(1, 2); 9], Value::from_iter((0..65).map(|n| (n.to_string(), json!([[1, 2]])))));
     for trail in [json!({"inbox": long}), json!({"channels": {"a": long}}), json!({"channels": wide})] {
         assert!(listen(trail).unwrap_err().message.contains("`trail` may have"));
     }

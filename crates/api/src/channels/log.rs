@@ -166,8 +166,8 @@ impl<T> Window<T> {
         self.skips.past(cursor.max(self.forgotten))
     }
 
-    /// Where a cursor of another history goes on. `trail` has earlier places of that cursor.
-    pub fn rewind(&self, cursor: u64, trail: &[u64], lineage: &Lineage) -> Option<u64> {
+    /// Where a cursor of another history goes on. `trail` has the far jumps that it has made.
+    pub fn rewind(&self, cursor: u64, trail: &[(u64, u64)], lineage: &Lineage) -> Option<u64> {
         self.skips.rewind(cursor, trail, self.last, lineage)
     }
 

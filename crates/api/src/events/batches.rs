@@ -187,5 +187,5 @@ pub(crate) fn mend_session(tx: &Tx<'_>, name: &str) -> Result<()> {
     if let Some(list) = tx.try_read(Ref::<Batches>::named(name))? {
         seqs.retain(|&seq| list.batches.iter().all(|held| held.seq != seq));
     }
-    tx.withdraw_answers(&session, &seqs)
+    if seqs.is_empty() { Ok(()) } else { tx.withdraw_answers(&session, &seqs) }
 }

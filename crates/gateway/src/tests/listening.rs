@@ -429,7 +429,7 @@ fn a_cursor_of_another_history_gets_all_of_this_worlds_own_messages_whether_it_i
     }
 }
 
-fn trail(inbox: &[u64], b: &[u64]) -> Trail {
+fn trail(inbox: &[(u64, u64)], b: &[(u64, u64)]) -> Trail {
     Trail { inbox: inbox.into(), channels: [("b".into(), b.into())].into() }
 }
 
@@ -446,7 +446,8 @@ fn a_trail_gets_exactly_what_its_world_lacked_whichever_backup_that_was_made_of(
             let mut scene = scene_of_a_backup();
             scene.commit(|tx| tx.send("b", "new").and(tx.send_to("ann", "new")));
             let another = NOON - 9 * S;
-            let trail = trail(&[inbox, another], &[b, another]);
+            let trail =
+                trail(&[(inbox, another), (another + 1, middle)], &[(b, another), (another + 1, middle)]);
             assert_eq!(scene.listen_with(middle, &[("b", middle)], trail), expected);
         }
     }
@@ -456,7 +457,7 @@ fn a_trail_gets_exactly_what_its_world_lacked_whichever_backup_that_was_made_of(
 fn a_trail_counts_for_nothing_while_the_cursors_are_of_this_history() {
     let mut scene = scene_of_a_backup();
     (0..3).for_each(|_| scene.commit(|tx| tx.send("b", "new").and(tx.send_to("ann", "new"))));
-    let (heard, trail) = (NOON + 2, trail(&[1, NOON + 3], &[0, NOON + 3]));
+    let (heard, trail) = (NOON + 2, trail(&[(1, NOON + 3), (NOON + 3, NOON + 5 * S)], &[(0, NOON + 5 * S)]));
     assert_eq!(scene.listen_with(heard, &[("b", heard)], trail), format!("{0}, b{0}", NOON + 3));
 }
 
@@ -465,7 +466,7 @@ fn a_forged_trail_opens_no_past() {
     let mut scene = Scene::new();
     scene.commit(|tx| tx.join("b", "bob").and(tx.send("b", "secret")).and(tx.join("b", "ann")).map(drop));
     scene.restore_at(NOON);
-    assert_eq!(scene.listen_with(1, &[("b", NOON + 5 * S)], trail(&[], &[0])), "gap to 1");
+    assert_eq!(scene.listen_with(1, &[("b", NOON + 5 * S)], trail(&[], &[(0, NOON + 5 * S)])), "gap to 1");
 }
 
 /// Ann has had a message in a world that was restored from an older backup, which lacks `b1` and `b2`. She keeps no trail.
@@ -492,6 +493,20 @@ fn a_cursor_of_the_backups_own_world_has_missed_nothing_though_the_backup_has_no
     scene.commit(|tx| tx.send("b", "new").and(tx.send_to("ann", "new")));
     let heard = scene.listen(lost, &[("b", lost)]);
     assert_eq!(heard, format!("0 missed to {NOON}, {new}, 0 missed to {NOON}, b{new}"));
+}
+
+#[test]
+fn a_trail_brings_nothing_again_to_a_listener_that_was_millions_of_messages_ahead_of_the_backup() {
+    let (landed, far, middle, new) = (NOON - 5 * S, NOON - 2 * S, NOON + 5 * S, NOON + 1);
+    for (cursor, jumps, back) in [
+        (far, &[(1, landed)][..], String::new()),
+        (middle, &[(1, landed), (far, middle)], format!("0 missed to {far}, ")),
+    ] {
+        let mut scene = scene_with_an_ancestor();
+        scene.commit(|tx| tx.send("b", "new"));
+        let heard = scene.listen_with(3, &[("b", cursor)], trail(&[], jumps));
+        assert_eq!(heard, format!("{back}0 missed to {NOON}, b{new}"));
+    }
 }
 
 #[test]
