@@ -77,6 +77,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [batch-mints-one-name](bugs/batch-mints-one-name.md) | In a batch, every insert was given the same name |
 | [batch-rolls-again](bugs/batch-rolls-again.md) | A drop of 10% came 1% of the time |
 | [batch-too-long-to-send](bugs/batch-too-long-to-send.md) | One batch made a log entry that no link would carry |
+| [bucket-follows-redirects](bugs/bucket-follows-redirects.md) | A bucket's redirect took the session token to another host |
 | [bucket-goes-through-a-proxy](bugs/bucket-goes-through-a-proxy.md) | Backups went to a proxy that the nodes' environment named |
 | [busy-channel-starves-the-rest](bugs/busy-channel-starves-the-rest.md) | Busy channels shut out a listener's other channels |
 | [busy-rolls-again](bugs/busy-rolls-again.md) | Under overload, a chance of 10% was 8% |
@@ -117,7 +118,9 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [erasure-misses-leftovers](bugs/erasure-misses-leftovers.md) | An erasure missed a removed topic's events, and a cancelled call |
 | [erasure-skips-on-erase](bugs/erasure-skips-on-erase.md) | An older build finished an erasure without `on_erase` |
 | [erasure-takes-others-events](bugs/erasure-takes-others-events.md) | Erasing player 17 deleted the events of market 17 |
+| [etcd-login-takes-a-comment](bugs/etcd-login-takes-a-comment.md) | A comment became part of etcd's password |
 | [event-lacks-three-bytes](bugs/event-lacks-three-bytes.md) | An event could have only 16,381 bytes |
+| [event-line-loses-its-number](bugs/event-line-loses-its-number.md) | `events` printed an event without its part, number and key |
 | [events-lost-in-a-file](bugs/events-lost-in-a-file.md) | `events` moved its cursor before its file was synced |
 | [expired-certificate-replaces-a-good-one](bugs/expired-certificate-replaces-a-good-one.md) | An expired certificate replaced a good one |
 | [expired-told-to-retry](bugs/expired-told-to-retry.md) | A task that was given up was told to try again |
@@ -177,6 +180,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [next-turn-by-an-old-map](bugs/next-turn-by-an-old-map.md) | `next-turn` approved a stop by an old map |
 | [ninth-backup-fails](bugs/ninth-backup-fails.md) | A backup failed where it should have waited |
 | [no-recovery-while-loading](bugs/no-recovery-while-loading.md) | A C# session waited for a busy game thread to resume |
+| [no-seal-steps-leave-the-world-down](bugs/no-seal-steps-leave-the-world-down.md) | The changelog's repair left out a step |
 | [none-key-ends-the-pages](bugs/none-key-ends-the-pages.md) | A page that ended on a key of `None` looked like the last |
 | [none-key-meets-null](bugs/none-key-meets-null.md) | The keys `None` and `"null"` became one in TypeScript and C# |
 | [numbered-objects-starve](bugs/numbered-objects-starve.md) | Tasks that named an object after a counter were rejected |
@@ -221,6 +225,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [recover-reuses-numbers](bugs/recover-reuses-numbers.md) | After `recover` or `accept-loss`, new events were deleted unread, and listeners missed new messages |
 | [redirect-borrows-a-secret](bugs/redirect-borrows-a-secret.md) | A redirect had the use of another service's secret |
 | [redirect-posts-again](bugs/redirect-posts-again.md) | A payment that was redirected to its receipt read as declined |
+| [refused-certificate-goes-to-etcd](bugs/refused-certificate-goes-to-etcd.md) | A node showed etcd a certificate that it said it ignored |
 | [refuted-disks-serve](bugs/refuted-disks-serve.md) | Nodes went back to folders that they had left, knew it, and served |
 | [rejected-resume-escapes-erasure](bugs/rejected-resume-escapes-erasure.md) | An erasure missed a live session whose `on_resume` had rejected |
 | [remade-channel-counts-the-skip](bugs/remade-channel-counts-the-skip.md) | After a recovery, a gap said that 1.8e15 messages were missed |
@@ -245,6 +250,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [sent-after-its-time](bugs/sent-after-its-time.md) | A task was first sent long after its time to live |
 | [session-expires-early](bugs/session-expires-early.md) | A session's time ran from its last keep-alive |
 | [short-skip-is-counted](bugs/short-skip-is-counted.md) | A short skip was counted as millions of missed messages |
+| [sizes-are-rounded-beside-a-file](bugs/sizes-are-rounded-beside-a-file.md) | `--memory 1075MiB` gave 1,024 MiB beside a file of settings |
 | [skewed-clock-forgets-ids](bugs/skewed-clock-forgets-ids.md) | The fix for a clock that jumps made ids expire where clocks differ |
 | [slow-disk-never-catches-up](bugs/slow-disk-never-catches-up.md) | Under load, a node with slow syncs never counted as caught up |
 | [slow-handler-deposes-every-leader](bugs/slow-handler-deposes-every-leader.md) | One slow timer caused elections without end |
