@@ -5,7 +5,8 @@
 //! ```
 //!
 //! A closing connection still reads, and discards. To close a socket with unread input is to reset it,
-//! and then the client may never see the error that says why.
+//! and then the client may never see the error that says why, nor the answers before it. After a logout those
+//! cannot be fetched again. So a player is waited for as long as it takes bytes.
 
 use std::net::IpAddr;
 use std::ops::Range;
@@ -35,7 +36,10 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const WRITE_BYTES: usize = 64 << 10;
 /// Room for a few answers, so that the buffer seldom has to grow.
 const FIRST_BUFFER_BYTES: usize = 512;
+/// How long a closing connection is kept for a stranger, or for a player that has vanished.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a player has to hang up once its machine has taken everything. Nothing shows how fast it reads that.
+const HANG_UP_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub enum Received<'a> {
     /// Of the type that its encoding takes, and not yet decoded.
@@ -45,7 +49,7 @@ pub enum Received<'a> {
     Ended,
 }
 
-/// Output waits for room in the socket.
+/// A wait for the client to take its output.
 #[derive(Clone, Copy)]
 struct Stall {
     /// Since when the client has taken nothing, and what it had taken by then.
@@ -54,13 +58,34 @@ struct Stall {
     checked_at: Time,
 }
 
+impl Stall {
+    fn new(now: Time, socket: &Socket) -> Stall {
+        Stall { since: now, delivered_bytes: socket.delivered_bytes(), checked_at: now }
+    }
+
+    fn check(&mut self, now: Time, socket: &Socket) {
+        if self.checked_at + STALL_CHECK_INTERVAL <= now {
+            let latest = Stall::new(now, socket);
+            let since = if latest.delivered_bytes > self.delivered_bytes { now } else { self.since };
+            *self = Stall { since, ..latest };
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Closing {
+    By(Time),
+    AfterDelivery(Stall),
+}
+
 pub struct Connection {
     socket: Socket,
     reader: FromClient,
     encoding: Encoding,
     unsent: Vec<u8>,
+    /// While output waits for room in the socket.
     stalled: Option<Stall>,
-    closing_since: Option<Time>,
+    closing: Option<Closing>,
     /// What a close would say now. It follows the last message, since that gives its reason.
     close_code: CloseCode,
     silence: Silence,
@@ -89,7 +114,7 @@ impl Connection {
             encoding,
             unsent: Vec::new(),
             stalled: None,
-            closing_since: None,
+            closing: None,
             close_code: CloseCode::Normal,
             silence: Silence::default(),
             undelivered: 0..0,
@@ -124,7 +149,7 @@ impl Connection {
         buffer: &mut [u8],
         mut receive: impl FnMut(Received),
     ) -> Result<usize, Gone> {
-        if self.closing_since.is_some() {
+        if self.closing.is_some() {
             return self.socket.read(buffer).map(|bytes| bytes.len());
         }
         let most = if self.place.is_some() { self.ration_bytes.min(buffer.len()) } else { buffer.len() };
@@ -185,7 +210,7 @@ impl Connection {
                     code::UNAVAILABLE,
                     "this connection has answered no ping; resume",
                 ));
-                self.close(now);
+                self.begin_closing(Closing::By(now + CLOSE_TIMEOUT));
             }
         }
         finding
@@ -200,7 +225,7 @@ impl Connection {
 
     /// Queues a message, for the next [`Connection::flush`].
     pub fn send(&mut self, message: &ServerMessage) -> Result<(), Gone> {
-        if self.closing_since.is_some() {
+        if self.closing.is_some() {
             return Ok(());
         }
         self.close_code = close_code_after(message);
@@ -223,8 +248,15 @@ impl Connection {
     }
 
     pub fn close(&mut self, now: Time) {
-        if self.closing_since.is_none() {
-            (self.closing_since, self.reader) = (Some(now), FromClient::default());
+        self.begin_closing(match self.place {
+            Some(_) => Closing::By(now + CLOSE_TIMEOUT),
+            None => Closing::AfterDelivery(self.stalled.unwrap_or_else(|| Stall::new(now, &self.socket))),
+        });
+    }
+
+    fn begin_closing(&mut self, closing: Closing) {
+        if self.closing.is_none() {
+            (self.closing, self.reader) = (Some(closing), FromClient::default());
             let code = u16::from(self.close_code);
             frames::write(&mut self.unsent, Kind::Close, |bytes| bytes.extend(code.to_be_bytes()));
         }
@@ -232,21 +264,20 @@ impl Connection {
 
     pub fn flush(&mut self, now: Time) -> Result<(), Gone> {
         self.socket.write(&mut self.unsent)?;
+        if self.closing.is_some() && self.unsent.is_empty() {
+            self.socket.end_writing()?;
+        }
         if !self.unsent.is_empty() || !self.socket.is_flushed() {
             // A stranger is sent nothing that would fill a socket, unless it asks for that.
             if self.place.is_some() {
                 return Err(Gone);
             }
-            self.stalled.get_or_insert_with(|| Stall {
-                since: now,
-                delivered_bytes: self.socket.delivered_bytes(),
-                checked_at: now,
-            });
+            self.stalled.get_or_insert_with(|| Stall::new(now, &self.socket));
             return Ok(());
         }
         // The next connection to be answered gets this buffer, while it is in the processor's cache.
         (self.unsent, self.stalled) = (Vec::new(), None);
-        if self.closing_since.is_some() { self.socket.end_writing() } else { Ok(()) }
+        Ok(())
     }
 
     /// Whether it is a player's, with a signed token. Only those have a seat of their account.
@@ -271,18 +302,24 @@ impl Connection {
 
     /// Whether its deadline has passed. Call it several times a second while it has one.
     pub fn is_overdue(&mut self, now: Time) -> bool {
-        if let Some(stall) = self.stalled.as_mut().filter(|it| it.checked_at + STALL_CHECK_INTERVAL <= now) {
-            let delivered_bytes = self.socket.delivered_bytes();
-            let since = if delivered_bytes > stall.delivered_bytes { now } else { stall.since };
-            *stall = Stall { since, delivered_bytes, checked_at: now };
+        if let (Some(Closing::AfterDelivery(stall)), _) | (_, Some(stall)) =
+            (&mut self.closing, &mut self.stalled)
+        {
+            stall.check(now, &self.socket);
         }
         self.deadline().is_some_and(|at| at <= now)
     }
 
     /// When to give up on a connection that is closing or stalled.
     pub fn deadline(&self) -> Option<Time> {
-        let closed_by = self.closing_since.map(|since| since + CLOSE_TIMEOUT);
-        closed_by.or(self.stalled.map(|stall| stall.since + STALL_TIMEOUT))
+        match self.closing {
+            Some(Closing::By(at)) => Some(at),
+            Some(Closing::AfterDelivery(stall)) => {
+                let has_all = !self.is_stalled() && stall.delivered_bytes == self.socket.written_bytes();
+                Some(stall.since + if has_all { HANG_UP_TIMEOUT } else { STALL_TIMEOUT })
+            }
+            None => self.stalled.map(|stall| stall.since + STALL_TIMEOUT),
+        }
     }
 }
 

@@ -104,10 +104,11 @@ impl Socket {
         Ok(())
     }
 
+    /// Call it again if it is not flushed afterwards.
     pub fn end_writing(&mut self) -> Result<(), Gone> {
         self.tls.iter_mut().for_each(|tls| tls.send_close_notify());
         self.write(&mut Vec::new())?;
-        self.wire.stream.shutdown(Shutdown::Write).map_err(|_| Gone)
+        if self.is_flushed() { self.wire.stream.shutdown(Shutdown::Write).map_err(|_| Gone) } else { Ok(()) }
     }
 }
 

@@ -54,3 +54,46 @@ async fn a_player_has_not_vanished_while_it_reads_what_is_ahead_of_the_ping() {
     }
     assert!((7..100).any(|step| connection.look_in(at_s(15 * step), &pings) == Finding::Vanished));
 }
+
+/// As [`sending`], and then it has logged out.
+async fn logged_out(bytes: usize) -> (Connection, TcpStream) {
+    let (mut connection, player) = sending(bytes).await;
+    assert!(connection.send(&ServerMessage::LoggedOut).is_ok());
+    connection.close(at_s(0));
+    assert!(connection.flush(at_s(0)).is_ok());
+    (connection, player)
+}
+
+#[tokio::test]
+async fn a_closing_connection_is_kept_while_its_player_reads_whether_the_node_or_the_kernel_has_the_rest() {
+    for bytes in [4 << 20, 100 << 10] {
+        let (mut connection, mut player) = logged_out(bytes).await;
+        for step in 1..=5 {
+            read_some(&mut player);
+            assert!(!connection.is_overdue(at_s(9 * step)), "with {bytes} bytes, at step {step}");
+        }
+        assert!((6..100).any(|step| connection.is_overdue(at_s(9 * step))));
+    }
+}
+
+#[tokio::test]
+async fn a_player_whose_machine_has_taken_everything_has_a_minute_to_read_it_and_hang_up() {
+    let (mut connection, mut player) = logged_out(100).await;
+    player.read_to_end(&mut Vec::new()).unwrap();
+    while connection.socket.delivered_bytes() < connection.socket.written_bytes() {
+        std::thread::yield_now();
+    }
+    assert_eq!([1, 59, 61].map(|it| connection.is_overdue(at_s(it))), [false, false, true]);
+}
+
+#[tokio::test]
+async fn a_stranger_and_a_player_that_has_vanished_are_not_waited_for() {
+    let (mut stranger, _end) = sending(100).await;
+    stranger.place = Some(Strangers::new(1).enter().await);
+    stranger.close(at_s(0));
+    let ((mut vanished, _end), pings) = (sending(100).await, Pings::new(None));
+    assert!((0..100).any(|_| vanished.look_in(at_s(0), &pings) == Finding::Vanished));
+    for mut connection in [stranger, vanished] {
+        assert_eq!([1, 2].map(|it| connection.is_overdue(at_s(it))), [false, true]);
+    }
+}
