@@ -78,6 +78,8 @@ pub struct Group {
     /// And as of the first that counted this replica as caught up. A slow disk never has that of the last.
     commit_when_counted: Option<u64>,
     has_caught_up: bool,
+    /// Raft has started over on a log of which nothing may be on disk yet, and takes all of it for synced.
+    awaits_first_sync: bool,
     /// Raft would draw this from the system's randomness, and no run could be replayed.
     timeout_ticks: usize,
     /// How often it has voted since it last saw a leader take office.
@@ -146,6 +148,7 @@ impl Group {
             leaders_commit: None,
             commit_when_counted: None,
             has_caught_up: false,
+            awaits_first_sync: false,
             timeout_ticks: ELECTION_TICKS,
             ballots: 0,
             held_for: Duration::ZERO,
@@ -242,6 +245,7 @@ impl Group {
     }
 
     fn restart(&mut self) {
+        self.awaits_first_sync = !self.has_data();
         self.save_state();
         let log = std::mem::take(self.raft.mut_store());
         self.raft = start_raft(self.id, log).expect("Raft has run with this membership, or a muster made it");
@@ -319,8 +323,9 @@ impl Group {
         self.raft.raft.raft_log.last_index()
     }
 
+    /// On its disk, where a power cut cannot take it. etcd is told so, and from then on an empty disk is a loss.
     pub fn has_data(&self) -> bool {
-        self.raft.raft.raft_log.persisted > 0
+        self.raft.raft.raft_log.persisted > 0 && !self.awaits_first_sync
     }
 
     /// Whether this replica leads, has applied an entry of its own term, and may propose.
@@ -695,6 +700,8 @@ impl Group {
     }
 
     fn release_synced(&mut self) {
+        // The state that was saved at the restart is behind all of that log.
+        self.awaits_first_sync &= !self.writer.is_settled();
         if planted::is(Bug::ReplyBeforeSync) {
             self.writer.pretend_synced();
         }

@@ -284,17 +284,3 @@ fn every_planted_bug_is_caught() {
         assert_eq!(run(Setup::draw(seed)).failure, None, "seed {seed} fails even without {bug}");
     }
 }
-
-/// A known bug: `journal/bugs/overloaded-watch-never-begins.md`.
-#[test]
-#[should_panic(expected = "no progress: Watching")]
-fn known_bug_a_watch_that_began_in_an_overload_gets_its_value() {
-    all_pass(first(1, &["overloads+talk+watchers+packed/55213833"]));
-}
-
-/// A known bug: `journal/bugs/a-cell-is-not-back.md`.
-#[test]
-#[should_panic(expected = "a cell is not back")]
-fn known_bug_every_cell_of_a_large_strained_world_comes_back() {
-    all_pass(first(1, &["repeated-watches+packed+large/3305227805"]));
-}

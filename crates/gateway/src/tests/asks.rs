@@ -15,6 +15,7 @@ use crate::{Config, ConnectionId, Gateway, Output, ToClient};
 const ID: ConnectionId = ConnectionId(1);
 /// It is in cell 0, which works. It changes all the time, and its rule reads only what is in that cell.
 const VAULT: &str = "vault/~0.1";
+const JUDGE: CellId = CellId(0);
 
 struct Scene {
     gateway: Gateway,
@@ -132,6 +133,28 @@ impl Scene {
         self.respond(2, request.connection.number, request.ticket, outcome);
     }
 
+    /// Lets a tick pass, and returns its asks, which are not answered.
+    fn take_asks(&mut self) -> Vec<(CellId, Request)> {
+        self.now_ms += 50;
+        let requests = self.gateway.take_requests(at_ms(self.now_ms)).into_iter();
+        requests.filter(|(_, it)| matches!(it.work, Work::Watch { .. } | Work::WatchHere { .. })).collect()
+    }
+
+    fn answer(&mut self, (cell, ask): (CellId, Request), verdict: Verdict) {
+        self.respond(cell.0, ask.connection.number, ask.ticket, Outcome::Verdict(verdict));
+    }
+
+    /// The vault's cell says that the permit is another process's.
+    fn turn_down(&mut self) {
+        let Feed { name, pushes, taken, subscription } = self.feed.as_mut().expect("the vault is watched");
+        let ((id, round), name) = (subscription.expect("the vault is watched"), *name);
+        *pushes += 1;
+        let updates = vec![Update { id, round, content: Content::OtherBuild(JUDGE) }];
+        let push =
+            Push { incarnation: 1, number: *pushes, taken: *taken, last_era: Default::default(), updates };
+        self.respond(0, name, 0, Outcome::Push(Box::new(push)));
+    }
+
     fn respond(&mut self, cell: u32, connection: u64, ticket: u32, outcome: Outcome) {
         let response =
             Response { connection, ticket, session_at: CellId(cell), outcome, path: Default::default() };
@@ -243,4 +266,85 @@ fn renewals_do_not_keep_a_watch_that_has_met_busy_from_starting() {
         }
     }
     assert_eq!(allowed.len(), 108, "some were never answered in two minutes");
+}
+
+/// See journal/bugs/overloaded-watch-never-begins.md, also for the tests below.
+#[test]
+fn a_cell_that_stays_full_is_asked_ever_more_seldom_however_many_asks_it_has_refused() {
+    let mut scene = Scene::new();
+    scene.watch_lost_ships(100);
+    // Its first refusals are late, so the asks give up their places to others.
+    scene.run(5);
+    (scene.ships_are_lost, scene.verdict) = (false, Some(Verdict::Busy));
+    scene.run(20);
+    scene.asks = 0;
+    scene.run(20);
+    assert!((4..=6).contains(&scene.asks), "{} asks in 20 s", scene.asks);
+
+    (scene.verdict, scene.asks) = (Some(Verdict::Allowed { view: ViewId(0), may_lapse: false }), 0);
+    scene.run(4);
+    assert_eq!(scene.asks, 100, "the first answer must bring all the rest");
+}
+
+#[test]
+fn a_renewal_that_is_refused_once_is_in_time_beside_asks_that_are_always_refused() {
+    let mut scene = watching_the_vault();
+    scene.watch_lost_ships(4);
+    let mut renewals = Vec::new();
+    for _ in 0..1200 {
+        for ask in scene.take_asks() {
+            let is_vault = matches!(&ask.1.work, Work::Watch { key, .. } if key.as_str() == VAULT);
+            renewals.extend(is_vault.then_some(scene.now_ms));
+            scene.answer(ask, if is_vault && renewals.len() % 2 == 0 { ALLOWED } else { Verdict::Busy });
+        }
+    }
+    assert!(renewals.len() > 20 && renewals.chunks_exact(2).all(|it| it[1] - it[0] < 1000), "{renewals:?}");
+}
+
+#[test]
+fn one_cells_answers_bring_no_more_asks_to_another_that_is_full() {
+    let mut scene = watching_the_vault();
+    scene.turn_down();
+    let mut refusals = 0;
+    for tick in 0..200 {
+        scene.watch(&format!("raft/~0.{tick}"));
+        for ask in scene.take_asks() {
+            let is_refused = ask.0 == JUDGE;
+            refusals += usize::from(is_refused);
+            scene.answer(ask, if is_refused { Verdict::Busy } else { ALLOWED });
+        }
+    }
+    assert!((3..15).contains(&refusals), "{refusals} refusals in 10 s");
+}
+
+#[test]
+fn a_watch_that_was_turned_down_waits_for_a_judge_that_is_busy_but_not_for_one_that_is_silent() {
+    for is_busy in [true, false] {
+        let mut scene = watching_the_vault();
+        scene.turn_down();
+        let mut asks_another = false;
+        for _ in 0..400 {
+            for ask in scene.take_asks() {
+                asks_another |= ask.0 != JUDGE;
+                if is_busy {
+                    scene.answer(ask, Verdict::Busy);
+                }
+            }
+        }
+        assert_eq!(asks_another, !is_busy);
+    }
+}
+
+#[test]
+fn a_watch_keeps_its_age_only_until_an_answer_comes_within_its_lease() {
+    let mut scene = Scene::new();
+    scene.watch(VAULT);
+    let mut births = Vec::new();
+    for delay_ms in [6000, 4500, 0] {
+        let ask = scene.take_asks().remove(0);
+        births.push(ask.1.born_us);
+        scene.now_ms += delay_ms;
+        scene.answer(ask, ALLOWED);
+    }
+    assert!(births[0] == births[1] && births[1] < births[2], "{births:?}");
 }

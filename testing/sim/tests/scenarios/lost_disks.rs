@@ -1,8 +1,10 @@
 //! A muster must tell a disk that has been emptied from one that never had the cell's data.
 
+use std::time::Duration;
+
 use unzoned_cell::NodeId;
 use unzoned_check::{Answer, Mark};
-use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup, World};
+use unzoned_sim::{Cut, Damage, ETCD, Fault, Hang, MS, SECOND, Setup, World};
 
 use crate::catching_up::cramped;
 use crate::one_death::{N1, N2, N3, N4, all, keep_blank, must_go_on, reboot, status, with_a_spare};
@@ -247,5 +249,32 @@ fn a_cell_that_has_mustered_a_newcomer_goes_on_once_etcd_knows_that_it_has_data(
         stage.apply(Fault::Heal(from_etcd));
         must_go_on(stage, A, N1);
         all(stage, [N2, N3].map(Fault::Start));
+    });
+}
+
+/// See journal/bugs/a-cell-is-not-back.md.
+#[test]
+fn a_newcomer_is_not_missed_for_data_that_never_reached_its_disk() {
+    let setup = |seed| {
+        let mut setup = Setup { nodes: 2, ..Setup::quiet(seed, 1, 1) };
+        setup.policy.reshape_after = Duration::from_millis(100);
+        setup
+    };
+    play_on(setup, |stage| {
+        let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
+        stage.commit(player, &[], &[x]);
+        stage.apply(Fault::Start(N2));
+        stage.run_for(SECOND);
+        let entries = stage.hold(A, "entries {term: 2 index: 1}");
+        all(stage, [Fault::Resize(N2, 1), Fault::Drain(N1, true)]);
+        stage.run_while(MS / 10, |world| (world.held(entries) == 0).then(|| "no entries".into()));
+        all(stage, [Fault::DiskHang(N2, Hang::Log, 20 * SECOND), Fault::Heal(entries)]);
+        stage.run_for(SECOND);
+        // The muster gives the newcomer another identity, with the log that it has in memory.
+        reboot(stage, N1);
+        stage.run_for(5 * SECOND);
+        // As a power cut does that keeps none of what was not synced.
+        all(stage, [Fault::Damage(N2, Damage::Empty), Fault::Start(N2)]);
+        must_go_on(stage, A, N1);
     });
 }
