@@ -108,6 +108,15 @@ impl Membership {
         has_majority(&self.voters) && (self.outgoing.is_empty() || has_majority(&self.outgoing))
     }
 
+    /// Whether the disks of these voters are enough for a commit. A node has two votes while one identity replaces another,
+    /// but the old one has acknowledged nothing on that disk since the new one was made.
+    pub fn is_quorum_of_disks(&self, agrees: impl Fn(ReplicaId) -> bool) -> bool {
+        let has_majority = |ids: &[ReplicaId]| {
+            2 * BTreeSet::from_iter(ids.iter().filter(|&&id| agrees(id)).map(|id| id.node())).len() > ids.len()
+        };
+        has_majority(&self.voters) && (self.outgoing.is_empty() || has_majority(&self.outgoing))
+    }
+
     /// The nodes that have a member, or are on the roll. Some may come twice.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
         self.members().map(ReplicaId::node).chain(self.roll.nodes.iter().copied())

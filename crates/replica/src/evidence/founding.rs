@@ -215,7 +215,7 @@ pub(crate) fn can_do_without_the_rest(wish: &Wish, reports: &Reports) -> bool {
 fn check_not_emptied(wish: &Wish, heard: &Reports, mustered: u64) -> Result<(), String> {
     let is_blank = |node: NodeId| heard.get(&node).is_some_and(Report::is_blank);
     let is_emptied = |id: ReplicaId| id != ReplicaId::absent(id.node()) && is_blank(id.node());
-    let could_commit = newest_membership(heard).is_some_and(|it| it.is_quorum(is_emptied));
+    let could_commit = newest_membership(heard).is_some_and(|it| it.is_quorum_of_disks(is_emptied));
     // Until a recovered cell has grown again, etcd's holders may be those that it gave up, and had erased.
     // Only its voters can show that it has not: it may have grown without any other replica.
     let lacks_data = |id: ReplicaId| heard.get(&id.node()).is_none_or(Report::is_blank);
@@ -248,7 +248,7 @@ fn could_have_committed(wish: &Wish, heard: &Reports, lack: fn(&Report) -> bool)
     let is_short_voter = |id: ReplicaId| id != ReplicaId::absent(id.node()) && is_short(id.node());
     // The logs that are left may not know of the last move, and etcd does, unless it has lost data.
     let holders = wish.holders.iter().filter(|&&node| !wish.doubted && is_short(node)).count();
-    2 * holders > wish.seats.len() || latest_memberships(heard).any(|it| it.is_quorum(is_short_voter))
+    2 * holders > wish.seats.len() || latest_memberships(heard).any(|it| it.is_quorum_of_disks(is_short_voter))
 }
 
 /// Other cells may have acted on the commits that `accept-loss` gives up. So the cell goes on as after `recover`: in a

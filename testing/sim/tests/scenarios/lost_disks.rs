@@ -278,3 +278,31 @@ fn a_newcomer_is_not_missed_for_data_that_never_reached_its_disk() {
         must_go_on(stage, A, N1);
     });
 }
+
+/// With an even number of voters, a node's new identity gets its vote before the old one is removed.
+/// See journal/bugs/one-empty-disk-counts-twice.md.
+#[test]
+fn two_empty_disks_of_five_are_not_taken_for_three_while_one_of_their_nodes_has_two_votes() {
+    const N5: NodeId = NodeId(5);
+    for (seed, emptied) in (0..4).flat_map(|seed| [(seed, &[N4, N5][..]), (seed, &[N2, N4, N5])]) {
+        let stage = &mut Stage::new(Setup::quiet(seed, 5, 5));
+        let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
+        let voters = |world: &World| status(world, N1, A).map_or(Vec::new(), |it| it.voters);
+        let slow = keep_blank(stage, N3, A);
+        stage.commit(player, &[], &[x]);
+        reboot(stage, N3);
+        stage.until("four voters", |world| !voters(world).contains(&N3));
+        reboot(stage, N5);
+        stage.until("two votes", |world| voters(world).iter().filter(|&&it| it == N5).count() == 2);
+        stage.run_for(10 * MS);
+        reboot(stage, N1);
+        emptied.iter().for_each(|&it| all(stage, [Fault::Damage(it, Damage::Empty), Fault::Start(it)]));
+        stage.apply(Fault::Heal(slow));
+        if emptied.len() == 2 {
+            must_go_on(stage, A, N1);
+            stage.finish();
+        } else {
+            must_wait(stage, "the cell goes on though most of its disks are empty");
+        }
+    }
+}
