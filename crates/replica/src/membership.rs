@@ -112,7 +112,8 @@ impl Membership {
     /// but the old one has acknowledged nothing on that disk since the new one was made.
     pub fn is_quorum_of_disks(&self, agrees: impl Fn(ReplicaId) -> bool) -> bool {
         let has_majority = |ids: &[ReplicaId]| {
-            2 * BTreeSet::from_iter(ids.iter().filter(|&&id| agrees(id)).map(|id| id.node())).len() > ids.len()
+            2 * BTreeSet::from_iter(ids.iter().filter(|&&id| agrees(id)).map(|id| id.node())).len()
+                > ids.len()
         };
         has_majority(&self.voters) && (self.outgoing.is_empty() || has_majority(&self.outgoing))
     }

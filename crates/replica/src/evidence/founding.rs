@@ -248,7 +248,8 @@ fn could_have_committed(wish: &Wish, heard: &Reports, lack: fn(&Report) -> bool)
     let is_short_voter = |id: ReplicaId| id != ReplicaId::absent(id.node()) && is_short(id.node());
     // The logs that are left may not know of the last move, and etcd does, unless it has lost data.
     let holders = wish.holders.iter().filter(|&&node| !wish.doubted && is_short(node)).count();
-    2 * holders > wish.seats.len() || latest_memberships(heard).any(|it| it.is_quorum_of_disks(is_short_voter))
+    2 * holders > wish.seats.len()
+        || latest_memberships(heard).any(|it| it.is_quorum_of_disks(is_short_voter))
 }
 
 /// Other cells may have acted on the commits that `accept-loss` gives up. So the cell goes on as after `recover`: in a

@@ -288,10 +288,13 @@ fn two_empty_disks_of_five_are_not_taken_for_three_while_one_of_their_nodes_has_
         let stage = &mut Stage::new(Setup::quiet(seed, 5, 5));
         let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
         let voters = |world: &World| status(world, N1, A).map_or(Vec::new(), |it| it.voters);
-        let slow = keep_blank(stage, N3, A);
         stage.commit(player, &[], &[x]);
         reboot(stage, N3);
         stage.until("four voters", |world| !voters(world).contains(&N3));
+        // Its next identity must catch up afresh.
+        let slow = keep_blank(stage, N3, A);
+        reboot(stage, N3);
+        stage.commit(player, &[], &[x]);
         reboot(stage, N5);
         stage.until("two votes", |world| voters(world).iter().filter(|&&it| it == N5).count() == 2);
         stage.run_for(10 * MS);
