@@ -1,18 +1,50 @@
-# A watch that began in an overload got no value
+# `overloaded-watch-never-begins`: a watch that began in an overload got no value
 
-**Open.** The simulator found it on 914b4166, in `overloads+talk+watchers+packed/55213833` and `overloads+talk+watchers+packed+large/55218571`. No answer was wrong.
+**Fixed.** The simulator found it on 914b4166, in `overloads+talk+watchers+packed/55213833`, `overloads+talk+watchers+packed+large/55218571`, `overloads+watchers+packed/55227288` and `/55229795`. No answer was wrong.
 
 ## How it showed
 
-Work took 20 to 120 times as long as on a server, and a crowd watched. A hundred seconds after the players had stopped, a watch had still not had its object's value.
+Work took 20 to 120 times as long as on a server, and a crowd watched. A hundred seconds after the players had stopped, a watch had still not had its object's value. In the third seed a task was still unanswered, behind the renewals of watches.
 
 ## Cause
 
-An AI model that had not written the code traced most of both runs. They have about 4,000 watches, and cells that let two asks wait. The watch's first ask was sent 63 and 41 times, and got only `busy` or silence. Its cell was sent 1,700 and 5,400 asks a second, and allowed about 50 and 130.
-So refusing the repeats probably uses up the slow core. Renewals and [the permits of each process](permit-outlives-its-setting.md) add to them. The cure to try is a longer back-off in the gateway's `List::ask`.
+To *ask* is to put a watch to the game's rules. Five things kept the cells full of asks that led nowhere.
 
-Two more seeds of that mode stalled, and were not traced: `overloads+watchers+packed/55227288`, with an unanswered task, and `overloads+watchers+packed/55229795`. In all, 5 of 19,406 new seeds of all modes failed.
+1. **Refused asks were repeated without a limit.** An ask that meets silence gives up its place among a connection's eight. If `busy` then came late, it was repeated by the clock, with as many others as the connection had watches. One cell was sent 45,000 a second, and answered 27.
+2. **Any answer hurried a refused ask,** also to another cell. So the cells that kept up drove 2,200 asks a second at the one that did not.
+3. **Every third copy went to the session's home,** in case the cell had died. That answered with its own permit, which the object's cell turned down again. The watch then began a new ask, so none grew old enough for the place that a full cell keeps for the oldest.
+4. **An ask that had waited five seconds got a lease that had ended,** and the next waited as long again. That was half of the answers in the third seed.
+5. **A cell kept an old ask for its next free place only if it was full when the ask came,** and not if it filled up before the ask's turn.
 
-## Test
+## Fix
 
-`known_bug_a_watch_that_began_in_an_overload_gets_its_value` runs the first seed. Any change can send a seed another way, so that it passes later does not show a cure.
+In `gateway/src/watches.rs`, but for the last:
+
+1. A refused ask is repeated once by its own clock. After that a connection repeats one at a time, and the wait doubles up to 4 s. The others follow as answers come.
+2. An answer hurries only an ask that the same cell has refused.
+3. A watch that was turned down goes round by the session's home only after silence.
+4. After an answer that was too late, the next ask keeps the age of the last.
+5. Both refusals are one function, `Dispatch::turn_away`.
+
+The longer back-off alone, which we had guessed at, left two of the four seeds failing. With 3, 4 and 5 as well, one still failed.
+We did not build a limit for the whole gateway: asks whose rule needs a hot object would have held up other players' watches.
+
+## What it cost
+
+When an overload ends, a watch that was refused throughout may begin up to 4 s later, where it took up to 1 s. A rule that draws numbers gets the same ones again after an answer that was too late to be used.
+
+## What is left
+
+Renewals still compete with tasks and with new watches: see [renewals-fill-a-cell](renewals-fill-a-cell.md).
+
+## Tests
+
+Each failed without the fix:
+
+- `a_cell_that_stays_full_is_asked_ever_more_seldom_however_many_asks_it_has_refused`
+- `one_cells_answers_bring_no_more_asks_to_another_that_is_full`
+- `a_watch_that_was_turned_down_waits_for_a_judge_that_is_busy_but_not_for_one_that_is_silent`
+- `a_watch_keeps_its_age_only_until_an_answer_comes_within_its_lease`
+- `an_old_watch_is_kept_for_the_next_place_also_if_the_cell_has_filled_up_since_it_came`
+
+`a_renewal_that_is_refused_once_is_in_time_beside_asks_that_are_always_refused` guards against what the back-off could make worse.
