@@ -377,6 +377,26 @@ mod tests {
         assert_eq!(borrower(Waiter(Some(4)), [(B, 5), (C, 7)]), None);
     }
 
+    /// See journal/bugs/repeated-want-lends-again.md.
+    #[test]
+    fn a_want_that_was_repeated_while_its_loan_was_on_its_way_does_not_wait_for_another() {
+        let waits = |tries, is_acknowledged| {
+            let mut bench = Bench::owner("value");
+            bench.objects.lend(&mut bench.cx, &x(), B, false);
+            bench.commit();
+            let Bench { cx, objects, peers } = &mut bench;
+            if is_acknowledged {
+                objects.acknowledged(B, objects.draft.books().channel(B).unwrap().last_posted());
+            }
+            let (mut broker, age, access) = (Broker::default(), Age { born_us: 1, cell: B }, Access::Write);
+            let want = Want { key: x(), by: B, access, age, pull: 9.0, follows: false, hops: 0, tries };
+            broker.handle_want(cx, objects, peers, &Placement::default(), want);
+            broker.is_wanted(&x())
+        };
+        assert!(!waits(1, false));
+        assert!(waits(0, false) && waits(1, true), "the cell may have given the loan back, and need another");
+    }
+
     #[test]
     fn an_object_that_grows_hot_while_it_is_wanted_stays() {
         assert_eq!(
