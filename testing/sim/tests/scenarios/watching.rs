@@ -1,8 +1,9 @@
 //! Watches of objects that move between nodes, each of which honours only its own permits.
 
-use unzoned_sim::{MS, SECOND, Setup};
+use unzoned_cell::NodeId;
+use unzoned_sim::{Costs, Fault, MS, SECOND, Setup};
 
-use crate::stage::{A, B, C, D, play_on};
+use crate::stage::{A, B, C, D, Stage, play_on};
 
 #[test]
 fn a_watcher_keeps_up_with_an_object_that_goes_from_node_to_node() {
@@ -34,4 +35,23 @@ fn a_watcher_keeps_up_with_an_object_that_goes_from_node_to_node() {
         let longest = times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
         assert!(longest <= 250 * MS, "the watcher was shown nothing for {} ms", longest / MS);
     });
+}
+
+/// A known bug: `journal/bugs/renewals-fill-a-cell.md`.
+#[test]
+#[should_panic(expected = "renewals keep a task waiting")]
+fn known_bug_tasks_go_before_more_renewals_of_watches_than_a_cell_has_time_for() {
+    let stage = &mut Stage::new(Setup { costs: Some(Costs::times(1)), ..Setup::quiet(0, 1, 1) });
+    let player = stage.add_player(None);
+    // For three accounts in ten, the rule reads an object, and so is asked every four seconds.
+    for watcher in Vec::from_iter((0..20).map(|_| stage.add_player(None))) {
+        (0..20).for_each(|list| stage.watch(watcher, &format!("sight-{list}")));
+        stage.commit(watcher, &[], &[]);
+    }
+    stage.apply(Fault::Costs(NodeId(1), Costs { attempt: 200 * MS, ..Costs::times(1) }));
+    stage.run_for(20 * SECOND);
+    let start = stage.now();
+    (0..10).for_each(|_| stage.commit(player, &[], &["x"]));
+    let each = (stage.now() - start) / 10;
+    assert!(each < SECOND, "renewals keep a task waiting for {} ms", each / MS);
 }

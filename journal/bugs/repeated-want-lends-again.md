@@ -1,0 +1,29 @@
+# `repeated-want-lends-again`: on a slow link, each large object was sent twice
+
+**Fixed.** The simulator found it, in `huge-objects+packed/21311799`. No answer was wrong.
+
+## How it showed
+
+Four players read lists of 1 MB over links of 15 MB a second, with no fault. One task was `unavailable`, after a deadline that the seed had cut to 1.2 s.
+
+## Cause
+
+A cell repeats its want every 100 ms, and a loan took longer than that to arrive. The owner kept the repeat until the loan had been returned, and then sent the value again, which nobody needed. That took about half of the link, so the next loan was late too.
+[copies-sent-again-and-again](copies-sent-again-and-again.md) had cured this for copies only.
+
+## Fix
+
+A repeat is dropped while the letter that lends its object to that cell is unacknowledged (`is_met`). A first want is not, and nor is a later repeat.
+
+## What is left
+
+In that seed the tiny cache also had copies revoked as soon as they were sent, and a late loan went back unused while the task's session was read from disk. Both cost a further transfer, and neither was changed.
+`huge-objects+moves+talk+watchers+packed/21301955` failed the same check, with a deadline of 1.5 s and a session that was lent behind such values. It passes now, which may be chance: it was not traced further.
+
+## What it cost
+
+Nothing that we know of. A want that is dropped wrongly is repeated 100 ms later.
+
+## Test
+
+`a_want_that_was_repeated_while_its_loan_was_on_its_way_does_not_wait_for_another` failed without the fix. The first seed is kept.
