@@ -23,6 +23,7 @@ None of these was built:
 | A world of one waits for an operator after a power cut with etcd | No such world would go on by itself after a power cut |
 | Only one that has asked for more replicas than it has | Three is the default. And `--replicas` can be raised after the copy |
 | It waits some seconds for other nodes to reach etcd | That only narrows the case: they may be down |
+| A folder notes its files' inodes and times of birth, which a copy changes | A snapshot of the disk keeps them. And a sound folder that has moved to a new disk would wait |
 | Growth leaves a mark | Every place that n1 can see goes back with it |
 
 ## What has changed

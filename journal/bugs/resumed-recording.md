@@ -46,6 +46,15 @@ A node that went back to before a recording could draw the id of the take that i
 
 By reading, the rule about clocks reports no false hole after a pause or a step of the wall clock: it reads only steady clocks, which run on during a pause, and a slow exchange only widens its bounds.
 
+## What was tried
+
+The recorder reported a hole wherever it had not heard a node for 200 ms, since the node may have gone back meanwhile. It is kept as [a patch that is not merged](resumed-recording.patch).
+
+- The expected failure then passes, but only because its node is out of reach. The patch adds a test whose node goes back between two prompt answers, and that task is still lost in silence.
+- Every slow answer becomes a hole, though nothing is missing. Three tests failed, among them `a_node_that_is_unheard_for_a_few_seconds_loses_nothing`.
+
+A lower limit leaves the same case, until it is below the 100 ms between two requests. Then every recording is one hole.
+
 ## The argument, checked
 
 It was checked by an AI model that had not written the argument. **It stands for a recorder that hears only gateways.** In the expected failure, the node's state after its return is byte for byte that of a node which admitted nothing.

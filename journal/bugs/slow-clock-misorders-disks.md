@@ -29,15 +29,24 @@ What the old disk logs later does not move them, so an election of its own hides
 
 The new disk is still marked when etcd returns, and catches up again. Its logs have passed the claim, but so may those of a folder on another branch, so that is not taken as proof.
 
-A claim names 32 cells at most: those that logged last, or after a start the lowest. By reading, a node with more could still miss the return, if none of those 32 had gained an entry since the old disk caught up.
-So could any, if the new disk gained entries only in cells that the old one did not have when it caught up. To mark those [condemned sound disks](retired-cell-marks-a-sound-disk.md).
+A claim names 32 cells at most: those that logged last, or after a start the lowest. A node with more still misses the return, if none of those 32 has gained an entry since the old disk caught up. The real store shows that with 33 cells, and not with 32.
+So does any, if the new disk gained entries only in cells that the old one did not have when it caught up. To mark those [condemned sound disks](retired-cell-marks-a-sound-disk.md).
+
+None of these was built for the first corner:
+
+| option | why not |
+|---|---|
+| A claim names all cells | The note must fit in one write that a kill cannot tear, and a node may have any number of cells. A whole page would only move the limit |
+| A full claim counts as having passed | Every sound disk of such a node would be marked by its predecessor's claim |
+| A claim adds up the ends of the other cells | Two sums can be compared only while both disks have just the same cells |
 
 ## Tests
 
 `a_return_to_the_old_disk_is_noticed_though_the_clock_of_the_new_one_was_far_behind` was an expected failure. Its new disk logged only the very entries that the old one had, so nothing was lost. It now logs one more.
 With that it fails without the bounds, as do `the_note_shows_that_return_too` and `neither_its_own_later_terms_nor_its_milestones_hide_that_return_until_the_loss_is_accepted`.
 
-**Expected to fail:** `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind`, and `known_bug_that_return_is_noticed_though_the_new_disk_logged_only_in_another_cell`.
+**Expected to fail:** `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind`, `known_bug_that_return_is_noticed_though_the_new_disk_logged_only_in_another_cell`
+and `known_bug_that_return_is_noticed_though_32_other_cells_have_logged_since`.
 
 ## Attempts to break it
 

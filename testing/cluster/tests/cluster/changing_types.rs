@@ -168,7 +168,8 @@ async fn a_newer_node_does_not_serve_without_etcd_while_the_others_drop_fields()
     let (cluster, _silent, url) = cluster_with_a_rune().await;
     let (cut_off, in_touch) = (newer_node(&cluster, &url), newer_node(&cluster, &cluster.etcd().url));
     cluster.up(&["--", "--drop-fields", "hero.sword.rune"]).await;
-    until("word of the flag", async || flags_known_to(&cluster, 0) == 3).await;
+    let client = Client::open(cluster.options(0, "dev-operator:ann")).await.unwrap();
+    until("the field to be dropped", async || sharpens(&client).await).await;
     cluster.kill(2).await;
     let mut newer = cut_off.start(&cluster.log("newer"));
     cluster.until_logged("newer", "out of touch with etcd").await;

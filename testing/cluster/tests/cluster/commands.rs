@@ -97,9 +97,13 @@ async fn a_cluster_and_its_copy_each_go_on_after_the_other_has_written() {
     let original = cluster(&["--nodes", "1"]).await;
     original.down().await;
     let copy = copy_of(&original).await;
-    for round in 1..=2 {
-        for world in [&original, &copy] {
+    // First side by side, and then in turn.
+    for round in 1..=3 {
+        for (world, other) in [(&original, &copy), (&copy, &original)] {
             world.down().await;
+            if round == 3 {
+                other.down().await;
+            }
             // New flags replace only the user's own.
             world.up(&["--", "--build", "same"]).await;
             assert_eq!(append(&world.client(0, 1).await, "l", 0).await, round);
@@ -117,12 +121,14 @@ async fn a_world_of_dev_and_its_copy_each_go_on_after_the_other_has_written() {
     first.kill().await.unwrap();
     let copy = copy_of(&original).await;
     let mut running: [Option<Running>; 2] = [None, None];
-    for round in 2..=3 {
-        for (world, process) in [&original, &copy].into_iter().zip(&mut running) {
-            if let Some(last) = process {
+    // First side by side, and then in turn.
+    for round in 2..=4 {
+        for (at, world) in [&original, &copy].into_iter().enumerate() {
+            let stopping = if round == 4 { 0..=1 } else { at..=at };
+            for mut last in running[stopping].iter_mut().filter_map(Option::take) {
                 last.kill().await.unwrap();
             }
-            *process = Some(dev(world).await);
+            running[at] = Some(dev(world).await);
             assert_eq!(append(&world.client(0, 1).await, "l", 0).await, round);
         }
     }
