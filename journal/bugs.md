@@ -18,8 +18,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [old-etcd-condemns-upgraded-disks](bugs/old-etcd-condemns-upgraded-disks.md#what-remains) | `known_bug_a_folder_is_served_if_it_is_upgraded_on_a_machine_that_it_had_left`, `known_bug_a_folder_that_was_upgraded_with_an_empty_etcd_is_served_when_an_earlier_etcd_is_restored`, `known_bug_an_old_copy_is_marked_by_a_later_etcd_though_the_clock_went_back` |
 | [old-etcd-condemns-after-a-missed-run](bugs/old-etcd-condemns-after-a-missed-run.md#what-remains) | `known_bug_a_folder_whose_last_run_etcd_missed_before_a_reboot_is_served_when_an_earlier_etcd_is_restored` |
 | [upgrade-condemns-disks-without-a-proof](bugs/upgrade-condemns-disks-without-a-proof.md) | `known_bug_a_new_disk_that_never_had_a_proof_is_served_after_the_upgrade` |
-| [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md) | `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind`, `known_bug_that_return_is_noticed_though_the_new_disk_logged_only_in_another_cell` |
-| [twin-drops-the-claim](bugs/twin-drops-the-claim.md) | `known_bug_an_old_copy_is_marked_though_the_right_folder_is_still_running` and `known_bug_what_a_node_logs_after_a_twin_has_taken_its_note_is_missed_in_the_twins_folder` |
+| [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md) | `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind`, `known_bug_that_return_is_noticed_though_the_new_disk_logged_only_in_another_cell`, `known_bug_that_return_is_noticed_though_32_other_cells_have_logged_since` |
 | [unavailable-rolls-again](bugs/unavailable-rolls-again.md) | `known_bug_the_same_players_win_though_the_prize_is_out_of_reach_for_a_while`, `known_bug_players_cannot_choose_their_rolls_by_giving_up_those_that_wait` |
 | [upgrade-after-two-wrong-folders](bugs/upgrade-after-two-wrong-folders.md) | `known_bug_the_right_folder_is_served_though_its_note_and_etcd_are_of_two_wrong_ones` |
 | [second-restore-of-etcd](bugs/second-restore-of-etcd.md#what-remains) | `known_bug_a_restore_is_noticed_though_leases_have_made_etcds_log_as_long_as_it_was` |
@@ -40,7 +39,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [socket-address-is-typed-as-text](bugs/socket-address-is-typed-as-text.md) | `known_bug_a_socket_address_in_a_struct_is_not_typed_as_a_string` |
 | [spare-infinity-hides-an-overflow](bugs/spare-infinity-hides-an-overflow.md) | `known_bug_a_number_too_large_for_an_f32_is_rejected_beside_an_ignored_infinity` |
 | [erased-event-stays-in-a-readers-session](bugs/erased-event-stays-in-a-readers-session.md#what-it-does-not-cover) | `known_bug_an_erasure_finds_a_batch_that_was_read_before_batches_were_listed`, `known_bug_an_erasure_finds_a_batch_that_a_reader_got_by_repeating_an_id` |
-| [drop-fields-left-on](bugs/drop-fields-left-on.md#what-it-does-not-cover) | `known_bug_no_field_is_dropped_after_a_newer_node_has_served_without_etcd` |
 | [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#the-other-clients) | `known_bug_a_number_that_an_f32_cannot_hold_is_a_bad_reply`, in the Rust client |
 | [split-takes-every-cell](bugs/split-takes-every-cell.md) | `known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six` |
 | [a-cell-is-not-back](bugs/a-cell-is-not-back.md) | `known_bug_every_cell_of_a_large_strained_world_comes_back` |
@@ -77,6 +75,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [batch-mints-one-name](bugs/batch-mints-one-name.md) | In a batch, every insert was given the same name |
 | [batch-rolls-again](bugs/batch-rolls-again.md) | A drop of 10% came 1% of the time |
 | [batch-too-long-to-send](bugs/batch-too-long-to-send.md) | One batch made a log entry that no link would carry |
+| [bucket-follows-redirects](bugs/bucket-follows-redirects.md) | A bucket's redirect took the session token to another host |
 | [bucket-goes-through-a-proxy](bugs/bucket-goes-through-a-proxy.md) | Backups went to a proxy that the nodes' environment named |
 | [busy-channel-starves-the-rest](bugs/busy-channel-starves-the-rest.md) | Busy channels shut out a listener's other channels |
 | [busy-rolls-again](bugs/busy-rolls-again.md) | Under overload, a chance of 10% was 8% |
@@ -117,7 +116,9 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [erasure-misses-leftovers](bugs/erasure-misses-leftovers.md) | An erasure missed a removed topic's events, and a cancelled call |
 | [erasure-skips-on-erase](bugs/erasure-skips-on-erase.md) | An older build finished an erasure without `on_erase` |
 | [erasure-takes-others-events](bugs/erasure-takes-others-events.md) | Erasing player 17 deleted the events of market 17 |
+| [etcd-login-takes-a-comment](bugs/etcd-login-takes-a-comment.md) | A comment became part of etcd's password |
 | [event-lacks-three-bytes](bugs/event-lacks-three-bytes.md) | An event could have only 16,381 bytes |
+| [event-line-loses-its-number](bugs/event-line-loses-its-number.md) | `events` printed an event without its part, number and key |
 | [events-lost-in-a-file](bugs/events-lost-in-a-file.md) | `events` moved its cursor before its file was synced |
 | [expired-certificate-replaces-a-good-one](bugs/expired-certificate-replaces-a-good-one.md) | An expired certificate replaced a good one |
 | [expired-told-to-retry](bugs/expired-told-to-retry.md) | A task that was given up was told to try again |
@@ -177,6 +178,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [next-turn-by-an-old-map](bugs/next-turn-by-an-old-map.md) | `next-turn` approved a stop by an old map |
 | [ninth-backup-fails](bugs/ninth-backup-fails.md) | A backup failed where it should have waited |
 | [no-recovery-while-loading](bugs/no-recovery-while-loading.md) | A C# session waited for a busy game thread to resume |
+| [no-seal-steps-leave-the-world-down](bugs/no-seal-steps-leave-the-world-down.md) | The changelog's repair left out a step |
 | [none-key-ends-the-pages](bugs/none-key-ends-the-pages.md) | A page that ended on a key of `None` looked like the last |
 | [none-key-meets-null](bugs/none-key-meets-null.md) | The keys `None` and `"null"` became one in TypeScript and C# |
 | [numbered-objects-starve](bugs/numbered-objects-starve.md) | Tasks that named an object after a counter were rejected |
@@ -221,6 +223,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [recover-reuses-numbers](bugs/recover-reuses-numbers.md) | After `recover` or `accept-loss`, new events were deleted unread, and listeners missed new messages |
 | [redirect-borrows-a-secret](bugs/redirect-borrows-a-secret.md) | A redirect had the use of another service's secret |
 | [redirect-posts-again](bugs/redirect-posts-again.md) | A payment that was redirected to its receipt read as declined |
+| [refused-certificate-goes-to-etcd](bugs/refused-certificate-goes-to-etcd.md) | A node showed etcd a certificate that it said it ignored |
 | [refuted-disks-serve](bugs/refuted-disks-serve.md) | Nodes went back to folders that they had left, knew it, and served |
 | [rejected-resume-escapes-erasure](bugs/rejected-resume-escapes-erasure.md) | An erasure missed a live session whose `on_resume` had rejected |
 | [remade-channel-counts-the-skip](bugs/remade-channel-counts-the-skip.md) | After a recovery, a gap said that 1.8e15 messages were missed |
@@ -245,6 +248,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [sent-after-its-time](bugs/sent-after-its-time.md) | A task was first sent long after its time to live |
 | [session-expires-early](bugs/session-expires-early.md) | A session's time ran from its last keep-alive |
 | [short-skip-is-counted](bugs/short-skip-is-counted.md) | A short skip was counted as millions of missed messages |
+| [sizes-are-rounded-beside-a-file](bugs/sizes-are-rounded-beside-a-file.md) | `--memory 1075MiB` gave 1,024 MiB beside a file of settings |
 | [skewed-clock-forgets-ids](bugs/skewed-clock-forgets-ids.md) | The fix for a clock that jumps made ids expire where clocks differ |
 | [slow-disk-never-catches-up](bugs/slow-disk-never-catches-up.md) | Under load, a node with slow syncs never counted as caught up |
 | [slow-handler-deposes-every-leader](bugs/slow-handler-deposes-every-leader.md) | One slow timer caused elections without end |
@@ -261,6 +265,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [timers-turned-out-of-line](bugs/timers-turned-out-of-line.md) | A long line dropped timers, which then ran late |
 | [thread-panic-kills-nodes](bugs/thread-panic-kills-nodes.md) | A panic on a handler's own thread ended nodes |
 | [track-ids-lists-twice](bugs/track-ids-lists-twice.md) | After `track-ids`, a task with an id committed twice |
+| [twin-drops-the-claim](bugs/twin-drops-the-claim.md) | An old copy that started beside its node was served |
 | [two-backups-one-bucket](bugs/two-backups-one-bucket.md) | A backup succeeded, and another had deleted its files |
 | [types-differ-from-the-wire](bugs/types-differ-from-the-wire.md) | A generated type was not what was sent |
 | [typescript-gets-raw-bytes](bugs/typescript-gets-raw-bytes.md) | A reply with a map of tuples lost all its fields in TypeScript |
