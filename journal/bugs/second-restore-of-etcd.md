@@ -29,7 +29,7 @@ With it the expected failure passes, on etcd 3.4.23. But a new leader and a rest
 - After each election or start of etcd, no node takes a map for 2.1 s, and nothing is planned. That doubles [the time in which a second fault needs `recover`](../../docs/guarantees.md#after-an-election-in-etcd).
 - A node takes no map at all while the planner is one that takes no such leases, as in a rolling upgrade, or is paused before it has them.
 - One slow call hides the difference, and then a sound map is doubted. Each read of a new map takes three more calls, two of them to etcd's leader.
-- Two tests of the control plane, whose worlds have no such leases, failed or never ended. Of 46 cluster tests on etcd, readiness and recovery, `a_node_with_a_damaged_map_keeps_a_cell_that_an_old_map_has_abandoned` failed, since its node had no map yet.
+- Two tests of the control plane, whose worlds have no such leases, failed or never ended. Of 47 cluster tests on etcd, readiness and recovery, `a_node_with_a_damaged_map_keeps_a_cell_that_an_old_map_has_abandoned` failed, since its node had no map yet.
 
 To believe maps while the leases are still being taken would avoid the first two. But a snapshot from those seconds then goes unnoticed, and that is this very case.
 

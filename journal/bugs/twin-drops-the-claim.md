@@ -27,7 +27,7 @@ Now `cluster up` and `dev` give a folder that they find copied or moved a `--pro
 ## What it cost
 
 - A start lists the folder of notes once more.
-- To move the folder of `dev` or `cluster up` counts as a reboot, and an old copy of such a whole folder at another path is served as a world of its own. A copy leaves a folder with a few KiB in `/dev/shm` until the next reboot.
+- To move the folder of `dev` or `cluster up` counts as a reboot, and an old copy of such a whole folder at another path is served as a world of its own. Each node of a copy leaves a few KiB in `/dev/shm` until the next reboot.
 - A copy that is started with `node` and shares its original's `--proof-dir` is now marked while that runs, as it always was once that had stopped. So is one that an earlier build's `cluster up` or `dev` has already started: pass it a `--proof-dir` after `--`.
 - A start with `--no-proof` still removes the notes, with their claims.
 
@@ -35,7 +35,7 @@ Now `cluster up` and `dev` give a folder that they find copied or moved a `--pro
 
 `an_old_copy_is_marked_though_the_right_folder_is_still_running` and `what_a_node_logs_after_a_twin_has_taken_its_note_is_missed_in_the_twins_folder` were expected failures. `an_old_copy_of_a_lone_nodes_folder_is_refused_while_the_node_runs` has real processes.
 
-`a_cluster_and_its_copy_each_go_on_after_the_other_has_written` and `a_world_of_dev_and_its_copy_each_go_on_after_the_other_has_written` have the copies.
+`a_cluster_and_its_copy_each_go_on_after_the_other_has_written` and `a_world_of_dev_and_its_copy_each_go_on_after_the_other_has_written` have the copies. All failed without the fix.
 
 ## Attempts to break it
 
