@@ -24,13 +24,18 @@ The default cannot be learnt at run time: a value that is read without the field
 
 More generated fields are properties. A left-out field with a default of its own is no longer null in newly generated C#. `check-release` says once that the schema of a tagged type with such a field has changed.
 
-## What is left
+## Defaults that JSON has in another form
 
-The default is still read as null if JSON has it in another form than MessagePack: if it holds an address, a UUID or a map with numbers as keys, or is infinite. So it is with the derive of `schemars` itself, unless the field has `#[schemars(!skip_serializing_if)]`.
+A schema's default is JSON, so an address, a UUID, a map with numbers as keys and an infinity were still read as null. So was a plain string that looked like one of those, and a `u128` came as a number and not as bytes.
+
+The derive now also encodes the default as a reply would have it, through the field's `serialize_with` if it has one (`crates/api/src/annotations.rs`). Generated C# reads those bytes as if they had been sent, so nothing is guessed from JSON any more.
+Maps are sorted, so that a `HashMap` does not change the file each time. `check-release` ignores the bytes. The C# package must be updated with the types, since they use a new constructor of `Reader`.
+
+The derive of `schemars` itself puts no skipped default into the schema, and nothing else can reach the function that gives it. With that derive the field is null, as the manual says of any default that is not known.
 
 ## Tests
 
-"null is sent for an option whose default the schema does not have" and "a default that a reply skips is read, and so is null" fail without their fixes. `known_bug_an_address_that_a_reply_skips_is_read_as_null` shows what is left.
+"null is sent for an option whose default the schema does not have" and "a default that a reply skips is read, and so is null" fail without their fixes. So does "a skipped default is read as if it had been sent, whatever JSON would make of it".
 
 ## Attempts to break it
 

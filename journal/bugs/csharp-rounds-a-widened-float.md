@@ -20,12 +20,24 @@ The package must be updated and the types generated again. A client with an `f32
 
 ## The other clients
 
-TypeScript has no narrow float, and reads large integers as `bigint`. The Rust client reads into the program's own type by serde's rules, under which an `f32` takes any number and rounds it. That is unchanged: its manual does not promise otherwise, and a program that asks for an `f64` as an `f32` on purpose would break.
-It has no generated types that could tell the two apart. `known_bug_a_number_that_an_f32_cannot_hold_is_a_bad_reply` is expected to fail.
+TypeScript has no narrow float, and reads large integers as `bigint`.
+
+The Rust client read by serde's rules, under which a float takes any number and rounds it. Replies, watches, looks and messages now pass through `crates/client/src/exact.rs`, and such a number is `BadReply`.
+An `f32` takes what it holds exactly, and also what JSON writes for an `f32`. The rule of C# alone would be wrong here: over JSON, a game's own `f32` of 0.1 arrives as the `f64` 0.1.
+
+A program that asked for an `f64` as an `f32` on purpose now gets errors, once it is built with this client. It must read an `f64` and cast it. No manual offered that rounding, and the client cannot tell it from a reply that was widened.
+
+## What is left
+
+In Rust, a float in a tagged or untagged enum or a flattened struct still rounds. Serde copies such a part, and casts its numbers without asking the decoder.
+A node finds that out by encoding what it has read, but a client's type need only be `Deserialize`, and to ask for more would break programs.
+To put a string in a number's place makes serde's error name the float. That takes one decoding of the whole reply for each number, and was not built.
 
 ## Tests
 
 "a number that its float cannot hold is of the wrong type" failed without the fix. The case that first showed it now passes.
+In Rust, `a_number_that_an_f32_cannot_hold_is_a_bad_reply` and `an_integer_that_an_f64_cannot_hold_is_a_bad_reply` fail without the fix, and `an_f32_is_read_though_it_has_come_as_json` tries 100,000 floats.
+`known_bug_a_number_that_an_f32_in_a_tagged_enum_cannot_hold_is_a_bad_reply` shows what is left.
 
 ## Attempts to break it
 

@@ -24,4 +24,4 @@ One more pass over the arguments that serde decodes, which was not measured.
 
 ## Attempts to break it
 
-An AI model that had not written the fix sent about 30 arguments around the limit of an `f32` in tagged, untagged and flattened parts. Overflows were refused, and large `f64` values and true infinities passed. But 1e39 still becomes infinity if an ignored field holds an infinity, since only counts are compared.
+An AI model that had not written the fix sent about 30 arguments around the limit of an `f32` in tagged, untagged and flattened parts. Overflows were refused, and large `f64` values and true infinities passed. But 1e39 still became infinity if an ignored field held an infinity, since only counts were compared. That is [fixed](spare-infinity-hides-an-overflow.md).

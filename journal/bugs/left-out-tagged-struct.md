@@ -13,13 +13,23 @@ A tag is [told from a renamed field](tagged-struct-beside-an-alias.md) only by b
 ## Fix
 
 If the first search for tags does not help, two more give each missing field of such a struct a sample, and then another. At most one is the field's default, and a struct that differs from its default must be written.
-Only the tags are kept from those passes. A tagged struct whose fields are all zero or empty also counts as blank, so to leave it out needs no new revision.
+A tagged enum's samples are its first two variants, if they need no fields. Only the tags are kept from those passes. A tagged struct whose fields are all zero or empty also counts as blank, so to leave it out needs no new revision.
 
 To take a first field whose value is the struct's name for its tag would be simpler. But a renamed field may hold that very text.
 
 ## What is left
 
-A new field that refuses both samples, as a checked string may, still leaves the read refused. Nothing that serde shows then tells the tag from a rename.
+A new field that takes no sample besides its default still leaves the read refused: a checked string, or a tagged enum whose other sample needs fields. Nothing is lost, and a build that does not skip the struct reads it.
+
+**No safe fix is possible for that.** Take the stored `{"rank": {"is": "Rank"}}`, and two builds in which `Rank` has one checked field, `title`, and is left out while that has its default.
+
+| build | `is` was | the right answer |
+|---|---|---|
+| `Rank` has `#[serde(tag = "is")]` | the tag | the default title |
+| `Rank` has no tag | the title, under its old name and from before the check | `wrong_type`, or the title would be lost |
+
+Serde derives the same `Deserialize` for both. Their `Serialize` differs, but is called only for a value that is not the default, and the field's own check decides which those are. No finite list of samples passes every check.
+This one refuses the stored text too. So one answer must do for both, and only a refusal loses nothing.
 
 ## What it cost
 
@@ -27,8 +37,8 @@ A value that is `wrong_type` is decoded at least twice more.
 
 ## Tests
 
-`a_tagged_struct_gains_a_field_though_it_would_now_be_left_out` and `tagged_structs_that_would_be_left_out_gain_fields_of_all_sorts_and_a_rename_is_still_refused` fail without the fix.
-`known_bug_a_tagged_struct_that_would_be_left_out_gains_a_field_that_takes_no_sample` shows what is left.
+`a_tagged_struct_gains_a_field_though_it_would_now_be_left_out` and `tagged_structs_that_would_be_left_out_gain_fields_of_all_sorts_and_a_rename_is_still_refused` fail without the fix, as does `a_tagged_struct_that_would_be_left_out_gains_a_tagged_enum`.
+`known_bug_a_tagged_struct_that_would_be_left_out_gains_a_field_that_takes_no_sample` is the first build of the table, and `a_renamed_field_that_holds_the_name_of_its_struct_is_not_taken_for_a_tag` the second.
 
 ## Attempts to break it
 

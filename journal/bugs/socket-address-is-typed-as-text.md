@@ -1,22 +1,33 @@
-# `socket-address-is-typed-as-text`: clients' types call a `SocketAddr` in a struct a string
+# `socket-address-is-typed-as-text`: clients' types called a `SocketAddr` in a struct a string
 
-**Open.** It was found by the author of the fix of [types-differ-from-the-wire](types-differ-from-the-wire.md), and is what is left of that.
+**Fixed for the prelude's derive.** It was found by the author of the fix of [types-differ-from-the-wire](types-differ-from-the-wire.md), and is what is left of that.
 
 ## How it showed
 
-A game's struct has a `SocketAddr`. The generated TypeScript and C# give the field the type of a string, but it travels as a version, bytes and a port.
+A game's struct has a `SocketAddr`. The generated TypeScript and C# gave the field the type of a string, but it travels as a version, bytes and a port. C# threw as it read one.
 
 ## Cause
 
 `schemars` gives a `SocketAddr` the very schema of a `String`, with no format by which to find it. Only an argument's or a reply's own Rust type has a name that we can see.
 
-## What was considered
+## Fix
 
-Nothing was built.
+The prelude's `JsonSchema` derive looks at the Rust name of each field's type, which sees through aliases, and marks the field if a socket's address is in it (`crates/api/src/annotations.rs`).
+Such a field is `unknown` in TypeScript and a `Value` in C#, as an argument of that type is. A field with a serializer of its own keeps its type. `check-release` ignores the mark.
 
-- To send it as text would change the wire for clients that have shipped.
-- A reply's type need only be `Serialize`, so there is no value of it to inspect when the types are generated.
+A generic struct has one schema for `String` and for `SocketAddr`, so the field that holds it is marked, and not its own. To send the address as text would change the wire for clients that have shipped.
 
-## Test
+## What is left
 
-`known_bug_a_socket_address_in_a_struct_is_not_typed_as_a_string` is expected to fail.
+A struct that derives `schemars::JsonSchema`, as one from another crate does, is still typed with a string. Its schema is the same as that of a struct with a `String`, and a reply's type need only be `Serialize`, so there is no value to inspect.
+
+So is a `#[serde(transparent)]` or `into` type that names the address by an alias. A mark on all of those would give each a definition of its own, and change generated names.
+
+## What it cost
+
+The types must be generated again. A list or a map with addresses in it has no type as a whole.
+
+## Tests
+
+`a_socket_address_in_a_struct_is_not_typed_as_a_string` and `a_socket_address_is_found_wherever_it_is_and_a_string_stays_one` fail without the fix. In C#, "a socket's address in a struct is read, and can be sent back" runs on a cluster.
+`known_bug_a_socket_address_is_not_typed_as_a_string_by_the_derive_of_schemars` shows what is left.

@@ -26,7 +26,15 @@ The copy must panic as the cached object would. It need not if a `Drop` depends 
 and the cache gets what was read back. One more decoding of every write should move that abort into the task. It was built, and dropped before it was tried on a node: two tests that allow a write one decoding failed,
 every game would pay on every write, and a clock or a static would still end the node. Its cost was lost in the noise of a crowded machine.
 
-A thread of its own for drops could be stopped at the abort's signal, as a runaway's is, and would then hold no lock on the hook. That has not been built.
+**A thread of its own for drops, stopped at the abort's signal, was built as a program apart, and not put into the node.** It had a queue of 1,024 objects, and a new thread took over from each that was stopped.
+
+| case | what happened |
+|---|---|
+| 100 objects that each panic twice | The process lived, and the hook's lock stayed free. Each object cost a thread for good, and a node restarts itself at 32 of those. So the restart is only put off |
+| An object that panics twice while its `Drop` holds a lock of the game's, and then a sound one of its type | The next thread waited for that lock for good, and the queue filled. In a node, every cell would then stop at its next drop, where today the node restarts |
+| Sound objects, with 1 and with 20 strings | To make and drop one took 445 and 1,373 ns of CPU, against 58 and 674. Those are medians of three, on a crowded machine. Every write without a codec would pay that |
+
+Such an object cannot be freed at all, so any cure must leak it or restart. This one would add a hang to that.
 
 Nor can the abort be treated as a runaway's is, by stopping its thread for good. That is safe within a task, where the runtime holds no lock. But the last reference to a cached object may go anywhere, and a thread
 that is stopped there may leave its node hanging. This was only thought through.

@@ -13,7 +13,7 @@ Found by an AI model that tested the system and had not written it.
 ## Fix
 
 The schemas of IP addresses and UUIDs are put right, for both languages and for `call` (`cli/schemas.rs`). A unit struct is `unknown`. An integer of 128 bits may be sent as its 16 bytes.
-A `SocketAddr` has the schema of any string. So it is `unknown`, with a warning, where an argument's or a reply's own type names it. **Inside a game's struct it is still typed as a string,** which the manual says.
+A `SocketAddr` has the schema of any string. So it is `unknown`, with a warning, where an argument's or a reply's own type names it. Inside a game's struct it was [still typed as a string](socket-address-is-typed-as-text.md).
 
 ## What it cost
 

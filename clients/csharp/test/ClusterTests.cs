@@ -58,10 +58,26 @@ namespace Unzoned.Tests
                 (terms, _) = await tasks.Agree(new() { Terse = null, Colours = null, Delivery = null });
                 Assert.Equal(terms.Terse == null && terms.Colours == null && terms.Delivery == null, true);
             } },
-            { "known_bug_an_address_that_a_reply_skips_is_read_as_null", async () =>
+            { "a skipped default is read as if it had been sent, whatever JSON would make of it", async () =>
             {
                 using var client = await Client.Connect(cluster.For("seller"));
-                Assert.Equal((await new GameClient(client).Tasks.Agree(new())).Item1.Depot is null, true);
+                var tasks = new GameClient(client).Tasks;
+                Assert.Equal((await tasks.Agree(new())).Item1.Depot.ToString(), "{\"V4\":[127,0,0,1]}");
+                var (harbour, pilot) = await tasks.Moor();
+                Assert.Same(harbour.Berths![9], new byte[] { 127, 0, 0, 1 });
+                Assert.Equal(harbour.Lookalikes!["7"], "127.0.0.1");
+                Assert.Equal(harbour.Wealth?.Kind, ValueKind.Bytes);
+                Assert.Equal($"{harbour.Wealth} {harbour.Office}", $"{pilot.Wealth} {pilot.Office}");
+                Assert.Equal(harbour.Depth, float.NegativeInfinity);
+                Assert.Equal(harbour.Motto, "AHOY");
+                Assert.Same(harbour.Tides!, new[] { 2, 1 });
+            } },
+            { "a socket's address in a struct is read, and can be sent back", async () =>
+            {
+                using var client = await Client.Connect(cluster.For("seller"));
+                var tasks = new GameClient(client).Tasks;
+                var (_, pilot) = await tasks.Moor((await tasks.Moor()).Item2);
+                Assert.Equal($"{pilot.Office}", "{\"V4\":[[127,0,0,1],80]}");
             } },
             { "a walker enters a watcher's sight, moves and leaves it", async () =>
             {

@@ -1,7 +1,7 @@
 //! Every form that serde gives a type, under names that collide with C#'s own.
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use unzoned::prelude::*;
 
@@ -208,6 +208,65 @@ fn home() -> Option<IpAddr> {
 pub fn agree(_tx: &mut Tx, terms: Terms) -> Result<(Terms, Vec<bool>)> {
     let are_set = vec![terms.terse.is_some(), terms.range.is_some(), terms.host.is_some()];
     Ok((terms, are_set))
+}
+
+/// Defaults that JSON has in another form than MessagePack, or only seems to.
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(default)]
+pub struct Harbour {
+    #[serde(skip_serializing_if = "is_terse")]
+    berths: BTreeMap<u32, Ipv4Addr>,
+    #[serde(skip_serializing_if = "is_terse")]
+    lookalikes: BTreeMap<String, String>,
+    #[serde(skip_serializing_if = "is_terse")]
+    wealth: u128,
+    #[serde(skip_serializing_if = "is_terse")]
+    depth: f32,
+    #[serde(skip_serializing_if = "is_terse")]
+    office: SocketAddr,
+    #[serde(skip_serializing_if = "is_terse", serialize_with = "shout")]
+    motto: String,
+    #[serde(skip_serializing_if = "is_terse", serialize_with = "backwards")]
+    tides: Vec<i32>,
+}
+
+impl Default for Harbour {
+    fn default() -> Harbour {
+        Harbour {
+            berths: [(9, Ipv4Addr::LOCALHOST), (10, Ipv4Addr::BROADCAST)].into(),
+            lookalikes: [("7".into(), "127.0.0.1".into())].into(),
+            wealth: 258,
+            depth: f32::NEG_INFINITY,
+            office: (Ipv4Addr::LOCALHOST, 80).into(),
+            motto: "ahoy".into(),
+            tides: vec![1, 2],
+        }
+    }
+}
+
+fn is_terse<T>(_: &T) -> bool {
+    true
+}
+
+fn shout<S: serde::Serializer>(text: &str, to: S) -> Result<S::Ok, S::Error> {
+    to.serialize_str(&text.to_uppercase())
+}
+
+fn backwards<S: serde::Serializer>(items: &[i32], to: S) -> Result<S::Ok, S::Error> {
+    to.collect_seq(items.iter().rev())
+}
+
+#[derive(Serialize, Deserialize, JsonSchema)]
+pub struct Pilot {
+    office: SocketAddr,
+    wealth: u128,
+}
+
+/// The first leaves out every field, and the second sends two of the same.
+#[task]
+pub fn moor(_tx: &mut Tx, pilot: Option<Pilot>) -> Result<(Harbour, Pilot)> {
+    let Harbour { office, wealth, .. } = Harbour::default();
+    Ok((Harbour::default(), pilot.unwrap_or(Pilot { office, wealth })))
 }
 
 #[task]

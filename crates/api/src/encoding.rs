@@ -210,11 +210,20 @@ fn decode_task<T: Task>(bytes: &[u8], max_values: usize) -> Result<T> {
     let bytes @ [0x80..=0x8f | 0xde | 0xdf, ..] = or_empty_map(bytes) else {
         return Err(reject!(code = code::BAD_ARGUMENTS, "send the arguments of `{}` as a map", T::NAME));
     };
-    let (mut decoder, values) = (rmp_serde::Deserializer::from_read_ref(bytes), Cell::new(max_values));
+    let decode = |bytes: &[u8]| {
+        T::deserialize(Shallow::new(
+            &mut rmp_serde::Deserializer::from_read_ref(bytes),
+            &Cell::new(max_values),
+        ))
+    };
     reference::take_wrong_kind();
-    T::deserialize(Shallow::new(&mut decoder, &values))
+    decode(bytes)
         .and_then(|task| {
-            schema::check_narrowed(bytes, &task).map(|()| task).map_err(rmp_serde::decode::Error::Syntax)
+            // The game's own code may panic at a number that nobody has sent.
+            let again = |bytes: &[u8]| panics::contain(T::NAME, || Ok(decode(bytes)?)).ok();
+            schema::check_narrowed(bytes, &task, again)
+                .map(|()| task)
+                .map_err(rmp_serde::decode::Error::Syntax)
         })
         .map_err(|error| explain::<T>(bytes, error))
 }

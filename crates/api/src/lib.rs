@@ -29,6 +29,8 @@
 extern crate self as unzoned_api;
 
 mod accounts;
+#[doc(hidden)]
+pub mod annotations;
 mod builtin;
 pub mod channels;
 #[allow(missing_docs, reason = "most of it is public for the derive's output only")]

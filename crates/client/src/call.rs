@@ -9,6 +9,7 @@ use smol_str::{SmolStr, ToSmolStr};
 use unzoned_protocol::{ClientMessage, Encoding, NO_ARGS, Seq, Task};
 
 use crate::Error;
+use crate::exact::Exact;
 
 /// A task that has not been given its place in a session yet.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,9 +74,11 @@ pub type Answer = Result<Reply, Rejection>;
 pub struct Reply(pub Bytes);
 
 impl Reply {
-    /// Reads the reply as an `R`, or fails with [`Error::BadReply`]. A float takes any number, and rounds it.
+    /// Reads the reply as an `R`, or fails with [`Error::BadReply`]. So it does for a number that its float would round, such as
+    /// most of `f64` in an `f32`, unless that is in a tagged, untagged or flattened part.
     pub fn decode<R: DeserializeOwned>(&self) -> Result<R, Error> {
-        rmp_serde::from_slice(&self.0).map_err(|error| Error::BadReply(error.to_string()))
+        R::deserialize(Exact(&mut rmp_serde::Deserializer::from_read_ref(&self.0[..])))
+            .map_err(|error| Error::BadReply(error.to_string()))
     }
 }
 
@@ -91,13 +94,78 @@ pub struct Rejection {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+    use std::net::IpAddr;
+
+    use serde::Deserialize;
+
     use super::*;
+
+    fn read<R: DeserializeOwned>(sent: &impl Serialize) -> Result<R, Error> {
+        Reply(rmp_serde::to_vec_named(sent).unwrap().into()).decode()
+    }
+
+    #[track_caller]
+    fn assert_refused<R: DeserializeOwned + std::fmt::Debug>(sent: impl Serialize) {
+        let read = read::<R>(&sent);
+        assert!(matches!(read, Err(Error::BadReply(_))), "it was rounded to {read:?}");
+    }
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum Nest<T> {
+        Empty,
+        One(T),
+        Two(u8, T),
+        Named { all: BTreeMap<u8, Vec<Option<T>>> },
+    }
+
+    fn nests<T: Copy>(it: T) -> [Nest<T>; 3] {
+        [Nest::One(it), Nest::Two(1, it), Nest::Named { all: [(1, vec![None, Some(it)])].into() }]
+    }
+
+    #[test]
+    fn a_number_that_an_f32_cannot_hold_is_a_bad_reply() {
+        for sent in [1_000_000_031.0_f64, 1e39, -1e39, 1e-60, 1.0 / 3.0] {
+            assert_refused::<f32>(sent);
+            nests(sent).into_iter().for_each(assert_refused::<Nest<f32>>);
+        }
+        assert_refused::<f32>(16_777_217);
+        assert_refused::<f32>(-16_777_217);
+    }
+
+    #[test]
+    fn an_integer_that_an_f64_cannot_hold_is_a_bad_reply() {
+        assert_refused::<f64>(u64::MAX);
+        assert_refused::<f64>(-(1_i64 << 53) - 1);
+    }
+
+    #[test]
+    fn all_that_fits_is_read() {
+        assert_eq!(read(&nests(0.5_f64)), Ok(nests(0.5_f32)));
+        assert_eq!(read(&(7, i64::MIN, f64::INFINITY)), Ok((7.0_f32, i64::MIN as f64, f32::INFINITY)));
+        assert!(read::<f32>(&f64::NAN).unwrap().is_nan());
+        let rest =
+            (Nest::<u8>::Empty, u128::MAX, IpAddr::from([10, 0, 0, 1]), Bytes::from("a"), 'é', (), 0.1);
+        assert_eq!(read(&rest), Ok(rest));
+    }
+
+    #[test]
+    fn an_f32_is_read_though_it_has_come_as_json() {
+        for sent in (0..=u32::MAX).step_by(40_009).map(f32::from_bits).filter(|it| it.is_finite()) {
+            let arrived: serde_json::Value = serde_json::to_string(&sent).unwrap().parse().unwrap();
+            assert_eq!(read(&arrived), Ok(sent));
+        }
+    }
 
     /// A known bug: `journal/bugs/csharp-rounds-a-widened-float.md`.
     #[test]
     #[should_panic(expected = "it was rounded")]
-    fn known_bug_a_number_that_an_f32_cannot_hold_is_a_bad_reply() {
-        let read = Reply(rmp_serde::to_vec(&1_000_000_031.0_f64).unwrap().into()).decode::<f32>();
-        assert!(matches!(read, Err(Error::BadReply(_))), "it was rounded to {read:?}");
+    fn known_bug_a_number_that_an_f32_in_a_tagged_enum_cannot_hold_is_a_bad_reply() {
+        #[derive(Debug, Serialize, Deserialize)]
+        #[serde(tag = "is")]
+        enum Prize<T> {
+            Gold { amount: T },
+        }
+        assert_refused::<Prize<f32>>(Prize::Gold { amount: 1_000_000_031.0_f64 });
     }
 }

@@ -20,6 +20,7 @@ mod client;
 pub mod dial;
 mod driver;
 mod error;
+mod exact;
 #[doc(hidden)]
 pub mod frames;
 mod group;

@@ -1,25 +1,32 @@
-//! The prelude's `#[derive(JsonSchema)]`. That of `schemars` omits a default which would be skipped, though a client needs it most.
+//! The prelude's `#[derive(JsonSchema)]`. That of `schemars` omits a default which would be skipped, though a client needs it
+//! most, and takes a socket's address for a string.
 
 use proc_macro2::TokenStream;
-use quote::quote;
-use syn::{Attribute, Data, DeriveInput, Field, Meta, parse_quote};
+use quote::{ToTokens, quote};
+use syn::{
+    Attribute, Data, DeriveInput, ExprPath, Field, LitStr, Meta, Path, Type, parse::Parse, parse_quote,
+};
 
 use crate::codec::serde_options;
 
 /// The attributes of a type that `schemars` reads.
 const READ: [&str; 7] = ["schemars", "serde", "validate", "garde", "doc", "deprecated", "repr"];
 const SKIP: &str = "skip_serializing_if";
+/// With one of these, a field's type says nothing of what travels.
+const OWN_FORM: [&str; 4] = ["with", "serialize_with", "deserialize_with", "schema_with"];
 
 /// A copy of the item, which is removed once `schemars` has seen it. So the `impl` is for the original.
 pub fn expand(mut item: DeriveInput) -> TokenStream {
     let api = crate::api_path();
     item.attrs.retain(|it| READ.iter().any(|name| it.path().is_ident(name)));
-    let struct_has_default = option(&item.attrs, "default").is_some();
-    for field in fields(&mut item.data).into_iter().filter(|it| may_skip_own_default(it, struct_has_default))
-    {
-        let of = &field.ty;
-        let never = quote!(#api::__private::never::<#of>).to_string();
-        field.attrs.push(parse_quote!(#[schemars(skip_serializing_if = #never)]));
+    for field in fields(&mut item.data) {
+        let added = [show_default(&api, field, &item.attrs), mark_field(&api, field, &item.attrs)];
+        field.attrs.extend(added.into_iter().flatten());
+    }
+    let forms = ["into", "from", "try_from"].map(|word| quoted::<Type>(&item.attrs, word));
+    if !OWN_FORM.iter().any(|word| overrides(&item.attrs, word)) {
+        item.attrs
+            .extend(forms.iter().flatten().filter(|it| spells_a_socket(it)).map(|it| mark_socket(&api, it)));
     }
     quote! {
         #[derive(#api::schemars::JsonSchema)]
@@ -36,16 +43,62 @@ fn fields(data: &mut Data) -> Vec<&mut Field> {
     }
 }
 
-fn may_skip_own_default(Field { attrs, .. }: &Field, struct_has_default: bool) -> bool {
-    let overrides = |it: &Attribute| {
-        let list = it.meta.require_list().ok().filter(|list| list.path.is_ident("schemars"));
-        list.is_some_and(|list| list.tokens.clone().into_iter().any(|token| token.to_string() == SKIP))
+/// For a field that may be skipped, and whose default is a function or comes from its `owner`'s.
+fn show_default(api: &Path, field: &Field, owner: &[Attribute]) -> Option<Attribute> {
+    let Field { attrs, ident: Some(name), ty: of, .. } = field else { return None };
+    let is_unusual = overrides(attrs, SKIP)
+        || overrides(attrs, "default")
+        || overrides(owner, "default")
+        || option(attrs, "skip_serializing").is_some();
+    option(attrs, SKIP).filter(|_| !is_unusual)?;
+    let function = |attrs| quoted::<ExprPath>(attrs, "default");
+    let default = match option(attrs, "default") {
+        Some(_) => function(attrs).map(|it| quote!(#it()))?,
+        None => {
+            option(owner, "default")?;
+            function(owner).map_or(quote!(Self::default().#name), |it| quote!(#it().#name))
+        }
     };
-    option(attrs, "default").map_or(struct_has_default, |it| matches!(it, Meta::NameValue(_)))
-        && option(attrs, SKIP).is_some()
-        && !attrs.iter().any(overrides)
+    let module = quoted::<ExprPath>(attrs, "with").map(|it| parse_quote!(#it::serialize));
+    let encode = match quoted::<ExprPath>(attrs, "serialize_with").or(module) {
+        Some(write) => quote!(encode_with(|value, to| #write(value, to))),
+        None => quote!(encode()),
+    };
+    let never = quote!(#api::__private::never::<#of>).to_string();
+    Some(parse_quote!(#[schemars(
+        skip_serializing_if = #never,
+        extend("x-default" = (#api::annotations::FieldDefault::<#of>(#default).#encode))
+    )]))
+}
+
+fn mark_field(api: &Path, Field { attrs, ty, .. }: &Field, owner: &[Attribute]) -> Option<Attribute> {
+    let has_own_form = OWN_FORM.iter().any(|word| option(attrs, word).is_some() || overrides(attrs, word));
+    let is_transparent = option(owner, "transparent").is_some() || overrides(owner, "transparent");
+    (!has_own_form && (!is_transparent || spells_a_socket(ty))).then(|| mark_socket(api, ty))
+}
+
+/// Any attribute gives a type that only stands for another a schema of its own. So that gets one only where it is needed.
+fn spells_a_socket(of: &Type) -> bool {
+    of.to_token_stream().to_string().contains("SocketAddr")
+}
+
+fn mark_socket(api: &Path, of: &Type) -> Attribute {
+    parse_quote!(#[schemars(transform = #api::annotations::mark_socket::<Self, #of>)])
+}
+
+/// Whether `#[schemars(...)]` sets or clears this option.
+fn overrides(attributes: &[Attribute], word: &str) -> bool {
+    let lists = attributes.iter().filter_map(|it| it.meta.require_list().ok());
+    let mut tokens = lists.filter(|list| list.path.is_ident("schemars")).flat_map(|list| list.tokens.clone());
+    tokens.any(|token| token.to_string() == word)
 }
 
 fn option(attributes: &[Attribute], word: &str) -> Option<Meta> {
     serde_options(attributes).flatten().find(|option| option.path().is_ident(word))
+}
+
+/// What is between the quotes of `#[serde(word = "...")]`.
+fn quoted<T: Parse>(attributes: &[Attribute], word: &str) -> Option<T> {
+    let Meta::NameValue(option) = option(attributes, word)? else { return None };
+    syn::parse2::<LitStr>(option.value.to_token_stream()).ok()?.parse().ok()
 }

@@ -45,7 +45,8 @@ pub fn codec(item: TokenStream) -> TokenStream {
     codec::expand(&parse_macro_input!(item)).unwrap_or_else(Error::into_compile_error).into()
 }
 
-/// Describes a type for generated clients. It is the derive of `schemars`, but also gives a default that would be skipped.
+/// Describes a type for generated clients. It is the derive of `schemars`, but also gives a default that would be skipped,
+/// and does not take a socket's address for a string.
 #[proc_macro_derive(JsonSchema, attributes(schemars, serde, validate, garde))]
 pub fn json_schema(item: TokenStream) -> TokenStream {
     json_schema::expand(parse_macro_input!(item)).into()

@@ -38,6 +38,9 @@ namespace Unzoned
         readonly int end;
         int at;
 
+        /// <summary>Starts at the first of these bytes.</summary>
+        public Reader(byte[] messagePack) : this(new ArraySegment<byte>(messagePack)) { }
+
         internal Reader(ArraySegment<byte> source) => (bytes, at, end) = (source.Array!, source.Offset, source.Offset + source.Count);
 
         /// <summary>What comes next.</summary>

@@ -17,6 +17,9 @@ use super::unknown::parse_in_place;
 use super::within::{Plain, walk};
 use crate::depth::pass_on;
 
+/// An `f32` rounds it, and has room to spare for arithmetic.
+const STAND_IN: f64 = 1.234_567_890_123e18;
+
 /// Acts as the visitor of a float, which is an `f32` if it `is_narrow`.
 pub(super) struct Float<V> {
     pub inner: V,
@@ -109,15 +112,44 @@ fn check_narrow(sent: f64) -> Result<(), String> {
 }
 
 /// Does for tagged, untagged and flattened parts, which serde reads out of our sight, what [`Narrow`] does for the rest.
-/// It fails if a number was `sent` that no `f32` holds, and more infinities were `read` than sent.
-pub(crate) fn check_narrowed(sent: &[u8], read: &impl Serialize) -> Result<(), String> {
+///
+/// If a number was `sent` that no `f32` holds, the arguments are decoded again with a stand-in for it. An `f32` then
+/// shows itself by rounding the stand-in, or by being infinite no more. Other infinities are the same both times.
+pub(crate) fn check_narrowed<T: Serialize>(
+    sent: &[u8],
+    read: &T,
+    decode: impl FnOnce(&[u8]) -> Option<T>,
+) -> Result<(), String> {
     // So begins an `f64` of 2^113 or more.
     if !sent.windows(2).any(|it| it[0] == Marker::F64.to_u8() && it[1] & 0x7f >= 0x47) {
         return Ok(());
     }
-    let [sent, read] = [sent, &rmp_serde::to_vec_named(read).unwrap_or_default()].map(floats_in);
-    let infinities = |floats: &[f64]| floats.iter().filter(|it| it.is_infinite()).count();
-    if infinities(&read) > infinities(&sent) { sent.into_iter().try_for_each(check_narrow) } else { Ok(()) }
+    let Err(refusal) = floats_in(sent).into_iter().try_for_each(check_narrow) else { return Ok(()) };
+    let floats_of = |value: &T| floats_in(&rmp_serde::to_vec_named(value).unwrap_or_default());
+    let count = |floats: &[f64], size: f32| floats.iter().filter(|it| it.abs() == f64::from(size)).count();
+    let read = floats_of(read);
+    // If the game refuses the stand-in, there is only what was sent to go by.
+    let again = with_stand_ins(sent).and_then(|it| decode(&it));
+    let again = again.map_or_else(|| floats_in(sent), |it| floats_of(&it));
+    let has_overflowed = count(&read, f32::INFINITY) > count(&again, f32::INFINITY)
+        || count(&read, STAND_IN as f32) < count(&again, STAND_IN as f32);
+    if has_overflowed { Err(refusal) } else { Ok(()) }
+}
+
+fn with_stand_ins(sent: &[u8]) -> Option<Vec<u8>> {
+    fn replace(value: &mut ValueRef) {
+        match value {
+            ValueRef::F64(it) if check_narrow(*it).is_err() => *it = STAND_IN.copysign(*it),
+            ValueRef::Array(items) => items.iter_mut().for_each(replace),
+            ValueRef::Map(entries) => {
+                entries.iter_mut().flat_map(|it| [&mut it.0, &mut it.1]).for_each(replace)
+            }
+            _ => {}
+        }
+    }
+    let (mut value, mut bytes) = (parse_in_place(sent).ok()?, Vec::new());
+    replace(&mut value);
+    rmpv::encode::write_value_ref(&mut bytes, &value).ok().map(|()| bytes)
 }
 
 fn floats_in(bytes: &[u8]) -> Vec<f64> {

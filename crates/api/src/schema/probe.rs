@@ -6,7 +6,7 @@
 use std::any::type_name;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use serde::de::value::{BorrowedStrDeserializer, MapDeserializer};
+use serde::de::value::{BorrowedStrDeserializer, MapDeserializer, SeqDeserializer};
 use serde::de::{
     self, DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, IntoDeserializer, MapAccess,
     SeqAccess, VariantAccess, Visitor,
@@ -130,7 +130,7 @@ fn probe<T: DeserializeOwned>(path: &[Step]) -> Option<Asked> {
 
 /// Some value of a type, or another one. So at most one of the two is its default.
 pub(super) fn sample<'de, S: DeserializeSeed<'de>>(seed: S, is_other: bool) -> Option<S::Value> {
-    Probe { is_other, ..Probe::default() }.offer(seed).ok()
+    Probe { is_other, picks_tags: true, ..Probe::default() }.offer(seed).ok()
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -158,6 +158,8 @@ struct Probe<'a> {
     within: &'static str,
     /// See [`sample`].
     is_other: bool,
+    /// Whether a tagged enum gets a variant. A release's outline does without, so that it compares with those of older ones.
+    picks_tags: bool,
     depth: u8,
     /// The next of a container's items or entries, and how many it has.
     part: usize,
@@ -274,6 +276,10 @@ impl<'de> Deserializer<'de> for Probe<'_> {
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Stop> {
         let expected = (&visitor as &dyn de::Expected).to_string();
         self.stop_if_there(Asked::Anything { rust: type_name::<V::Value>(), expected })?;
+        if self.picks_tags && type_name::<V>().contains("::TaggedContentVisitor<") {
+            // A variant's number stands for its name. What fields it needs is out of our sight.
+            return visitor.visit_seq(SeqDeserializer::new([u64::from(self.is_other)].into_iter()));
+        }
         visitor.visit_u64(1)
     }
 

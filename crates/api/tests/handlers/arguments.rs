@@ -222,10 +222,8 @@ fn a_number_beyond_its_parameters_range_is_rejected_and_not_cast() {
     assert_eq!(reply, pack(&json!(format!("{} {} inf", u128::MAX, i128::MIN))));
 }
 
-/// A known bug: `journal/bugs/spare-infinity-hides-an-overflow.md`.
 #[test]
-#[should_panic(expected = "it has become infinite")]
-fn known_bug_a_number_too_large_for_an_f32_is_rejected_beside_an_ignored_infinity() {
+fn a_number_too_large_for_an_f32_is_rejected_beside_an_ignored_infinity() {
     #[derive(Clone, serde::Serialize, serde::Deserialize)]
     #[serde(tag = "is")]
     enum Order {
@@ -245,6 +243,50 @@ fn known_bug_a_number_too_large_for_an_f32_is_rejected_beside_an_ignored_infinit
     let args = rmp_serde::to_vec_named(&std::collections::BTreeMap::from([("order", order)])).unwrap();
     let outcome = World::new().attempt(&Handlers::new().task(obey), crate::world::call("obey", &args));
     assert!(outcome.is_err(), "it has become infinite");
+}
+
+#[test]
+fn a_large_f64_is_taken_beside_infinities_and_an_f32_that_would_be_left_out_is_not() {
+    fn endless() -> f32 {
+        f32::INFINITY
+    }
+    fn is_endless(it: &f32) -> bool {
+        *it == endless()
+    }
+    fn huge<'de, D: serde::Deserializer<'de>>(from: D) -> Result<f64, D::Error> {
+        let mass: f64 = serde::Deserialize::deserialize(from)?;
+        assert!(mass > 1e30, "that is no star");
+        Ok(mass)
+    }
+    #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+    #[serde(tag = "is")]
+    enum Order {
+        Sail {
+            far: f64,
+            #[serde(default = "endless")]
+            speed: f32,
+        },
+        Wait {
+            #[serde(default = "endless", skip_serializing_if = "is_endless")]
+            time: f32,
+        },
+        Orbit {
+            #[serde(deserialize_with = "huge")]
+            mass: f64,
+            speed: f32,
+        },
+    }
+    #[task]
+    fn obey(_tx: &mut Tx, order: Order) -> Result<String> {
+        Ok(format!("{order:?}"))
+    }
+    let send = |order| World::new().send(&Handlers::new().task(obey), "obey", json!({"order": order}));
+    assert_eq!(send(json!({"is": "Sail", "far": 1e39})).unwrap(), "Sail { far: 1e39, speed: inf }");
+    assert_eq!(send(json!({"is": "Wait", "time": 1, "spare": 1e39})).unwrap(), "Wait { time: 1.0 }");
+    assert_rejected(send(json!({"is": "Wait", "time": 1e39})), "bad_arguments", "too large");
+    let orbit = |speed: f64| send(json!({"is": "Orbit", "mass": 1e39, "speed": speed}));
+    assert_eq!(orbit(1.0).unwrap(), "Orbit { mass: 1e39, speed: 1.0 }");
+    assert_rejected(orbit(1e39), "bad_arguments", "too large");
 }
 
 #[test]

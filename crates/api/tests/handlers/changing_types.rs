@@ -531,9 +531,6 @@ fn a_tagged_struct_gains_fields_as_any_other_does_also_under_an_alias() {
 
 #[test]
 fn tagged_structs_that_would_be_left_out_gain_fields_of_all_sorts_and_a_rename_is_still_refused() {
-    fn is_default<T: Default + PartialEq>(it: &T) -> bool {
-        *it == T::default()
-    }
     parts! {
         #[derive(Default)] enum Metal { #[default] Tin, Gold }
         #[derive(Default)] #[serde(tag = "is", default)] struct Rank<T: Default> { stars: u8, new: T }
@@ -567,10 +564,8 @@ fn a_tagged_struct_gains_a_field_though_it_would_now_be_left_out() {
     assert!(badge(0).is_ok(), "a sound object is refused");
 }
 
-/// A known bug: `journal/bugs/left-out-tagged-struct.md`.
 #[test]
-#[should_panic(expected = "a sound object is refused")]
-fn known_bug_a_tagged_struct_that_would_be_left_out_gains_a_field_that_takes_no_sample() {
+fn a_tagged_struct_that_would_be_left_out_gains_a_tagged_enum() {
     fn is_blank(rank: &Rank) -> bool {
         rank.metal == Metal::Tin
     }
@@ -583,6 +578,61 @@ fn known_bug_a_tagged_struct_that_would_be_left_out_gains_a_field_that_takes_no_
         read::<Badge>(&mut revised(json!({"rank": {"is": "Rank"}}))).is_ok(),
         "a sound object is refused"
     );
+}
+
+/// Text that takes no sample.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+struct Title(String);
+
+impl TryFrom<String> for Title {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Title, &'static str> {
+        ["Squire", "Knight"].contains(&&text[..]).then_some(Title(text)).ok_or("that is no title")
+    }
+}
+
+impl Default for Title {
+    fn default() -> Title {
+        Title("Squire".into())
+    }
+}
+
+fn is_default<T: Default + PartialEq>(it: &T) -> bool {
+    *it == T::default()
+}
+
+/// A known bug: `journal/bugs/left-out-tagged-struct.md`.
+#[test]
+#[should_panic(expected = "a sound object is refused")]
+fn known_bug_a_tagged_struct_that_would_be_left_out_gains_a_field_that_takes_no_sample() {
+    parts! { #[derive(Default)] #[serde(tag = "is")] struct Rank { #[serde(default)] title: Title } }
+    heroes! { struct Badge { #[serde(default, skip_serializing_if = "is_default")] rank: Rank } }
+    assert!(
+        read::<Badge>(&mut revised(json!({"rank": {"is": "Rank"}}))).is_ok(),
+        "a sound object is refused"
+    );
+}
+
+/// The bytes of the test above, and its types without the tag. Here `is` was a field, whose value must not be lost.
+#[test]
+fn a_renamed_field_that_holds_the_name_of_its_struct_is_not_taken_for_a_tag() {
+    parts! { #[derive(Default)] struct Rank { #[serde(default)] title: Title } }
+    heroes! { struct Badge { #[serde(default, skip_serializing_if = "is_default")] rank: Rank } }
+    let badge = read::<Badge>(&mut revised(json!({"rank": {"is": "Rank"}})));
+    assert_rejected(badge, "wrong_type", "`is` is stored but unknown");
+}
+
+#[test]
+fn a_renamed_field_is_still_refused_beside_a_new_tagged_enum() {
+    parts! {
+        #[derive(Default)] #[serde(tag = "of")] enum Metal { #[default] Tin, Gold }
+        #[derive(Default)] #[serde(tag = "is")] struct Rank { #[serde(default)] metal: Metal }
+    }
+    heroes! { struct Badge { #[serde(default, skip_serializing_if = "is_default")] rank: Rank } }
+    let badge = read::<Badge>(&mut revised(json!({"rank": {"is": "Rank", "alloy": {"of": "Gold"}}})));
+    assert_rejected(badge, "wrong_type", "`alloy` is stored but unknown");
 }
 
 #[test]

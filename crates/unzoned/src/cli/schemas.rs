@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::{Map, Value, json};
 use unzoned_api::Handlers;
+use unzoned_api::annotations::{DEFAULT_KEYWORD, SOCKET_KEYWORD, names_a_socket};
 use unzoned_api::schemars::generate::SchemaSettings;
 use unzoned_api::schemars::transform::{RecursiveTransform, Transform};
 use unzoned_api::schemars::{Schema, SchemaGenerator};
@@ -46,7 +47,7 @@ impl Schemas {
         let mut undescribed = BTreeSet::new();
         let mut schema = |generator: &mut SchemaGenerator, shape: Shape| {
             // Its schema is that of any string, so it cannot be found and put right.
-            let schema = shape.schema.filter(|_| !shape.rust.contains("::net::socket_addr::"));
+            let schema = shape.schema.filter(|_| !names_a_socket(shape.rust));
             undescribed.extend(schema.is_none().then_some(shape.rust));
             schema.map_or(Value::Bool(true), |schema| as_it_travels(schema(generator)))
         };
@@ -78,13 +79,16 @@ impl Schemas {
     }
 }
 
-/// `schemars` describes what serde writes for people. In MessagePack, addresses and UUIDs are bytes and not text.
+/// `schemars` describes what serde writes for people. In MessagePack, addresses and UUIDs are bytes and not text,
+/// and a part with a socket's address in it gets no type.
 fn as_it_travels(mut schema: Schema) -> Value {
     let correct = |part: &mut Schema| {
         let (types, byte) = (list(part.as_value(), "type"), json!({"type": "integer", "format": "uint8"}));
         let is_optional = types.contains(&"null".into());
         let version = |name: &str| json!({"type": "object", "properties": {name: {"type": "array", "items": byte}}, "required": [name]});
         let right = match part.as_value()["format"].as_str().filter(|_| types.contains(&"string".into())) {
+            _ if part.as_value()[SOCKET_KEYWORD] == true => json!({"anyOf": [true, {"type": "null"}]}),
+            _ if part.as_value()[SOCKET_KEYWORD] == false => json!({}),
             Some("ipv4" | "ipv6" | "uuid") if is_optional => {
                 json!({"type": ["array", "null"], "items": byte})
             }
@@ -93,7 +97,8 @@ fn as_it_travels(mut schema: Schema) -> Value {
             Some("ip") => json!({"anyOf": [version("V4"), version("V6")]}),
             _ => return,
         };
-        part.ensure_object().retain(|keyword, _| keyword == "description" || keyword == "default");
+        part.ensure_object()
+            .retain(|keyword, _| ["description", "default", DEFAULT_KEYWORD].contains(&&keyword[..]));
         // A default is text too. All that can be said is that there is one.
         part.get_mut("default").into_iter().for_each(|it| *it = Value::Null);
         part.ensure_object().extend(right.as_object().cloned().unwrap_or_default());

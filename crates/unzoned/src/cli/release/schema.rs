@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
+use unzoned_api::annotations::{DEFAULT_KEYWORD, SOCKET_KEYWORD};
 use unzoned_api::host::probe::StoredType;
 use unzoned_api::schemars::transform::{RecursiveTransform, Transform};
 use unzoned_api::schemars::{Schema, SchemaGenerator};
@@ -98,8 +99,9 @@ impl<'a> Place<'a> {
         let (mut wanted, mut schemas) = (vec![self.schema], BTreeMap::new());
         while let Some(Ok(mut schema)) = wanted.get(schemas.len()).map(|&it| Schema::try_from(it.clone())) {
             let simplify = |part: &mut Schema| {
-                part.remove("title");
-                part.remove("description");
+                for comment in ["title", "description", DEFAULT_KEYWORD, SOCKET_KEYWORD] {
+                    part.remove(comment);
+                }
                 if let Some((_, other)) = referent(part.as_value(), self.definitions) {
                     let number =
                         wanted.iter().position(|&it| std::ptr::eq(it, other)).unwrap_or(wanted.len());

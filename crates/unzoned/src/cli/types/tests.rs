@@ -174,11 +174,74 @@ fn a_type_is_what_travels_and_not_what_serde_would_write_for_people() {
     assert_eq!(Schemas::of(&sockets(), false).undescribed.len(), 1);
 }
 
+#[test]
+fn a_socket_address_in_a_struct_is_not_typed_as_a_string() {
+    #[derive(Serialize, JsonSchema)]
+    struct Match {
+        server: std::net::SocketAddr,
+    }
+    check(Handlers::new().message::<Match>(), &["server: unknown;"]);
+}
+
+#[test]
+fn a_socket_address_is_found_wherever_it_is_and_a_string_stays_one() {
+    use std::net::{SocketAddr, SocketAddrV4 as Renamed};
+    fn as_text<S: serde::Serializer>(address: &SocketAddr, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_str(address)
+    }
+    #[derive(Serialize, JsonSchema)]
+    struct Wrapped(Renamed);
+    #[derive(Serialize, JsonSchema)]
+    #[serde(transparent)]
+    struct Bare<T>(T);
+    #[derive(Serialize, JsonSchema)]
+    #[serde(transparent)]
+    struct Host(SocketAddr);
+    #[derive(Serialize, JsonSchema)]
+    struct Labelled<T> {
+        label: T,
+    }
+    #[derive(Serialize, JsonSchema)]
+    enum Route {
+        Direct(SocketAddr),
+        Relayed { by: Vec<Renamed>, pair: (u8, Host) },
+    }
+    #[derive(Serialize, JsonSchema)]
+    struct Match {
+        spare: Option<SocketAddr>,
+        wrapped: Wrapped,
+        generic: Labelled<SocketAddr>,
+        named: Labelled<String>,
+        bare: Bare<String>,
+        #[serde(serialize_with = "as_text")]
+        text: SocketAddr,
+        route: Route,
+    }
+    _ = [
+        Route::Direct(([0; 4], 0).into()),
+        Route::Relayed { by: vec![], pair: (0, Host(([0; 4], 0).into())) },
+    ];
+    check(
+        Handlers::new().message::<Match>(),
+        &[
+            "spare: unknown | null;",
+            "type Wrapped = unknown;",
+            "type Host = unknown;",
+            "generic: unknown;",
+            "label: string;",
+            "bare: string;",
+            "text: string;",
+            "Direct: unknown;",
+            "by: unknown;",
+        ],
+    );
+}
+
 /// See journal/bugs/socket-address-is-typed-as-text.md.
 #[test]
 #[should_panic(expected = "server: unknown;")]
-fn known_bug_a_socket_address_in_a_struct_is_not_typed_as_a_string() {
-    #[derive(Serialize, JsonSchema)]
+fn known_bug_a_socket_address_is_not_typed_as_a_string_by_the_derive_of_schemars() {
+    #[derive(Serialize, schemars::JsonSchema)]
     struct Match {
         server: std::net::SocketAddr,
     }

@@ -18,8 +18,7 @@ pub(super) struct Member<'a> {
     pub is_optional: bool,
     /// For an option whose default need not be `None`. It is left out until it is set, and null is then sent.
     pub sends_null: bool,
-    /// The game's. It is null if the schema has none.
-    default: &'a Value,
+    schema: &'a Value,
 }
 
 impl<'a> Member<'a> {
@@ -34,7 +33,7 @@ impl<'a> Member<'a> {
             matches!(of, Type::Option(_)) || list(schema, "anyOf").iter().any(|it| it["type"] == "null");
         let sends_null = may_have_default && is_option;
         let of = if is_optional { of.optional() } else { of };
-        Member { key, name, of, is_optional, sends_null, default: &schema["default"] }
+        Member { key, name, of, is_optional, sends_null, schema }
     }
 
     pub fn as_parameter(&self) -> String {
@@ -51,11 +50,11 @@ impl<'a> Member<'a> {
         let name = Some(&self.name).filter(|_| self.is_optional)?;
         let is_left_out =
             if self.sends_null { format!("!v.__{name}.IsSet") } else { format!("v.{name} is null") };
-        Some(format!("if ({is_left_out}) {}\n", fill_in(&format!("v.{name}"), &self.of, self.default)?))
+        Some(format!("if ({is_left_out}) {}\n", fill_in(&format!("v.{name}"), &self.of, self.schema)?))
     }
 
     fn as_field(&self) -> String {
-        let (name, of, default) = (&self.name, self.of.name(), self.default);
+        let (name, of, default) = (&self.name, self.of.name(), &self.schema["default"]);
         if !self.sends_null {
             return declare_field(name, &self.of, default);
         }

@@ -1,0 +1,192 @@
+//! Serde's floats take any number, and round it. This stands between a decoder and a type, and refuses such a number.
+//!
+//! It does not see into tagged, untagged and flattened parts, which serde copies and then reads by itself.
+
+use std::fmt;
+
+use serde::de::{
+    DeserializeSeed, Deserializer, EnumAccess, Error, MapAccess, SeqAccess, VariantAccess, Visitor,
+};
+
+/// Acts as any of the pieces that serde passes between a format and a type.
+pub(crate) struct Exact<T>(pub T);
+
+/// Acts as the visitor of a float, which is an `f32` if it `is_narrow`.
+struct Float<V> {
+    inner: V,
+    is_narrow: bool,
+}
+
+impl<V> Float<V> {
+    fn check<E: Error>(&self, is_held: bool, number: impl fmt::Debug) -> Result<(), E> {
+        let name = if self.is_narrow { "f32" } else { "f64" };
+        if is_held { Ok(()) } else { Err(E::custom(format_args!("an `{name}` cannot hold {number:?}"))) }
+    }
+
+    fn check_whole<E: Error>(&self, sent: i128) -> Result<(), E> {
+        let read = if self.is_narrow { sent as f32 as i128 } else { sent as f64 as i128 };
+        self.check(read == sent, sent)
+    }
+}
+
+/// JSON has an `f32` in as few digits as tell it from the next, so 0.1 arrives as the `f64` of that name.
+fn is_an_f32(sent: f64) -> bool {
+    let narrow = sent as f32;
+    f64::from(narrow) == sent
+        || sent.is_nan()
+        || serde_json::to_string(&narrow).is_ok_and(|digits| digits.parse() == Ok(sent))
+}
+
+/// Visits to values with nothing inside, which go to this field.
+macro_rules! pass_on {
+    ($inner:tt: $($method:ident($($name:ident: $type:ty)?))*) => {
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            self.$inner.expecting(f)
+        }
+
+        $(fn $method<E: Error>(self, $($name: $type)?) -> Result<V::Value, E> {
+            self.$inner.$method($($name)?)
+        })*
+    };
+}
+
+impl<'de, V: Visitor<'de>> Visitor<'de> for Float<V> {
+    type Value = V::Value;
+
+    pass_on! { inner: visit_unit() visit_bool(v: bool) visit_f32(v: f32) }
+
+    fn visit_f64<E: Error>(self, sent: f64) -> Result<V::Value, E> {
+        self.check(!self.is_narrow || is_an_f32(sent), sent).and_then(|()| self.inner.visit_f64(sent))
+    }
+
+    fn visit_i64<E: Error>(self, sent: i64) -> Result<V::Value, E> {
+        self.check_whole(sent.into()).and_then(|()| self.inner.visit_i64(sent))
+    }
+
+    fn visit_u64<E: Error>(self, sent: u64) -> Result<V::Value, E> {
+        self.check_whole(sent.into()).and_then(|()| self.inner.visit_u64(sent))
+    }
+}
+
+/// Methods whose last argument is wrapped in its turn.
+macro_rules! wrap {
+    ($bound:ident: $($method:ident($($name:ident: $type:ty),*))*) => {$(
+        #[inline]
+        fn $method<N: $bound<'de>>(self, $($name: $type,)* next: N) -> Result<N::Value, Self::Error> {
+            self.0.$method($($name,)* Exact(next))
+        }
+    )*};
+}
+
+impl<'de, D: Deserializer<'de>> Deserializer<'de> for Exact<D> {
+    type Error = D::Error;
+
+    wrap! {
+        Visitor: deserialize_any() deserialize_ignored_any() deserialize_identifier() deserialize_bool()
+        deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
+        deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
+        deserialize_char() deserialize_str() deserialize_string() deserialize_bytes() deserialize_byte_buf()
+        deserialize_option() deserialize_unit() deserialize_seq() deserialize_map()
+        deserialize_tuple(length: usize)
+        deserialize_unit_struct(name: &'static str)
+        deserialize_newtype_struct(name: &'static str)
+        deserialize_tuple_struct(name: &'static str, length: usize)
+        deserialize_struct(name: &'static str, fields: &'static [&'static str])
+        deserialize_enum(name: &'static str, variants: &'static [&'static str])
+    }
+
+    fn deserialize_f32<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, D::Error> {
+        self.0.deserialize_f32(Float { inner, is_narrow: true })
+    }
+
+    fn deserialize_f64<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, D::Error> {
+        self.0.deserialize_f64(Float { inner, is_narrow: false })
+    }
+
+    fn is_human_readable(&self) -> bool {
+        self.0.is_human_readable()
+    }
+}
+
+/// Visits that go one level down.
+macro_rules! descend {
+    ($($method:ident($access:ident))*) => {$(
+        #[inline]
+        fn $method<A: $access<'de>>(self, inside: A) -> Result<V::Value, A::Error> {
+            self.0.$method(Exact(inside))
+        }
+    )*};
+}
+
+impl<'de, V: Visitor<'de>> Visitor<'de> for Exact<V> {
+    type Value = V::Value;
+
+    pass_on! {
+        0: visit_none() visit_unit() visit_bool(v: bool) visit_f32(v: f32) visit_f64(v: f64) visit_char(v: char)
+        visit_i8(v: i8) visit_i16(v: i16) visit_i32(v: i32) visit_i64(v: i64) visit_i128(v: i128)
+        visit_u8(v: u8) visit_u16(v: u16) visit_u32(v: u32) visit_u64(v: u64) visit_u128(v: u128)
+        visit_str(v: &str) visit_borrowed_str(v: &'de str) visit_string(v: String)
+        visit_bytes(v: &[u8]) visit_borrowed_bytes(v: &'de [u8]) visit_byte_buf(v: Vec<u8>)
+    }
+
+    descend! {
+        visit_some(Deserializer) visit_newtype_struct(Deserializer)
+        visit_seq(SeqAccess) visit_map(MapAccess) visit_enum(EnumAccess)
+    }
+}
+
+impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for Exact<S> {
+    type Value = S::Value;
+
+    fn deserialize<D: Deserializer<'de>>(self, from: D) -> Result<S::Value, D::Error> {
+        self.0.deserialize(Exact(from))
+    }
+}
+
+impl<'de, A: SeqAccess<'de>> SeqAccess<'de> for Exact<A> {
+    type Error = A::Error;
+
+    fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
+        self.0.next_element_seed(Exact(seed))
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        self.0.size_hint()
+    }
+}
+
+impl<'de, A: MapAccess<'de>> MapAccess<'de> for Exact<A> {
+    type Error = A::Error;
+
+    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
+        self.0.next_key_seed(Exact(seed))
+    }
+
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, A::Error> {
+        self.0.next_value_seed(Exact(seed))
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        self.0.size_hint()
+    }
+}
+
+impl<'de, A: EnumAccess<'de>> EnumAccess<'de> for Exact<A> {
+    type Error = A::Error;
+    type Variant = Exact<A::Variant>;
+
+    fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<(S::Value, Self::Variant), A::Error> {
+        self.0.variant_seed(seed).map(|(name, contents)| (name, Exact(contents)))
+    }
+}
+
+impl<'de, A: VariantAccess<'de>> VariantAccess<'de> for Exact<A> {
+    type Error = A::Error;
+
+    fn unit_variant(self) -> Result<(), A::Error> {
+        self.0.unit_variant()
+    }
+
+    wrap! { DeserializeSeed: newtype_variant_seed() }
+    wrap! { Visitor: tuple_variant(length: usize) struct_variant(fields: &'static [&'static str]) }
+}
