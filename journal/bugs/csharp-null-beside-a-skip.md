@@ -29,6 +29,7 @@ More generated fields are properties. A left-out field with a default of its own
 A schema's default is JSON, so an address, a UUID, a map with numbers as keys and an infinity were still read as null. So was a plain string that looked like one of those, and a `u128` came as a number and not as bytes.
 
 The derive now also encodes the default as a reply would have it, through the field's `serialize_with` if it has one (`crates/api/src/annotations.rs`). Generated C# reads those bytes as if they had been sent, so nothing is guessed from JSON any more.
+The author of the fix also saw in the code that a newtype around an address got an empty array for its default, and that is read from the bytes too.
 Maps are sorted, so that a `HashMap` does not change the file each time. `check-release` ignores the bytes. The C# package must be updated with the types, since they use a new constructor of `Reader`.
 
 The derive of `schemars` itself puts no skipped default into the schema, and nothing else can reach the function that gives it. With that derive the field is null, as the manual says of any default that is not known.

@@ -69,6 +69,7 @@ namespace Unzoned.Tests
                 Assert.Equal(harbour.Wealth?.Kind, ValueKind.Bytes);
                 Assert.Equal($"{harbour.Wealth} {harbour.Office}", $"{pilot.Wealth} {pilot.Office}");
                 Assert.Equal(harbour.Depth, float.NegativeInfinity);
+                Assert.Same(harbour.Gate!, new byte[] { 127, 0, 0, 1 });
                 Assert.Equal(harbour.Motto, "AHOY");
                 Assert.Same(harbour.Tides!, new[] { 2, 1 });
             } },

@@ -223,12 +223,17 @@ pub struct Harbour {
     #[serde(skip_serializing_if = "is_terse")]
     depth: f32,
     #[serde(skip_serializing_if = "is_terse")]
+    gate: Gate,
+    #[serde(skip_serializing_if = "is_terse")]
     office: SocketAddr,
     #[serde(skip_serializing_if = "is_terse", serialize_with = "shout")]
     motto: String,
     #[serde(skip_serializing_if = "is_terse", serialize_with = "backwards")]
     tides: Vec<i32>,
 }
+
+#[derive(Serialize, Deserialize, JsonSchema)]
+struct Gate(Ipv4Addr);
 
 impl Default for Harbour {
     fn default() -> Harbour {
@@ -237,6 +242,7 @@ impl Default for Harbour {
             lookalikes: [("7".into(), "127.0.0.1".into())].into(),
             wealth: 258,
             depth: f32::NEG_INFINITY,
+            gate: Gate(Ipv4Addr::LOCALHOST),
             office: (Ipv4Addr::LOCALHOST, 80).into(),
             motto: "ahoy".into(),
             tides: vec![1, 2],

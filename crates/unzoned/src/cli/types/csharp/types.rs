@@ -140,7 +140,7 @@ impl Type {
     pub fn initial(&self, default: &Value) -> Option<String> {
         match (self, default) {
             (Type::Option(some), _) if !default.is_null() && !default.is_array() && !default.is_object() => {
-                some.initial(default).filter(|_| !matches!(**some, Type::Class(_)))
+                some.initial(default).filter(|_| !matches!(&**some, Type::Class(_) | &BYTES))
             }
             (Type::Integer { .. } | &BOOL | &DOUBLE, Value::Number(_) | Value::Bool(_)) => {
                 Some(default.to_string())
