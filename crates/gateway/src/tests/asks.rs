@@ -144,8 +144,7 @@ impl Scene {
         let ((id, round), name) = (subscription.expect("the vault is watched"), *name);
         *pushes += 1;
         let updates = vec![Update { id, round, content: Content::OtherBuild(JUDGE) }];
-        let push =
-            Push { incarnation: 1, number: *pushes, taken: *taken, last_era: Default::default(), updates };
+        let push = Push { incarnation: 1, number: *pushes, taken: *taken, eras: Vec::new(), updates };
         self.respond(0, name, 0, Outcome::Push(Box::new(push)));
     }
 

@@ -190,6 +190,7 @@ async fn a_command_does_its_work_though_its_remarks_meet_a_full_disk() {
     muted(format!("status --cluster {dir}/none")).fails_saying(&[]).await;
 }
 
+#[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_command_fails_if_its_output_meets_a_full_disk() {
     for command in ["check-release --print", "types"] {
