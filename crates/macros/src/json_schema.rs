@@ -65,8 +65,10 @@ fn show_default(api: &Path, field: &Field, owner: &[Attribute]) -> Option<Attrib
         None => quote!(encode()),
     };
     let never = quote!(#api::__private::never::<#of>).to_string();
+    // No string can name a macro's `$crate`. The schema then has only the bytes, which are all that a reply needs.
+    let never = syn::parse_str::<ExprPath>(&never).is_ok().then(|| quote!(skip_serializing_if = #never,));
     Some(parse_quote!(#[schemars(
-        skip_serializing_if = #never,
+        #never
         extend("x-default" = (#api::annotations::FieldDefault::<#of>(#default).#encode))
     )]))
 }

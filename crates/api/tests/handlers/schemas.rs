@@ -60,3 +60,28 @@ fn a_type_that_is_only_read_may_have_a_default_that_cannot_be_written() {
     let schema = schemars::schema_for!(Login<u8>);
     assert!(schema.as_value()["properties"]["_secret"][DEFAULT_KEYWORD].is_null());
 }
+
+#[derive(Serialize, Deserialize, JsonSchema, PartialEq)]
+struct Gem(u8);
+
+#[test]
+fn a_macro_may_name_the_type_of_a_skipped_field_through_its_crate() {
+    fn ruby() -> Gem {
+        Gem(7)
+    }
+    fn is_ruby(gem: &Gem) -> bool {
+        *gem == ruby()
+    }
+    macro_rules! ring {
+        () => {
+            #[derive(Serialize, Deserialize, JsonSchema)]
+            struct Ring {
+                #[serde(default = "ruby", skip_serializing_if = "is_ruby")]
+                gem: $crate::schemas::Gem,
+            }
+        };
+    }
+    ring!();
+    let schema = schemars::schema_for!(Ring);
+    assert_eq!(schema.as_value()["properties"]["gem"][DEFAULT_KEYWORD], serde_json::json!([7]));
+}
