@@ -226,15 +226,16 @@ impl Broker {
 /// Whether it is for a copy that is on its way. Once that is acknowledged, a want means that the copy has been lost.
 /// So may a first try before that, from a cell whose cache is full, and a small copy is cheap to send twice.
 ///
-/// A repeat is met by a loan that is on its way, too. Or it would wait for the loan's end, and have the value sent again.
+/// A repeat is met by a large loan that is on its way, too. Or it would wait for the loan's end, and have the value sent again.
 fn is_met(objects: &Objects, Want { key, by, access, tries, .. }: &Want) -> bool {
     let is_unacknowledged =
         |letter| objects.draft.books().channel(*by).is_some_and(|it| it.acknowledged < letter);
+    let is_large = || objects.size(key).is_some_and(|bytes| bytes > SMALL_BYTES);
     if let Tenure::Lent { to, loan } = objects.tenure(key) {
-        return to == *by && *tries > 0 && is_unacknowledged(loan);
+        return to == *by && *tries > 0 && is_large() && is_unacknowledged(loan);
     }
     *access == Access::Read
-        && (*tries > 0 || objects.size(key).is_some_and(|bytes| bytes > SMALL_BYTES))
+        && (*tries > 0 || is_large())
         && objects.holders(key).iter().any(|holder| {
             holder.cell == *by
                 && matches!(holder.copy, CopyState::Granted(letter) if is_unacknowledged(letter))

@@ -381,7 +381,9 @@ mod tests {
     #[test]
     fn a_want_that_was_repeated_while_its_loan_was_on_its_way_does_not_wait_for_another() {
         let waits = |tries, is_acknowledged| {
-            let mut bench = Bench::owner("value");
+            let mut bench = Bench::new(A);
+            let large = unzoned_api::host::Value::new(vec![0; 2 * SMALL_BYTES].into());
+            bench.objects.write(bench.cx.now.time, x(), Some(large));
             bench.objects.lend(&mut bench.cx, &x(), B, false);
             bench.commit();
             let Bench { cx, objects, peers } = &mut bench;
