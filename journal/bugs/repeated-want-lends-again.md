@@ -13,7 +13,9 @@ A cell repeats its want every 100 ms, and a loan took longer than that to arrive
 
 ## Fix
 
-A repeat is dropped while the letter that lends its object to that cell is unacknowledged (`is_met`). A first want is not, and nor is a later repeat.
+A repeat for an object of over 16 KiB is dropped while the letter that lends it to that cell is unacknowledged (`is_met`). A first want is not, and nor is a later repeat.
+
+We first did so for objects of any size. One of the three runs in `contention.rs` then took 44 s, where 25 are allowed, so small objects were left alone. Of 36 such runs, 35 now take as long as without the fix, and one takes 14 s in place of 28.
 
 ## What is left
 
