@@ -297,3 +297,17 @@ fn writing_a_lent_object_is_a_broken_invariant() {
     world.lend(A, B);
     world.apply(A, Op::Write { key: world.x.clone(), change: Change::Delete });
 }
+
+#[test]
+fn a_checkpoint_keeps_every_era_and_takes_none_for_a_peer() {
+    use crate::Era;
+    let mut world = World::new();
+    for note in [Note::Fence(B, Era(3)), Note::Fence(B, Era(7)), Note::Release(Era(4)), Note::Release(Era(5))]
+    {
+        world.apply(A, Op::Note(note));
+    }
+    let restarted = Books::decode(&world.books[0].encode()).unwrap();
+    assert_eq!(Vec::from_iter(restarted.notes().eras().iter().map(|era| era.0)), [3, 4, 5, 7]);
+    assert_eq!(Vec::from_iter(restarted.notes().peers()), [B]);
+    assert_eq!(restarted, world.books[0]);
+}
