@@ -45,6 +45,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 - A packed world that spread after a failover never caught up, and cheap tasks commit less under overload. [The cure for the collapse](bugs/collapse-at-full-size.md#what-is-left) may not reach either.
 - A node's id that an old map gives out twice [lost no commit](bugs/number-given-twice.md) when that was staged.
+- A node with `--drop-fields` that has just lost etcd [may hear too late](bugs/drop-fields-left-on.md#a-newer-node-without-etcd) of a newer build.
 - 1,000 real nodes have never run. With mimics on a real etcd, changes of the map [cost no lease](111-suspicions.md#leases-at-1000-nodes).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
 
@@ -155,6 +156,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [lost-completion-fails-a-backup](bugs/lost-completion-fails-a-backup.md) | A backup to a bucket failed if the answer to an upload's completion was lost |
 | [lost-takeover-gets-anothers-reply](bugs/lost-takeover-gets-anothers-reply.md) | A device whose takeover a restore or a recovery had lost got another's reply |
 | [lower-era-reuses-numbers](bugs/lower-era-reuses-numbers.md) | A second recovery by a slower clock gave lost numbers out again |
+| [macro-field-no-longer-compiles](bugs/macro-field-no-longer-compiles.md) | A skipped field whose type a macro names through `$crate` no longer compiled |
 | [member-goes-back](bugs/member-goes-back.md) | A member in sight went back to an older state |
 | [member-hidden-after-recover](bugs/member-hidden-after-recover.md) | After a recovery, a member in sight stayed hidden from open watches |
 | [memory-over-its-bound](bugs/memory-over-its-bound.md) | The log that a leader kept for a slow follower outgrew `--memory` |
