@@ -9,8 +9,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [memory-goes-back](bugs/memory-goes-back.md) | `known_bug_a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `known_bug_no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`, `known_bug_an_etcd_that_is_resumed_with_its_memory_and_one_bad_disk_lose_a_commit` |
 | [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#what-is-left) | `known_bug_a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed` and `known_bug_recover_keeps_a_branch_of_one_commit_whose_replica_died_as_it_committed`, of [fork-across-terms](bugs/fork-across-terms.md#what-is-left) |
 | [busy-after-going-back](bugs/busy-after-going-back.md) | `known_bug_a_gateway_that_has_gone_back_says_no_busy_to_a_task_that_it_has_sent_and_forgotten` |
-| [recovery-hides-a-standbys-messages](bugs/recovery-hides-a-standbys-messages.md#what-is-left) | `known_bug_a_cursor_of_another_history_gets_this_worlds_messages_after_a_recovery_that_the_map_lacks` |
-| [later-backup-hides-messages](bugs/later-backup-hides-messages.md#what-is-left) | `known_bug_a_listener_that_has_had_a_message_after_an_older_backup_learns_of_what_a_newer_one_has` |
+| [later-backup-hides-messages](bugs/later-backup-hides-messages.md#what-is-left) | `known_bug_a_listener_without_a_trail_that_has_had_a_message_after_an_older_backup_learns_of_what_a_newer_one_has` |
 | [resumed-recording](bugs/resumed-recording.md) | `known_bug_a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `known_bug_a_cell_outlives_a_death_and_a_reboot_at_once`, `known_bug_a_cell_outlives_the_death_of_its_stand_in_in_the_middle_of_their_muster`, `known_bug_a_cell_outlives_a_death_though_the_stand_in_restarts_before_word_of_the_founding`, `known_bug_five_replicas_outlive_two_deaths_though_only_some_join_a_second_muster` |
 | [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `known_bug_a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe` |
@@ -18,33 +17,27 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [old-etcd-condemns-upgraded-disks](bugs/old-etcd-condemns-upgraded-disks.md#what-remains) | `known_bug_a_folder_is_served_if_it_is_upgraded_on_a_machine_that_it_had_left`, `known_bug_a_folder_that_was_upgraded_with_an_empty_etcd_is_served_when_an_earlier_etcd_is_restored`, `known_bug_an_old_copy_is_marked_by_a_later_etcd_though_the_clock_went_back` |
 | [old-etcd-condemns-after-a-missed-run](bugs/old-etcd-condemns-after-a-missed-run.md#what-remains) | `known_bug_a_folder_whose_last_run_etcd_missed_before_a_reboot_is_served_when_an_earlier_etcd_is_restored` |
 | [upgrade-condemns-disks-without-a-proof](bugs/upgrade-condemns-disks-without-a-proof.md) | `known_bug_a_new_disk_that_never_had_a_proof_is_served_after_the_upgrade` |
-| [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md) | `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind`, `known_bug_that_return_is_noticed_though_the_new_disk_logged_only_in_another_cell` |
-| [twin-drops-the-claim](bugs/twin-drops-the-claim.md) | `known_bug_an_old_copy_is_marked_though_the_right_folder_is_still_running` and `known_bug_what_a_node_logs_after_a_twin_has_taken_its_note_is_missed_in_the_twins_folder` |
+| [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md) | `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind`, `known_bug_that_return_is_noticed_though_the_new_disk_logged_only_in_another_cell`, `known_bug_that_return_is_noticed_though_32_other_cells_have_logged_since` |
 | [unavailable-rolls-again](bugs/unavailable-rolls-again.md) | `known_bug_the_same_players_win_though_the_prize_is_out_of_reach_for_a_while`, `known_bug_players_cannot_choose_their_rolls_by_giving_up_those_that_wait` |
 | [upgrade-after-two-wrong-folders](bugs/upgrade-after-two-wrong-folders.md) | `known_bug_the_right_folder_is_served_though_its_note_and_etcd_are_of_two_wrong_ones` |
 | [second-restore-of-etcd](bugs/second-restore-of-etcd.md#what-remains) | `known_bug_a_restore_is_noticed_though_leases_have_made_etcds_log_as_long_as_it_was` |
 | [waits-for-a-map](bugs/waits-for-a-map.md#what-is-left) | `known_bug_two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart` |
 | [refused-again-after-recover](bugs/refused-again-after-recover.md#what-is-left) | `known_bug_disks_that_were_given_up_are_not_missed_again_after_a_muster_that_came_to_nothing` |
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_keep_their_majority`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_were_lost_earlier`, `known_bug_a_lost_cell_in_the_midst_of_many_dead_nodes_is_known_after_a_second_and_a_half_in_a_large_world` |
-| [blip-still-freezes-ticks](bugs/blip-still-freezes-ticks.md#what-is-left) | `known_bug_a_timer_comes_back_from_a_clock_that_went_ahead_in_six_steps` |
+| [blip-still-freezes-ticks](bugs/blip-still-freezes-ticks.md#what-is-left) | `known_bug_a_timer_comes_back_from_six_steps_that_no_node_has_seen` |
 | [innocent-killer](bugs/innocent-killer.md) | `known_bug_a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
 | [accounts-bar-a-task](bugs/accounts-bar-a-task.md) | `known_bug_thirty_five_accounts_take_a_task_from_nobody_else` |
 | [others-charged-for-spoilt-objects](bugs/others-charged-for-spoilt-objects.md) | `known_bug_a_player_is_not_barred_for_watching_objects_that_another_spoilt_long_ago` |
 | [jumps-forget-ids](bugs/jumps-forget-ids.md#what-is-left) | `known_bug_an_id_goes_on_time_though_nearly_every_tick_has_a_failover`, `known_bug_the_time_for_which_all_machines_were_off_ages_an_id` |
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `known_bug_two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
 | [founder-is-a-world-of-one](bugs/founder-is-a-world-of-one.md) | `known_bug_a_founder_that_goes_back_with_etcd_to_before_the_world_grew_serves_nothing_old` |
-| [csharp-null-beside-a-skip](bugs/csharp-null-beside-a-skip.md#what-is-left) | `known_bug_an_address_that_a_reply_skips_is_read_as_null`, in C# |
 | [awaits-leave-a-loop-that-waits-first](bugs/awaits-leave-a-loop-that-waits-first.md#what-remains) | `known_bug_a_loops_call_is_a_workers_if_the_loop_leaves_that_thread_without_a_poll`, in C# |
 | [workers-await-freezes-the-game](bugs/workers-await-freezes-the-game.md#what-remains) | `known_bug_a_thread_that_has_handed_the_loop_over_is_still_the_games`, `known_bug_a_worker_on_the_pool_is_taken_for_a_loop_that_awaits` and `known_bug_a_workers_await_of_the_end_goes_on_inside_a_poll`, in C# |
 | [left-out-tagged-struct](bugs/left-out-tagged-struct.md#what-is-left) | `known_bug_a_tagged_struct_that_would_be_left_out_gains_a_field_that_takes_no_sample` |
-| [socket-address-is-typed-as-text](bugs/socket-address-is-typed-as-text.md) | `known_bug_a_socket_address_in_a_struct_is_not_typed_as_a_string` |
-| [spare-infinity-hides-an-overflow](bugs/spare-infinity-hides-an-overflow.md) | `known_bug_a_number_too_large_for_an_f32_is_rejected_beside_an_ignored_infinity` |
-| [erased-event-stays-in-a-readers-session](bugs/erased-event-stays-in-a-readers-session.md#what-it-does-not-cover) | `known_bug_an_erasure_finds_a_batch_that_was_read_before_batches_were_listed`, `known_bug_an_erasure_finds_a_batch_that_a_reader_got_by_repeating_an_id` |
-| [drop-fields-left-on](bugs/drop-fields-left-on.md#what-it-does-not-cover) | `known_bug_no_field_is_dropped_after_a_newer_node_has_served_without_etcd` |
-| [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#the-other-clients) | `known_bug_a_number_that_an_f32_cannot_hold_is_a_bad_reply`, in the Rust client |
+| [socket-address-is-typed-as-text](bugs/socket-address-is-typed-as-text.md#what-is-left) | `known_bug_a_socket_address_is_not_typed_as_a_string_by_the_derive_of_schemars` |
+| [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#what-is-left) | `known_bug_a_number_that_an_f32_in_a_tagged_enum_cannot_hold_is_a_bad_reply`, in the Rust client |
 | [split-takes-every-cell](bugs/split-takes-every-cell.md) | `known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six` |
-| [a-cell-is-not-back](bugs/a-cell-is-not-back.md) | `known_bug_every_cell_of_a_large_strained_world_comes_back` |
-| [overloaded-watch-never-begins](bugs/overloaded-watch-never-begins.md) | `known_bug_a_watch_that_began_in_an_overload_gets_its_value` |
+| [renewals-fill-a-cell](bugs/renewals-fill-a-cell.md) | `known_bug_tasks_go_before_more_renewals_of_watches_than_a_cell_has_time_for` |
 | [prefetch-stalls-on-a-shared-link](bugs/prefetch-stalls-on-a-shared-link.md) | [`prefetch-stalls-on-a-shared-link.py`](../testing/open-bugs/cases/prefetch-stalls-on-a-shared-link.py) |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
 
@@ -61,6 +54,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 | bug | how it showed |
 |---|---|
+| [a-cell-is-not-back](bugs/a-cell-is-not-back.md) | A cell waited for `recover` over data that had never reached a newcomer's disk |
 | [accept-loss-mints-gold](bugs/accept-loss-mints-gold.md) | After `accept-loss`, both sides of a payment had the gold |
 | [accept-loss-tears-the-world](bugs/accept-loss-tears-the-world.md) | After `accept-loss`, nodes panicked at every start |
 | [added-view-is-shown-to-strangers](bugs/added-view-is-shown-to-strangers.md) | A rollout that added an owner's view showed it to everybody |
@@ -154,6 +148,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [left-out-tagged-struct](bugs/left-out-tagged-struct.md) | A tagged struct that would be left out could not gain a field |
 | [list-after-skips-keys](bugs/list-after-skips-keys.md) | Paging skipped keys |
 | [listener-dropped-without-etcd](bugs/listener-dropped-without-etcd.md) | After a recovery without etcd, a listener lost its channels' cursors |
+| [logout-drops-answers](bugs/logout-drops-answers.md) | A client that sent `logout` behind its tasks, and read slowly, lost their answers after 2 s |
 | [lone-node-starts-empty](bugs/lone-node-starts-empty.md) | A lone node moved its only copy aside |
 | [long-task-never-answered](bugs/long-task-never-answered.md) | TypeScript and C# started a long task afresh for ever |
 | [looped-views-change-places](bugs/looped-views-change-places.md) | Views that a loop added were shown to the wrong team |
@@ -173,6 +168,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [nan-freezes-an-object](bugs/nan-freezes-an-object.md) | After a rollback, an object with a NaN could not be written |
 | [new-field-locks-a-hash-map](bugs/new-field-locks-a-hash-map.md) | Adding a field to a hash map's values made the object `outdated` |
 | [new-node-not-refused-without-etcd](bugs/new-node-not-refused-without-etcd.md) | Without etcd, a new release converted its folder beside old nodes |
+| [new-reach-blinds-eyes](bugs/new-reach-blinds-eyes.md) | After a change of reach, an eye lost each member that moved |
 | [new-spot-is-all-zeros](bugs/new-spot-is-all-zeros.md) | A new `Spot` or `Key` field was filled with zeros |
 | [new-tool-calls-an-old-world-dead](bugs/new-tool-calls-an-old-world-dead.md) | A new `recover` called a healthy cluster of the last release lost |
 | [newcomer-ends-older-watchers](bugs/newcomer-ends-older-watchers.md) | A second watcher's `too_many_watches` ended the first watcher too |
@@ -194,8 +190,10 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [old-etcd-condemns-upgraded-disks](bugs/old-etcd-condemns-upgraded-disks.md) | An etcd from before the upgrade condemned disks that had everything |
 | [old-process-cuts-its-successor](bugs/old-process-cuts-its-successor.md) | A replaced node's old process kept cutting the new one's links |
 | [old-release-takes-a-newer-backup](bugs/old-release-takes-a-newer-backup.md) | An earlier release restored a backup that it could not read |
+| [one-empty-disk-counts-twice](bugs/one-empty-disk-counts-twice.md) | Two empty disks of five were taken for a majority |
 | [one-place-keeps-objects-apart](bugs/one-place-keeps-objects-apart.md) | Simulated cells that admitted one task at a time served 25 a second |
 | [one-player-holds-up-a-service](bugs/one-player-holds-up-a-service.md) | One player's calls held up everybody's |
+| [overloaded-watch-never-begins](bugs/overloaded-watch-never-begins.md) | Repeats of refused asks kept a cell full, and a watch got no value |
 | [overtaken-appends-are-dropped](bugs/overtaken-appends-are-dropped.md) | Under load, a replica behind a slow link never caught up |
 | [own-code-missing](bugs/own-code-missing.md) | A game's rejection with the code `missing` was taken for the runtime's own error |
 | [page-of-long-keys-is-no-reply](bugs/page-of-long-keys-is-no-reply.md) | A page with long keys was too large to return |
@@ -209,6 +207,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [prefetch-silences-a-cell](bugs/prefetch-silences-a-cell.md) | On narrow links, a timer that prefetched much never ran |
 | [preserved-copy-cannot-be-salvaged](bugs/preserved-copy-cannot-be-salvaged.md) | The copy of a retired cell seemed to be empty |
 | [printing-panics](bugs/printing-panics.md) | Commands panicked if they could not print |
+| [printing-to-stderr-panics](bugs/printing-to-stderr-panics.md) | `backup` panicked at its first line of progress |
 | [quota-drops-the-answer](bugs/quota-drops-the-answer.md) | A quota threw a service's answer away |
 | [reader-skips-after-a-restore](bugs/reader-skips-after-a-restore.md) | After a restore, a reader had events deleted unread |
 | [readers-swell-the-owner](bugs/readers-swell-the-owner.md) | Many readers of large objects made their owner take seven times its memory |
@@ -223,6 +222,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [recover-mints-names-again](bugs/recover-mints-names-again.md) | After a recovery, a new session got a lost one's name, and a device got another's answer |
 | [recover-reuses-an-epoch](bugs/recover-reuses-an-epoch.md) | After `recover`, a takeover did not shut out the old connection |
 | [recover-reuses-numbers](bugs/recover-reuses-numbers.md) | After `recover` or `accept-loss`, new events were deleted unread, and listeners missed new messages |
+| [recovery-hides-a-standbys-messages](bugs/recovery-hides-a-standbys-messages.md) | A recovery made another world's cursor pass for this one's |
 | [redirect-borrows-a-secret](bugs/redirect-borrows-a-secret.md) | A redirect had the use of another service's secret |
 | [redirect-posts-again](bugs/redirect-posts-again.md) | A payment that was redirected to its receipt read as declined |
 | [refused-certificate-goes-to-etcd](bugs/refused-certificate-goes-to-etcd.md) | A node showed etcd a certificate that it said it ignored |
@@ -231,6 +231,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [remade-channel-counts-the-skip](bugs/remade-channel-counts-the-skip.md) | After a recovery, a gap said that 1.8e15 messages were missed |
 | [remote-read-mints-one-name](bugs/remote-read-mints-one-name.md) | In a remote read, every insert was given the same name |
 | [reordered-views-change-places](bugs/reordered-views-change-places.md) | A rollout that swapped two views showed each to the other's watchers |
+| [repeated-want-lends-again](bugs/repeated-want-lends-again.md) | On a slow link, each large object was sent twice |
 | [restore-mutes-listeners](bugs/restore-mutes-listeners.md) | After a restore, listeners missed messages in silence |
 | [restore-outlives-a-recover](bugs/restore-outlives-a-recover.md) | A restore opened a world that lacked objects |
 | [restored-call-never-sent](bugs/restored-call-never-sent.md) | A restored world gave up its calls without a try |
@@ -257,6 +258,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [slow-link-fails-a-backup](bugs/slow-link-fails-a-backup.md) | A backup to a bucket timed out on a slow link |
 | [slow-reader-cut-off](bugs/slow-reader-cut-off.md) | A node shed a player who was reading all the time |
 | [small-entries-outrun-every-snapshot](bugs/small-entries-outrun-every-snapshot.md) | With small log limits, a slow rebuild never ended |
+| [socket-address-is-typed-as-text](bugs/socket-address-is-typed-as-text.md) | Clients' types called a `SocketAddr` in a struct a string |
+| [spare-infinity-hides-an-overflow](bugs/spare-infinity-hides-an-overflow.md) | 1e39 reached a tagged `f32` as infinity, beside an infinity that was ignored |
 | [stale-token-shuts-out-a-new-etcd](bugs/stale-token-shuts-out-a-new-etcd.md) | Nodes never reached an etcd with users that had lost its data |
 | [stand-in-hides-a-recorded-task](bugs/stand-in-hides-a-recorded-task.md) | A trace lacked a task whose number `$expired` had had |
 | [standby-takeover-taken-back](bugs/standby-takeover-taken-back.md) | In a cluster that had stood by, a device took its session back |
@@ -266,7 +269,9 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [timer-resets-yesterdays-quota](bugs/timer-resets-yesterdays-quota.md) | A timer at midnight began a day's quota afresh |
 | [timers-turned-out-of-line](bugs/timers-turned-out-of-line.md) | A long line dropped timers, which then ran late |
 | [thread-panic-kills-nodes](bugs/thread-panic-kills-nodes.md) | A panic on a handler's own thread ended nodes |
+| [trace-with-a-bom](bugs/trace-with-a-bom.md) | The load generator refused a trace with a byte-order mark |
 | [track-ids-lists-twice](bugs/track-ids-lists-twice.md) | After `track-ids`, a task with an id committed twice |
+| [twin-drops-the-claim](bugs/twin-drops-the-claim.md) | An old copy that started beside its node was served |
 | [two-backups-one-bucket](bugs/two-backups-one-bucket.md) | A backup succeeded, and another had deleted its files |
 | [types-differ-from-the-wire](bugs/types-differ-from-the-wire.md) | A generated type was not what was sent |
 | [typescript-gets-raw-bytes](bugs/typescript-gets-raw-bytes.md) | A reply with a map of tuples lost all its fields in TypeScript |

@@ -86,6 +86,54 @@ async fn a_copy_of_a_clusters_folder_runs_beside_the_original() {
     assert_eq!(entries(&original.client(0, 1).await, "l").await, [1]);
 }
 
+async fn copy_of(original: &Cluster) -> Cluster {
+    let copy = Cluster::new(TESTBED);
+    Program::new(["cp".into(), "-R".into(), original.dir().join("."), copy.dir().into()]).succeeds().await;
+    copy
+}
+
+#[tokio::test]
+async fn a_cluster_and_its_copy_each_go_on_after_the_other_has_written() {
+    let original = cluster(&["--nodes", "1"]).await;
+    original.down().await;
+    let copy = copy_of(&original).await;
+    // First side by side, and then in turn.
+    for round in 1..=3 {
+        for (world, other) in [(&original, &copy), (&copy, &original)] {
+            world.down().await;
+            if round == 3 {
+                other.down().await;
+            }
+            // New flags replace only the user's own.
+            world.up(&["--", "--build", "same"]).await;
+            assert_eq!(append(&world.client(0, 1).await, "l", 0).await, round);
+        }
+    }
+    let log = std::fs::read_to_string(copy.log("n1")).unwrap();
+    assert!(log.rsplit_once("the disk is ").unwrap().1.starts_with("proved"), "the copy keeps no note");
+}
+
+#[tokio::test]
+async fn a_world_of_dev_and_its_copy_each_go_on_after_the_other_has_written() {
+    let original = Cluster::new(TESTBED);
+    let mut first = dev(&original).await;
+    append(&original.client(0, 1).await, "l", 0).await;
+    first.kill().await.unwrap();
+    let copy = copy_of(&original).await;
+    let mut running: [Option<Running>; 2] = [None, None];
+    // First side by side, and then in turn.
+    for round in 2..=4 {
+        for (at, world) in [&original, &copy].into_iter().enumerate() {
+            let stopping = if round == 4 { 0..=1 } else { at..=at };
+            for mut last in running[stopping].iter_mut().filter_map(Option::take) {
+                last.kill().await.unwrap();
+            }
+            running[at] = Some(dev(world).await);
+            assert_eq!(append(&world.client(0, 1).await, "l", 0).await, round);
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_failed_up_gives_the_nodes_reason_and_leaves_no_cluster() {
     let cluster = Cluster::new(TESTBED);
@@ -132,6 +180,16 @@ async fn status_takes_a_folder_or_addresses_and_copes_with_dead_nodes() {
 }
 
 #[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_command_does_its_work_though_its_remarks_meet_a_full_disk() {
+    let cluster = cluster(&[]).await;
+    let (dir, backup) = (cluster.dir().display(), cluster.dir().join("backup"));
+    let muted = |words: String| Program::new(["sh", "-c", &format!("\"$0\" {words} 2> /dev/full"), TESTBED]);
+    muted(format!("backup --cluster {dir} --to {}", backup.display())).succeeds().await;
+    muted(format!("export --cluster {dir}")).succeeds().await;
+    muted(format!("status --cluster {dir}/none")).fails_saying(&[]).await;
+}
+
 #[tokio::test]
 async fn a_command_fails_if_its_output_meets_a_full_disk() {
     for command in ["check-release --print", "types"] {

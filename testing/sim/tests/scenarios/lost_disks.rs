@@ -1,8 +1,10 @@
 //! A muster must tell a disk that has been emptied from one that never had the cell's data.
 
+use std::time::Duration;
+
 use unzoned_cell::NodeId;
 use unzoned_check::{Answer, Mark};
-use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup, World};
+use unzoned_sim::{Cut, Damage, ETCD, Fault, Hang, MS, SECOND, Setup, World};
 
 use crate::catching_up::cramped;
 use crate::one_death::{N1, N2, N3, N4, all, keep_blank, must_go_on, reboot, status, with_a_spare};
@@ -248,4 +250,62 @@ fn a_cell_that_has_mustered_a_newcomer_goes_on_once_etcd_knows_that_it_has_data(
         must_go_on(stage, A, N1);
         all(stage, [N2, N3].map(Fault::Start));
     });
+}
+
+/// See journal/bugs/a-cell-is-not-back.md.
+#[test]
+fn a_newcomer_is_not_missed_for_data_that_never_reached_its_disk() {
+    let setup = |seed| {
+        let mut setup = Setup { nodes: 2, ..Setup::quiet(seed, 1, 1) };
+        setup.policy.reshape_after = Duration::from_millis(100);
+        setup
+    };
+    play_on(setup, |stage| {
+        let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
+        stage.commit(player, &[], &[x]);
+        stage.apply(Fault::Start(N2));
+        stage.run_for(SECOND);
+        let entries = stage.hold(A, "entries {term: 2 index: 1}");
+        all(stage, [Fault::Resize(N2, 1), Fault::Drain(N1, true)]);
+        stage.run_while(MS / 10, |world| (world.held(entries) == 0).then(|| "no entries".into()));
+        all(stage, [Fault::DiskHang(N2, Hang::Log, 20 * SECOND), Fault::Heal(entries)]);
+        stage.run_for(SECOND);
+        // The muster gives the newcomer another identity, with the log that it has in memory.
+        reboot(stage, N1);
+        stage.run_for(5 * SECOND);
+        // As a power cut does that keeps none of what was not synced.
+        all(stage, [Fault::Damage(N2, Damage::Empty), Fault::Start(N2)]);
+        must_go_on(stage, A, N1);
+    });
+}
+
+/// With an even number of voters, a node's new identity gets its vote before the old one is removed.
+/// See journal/bugs/one-empty-disk-counts-twice.md.
+#[test]
+fn two_empty_disks_of_five_are_not_taken_for_three_while_one_of_their_nodes_has_two_votes() {
+    const N5: NodeId = NodeId(5);
+    for (seed, emptied) in (0..4).flat_map(|seed| [(seed, &[N4, N5][..]), (seed, &[N2, N4, N5])]) {
+        let stage = &mut Stage::new(Setup::quiet(seed, 5, 5));
+        let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
+        let voters = |world: &World| status(world, N1, A).map_or(Vec::new(), |it| it.voters);
+        stage.commit(player, &[], &[x]);
+        reboot(stage, N3);
+        stage.until("four voters", |world| !voters(world).contains(&N3));
+        // Its next identity must catch up afresh.
+        let slow = keep_blank(stage, N3, A);
+        reboot(stage, N3);
+        stage.commit(player, &[], &[x]);
+        reboot(stage, N5);
+        stage.until("two votes", |world| voters(world).iter().filter(|&&it| it == N5).count() == 2);
+        stage.run_for(10 * MS);
+        reboot(stage, N1);
+        emptied.iter().for_each(|&it| all(stage, [Fault::Damage(it, Damage::Empty), Fault::Start(it)]));
+        stage.apply(Fault::Heal(slow));
+        if emptied.len() == 2 {
+            must_go_on(stage, A, N1);
+            stage.finish();
+        } else {
+            must_wait(stage, "the cell goes on though most of its disks are empty");
+        }
+    }
 }
