@@ -44,7 +44,7 @@ pub struct Manifest {
     pub(crate) parts: Vec<Part>,
     /// Of the world that it was made of.
     #[serde(default, skip_serializing_if = "Starts::is_empty")]
-    pub(crate) starts: Starts,
+    pub starts: Starts,
     /// Of this manifest with 0 here.
     checksum: u64,
 }

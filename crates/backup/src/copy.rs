@@ -244,7 +244,7 @@ impl<D: Dispatch, F: Folder> Copier<'_, D, F> {
         if !audit.rescued.is_empty() {
             parts.push(self.write_part(&audit.rescued).await?);
         }
-        Ok((audit.into_manifest(parts).with_starts(tool.cluster.layout().starts()), matches.iter().sum()))
+        Ok((audit.into_manifest(parts).with_starts(cut.starts.clone()), matches.iter().sum()))
     }
 
     /// For objects that are in no cell.

@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use unzoned_api::channels::Starts;
 use unzoned_cell::query::{Order, Summary};
 use unzoned_cell::{CellId, Layout};
 
@@ -28,6 +29,7 @@ pub(crate) struct Cut {
     pub cells: Vec<CellId>,
     /// What cells that have gone on from survivors are known to lack.
     pub tears: Vec<String>,
+    pub starts: Starts,
 }
 
 pub(crate) async fn make_cut(tool: &Tool<'_, impl Dispatch>) -> Result<(Cut, Vec<Holders>)> {
@@ -71,8 +73,9 @@ async fn try_cut(tool: &Tool<'_, impl Dispatch>) -> Result<Option<(Cut, Vec<Hold
     let none_came_and_went = layout.births == first.births && layout.cell_ids().eq(first.cell_ids());
     let is_same_world = is_fresh && none_came_and_went && cells_now() == cells;
     let is_same_era = cells.iter().all(|cell| after.get(cell).is_some_and(|it| it.era == before[cell].era));
+    let starts = layout.starts(after.values().flat_map(|summary| summary.eras.iter().copied()));
     Ok((is_same_world && is_same_era)
-        .then(|| (Cut { tears: tears(&layout, &after), layout, cells }, holders)))
+        .then(|| (Cut { tears: tears(&layout, &after), starts, layout, cells }, holders)))
 }
 
 fn check_fit(plan: &Plan, cells: &[CellId], summaries: &BTreeMap<CellId, Summary>) -> Result<()> {
@@ -105,7 +108,7 @@ mod tests {
             index: 1,
             era: Default::default(),
             is_settled: true,
-            last_era: Default::default(),
+            eras: Vec::new(),
             cut: 0,
             begun: false,
             restore: None,

@@ -21,7 +21,7 @@ pub struct History {
 }
 
 impl History {
-    /// Until then, a cursor that seems to be foreign may be an ancestor's.
+    /// Until then, a cursor that seems to be foreign may be an ancestor's, and a count may include an ancestor's skip.
     pub(crate) fn is_whole(&self) -> bool {
         self.subscription.is_none()
     }
@@ -37,9 +37,7 @@ impl History {
         let known = (start, layout.start(), context.eras.len());
         if known != (self.start, self.mapped, self.eras) {
             (self.start, self.mapped, self.eras) = known;
-            let recoveries = context.eras.iter().map(|era| era.began_us()).chain([start.recovery]);
-            self.lineage.extend(recoveries.filter(|&it| it > 0));
-            self.add(layout.starts(), feeds, context);
+            self.add(layout.starts(context.eras.iter().copied()), feeds, context);
         }
     }
 

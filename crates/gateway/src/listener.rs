@@ -190,6 +190,9 @@ impl Listener {
                             turn.missing = is_missing.then_some((channel, number));
                             break;
                         }
+                        if !history.is_whole() {
+                            break;
+                        }
                         let count = |view: &ChannelView| view.log.count(cursor, until, &history.lineage);
                         let (missed, channel) =
                             (view(&channel).map_or(0, count).max(1), Some(channel.clone()));
@@ -262,6 +265,9 @@ fn relay(
     {
         let next = || Some(message(Some(channel.clone()), cursor + 1, log.get(cursor + 1)?.clone()));
         let Some(delivery) = gap(Some(channel), log, cursor, until, history).or_else(next) else { return };
+        if matches!(delivery, Delivery::Gap { missed: 1.., .. }) && !history.is_whole() {
+            return;
+        }
         turn.give(cursors, delivery);
     }
 }

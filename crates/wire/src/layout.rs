@@ -10,6 +10,8 @@ use unzoned_api::host::Start;
 
 use crate::{CellId, Era, NodeId, Roll, SlotMap};
 
+const LAST_START: u64 = 1 << 52;
+
 /// What the planner wants of each cell. It is a wish and a hint: who really votes in a cell, and which slots it
 /// really holds, is in that cell's log. Only a [`Roll`] is more than that.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -187,18 +189,15 @@ impl Layout {
     /// The same, for a cell that knows of this era. The map may lack it.
     pub fn start_after(&self, era: Era) -> Start {
         let times = [if self.restored { self.founded_us } else { 0 }, self.last_era.max(era).began_us()];
-        let [restore, recovery] = times.map(|us| us.min(1 << 52));
+        let [restore, recovery] = times.map(|us| us.min(LAST_START));
         Start { restore, recovery }
     }
 
-    /// With those of the earlier recoveries that the map knows of.
-    pub fn starts(&self) -> Starts {
-        let Start { restore, recovery } = self.start();
-        let eras = self.cells.values().flat_map(|wish| wish.past_eras.iter().copied().chain([wish.era]));
-        Starts {
-            restore,
-            recoveries: eras.map(Era::began_us).chain([recovery]).filter(|&it| it > 0).collect(),
-        }
+    /// With those of all recoveries: the map's, and the eras that cells have `noted`. No map has a raise of the numbers.
+    pub fn starts(&self, noted: impl Iterator<Item = Era>) -> Starts {
+        let mapped = self.cells.values().flat_map(|wish| wish.past_eras.iter().copied().chain([wish.era]));
+        let recoveries = mapped.chain(noted).chain([self.last_era]).map(|era| era.began_us().min(LAST_START));
+        Starts { restore: self.start().restore, recoveries: recoveries.filter(|&it| it > 0).collect() }
     }
 
     /// The time by which to choose a new era. Numbers skip only for one that is above those of all cells.

@@ -7,7 +7,7 @@ use futures_util::FutureExt;
 use serde::Deserialize;
 use tracing::info;
 use unzoned_api::Ref;
-use unzoned_backup::{Archive, InMemory, Origin, Plan, Reach, Source, back_up, restore};
+use unzoned_backup::{Archive, InMemory, Manifest, Origin, Plan, Reach, Source, back_up, restore};
 use unzoned_cell::CellId;
 use unzoned_check::cut::Cut;
 use unzoned_check::{Answer, History, Key, Mark, Task};
@@ -103,6 +103,14 @@ impl World {
     pub fn try_backup(&mut self) -> anyhow::Result<()> {
         let run = self.start_usual_backup();
         self.outcome_of("backup", run).map(drop)
+    }
+
+    /// The starts of the recoveries that a backup's manifest would name.
+    pub fn recoveries_in_a_backup(&mut self) -> BTreeSet<u64> {
+        let run = self.start_usual_backup();
+        let folder = self.outcome_of("backup", run).expect("the backup is made");
+        let manifest = Manifest::read(&folder).now_or_never().expect("it is in memory");
+        manifest.expect("it is whole").starts.recoveries
     }
 
     /// Restores a backup of this world into another, with no faults but those of `meanwhile`. `None` if the tool fails.

@@ -140,7 +140,7 @@ impl World {
         let Some(Reply::Done(summary)) = self.await_tool("question", ask) else {
             panic!("it gives no summary")
         };
-        self.cluster.layout().start_after(summary.last_era).recovery
+        self.cluster.layout().start_after(summary.last_era()).recovery
     }
 
     fn start_recovery(

@@ -107,7 +107,7 @@ impl Comparison {
         let new =
             self.eras(|it| it.held_at.is_some() && !it.is_settled).into_iter().map(|(_, era)| era).max()?;
         let of_map = Some(of_map).filter(|&era| era > new);
-        let used = self.summaries.values().map(|it| it.last_era).chain(of_map).max()?;
+        let used = self.summaries.values().map(Summary::last_era).chain(of_map).max()?;
         let [new_s, used_s] = [new, used].map(|era| era.began_us() / 1_000_000);
         (new_s <= used_s).then(|| (CellId::NUMBERING, used.next(used_s + 2, NodeId(0))))
     }
@@ -147,7 +147,7 @@ async fn release<R: Reach>(cluster: &Cluster<'_, R>, lost: &[NodeId], first: Com
     // Not only those of the held cells: survivors may have missed an earlier fence.
     let mut fences = first.eras(|it| it.era > Era(0));
     // An earlier run may have raised the numbers in some cells only.
-    let last = first.summaries.values().chain(settled.iter().flatten()).map(|it| it.last_era).max();
+    let last = first.summaries.values().chain(settled.iter().flatten()).map(Summary::last_era).max();
     let raised = last.filter(|&last| fences.iter().all(|&(_, era)| era < last));
     fences.extend(raised.map(|era| (CellId::NUMBERING, era)));
     let second = Comparison::after(cluster, Order::Fence(fences)).await?;

@@ -158,7 +158,7 @@ impl Replica {
             index,
             era: Era::of(self.replication.term()),
             is_settled: books.notes().of(books.here()).era >= Era::of(self.replication.term()),
-            last_era: books.notes().last_era(),
+            eras: books.notes().eras().iter().copied().collect(),
             cut: books.notes().cut,
             begun: books.begun(),
             restore: books.notes().restore,

@@ -20,6 +20,8 @@ pub(super) struct Scene {
     pub(super) now_ms: u64,
     game: Handlers,
     eras: Vec<Era>,
+    /// The kind whose objects come only when they are published.
+    late: &'static str,
     objects: Objects,
     sight: unzoned_protocol::near::Scene,
     /// For each cell: the feed's name, its pushes so far, and the last round.
@@ -49,6 +51,7 @@ impl Scene {
             now_ms: 1000,
             game: Handlers::new(),
             eras: Vec::new(),
+            late: "",
             objects,
             sight,
             feeds,
@@ -169,8 +172,8 @@ impl Scene {
         for order in orders.orders {
             match order {
                 Order::Subscribe { id, key, .. } => {
+                    owed.extend((key.kind() != self.late).then_some(id));
                     self.subscriptions.insert(id, (cell, key, orders.round));
-                    owed.push(id);
                 }
                 Order::Cancel(id) => _ = self.subscriptions.remove(&id),
             }
@@ -517,6 +520,22 @@ fn a_channel_that_was_made_again_does_not_count_a_short_skip_of_its_namesake() {
     scene.commit(|tx| tx.join("b", "bob").map(drop));
     let heard = scene.listen(3, &[("b", NOON - 5 * S)]);
     assert_eq!(heard, format!("0 missed to {NOON}, 3 missed to {}, left b", NOON + 3));
+}
+
+#[test]
+fn no_missed_messages_are_counted_before_the_earlier_worlds_are_known() {
+    for is_made_again in [false, true] {
+        let mut scene = scene_with_an_ancestor();
+        scene.commit(|tx| (0..3).try_for_each(|_| tx.send("b", "new")));
+        scene.commit(|tx| tx.leave("b", "ann").and(tx.forget_messages("b")));
+        if is_made_again {
+            scene.commit(|tx| tx.join("b", "bob").map(drop));
+        }
+        scene.late = "@ancestor";
+        assert_eq!(scene.listen(3, &[("b", NOON - 5 * S)]), format!("0 missed to {NOON}"));
+        let heard = scene.publish("@ancestor") + &scene.publish("@ancestor");
+        assert_eq!(heard, format!("{} missed to {}, left b", 3, NOON + 3));
+    }
 }
 
 #[test]

@@ -121,8 +121,8 @@ pub struct Summary {
     pub era: Era,
     /// It has fenced its own earlier eras.
     pub is_settled: bool,
-    /// The one that its numbers go by.
-    pub last_era: Era,
+    /// All that it has noted, in order. Numbers may have skipped for any of them.
+    pub eras: Vec<Era>,
     pub cut: u64,
     pub begun: bool,
     pub restore: Option<Restore>,
@@ -136,6 +136,13 @@ pub struct Summary {
     pub homes: SlotMap,
     /// The older cells that there were when it was born, unless it is a founder.
     pub elders: Option<Vec<CellId>>,
+}
+
+impl Summary {
+    /// The one that its numbers go by.
+    pub fn last_era(&self) -> Era {
+        self.eras.last().copied().unwrap_or_default()
+    }
 }
 
 /// For each cell that this one has dealt with, how far they have come.

@@ -349,6 +349,8 @@ fn numbers_skip_in_old_cells_and_new_for_an_era_that_is_below_another_cells() {
     stage.until("a new cell", |world| world.cluster.layout().stage(newborn) == Some(Open));
     stage.settle();
     assert_eq!(start_in(stage, newborn), second, "a new cell goes by the map");
+    let recoveries = stage.recoveries_in_a_backup();
+    assert!(recoveries.contains(&first) && recoveries.contains(&second), "a backup lacks a start");
 }
 
 /// The simulator's tools have no clock. The first recovery has the higher era in one order, and the lower in the other.
