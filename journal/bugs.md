@@ -123,6 +123,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [failed-backup-has-a-manifest](bugs/failed-backup-has-a-manifest.md) | A failed backup left a `backup.json` |
 | [failed-stat-drops-a-log-file](bugs/failed-stat-drops-a-log-file.md) | One failed `stat` dropped a file of the log |
 | [failed-up-deletes-a-live-world](bugs/failed-up-deletes-a-live-world.md) | `cluster up` deleted a world that had opened |
+| [first-listener-counts-a-skip](bugs/first-listener-counts-a-skip.md) | A node's first listener was told of millions of missed messages |
 | [full-disk-output-is-a-success](bugs/full-disk-output-is-a-success.md) | Commands succeeded though their output was lost |
 | [generic-default-no-longer-compiles](bugs/generic-default-no-longer-compiles.md) | The prelude's `JsonSchema` refused a generic default |
 | [heartbeat-commits-a-stale-tail](bugs/heartbeat-commits-a-stale-tail.md) | A resumed replica applied entries that had never committed, and reported a fork |
@@ -211,6 +212,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [printing-panics](bugs/printing-panics.md) | Commands panicked if they could not print |
 | [printing-to-stderr-panics](bugs/printing-to-stderr-panics.md) | `backup` panicked at its first line of progress |
 | [quota-drops-the-answer](bugs/quota-drops-the-answer.md) | A quota threw a service's answer away |
+| [raised-skip-is-counted](bugs/raised-skip-is-counted.md) | After a restore, a raise of the numbers was counted as missed messages |
 | [reader-skips-after-a-restore](bugs/reader-skips-after-a-restore.md) | After a restore, a reader had events deleted unread |
 | [readers-swell-the-owner](bugs/readers-swell-the-owner.md) | Many readers of large objects made their owner take seven times its memory |
 | [ready-before-grown](bugs/ready-before-grown.md) | All nodes were ready while one disk had the whole world |
