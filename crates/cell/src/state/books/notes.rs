@@ -1,6 +1,7 @@
 //! The part of the books that backups, restores and recoveries leave behind. No task reads it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +27,18 @@ pub(crate) enum Note {
     Born(Vec<CellId>),
 }
 
+impl Note {
+    fn era(&self) -> Option<Era> {
+        match *self {
+            Note::Heard { at, .. } => Some(Era::of(at.term)),
+            Note::Fence(_, era) | Note::Release(era) => Some(era),
+            Note::Cut(_) | Note::Restore(_) | Note::Born(_) => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredNotes", into = "StoredNotes")]
 pub(crate) struct Notes {
     pub cut: u64,
     /// While the cell's term is of a later era than this, it is *held*: it runs nothing, and has no mail.
@@ -35,6 +47,46 @@ pub(crate) struct Notes {
     /// It has never dealt with any other cell that is older than itself.
     pub elders: Option<Vec<CellId>>,
     peers: BTreeMap<CellId, Acquaintance>,
+    /// Every era that has been noted, except the first.
+    eras: BTreeSet<Era>,
+}
+
+/// The format has no field for the eras that others have replaced, so those are among the peers, under [`SPARE_IDS`].
+#[derive(Serialize, Deserialize)]
+struct StoredNotes {
+    cut: u64,
+    released: Era,
+    restore: Option<Restore>,
+    elders: Option<Vec<CellId>>,
+    peers: BTreeMap<CellId, Acquaintance>,
+}
+
+/// No cell has one of these.
+const SPARE_IDS: Range<u32> = 1 << 31..CellId::NUMBERING.0;
+
+impl StoredNotes {
+    fn eras(&self) -> BTreeSet<Era> {
+        self.peers.values().map(|peer| peer.era).chain([self.released]).filter(|&era| era > Era(0)).collect()
+    }
+}
+
+impl From<Notes> for StoredNotes {
+    fn from(Notes { cut, released, restore, elders, peers, eras }: Notes) -> StoredNotes {
+        let mut stored = StoredNotes { cut, released, restore, elders, peers };
+        let latest = stored.eras();
+        let replaced = eras.difference(&latest).map(|&era| Acquaintance { era, ..Acquaintance::default() });
+        stored.peers.extend(SPARE_IDS.map(CellId).zip(replaced));
+        stored
+    }
+}
+
+impl From<StoredNotes> for Notes {
+    fn from(stored: StoredNotes) -> Notes {
+        let eras = stored.eras();
+        let StoredNotes { cut, released, restore, elders, mut peers } = stored;
+        peers.retain(|cell, _| !SPARE_IDS.contains(&cell.0));
+        Notes { cut, released, restore, elders, peers, eras }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,11 +118,17 @@ impl Notes {
 
     /// The highest of any cell, this one and [`CellId::NUMBERING`] included.
     pub fn last_era(&self) -> Era {
-        self.peers.values().map(|peer| peer.era).fold(self.released, Era::max)
+        self.eras.last().copied().unwrap_or_default()
+    }
+
+    /// Numbers may have skipped for any of them, so a listener's cursor may follow one though its task was lost.
+    pub fn eras(&self) -> &BTreeSet<Era> {
+        &self.eras
     }
 
     /// Nothing here ever goes back, so an order that comes twice, or late, does no harm.
     fn enter(&mut self, note: Note) {
+        self.eras.extend(note.era().filter(|&era| era > Era(0)));
         match note {
             Note::Cut(number) => self.cut = self.cut.max(number),
             Note::Heard { from, at } => {
