@@ -130,7 +130,8 @@ impl Attempt<'_> {
         let Call { name, args, .. } = *self.call;
         Tx::attempt(self.handlers, self.call, self.host, |tx| {
             let misfit = |why| reject!(code = code::BAD_ARGUMENTS, "bad arguments for `{name}`: {why}");
-            task(tx, rmp_serde::from_slice(args).map_err(misfit)?)
+            let reply = task(tx, rmp_serde::from_slice(args).map_err(misfit)?)?;
+            tx.track_operators_id().map(|()| reply)
         })
     }
 }

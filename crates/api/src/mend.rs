@@ -1,5 +1,5 @@
 //! Taking up work that format 7 left undone. There an operator could cancel the runtime's own timers, and
-//! readers' batches were on no list.
+//! readers' batches and eyes were on no list.
 //!
 //! No task can search the world, so an operator names the objects. Mending one that is sound does no harm.
 
@@ -9,25 +9,34 @@ use crate::channels::{self, Channel};
 use crate::collections::given_name;
 use crate::host::{Access, SESSION_KIND};
 use crate::outside::calls;
-use crate::{Key, Need, Object, Result, Tx, accounts, code, events, reject};
+use crate::space::Eye;
+use crate::{Key, Need, Object, Ref, Result, Tx, accounts, code, events, reject};
 
 /// The task by which an operator has objects mended. It takes their `keys`.
 pub const MEND: &str = "$mend";
 
-/// It is given the object's name.
-type Mender = fn(&Tx<'_>, &str) -> Result<()>;
+type Mender = fn(&Tx<'_>, &Key) -> Result<()>;
 
-const MENDERS: [(&str, Mender); 9] = [
-    (accounts::KIND, accounts::mend),
-    (calls::KIND, calls::mend),
-    (Channel::KIND, |tx, name| tx.mend_channel(name)),
-    (channels::PLACES_KIND, |tx, name| channels::mend_places(tx, name, None)),
-    (events::KEYS_KIND, events::mend_keys),
-    (events::OUTBOX_KIND, events::mend_outbox),
-    (events::PART_KIND, events::mend_part),
+/// One task mends many objects, so what takes many steps is left to a timer. A collection goes by its [`given_name`].
+const MENDERS: [(&str, Mender); 10] = [
+    (accounts::KIND, |tx, key| accounts::mend(tx, key.name())),
+    (calls::KIND, |tx, key| calls::mend(tx, key.name())),
+    (Channel::KIND, |tx, key| tx.mend_channel(key.name())),
+    (channels::PLACES_KIND, |tx, key| {
+        tx.schedule_builtin(channels::MEND_PLACES, &(given_name(key), None::<String>), "", 0).map(drop)
+    }),
+    (events::KEYS_KIND, |tx, key| events::mend_keys(tx, given_name(key))),
+    (events::OUTBOX_KIND, |tx, key| events::mend_outbox(tx, given_name(key))),
+    (events::PART_KIND, |tx, key| events::mend_part(tx, key.name())),
     (accounts::OPERATOR_ID_KIND, events::mend_read_id),
-    (SESSION_KIND, events::mend_session),
+    (SESSION_KIND, |tx, key| events::mend_session(tx, key.name())),
+    (EYES, |tx, key| match tx.exists(Ref::<Eye>::from_key(key.clone()))? {
+        true => tx.track_eye(key, true),
+        false => Ok(()),
+    }),
 ];
+/// Stands for the kinds of all spaces' eyes.
+const EYES: &str = "@eye:*";
 
 #[derive(Deserialize)]
 pub(crate) struct Suspects {
@@ -37,12 +46,13 @@ pub(crate) struct Suspects {
 /// The handler of [`MEND`].
 pub(crate) fn mend(tx: &mut Tx<'_>, Suspects { keys }: Suspects) -> Result<()> {
     let mender_of = |key: &Key| {
-        MENDERS.iter().find(|(kind, _)| *kind == key.kind()).map(|&(_, mender)| mender).ok_or_else(|| {
+        let own = Eye::space_of(key).map_or(key.kind(), |_| EYES);
+        MENDERS.iter().find(|(kind, _)| *kind == own).map(|&(_, mender)| mender).ok_or_else(|| {
             let kinds = MENDERS.map(|(kind, _)| kind).join(", ");
             reject!(code = code::BAD_ARGUMENTS, "{key} cannot be mended: only these kinds can: {kinds}")
         })
     };
     let menders = keys.iter().map(mender_of).collect::<Result<Vec<_>>>()?;
     tx.prefetch(keys.iter().map(|key| Need { key, access: Access::Write }))?;
-    keys.iter().zip(menders).try_for_each(|(key, mender)| mender(tx, given_name(key)))
+    keys.iter().zip(menders).try_for_each(|(key, mender)| mender(tx, key))
 }

@@ -139,6 +139,7 @@ pub(crate) fn cancel_by_name(tx: &Tx<'_>, args: &[u8]) -> Result<bool> {
     let misuse = |why: &dyn Display| {
         reject!(code = code::BAD_ARGUMENTS, "`{CANCEL_TASK}` takes one `timer` or one `session`: {why}")
     };
+    tx.track_operators_id()?;
     match rmp_serde::from_slice(args).map_err(|error| misuse(&error))? {
         Cancel { timer: Some(timer), session: None } => tx.cancel_or(&timer, |it| builtin::cancel(tx, it)),
         Cancel { timer: None, session: Some(name) } => tx.cancel_session(&name),

@@ -30,6 +30,8 @@ pub(crate) struct Touched {
     entries: SmallVec<[Entry; FEW]>,
     /// Finds the entries after the first [`FEW`].
     overflow: SaltedMap<Key, Place>,
+    /// How many of the entries do not count against [`MAX_OBJECTS`].
+    uncounted: usize,
 }
 
 /// Where an entry is in [`Touched`].
@@ -69,13 +71,18 @@ impl Touched {
 
     /// Called before the host is asked for `more` objects.
     pub fn check_room(&self, more: usize) -> Result<()> {
-        if self.entries.len() + more <= MAX_OBJECTS {
+        if self.entries.len() + more <= MAX_OBJECTS + self.uncounted {
             return Ok(());
         }
         Err(reject!(
             code = code::TOO_LARGE,
             "a task may touch at most {MAX_OBJECTS} objects: schedule another task for the rest"
         ))
+    }
+
+    /// Makes room for this object, beyond the limit. It must be touched next.
+    pub fn exempt(&mut self, key: &Key) {
+        self.uncounted += usize::from(self.find(key).is_none());
     }
 
     #[inline]

@@ -39,16 +39,22 @@ impl Tx<'_> {
 
     /// Lists `timer` where `parent` is listed, if anywhere.
     pub(super) fn list_disowned_like(&self, parent: &Key, timer: &Key) -> Result<()> {
-        self.try_read(tag_of(parent))?.map_or(Ok(()), |tag| self.tag(timer, Tag::clone(&tag)))
+        self.try_read(self.tag_beside(parent)?)?.map_or(Ok(()), |tag| self.tag(timer, Tag::clone(&tag)))
+    }
+
+    /// It counts as one object with its timer. Otherwise a game's task that fits its limit would not after an erasure.
+    fn tag_beside(&self, timer: &Key) -> Result<Ref<Tag>> {
+        let tag = tag_of(timer);
+        self.touch_uncounted(tag.key()).map(|()| tag)
     }
 
     fn tag(&self, timer: &Key, tag: Tag) -> Result<()> {
         disowned_by(&tag.account).insert(self, &(tag.cancelled, timer.name().into()), ())?;
-        self.put(tag_of(timer).key(), tag)
+        self.put(self.tag_beside(timer)?.key(), tag)
     }
 
     pub(super) fn unlist_disowned(&self, timer: &Key) -> Result<()> {
-        let Some(tag) = self.try_read(tag_of(timer))? else { return Ok(()) };
+        let Some(tag) = self.try_read(self.tag_beside(timer)?)? else { return Ok(()) };
         disowned_by(&tag.account).discard(self, &(tag.cancelled, timer.name().into()))?;
         self.delete(tag_of(timer))
     }

@@ -5,8 +5,8 @@ use smol_str::SmolStr;
 
 use super::id_clock::{IdClock, life_of};
 use crate::collections::{MAX_PAGE_ENTRIES, SortedMap};
-use crate::host::{Access, TIMER_KIND};
-use crate::{Key, Need, Ref, Result, Tx, code, reject};
+use crate::host::{Access, TIMER_KIND, is_player};
+use crate::{Key, Need, Ref, Result, Tx, code, events, reject};
 
 pub(crate) const OPERATOR_ID_KIND: &str = "$operator_id";
 pub(crate) const EXPIRE_IDS: &str = "$expire_ids";
@@ -20,6 +20,13 @@ const UNDATED: u64 = u64::MAX;
 /// The object that remembers one of an account's own ids for a task.
 pub fn key_of_id(account: &str, is_operator: bool, id: &str) -> Key {
     Key::new(if is_operator { OPERATOR_ID_KIND } else { "$id" }, &format!("{}:{account}:{id}", account.len()))
+}
+
+/// The reverse of [`key_of_id`].
+fn owner_of(key: &Key) -> Option<&str> {
+    let (length, rest) = key.name().split_once(':')?;
+    let (account, id) = rest.split_at_checked(length.parse().ok()?)?;
+    (key_of_id(account, key.kind() != "$id", id.get(1..)?) == *key).then_some(account)
 }
 
 /// By their keys, so none is listed twice. Each has the start of its period, by the account's [`IdClock`], and the period
@@ -38,6 +45,12 @@ impl Tx<'_> {
     pub(crate) fn track_id(&self, account: &str, id: &Key) -> Result<()> {
         let period_ms = self.handlers.accounts.ids_expire_after_ms.unwrap_or(0);
         ids_of(account).insert(self, &id.as_str().into(), (self.wind_id_clock(account)?, period_ms)).map(drop)
+    }
+
+    /// One of the runtime's own tasks has succeeded. If an operator has sent it with an id, that expires like any other.
+    pub(crate) fn track_operators_id(&self) -> Result<()> {
+        let id = self.task_id().filter(|_| self.is_operator() && self.handlers.accounts.are_tracked);
+        id.map_or(Ok(()), |id| self.track_id(self.caller(), &id))
     }
 
     /// Sees to it that the clock runs, if ids expire in this build. Returns the time for an id that is listed now.
@@ -66,6 +79,12 @@ impl Tx<'_> {
         ids.is_empty(self)
     }
 
+    /// Forgets it before its time.
+    pub(crate) fn forget_id(&self, id: &Key) -> Result<()> {
+        owner_of(id).map_or(Ok(()), |account| self.forget_ids(account, &[id.as_str().into()]))
+    }
+
+    /// Takes them off every list too, since other tasks may use them from now on.
     fn forget_ids(&self, account: &str, names: &[String]) -> Result<()> {
         let (ids, keys) = (ids_of(account), Vec::from_iter(names.iter().map(|name| Key::from(&**name))));
         self.prefetch(keys.iter().map(|key| Need { key, access: Access::Write }))?;
@@ -74,7 +93,7 @@ impl Tx<'_> {
             self.remove(key)?;
             ids.discard(self, name)?;
         }
-        Ok(())
+        if is_player(account) { Ok(()) } else { events::unlist_read_ids(self, names) }
     }
 
     /// Lists some of them on these terms, since their dates prove nothing. Says whether there were any.
@@ -135,12 +154,6 @@ pub(crate) struct Untracked {
 /// The handler of [`TRACK_IDS`].
 pub(crate) fn track_ids(tx: &mut Tx<'_>, Untracked { keys }: Untracked) -> Result<()> {
     tx.check_tracked(TRACK_IDS)?;
-    let owner_of = |key: &Key| {
-        let (length, rest) = key.name().split_once(':')?;
-        let (account, id) = rest.split_at_checked(length.parse().ok()?)?;
-        let is_its = key_of_id(account, key.kind() != "$id", id.get(1..)?) == *key;
-        is_its.then(|| SmolStr::new(account))
-    };
     let (timers, ids): (Vec<_>, Vec<_>) = keys.iter().partition(|key| key.kind() == TIMER_KIND);
     let no_id = |key| reject!(code = code::BAD_ARGUMENTS, "{key} is neither a task's id nor a timer");
     let owners = ids.iter().map(|key| owner_of(key).ok_or_else(|| no_id(key))).collect::<Result<Vec<_>>>()?;
@@ -149,10 +162,10 @@ pub(crate) fn track_ids(tx: &mut Tx<'_>, Untracked { keys }: Untracked) -> Resul
         tx.timer(key)?.map_or(Ok(()), |timer| tx.list_timer(&timer.caller, key))?;
     }
     for (key, owner) in ids.into_iter().zip(owners) {
-        if ids_of(&owner).contains_key(tx, &key.as_str().into())? {
-            tx.wind_id_clock(&owner)?;
+        if ids_of(owner).contains_key(tx, &key.as_str().into())? {
+            tx.wind_id_clock(owner)?;
         } else if tx.exists(Ref::<super::Account>::from_key(key.clone()))? {
-            tx.track_id(&owner, key)?;
+            tx.track_id(owner, key)?;
         }
     }
     Ok(())

@@ -5,7 +5,7 @@
 
 use super::{ERASED, Terms};
 use crate::collections::SortedMap;
-use crate::host::{Access, HookSet, MAX_WRITTEN_BYTES, Rejection, TIMER_KIND, Timer, is_player};
+use crate::host::{Access, HookSet, MAX_WRITTEN_BYTES, Rejection, TIMER_KIND, Timer, is_builtin, is_player};
 use crate::outside::calls;
 use crate::{Key, Need, Result, TimerHandle, Tx, code, timers};
 
@@ -70,10 +70,12 @@ impl Tx<'_> {
         Ok(())
     }
 
-    /// The timer is about to be cancelled.
+    /// The timer is about to be cancelled. A game's that cancels itself stays listed until its task ends, since that may
+    /// yet set others, which are listed like it.
     pub(crate) fn track_cancellation(&self, key: &Key) -> Result<()> {
         if self.handlers.accounts.are_tracked
             && let Some(timer) = self.timer(key)?
+            && (is_builtin(&timer.name) || self.task_id().as_ref() != Some(key))
         {
             self.unlist_timer(&timer.caller, key)?;
         }
@@ -83,7 +85,7 @@ impl Tx<'_> {
     /// The timer has started this task.
     pub(crate) fn track_run(&self, key: &Key) -> Result<()> {
         let may_be_listed = is_player(self.caller()) || self.caller() == ERASED;
-        if may_be_listed && self.timer(key)?.is_some_and(|timer| timer.period_ms.is_none()) {
+        if may_be_listed && self.timer(key)?.is_none_or(|timer| timer.period_ms.is_none()) {
             self.unlist_timer(self.caller(), key)?;
         }
         Ok(())

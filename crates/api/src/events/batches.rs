@@ -5,13 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use super::Batch;
 use super::parts::{Emitter, Record, hash};
-use crate::accounts::OPERATOR_ID_KIND;
 use crate::collections::SortedMap;
-use crate::host::{MAX_REPLY_BYTES, SESSION_KIND};
+use crate::host::{MAX_REPLY_BYTES, SESSION_KIND, Value};
 use crate::{Key, Object, Ref, Result, Storable, Tx, encoding};
 
 /// A cell runs this in place of an operator's task whose `id` has committed, if the reply [`is_batch`].
@@ -45,6 +45,12 @@ struct Held {
 }
 
 impl Held {
+    /// Format 8 at first left ids listed that had expired, and another task may have taken such an id since.
+    fn is_stored_in(&self, tx: &Tx<'_>, id: &Key) -> Result<bool> {
+        let batch = tx.reply_of(id)?.and_then(|it| rmp_serde::from_slice::<Batch<IgnoredAny>>(&it).ok());
+        Ok(batch.is_some_and(|it| hashes_of(it.events.iter().map(|event| &event.key)) == self.keys))
+    }
+
     /// `topics` say whether their keys are accounts.
     fn has_event_of(&self, account: &str, topics: &BTreeMap<String, bool>) -> bool {
         let account = hash(account) as u32;
@@ -56,6 +62,10 @@ impl Held {
 #[diagnostic::do_not_recommend]
 impl Storable for Held {
     const STORED_NAME: &'static str = "@held";
+}
+
+fn hashes_of<'a>(keys: impl Iterator<Item = &'a String>) -> BTreeSet<u32> {
+    keys.map(|key| hash(key) as u32).collect()
 }
 
 /// By the keys of the ids.
@@ -84,7 +94,7 @@ pub(super) fn list(tx: &Tx<'_>, topic: &str, events: &[(u64, Record)]) -> Result
     let records = || events.iter().map(|(_, record)| record);
     let emitters = records().filter_map(|(.., emitter)| emitter.as_ref().map(Emitter::hash));
     let emitters = emitters.map(|hash| hash as u32).collect();
-    let keys = records().map(|(key, ..)| hash(key) as u32).collect();
+    let keys = hashes_of(records().map(|(key, ..)| key));
     let held = Held { seq: 0, topic: topic.into(), emitters, keys };
     if let Some(id) = tx.task_id() {
         held_by_ids().insert(tx, &id.as_str().into(), held.clone())?;
@@ -157,26 +167,36 @@ pub(crate) fn forget_read_ids(
     after: &mut Option<String>,
 ) -> Result<bool> {
     let page = held_by_ids().range(..).after(after.take()).page(tx, IDS_PER_STEP)?;
-    for (id, _) in page.entries.iter().filter(|(_, held)| held.has_event_of(account, topics)) {
-        tx.remove(&Key::from(&**id))?;
-        held_by_ids().discard(tx, id)?;
+    for (name, held) in page.entries.iter().filter(|(_, held)| held.has_event_of(account, topics)) {
+        let id = Key::from(&**name);
+        if held.is_stored_in(tx, &id)? {
+            tx.forget_id(&id)?;
+        }
+        held_by_ids().discard(tx, name)?;
     }
     *after = page.next;
     Ok(after.is_none())
 }
 
-/// Forgets an operator's id if it has a batch that is on no list. Nothing tells whose events those are.
-pub(crate) fn mend_read_id(tx: &Tx<'_>, name: &str) -> Result<()> {
-    let id = Key::new(OPERATOR_ID_KIND, name);
-    if tx.reply_of(&id)?.is_some_and(|it| is_batch(&it))
-        && !held_by_ids().contains_key(tx, &id.as_str().into())?
-    {
-        tx.remove(&id)?;
-    }
-    Ok(())
+/// These ids of an operator's are being forgotten.
+pub(crate) fn unlist_read_ids(tx: &Tx<'_>, ids: &[String]) -> Result<()> {
+    held_by_ids().prefetch(tx, ids)?;
+    ids.iter().try_for_each(|id| held_by_ids().discard(tx, id).map(drop))
 }
 
-/// Likewise withdraws such batches from a session.
+/// Empties the batch of an operator's id, if that is on no list. Nothing tells whose events those are. Nor does anything
+/// prove that a read gave the reply, so the id stays, and its task cannot run again.
+pub(crate) fn mend_read_id(tx: &Tx<'_>, id: &Key) -> Result<()> {
+    let Some(reply) = tx.reply_of(id)?.filter(|it| is_batch(it)) else { return Ok(()) };
+    if held_by_ids().get(tx, &id.as_str().into())?.map_or(Ok(false), |held| held.is_stored_in(tx, id))? {
+        return Ok(());
+    }
+    let Batch::<IgnoredAny> { events, more } = rmp_serde::from_slice(&reply)?;
+    let emptied = Batch::<()> { events: Vec::new(), more: more.saturating_add(events.len() as u64) };
+    tx.replace(id, Value::new(encoding::encode(&emptied, "a batch", MAX_REPLY_BYTES)?))
+}
+
+/// Withdraws such batches from a session.
 pub(crate) fn mend_session(tx: &Tx<'_>, name: &str) -> Result<()> {
     let session = Key::new(SESSION_KIND, name);
     let replies = tx.operators_replies(&session)?;

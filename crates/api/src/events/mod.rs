@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::batches::{
     UNLIST_BATCHES, forget_read_ids, list_repeat, mend_read_id, mend_session, unlist_batches,
-    withdraw_batches,
+    unlist_read_ids, withdraw_batches,
 };
 pub(crate) use self::erasure::{
     Found, KEYS_KIND, RELIST_KEYS, Search, UNLIST_KEY, mend_keys, relist_keys, unlist_key,

@@ -250,3 +250,21 @@ async fn mend_removes_the_batches_that_are_on_no_list_and_no_other_reply() {
     assert!(ids.contains("monday") && ids.contains("saturday"), "{ids}");
     assert!(!call::<bool>(&old, "is_being_erased", json!({"account": "cy"})).await);
 }
+
+#[tokio::test]
+async fn mend_gets_through_sessions_that_are_too_large_for_one_task_to_write() {
+    let cluster = shop(&Payments::start(|_| None).await, &[]).await;
+    call::<Value>(&cluster.client(0, "ann").await, "note", json!({"text": ""})).await;
+    for operator in 0..8 {
+        let (mut socket, _) = Socket::open(&cluster.node(0).url, &format!("dev-operator:{operator}")).await;
+        let batch = ("unlisted_batch", json!({"key": "stall of bertrand"}));
+        let notes = std::iter::repeat_n(("note", json!({"text": "x".repeat(200_000)})), 7);
+        for (seq, (task, args)) in (1..).zip(notes.chain([batch])) {
+            assert_eq!(socket.task(seq, task, args).await["type"], "committed");
+        }
+    }
+    assert!(is_in_a_backup(&cluster, "stall of bertrand").await);
+    let script = r#""$0" export --cluster "$1" --kind '$s' | "$0" mend --cluster "$1" --as op"#;
+    Program::new(["sh", "-c", script, SHOP, cluster.dir().to_str().unwrap()]).succeeds().await;
+    assert!(!is_in_a_backup(&cluster, "stall of bertrand").await, "a batch is still on no list");
+}
