@@ -32,7 +32,7 @@ The author of the fix found three sorts that it missed.
 |---|---|---|
 | came by repeating an `id` | No handler runs for a repeat | If an operator's repeat has a batch for its reply, the cell runs `$list_repeat`, which lists the session with the id's hashes. It goes by the reply, since a repeat may name any task |
 | was read in a build without tracking | That listed only events that a tracked player had emitted | Every batch is listed |
-| was read before the upgrade | Format 7 listed none | `mend` takes operators' ids and sessions, and removes each unlisted reply that is byte for byte a batch |
+| was read before the upgrade | Format 7 listed none | `mend` takes operators' ids and sessions, and withdraws or [empties](erasure-forgets-anothers-id.md) each unlisted reply that is byte for byte a batch |
 
 We had thought that `mend` could not tell a batch from other replies, since a session stores no task's name. Its form is enough, unless a game's own task for operators replies with that very type.
 `mend` does not list such a batch for a later erasure: it has no emitters, and its account may be erased already. No task can search the world, so this step needs the operator, as `track-ids` does.

@@ -14,7 +14,7 @@ An erasure searched the topics of the build that ran it, and likewise the eyes o
 
 The world stores a list of its topics, which each part adds to once. An account lists its eyes. Cancelling a call's timer ends the call as `Unknown`, so its second task still runs once.
 
-For what format 7 has left, `mend` lists a topic, and deletes a call that has no timer. An eye that was opened in format 7, in a space that is removed before its account's erasure begins, is still missed.
+For what format 7 has left, `mend` lists a topic, and deletes a call that has no timer. An eye that was opened in format 7, in a space that is removed before its account's erasure begins, is found once `mend` has [listed it](mend-leaves-an-eye.md).
 
 ## What it cost
 

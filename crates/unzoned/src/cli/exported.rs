@@ -4,8 +4,9 @@ use std::io::BufRead;
 
 use anyhow::Context;
 use serde_json::json;
+use unzoned_api::code;
 use unzoned_api::host::{MEND, TRACK_IDS};
-use unzoned_client::Client;
+use unzoned_client::{Client, Error};
 
 use super::login::Login;
 
@@ -44,11 +45,25 @@ impl WithExported {
             keys.with_context(|| format!("the input must be what `export --kind '{usual_kind}'` prints"))?;
         self.login.of_operator().play(async |client: &Client| {
             for (done, keys) in keys.chunks(KEYS_PER_TASK).enumerate() {
-                let tracked = client.call::<(), _>(task, &json!({"keys": keys})).await;
-                tracked.with_context(|| format!("stopped after the first {} lines", done * KEYS_PER_TASK))?;
+                let sent = send(client, task, keys).await;
+                sent.with_context(|| format!("stopped after the first {} lines", done * KEYS_PER_TASK))?;
             }
             report(keys.len());
             Ok(())
         })
+    }
+}
+
+/// Sends the keys one at a time if their objects are too much for one task, as a few full sessions are.
+async fn send(client: &Client, task: &str, keys: &[String]) -> Result<(), Error> {
+    let call = async |keys: &[String]| client.call::<(), _>(task, &json!({"keys": keys})).await;
+    match call(keys).await {
+        Err(Error::Rejected(rejection)) if rejection.code == code::TOO_LARGE => {
+            for key in keys.chunks(1) {
+                call(key).await?;
+            }
+            Ok(())
+        }
+        outcome => outcome,
     }
 }
