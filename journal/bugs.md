@@ -110,6 +110,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [erased-account-stays-in-a-session](bugs/erased-account-stays-in-a-session.md) | An erased account's request stayed in a node's own session |
 | [erased-event-stays-in-a-readers-session](bugs/erased-event-stays-in-a-readers-session.md) | An erased account's event stayed in the session of a reader that had stopped |
 | [erased-name-stays-in-a-branch](bugs/erased-name-stays-in-a-branch.md) | A backup named erased accounts, as bounds in the branches of maps |
+| [erased-timers-count-twice](bugs/erased-timers-count-twice.md) | A task that cancelled or set 600 timers was too large once their player had been erased |
+| [erasure-forgets-anothers-id](bugs/erasure-forgets-anothers-id.md) | An erasure forgot an id that a read had once had, and the task that had it by then ran twice |
 | [erasure-misses-leftovers](bugs/erasure-misses-leftovers.md) | An erasure missed a removed topic's events, and a cancelled call |
 | [erasure-skips-on-erase](bugs/erasure-skips-on-erase.md) | An older build finished an erasure without `on_erase` |
 | [erasure-takes-others-events](bugs/erasure-takes-others-events.md) | Erasing player 17 deleted the events of market 17 |
@@ -161,6 +163,9 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [member-goes-back](bugs/member-goes-back.md) | A member in sight went back to an older state |
 | [member-hidden-after-recover](bugs/member-hidden-after-recover.md) | After a recovery, a member in sight stayed hidden from open watches |
 | [memory-over-its-bound](bugs/memory-over-its-bound.md) | The log that a leader kept for a slow follower outgrew `--memory` |
+| [mend-drops-a-tilde](bugs/mend-drops-a-tilde.md) | `mend` skipped accounts and channels whose names begin with `~~` |
+| [mend-is-too-large](bugs/mend-is-too-large.md) | `mend` stopped at 32 accounts that had each sent to 1,000 channels |
+| [mend-leaves-an-eye](bugs/mend-leaves-an-eye.md) | No command could erase an eye of format 7 whose space had been removed |
 | [midnight-resets-quotas](bugs/midnight-resets-quotas.md) | Two clocks astride midnight kept resetting a day's quotas |
 | [minus-one-is-the-largest-u128](bugs/minus-one-is-the-largest-u128.md) | An argument of -1 reached a handler as 2^128 - 1 |
 | [mirrored-pairs-lock-an-object](bugs/mirrored-pairs-lock-an-object.md) | A new build could not read a set that held both (1, 2) and (2, 1) |
@@ -215,6 +220,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [raised-skip-is-counted](bugs/raised-skip-is-counted.md) | After a restore, a raise of the numbers was counted as missed messages |
 | [reader-skips-after-a-restore](bugs/reader-skips-after-a-restore.md) | After a restore, a reader had events deleted unread |
 | [readers-swell-the-owner](bugs/readers-swell-the-owner.md) | Many readers of large objects made their owner take seven times its memory |
+| [reads-ids-never-expire](bugs/reads-ids-never-expire.md) | The ids of an operator's reads stayed for good, despite `expire_ids_after` |
 | [ready-before-grown](bugs/ready-before-grown.md) | All nodes were ready while one disk had the whole world |
 | [ready-before-scrubbed](bugs/ready-before-scrubbed.md) | A node was ready with damage that it had not read |
 | [reboot-after-recover](bugs/reboot-after-recover.md) | A survivor that reboots waits for the nodes that were given up |
