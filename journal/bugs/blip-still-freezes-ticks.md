@@ -36,3 +36,7 @@ It must then wait through them, or risk running twice for one due time, which th
 
 `a_timer_that_was_put_off_under_a_wrong_clock_comes_back_when_that_is_put_right` failed before the fix. `a_timer_ticks_on_when_a_clock_that_went_ahead_in_six_steps_is_put_right` runs on a real node.
 `known_bug_a_timer_comes_back_from_six_steps_that_no_node_has_seen` is expected to fail.
+
+## Attempts to break it
+
+An AI model that had not written the fix stepped the clock ahead 12 times under 24 timers of 500 ms, put it right, and let it pass through the same times again: twice on one node, and twice on three with kills and clocks that disagreed. No timer ran early, and in the three runs that told late runs apart none ran twice in a period. The longest waits were 2.5 s on one node and 8.5 s on three. In the one run that counted them, 6 to 9 of about 72 periods had no run stamped in them, which late runs at the jumps would explain. Forty timers stored by 298533c1 kept their rate through the upgrade, eight steps, a kill and the clock's return. It did not try a timer that had been put off.

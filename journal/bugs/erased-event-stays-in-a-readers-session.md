@@ -54,3 +54,5 @@ A reader of one's own may meet `refused`, if it loses an answer and an erasure c
 An AI model that had not written the fix left 9 readers with 144 unacknowledged batches on three nodes, erased 10 of 50 accounts while a node was killed, and then killed each node in turn. In both runs a backup had no erased event, the 72 repeats whose batches had one were refused, and the other 72 got the same answer. When a proxy lost a batch and an erasure came before the repeat, the `events` command opened a new session and printed all 60 other events, in 63 lines. The command of 298533c1 exited with 1 there, and a second run, by the new command, got the rest.
 
 An AI model that had not written the fix stored a batch under 300 reads' ids on three real nodes, and killed one during the erasure. A later backup had none of them, and six other ids kept their replies (one run). It found that a read's id never expires, as in 298533c1. If `track-ids` lets one expire and another task reuses it, an erasure forgets that id, and the task ran twice in 3 of 3 runs.
+
+An AI model that had not written the fix sent about 2,200 operators' tasks with ids on three real nodes, mostly repeats and some under other tasks' names, while six accounts were erased and each node was killed (three runs). Every id without an erased event kept its first answer, no task ran twice, and a backup had no erased event. In a world stored by 298533c1, `mend` took 81 copies of an erased event down to none, and 40 other ids kept their replies. It found that `mend` also deletes the id of a game's own task whose reply has exactly a batch's fields, which then ran twice in 3 of 3 runs.

@@ -21,3 +21,7 @@ Nothing.
 ## Test
 
 `a_body_that_json_cannot_say_leaves_the_rest_of_its_line_readable` fails without the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix read the change, and reran the finder's two scripts once on a real node. Bodies with pairs or null as keys, or nested up to 997 deep, kept their part, number and key, and 300 large and 3,000 small events were all printed.

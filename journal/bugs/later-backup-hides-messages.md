@@ -57,3 +57,5 @@ A listener that began with `listening` in the middle world does not get them eit
 ## Attempts to break it
 
 An AI model that had not written the fix listened with the cursors of every earlier world in two chains of four restores. Each got exactly the later messages, and no gap counted any as missed. It did not restore an older backup and then a newer one.
+
+An AI model that had not written the fix ran the TypeScript, C# and Rust clients through a restore, a mistaken older backup in which they had a message, and the newest backup. Each got every message once, also the six that only the newest had. It found that a listener which merely connects to the mistaken world is taken back at once, if that backup is from before an earlier restore or recovery. It then gets all later messages again from the newest backup: 3 of 3 runs, in all three clients, and not with 7795c6e4.

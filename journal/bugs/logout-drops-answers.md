@@ -26,3 +26,7 @@ A client that does not hang up holds its socket, and its place in the limits of 
 ## Test
 
 `a_closing_connection_is_kept_while_its_player_reads_whether_the_node_or_the_kernel_has_the_rest` and `a_player_whose_machine_has_taken_everything_has_a_minute_to_read_it_and_hang_up` fail without the fix. `a_stranger_and_a_player_that_has_vanished_are_not_waited_for` holds the bounds.
+
+## Attempts to break it
+
+An AI model that had not written the fix reran the finder's script at 100 KB/s, and at 10 KB/s with pings, and got all ten answers and `logged_out` both times. It then had 416 connections with signed tokens log out and never hang up, half of them pinging. They cost 3 MiB, and all were closed after about 61 s. An account with 16 of them was refused as `too_many_connections` for that minute, as the page says, and a stop with 200 of them took under 0.1 s. It did not try TLS.

@@ -22,3 +22,7 @@ An old eye no longer sees the members that have not moved, as a new one never di
 ## Test
 
 `an_eye_that_an_earlier_build_set_sees_those_who_have_moved_as_far_as_the_new_reach_allows` and `an_eye_that_an_earlier_build_set_looks_into_the_tiles_of_this_one` fail without the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix read the change, and reran the finder's script once on real nodes, with the reach raised from 100 to 200. The player who stood still saw the member that had moved, in its watch and in `in_sight`. It did not try a shorter reach.

@@ -48,3 +48,7 @@ Each failed without the fix:
 - `an_old_watch_is_kept_for_the_next_place_also_if_the_cell_has_filled_up_since_it_came`
 
 `a_renewal_that_is_refused_once_is_in_time_beside_asks_that_are_always_refused` guards against what the back-off could make worse.
+
+## Attempts to break it
+
+An AI model that had not written the fix overloaded three real nodes with 12,000 watches under a rule of 1 ms, and banned 16 watchers of a busy object meanwhile (two runs; 44,000 requests were refused in the first). Each was told, and none saw a change that began over 4.8 s after its ban. About 10,800 watches began during the overload, and the 1,200 that were then kept all had values within 4.5 s of its end.

@@ -42,3 +42,5 @@ One case has changed sides. If a restored world is recovered twice without etcd,
 ## Attempts to break it
 
 An AI model that had not written the fix ran two chains of four restores that began with backups of ffc20696, and killed the tool eight times before each restore. Cursors of every ancestor got exactly the later messages, and `list`, `export` and `inspect` showed the `@ancestor` objects. It found that ffc20696 calls a sound backup with the new field damaged, since the format's number was not raised. It did not try recoveries, foreign cursors or backups of 298533c1.
+
+An AI model that had not written the fix upgraded folders that 298533c1 and 7795c6e4 had stored after a recovery, recovered each again without etcd, and restarted the survivor. Eight TypeScript and Rust listeners, half of them of 298533c1, got every message once (one run for each). In a further run the recovery under 298533c1 had itself lost messages, and most listeners missed the two that followed it, which were sent before the upgrade. A foreign cursor got all 12 messages of a standby that had been recovered without etcd, and 2 from a build without the fix (one run each).
