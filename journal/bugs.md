@@ -20,6 +20,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md) | `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind`, `known_bug_that_return_is_noticed_though_the_new_disk_logged_only_in_another_cell`, `known_bug_that_return_is_noticed_though_32_other_cells_have_logged_since` |
 | [unavailable-rolls-again](bugs/unavailable-rolls-again.md) | `known_bug_the_same_players_win_though_the_prize_is_out_of_reach_for_a_while`, `known_bug_players_cannot_choose_their_rolls_by_giving_up_those_that_wait` |
 | [upgrade-after-two-wrong-folders](bugs/upgrade-after-two-wrong-folders.md) | `known_bug_the_right_folder_is_served_though_its_note_and_etcd_are_of_two_wrong_ones` |
+| [moved-world-takes-an-old-copy](bugs/moved-world-takes-an-old-copy.md) | `known_bug_an_old_copy_is_marked_in_the_place_of_a_folder_that_has_been_moved` |
 | [second-restore-of-etcd](bugs/second-restore-of-etcd.md#what-remains) | `known_bug_a_restore_is_noticed_though_leases_have_made_etcds_log_as_long_as_it_was` |
 | [waits-for-a-map](bugs/waits-for-a-map.md#what-is-left) | `known_bug_two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart` |
 | [refused-again-after-recover](bugs/refused-again-after-recover.md#what-is-left) | `known_bug_disks_that_were_given_up_are_not_missed_again_after_a_muster_that_came_to_nothing` |
@@ -95,6 +96,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [collapse-at-full-size](bugs/collapse-at-full-size.md) | An overloaded world of many cells committed less and less |
 | [copies-outrun-the-upkeep](bugs/copies-outrun-the-upkeep.md) | The record of read copies grew while many were granted |
 | [copies-sent-again-and-again](bugs/copies-sent-again-and-again.md) | Each repeated request sent another whole copy |
+| [copy-forgets-its-notes](bugs/copy-forgets-its-notes.md) | A copy of a local world went back to its original's notes |
 | [copy-talks-to-its-original](bugs/copy-talks-to-its-original.md) | A copied cluster made its original's players fail |
 | [copys-folder-commands-the-original](bugs/copys-folder-commands-the-original.md) | A command on a copied folder acted on the original |
 | [crash-loop-is-never-replaced](bugs/crash-loop-is-never-replaced.md) | A node that failed at every start was never replaced |

@@ -28,7 +28,7 @@ Now `cluster up` and `dev` give a folder that they find copied or moved a `--pro
 
 - A start lists the folder of notes once more.
 - To move the folder of `dev` or `cluster up` counts as a reboot, and an old copy of such a whole folder at another path is served as a world of its own. Each node of a copy leaves a few KiB in `/dev/shm` until the next reboot.
-- A copy that is started with `node` and shares its original's `--proof-dir` is now marked while that runs, as it always was once that had stopped. So is one that an earlier build's `cluster up` or `dev` has already started: pass it a `--proof-dir` after `--`.
+- A copy that is started with `node` and shares its original's `--proof-dir` is now marked while that runs, as it always was once that had stopped. So is one that an earlier build's `cluster up` or `dev` has already started: rename its folder.
 - A start with `--no-proof` still removes the notes, with their claims.
 
 ## Tests

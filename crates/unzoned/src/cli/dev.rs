@@ -81,9 +81,9 @@ impl Dev {
 
     /// A folder that was copied or moved gets a place for its note, and keeps it.
     fn keep_notes_apart(&mut self, last: &NodeEntry, data: &Path) -> anyhow::Result<()> {
-        let had = notes::given(&last.command).filter(|place| notes::is_of_copy(place));
-        let place = if last.data == data { had } else { Some(notes::for_copy(had)?) };
-        if let Some(place) = place.filter(|_| notes::given(&self.node_flags).is_none()) {
+        let name = if last.data == data { notes::name_in(&last.command) } else { Some(notes::new_name()) };
+        if let Some(name) = name {
+            let place = notes::take_for_copy(&mut self.node_flags, &name)?;
             self.node_flags.extend([notes::FLAG.into(), place.display().to_string()]);
         }
         notes::prepare(&self.node_flags);

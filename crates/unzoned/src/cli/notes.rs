@@ -18,20 +18,30 @@ pub(super) fn take(words: &mut Vec<String>) -> Option<PathBuf> {
     }
 }
 
-pub(super) fn given(words: &[String]) -> Option<PathBuf> {
+fn given(words: &[String]) -> Option<PathBuf> {
     take(&mut words.to_vec())
 }
 
-/// A new place, on the same tmpfs as that of the `original`. Not even an earlier copy at the same path has used it.
-pub(super) fn for_copy(original: Option<PathBuf>) -> anyhow::Result<PathBuf> {
-    let mut place = original.map_or_else(|| super::parse_node_flags(&[]).map(|it| it.proof_dir), Ok)?;
+/// Not even an earlier copy at the same path has had it.
+pub(super) fn new_name() -> String {
+    format!("{PREFIX}{:016x}", rand::random::<u64>())
+}
+
+/// That of the place which these words give, if it is a copy's.
+pub(super) fn name_in(words: &[String]) -> Option<String> {
+    Some(given(words).filter(|place| is_of_copy(place))?.file_name()?.to_string_lossy().into())
+}
+
+/// Takes the flag out of a copy's node flags, and returns the place for it: inside the one that it would have had.
+pub(super) fn take_for_copy(flags: &mut Vec<String>, name: &str) -> anyhow::Result<PathBuf> {
+    let mut place = take(flags).map_or_else(|| super::parse_node_flags(flags).map(|it| it.proof_dir), Ok)?;
     if is_of_copy(&place) {
         place.pop();
     }
-    Ok(place.join(format!("{PREFIX}{:016x}", rand::random::<u64>())))
+    Ok(place.join(name))
 }
 
-pub(super) fn is_of_copy(place: &Path) -> bool {
+fn is_of_copy(place: &Path) -> bool {
     place.file_name().is_some_and(|name| name.to_string_lossy().starts_with(PREFIX))
 }
 
@@ -56,8 +66,10 @@ mod tests {
 
     #[test]
     fn a_copy_of_a_copy_gets_another_place_beside_it() {
-        let first = for_copy(Some("/p".into())).unwrap();
-        let second = for_copy(Some(first.clone())).unwrap();
+        let copy =
+            |of: &Path| take_for_copy(&mut vec![format!("{FLAG}={}", of.display())], &new_name()).unwrap();
+        let first = copy(Path::new("/p"));
+        let second = copy(&first);
         assert!(first != second && second.parent() == Some(Path::new("/p")));
     }
 }

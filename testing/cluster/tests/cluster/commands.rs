@@ -113,6 +113,47 @@ async fn a_cluster_and_its_copy_each_go_on_after_the_other_has_written() {
     assert!(log.rsplit_once("the disk is ").unwrap().1.starts_with("proved"), "the copy keeps no note");
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_copy_keeps_its_notes_apart_whatever_proof_dir_it_is_given() {
+    let (original, shared) = (cluster(&["--nodes", "1"]).await, tempfile::tempdir_in("/dev/shm").unwrap());
+    original.down().await;
+    let copy = copy_of(&original).await;
+    let (given, other) = (["--", "--proof-dir", shared.path().to_str().unwrap()], ["--", "--build", "same"]);
+    for (round, flags) in (1..).zip([given, given, other, other]) {
+        for world in [&original, &copy] {
+            world.up(&flags).await;
+            assert_eq!(append(&world.client(0, 1).await, "l", 0).await, round);
+            world.down().await;
+        }
+    }
+}
+
+/// A known bug: `journal/bugs/moved-world-takes-an-old-copy.md`.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "the old copy is served")]
+async fn known_bug_an_old_copy_is_marked_in_the_place_of_a_folder_that_has_been_moved() {
+    let old = Cluster::new(TESTBED);
+    let mut first = dev(&old).await;
+    append(&old.client(0, 1).await, "l", 0).await;
+    first.kill().await.unwrap();
+    let moved = copy_of(&old).await;
+    let mut second = dev(&moved).await;
+    append(&moved.client(0, 1).await, "l", 0).await;
+    second.kill().await.unwrap();
+
+    std::fs::remove_dir_all(moved.dir()).unwrap();
+    Program::new(["cp".into(), "-R".into(), old.dir().to_owned(), moved.dir().into()]).succeeds().await;
+    let _third = dev(&moved).await;
+    moved.until_logged("dev", "the disk is ").await;
+    let marks = std::fs::read_dir(moved.dir().join("dev/store")).unwrap().map(|it| it.unwrap().file_name());
+    assert!(
+        Vec::from_iter(marks).iter().any(|it| it.to_string_lossy().starts_with("lost-writes")),
+        "the old copy is served"
+    );
+}
+
 #[tokio::test]
 async fn a_world_of_dev_and_its_copy_each_go_on_after_the_other_has_written() {
     let original = Cluster::new(TESTBED);

@@ -94,10 +94,14 @@ pub(super) fn relocate(file: &mut ClusterFile, dir: &Path) -> bool {
 
 /// For a folder that was copied or moved.
 pub(super) fn assign_notes(file: &mut ClusterFile) -> anyhow::Result<()> {
-    for node in &mut file.nodes {
-        let place = notes::for_copy(notes::take(&mut node.command))?;
-        set_flag(&mut node.command, notes::FLAG, place.display());
-    }
+    file.nodes.iter_mut().try_for_each(|node| keep_notes_apart(&mut node.command, &notes::new_name()))
+}
+
+fn keep_notes_apart(command: &mut Vec<String>, name: &str) -> anyhow::Result<()> {
+    let mut flags = command.split_off(command.len().min(2));
+    let place = notes::take_for_copy(&mut flags, name)?;
+    command.append(&mut flags);
+    set_flag(command, notes::FLAG, place.display());
     Ok(())
 }
 
@@ -162,12 +166,12 @@ pub(super) fn set_programs(file: &mut ClusterFile, node_flags: &[String]) -> any
     }
     for node in &mut file.nodes {
         node.command.splice(..node.command.len().min(1), [crate::cli::program()?]);
-        if notes::given(node_flags).is_some() {
-            notes::take(&mut node.command);
-        }
         if !node_flags.is_empty() {
+            let copy = notes::name_in(&node.command);
+            notes::take(&mut node.command);
             let ours = node.command.iter().position(|word| is_last_flag(word)).map(|at| at + 1);
             node.command.splice(ours.unwrap_or(node.command.len()).., node_flags.iter().cloned());
+            copy.map(|name| keep_notes_apart(&mut node.command, &name)).transpose()?;
         }
         let config = crate::cli::node_config(&node.command)?;
         node.url = config.play_url(config.listen);
