@@ -203,6 +203,11 @@ class Post:
         """Whether a message lies between those places. A leave does not make a channel skip, so a membership may end before that."""
         return held < until and self.entries[channel][held:until] != [SKIP]
 
+    def has_all(self, name: str, held: int) -> bool:
+        """Numbers jump only at the next entry. So a cursor may end before a skip that nothing follows, or start behind it."""
+        entries = self.entries[name]
+        return held <= len(entries) and not self.lacks_any(name, held, len(entries))
+
     def follow(self, account, at, time, message):
         """Moves the cursors `at` over one message, and says what is wrong with it, if anything."""
         kind, channel, number = message["type"], message.get("channel"), message["number"]
@@ -219,6 +224,8 @@ class Post:
             pushers = [entry for entry in entries[number:] if entry is not SKIP][(CHANNEL_WINDOW if own else INBOX_WINDOW) - 1 :]
             if number <= before or message["missed"] != sum(entry is not SKIP for entry in entries[before:number]):
                 return f"it had {before}"
+            if entries[number - 1 :] == [SKIP]:
+                return "no entry follows the skip"
             return None if not message["missed"] or pushers and pushers[0][0].sent < time else "that is within the window"
         repair = kind != "message" and number == before
         if not repair and (number != before + 1 or entries[number - 1][1:] != (kind, message.get("body", channel))):
@@ -266,7 +273,7 @@ def messages(h):
             if link in last_links:
                 number = len(post.entries[f"in-{account}"])
                 end = {None: number, **{c: len(post.entries[c]) for c in post.memberships(account, number)}}
-                if at != end:
+                if set(at) != set(end) or not all(post.has_all(c or f"in-{account}", at[c]) for c in end):
                     yield f"{account} ended at {at}, not {end}"
 
 

@@ -122,6 +122,19 @@ def skip_hides_a_message(s, events):
     next(message for message in new if message["type"] == "message").update(type="gap", missed=0)
 
 
+def skip_too_soon(s: checks.Sequel, events: list) -> None:
+    """The host's inbox has no entry after its first joins."""
+    link = next(number for _, number, _ in s.events["last_link"] if s.links[number].account == "host")
+    gap = {"type": "gap", "number": judge_features.Post(s).start, "missed": 0}
+    events.append([events[-1][0], "get", link, gap])
+
+
+def nothing_after_the_skip(s: checks.Sequel, events: list) -> None:
+    """The host is told something after all, and never hears of it."""
+    told = (task for task, verb, _ in judge_features.deeds(s, "in-talker0") if verb == "tell")
+    audit_of(events, "in-host").append(next(task.tag for task in told if task.tag not in s.past.by_tag))
+
+
 def half_restored(s, events):
     task = held(s, lambda task: len(task.writes) == 2)
     audit_of(events, task.writes[0]).remove(task.tag)
@@ -223,7 +236,7 @@ SEQUEL_PLANTS = {
     judge.one_past: [what_it_saw_is_missing],
     judge.timers: [pending_timer_lost, timer_fires_again],
     judge.ids: [id_forgotten],
-    judge_features.messages: [skip_untold, skip_counted, skip_hides_a_message],
+    judge_features.messages: [skip_untold, skip_counted, skip_hides_a_message, skip_too_soon, nothing_after_the_skip],
 }
 
 
