@@ -39,6 +39,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#what-is-left) | `known_bug_a_number_that_an_f32_in_a_tagged_enum_cannot_hold_is_a_bad_reply`, in the Rust client |
 | [split-takes-every-cell](bugs/split-takes-every-cell.md) | `known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six` |
 | [renewals-fill-a-cell](bugs/renewals-fill-a-cell.md) | `known_bug_tasks_go_before_more_renewals_of_watches_than_a_cell_has_time_for` |
+| [resume-restarts-a-slow-task](bugs/resume-restarts-a-slow-task.md) | None |
 | [prefetch-stalls-on-a-shared-link](bugs/prefetch-stalls-on-a-shared-link.md) | [`prefetch-stalls-on-a-shared-link.py`](../testing/open-bugs/cases/prefetch-stalls-on-a-shared-link.py) |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
 
