@@ -7,7 +7,7 @@ use unzoned_api::Key;
 use unzoned_api::host::Patience;
 use unzoned_cell::{CellId, Config, NodeId, Stuck};
 use unzoned_check::Answer;
-use unzoned_sim::{Cut, Fault, Hang, Latency, MS, SECOND, Setup, Unruly};
+use unzoned_sim::{Costs, Cut, Fault, Hang, Latency, MS, Micros, SECOND, Setup, Unruly};
 
 use crate::stage::{A, B, C, D, Stage, play, play_on, play_with};
 
@@ -321,6 +321,40 @@ fn a_task_that_keeps_getting_further_outlasts_the_patience_of_its_gateway_and_it
         assert!(stage.now() - began > 9 * SECOND, "the task is no longer a long one");
         stage.finish();
     }
+}
+
+/// Whether a task that needs about 20 s to find its objects commits within 200 s. Its player loses the connection at each
+/// `cut_every`, and never leaves by itself.
+fn commits_a_slow_task(cut_every: Option<Micros>) -> bool {
+    let mut setup = Setup { costs: Some(Costs::times(1)), ..Setup::quiet(0, 3, 3) };
+    setup.client.silence = Duration::from_secs(3600);
+    let stage = &mut Stage::new(setup);
+    let player = stage.player_in(A);
+    for node in stage.cluster.node_ids() {
+        stage.apply(Fault::Costs(node, Costs { attempt: 530 * MS, ..Costs::times(1) }));
+    }
+    let (end, mark) = (stage.now() + 200 * SECOND, stage.send_unruly(player, Unruly::Christen(30)));
+    while stage.now() < end && stage.answer(mark).is_none() {
+        stage.run_for(cut_every.unwrap_or(SECOND));
+        if cut_every.is_some() {
+            stage.close_connection(player);
+        }
+    }
+    let answer = stage.answer(mark);
+    assert!(matches!(answer, None | Some(Answer::Committed(_))), "{answer:?}");
+    answer.is_some()
+}
+
+#[test]
+fn a_slow_task_commits_on_a_connection_that_lasts() {
+    assert!(commits_a_slow_task(None));
+}
+
+/// A known bug: `journal/bugs/resume-restarts-a-slow-task.md`.
+#[test]
+#[should_panic(expected = "each resume starts the task afresh")]
+fn known_bug_a_slow_task_commits_though_no_connection_lasts_as_long_as_it_takes() {
+    assert!(commits_a_slow_task(Some(5 * SECOND)), "each resume starts the task afresh");
 }
 
 #[test]
