@@ -21,6 +21,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [unavailable-rolls-again](bugs/unavailable-rolls-again.md) | `known_bug_the_same_players_win_though_the_prize_is_out_of_reach_for_a_while`, `known_bug_players_cannot_choose_their_rolls_by_giving_up_those_that_wait` |
 | [upgrade-after-two-wrong-folders](bugs/upgrade-after-two-wrong-folders.md) | `known_bug_the_right_folder_is_served_though_its_note_and_etcd_are_of_two_wrong_ones` |
 | [moved-world-takes-an-old-copy](bugs/moved-world-takes-an-old-copy.md) | `known_bug_an_old_copy_is_marked_in_the_place_of_a_folder_that_has_been_moved` |
+| [mend-empties-a-lookalike](bugs/mend-empties-a-lookalike.md) | `known_bug_a_task_whose_reply_looks_like_a_batch_keeps_that_reply_after_mend` |
 | [second-restore-of-etcd](bugs/second-restore-of-etcd.md#what-remains) | `known_bug_a_restore_is_noticed_though_leases_have_made_etcds_log_as_long_as_it_was` |
 | [waits-for-a-map](bugs/waits-for-a-map.md#what-is-left) | `known_bug_two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart` |
 | [refused-again-after-recover](bugs/refused-again-after-recover.md#what-is-left) | `known_bug_disks_that_were_given_up_are_not_missed_again_after_a_muster_that_came_to_nothing` |
@@ -202,6 +203,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [old-process-cuts-its-successor](bugs/old-process-cuts-its-successor.md) | A replaced node's old process kept cutting the new one's links |
 | [old-release-takes-a-newer-backup](bugs/old-release-takes-a-newer-backup.md) | An earlier release restored a backup that it could not read |
 | [one-empty-disk-counts-twice](bugs/one-empty-disk-counts-twice.md) | Two empty disks of five were taken for a majority |
+| [one-f32-is-refused-over-json](bugs/one-f32-is-refused-over-json.md) | The Rust client refused a game's own `f32` |
 | [one-place-keeps-objects-apart](bugs/one-place-keeps-objects-apart.md) | Simulated cells that admitted one task at a time served 25 a second |
 | [one-player-holds-up-a-service](bugs/one-player-holds-up-a-service.md) | One player's calls held up everybody's |
 | [overloaded-watch-never-begins](bugs/overloaded-watch-never-begins.md) | Repeats of refused asks kept a cell full, and a watch got no value |

@@ -151,7 +151,13 @@ mod tests {
 
     #[test]
     fn an_f32_is_read_though_it_has_come_as_json() {
-        for sent in (0..=u32::MAX).step_by(40_009).map(f32::from_bits).filter(|it| it.is_finite()) {
+        let rounds_twice = 0x15ae_43fd;
+        for sent in (0..=u32::MAX)
+            .step_by(40_009)
+            .chain([rounds_twice])
+            .map(f32::from_bits)
+            .filter(|it| it.is_finite())
+        {
             let arrived: serde_json::Value = serde_json::to_string(&sent).unwrap().parse().unwrap();
             assert_eq!(read(&arrived), Ok(sent));
         }

@@ -30,11 +30,13 @@ impl<V> Float<V> {
 }
 
 /// JSON has an `f32` in as few digits as tell it from the next, so 0.1 arrives as the `f64` of that name.
-fn is_an_f32(sent: f64) -> bool {
-    let narrow = sent as f32;
-    f64::from(narrow) == sent
-        || sent.is_nan()
-        || serde_json::to_string(&narrow).is_ok_and(|digits| digits.parse() == Ok(sent))
+fn as_f32(sent: f64) -> Option<f32> {
+    if f64::from(sent as f32) == sent || sent.is_nan() {
+        return Some(sent as f32);
+    }
+    // By its digits, since a cast would round those a second time.
+    let narrow: f32 = format!("{sent:e}").parse().ok()?;
+    serde_json::to_string(&narrow).is_ok_and(|digits| digits.parse() == Ok(sent)).then_some(narrow)
 }
 
 /// Visits to values with nothing inside, which go to this field.
@@ -56,7 +58,8 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Float<V> {
     pass_on! { inner: visit_unit() visit_bool(v: bool) visit_f32(v: f32) }
 
     fn visit_f64<E: Error>(self, sent: f64) -> Result<V::Value, E> {
-        self.check(!self.is_narrow || is_an_f32(sent), sent).and_then(|()| self.inner.visit_f64(sent))
+        let read = if self.is_narrow { as_f32(sent).map(f64::from) } else { Some(sent) };
+        self.check(read.is_some(), sent).and_then(|()| self.inner.visit_f64(read.unwrap_or(sent)))
     }
 
     fn visit_i64<E: Error>(self, sent: i64) -> Result<V::Value, E> {

@@ -122,3 +122,14 @@ fn a_task_whose_reply_looks_like_a_batch_does_not_run_again_after_mend() {
     op.call_with_id("monday", grant_as_batch()).unwrap();
     assert_eq!(op.call(grant()), Ok(2));
 }
+
+/// A known bug: `journal/bugs/mend-empties-a-lookalike.md`.
+#[test]
+#[should_panic(expected = "the repeat has another reply")]
+fn known_bug_a_task_whose_reply_looks_like_a_batch_keeps_that_reply_after_mend() {
+    let world = World::new(game());
+    let op = world.operator("op");
+    let first = op.call_with_id("monday", grant_as_batch()).unwrap();
+    op.call(Mend(json!({"keys": [KEY]}))).unwrap();
+    assert_eq!(op.call_with_id("monday", grant_as_batch()).unwrap(), first, "the repeat has another reply");
+}
