@@ -14,13 +14,13 @@ A spared timer [has a tag](widened-erasure-keeps-timers.md) until the erasure en
 
 A tag counts as one object with its timer (`tag_beside` in `api/src/accounts/disowned.rs`). There is at most one for each, so a task's objects are still bounded.
 
-To leave a cancelled timer's tag until the erasure ends was considered, and not built. An erasure may wait for readers without end, and a task that keeps setting and cancelling a timer would pile tags up.
+That alone was our first fix. On three nodes, a task then took 36 s to cancel 900 timers, and 0.3 s if nobody had been erased: it waited for each absent tag in turn. So a task that cancels a spared timer now leaves the tag for the erasure to delete. Only a task that has a tag itself deletes it at once, since it may set and cancel timers for as long as the erasure waits for readers.
 
 The author of the fix found a sibling by reading. A spared timer that cancelled itself lost its tag at once, so what it set next had none, and a later `cancel_on_erase` missed that. It now stays listed until its task ends.
 
 ## What it cost
 
-Such a task may touch up to 2,048 objects, and still has to fetch each tag.
+While its erasure lasts, a spared timer may touch up to 2,048 objects, and has to fetch the tag of each timer that it sets or cancels. The tags of timers that others cancel stay until the erasure ends.
 
 ## Test
 

@@ -5,8 +5,8 @@
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use super::Terms;
 use super::timers::TIMERS_PER_STEP;
+use super::{ERASED, Terms};
 use crate::collections::SortedMap;
 use crate::host::TIMER_KIND;
 use crate::{Key, Object, Ref, Result, Tx};
@@ -40,6 +40,12 @@ impl Tx<'_> {
     /// Lists `timer` where `parent` is listed, if anywhere.
     pub(super) fn list_disowned_like(&self, parent: &Key, timer: &Key) -> Result<()> {
         self.try_read(self.tag_beside(parent)?)?.map_or(Ok(()), |tag| self.tag(timer, Tag::clone(&tag)))
+    }
+
+    /// Whether the timer that has started this task is.
+    pub(super) fn is_listed_as_disowned(&self) -> Result<bool> {
+        let running = self.task_id().filter(|_| self.caller() == ERASED);
+        running.map_or(Ok(false), |timer| self.exists(self.tag_beside(&timer)?))
     }
 
     /// It counts as one object with its timer. Otherwise a game's task that fits its limit would not after an erasure.

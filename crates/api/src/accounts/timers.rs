@@ -55,6 +55,7 @@ impl Tx<'_> {
     ) -> Result<()> {
         if caller == ERASED {
             self.list_disowned_like(&earlier.0, &next.0)?;
+            self.unlist_disowned(&earlier.0)?;
         } else if is_player(caller) && timers_of(caller).discard(self, &earlier.0.name().into())? {
             timers_of(caller).insert(self, &next.0.name().into(), ())?;
         }
@@ -72,10 +73,14 @@ impl Tx<'_> {
 
     /// The timer is about to be cancelled. A game's that cancels itself stays listed until its task ends, since that may
     /// yet set others, which are listed like it.
+    ///
+    /// A disowned one is left for its erasure to unlist, or each would cost a wait for its tag, long after that has ended.
+    /// But a listed task tidies up, since it may set and cancel timers for as long as the erasure waits.
     pub(crate) fn track_cancellation(&self, key: &Key) -> Result<()> {
         if self.handlers.accounts.are_tracked
             && let Some(timer) = self.timer(key)?
             && (is_builtin(&timer.name) || self.task_id().as_ref() != Some(key))
+            && (timer.caller != ERASED || self.is_listed_as_disowned()?)
         {
             self.unlist_timer(&timer.caller, key)?;
         }

@@ -39,10 +39,16 @@ fn burn_out(tx: &mut Tx) -> Result<()> {
     tx.schedule_after(60 * MINUTE, prize()).map(drop)
 }
 
+#[task]
+fn fidget(tx: &mut Tx) -> Result<()> {
+    tx.cancel(&tx.schedule(prize())?)?;
+    tx.schedule_after(MINUTE, fidget()).map(drop)
+}
+
 /// An erasure waits for ten minutes.
 fn game() -> Game {
     let game = Game::new().topic("sales", &["audit"]).task(report).erase_events_after(10 * MINUTE);
-    game.task(stock).task(stock_later).scheduled(prize).task(light).scheduled(burn_out)
+    game.task(stock).task(stock_later).scheduled(prize).task(light).scheduled(burn_out).task(fidget)
 }
 
 fn world() -> World {
@@ -55,6 +61,18 @@ fn erase_for(world: &World, time: Duration) {
     world.advance(time);
 }
 
+fn tags(world: &World) -> usize {
+    world.traces_of("$timer/").iter().filter(|key| key.starts_with("@timer_tag/")).count()
+}
+
+#[test]
+fn a_spared_timer_that_keeps_setting_and_cancelling_another_piles_nothing_up() {
+    let world = world();
+    world.player("annabel").call(fidget()).unwrap();
+    erase_for(&world, 9 * MINUTE);
+    assert_eq!(tags(&world), 1);
+}
+
 #[test]
 fn a_task_cancels_as_many_timers_of_an_account_during_its_erasure_and_after_it_as_before() {
     for (time, is_under_way) in [(MINUTE, true), (20 * MINUTE, false)] {
@@ -63,7 +81,8 @@ fn a_task_cancels_as_many_timers_of_an_account_during_its_erasure_and_after_it_a
         erase_for(&world, time);
         assert_eq!(world.run(|tx| tx.is_being_erased("annabel")), Ok(is_under_way));
         assert_eq!(world.run(|tx| timers.iter().map(|it| tx.cancel(it)).collect()), Ok(vec![true; MANY]));
-        assert!(world.traces_of("").iter().all(|key| !key.starts_with("@timer_tag/")));
+        world.advance(20 * MINUTE);
+        assert_eq!((tags(&world), world.traces_of("annabel").len()), (0, 0));
     }
 }
 

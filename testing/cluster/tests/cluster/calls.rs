@@ -254,12 +254,17 @@ async fn mend_removes_the_batches_that_are_on_no_list_and_no_other_reply() {
 #[tokio::test]
 async fn mend_gets_through_sessions_that_are_too_large_for_one_task_to_write() {
     let cluster = shop(&Payments::start(|_| None).await, &[]).await;
-    call::<Value>(&cluster.client(0, "ann").await, "note", json!({"text": ""})).await;
-    for operator in 0..8 {
-        let (mut socket, _) = Socket::open(&cluster.node(0).url, &format!("dev-operator:{operator}")).await;
-        let batch = ("unlisted_batch", json!({"key": "stall of bertrand"}));
-        let notes = std::iter::repeat_n(("note", json!({"text": "x".repeat(200_000)})), 7);
-        for (seq, (task, args)) in (1..).zip(notes.chain([batch])) {
+    let (reader, read) = read_an_event(&cluster).await;
+    let events = json!({"key": "stall of annabel", "from": 0, "count": 255, "commits": true});
+    call::<()>(&cluster.client(0, "annabel").await, "report", events).await;
+    let batch = async || call::<Value>(&reader, "$read_events", read.clone()).await;
+    until("a full batch", async || batch().await["events"][255].is_object()).await;
+    // Each session is left with over 1 MiB of batches that are listed.
+    for _ in 0..8 {
+        let (mut socket, _) = Socket::open(&cluster.node(0).url, "dev-operator:old").await;
+        let reads = std::iter::repeat_n(("$read_events", read.clone()), 100);
+        let unlisted = ("unlisted_batch", json!({"key": "stall of bertrand"}));
+        for (seq, (task, args)) in (1..).zip(reads.chain([unlisted])) {
             assert_eq!(socket.task(seq, task, args).await["type"], "committed");
         }
     }
