@@ -361,6 +361,10 @@ impl Logic for Handlers {
         })
     }
 
+    fn drops_fields(&self) -> bool {
+        !self.dropped.is_empty()
+    }
+
     fn misfits(&self) -> Misfits {
         self.lock_misfits().clone()
     }
@@ -388,6 +392,10 @@ impl Logic for Handlers {
 
     fn hooks(&self) -> HookSet {
         self.hooks.as_ref().map(Hooks::set).unwrap_or_default()
+    }
+
+    fn reaches(&self) -> crate::space::Reaches {
+        self.views.reaches.clone()
     }
 
     fn kinds(&self) -> Vec<&'static str> {

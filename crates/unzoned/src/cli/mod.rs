@@ -20,6 +20,7 @@ mod folder;
 mod found;
 mod inspect;
 mod login;
+mod notes;
 mod ports;
 mod record;
 mod release;
@@ -114,7 +115,7 @@ pub(crate) fn main(logic: Handlers) -> ExitCode {
     match run(Cli::parse().command, logic).and_then(|()| output::check_all_was_said()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            unzoned_node::remark!("error: {error:#}");
             ExitCode::FAILURE
         }
     }
