@@ -91,7 +91,11 @@ impl World {
         let number = self.players.add();
         let id = ConnectionId(number as u64);
         self.gateway.handle_connected(self.now, id);
-        self.gateway.handle_message(self.now, id, ClientMessage::Open { token, moves: false });
+        self.gateway.handle_message(
+            self.now,
+            id,
+            ClientMessage::Open { token, moves: false, confirms: false },
+        );
         if number.is_multiple_of(16) {
             self.step();
         }

@@ -13,6 +13,8 @@ export class Login {
   hasOpened = false;
   /** The last that was fetched, unless it has been refused since. */
   token: string | undefined;
+  /** The session that it has confirmed, until that is open. Its login may be under way, so no other is opened. */
+  #made: string | undefined;
   /** Of the last resume. Each is higher than the one before, so that none can undo a later one. */
   #number: bigint;
   #refusedTokens = 0;
@@ -38,12 +40,26 @@ export class Login {
     const { urls, movesTo } = this.settings;
     // With one address, which may be a load balancer's, there is nowhere to go.
     const moves = movesTo.some((url) => urls.length > 1 || url !== urls[0]) || undefined;
-    const [type, number] = this.session === undefined ? ["open"] : ["resume", ++this.#number];
-    return stringify({ type, token: this.token, session: this.session, moves, cell, number });
+    const [token, session] = [this.token, this.session ?? this.#made];
+    if (session === undefined) return stringify({ type: "open", token, moves, confirms: true });
+    return stringify({ type: "resume", token, session, moves, cell, number: ++this.#number });
+  }
+
+  /** The answer to `made`. */
+  confirm(session: string): string {
+    this.#made = session;
+    return '{"type":"confirm"}';
+  }
+
+  /** After `unknown_session`. Nothing is lost with a session that was never open. */
+  mayOpenAnother(): boolean {
+    if (this.#made === undefined) return false;
+    [this.#made, this.#number] = [undefined, 0n];
+    return true;
   }
 
   opened(session: string): void {
-    [this.session, this.hasOpened, this.#refusedTokens] = [session, true, 0];
+    [this.session, this.#made, this.hasOpened, this.#refusedTokens] = [session, undefined, true, 0];
   }
 
   /** After `bad_token`. A login service that is failing may give an error page for a token. */
@@ -54,7 +70,8 @@ export class Login {
 
   /** After `superseded`. Only a takeover may go above a number that is somebody else's. */
   mayResumeAgain(highest: bigint, wasLoggingIn: boolean): boolean {
-    if (this.hasOpened) return wasLoggingIn ? highest < this.#number : highest <= this.#number;
+    if (this.hasOpened || this.#made !== undefined)
+      return wasLoggingIn ? highest < this.#number : highest <= this.#number;
     if (this.session === undefined || highest + 2n * TAKEOVER_STEP >= 2n ** 64n) return false;
     this.#number = highest + TAKEOVER_STEP - 1n;
     return true;

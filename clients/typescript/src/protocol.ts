@@ -15,6 +15,7 @@ export const MAX_DEPTH = 32;
 export const TAKEOVER_STEP = 2n ** 20n;
 
 export type ServerMessage =
+  | { type: "made"; session: string }
   | { type: "opened"; session: string; next: number }
   | { type: "committed"; seq: number; reply: unknown }
   | { type: "rejected"; seq: number; code: string; message: string }

@@ -207,6 +207,8 @@ export class Session {
     const hasKeptUp = message.type === "pong" || "seq" in message || this.outbox.unanswered === 0;
     if (hasKeptUp && this.#link && this.#link.ageMs > this.#slowFrameMs) this.#slowFrameMs = 0;
     switch (message.type) {
+      case "made":
+        return this.#link?.send(this.login.confirm(message.session));
       case "opened":
         return this.#opened(message.session, message.next);
       case "committed":
@@ -272,6 +274,7 @@ export class Session {
     if (
       ["unavailable", "login_timeout", "too_many_connections"].includes(code) ||
       (code === "superseded" && this.login.mayResumeAgain(highest, this.#state === "logging in")) ||
+      (code === "unknown_session" && this.login.mayOpenAnother()) ||
       (code === "bad_token" && this.login.mayTryAnotherToken())
     ) {
       return this.#goDown(message);

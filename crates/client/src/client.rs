@@ -153,7 +153,10 @@ impl Client {
     /// cannot be resumed.
     pub fn set_token(&self, token: impl Into<String>) -> Result<(), Error> {
         let token = token.into();
-        check(self.shared.encoding, &ClientMessage::Open { token: token.clone(), moves: false })?;
+        check(
+            self.shared.encoding,
+            &ClientMessage::Open { token: token.clone(), moves: false, confirms: false },
+        )?;
         self.wishes.unbounded_send(Wish::UseToken(token)).map_err(|_| self.shared.ending())
     }
 

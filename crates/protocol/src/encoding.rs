@@ -99,6 +99,7 @@ impl Encoding {
         let frame = Frame::new(self.of(message), bytes);
         match message {
             ServerMessage::Delivery(delivery) => delivery.frame(frame),
+            ServerMessage::Made { session } => frame.kind("made").field("session", session),
             ServerMessage::Opened { session, next } => {
                 frame.kind("opened").field("session", session).field("next", next)
             }
@@ -147,9 +148,11 @@ impl Encoding {
         let start = bytes.len();
         let frame = Frame::new(self, bytes);
         match message {
-            ClientMessage::Open { token, moves } => {
-                frame.kind("open").field("token", token).optional("moves", moves.then_some(true))
+            ClientMessage::Open { token, moves, confirms } => {
+                let frame = frame.kind("open").field("token", token).optional("moves", moves.then_some(true));
+                frame.optional("confirms", confirms.then_some(true))
             }
+            ClientMessage::Confirm => frame.kind("confirm"),
             ClientMessage::Logout => frame.kind("logout"),
             ClientMessage::Ping => frame.kind("ping"),
             ClientMessage::Resume { token, session, moves, cell, number } => {

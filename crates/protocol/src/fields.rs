@@ -38,6 +38,7 @@ pub(crate) struct Fields {
     missed: Option<u64>,
     after: Option<u64>,
     moves: Option<bool>,
+    confirms: Option<bool>,
     address: Option<SmolStr>,
     cell: Option<u32>,
     highest: Option<u64>,
@@ -108,6 +109,7 @@ impl Fields {
             "missed" => self.missed = Deserialize::deserialize(reader)?,
             "after" => self.after = Deserialize::deserialize(reader)?,
             "moves" => self.moves = Deserialize::deserialize(reader)?,
+            "confirms" => self.confirms = Deserialize::deserialize(reader)?,
             "address" => self.address = Deserialize::deserialize(reader)?,
             "cell" => self.cell = Deserialize::deserialize(reader)?,
             "highest" => self.highest = Deserialize::deserialize(reader)?,
@@ -129,7 +131,12 @@ impl Fields {
             "listen" => {
                 ClientMessage::Listen { cursors: self.cursors, trail: self.trail.unwrap_or_default() }
             }
-            "open" => ClientMessage::Open { token: need(self.token, "token")?, moves },
+            "open" => ClientMessage::Open {
+                token: need(self.token, "token")?,
+                moves,
+                confirms: self.confirms.unwrap_or(false),
+            },
+            "confirm" => ClientMessage::Confirm,
             "logout" => ClientMessage::Logout,
             "ping" => ClientMessage::Ping,
             "resume" => ClientMessage::Resume {
@@ -194,6 +201,7 @@ impl Fields {
             },
             "logged_out" => ServerMessage::LoggedOut,
             "pong" => ServerMessage::Pong,
+            "made" => ServerMessage::Made { session: need(self.session, "session")?.0 },
             "opened" => ServerMessage::Opened {
                 session: need(self.session, "session")?.0,
                 next: need(self.next, "next")?,

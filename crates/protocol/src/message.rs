@@ -17,7 +17,11 @@ pub enum ClientMessage {
         token: String,
         /// The client would like to be sent [`ServerMessage::Move`].
         moves: bool,
+        /// It answers [`ServerMessage::Made`]. Otherwise `on_login` may run for an `open` that it has given up.
+        confirms: bool,
     },
+    /// The answer to [`ServerMessage::Made`]: the client knows the session, and opens no other while that exists.
+    Confirm,
     /// Takes a session over from its earlier connections.
     Resume {
         token: String,
@@ -61,6 +65,8 @@ pub struct Task {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ServerMessage {
+    /// The game has hooks, and the session is not logged in until the client says so. Only for a client that `confirms`.
+    Made { session: SmolStr },
     /// `next` is the first task that has not finished.
     Opened { session: SmolStr, next: Seq },
     /// Final and durable. `reply` is MessagePack.
@@ -110,7 +116,7 @@ impl ClientMessage {
             ClientMessage::Listen { cursors, trail } => {
                 cursors.as_ref().map_or(Ok(()), Cursors::check).and(trail.check())
             }
-            ClientMessage::Logout | ClientMessage::Ping => Ok(()),
+            ClientMessage::Confirm | ClientMessage::Logout | ClientMessage::Ping => Ok(()),
             ClientMessage::Task(task) => match task.id.as_deref() {
                 Some("") => Err(Malformed::new("`id` is empty; leave it out, or give the task an id")),
                 id => at_most("name", &task.name, MAX_NAME_BYTES).and(at_most(

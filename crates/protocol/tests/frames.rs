@@ -43,7 +43,7 @@ fn both_encodings_read_the_same_messages() {
     let cases = [
         (
             json!({"type": "open", "token": "t", "later": [1]}),
-            ClientMessage::Open { token: "t".into(), moves: false },
+            ClientMessage::Open { token: "t".into(), moves: false, confirms: false },
         ),
         (
             json!({"type": "resume", "token": "t", "session": "s", "number": 1}),

@@ -143,7 +143,10 @@ async fn log_in(url: String, token: String) -> Socket {
             let connecting =
                 tokio_tungstenite::connect_async_with_config(request.clone(), Some(config), true);
             let (mut socket, _) = connecting.await.unwrap();
-            socket.send(frame(&ClientMessage::Open { token: token.clone(), moves: false })).await.unwrap();
+            socket
+                .send(frame(&ClientMessage::Open { token: token.clone(), moves: false, confirms: false }))
+                .await
+                .unwrap();
             let answer = socket.next().await.and_then(Result::ok).map(Message::into_data).unwrap_or_default();
             if let Ok(ServerMessage::Opened { .. }) = ENCODING.decode_server(&answer) {
                 return socket;

@@ -91,7 +91,11 @@ impl Rig {
     /// Opens a session, and sends these tasks. Returns all that was said.
     pub fn play(&mut self, id: ConnectionId, token: &str, tasks: &[(&str, Value)]) -> Vec<ServerMessage> {
         self.gateway.handle_connected(self.now, id);
-        self.gateway.handle_message(self.now, id, ClientMessage::Open { token: token.into(), moves: false });
+        self.gateway.handle_message(
+            self.now,
+            id,
+            ClientMessage::Open { token: token.into(), moves: false, confirms: false },
+        );
         for (seq, (name, args)) in (1..).zip(tasks) {
             let task = Task { seq, name: (*name).into(), args: game::pack(args).into(), ack: seq, id: None };
             self.gateway.handle_message(self.now, id, ClientMessage::Task(task));

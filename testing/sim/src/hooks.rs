@@ -162,7 +162,7 @@ impl World {
         let args =
             Call::new(CANCEL_TASK, &BTreeMap::from([("session", session)])).expect("it is plain data").args;
         let cancel = Task { seq: 1, name: CANCEL_TASK.into(), args, ack: 0, id: None };
-        let open = ClientMessage::Open { token: "dev-operator:op".into(), moves: false };
+        let open = ClientMessage::Open { token: "dev-operator:op".into(), moves: false, confirms: false };
         for message in [open, ClientMessage::Task(cancel)] {
             lines.send_up(env, line, Up::Message(message));
         }

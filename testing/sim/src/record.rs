@@ -134,7 +134,7 @@ impl Record {
                     "session {session} was told to move, in a game with hooks or unasked"
                 );
             }
-            ServerMessage::LoggedOut | ServerMessage::Pong => return,
+            ServerMessage::Made { .. } | ServerMessage::LoggedOut | ServerMessage::Pong => return,
             ServerMessage::Busy { seq, .. } => (seq, Answer::Busy),
             ServerMessage::Committed { seq, reply } => {
                 let Annotated { reply, notes } =

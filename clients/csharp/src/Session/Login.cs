@@ -23,6 +23,8 @@ namespace Unzoned
         readonly Host host;
         /// <summary>With one address, which may be a load balancer's, there is nowhere to move to.</summary>
         readonly bool mayMove;
+        /// <summary>The session that it has confirmed, until that is open. Its login may be under way, so no other is opened.</summary>
+        string? made;
         /// <summary>Of the last resume. Each is higher than the one before, so that none can undo a later one.</summary>
         ulong number;
         int refusedTokens;
@@ -81,15 +83,32 @@ namespace Unzoned
 
         public Value Next(ulong? cell)
         {
-            int fields = 1 + (Session == null ? 0 : 2) + (mayMove ? 1 : 0) + (cell == null ? 0 : 1);
-            var frame = Protocol.Frame(Session == null ? "open" : "resume", fields).String("token").String(Token!);
-            if (Session != null) frame.String("session").String(Session).String("number").UInt(++number);
+            string? session = Session ?? made;
+            int fields = 1 + (session == null ? 1 : 2) + (mayMove ? 1 : 0) + (cell == null ? 0 : 1);
+            var frame = Protocol.Frame(session == null ? "open" : "resume", fields).String("token").String(Token!);
+            if (session == null) frame.String("confirms").Bool(true);
+            else frame.String("session").String(session).String("number").UInt(++number);
             if (mayMove) frame.String("moves").Bool(true);
             if (cell != null) frame.String("cell").UInt(cell.Value);
             return frame.ToValue();
         }
 
-        public void Opened(string session) => (Session, HasOpened, refusedTokens) = (session, true, 0);
+        /// <summary>The answer to <c>made</c>.</summary>
+        public Value Confirm(string session)
+        {
+            made = session;
+            return Protocol.Confirm;
+        }
+
+        public void Opened(string session) => (Session, made, HasOpened, refusedTokens) = (session, null, true, 0);
+
+        /// <summary>After <c>unknown_session</c>. Nothing is lost with a session that was never open.</summary>
+        public bool MayOpenAnother()
+        {
+            if (made == null) return false;
+            (made, number) = (null, 0);
+            return true;
+        }
 
         /// <summary>After <c>bad_token</c>. A login service that is failing may give an error page for a token.</summary>
         public bool MayTryAnotherToken() => HasOpened && host.Options.GetToken != null && ++refusedTokens < MaxRefusedTokens;
@@ -97,7 +116,7 @@ namespace Unzoned
         /// <summary>After <c>superseded</c>. Only a takeover may go above a number that is somebody else's.</summary>
         public bool MayResumeAgain(ulong highest, bool wasLoggingIn)
         {
-            if (HasOpened) return wasLoggingIn ? highest < number : highest <= number;
+            if (HasOpened || made != null) return wasLoggingIn ? highest < number : highest <= number;
             if (Session == null || highest > ulong.MaxValue - 2 * Protocol.TakeoverStep) return false;
             number = highest + Protocol.TakeoverStep - 1;
             return true;

@@ -20,6 +20,7 @@ namespace Unzoned
         public const ulong TakeoverStep = 1 << 20;
 
         public static readonly Value Ping = Frame("ping", 0).ToValue();
+        public static readonly Value Confirm = Frame("confirm", 0).ToValue();
         public static readonly Value Logout = Frame("logout", 0).ToValue();
 
         /// <summary>Starts a message. That many more fields must follow.</summary>

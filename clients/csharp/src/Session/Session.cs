@@ -170,6 +170,7 @@ namespace Unzoned
             if ((message.Type == "pong" || message.Seq > 0 || Outbox.Unanswered == 0) && link!.AgeMs > slowFrameMs) slowFrameMs = 0;
             switch (message.Type)
             {
+                case "made": link!.Send(Login.Confirm(message.Session)); break;
                 case "opened": Opened(message); break;
                 case "committed" or "rejected": Answered(message); break;
                 case "move": Follow(message); break;
@@ -225,6 +226,7 @@ namespace Unzoned
             {
                 "unavailable" or "login_timeout" or "too_many_connections" => true,
                 "superseded" => Login.MayResumeAgain(error.Highest, phase == Phase.LoggingIn),
+                "unknown_session" => Login.MayOpenAnother(),
                 "bad_token" => Login.MayTryAnotherToken(),
                 _ => false,
             };

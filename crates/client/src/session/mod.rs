@@ -71,6 +71,8 @@ pub enum Action {
 pub struct Session {
     token: String,
     name: Option<SmolStr>,
+    /// The session that it has confirmed, until that is open. Its login may be under way, so no other is opened.
+    made: Option<SmolStr>,
     /// Until a node has let it in to a session that another program opened.
     is_taking_over: bool,
     timeouts: Timeouts,
@@ -120,6 +122,7 @@ impl Session {
         Session {
             token,
             name: None,
+            made: None,
             is_taking_over: false,
             timeouts: Timeouts { patience, ..timeouts },
             alive_at: Duration::ZERO,
@@ -243,9 +246,9 @@ impl Session {
     pub fn handle_connected(&mut self, now: Duration) {
         if let State::Connecting { .. } = self.state {
             self.state = State::LoggingIn { since: now, resumes: self.name.is_some() };
-            let login = match self.name.clone() {
+            let login = match self.name.clone().or_else(|| self.made.clone()) {
                 Some(session) => self.next_resume(session, None),
-                None => ClientMessage::Open { token: self.token.clone(), moves: self.moves },
+                None => ClientMessage::Open { token: self.token.clone(), moves: self.moves, confirms: true },
             };
             self.actions.push_back(Action::Send(login));
         }
@@ -281,6 +284,10 @@ impl Session {
             ServerMessage::Superseded { .. } if self.is_resuming_on_spare() => self.handle_disconnected(now),
             ServerMessage::Superseded { highest } => self.superseded(now, highest),
             ServerMessage::Move { address, cell } => self.begin_move(now, address, cell),
+            ServerMessage::Made { session } => {
+                self.made = Some(session);
+                self.actions.push_back(Action::Send(ClientMessage::Confirm));
+            }
             ServerMessage::Opened { session, next } => self.opened(session, next),
             ServerMessage::Committed { seq, reply } => self.answered(now, seq, Ok(Reply(reply))),
             ServerMessage::Rejected { seq, code, message } => {
@@ -309,6 +316,11 @@ impl Session {
             }
             ServerMessage::Error { code, message } => match code.as_str() {
                 code::OVER_QUOTA => self.end_with(Error::OverQuota(message)),
+                // Nothing is lost with a session that was never open.
+                code::UNKNOWN_SESSION if self.made.is_some() => {
+                    (self.made, self.resumes) = (None, 0);
+                    self.leave(now)
+                }
                 code::UNKNOWN_SESSION if self.logout == Logout::Sent => self.end_with(Error::LoggedOut),
                 code::REFUSED if self.logout != Logout::Sent => self.end_with(Error::Refused(message)),
                 code::UNAVAILABLE | code::LOGIN_TIMEOUT | code::TOO_MANY_CONNECTIONS => self.leave(now),
@@ -416,7 +428,7 @@ impl Session {
             (self.failures, self.silences) = (0, 0);
         }
         let sending = Sending::new(self.tasks.ack(), resumed);
-        (self.name, self.state) = (Some(name), State::Open { sending });
+        (self.name, self.made, self.state) = (Some(name), None, State::Open { sending });
         self.actions.push_back(Action::Opened);
         self.ask_for_pushes();
     }

@@ -4,7 +4,7 @@ use unzoned_protocol::{ServerMessage, code};
 use unzoned_wire::request::{Outcome, Response, Seq};
 use unzoned_wire::{Now, Time};
 
-use super::{Connection, Phase};
+use super::{Confirmation, Connection, Phase};
 use crate::context::Context;
 use crate::limiter::Promptness;
 use crate::line::{Fate, Line};
@@ -50,11 +50,18 @@ impl Connection {
                 self.opened(now, session, next, context);
             }
             Outcome::Made { session } => {
-                if let (Phase::Opening { resumes: resumes @ None, .. }, Some(flight)) =
+                if let (Phase::Opening { resumes: resumes @ None, confirmation, .. }, Some(flight)) =
                     (&mut self.phase, &mut self.flight)
                 {
+                    if *confirmation == Confirmation::Promised {
+                        context.say(self.id, ServerMessage::Made { session: session.name().into() });
+                        *confirmation =
+                            Confirmation::Awaited { until: now.time + context.config.login_timeout };
+                        self.flight = None;
+                    } else {
+                        flight.hurry(now.time);
+                    }
                     *resumes = Some(session);
-                    flight.hurry(now.time);
                 }
             }
             Outcome::Refused { message } => self.close(code::REFUSED, message, context),

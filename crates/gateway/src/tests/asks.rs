@@ -46,7 +46,7 @@ impl Scene {
         let mut scene =
             Scene { gateway, now_ms: 1000, verdict, held, asks, ships_are_lost: true, feed, last_value_ms };
         scene.gateway.handle_connected(at_ms(1000), ID);
-        let open = ClientMessage::Open { token: "dev:1".into(), moves: false };
+        let open = ClientMessage::Open { token: "dev:1".into(), moves: false, confirms: false };
         scene.gateway.handle_message(at_ms(1000), ID, open);
         scene.run(1);
         scene

@@ -106,7 +106,11 @@ impl Scene {
         let channels = channels.iter().map(|&(name, number)| (name.into(), number)).collect();
         let (now, cursors) = (at_ms(self.now_ms), Some(Cursors { inbox, channels }));
         self.gateway.handle_connected(now, ANN);
-        self.gateway.handle_message(now, ANN, ClientMessage::Open { token: "dev:ann".into(), moves: false });
+        self.gateway.handle_message(
+            now,
+            ANN,
+            ClientMessage::Open { token: "dev:ann".into(), moves: false, confirms: false },
+        );
         self.gateway.handle_message(now, ANN, ClientMessage::Listen { cursors, trail });
         self.settle()
     }

@@ -29,7 +29,11 @@ impl Scene {
         scene.gateway.set_addresses(addresses(&[(0, "a"), (1, "b"), (2, "c")]));
         for id in (0..players).map(ConnectionId) {
             scene.gateway.handle_connected(at_ms(0), id);
-            scene.gateway.handle_message(at_ms(0), id, ClientMessage::Open { token: "dev:1".into(), moves });
+            scene.gateway.handle_message(
+                at_ms(0),
+                id,
+                ClientMessage::Open { token: "dev:1".into(), moves, confirms: false },
+            );
         }
         scene.respond(
             0,

@@ -117,7 +117,11 @@ fn a_member_that_lingers_from_before_a_watch_began_is_not_shown_to_it() {
     scene.commit(|tx| ROAD.set_eye(tx, "bob", Eye::new((-5, 0), 4)));
     let (now, bob) = (at_ms(scene.now_ms), ConnectionId(2));
     scene.gateway.handle_connected(now, bob);
-    scene.gateway.handle_message(now, bob, ClientMessage::Open { token: "dev:bob".into(), moves: false });
+    scene.gateway.handle_message(
+        now,
+        bob,
+        ClientMessage::Open { token: "dev:bob".into(), moves: false, confirms: false },
+    );
     scene.gateway.handle_message(now, bob, ClientMessage::Watch { key: near::key("road", "bob") });
     assert_eq!(scene.settle(), "[]");
 }

@@ -58,7 +58,7 @@ fn run(scenario: Scenario) -> Figures {
         gateway.handle_message(
             at_ms(0),
             ConnectionId(client),
-            ClientMessage::Open { token: format!("dev:{client}"), moves: false },
+            ClientMessage::Open { token: format!("dev:{client}"), moves: false, confirms: false },
         );
     }
     for (_, request) in gateway.take_requests(at_ms(0)) {

@@ -15,7 +15,11 @@ fn player() -> Gateway {
     let mut gateway =
         gateway(Config { task_rate: Some(Rate { per_s: 100, burst: 100 }), ..Config::default() });
     gateway.handle_connected(at_ms(0), ID);
-    gateway.handle_message(at_ms(0), ID, ClientMessage::Open { token: "dev:1".into(), moves: false });
+    gateway.handle_message(
+        at_ms(0),
+        ID,
+        ClientMessage::Open { token: "dev:1".into(), moves: false, confirms: false },
+    );
     serve(&mut gateway, 0);
     assert!(send(&mut gateway, 0, 1, "pay", 1));
     gateway

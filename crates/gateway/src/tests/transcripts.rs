@@ -32,7 +32,13 @@ impl Scene {
         let n = |word: &str| word.parse::<u64>().unwrap();
         let mut say = |message| self.gateway.handle_message(now, ID, message);
         match input.split_whitespace().collect::<Vec<_>>()[..] {
-            ["open", token] => say(ClientMessage::Open { token: token.into(), moves: false }),
+            ["open", token] => {
+                say(ClientMessage::Open { token: token.into(), moves: false, confirms: false })
+            }
+            ["open", token, "confirms"] => {
+                say(ClientMessage::Open { token: token.into(), moves: false, confirms: true })
+            }
+            ["confirm"] => say(ClientMessage::Confirm),
             ["logout"] => say(ClientMessage::Logout),
             ["ping"] => say(ClientMessage::Ping),
             ["resume", ref number @ ..] => say(ClientMessage::Resume {
@@ -117,6 +123,7 @@ impl Scene {
             ToClient::Message(ServerMessage::Error { code, .. }) => format!("error {code}"),
             ToClient::Message(ServerMessage::Delivery(delivery)) => format!("{delivery:?}"),
             ToClient::Message(ServerMessage::Superseded { highest }) => format!("superseded by {highest}"),
+            ToClient::Message(ServerMessage::Made { .. }) => "made".into(),
             ToClient::Message(ServerMessage::LoggedOut) => "logged out".into(),
             ToClient::Message(other) => format!("{other:?}"),
             ToClient::Close => "close".into(),
@@ -456,6 +463,22 @@ transcripts! {
         #1 made                 => c0 #3 resume
         #2 made                 =>
         #3 refused              => error refused, close"
+
+    check with_hooks_a_session_is_logged_in_only_once_its_client_has_confirmed_it "
+        open dev:1 confirms     => c0 #1 open
+        confirm                 => error malformed
+        wait 250                => c? #2 open
+        #1 made                 => made
+        #2 made, wait 9000      =>
+        confirm                 => c0 #3 resume
+        #3 entered 3000         => opened 1"
+
+    check with_hooks_an_open_that_its_client_has_given_up_logs_nobody_in "
+        open dev:1 confirms     => c0 #1 open
+        #1 made                 => made
+        wait 10000              => error login_timeout, close"
+
+    check without_hooks_there_is_nothing_to_confirm "open dev:1 confirms => c0 #1 open \n #1 opened 1 => opened 1"
 
     check with_hooks_an_idle_session_is_touched_often_and_hears_of_the_end_of_its_connection "
         resume                  => c0 #1 resume

@@ -52,7 +52,7 @@ impl Scene {
 
     fn join(&mut self, id: u64) {
         self.gateway.handle_connected(at_ms(self.now_ms), ConnectionId(id));
-        self.say(id, ClientMessage::Open { token: format!("dev:{id}"), moves: false });
+        self.say(id, ClientMessage::Open { token: format!("dev:{id}"), moves: false, confirms: false });
         self.say(id, ClientMessage::Watch { key: BOSS.into() });
     }
 
@@ -370,7 +370,7 @@ fn a_gateway_that_has_gone_back_gives_no_player_the_session_of_one_that_it_has_f
     let [mut forgotten, mut scene] = before_and_after_going_back();
     let log_in = |scene: &mut Scene, token: &str| {
         scene.gateway.handle_connected(at_ms(scene.now_ms), ConnectionId(2));
-        scene.say(2, ClientMessage::Open { token: token.into(), moves: false });
+        scene.say(2, ClientMessage::Open { token: token.into(), moves: false, confirms: false });
         scene.gateway.take_requests(at_ms(scene.now_ms)).remove(0).1
     };
     let logins = [("ann", log_in(&mut forgotten, "dev:ann")), ("bob", log_in(&mut scene, "dev:bob"))];
@@ -390,7 +390,7 @@ fn a_gateway_that_has_gone_back_shows_nobody_an_object_that_a_forgotten_player_w
     let [mut forgotten, mut scene] = before_and_after_going_back();
     for (scene, key) in [(&mut forgotten, "vault/~0.2"), (&mut scene, "ship/~0.3")] {
         scene.gateway.handle_connected(at_ms(scene.now_ms), ConnectionId(2));
-        scene.say(2, ClientMessage::Open { token: "dev:2".into(), moves: false });
+        scene.say(2, ClientMessage::Open { token: "dev:2".into(), moves: false, confirms: false });
         scene.say(2, ClientMessage::Watch { key: key.into() });
         // Its orders are on their way, and not yet answered.
         for _ in 0..2 {

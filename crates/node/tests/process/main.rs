@@ -1,5 +1,6 @@
 //! Real node processes, given what they should never be given.
 
+mod abandoned;
 mod bad_input;
 mod clocks;
 mod closing;

@@ -98,7 +98,7 @@ impl Record {
             ServerMessage::Changed { key, value } => return self.saw(line, list_of(key), value.as_deref()),
             ServerMessage::WatchEnded { key, message, .. } => bail!("the watch of {key} ended: {message}"),
             ServerMessage::Opened { next, .. } => return self.check_next(line, *next),
-            ServerMessage::Delivery(_) => return Ok(()),
+            ServerMessage::Made { .. } | ServerMessage::Delivery(_) => return Ok(()),
             ServerMessage::Busy { seq, .. } => (seq, Answer::Busy),
             ServerMessage::Committed { seq, reply } => {
                 self.commits += 1;

@@ -124,7 +124,7 @@ fn players() {
     let tasks = [&game::playing()[..], &game::seeding()[..2], &operating].concat();
     tasks.iter().for_each(|(name, args)| save("arguments", &[name.as_bytes(), &game::pack(args)]));
 
-    let open = || ClientMessage::Open { token: "dev:0".into(), moves: false };
+    let open = || ClientMessage::Open { token: "dev:0".into(), moves: false, confirms: false };
     let mut rig = Rig::new(1, Config::default(), unzoned_fuzz::targets::players::WORLD.clone());
     let ServerMessage::Opened { session, .. } = rig.play(ConnectionId(0), "dev:0", &tasks[..1]).remove(0)
     else {
