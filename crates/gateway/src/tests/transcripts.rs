@@ -471,7 +471,7 @@ transcripts! {
         #1 made                 => made
         #2 made, wait 9000      =>
         confirm                 => c0 #3 resume
-        #3 entered 3000         => opened 1"
+        #3 opened 1             => opened 1"
 
     check with_hooks_an_open_that_its_client_has_given_up_logs_nobody_in "
         open dev:1 confirms     => c0 #1 open
