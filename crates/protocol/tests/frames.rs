@@ -46,6 +46,11 @@ fn both_encodings_read_the_same_messages() {
             ClientMessage::Open { token: "t".into(), moves: false, confirms: false },
         ),
         (
+            json!({"type": "open", "token": "t", "confirms": true}),
+            ClientMessage::Open { token: "t".into(), moves: false, confirms: true },
+        ),
+        (json!({"type": "confirm"}), ClientMessage::Confirm),
+        (
             json!({"type": "resume", "token": "t", "session": "s", "number": 1}),
             ClientMessage::Resume {
                 token: "t".into(),
@@ -160,6 +165,7 @@ fn a_bad_frame_is_told_what_is_wrong_with_it() {
 #[test]
 fn answers_are_spelled_as_the_documents_say() {
     let cases = [
+        (ServerMessage::Made { session: "s".into() }, json!({"type": "made", "session": "s"})),
         (
             ServerMessage::Opened { session: "s".into(), next: 1 },
             json!({"type": "opened", "session": "s", "next": 1}),
