@@ -59,6 +59,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | bug | how it showed |
 |---|---|
 | [a-cell-is-not-back](bugs/a-cell-is-not-back.md) | A cell waited for `recover` over data that had never reached a newcomer's disk |
+| [abandoned-login-kicks-the-player](bugs/abandoned-login-kicks-the-player.md) | An `open` that its client had given up logged in after the next one, and ended that session |
 | [accept-loss-mints-gold](bugs/accept-loss-mints-gold.md) | After `accept-loss`, both sides of a payment had the gold |
 | [accept-loss-tears-the-world](bugs/accept-loss-tears-the-world.md) | After `accept-loss`, nodes panicked at every start |
 | [added-view-is-shown-to-strangers](bugs/added-view-is-shown-to-strangers.md) | A rollout that added an owner's view showed it to everybody |
