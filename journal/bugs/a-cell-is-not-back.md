@@ -26,3 +26,7 @@ Such a newcomer is listed one sync later.
 ## Test
 
 `a_newcomer_is_not_missed_for_data_that_never_reached_its_disk` failed without the fix, with the same words. The seed is kept.
+
+## Attempts to break it
+
+An AI model that had not written the fix read the change and found no flaw. It did not stage the newcomer with a hanging disk on real nodes. It ran three and five real nodes under load, with syncs of 15 ms, through 15 rounds each of quick reboots that ended in a reboot of all with a minority of the disks emptied. The cells came back by themselves each time, and none of 14,340 confirmed tasks was lost.

@@ -21,3 +21,7 @@ An endpoint of etcd that only redirects must be replaced by its target.
 ## Test
 
 `a_redirect_is_not_followed`, for the bucket and for etcd, fails without the fix. The first case was run again, and passed.
+
+## Attempts to break it
+
+An AI model that had not written the fix ran the finder's case with the statuses 301, 302, 303, 307 and 308, and the other server got no request. A node whose etcd answered only with those, with and without a file for its login, followed none of 53 redirects. The client for an etcd with TLS was only read.

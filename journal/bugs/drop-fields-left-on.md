@@ -49,3 +49,5 @@ The test of a rollback with the flag now waits until every node's map has all th
 ## Attempts to break it
 
 An AI model that had not written the fix rolled three nodes back with the flag, let a newer node join, and wrote 30 objects through the older ones. None lost its field, unless the objects had been read before the newer node came. Then 29 did, in three runs of three, since an object stayed cached without its field (`cached-object-drops-in-a-rollout`). The values that were lost were from before the rollback.
+
+An AI model that had not written the fix rolled three nodes back with the flag, stopped etcd, and started one of them with the newer build. It waited and said why, also after a run of the older build without the flag in between, and the older build still served without etcd. Once it had registered, the newer build served without etcd too. No field was lost in three writes by the older build, made while a member lacked the flag or had the newer build, and the field was dropped once all had the flag again. A lone node of `dev` dropped the field, and then started another build. This was one run of each, and the moment before the older nodes get their next map was not staged.

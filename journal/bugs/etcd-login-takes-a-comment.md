@@ -21,3 +21,7 @@ A password that has `#` after a space must be changed before the upgrade.
 ## Test
 
 `a_login_is_one_line_that_may_end_in_a_comment_and_its_password_is_never_shown` fails without the fix. It had demanded the opposite of the manual.
+
+## Attempts to break it
+
+An AI model that had not written the fix ran the finder's case again, which passed, and started a node against a real etcd with 12 more files. Nine logged in, among them comments after a tab, UTF-16, CRLF, and passwords with a space, a colon or a `#` in them. An empty password and a second login were refused at the start. A `#` after a no-break space still counts as part of the password.

@@ -27,3 +27,7 @@ Nothing that we know of.
 ## Test
 
 `two_empty_disks_of_five_are_not_taken_for_three_while_one_of_their_nodes_has_two_votes` failed without the fix. It also checks that the cell still waits with three empty disks. The seed is kept.
+
+## Attempts to break it
+
+An AI model that had not written the fix read the change, and found no commit that the new count could miss. It ran five real nodes with five replicas under load, through 15 rounds of three quick reboots and then a reboot of all with two disks emptied. The cells came back each time, and none of 7,080 confirmed tasks was lost; three nodes with one emptied disk did the same. With a majority emptied, both clusters waited for `recover`. It did not check that a node had two votes at the moment of a reboot.

@@ -21,3 +21,7 @@ Nothing.
 ## Test
 
 `a_command_does_its_work_though_its_remarks_meet_a_full_disk` fails without the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix ran the finder's case again: ten commands, with both outputs on a full disk and on a closed pipe. None panicked, and both backups passed `restore --check`. The load generator also finished a run with its remarks going to a full disk. A search found `eprintln!` still in the program that makes a new game, and in one example.

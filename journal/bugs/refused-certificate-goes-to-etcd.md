@@ -23,3 +23,7 @@ A good change reaches those two clients up to 2 s later.
 ## Test
 
 `files_that_a_running_node_refuses_are_not_taken_up_by_its_clients` and `an_expired_certificate_for_etcd_is_not_changed_to_and_holds_up_no_new_authority` fail without the fix. The first case was run again, and passed.
+
+## Attempts to break it
+
+An AI model that had not written the fix renewed the certificates, the admin token and the authority of three running nodes as the manual says, with new keys and with restarts of etcd, and also renewed certificates that had already expired. After each of nine steps every node was in touch with etcd and saw the others as ready. A separate `--etcd-cert-file` was kept when an expired one was offered, and was renewed after it had run out. The finder's three cases, of an expired certificate, a foreign one and a foreign authority, passed.

@@ -21,3 +21,7 @@ Nothing.
 ## Test
 
 `a_flag_is_exact_beside_a_file` fails without the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix ran the finder's case again, which passed. It then gave nine settings, among them sizes, lists and switches, by file, variable and flag in all seven combinations, with `--config` before or after the flags. In all 63 starts the node acted as it does when the winning value is a flag by itself. For `--insecure-ports` that shows only that the node starts.

@@ -40,3 +40,5 @@ Now `cluster up` and `dev` give a folder that they find copied or moved a `--pro
 ## Attempts to break it
 
 An AI model that had not written the fix tried its first form, which gave copies no notes. It started one or two old copies, or folders without a store, beside a lone node, in 13 rounds with restarts in several orders. No copy was served, and the right folder always was. Nothing was lost in a cluster of three either, in 14 such rounds and 3 in which a copy took a paused node's place. A copy that shared the original's `--proof-dir`, had its loss accepted and kept running got the sound original marked at its next start, in 3 runs of 3. ffc20696 marked neither, and the recovery guide warns against sharing that folder.
+
+An AI model that had not written the fix started one or two old copies, or folders without a store, beside a lone node in 17 rounds. Each was marked, and the right folder never was; a cluster of three lost nothing in 10 such rounds. Folders of `dev` and `cluster up` that were copied, moved and restarted at random served the right data at all 92 starts. But a copy that was given a `--proof-dir` once went back to its original's notes at its next start with other flags, and both were marked, in 4 runs of 4. And after a folder had been renamed, a backup from before that was put in its place was served without the later tasks, in 4 runs of 4, where the last release marks it.
