@@ -287,6 +287,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [thread-panic-kills-nodes](bugs/thread-panic-kills-nodes.md) | A panic on a handler's own thread ended nodes |
 | [trace-with-a-bom](bugs/trace-with-a-bom.md) | The load generator refused a trace with a byte-order mark |
 | [track-ids-lists-twice](bugs/track-ids-lists-twice.md) | After `track-ids`, a task with an id committed twice |
+| [trail-repeats-messages](bugs/trail-repeats-messages.md) | A listener that had looked into a mistaken world got messages again |
 | [twin-drops-the-claim](bugs/twin-drops-the-claim.md) | An old copy that started beside its node was served |
 | [two-backups-one-bucket](bugs/two-backups-one-bucket.md) | A backup succeeded, and another had deleted its files |
 | [types-differ-from-the-wire](bugs/types-differ-from-the-wire.md) | A generated type was not what was sent |

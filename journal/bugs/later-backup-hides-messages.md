@@ -33,7 +33,7 @@ Nothing new is sent to clients, and one that has seen no jump sends what it did 
 The TypeScript and C# clients have the trail inside their cursors. In Rust, a new field of `Cursors` would break programs that build or match one. So a session keeps a trail by itself, and `Since::Trail` carries it to the next client.
 
 The first form had only the numbers before the jumps. But a cursor that is over a million numbers into a lost stretch looks foreign, and would have got the backup's messages again. Where its jump landed tells its branch.
-We also meant to move any cursor to the furthest such place, also forwards, so that a return to the middle world would repeat nothing. But a busy channel can count up to a number that another world gave, and the listener would then pass over messages.
+We also meant to move any cursor to the furthest such place, also forwards, so that a return to the middle world would repeat nothing. But a busy channel can count up to a number that another world gave, and the listener would then pass over messages. [A narrower rule](trail-repeats-messages.md) came later.
 
 A client that has met a restore or a recovery stores up to 16 more numbers for each cursor. A listener that has left and joined a channel in the middle world gets what is kept of its earlier membership again, as after any lost leave.
 

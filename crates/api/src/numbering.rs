@@ -43,6 +43,11 @@ pub(crate) struct Skips {
     recovery: u64,
 }
 
+/// Whether the last of a cursor's far jumps went backwards.
+pub fn was_taken_back(trail: &[(u64, u64)]) -> bool {
+    trail.last().is_some_and(|(from, to)| to < from)
+}
+
 impl Skips {
     /// Those of a run that this world makes, and that must follow `last`.
     pub fn of_new_run(last: &mut u64, start: Start) -> Skips {
@@ -107,9 +112,11 @@ impl Skips {
 
     /// Where a foreign cursor goes on: at the furthest of its earlier places that is of this history. Without one, where this
     /// world's own numbers begin, if it is above that.
+    ///
+    /// A cursor that another world has taken back may be of this history again. It returns to such a place beyond a skip.
     pub fn rewind(&self, cursor: u64, trail: &[(u64, u64)], last: u64, lineage: &Lineage) -> Option<u64> {
         let is_ours = |number| !self.is_foreign(number, last, lineage);
-        if is_ours(cursor) {
+        if is_ours(cursor) && !was_taken_back(trail) {
             return None;
         }
         // A place is on the branch where the jump before it landed, however far it has come since.
@@ -118,6 +125,11 @@ impl Skips {
         let ours =
             places.zip(landings).filter(|&(place, landing)| is_ours(place) || landing.is_some_and(is_ours));
         let ours = BTreeSet::from_iter(ours.map(|(place, _)| place));
+        if is_ours(cursor) {
+            let place = last.min(*ours.last()?);
+            let mut starts = lineage.iter().chain(self.stretches.iter().map(|(_, until)| until));
+            return starts.any(|&start| cursor < start && start <= place).then_some(place);
+        }
         ours.last().copied().or_else(|| self.begin_below(cursor, lineage)).filter(|_| !ours.contains(&cursor))
     }
 

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use smol_str::SmolStr;
 use unzoned_api::Bytes;
-use unzoned_api::channels::{Membership, Notice, Window};
+use unzoned_api::channels::{Membership, Notice, Window, was_taken_back};
 use unzoned_protocol::{Cursors, Delivery, Trail};
 use unzoned_wire::planted::{self, Bug};
 
@@ -97,8 +97,12 @@ impl Listener {
         view: impl Fn(&str) -> Option<&'a ChannelView>,
     ) -> Turn {
         let mut turn = Turn::default();
+        if was_taken_back(&self.trail.inbox) && !history.is_whole() {
+            return turn;
+        }
         if let Some(cursors) = &mut self.cursors
-            && let Some(gap) = gap_if_foreign(None, &inbox.log, cursors.inbox, 0, history, &self.trail)
+            && let Some(gap) =
+                gap_if_foreign(None, &inbox.log, cursors.inbox, 0..u64::MAX, history, &self.trail)
         {
             if !history.is_whole() {
                 return turn;
@@ -251,9 +255,12 @@ fn relay(
     cursors: &mut Cursors,
     turn: &mut Turn,
 ) {
-    let Range { start: after, end: until } = stay;
-    if let Some(&cursor) = cursors.channels.get(channel).filter(|&&cursor| cursor > after)
-        && let Some(gap) = gap_if_foreign(Some(channel), log, cursor, after, history, trail)
+    let until = stay.end;
+    if was_taken_back(trail.of(Some(channel))) && !history.is_whole() {
+        return;
+    }
+    if let Some(&cursor) = cursors.channels.get(channel).filter(|&&cursor| cursor >= stay.start)
+        && let Some(gap) = gap_if_foreign(Some(channel), log, cursor, stay, history, trail)
     {
         if !history.is_whole() {
             return;
@@ -298,15 +305,16 @@ fn gap<T>(
     })
 }
 
-/// Takes a cursor of another history back into this one, but not beyond `after`.
+/// Takes a cursor that has been in another history to its place in this one, but not out of its `stay`.
 fn gap_if_foreign<T>(
     channel: Option<&SmolStr>,
     log: &Window<T>,
     cursor: u64,
-    after: u64,
+    stay: Range<u64>,
     history: &History,
     trail: &Trail,
 ) -> Option<Delivery> {
-    let number = log.rewind(cursor, trail.of(channel), &history.lineage)?.max(after);
-    Some(Delivery::Gap { channel: channel.cloned(), number, missed: 0 })
+    let number = log.rewind(cursor, trail.of(channel), &history.lineage)?;
+    let number = number.min(stay.end.max(cursor)).max(stay.start);
+    (number != cursor).then(|| Delivery::Gap { channel: channel.cloned(), number, missed: 0 })
 }

@@ -469,6 +469,26 @@ fn a_trail_counts_for_nothing_while_the_cursors_are_of_this_history() {
 }
 
 #[test]
+fn a_cursor_that_an_older_backup_took_back_returns_to_its_place_in_the_newer_one() {
+    let (heard, new) = (NOON + 2, NOON + 3);
+    for (inbox, b) in [(3, 2), (1, 0)] {
+        let mut scene = scene_of_a_backup();
+        (0..3).for_each(|_| scene.commit(|tx| tx.send("b", "new").and(tx.send_to("ann", "new"))));
+        let trail = trail(&[(inbox, NOON), (heard, inbox)], &[(b, NOON), (heard, b)]);
+        let expected = format!("0 missed to {heard}, {new}, 0 missed to {heard}, b{new}");
+        assert_eq!(scene.listen_with(inbox, &[("b", b)], trail), expected);
+    }
+}
+
+#[test]
+fn a_cursor_that_was_taken_back_passes_over_nothing_when_its_channel_counts_up_to_where_it_was() {
+    let mut scene = scene_of_a_backup();
+    (0..3).for_each(|_| scene.commit(|tx| tx.send("b", "new")));
+    let heard = scene.listen_with(3, &[("b", NOON + 1)], trail(&[], &[(NOON + 3, NOON)]));
+    assert_eq!(heard, format!("b{}, b{}", NOON + 2, NOON + 3));
+}
+
+#[test]
 fn a_forged_trail_opens_no_past() {
     let mut scene = Scene::new();
     scene.commit(|tx| tx.join("b", "bob").and(tx.send("b", "secret")).and(tx.join("b", "ann")).map(drop));
