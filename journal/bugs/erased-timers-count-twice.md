@@ -24,4 +24,4 @@ While its erasure lasts, a spared timer may touch up to 2,048 objects, and has t
 
 ## Test
 
-In the kit's `spared.rs`: `a_task_cancels_as_many_timers_of_an_account_during_its_erasure_and_after_it_as_before`, `a_spared_timer_sets_as_many_others_as_before_and_a_later_build_finds_them_all` and `a_later_build_finds_what_a_spared_timer_has_set_after_it_cancelled_itself`. All three failed before the fix.
+In the kit's `spared.rs`: `a_task_cancels_as_many_timers_of_an_account_during_its_erasure_and_after_it_as_before`, `a_spared_timer_sets_as_many_others_as_before_and_a_later_build_finds_them_all` and `a_later_build_finds_what_a_spared_timer_has_set_after_it_cancelled_itself`. All three failed before the fix. `a_spared_timer_that_keeps_setting_and_cancelling_another_piles_nothing_up` is for the tags that are left. The case that first showed it now passes, with 900 timers on three nodes in 0.1 s.

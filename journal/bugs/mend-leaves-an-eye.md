@@ -20,4 +20,4 @@ One more line in the upgrade's step.
 
 ## Test
 
-`an_eye_that_is_on_no_list_and_in_no_space_is_erased_once_it_has_been_mended` failed before the fix.
+`an_eye_that_is_on_no_list_and_in_no_space_is_erased_once_it_has_been_mended` failed before the fix. The case that first showed it passes on a real node, though with an eye that a build without tracking had opened, in place of 298533c1.
