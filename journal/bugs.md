@@ -9,8 +9,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [memory-goes-back](bugs/memory-goes-back.md) | `known_bug_a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `known_bug_no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`, `known_bug_an_etcd_that_is_resumed_with_its_memory_and_one_bad_disk_lose_a_commit` |
 | [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#what-is-left) | `known_bug_a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed` and `known_bug_recover_keeps_a_branch_of_one_commit_whose_replica_died_as_it_committed`, of [fork-across-terms](bugs/fork-across-terms.md#what-is-left) |
 | [busy-after-going-back](bugs/busy-after-going-back.md) | `known_bug_a_gateway_that_has_gone_back_says_no_busy_to_a_task_that_it_has_sent_and_forgotten` |
-| [recovery-hides-a-standbys-messages](bugs/recovery-hides-a-standbys-messages.md#what-is-left) | `known_bug_a_cursor_of_another_history_gets_this_worlds_messages_after_a_recovery_that_the_map_lacks` |
-| [later-backup-hides-messages](bugs/later-backup-hides-messages.md#what-is-left) | `known_bug_a_listener_that_has_had_a_message_after_an_older_backup_learns_of_what_a_newer_one_has` |
+| [later-backup-hides-messages](bugs/later-backup-hides-messages.md#what-is-left) | `known_bug_a_listener_without_a_trail_that_has_had_a_message_after_an_older_backup_learns_of_what_a_newer_one_has` |
 | [resumed-recording](bugs/resumed-recording.md) | `known_bug_a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `known_bug_a_cell_outlives_a_death_and_a_reboot_at_once`, `known_bug_a_cell_outlives_the_death_of_its_stand_in_in_the_middle_of_their_muster`, `known_bug_a_cell_outlives_a_death_though_the_stand_in_restarts_before_word_of_the_founding`, `known_bug_five_replicas_outlive_two_deaths_though_only_some_join_a_second_muster` |
 | [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `known_bug_a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe` |
@@ -21,28 +20,27 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md) | `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind`, `known_bug_that_return_is_noticed_though_the_new_disk_logged_only_in_another_cell`, `known_bug_that_return_is_noticed_though_32_other_cells_have_logged_since` |
 | [unavailable-rolls-again](bugs/unavailable-rolls-again.md) | `known_bug_the_same_players_win_though_the_prize_is_out_of_reach_for_a_while`, `known_bug_players_cannot_choose_their_rolls_by_giving_up_those_that_wait` |
 | [upgrade-after-two-wrong-folders](bugs/upgrade-after-two-wrong-folders.md) | `known_bug_the_right_folder_is_served_though_its_note_and_etcd_are_of_two_wrong_ones` |
+| [moved-world-takes-an-old-copy](bugs/moved-world-takes-an-old-copy.md) | `known_bug_an_old_copy_is_marked_in_the_place_of_a_folder_that_has_been_moved` |
+| [mend-empties-a-lookalike](bugs/mend-empties-a-lookalike.md) | `known_bug_a_task_whose_reply_looks_like_a_batch_keeps_that_reply_after_mend` |
 | [second-restore-of-etcd](bugs/second-restore-of-etcd.md#what-remains) | `known_bug_a_restore_is_noticed_though_leases_have_made_etcds_log_as_long_as_it_was` |
 | [waits-for-a-map](bugs/waits-for-a-map.md#what-is-left) | `known_bug_two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart` |
 | [refused-again-after-recover](bugs/refused-again-after-recover.md#what-is-left) | `known_bug_disks_that_were_given_up_are_not_missed_again_after_a_muster_that_came_to_nothing` |
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_keep_their_majority`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_were_lost_earlier`, `known_bug_a_lost_cell_in_the_midst_of_many_dead_nodes_is_known_after_a_second_and_a_half_in_a_large_world` |
-| [blip-still-freezes-ticks](bugs/blip-still-freezes-ticks.md#what-is-left) | `known_bug_a_timer_comes_back_from_a_clock_that_went_ahead_in_six_steps` |
+| [blip-still-freezes-ticks](bugs/blip-still-freezes-ticks.md#what-is-left) | `known_bug_a_timer_comes_back_from_six_steps_that_no_node_has_seen` |
 | [innocent-killer](bugs/innocent-killer.md) | `known_bug_a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
 | [accounts-bar-a-task](bugs/accounts-bar-a-task.md) | `known_bug_thirty_five_accounts_take_a_task_from_nobody_else` |
 | [others-charged-for-spoilt-objects](bugs/others-charged-for-spoilt-objects.md) | `known_bug_a_player_is_not_barred_for_watching_objects_that_another_spoilt_long_ago` |
 | [jumps-forget-ids](bugs/jumps-forget-ids.md#what-is-left) | `known_bug_an_id_goes_on_time_though_nearly_every_tick_has_a_failover`, `known_bug_the_time_for_which_all_machines_were_off_ages_an_id` |
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `known_bug_two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
 | [founder-is-a-world-of-one](bugs/founder-is-a-world-of-one.md) | `known_bug_a_founder_that_goes_back_with_etcd_to_before_the_world_grew_serves_nothing_old` |
-| [csharp-null-beside-a-skip](bugs/csharp-null-beside-a-skip.md#what-is-left) | `known_bug_an_address_that_a_reply_skips_is_read_as_null`, in C# |
 | [awaits-leave-a-loop-that-waits-first](bugs/awaits-leave-a-loop-that-waits-first.md#what-remains) | `known_bug_a_loops_call_is_a_workers_if_the_loop_leaves_that_thread_without_a_poll`, in C# |
 | [workers-await-freezes-the-game](bugs/workers-await-freezes-the-game.md#what-remains) | `known_bug_a_thread_that_has_handed_the_loop_over_is_still_the_games`, `known_bug_a_worker_on_the_pool_is_taken_for_a_loop_that_awaits` and `known_bug_a_workers_await_of_the_end_goes_on_inside_a_poll`, in C# |
 | [left-out-tagged-struct](bugs/left-out-tagged-struct.md#what-is-left) | `known_bug_a_tagged_struct_that_would_be_left_out_gains_a_field_that_takes_no_sample` |
-| [socket-address-is-typed-as-text](bugs/socket-address-is-typed-as-text.md) | `known_bug_a_socket_address_in_a_struct_is_not_typed_as_a_string` |
-| [spare-infinity-hides-an-overflow](bugs/spare-infinity-hides-an-overflow.md) | `known_bug_a_number_too_large_for_an_f32_is_rejected_beside_an_ignored_infinity` |
-| [erased-event-stays-in-a-readers-session](bugs/erased-event-stays-in-a-readers-session.md#what-it-does-not-cover) | `known_bug_an_erasure_finds_a_batch_that_was_read_before_batches_were_listed`, `known_bug_an_erasure_finds_a_batch_that_a_reader_got_by_repeating_an_id` |
-| [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#the-other-clients) | `known_bug_a_number_that_an_f32_cannot_hold_is_a_bad_reply`, in the Rust client |
+| [socket-address-is-typed-as-text](bugs/socket-address-is-typed-as-text.md#what-is-left) | `known_bug_a_socket_address_is_not_typed_as_a_string_by_the_derive_of_schemars` |
+| [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#what-is-left) | `known_bug_a_number_that_an_f32_in_a_tagged_enum_cannot_hold_is_a_bad_reply`, in the Rust client |
 | [split-takes-every-cell](bugs/split-takes-every-cell.md) | `known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six` |
-| [a-cell-is-not-back](bugs/a-cell-is-not-back.md) | `known_bug_every_cell_of_a_large_strained_world_comes_back` |
-| [overloaded-watch-never-begins](bugs/overloaded-watch-never-begins.md) | `known_bug_a_watch_that_began_in_an_overload_gets_its_value` |
+| [renewals-fill-a-cell](bugs/renewals-fill-a-cell.md) | `known_bug_tasks_go_before_more_renewals_of_watches_than_a_cell_has_time_for` |
+| [resume-restarts-a-slow-task](bugs/resume-restarts-a-slow-task.md) | None |
 | [prefetch-stalls-on-a-shared-link](bugs/prefetch-stalls-on-a-shared-link.md) | [`prefetch-stalls-on-a-shared-link.py`](../testing/open-bugs/cases/prefetch-stalls-on-a-shared-link.py) |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
 
@@ -50,6 +48,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 - A packed world that spread after a failover never caught up, and cheap tasks commit less under overload. [The cure for the collapse](bugs/collapse-at-full-size.md#what-is-left) may not reach either.
 - A node's id that an old map gives out twice [lost no commit](bugs/number-given-twice.md) when that was staged.
+- A node with `--drop-fields` that has just lost etcd [may hear too late](bugs/drop-fields-left-on.md#a-newer-node-without-etcd) of a newer build.
 - 1,000 real nodes have never run. With mimics on a real etcd, changes of the map [cost no lease](111-suspicions.md#leases-at-1000-nodes).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
 
@@ -59,6 +58,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 | bug | how it showed |
 |---|---|
+| [a-cell-is-not-back](bugs/a-cell-is-not-back.md) | A cell waited for `recover` over data that had never reached a newcomer's disk |
+| [abandoned-login-kicks-the-player](bugs/abandoned-login-kicks-the-player.md) | An `open` that its client had given up logged in after the next one, and ended that session |
 | [accept-loss-mints-gold](bugs/accept-loss-mints-gold.md) | After `accept-loss`, both sides of a payment had the gold |
 | [accept-loss-tears-the-world](bugs/accept-loss-tears-the-world.md) | After `accept-loss`, nodes panicked at every start |
 | [added-view-is-shown-to-strangers](bugs/added-view-is-shown-to-strangers.md) | A rollout that added an owner's view showed it to everybody |
@@ -98,6 +99,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [collapse-at-full-size](bugs/collapse-at-full-size.md) | An overloaded world of many cells committed less and less |
 | [copies-outrun-the-upkeep](bugs/copies-outrun-the-upkeep.md) | The record of read copies grew while many were granted |
 | [copies-sent-again-and-again](bugs/copies-sent-again-and-again.md) | Each repeated request sent another whole copy |
+| [copy-forgets-its-notes](bugs/copy-forgets-its-notes.md) | A copy of a local world went back to its original's notes |
 | [copy-talks-to-its-original](bugs/copy-talks-to-its-original.md) | A copied cluster made its original's players fail |
 | [copys-folder-commands-the-original](bugs/copys-folder-commands-the-original.md) | A command on a copied folder acted on the original |
 | [crash-loop-is-never-replaced](bugs/crash-loop-is-never-replaced.md) | A node that failed at every start was never replaced |
@@ -113,6 +115,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [erased-account-stays-in-a-session](bugs/erased-account-stays-in-a-session.md) | An erased account's request stayed in a node's own session |
 | [erased-event-stays-in-a-readers-session](bugs/erased-event-stays-in-a-readers-session.md) | An erased account's event stayed in the session of a reader that had stopped |
 | [erased-name-stays-in-a-branch](bugs/erased-name-stays-in-a-branch.md) | A backup named erased accounts, as bounds in the branches of maps |
+| [erased-timers-count-twice](bugs/erased-timers-count-twice.md) | A task that cancelled or set 600 timers was too large once their player had been erased |
+| [erasure-forgets-anothers-id](bugs/erasure-forgets-anothers-id.md) | An erasure forgot an id that a read had once had, and the task that had it by then ran twice |
 | [erasure-misses-leftovers](bugs/erasure-misses-leftovers.md) | An erasure missed a removed topic's events, and a cancelled call |
 | [erasure-skips-on-erase](bugs/erasure-skips-on-erase.md) | An older build finished an erasure without `on_erase` |
 | [erasure-takes-others-events](bugs/erasure-takes-others-events.md) | Erasing player 17 deleted the events of market 17 |
@@ -126,6 +130,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [failed-backup-has-a-manifest](bugs/failed-backup-has-a-manifest.md) | A failed backup left a `backup.json` |
 | [failed-stat-drops-a-log-file](bugs/failed-stat-drops-a-log-file.md) | One failed `stat` dropped a file of the log |
 | [failed-up-deletes-a-live-world](bugs/failed-up-deletes-a-live-world.md) | `cluster up` deleted a world that had opened |
+| [first-listener-counts-a-skip](bugs/first-listener-counts-a-skip.md) | A node's first listener was told of millions of missed messages |
 | [full-disk-output-is-a-success](bugs/full-disk-output-is-a-success.md) | Commands succeeded though their output was lost |
 | [generic-default-no-longer-compiles](bugs/generic-default-no-longer-compiles.md) | The prelude's `JsonSchema` refused a generic default |
 | [heartbeat-commits-a-stale-tail](bugs/heartbeat-commits-a-stale-tail.md) | A resumed replica applied entries that had never committed, and reported a fork |
@@ -152,15 +157,20 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [left-out-tagged-struct](bugs/left-out-tagged-struct.md) | A tagged struct that would be left out could not gain a field |
 | [list-after-skips-keys](bugs/list-after-skips-keys.md) | Paging skipped keys |
 | [listener-dropped-without-etcd](bugs/listener-dropped-without-etcd.md) | After a recovery without etcd, a listener lost its channels' cursors |
+| [logout-drops-answers](bugs/logout-drops-answers.md) | A client that sent `logout` behind its tasks, and read slowly, lost their answers after 2 s |
 | [lone-node-starts-empty](bugs/lone-node-starts-empty.md) | A lone node moved its only copy aside |
 | [long-task-never-answered](bugs/long-task-never-answered.md) | TypeScript and C# started a long task afresh for ever |
 | [looped-views-change-places](bugs/looped-views-change-places.md) | Views that a loop added were shown to the wrong team |
 | [lost-completion-fails-a-backup](bugs/lost-completion-fails-a-backup.md) | A backup to a bucket failed if the answer to an upload's completion was lost |
 | [lost-takeover-gets-anothers-reply](bugs/lost-takeover-gets-anothers-reply.md) | A device whose takeover a restore or a recovery had lost got another's reply |
 | [lower-era-reuses-numbers](bugs/lower-era-reuses-numbers.md) | A second recovery by a slower clock gave lost numbers out again |
+| [macro-field-no-longer-compiles](bugs/macro-field-no-longer-compiles.md) | A skipped field whose type a macro names through `$crate` no longer compiled |
 | [member-goes-back](bugs/member-goes-back.md) | A member in sight went back to an older state |
 | [member-hidden-after-recover](bugs/member-hidden-after-recover.md) | After a recovery, a member in sight stayed hidden from open watches |
 | [memory-over-its-bound](bugs/memory-over-its-bound.md) | The log that a leader kept for a slow follower outgrew `--memory` |
+| [mend-drops-a-tilde](bugs/mend-drops-a-tilde.md) | `mend` skipped accounts and channels whose names begin with `~~` |
+| [mend-is-too-large](bugs/mend-is-too-large.md) | `mend` stopped at 32 accounts that had each sent to 1,000 channels |
+| [mend-leaves-an-eye](bugs/mend-leaves-an-eye.md) | No command could erase an eye of format 7 whose space had been removed |
 | [midnight-resets-quotas](bugs/midnight-resets-quotas.md) | Two clocks astride midnight kept resetting a day's quotas |
 | [minus-one-is-the-largest-u128](bugs/minus-one-is-the-largest-u128.md) | An argument of -1 reached a handler as 2^128 - 1 |
 | [mirrored-pairs-lock-an-object](bugs/mirrored-pairs-lock-an-object.md) | A new build could not read a set that held both (1, 2) and (2, 1) |
@@ -193,8 +203,11 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [old-etcd-condemns-upgraded-disks](bugs/old-etcd-condemns-upgraded-disks.md) | An etcd from before the upgrade condemned disks that had everything |
 | [old-process-cuts-its-successor](bugs/old-process-cuts-its-successor.md) | A replaced node's old process kept cutting the new one's links |
 | [old-release-takes-a-newer-backup](bugs/old-release-takes-a-newer-backup.md) | An earlier release restored a backup that it could not read |
+| [one-empty-disk-counts-twice](bugs/one-empty-disk-counts-twice.md) | Two empty disks of five were taken for a majority |
+| [one-f32-is-refused-over-json](bugs/one-f32-is-refused-over-json.md) | The Rust client refused a game's own `f32` |
 | [one-place-keeps-objects-apart](bugs/one-place-keeps-objects-apart.md) | Simulated cells that admitted one task at a time served 25 a second |
 | [one-player-holds-up-a-service](bugs/one-player-holds-up-a-service.md) | One player's calls held up everybody's |
+| [overloaded-watch-never-begins](bugs/overloaded-watch-never-begins.md) | Repeats of refused asks kept a cell full, and a watch got no value |
 | [overtaken-appends-are-dropped](bugs/overtaken-appends-are-dropped.md) | Under load, a replica behind a slow link never caught up |
 | [own-code-missing](bugs/own-code-missing.md) | A game's rejection with the code `missing` was taken for the runtime's own error |
 | [page-of-long-keys-is-no-reply](bugs/page-of-long-keys-is-no-reply.md) | A page with long keys was too large to return |
@@ -210,8 +223,10 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [printing-panics](bugs/printing-panics.md) | Commands panicked if they could not print |
 | [printing-to-stderr-panics](bugs/printing-to-stderr-panics.md) | `backup` panicked at its first line of progress |
 | [quota-drops-the-answer](bugs/quota-drops-the-answer.md) | A quota threw a service's answer away |
+| [raised-skip-is-counted](bugs/raised-skip-is-counted.md) | After a restore, a raise of the numbers was counted as missed messages |
 | [reader-skips-after-a-restore](bugs/reader-skips-after-a-restore.md) | After a restore, a reader had events deleted unread |
 | [readers-swell-the-owner](bugs/readers-swell-the-owner.md) | Many readers of large objects made their owner take seven times its memory |
+| [reads-ids-never-expire](bugs/reads-ids-never-expire.md) | The ids of an operator's reads stayed for good, despite `expire_ids_after` |
 | [ready-before-grown](bugs/ready-before-grown.md) | All nodes were ready while one disk had the whole world |
 | [ready-before-scrubbed](bugs/ready-before-scrubbed.md) | A node was ready with damage that it had not read |
 | [reboot-after-recover](bugs/reboot-after-recover.md) | A survivor that reboots waits for the nodes that were given up |
@@ -223,6 +238,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [recover-mints-names-again](bugs/recover-mints-names-again.md) | After a recovery, a new session got a lost one's name, and a device got another's answer |
 | [recover-reuses-an-epoch](bugs/recover-reuses-an-epoch.md) | After `recover`, a takeover did not shut out the old connection |
 | [recover-reuses-numbers](bugs/recover-reuses-numbers.md) | After `recover` or `accept-loss`, new events were deleted unread, and listeners missed new messages |
+| [recovery-hides-a-standbys-messages](bugs/recovery-hides-a-standbys-messages.md) | A recovery made another world's cursor pass for this one's |
 | [redirect-borrows-a-secret](bugs/redirect-borrows-a-secret.md) | A redirect had the use of another service's secret |
 | [redirect-posts-again](bugs/redirect-posts-again.md) | A payment that was redirected to its receipt read as declined |
 | [refused-certificate-goes-to-etcd](bugs/refused-certificate-goes-to-etcd.md) | A node showed etcd a certificate that it said it ignored |
@@ -231,6 +247,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [remade-channel-counts-the-skip](bugs/remade-channel-counts-the-skip.md) | After a recovery, a gap said that 1.8e15 messages were missed |
 | [remote-read-mints-one-name](bugs/remote-read-mints-one-name.md) | In a remote read, every insert was given the same name |
 | [reordered-views-change-places](bugs/reordered-views-change-places.md) | A rollout that swapped two views showed each to the other's watchers |
+| [repeated-want-lends-again](bugs/repeated-want-lends-again.md) | On a slow link, each large object was sent twice |
 | [restore-mutes-listeners](bugs/restore-mutes-listeners.md) | After a restore, listeners missed messages in silence |
 | [restore-outlives-a-recover](bugs/restore-outlives-a-recover.md) | A restore opened a world that lacked objects |
 | [restored-call-never-sent](bugs/restored-call-never-sent.md) | A restored world gave up its calls without a try |
@@ -257,6 +274,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [slow-link-fails-a-backup](bugs/slow-link-fails-a-backup.md) | A backup to a bucket timed out on a slow link |
 | [slow-reader-cut-off](bugs/slow-reader-cut-off.md) | A node shed a player who was reading all the time |
 | [small-entries-outrun-every-snapshot](bugs/small-entries-outrun-every-snapshot.md) | With small log limits, a slow rebuild never ended |
+| [socket-address-is-typed-as-text](bugs/socket-address-is-typed-as-text.md) | Clients' types called a `SocketAddr` in a struct a string |
+| [spare-infinity-hides-an-overflow](bugs/spare-infinity-hides-an-overflow.md) | 1e39 reached a tagged `f32` as infinity, beside an infinity that was ignored |
 | [stale-token-shuts-out-a-new-etcd](bugs/stale-token-shuts-out-a-new-etcd.md) | Nodes never reached an etcd with users that had lost its data |
 | [stand-in-hides-a-recorded-task](bugs/stand-in-hides-a-recorded-task.md) | A trace lacked a task whose number `$expired` had had |
 | [standby-takeover-taken-back](bugs/standby-takeover-taken-back.md) | In a cluster that had stood by, a device took its session back |

@@ -97,9 +97,13 @@ async fn a_cluster_and_its_copy_each_go_on_after_the_other_has_written() {
     let original = cluster(&["--nodes", "1"]).await;
     original.down().await;
     let copy = copy_of(&original).await;
-    for round in 1..=2 {
-        for world in [&original, &copy] {
+    // First side by side, and then in turn.
+    for round in 1..=3 {
+        for (world, other) in [(&original, &copy), (&copy, &original)] {
             world.down().await;
+            if round == 3 {
+                other.down().await;
+            }
             // New flags replace only the user's own.
             world.up(&["--", "--build", "same"]).await;
             assert_eq!(append(&world.client(0, 1).await, "l", 0).await, round);
@@ -107,6 +111,47 @@ async fn a_cluster_and_its_copy_each_go_on_after_the_other_has_written() {
     }
     let log = std::fs::read_to_string(copy.log("n1")).unwrap();
     assert!(log.rsplit_once("the disk is ").unwrap().1.starts_with("proved"), "the copy keeps no note");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_copy_keeps_its_notes_apart_whatever_proof_dir_it_is_given() {
+    let (original, shared) = (cluster(&["--nodes", "1"]).await, tempfile::tempdir_in("/dev/shm").unwrap());
+    original.down().await;
+    let copy = copy_of(&original).await;
+    let (given, other) = (["--", "--proof-dir", shared.path().to_str().unwrap()], ["--", "--build", "same"]);
+    for (round, flags) in (1..).zip([given, given, other, other]) {
+        for world in [&original, &copy] {
+            world.up(&flags).await;
+            assert_eq!(append(&world.client(0, 1).await, "l", 0).await, round);
+            world.down().await;
+        }
+    }
+}
+
+/// A known bug: `journal/bugs/moved-world-takes-an-old-copy.md`.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "the old copy is served")]
+async fn known_bug_an_old_copy_is_marked_in_the_place_of_a_folder_that_has_been_moved() {
+    let old = Cluster::new(TESTBED);
+    let mut first = dev(&old).await;
+    append(&old.client(0, 1).await, "l", 0).await;
+    first.kill().await.unwrap();
+    let moved = copy_of(&old).await;
+    let mut second = dev(&moved).await;
+    append(&moved.client(0, 1).await, "l", 0).await;
+    second.kill().await.unwrap();
+
+    std::fs::remove_dir_all(moved.dir()).unwrap();
+    Program::new(["cp".into(), "-R".into(), old.dir().to_owned(), moved.dir().into()]).succeeds().await;
+    let _third = dev(&moved).await;
+    moved.until_logged("dev", "the disk is ").await;
+    let marks = std::fs::read_dir(moved.dir().join("dev/store")).unwrap().map(|it| it.unwrap().file_name());
+    assert!(
+        Vec::from_iter(marks).iter().any(|it| it.to_string_lossy().starts_with("lost-writes")),
+        "the old copy is served"
+    );
 }
 
 #[tokio::test]
@@ -117,12 +162,14 @@ async fn a_world_of_dev_and_its_copy_each_go_on_after_the_other_has_written() {
     first.kill().await.unwrap();
     let copy = copy_of(&original).await;
     let mut running: [Option<Running>; 2] = [None, None];
-    for round in 2..=3 {
-        for (world, process) in [&original, &copy].into_iter().zip(&mut running) {
-            if let Some(last) = process {
+    // First side by side, and then in turn.
+    for round in 2..=4 {
+        for (at, world) in [&original, &copy].into_iter().enumerate() {
+            let stopping = if round == 4 { 0..=1 } else { at..=at };
+            for mut last in running[stopping].iter_mut().filter_map(Option::take) {
                 last.kill().await.unwrap();
             }
-            *process = Some(dev(world).await);
+            running[at] = Some(dev(world).await);
             assert_eq!(append(&world.client(0, 1).await, "l", 0).await, round);
         }
     }
@@ -184,6 +231,7 @@ async fn a_command_does_its_work_though_its_remarks_meet_a_full_disk() {
     muted(format!("status --cluster {dir}/none")).fails_saying(&[]).await;
 }
 
+#[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_command_fails_if_its_output_meets_a_full_disk() {
     for command in ["check-release --print", "types"] {
