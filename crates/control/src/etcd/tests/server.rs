@@ -1,6 +1,5 @@
 //! A real etcd, of one member or several.
 
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
@@ -12,6 +11,8 @@ use crate::etcd::client::Client;
 use crate::{ClusterMap, EtcdTerm};
 
 pub const MAP: &str = "/c/map";
+/// Below those that the system gives out.
+const FIRST_PORT: usize = 9379;
 
 pub struct Server {
     members: Vec<Member>,
@@ -36,8 +37,8 @@ impl Server {
             rand::random(),
             rand::random_range(1..255),
         );
-        let ports = Vec::from_iter((0..2 * members).map(|_| TcpListener::bind((own, 0)).unwrap()));
-        let url = |at: usize| format!("http://{}", ports[at].local_addr().unwrap());
+        // A socket that tried a port first would live on for a moment in any process that another test is starting.
+        let url = |at: usize| format!("http://{own}:{}", FIRST_PORT + at);
         let member = |at| Member {
             name: format!("e{at}"),
             url: url(2 * at),
@@ -46,7 +47,6 @@ impl Server {
         };
         let members = Vec::from_iter((0..members).map(member));
         let client = Client::new(&[url(0)], None).unwrap();
-        drop(ports);
         let mut server = Server { members, dir: tempfile::tempdir().unwrap(), client };
         server.resume().await;
         server
