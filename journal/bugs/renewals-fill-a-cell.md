@@ -13,6 +13,8 @@ The simulator makes a call slow by its arguments, which for a rule are the watch
 
 With a node's own settings, 120 such watches of 200 ms each keep every task waiting for about 3 s. Tasks still commit.
 
+`slow-handlers+talk+watchers+large/89819189`, on a7f92740, is the same. One key's rule and view each took 821 ms, and the rule was asked every 817 ms. They filled over nine tenths of two cells' time, and no task was slow. With both made quick after the faults, the run passed within seconds.
+
 Two more runs have a load that outlasts the players, since the simulator leaves the connections of abandoned sessions open:
 
 - `overloads+talk+watchers+packed+large/55218571`, just after [the fix for refused asks](overloaded-watch-never-begins.md), had 50,000 watches on 3,900 connections. One cell began 550 a second, and had not reached them all after 100 s.
