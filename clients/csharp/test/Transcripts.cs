@@ -142,7 +142,7 @@ namespace Unzoned.Tests
             (string, Value Value)[] fields =
             {
                 ("delivery", it.Type.ToString().ToLowerInvariant()), ("channel", it.Channel), ("number", it.Number),
-                ("body", it.Body), ("missed", it.Missed > 0 ? it.Missed : default(Value)),
+                ("body", it.Body), ("missed", it.Type == DeliveryType.Gap ? it.Missed : default(Value)),
             };
             See(fields.Where(field => field.Value.Kind != ValueKind.Nil).ToArray());
         }
