@@ -222,6 +222,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [preserved-copy-cannot-be-salvaged](bugs/preserved-copy-cannot-be-salvaged.md) | The copy of a retired cell seemed to be empty |
 | [printing-panics](bugs/printing-panics.md) | Commands panicked if they could not print |
 | [printing-to-stderr-panics](bugs/printing-to-stderr-panics.md) | `backup` panicked at its first line of progress |
+| [put-off-login-sticks-to-its-cell](bugs/put-off-login-sticks-to-its-cell.md) | In a rollout, logins kept going to the one node that could not run them |
 | [quota-drops-the-answer](bugs/quota-drops-the-answer.md) | A quota threw a service's answer away |
 | [raised-skip-is-counted](bugs/raised-skip-is-counted.md) | After a restore, a raise of the numbers was counted as missed messages |
 | [reader-skips-after-a-restore](bugs/reader-skips-after-a-restore.md) | After a restore, a reader had events deleted unread |

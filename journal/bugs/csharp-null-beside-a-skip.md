@@ -43,3 +43,5 @@ The derive of `schemars` itself puts no skipped default into the schema, and not
 An AI model that had not written the fix tried. It was tried with 8 options: of an enum, a tuple, bytes and a reference, in a newtype, a flattened struct and a tagged variant, and a plain one. Each that was set to null reached the handler as `None`. The 7 that were also sent unset got their defaults.
 
 An AI model that had not written the fix compiled 23 uses of `JsonSchema` before and after the prelude got its own derive. One no longer compiled: `default = "Default::default"` with `skip_serializing_if = "String::is_empty"` (`generic-default-no-longer-compiles`). Of 18 skipped defaults that C# read from a real node, 12 were the same as when they were sent, and two with a socket address threw, which is a known bug. Two with a `u128` came as a number, where a sent one is 16 bytes. Two were null, since a plain string in them looked like an address or a number.
+
+An AI model that had not written the fix compiled 54 more uses of `JsonSchema` with 298533c1 and with the prelude's derive. Four that compiled before did not: a serializer named `value` or `to`, a default that needs a coercion, and `$crate` inside a type's macro. With a serializer that unwraps an option whose `None` is skipped, `types` and `check-release` panicked. It ran no C#.

@@ -42,3 +42,5 @@ In Rust, `a_number_that_an_f32_cannot_hold_is_a_bad_reply` and `an_integer_that_
 ## Attempts to break it
 
 An AI model that had not written the fix reran the first case, in which both numbers are now errors. It then had a node return 1,000 floats, random but for NaN, both zeros and other edges, as `f32` and as `f64`. A client with `f32` types read all exactly, and refused all 995 doubles that were one step from a float. That was on .NET, and not on Mono.
+
+An AI model that had not written the fix had the Rust client read 320,234 values from a real node, as JSON and as MessagePack, among them floats in enums, options and maps. All were read exactly, but one: over JSON the `f32` 7.038531e-26 is refused, since its digits round to the next `f32` by way of an `f64`. Six numbers that do not fit were refused in both encodings.

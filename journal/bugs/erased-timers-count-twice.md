@@ -25,3 +25,7 @@ While its erasure lasts, a spared timer may touch up to 2,048 objects, and has t
 ## Test
 
 In the kit's `spared.rs`: `a_task_cancels_as_many_timers_of_an_account_during_its_erasure_and_after_it_as_before`, `a_spared_timer_sets_as_many_others_as_before_and_a_later_build_finds_them_all` and `a_later_build_finds_what_a_spared_timer_has_set_after_it_cancelled_itself`. All three failed before the fix. `a_spared_timer_that_keeps_setting_and_cancelling_another_piles_nothing_up` is for the tags that are left. The case that first showed it now passes, with 900 timers on three nodes in 0.1 s.
+
+## Attempts to break it
+
+An AI model that had not written the fix had a spared timer schedule 600 tasks during an erasure, and all ran. Four chains of timers that cancel themselves and set others were spared, and a later build's `cancel_on_erase` stopped all four. On three nodes, a task cancelled 950 timers of an erased player, but took 35 s where it takes 0.5 s without the erasure, in an unoptimised build on a busy machine. A client that resumed after each 12 s of waiting had no answer after 90 s.

@@ -25,3 +25,7 @@ The expiry of an operator's ids touches the list of reads' ids. An erasure skims
 ## Test
 
 In the kit's `read_ids.rs`: `an_erasure_spares_an_id_that_a_read_had_until_it_expired`, `an_erasure_spares_an_id_that_an_earlier_release_has_left_listed_as_a_reads` and `a_task_whose_reply_looks_like_a_batch_does_not_run_again_after_mend`. All three failed before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix reran the first case, which now passes. For 45 s on three nodes, six clients then shared 72 ids between 400 grants, 138 reads and 49 other tasks, while ids expired, 27 players were erased, `mend` or `track-ids` ran 10 times and a node was killed. None of 957 repeats within its period got another answer. A game's task whose reply has the form of a batch no longer runs again after `mend`, but its repeat gets the emptied batch in place of its first answer.

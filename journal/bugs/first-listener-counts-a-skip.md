@@ -21,3 +21,7 @@ In a restored world, such a gap at a node's first listeners comes one read later
 ## Test
 
 `no_missed_messages_are_counted_before_the_earlier_worlds_are_known`.
+
+## Attempts to break it
+
+An AI model that had not written the fix reran the first case, and all six counts were 3. In two worlds with three or four restores behind them, one begun under 298533c1, it then gave a restarted node its first listener 12 times, just as another node was killed or paused, or both others were. Each was told of 3 and of its `left`, within 7 s. In the four rounds without a majority, the node closed the connection, and the next one got that answer.

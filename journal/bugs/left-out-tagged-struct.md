@@ -43,3 +43,5 @@ A value that is `wrong_type` is decoded at least twice more.
 ## Attempts to break it
 
 An AI model that had not written the fix stored 400 random objects with tagged structs, nested and in lists and maps, and changed them with a build that adds fields and leaves defaults out. None was misread, and all 200 with a renamed field were refused. Of 100 that only gained fields, 82 worked. The other 18 were `outdated`, since a struct that would be left out had a default that is not blank.
+
+An AI model that had not written the fix later tried the samples of tagged enums on a real node. Three objects whose tagged struct gained such an enum were read rightly, and one of them would now be left out. Three with a renamed field that held the struct's name were refused.

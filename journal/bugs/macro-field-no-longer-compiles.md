@@ -21,3 +21,7 @@ A new C# object shows null for such a field until it is set, and not the default
 ## Test
 
 `a_macro_may_name_the_type_of_a_skipped_field_through_its_crate` did not compile before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix compiled fields whose types are named through `$crate`, directly and through a macro's argument, and those work. A type that is itself a macro's call with `$crate` inside, such as `list!($crate::Gem)`, compiled with 298533c1 and still does not.

@@ -21,3 +21,7 @@ Nothing.
 ## Test
 
 `an_account_whose_name_begins_with_two_tildes_is_not_taken_for_another` failed before the fix. `a_list_is_mended_though_its_key_has_one_more_tilde_than_its_account` is for collections.
+
+## Attempts to break it
+
+An AI model that had not written the fix read the change, and ran `mend` twice over a real node with channels whose names begin with one, two and three tildes. It succeeded, and the channels were still there. They needed no mending, and an account with a tilde was refused at login, so the first case was not reproduced.

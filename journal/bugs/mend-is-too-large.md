@@ -23,3 +23,7 @@ The lists are mended just after the command has ended, like outboxes.
 ## Test
 
 `one_task_mends_32_accounts_that_have_each_sent_to_a_thousand_places` and, on a real node, `mend_gets_through_sessions_that_are_too_large_for_one_task_to_write`. Both fail without the fix. Our first try at the former passed without it: lists that are filled in order today have half as many leaves, so the test plants those of format 7. The case that first showed it was not run again.
+
+## Attempts to break it
+
+An AI model that had not written the fix reran the first case, in which 32 accounts of 298533c1 have each sent to 1,000 channels. `mend` succeeded twice in a row. It only read the fallback to single keys.

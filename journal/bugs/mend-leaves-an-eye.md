@@ -21,3 +21,7 @@ One more line in the upgrade's step.
 ## Test
 
 `an_eye_that_is_on_no_list_and_in_no_space_is_erased_once_it_has_been_mended` failed before the fix. The case that first showed it passes on a real node, though with an eye that a build without tracking had opened, in place of 298533c1.
+
+## Attempts to break it
+
+An AI model that had not written the fix reran the first case, on a world of 298533c1. With the manual's new line for eyes, nothing of the account was left. Without that line the eye stays, as before.

@@ -21,3 +21,7 @@ A few bytes in a cell's summary for each era.
 ## Test
 
 The scenario `numbers_skip_in_old_cells_and_new_for_an_era_that_is_below_another_cells` now ends with a backup, whose manifest must have the raised start.
+
+## Attempts to break it
+
+An AI model that had not written the fix reran the first case once, on eight nodes, and a raise did happen. The manifest had the raised start. The listener was told of 3 missed messages before the restore, and twice after it.

@@ -23,3 +23,7 @@ Such a task with an id also writes its operator's list. Sent again after its per
 ## Test
 
 `the_id_of_one_of_the_runtimes_own_tasks_holds_for_its_period_and_then_leaves_no_trace` failed before the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix reran the first case, and none of the 16 ids was left. After 45 s of reads, grants and erasures on three nodes, with a kill, none of the runtime's objects named an expired id or an erased player. No repeat of a grant within its period got another answer. It did not send `$cancel` with an id.

@@ -31,3 +31,7 @@ The types must be generated again. A list or a map with addresses in it has no t
 
 `a_socket_address_in_a_struct_is_not_typed_as_a_string` and `a_socket_address_is_found_wherever_it_is_and_a_string_stays_one` fail without the fix. In C#, "a socket's address in a struct is read, and can be sent back" runs on a cluster.
 `known_bug_a_socket_address_is_not_typed_as_a_string_by_the_derive_of_schemars` shows what is left.
+
+## Attempts to break it
+
+An AI model that had not written the fix generated TypeScript for addresses in a struct, an option, a list, a tagged variant, a newtype and a transparent one, and none was a string. Of three such derives compared with 298533c1, two had the same schema but for the mark, and the transparent type gains a definition. It ran no client, and did not generate C#.

@@ -26,3 +26,7 @@ A second decoding, only of arguments that hold a number beyond 3.4e38.
 ## Tests
 
 `a_number_too_large_for_an_f32_is_rejected_beside_an_ignored_infinity` and `a_large_f64_is_taken_beside_infinities_and_an_f32_that_would_be_left_out_is_not` fail without the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix sent a real node 1,500 random arguments with flattened, tagged and untagged floats, skipped and infinite defaults, and an ignored field. Among the values were 1e39, -1e300, infinity and the stand-in itself. The 629 that fit were taken, and all others were refused.

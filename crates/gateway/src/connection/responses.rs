@@ -72,7 +72,13 @@ impl Connection {
             Outcome::LoggedOut => self.logged_out(context),
             // An earlier copy has ended it.
             Outcome::UnknownSession if is_logging_out => self.logged_out(context),
-            Outcome::UnknownSession if matches!(self.phase, Phase::Opening { is_new: true, .. }) => {
+            // A client that has confirmed it opens another only when it hears that this one is gone.
+            Outcome::UnknownSession
+                if matches!(
+                    self.phase,
+                    Phase::Opening { is_new: true, confirmation: Confirmation::Needless, .. }
+                ) =>
+            {
                 self.close(code::UNAVAILABLE, "the login took too long; try again", context);
             }
             Outcome::Busy { .. } if is_logging_out => {

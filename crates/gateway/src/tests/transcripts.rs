@@ -478,6 +478,12 @@ transcripts! {
         #1 made                 => made
         wait 10000              => error login_timeout, close"
 
+    check with_hooks_a_client_is_told_that_the_session_which_it_has_confirmed_is_gone "
+        open dev:1 confirms     => c0 #1 open
+        #1 made                 => made
+        confirm                 => c0 #2 resume
+        #2 unknown              => error unknown_session, close"
+
     check without_hooks_there_is_nothing_to_confirm "open dev:1 confirms => c0 #1 open \n #1 opened 1 => opened 1"
 
     check with_hooks_an_idle_session_is_touched_often_and_hears_of_the_end_of_its_connection "

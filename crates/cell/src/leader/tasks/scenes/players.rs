@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use unzoned_api::host::{Access, Logic};
-use unzoned_api::{Handlers, Key, reject};
+use unzoned_api::{Handlers, Key, code, reject};
 
 use super::{GATEWAY, lead, mail_of};
 use crate::Event;
@@ -45,6 +45,23 @@ fn a_session_is_listed_and_unlisted_though_the_games_hooks_reject() {
         bench.objects.get(&list, Access::Read).unwrap().is_some()
     });
     assert_eq!((is_listed, bench.cx.counters.get(Event::HooksFailed)), ([true, false], 2));
+}
+
+#[test]
+fn a_session_whose_login_is_put_off_is_given_up_after_two_seconds_however_often_it_is_tried() {
+    let game = Handlers::new().on_login(|_, _| Err(reject!(code = code::OUTDATED, "not in this build")));
+    let (mut bench, game): (_, Arc<dyn Logic>) = (Bench::new(A), Arc::new(game));
+    let (key, connection) = (Key::from(SESSION), Connection { gateway: GATEWAY, number: 2 });
+    let mut stored = Session::new(identity(), connection, 60_000, 15_000);
+    stored.presence = Presence::Arriving;
+    bench.objects.write(bench.cx.now.time, key.clone(), Some(stored.to_value()));
+    let is_kept = [60_000, 61_000, 62_000].map(|now_ms| {
+        bench.cx.now.wall_us = now_ms * 1000;
+        serve(&mut bench, &game, Work::Resume { identity: identity(), session: key.clone(), number: 0 });
+        lead(&mut bench, &game, 1, |leader| leader.0.ring(true));
+        bench.objects.get(&key, Access::Read).unwrap().is_some()
+    });
+    assert_eq!(is_kept, [true, true, false]);
 }
 
 #[test]

@@ -1,0 +1,24 @@
+# `put-off-login-sticks-to-its-cell`: in a rollout, logins kept going to the one node that could not run them
+
+Found by an AI model that tested the system and had not written it, in the fix of [abandoned-login-kicks-the-player](abandoned-login-kicks-the-player.md).
+
+## How it showed
+
+`on_login` was `outdated` on one node of three, which players tried first. Of 12 connects, 10 failed after 30 s. Clients of 298533c1 all got in.
+
+## Cause
+
+A client that has confirmed a session resumes it until it is gone. So every try ran in the same cell, for as long as `drop_after`. Before, each try had a session of its own.
+
+## Fix
+
+A session whose login is put off expires 2 s later, and its gateway then tells a client that has confirmed it `unknown_session`. That client opens another, at its next node.
+To delete it at once, as the tester proposed, would give a passing refusal no second try. Had the gateway still said `unavailable`, a client with two addresses would have learnt the truth at the good node, and opened at the bad one each time.
+
+## What it cost
+
+A login that is put off is tried for 2 s in one session, where it had 4 s.
+
+## Test
+
+`a_session_whose_login_is_put_off_is_given_up_after_two_seconds_however_often_it_is_tried` and `with_hooks_a_client_is_told_that_the_session_which_it_has_confirmed_is_gone` fail without the fix.
