@@ -5,7 +5,7 @@ use std::sync::Arc;
 use unzoned_api::host::{Access, Logic};
 use unzoned_api::{Handlers, Key, code, reject};
 
-use super::{GATEWAY, lead, mail_of};
+use super::{GATEWAY, lead, mail_of, turn};
 use crate::Event;
 use crate::leader::testing::{A, B, Bench, x};
 use crate::request::{Connection, Identity, Outcome, Request, TaskRef, Work};
@@ -58,7 +58,10 @@ fn a_session_whose_login_is_put_off_is_given_up_after_two_seconds_however_often_
     let is_kept = [60_000, 61_000, 62_000].map(|now_ms| {
         bench.cx.now.wall_us = now_ms * 1000;
         serve(&mut bench, &game, Work::Resume { identity: identity(), session: key.clone(), number: 0 });
-        lead(&mut bench, &game, 1, |leader| leader.0.ring(true));
+        lead(&mut bench, &game, 1, |leader| {
+            turn(leader);
+            leader.0.ring(true);
+        });
         bench.objects.get(&key, Access::Read).unwrap().is_some()
     });
     assert_eq!(is_kept, [true, true, false]);
