@@ -15,7 +15,7 @@ C# set to null an `Option<u32>` with `#[serde(default = "hundred", skip_serializ
 Every `Option` field that may be left out knows whether it has been set, whatever the schema says of its default.
 The new test showed the opposite fault too: in a class that is also a reply, an option that was never set was sent as null. It is now left out if it has a default.
 
-For replies, the prelude now has a `JsonSchema` derive of its own (`crates/macros/src/json_schema.rs`). It shows the derive of `schemars` a copy of the type in which such a default is never skipped, so the schema has it and the field stays optional.
+For replies, the prelude now has a `JsonSchema` derive of its own (`crates/macros/src/json_schema.rs`). It shows the derive of `schemars` a copy of the type in which a transform adds such a default, so the schema has it and the field stays optional.
 C# fills it in, also if it is a list, an enum or a struct. TypeScript gives `undefined` for such a field, which is not null, and Rust uses serde itself.
 
 The default cannot be learnt at run time: a value that is read without the field skips it again when it is written.

@@ -110,11 +110,15 @@ pub mod __private {
     pub use unzoned_macros::remove;
     pub use {inventory, serde};
 
+    pub use crate::__field_default as field_default;
+    pub use crate::panics::install_hook as silence_game_panics;
     pub use crate::schema::{Reading, version_before};
     pub use crate::task::Outcome;
 
-    pub fn never<T>(_: &T) -> bool {
-        false
+    pub fn nothing() {}
+
+    pub fn always<T>(_: &T) -> bool {
+        true
     }
 
     pub mod codec {

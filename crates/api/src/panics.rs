@@ -17,7 +17,7 @@ thread_local! {
 /// Keeps the game's panics from the process's panic hook, or any player could fill a log with backtraces.
 ///
 /// Installed just before the first handler runs, so that it wraps the hooks that were set at start.
-fn install_hook() {
+pub fn install_hook() {
     static INSTALL: Once = Once::new();
     INSTALL.call_once(|| {
         let previous = panic::take_hook();
@@ -46,6 +46,16 @@ pub(crate) fn contain<R>(task: &str, game: impl FnOnce() -> Result<R>) -> Result
         let location = LOCATION.take().unwrap_or_default();
         Err(reject!(code = code::PANICKED, "`{task}` panicked{location}, and changed nothing: {text}"))
     })
+}
+
+/// Runs the game's code where a panic only means that there is no result.
+///
+/// It installs no hook, since a game may call it before a node has set its own.
+pub(crate) fn attempt<R>(game: impl FnOnce() -> Option<R>) -> Option<R> {
+    let outer = IN_GAME.replace(true);
+    let outcome = panic::catch_unwind(AssertUnwindSafe(game));
+    IN_GAME.set(outer);
+    outcome.ok()?
 }
 
 /// Drops something of the game's where no task can be blamed if that panics. Logs the 1st, 2nd, 4th... time.

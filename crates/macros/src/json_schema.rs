@@ -20,8 +20,10 @@ pub fn expand(mut item: DeriveInput) -> TokenStream {
     let api = crate::api_path();
     item.attrs.retain(|it| READ.iter().any(|name| it.path().is_ident(name)));
     for field in fields(&mut item.data) {
-        let added = [show_default(&api, field, &item.attrs), mark_field(&api, field, &item.attrs)];
-        field.attrs.extend(added.into_iter().flatten());
+        let (default, mark) = (show_default(&api, field, &item.attrs), mark_field(&api, field, &item.attrs));
+        // The game's own transforms see the default.
+        field.attrs.splice(..0, default);
+        field.attrs.extend(mark);
     }
     let forms = ["into", "from", "try_from"].map(|word| quoted::<Type>(&item.attrs, word));
     if !OWN_FORM.iter().any(|word| overrides(&item.attrs, word)) {
@@ -44,39 +46,47 @@ fn fields(data: &mut Data) -> Vec<&mut Field> {
 }
 
 /// For a field that may be skipped, and whose default is a function or comes from its `owner`'s.
+/// `schemars` is told only that there is one, so it runs none of the game's functions for the field.
 fn show_default(api: &Path, field: &Field, owner: &[Attribute]) -> Option<Attribute> {
     let Field { attrs, ident: Some(name), ty: of, .. } = field else { return None };
-    let is_unusual = overrides(attrs, SKIP)
-        || overrides(attrs, "default")
-        || overrides(owner, "default")
-        || option(attrs, "skip_serializing").is_some();
-    option(attrs, SKIP).filter(|_| !is_unusual)?;
+    let skip = quoted::<ExprPath>(attrs, SKIP).filter(|_| !is_unusual(attrs, owner))?;
     let function = |attrs| quoted::<ExprPath>(attrs, "default");
     let default = match option(attrs, "default") {
         Some(_) => function(attrs).map(|it| quote!(#it()))?,
-        None => {
-            option(owner, "default")?;
-            function(owner).map_or(quote!(Self::default().#name), |it| quote!(#it().#name))
-        }
+        None => match option(owner, "default").map(|_| function(owner))? {
+            // A variable of `schemars` hides this name from a field.
+            Some(it) if it.path.is_ident("schema") => return None,
+            Some(it) => quote!(#it().#name),
+            None => quote!(Self::default().#name),
+        },
     };
     let module = quoted::<ExprPath>(attrs, "with").map(|it| parse_quote!(#it::serialize));
-    let encode = match quoted::<ExprPath>(attrs, "serialize_with").or(module) {
-        Some(write) => quote!(encode_with(|value, to| #write(value, to))),
-        None => quote!(encode()),
-    };
-    let never = quote!(#api::__private::never::<#of>).to_string();
-    // No string can name a macro's `$crate`. The schema then has only the bytes, which are all that a reply needs.
-    let never = syn::parse_str::<ExprPath>(&never).is_ok().then(|| quote!(skip_serializing_if = #never,));
+    let write = quoted::<ExprPath>(attrs, "serialize_with").or(module).into_iter();
+    let [nothing, always] =
+        [quote!(nothing), quote!(always)].map(|it| quote!(#api::__private::#it).to_string());
     Some(parse_quote!(#[schemars(
-        #never
-        extend("x-default" = (#api::annotations::FieldDefault::<#of>(#default).#encode))
+        default = #nothing,
+        skip_serializing_if = #always,
+        transform = #api::__private::field_default!(#of, #default, #skip #(, #write)*)
     )]))
+}
+
+/// Whether the game has told `schemars` how to treat the field's default, or the field never travels under its name.
+fn is_unusual(field: &[Attribute], owner: &[Attribute]) -> bool {
+    [SKIP, "default", "skip_serializing"].iter().any(|word| overrides(field, word))
+        || schemars_options(field).any(|it| it.to_string().replace(' ', "").contains(r#""default"="#))
+        || overrides(owner, "default")
+        || option(field, "skip_serializing").is_some()
+        || is_transparent(owner)
+}
+
+fn is_transparent(owner: &[Attribute]) -> bool {
+    option(owner, "transparent").is_some() || overrides(owner, "transparent")
 }
 
 fn mark_field(api: &Path, Field { attrs, ty, .. }: &Field, owner: &[Attribute]) -> Option<Attribute> {
     let has_own_form = OWN_FORM.iter().any(|word| option(attrs, word).is_some() || overrides(attrs, word));
-    let is_transparent = option(owner, "transparent").is_some() || overrides(owner, "transparent");
-    (!has_own_form && (!is_transparent || spells_a_socket(ty))).then(|| mark_socket(api, ty))
+    (!has_own_form && (!is_transparent(owner) || spells_a_socket(ty))).then(|| mark_socket(api, ty))
 }
 
 /// Any attribute gives a type that only stands for another a schema of its own. So that gets one only where it is needed.
@@ -90,9 +100,12 @@ fn mark_socket(api: &Path, of: &Type) -> Attribute {
 
 /// Whether `#[schemars(...)]` sets or clears this option.
 fn overrides(attributes: &[Attribute], word: &str) -> bool {
+    schemars_options(attributes).flatten().any(|token| token.to_string() == word)
+}
+
+fn schemars_options(attributes: &[Attribute]) -> impl Iterator<Item = TokenStream> {
     let lists = attributes.iter().filter_map(|it| it.meta.require_list().ok());
-    let mut tokens = lists.filter(|list| list.path.is_ident("schemars")).flat_map(|list| list.tokens.clone());
-    tokens.any(|token| token.to_string() == word)
+    lists.filter(|list| list.path.is_ident("schemars")).map(|list| list.tokens.clone())
 }
 
 fn option(attributes: &[Attribute], word: &str) -> Option<Meta> {

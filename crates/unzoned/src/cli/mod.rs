@@ -122,6 +122,10 @@ pub(crate) fn main(logic: Handlers) -> ExitCode {
 }
 
 fn run(command: Command, logic: Handlers) -> anyhow::Result<()> {
+    // These try the game's serializers on its defaults. A node must set its own hook first.
+    if matches!(command, Command::Call(_) | Command::Types(_) | Command::CheckRelease(_)) {
+        unzoned_api::__private::silence_game_panics();
+    }
     match command {
         Command::Dev(dev) => check_allocator().and_then(|()| dev.run(logic)),
         Command::Node(node) => {
