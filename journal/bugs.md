@@ -40,7 +40,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#what-is-left) | `known_bug_a_number_that_an_f32_in_a_tagged_enum_cannot_hold_is_a_bad_reply`, in the Rust client |
 | [split-takes-every-cell](bugs/split-takes-every-cell.md) | `known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six` |
 | [renewals-fill-a-cell](bugs/renewals-fill-a-cell.md) | `known_bug_tasks_go_before_more_renewals_of_watches_than_a_cell_has_time_for` |
-| [resume-restarts-a-slow-task](bugs/resume-restarts-a-slow-task.md) | None |
+| [resume-restarts-a-slow-task](bugs/resume-restarts-a-slow-task.md) | `known_bug_a_slow_task_commits_though_no_connection_lasts_as_long_as_it_takes` |
 | [prefetch-stalls-on-a-shared-link](bugs/prefetch-stalls-on-a-shared-link.md) | [`prefetch-stalls-on-a-shared-link.py`](../testing/open-bugs/cases/prefetch-stalls-on-a-shared-link.py) |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
 
@@ -174,6 +174,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [midnight-resets-quotas](bugs/midnight-resets-quotas.md) | Two clocks astride midnight kept resetting a day's quotas |
 | [minus-one-is-the-largest-u128](bugs/minus-one-is-the-largest-u128.md) | An argument of -1 reached a handler as 2^128 - 1 |
 | [mirrored-pairs-lock-an-object](bugs/mirrored-pairs-lock-an-object.md) | A new build could not read a set that held both (1, 2) and (2, 1) |
+| [more-derives-no-longer-compile](bugs/more-derives-no-longer-compile.md) | The prelude's `JsonSchema` refused three more kinds of field |
 | [moved-field-becomes-zero](bugs/moved-field-becomes-zero.md) | A field that moved into a new struct was read as zero, and then lost |
 | [muster-of-a-relapsed-node-is-unheard](bugs/muster-of-a-relapsed-node-is-unheard.md) | Two reboots in a row kept a cell down for 16 s more |
 | [named-collection-reaches-a-minted-one](bugs/named-collection-reaches-a-minted-one.md) | A player who named a collection could empty another's |
@@ -270,6 +271,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [short-skip-is-counted](bugs/short-skip-is-counted.md) | A short skip was counted as millions of missed messages |
 | [sizes-are-rounded-beside-a-file](bugs/sizes-are-rounded-beside-a-file.md) | `--memory 1075MiB` gave 1,024 MiB beside a file of settings |
 | [skewed-clock-forgets-ids](bugs/skewed-clock-forgets-ids.md) | The fix for a clock that jumps made ids expire where clocks differ |
+| [skipped-default-panics](bugs/skipped-default-panics.md) | `types` panicked in a game's serializer |
 | [slow-disk-never-catches-up](bugs/slow-disk-never-catches-up.md) | Under load, a node with slow syncs never counted as caught up |
 | [slow-handler-deposes-every-leader](bugs/slow-handler-deposes-every-leader.md) | One slow timer caused elections without end |
 | [slow-link-fails-a-backup](bugs/slow-link-fails-a-backup.md) | A backup to a bucket timed out on a slow link |
