@@ -165,6 +165,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [lost-takeover-gets-anothers-reply](bugs/lost-takeover-gets-anothers-reply.md) | A device whose takeover a restore or a recovery had lost got another's reply |
 | [lower-era-reuses-numbers](bugs/lower-era-reuses-numbers.md) | A second recovery by a slower clock gave lost numbers out again |
 | [macro-field-no-longer-compiles](bugs/macro-field-no-longer-compiles.md) | A skipped field whose type a macro names through `$crate` no longer compiled |
+| [made-then-opened-ends-the-client](bugs/made-then-opened-ends-the-client.md) | While a game's first hook rolled out, new clients ended for good |
 | [member-goes-back](bugs/member-goes-back.md) | A member in sight went back to an older state |
 | [member-hidden-after-recover](bugs/member-hidden-after-recover.md) | After a recovery, a member in sight stayed hidden from open watches |
 | [memory-over-its-bound](bugs/memory-over-its-bound.md) | The log that a leader kept for a slow follower outgrew `--memory` |

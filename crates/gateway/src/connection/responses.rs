@@ -32,7 +32,13 @@ impl Connection {
         // A late answer to earlier tasks must not pass for the answer to a keep-alive.
         let may_land = asked.is_some() || self.has_tasks_out();
         let is_logging_out = matches!(&self.phase, Phase::Open(session) if session.is_logging_out());
+        let made = match &self.phase {
+            Phase::Opening { is_new: true, resumes, .. } => resumes.as_ref(),
+            _ => None,
+        };
         match outcome {
+            // Another copy of the `open` has reached a build without hooks.
+            Outcome::Opened { session, .. } if made.is_some_and(|made| *made != session) => {}
             Outcome::Opened { session: key, epoch, next, heartbeat } => {
                 let (line, keep_alive_at) = (Line::new(next), now.time);
                 let mut session = Session {

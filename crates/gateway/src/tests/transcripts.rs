@@ -86,6 +86,7 @@ impl Scene {
                         }
                     }
                     ["made"] => Outcome::Made { session: Key::new(SESSION_KIND, SESSION) },
+                    ["made", "another"] => Outcome::Made { session: Key::new(SESSION_KIND, "~1.9") },
                     ["refused"] => Outcome::Refused { message: "banned".into() },
                     ["dropped"] => Outcome::Dropped,
                     ["left"] => Outcome::LoggedOut,
@@ -483,6 +484,14 @@ transcripts! {
         #1 made                 => made
         confirm                 => c0 #2 resume
         #2 unknown              => error unknown_session, close"
+
+    check a_session_that_has_been_made_is_not_replaced_by_one_that_a_build_without_hooks_has_opened "
+        open dev:1 confirms     => c0 #1 open
+        wait 250                => c? #2 open
+        #1 made another         => made
+        #2 opened 1             =>
+        confirm                 => c? #3 resume
+        #2 opened 1             =>"
 
     check without_hooks_there_is_nothing_to_confirm "open dev:1 confirms => c0 #1 open \n #1 opened 1 => opened 1"
 
