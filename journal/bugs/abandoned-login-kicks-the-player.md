@@ -28,3 +28,7 @@ A login in a game with hooks takes one more round trip to the client. A client w
 ## Test
 
 `on_login_runs_once_for_a_client_whichever_step_of_its_login_comes_late` holds back the `open` or the `confirm` of the Rust client on its way to a real node, and fails without the fix. The transcripts about a confirmed session hold all three clients to their part, and three of the gateway hold it to its own.
+
+## Attempts to break it
+
+An AI model that had not written the fix ran 992 logins of the TypeScript, C# and Rust clients through a relay that cut, stalled or delayed each step, half of them while nodes were killed and paused, and some with a refusing or heavy `on_login`. Every admitted player played on, with one `on_login` and its hooks in order, and every banned one was refused. Tasks sent before `opened` waited for it, and all three clients worked with nodes of 298533c1, as that release's did with the new nodes. It found two new faults, both during a rollout: `put-off-login-sticks-to-its-cell` and `made-then-opened-ends-the-client`.

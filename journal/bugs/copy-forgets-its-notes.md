@@ -21,3 +21,7 @@ Nothing.
 ## Test
 
 `a_copy_keeps_its_notes_apart_whatever_proof_dir_it_is_given` fails without the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix ran the first case again, with `dev` and with a cluster of one, and with `--proof-dir` given once and always. Both worlds were served at all 16 starts that it judged. It did not try the variable or the file.

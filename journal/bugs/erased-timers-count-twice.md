@@ -29,3 +29,5 @@ In the kit's `spared.rs`: `a_task_cancels_as_many_timers_of_an_account_during_it
 ## Attempts to break it
 
 An AI model that had not written the fix had a spared timer schedule 600 tasks during an erasure, and all ran. Four chains of timers that cancel themselves and set others were spared, and a later build's `cancel_on_erase` stopped all four. On three nodes, a task cancelled 950 timers of an erased player, but took 35 s where it takes 0.5 s without the erasure, in an unoptimised build on a busy machine. A client that resumed after each 12 s of waiting had no answer after 90 s.
+
+An AI model that had not written the fix read its last form, and ran three earlier cases again. A task cancelled an erased player's 900 timers on three nodes in under 0.1 s, and a spared timer set its 600 tasks. When a build that cancels more rolled in by kills during 30 erasures, all 208 spared timers remained, and no tag or account's name was left in a backup.

@@ -21,3 +21,7 @@ Nothing.
 ## Test
 
 `an_f32_is_read_though_it_has_come_as_json` has that number, and fails without the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix read the change, and ran the first case again. The Rust client read all 320,234 values exactly, 7.038531e-26 among them, over JSON and over MessagePack.

@@ -22,3 +22,7 @@ Such a listener waits until the gateway has read the world's earlier starts.
 ## Test
 
 `a_cursor_that_an_older_backup_took_back_returns_to_its_place_in_the_newer_one` fails without the fix. `a_cursor_that_was_taken_back_passes_over_nothing_when_its_channel_counts_up_to_where_it_was` guards the proviso.
+
+## Attempts to break it
+
+An AI model that had not written the fix ran the first case again in all three clients, and in TypeScript and Rust with a recovery, with talk in the mistaken world, with unheard messages, and with three backups restored in turn. It also ran 4 random trees of 6 restores each, with 16 listeners that looked into some of the worlds. In their 618 checks no message came twice, and none was passed over. It did not try leaves or deleted channels.

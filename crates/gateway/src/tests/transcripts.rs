@@ -490,7 +490,7 @@ transcripts! {
         wait 250                => c? #2 open
         #1 made another         => made
         #2 opened 1             =>
-        confirm                 => c? #3 resume
+        confirm                 => c0 #3 resume
         #2 opened 1             =>"
 
     check without_hooks_there_is_nothing_to_confirm "open dev:1 confirms => c0 #1 open \n #1 opened 1 => opened 1"
