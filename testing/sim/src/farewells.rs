@@ -1,5 +1,5 @@
 //! Judges each `logged_out` and `unknown_session` as it is heard: a session ends only when its client has asked
-//! for that, or when its grace period has run out.
+//! for that, or when its grace period has run out. One that is only made has none, but gets two seconds to log in.
 
 use std::collections::BTreeMap;
 
@@ -10,9 +10,12 @@ use crate::Setup;
 use crate::env::Micros;
 use crate::lines::{Line, LineId};
 
+const TIME_TO_LOG_IN: Micros = 2_000_000;
+
 pub struct Farewells {
     /// How long after it was last present a session may first expire.
     grace: Micros,
+    time_to_log_in: Micros,
     calls: BTreeMap<LineId, Call>,
     lives: BTreeMap<Key, Life>,
 }
@@ -27,6 +30,8 @@ struct Call {
 struct Life {
     /// It has been present at some moment since this.
     present_since: Micros,
+    /// It was made after this, and no connection has heard `opened` of it.
+    only_made_since: Option<Micros>,
     sent_logout: bool,
     told_gone_at: Option<Micros>,
 }
@@ -35,7 +40,9 @@ impl Farewells {
     pub fn new(setup: &Setup) -> Farewells {
         let grace = setup.hooks.and_then(|patience| patience.grace_period).unwrap_or(setup.cell.session_ttl);
         let (calls, lives) = Default::default();
-        Farewells { grace: setup.at_least(grace.as_micros() as Micros), calls, lives }
+        let [grace, time_to_log_in] =
+            [grace.as_micros() as Micros, TIME_TO_LOG_IN].map(|it| setup.at_least(it));
+        Farewells { grace, time_to_log_in, calls, lives }
     }
 
     pub fn sent(&mut self, line: LineId, message: &ClientMessage) {
@@ -60,8 +67,14 @@ impl Farewells {
     ) {
         let name = self.calls.get(&id).map(|call| call.session.clone());
         match (message, name) {
-            (ServerMessage::Opened { session, .. }, _) => {
-                self.attach(id, session).was_present(session, line.dialled_at)
+            (ServerMessage::Made { session }, _) => {
+                self.attach(id, session).only_made_since = Some(line.dialled_at)
+            }
+            (ServerMessage::Opened { session, .. }, name) => {
+                assert!(name.is_none_or(|name| name == *session), "line {id} got another session, {session}");
+                let life = self.attach(id, session);
+                life.only_made_since = None;
+                life.was_present(session, line.dialled_at)
             }
             (ServerMessage::LoggedOut, name) => {
                 let call = self.calls.get(&id).filter(|call| call.sent_logout);
@@ -72,11 +85,12 @@ impl Farewells {
             (ServerMessage::Error { code, .. }, name) if code == code::UNKNOWN_SESSION => {
                 let name = name.unwrap_or_else(|| panic!("the `open` on line {id} got `unknown_session`"));
                 let life = self.lives.entry(name.clone()).or_default();
+                let (since, grace) = life
+                    .only_made_since
+                    .map_or((life.present_since, self.grace), |since| (since, self.time_to_log_in));
                 assert!(
-                    life.sent_logout || life.present_since + self.grace <= now,
-                    "session {name} was unknown at {now} µs, but was present after {} µs, and had {} µs of grace",
-                    life.present_since,
-                    self.grace
+                    life.sent_logout || since + grace <= now,
+                    "session {name} was unknown at {now} µs, but was present after {since} µs, and had {grace} µs of grace"
                 );
                 life.told_gone_at.get_or_insert(now);
             }
