@@ -15,7 +15,7 @@ A client that has confirmed a session resumes it until it is gone. So every try 
 A session whose login is put off expires 2 s later, and its gateway then tells a client that has confirmed it `unknown_session`. That client opens another, at its next node.
 To delete it at once, as the tester proposed, would give a passing refusal no second try. Had the gateway still said `unavailable`, a client with two addresses would have learnt the truth at the good node, and opened at the bad one each time.
 
-Ten of about 200 seeds with hooks then failed. The simulator's judge knew nothing of `made`, and demanded a whole grace period of a session that had never logged in, which the manual gives none. It now demands 2 s of such a session, and as before of any other.
+Ten of about 200 seeds with hooks then failed. The simulator's judge knew nothing of `made`, and demanded a whole grace period of a session that had never logged in, which the manual gives none. It now demands 2 s of such a session, or its grace period if that is shorter, and as before of any other.
 If one had logged in unheard, the game's diary still shows an expiry that came too soon.
 
 ## What it cost

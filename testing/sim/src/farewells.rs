@@ -42,7 +42,8 @@ impl Farewells {
         let (calls, lives) = Default::default();
         let [grace, time_to_log_in] =
             [grace.as_micros() as Micros, TIME_TO_LOG_IN].map(|it| setup.at_least(it));
-        Farewells { grace, time_to_log_in, calls, lives }
+        // One that has logged in unheard is dropped, and then has its grace period, which may be shorter.
+        Farewells { grace, time_to_log_in: time_to_log_in.min(grace), calls, lives }
     }
 
     pub fn sent(&mut self, line: LineId, message: &ClientMessage) {
