@@ -51,6 +51,7 @@ Each was read by an AI model that had not written the change.
 | Transcripts whose gaps went from 0 to 1, to suit the C# runner | **Weaker** | Put back, and the runner mended |
 | The test of a repeated want | Narrower, as its fix became | |
 | Transcripts and records with `confirms` | As strict. But the simulator's players no longer log in without it | |
+| The simulator's judge of [a session that is only made](bugs/put-off-login-sticks-to-its-cell.md) | The old one was wrong, and the first new one too strict for a short grace period. The second author mended that, and the first checked the mending | |
 | The store's test and three of C#, which [had become expected failures](293-changed-tests-checked.md) | **Weaker:** they were not wrong, and their fixes were undone | They are open bugs. A C# worker's call after an `await` has no test |
 | `relapses.rs`, with 7 s | It tells the fix from the bug. Nobody has shown why 3 s failed | |
 | `mail_that_a_cell_cannot_explain…` | As strict. A mistake in its `call` would still go unnoticed | |
@@ -59,7 +60,7 @@ One test of the control plane waited in vain for its etcd to start, once, at a l
 
 ## Leads
 
-The first two were seen. The others are from reading.
+The first two and the last were seen. The others are from reading.
 
 - The console's search trims spaces, so `bag/sword ` shows `bag/sword`.
 - Mono once refused a valid certificate when it dialled an IP address.
@@ -68,3 +69,4 @@ The first two were seen. The others are from reading.
 - `mend` succeeds after a failed `export`, which needs a `TMPDIR` that the pods in `deploy/` lack.
 - A preserved copy cannot be read if its cell was retired before the upgrade.
 - A second `connect` after a timeout can be ended by the first one's late `confirm`. A session that is given up gets its quota back, though its client may resume it.
+- In the simulator, with attempts of 950 ms and no fault, a task was `unavailable`. Other cells seem to take its busy cell for silent.
