@@ -87,3 +87,34 @@ Five of 971f2367's six quiet runs were outside the tick, and none of 298533c1's 
 | p99, ms | 18, 19, 25 | 24, 25, 50 |
 
 One run of six was outside the tick on each side. In that of 80cf33ba, the CPUs waited 102 s for their host.
+
+## f784e8d8
+
+The same three commands, on 32 cores of an AMD EPYC, three times each in turn. Every run is shown, in order. X is the wait of a task that was refused, or never answered.
+
+| | 298533c1 | f784e8d8 |
+|---|--:|--:|
+| the CPUs waited for the host, over all three commands, s | 5; 16; 116 | 163; 83; 100 |
+| `peak`, 150,000 a second: CPU for a task, µs | 77, 74, 80 | 83, 81, 79 |
+| p99, ms | 25, 20, 167 | 38, 29, 23 |
+| within the tick | yes, yes, no | yes, yes, yes |
+| bytes of log for a task | 583, 577, 584 | 597, 594, 593 |
+| told `busy`, after the warm-up | 0; 0; 5,155 | 0; 0; 0 |
+| check and audit both passed | yes, yes, yes | yes, yes, yes |
+| `boss`, 128,000 a second: CPU for a task, µs | 75, 72, 73 | 77, 77, 74 |
+| p99, ms | 22, 25, 19 | 25, 23, 22 |
+| within the tick | yes, yes, yes | yes, yes, yes |
+| bytes of log for a task | 544, 544, 545 | 557, 558, 557 |
+| told `busy`, after the warm-up | 0; 0; 0 | 0; 0; 0 |
+| check and audit both passed | yes, yes, yes | yes, yes, yes |
+| the kill, at 100,000 a second: CPU for a task, µs | 79, 83, 81 | 84, 85, 79 |
+| back within the tick, s | 2.9, 4.3, 2.9 | 4.3, 4.0, 3.5 |
+| a second stall | no, no, no | no, yes, no |
+| p99 before the kill, ms | 16, 19, 23 | 24, 23, 17 |
+| p99 after the node's return, ms | 20, 25, 26 | 23, 46, 25 |
+| its players have moved, s | 0.74, 0.78, 0.73 | 0.74, 0.57, 1.10 |
+| bytes of log for a task | 426, 581, 429 | 436, 432, 436 |
+| told `busy`, after the warm-up | 63,734; 71,096; 36,951 | 56,633; 82,237; 58,470 |
+| check and audit both passed | yes, yes, yes | yes, yes, yes |
+
+By the medians, a task takes 4 to 5% more CPU, though the ranges overlap in all three commands, and the log grew by about 2%, as before. The failover took 4.0 s against 2.9 s by the medians, but was longer in only two pairs of three and no longer than 298533c1's worst; one of f784e8d8's kills had a second stall, which has not been traced. All six of f784e8d8's quiet runs were within the tick, and five of 298533c1's six. The CPUs waited much longer for the host during f784e8d8's first two turns, and in the third pair, where the waits were alike, CPU for a task differed by 2 µs at most, so these runs cannot say how much of the difference in CPU or failover is the code's.
