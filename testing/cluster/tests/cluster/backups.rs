@@ -88,13 +88,19 @@ async fn a_new_cluster_admits_nobody_until_it_is_restored_and_then_takes_no_othe
             && fs::read_to_string(new.log("status")).unwrap().contains("`restore` to fill the world")
     })
     .await;
-    for login in [json!({"type": "open"}), json!({"type": "resume", "session": session, "number": 1})] {
-        let (mut socket, mut login) = (Socket::connect(&new.node(0).url).await, login);
+    for mut login in [json!({"type": "open"}), json!({"type": "resume", "session": session, "number": 1})] {
         login["token"] = "dev:1".into();
-        socket.send(login.to_string()).await;
-        let refusal = socket.receive().await;
-        assert_eq!(refusal["code"], "unavailable");
-        assert!(refusal["message"].as_str().unwrap().contains("`restore`"), "{refusal}");
+        // `status` may have had its news from another node.
+        until("this node to have the map", async || {
+            let mut socket = Socket::connect(&new.node(0).url).await;
+            socket.send(login.to_string()).await;
+            let refusal = socket.receive().await;
+            assert_eq!(refusal["code"], "unavailable");
+            let says = |words| refusal["message"].as_str().unwrap().contains(words);
+            assert!(says("`restore`") || says("still being made"), "{refusal}");
+            says("`restore`")
+        })
+        .await;
     }
     new.command(&["inspect", "--cluster", "DIR", "list/l"])
         .fails_saying(&["no leader of it has answered"])
