@@ -51,13 +51,13 @@ Each was read by an AI model that had not written the change.
 | Transcripts whose gaps went from 0 to 1, to suit the C# runner | **Weaker** | Put back, and the runner mended |
 | The test of a repeated want | Narrower, as its fix became | |
 | Transcripts and records with `confirms` | As strict. But the simulator's players no longer log in without it | |
-| The simulator's judge of [a session that is only made](bugs/put-off-login-sticks-to-its-cell.md) | The old one was wrong, and the first new one too strict for a short grace period. The second author mended that, and the first checked the mending | |
-| `a_new_cluster_admits_nobody_until_it_is_restored…`, which failed once when its node said that the world was still being made | It took `status`'s word for that node's map. It now asks until the refusal names `restore`, and every answer must be a refusal | |
+| The simulator's judge of [a session that is only made](bugs/put-off-login-sticks-to-its-cell.md) | The old one was wrong, and the first new one too strict for a short grace period. A third found the result **a little looser than it need be:** it would miss a session that expires between 2 s and the 10 s that it has to confirm | Left so |
+| `a_new_cluster_admits_nobody_until_it_is_restored…`, which failed once when its node said that the world was still being made | It was wrong, and is as strict. It took `status`'s word for that node's map. It now asks until the refusal names `restore`, and every answer must be a refusal | |
 | The store's test and three of C#, which [had become expected failures](293-changed-tests-checked.md) | **Weaker:** they were not wrong, and their fixes were undone | They are open bugs. A C# worker's call after an `await` has no test |
 | `relapses.rs`, with 7 s | It tells the fix from the bug. Nobody has shown why 3 s failed | |
 | `mail_that_a_cell_cannot_explain…` | As strict. A mistake in its `call` would still go unnoticed | |
 
-One test of the control plane waited in vain for its etcd to start, once, at a load of 270. We take the cause to be a port that it had tried first, which another test's new process still held. It now tries none. That was not reproduced, and the change was not checked by another.
+One test of the control plane waited in vain for its etcd to start, once, at a load of 270. We take the cause to be a port that it had tried first, which another test's new process still held. It now tries none. That was not reproduced. No assertion changed.
 
 ## Leads
 
