@@ -41,6 +41,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [split-takes-every-cell](bugs/split-takes-every-cell.md) | `known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six` |
 | [renewals-fill-a-cell](bugs/renewals-fill-a-cell.md) | `known_bug_tasks_go_before_more_renewals_of_watches_than_a_cell_has_time_for` |
 | [resume-restarts-a-slow-task](bugs/resume-restarts-a-slow-task.md) | `known_bug_a_slow_task_commits_though_no_connection_lasts_as_long_as_it_takes` |
+| [put-off-login-still-times-out](bugs/put-off-login-still-times-out.md) | `known_bug_players_log_in_at_the_nodes_that_can_run_the_hook_though_their_cells_rest` |
 | [prefetch-stalls-on-a-shared-link](bugs/prefetch-stalls-on-a-shared-link.md) | [`prefetch-stalls-on-a-shared-link.py`](../testing/open-bugs/cases/prefetch-stalls-on-a-shared-link.py) |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
 

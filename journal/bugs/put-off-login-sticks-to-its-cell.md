@@ -18,6 +18,10 @@ To delete it at once, as the tester proposed, would give a passing refusal no se
 Ten of about 200 seeds with hooks then failed. The simulator's judge knew nothing of `made`, and demanded a whole grace period of a session that had never logged in, which the manual gives none. It now demands 2 s of such a session, or its grace period if that is shorter, and as before of any other.
 If one had logged in unheard, the game's diary still shows an expiry that came too soon.
 
+## What is left
+
+A resting cell hands the new session back to the working one, so with packed placement logins can still fail: [put-off-login-still-times-out](put-off-login-still-times-out.md).
+
 ## What it cost
 
 A login that is put off is tried for 2 s in one session, where it had 4 s.

@@ -33,8 +33,9 @@ pub struct Cluster {
     pub(crate) network: Network,
     pub(crate) lines: Lines,
     pub(crate) etcd: Etcd,
-    pub(crate) logic: Arc<dyn Logic>,
-    game: Arc<Refusing>,
+    /// Each node's.
+    pub(crate) logics: Vec<Arc<dyn Logic>>,
+    games: Vec<Arc<Refusing>>,
     /// Who has been seen to lead each cell in each term.
     leaders: BTreeMap<(CellId, u64), NodeId>,
     /// `None` in a scenario that is about what follows when both branches of a fork have committed.
@@ -64,9 +65,11 @@ impl Cluster {
             .fold(game::handlers(), |game, patience| hooks::add_to(game, patience, setup.hooks_set_timers));
         let keeps_empty = setup.chatter.as_ref().and_then(|chatter| chatter.keeps_empty);
         let game = game.keep_empty_channels(keeps_empty.map_or(Duration::MAX, Duration::from_micros));
-        let game = Arc::new(Refusing { game, percent: setup.refusal_percent.into() });
-        let (network, lines, logic) =
-            (Network::new(setup.weather, setup.link_bytes_per_s), Lines::default(), game.clone());
+        let game = Arc::new(game);
+        let refusing = |_| Arc::new(Refusing { game: game.clone(), percent: setup.refusal_percent.into() });
+        let games = Vec::from_iter(nodes.iter().map(refusing));
+        let logics = games.iter().map(|game| game.clone() as Arc<dyn Logic>).collect();
+        let (network, lines) = (Network::new(setup.weather, setup.link_bytes_per_s), Lines::default());
         Cluster {
             env,
             setup,
@@ -74,8 +77,8 @@ impl Cluster {
             network,
             lines,
             etcd,
-            logic,
-            game,
+            logics,
+            games,
             leaders: BTreeMap::new(),
             applied: Some(Default::default()),
             expects_two_leaders: false,
@@ -94,7 +97,12 @@ impl Cluster {
 
     /// From now on the runtime refuses so many tries at timers and hooks in a hundred.
     pub fn refuse(&mut self, percent: u64) {
-        self.game.percent.store(percent, Relaxed);
+        self.node_ids().into_iter().for_each(|node| self.refuse_at(node, percent));
+    }
+
+    /// The same on one node, as in a rollout.
+    pub fn refuse_at(&mut self, node: NodeId, percent: u64) {
+        self.games[usize::from(node.0) - 1].percent.store(percent, Relaxed);
     }
 
     pub fn node_ids(&self) -> Vec<NodeId> {
@@ -215,7 +223,8 @@ impl Cluster {
     /// Runs some of a node's code.
     pub(crate) fn on(&mut self, id: NodeId, act: impl FnOnce(&mut Vitals, &mut Around<'_>)) {
         trace::enter(self.env.now, Some(id));
-        let Cluster { env, setup, nodes, network, lines, logic, .. } = self;
+        let Cluster { env, setup, nodes, network, lines, logics, .. } = self;
+        let logic = &logics[usize::from(id.0) - 1];
         let Node { machine, vitals, .. } = &mut nodes[usize::from(id.0) - 1];
         act(vitals, &mut Around { env, machine, network, lines, setup, logic });
     }

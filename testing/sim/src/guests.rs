@@ -37,7 +37,7 @@ impl World {
     /// A world that only guests can play in.
     pub fn of_game(setup: Setup, game: Arc<dyn Logic>) -> World {
         let mut world = World::new(setup);
-        world.cluster.logic = game;
+        world.cluster.logics.fill(game);
         world
     }
 

@@ -1,6 +1,7 @@
 //! Has the runtime refuse timers and hooks, as an older build or a ban does. They must all run in the end.
 
 use std::hash::BuildHasher;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use rustc_hash::FxBuildHasher;
@@ -22,7 +23,7 @@ pub(crate) fn draw(seed: Seed) -> Setup {
 }
 
 pub(crate) struct Refusing {
-    pub game: Handlers,
+    pub game: Arc<Handlers>,
     /// Of the tries at timers and hooks.
     pub percent: AtomicU64,
 }

@@ -8,6 +8,8 @@ use unzoned_check::Answer;
 use unzoned_check::hooks::Event;
 use unzoned_sim::{Fault, MS, SECOND, Seed, Setup, Unruly, World, run};
 
+use crate::stage::{A, play_on};
+
 const DROP_AFTER: u64 = 4 * SECOND;
 const GRACE: u64 = 10 * SECOND;
 
@@ -198,6 +200,41 @@ fn a_login_and_a_resume_wait_while_the_runtime_refuses_their_hooks() {
         assert_eq!(life(world), [Event::Login, Event::Drop, Event::Resume]);
         assert!(world.session_name(newcomer).is_some());
     });
+}
+
+/// The node that leads the first cell cannot run `on_login`. The players connect only to the two that can.
+fn log_in_during_a_rollout(packs: bool) {
+    let (drop_after, grace) = (Duration::from_micros(DROP_AFTER), Duration::from_micros(GRACE));
+    let hooks = Some(Patience { drop_after, grace_period: Some(grace) });
+    let setup = |seed| Setup { hooks, packs, ..Setup::quiet(seed, 3, 3) };
+    play_on(setup, |stage| {
+        stage.run_for(5 * SECOND);
+        let outdated = stage.leader(A);
+        stage.cluster.refuse_at(outdated, 100);
+        let mut players = Vec::new();
+        // One by one, since a resting cell passes new sessions on only while it hears from the working one.
+        for node in stage.others(outdated).into_iter().cycle().take(24) {
+            players.push(stage.add_player(Some(node)));
+            stage.run_for(50 * MS);
+        }
+        stage.run_for(30 * SECOND);
+        let waiting = players.iter().filter(|&&it| stage.session_name(it).is_none()).count();
+        let put_off = stage.cluster.count(outdated, A, unzoned_cell::Event::HooksPutOff);
+        assert!(put_off > 0 || waiting == 0, "{waiting} players wait for some other reason");
+        assert!(waiting == 0, "{waiting} players wait for the cell that has put off {put_off} logins");
+    });
+}
+
+#[test]
+fn players_log_in_at_the_nodes_that_can_run_the_hook_if_all_cells_work() {
+    log_in_during_a_rollout(false);
+}
+
+/// A known bug: `journal/bugs/put-off-login-still-times-out.md`.
+#[test]
+#[should_panic(expected = "players wait for the cell that has put off")]
+fn known_bug_players_log_in_at_the_nodes_that_can_run_the_hook_though_their_cells_rest() {
+    log_in_during_a_rollout(true);
 }
 
 #[test]
