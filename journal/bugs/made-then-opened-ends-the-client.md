@@ -21,3 +21,7 @@ Nothing.
 ## Test
 
 `a_session_that_has_been_made_is_not_replaced_by_one_that_a_build_without_hooks_has_opened` fails without the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix reran the case on three real nodes with the three clients: 33 of 45 ended without the fix, and none of 90 with it. It then varied which nodes had the hook, which node the players used, and the placement. In those five runs none of 225 clients ended, and each could run a task. It did not count the hooks in these runs, or check that the spare sessions expire.

@@ -27,3 +27,7 @@ The schema has no skipped default if that is of another type and the field has `
 ## Test
 
 `crates/api/tests/skipped_defaults.rs` does not compile without the fix. The author of the fix also compiled 77 uses with both derives: each that the derive of `schemars` takes compiles, and runs.
+
+## Attempts to break it
+
+An AI model that had not written the fix compiled and ran 82 uses, 28 of them new, with the derive of `schemars` and with the prelude's. None that the first takes was refused by the second, and the four cases that first showed the bug pass. Apart from defaults and marks, which it did not compare, 59 gave the same schema, and a transparent struct round a socket's address became a named definition. Six compile only with the prelude's derive, and the rest fail with both.

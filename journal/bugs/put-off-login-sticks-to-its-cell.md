@@ -29,3 +29,7 @@ A login that is put off is tried for 2 s in one session, where it had 4 s.
 ## Test
 
 `a_session_whose_login_is_put_off_is_given_up_after_two_seconds_however_often_it_is_tried` and `with_hooks_a_client_is_told_that_the_session_which_it_has_confirmed_is_gone` fail without the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix put off 1,464 logins of the three clients on three real nodes, for up to 9 s each, in three runs, two of them with kills and pauses. All got in, `on_login` committed once for each, and no session that had logged in expired early. With `on_login` outdated on one node and `--placement even`, 100 of 100 connects got in within about 2 s, with two addresses or three. With the default placement and the one working cell on that node, 243 of 300 still failed after 30 s, since resting cells hand every new session to that cell. Nodes and clients of 298533c1 fail there too (84 of 100).

@@ -29,3 +29,7 @@ Nothing that we know of. A want that is dropped wrongly is repeated 100 ms later
 ## Test
 
 `a_want_that_was_repeated_while_its_loan_was_on_its_way_does_not_wait_for_another` failed without the fix. The first seed is kept.
+
+## Attempts to break it
+
+An AI model that had not written the fix had six players read and write four shared objects of 900 KB or 20 KB, on three real nodes with links of 15 MB a second. In four runs of 30 s, two with kills, pauses, a one-way cut and packet loss, all 11,784 tasks committed, with over 7,000 loans. No version was lost, stale or torn, and afterwards every object could be written from every node. With values that were rewritten whole, it counted 1.3 loans for each task, against 1.9 before this round's fixes (one run each).

@@ -23,3 +23,7 @@ The schema has no default for such a field, as with 298533c1, so C# reads null. 
 ## Test
 
 `a_serializer_may_panic_at_the_default_that_it_is_never_given` in `crates/api/tests/skipped_defaults.rs` fails without the fix.
+
+## Attempts to break it
+
+An AI model that had not written the fix rebuilt the game that first showed it: `types` and `check-release --print` exit 0, and print no panic. It also made schemas with a serializer that panics at the skipped default, by `serialize_with`, by `with` and by a handwritten `Serialize`, and none failed. A default function that itself panics still does so, as it does with the derive of `schemars`. It did not start a node of that game, or read the C# that is written.
