@@ -38,6 +38,13 @@ Two of those stay open: [moved-world-takes-an-old-copy](bugs/moved-world-takes-a
 
 So a fix still brings a new bug about every third time. Most were narrower than what they replaced, but the two of the login's new step would have met players in an ordinary rollout.
 
+## After the last fixes
+
+One more AI model repeated the recorded check on 011b373f, which lacks only [one fix of the gateway](bugs/made-then-opened-ends-the-client.md). All 13 runs held, with 2,791,021 tasks and 52 rounds of faults, and the checker saw all 11 planted anomalies.
+That covers 41 promises whole and 45 in part, and a run at the limits' edges added 16. The other 64 were not checked again, among them nearly all of the K promises. [The check from outside](294-the-whole-check-a-third-time.md) has many of those.
+
+It also tried the last five fixes, and found [put-off-login-still-times-out](bugs/put-off-login-still-times-out.md), which 298533c1 has too and which stays open. On an unoptimised build at a load of 400, 18 of 720 heavy logins timed out, and 19 of 596 without the fixes. That was not traced.
+
 ## Tests that changed
 
 Each was read by an AI model that had not written the change.

@@ -50,6 +50,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 - A packed world that spread after a failover never caught up, and cheap tasks commit less under overload. [The cure for the collapse](bugs/collapse-at-full-size.md#what-is-left) may not reach either.
 - A node's id that an old map gives out twice [lost no commit](bugs/number-given-twice.md) when that was staged.
 - A node with `--drop-fields` that has just lost etcd [may hear too late](bugs/drop-fields-left-on.md#a-newer-node-without-etcd) of a newer build.
+- A newcomer never caught up in one seed, in which [heartbeats kept passing an append](bugs/overtaken-appends-are-dropped.md#the-simulators-jitter-did-the-same). By reading, a real link keeps their order.
 - 1,000 real nodes have never run. With mimics on a real etcd, changes of the map [cost no lease](111-suspicions.md#leases-at-1000-nodes).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
 
