@@ -2,10 +2,11 @@
 
 An AI model that had written neither the check nor the runtime ran it on aef51a5a, for the first time since [page 291](291-the-whole-check-again.md).
 
-**Of 263 lines, 211 had ended when this was written. 209 passed, two showed the open bugs that they are marked with, and none failed.**
+**Of 263 lines, 261 passed, two showed the open bugs that they are marked with, and none failed.**
 
-`SEED` was 930000, with ten runs at a time, a release build and the folders on disk. The machine was shared, with a load of 100 to 360 on 32 cores. There were 5.2 million commits.
+`SEED` was 930000, with ten runs at a time, a release build and the folders on disk. The machine was shared, with a load of 56 to 413 on 32 cores. It took 52 minutes, and there were 8.3 million commits.
 The marked lines are 930122 for [memory-goes-back](bugs/memory-goes-back.md), and 930153 for [death-and-reboot](bugs/death-and-reboot.md).
+The lines that had failed for [waits-after-a-wipe](bugs/waits-after-a-wipe.md), and those for which we blamed the machine, passed with their new seeds. That does not show that they cannot fail.
 
 A first start was stopped after a minute, with one line passed and none failed. Its shell had left SIGINT ignored, which would have spared the commands that the check interrupts. The seed stayed the same.
 
