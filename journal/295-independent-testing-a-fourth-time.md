@@ -45,6 +45,16 @@ That covers 41 promises whole and 45 in part, and a run at the limits' edges add
 
 It also tried the last five fixes, and found [put-off-login-still-times-out](bugs/put-off-login-still-times-out.md), which 298533c1 has too and which stays open. On an unoptimised build at a load of 400, 18 of 720 heavy logins timed out, and 19 of 596 without the fixes. That was not traced.
 
+## New seeds
+
+| commit | seeds | failed | why |
+|---|--:|--:|---|
+| 1ef087d0 | 24,859 | 6 | [One disk counted twice](bugs/one-empty-disk-counts-twice.md), two of [repeated wants](bugs/repeated-want-lends-again.md), two put down to [renewals](bugs/renewals-fill-a-cell.md), and [a slow task](bugs/resume-restarts-a-slow-task.md) |
+| a7f92740 | 6,582 | 1 | Renewals |
+| a7c2b734, with the last fix | 15,883 | 1 | [The simulator's jitter](bugs/overtaken-appends-are-dropped.md#the-simulators-jitter-did-the-same), by reading |
+
+None lost data or gave a wrong answer. So 100,000 new seeds have not passed.
+
 ## Tests that changed
 
 Each was read by an AI model that had not written the change.

@@ -162,7 +162,6 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [292](292-independent-testing-a-third-time.md) Independent testing a third time
 - [293](293-changed-tests-checked.md) The tests that changed after ffc20696, checked
 - [294](294-the-whole-check-a-third-time.md) The whole check from outside, a third time
-- [294](294-the-whole-check-a-third-time.md) The whole check from outside, a third time
 - [295](295-independent-testing-a-fourth-time.md) Independent testing a fourth time
 
 ## Speed
