@@ -9,6 +9,8 @@ WORKDIR /source
 COPY . .
 # A sum that wraps round is free gold. A game that was built without this refuses every command, even --version.
 ENV CARGO_PROFILE_RELEASE_OVERFLOW_CHECKS=true
+# The optimisation of this repository's `ship` profile, which a game's own workspace need not have.
+ENV CARGO_PROFILE_RELEASE_LTO=thin
 RUN cargo build --release --locked --package "$GAME" --bin "$GAME" \
     && mv "target/release/$GAME" /game \
     && /game --version \
