@@ -9,29 +9,34 @@
 //! | [`objects`]   | the values: owned, borrowed and copied                            |
 //! | [`peers`]     | all that is sent: letters, resends, and who is answering          |
 //! | [`placement`] | every guess. It cannot write to the log                           |
-//! | [`lending`]   | who wants which object, and when to lend, recall or return it     |
-//! | [`tasks`]     | jobs, pins, admission, sessions, timers, and the game's handlers  |
+//! | [`rights`]    | who wants which object, and when to lend, recall or return it     |
+//! | [`scheduler`] | jobs: [`gate`] admits them, [`route`] finds their objects, and [`run`] or [`batch`] runs their handlers |
 //! | [`watch`]     | what watchers are shown                                           |
 //! | [`reshape`]   | slots and cells that come and go                                  |
 //! | [`operate`]   | operators' questions and orders                                   |
 //!
 //! This file and [`inbox`] hand each input to the rooms that it concerns.
 
+mod batch;
 mod clock_jumps;
 mod commit;
 mod context;
+mod gate;
 mod inbox;
-mod lending;
 mod objects;
 pub(crate) mod operate;
 mod peers;
 mod placement;
 mod reshape;
+mod rights;
+mod route;
+mod run;
+#[cfg(test)]
+mod scenes;
+mod scheduler;
 mod stopwatch;
-mod tasks;
 #[cfg(test)]
 mod testing;
-mod unread;
 mod watch;
 
 use std::ops::Range;
@@ -43,16 +48,17 @@ use unzoned_api::host::Logic;
 
 use self::commit::{Draft, GroupCommit, MAX_UNCOMMITTED_BYTES};
 pub(crate) use self::context::Context;
+use self::gate::MAX_DELAY;
+use self::gate::unread::{READS_MAIL_FOR, Unread};
 use self::inbox::Inbox;
-use self::lending::{Broker, Demands, Upkeep};
 use self::objects::Objects;
 use self::operate::{Inspector, orders};
 use self::peers::Peers;
 use self::placement::Placement;
 use self::reshape::{Mover, parting};
+use self::rights::{Broker, Demands, Upkeep};
+use self::scheduler::{Dispatch, Scheduler};
 pub(crate) use self::stopwatch::Stopwatch;
-use self::tasks::{Dispatch, MAX_DELAY, Scheduler};
-use self::unread::{READS_MAIL_FOR, Unread};
 use self::watch::Publisher;
 use crate::disk::{Damaged, Stored};
 use crate::packet::{Body, Input, LeaderNews, Packet};

@@ -6,8 +6,8 @@ use unzoned_api::host::Access;
 
 use crate::finding::{Finding, Standing};
 use crate::leader::Context;
-use crate::leader::lending::Demands;
 use crate::leader::objects::Objects;
+use crate::leader::rights::Demands;
 use crate::state::books::Tenure;
 
 /// How many questions may wait for the disk or for room in the log.

@@ -6,8 +6,10 @@ use unzoned_api::host::{TIMER_KIND, Timer, Value};
 
 use crate::leader::Context;
 use crate::leader::commit::{Draft, MAX_UNCOMMITTED_BYTES};
-use crate::leader::tasks::MAX_DELAY;
-use crate::leader::tasks::{SHEET_KIND, WORLD, ring_of_session};
+use crate::leader::gate::MAX_DELAY;
+use crate::leader::run::alarms::WORLD;
+use crate::leader::run::presence::ring_of_session;
+use crate::leader::run::ringer::SHEET_KIND;
 use crate::query::{Order, Reply, Step};
 use crate::request::SESSION_KIND;
 use crate::state::books::{Alarm, Note, Op, Ring, Tenure};

@@ -1,0 +1,246 @@
+//! One cell under a storm of three times what its hot object can take. Only handlers take time.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use unzoned_api::Key;
+use unzoned_api::host::{Access, Call, Effects, Host, Logic, Patience, Rejection, Value};
+
+use crate::leader::placement::Placement;
+use crate::leader::scheduler::Dispatch;
+use crate::leader::scheduler::Scheduler;
+use crate::leader::testing::{A, B, Bench};
+use crate::packet::Body;
+use crate::request::{Connection, Header, Identity, Outcome, Requests, TaskRef};
+use crate::state::session::Session;
+use crate::wire::errand::{Errand, Need};
+use crate::wire::mail::{Location, Mail, Visit};
+use crate::{Event, GatewayId, NodeId, Time};
+
+const GATEWAY: GatewayId = GatewayId { node: NodeId(1), shard: 0 };
+const HOT: &str = "counter/~0.hot";
+const FAR: &str = "counter/~2000.hot";
+
+thread_local! {
+    static CLOCK: Cell<Time> = const { Cell::new(Time(10_000_000)) };
+}
+
+/// A task writes the object that its arguments spell. That takes a millisecond if it is the hot one.
+struct Game {
+    shows_references: bool,
+}
+
+fn key_in(args: &[u8]) -> Key {
+    str::from_utf8(args).unwrap().into()
+}
+
+impl Logic for Game {
+    fn run(&self, call: &Call<'_>, host: &mut dyn Host) -> Result<Effects, Rejection> {
+        let key = key_in(call.args);
+        host.get(&key, Access::Write).map_err(|_| Rejection::new("missing", ""))?;
+        CLOCK.set(CLOCK.get() + Duration::from_micros(if key.as_str() == HOT { 1000 } else { 10 }));
+        Ok(Effects {
+            writes: vec![(key, Some(Value::new("hit".into())))],
+            reply: "".into(),
+            alarms: Vec::new(),
+        })
+    }
+
+    fn references(&self, _: &str, _: &[u8]) -> Vec<Key> {
+        Vec::new()
+    }
+
+    fn peek_references(&self, _: &str, args: &[u8], keys: &mut Vec<Key>) -> bool {
+        keys.extend(self.shows_references.then(|| key_in(args)));
+        self.shows_references
+    }
+
+    fn has_task(&self, _: &str) -> bool {
+        true
+    }
+
+    fn patience(&self) -> Option<Patience> {
+        None
+    }
+}
+
+struct Stage {
+    bench: Bench,
+    jobs: Scheduler,
+    placement: Placement,
+    swept_at: Time,
+}
+
+impl Stage {
+    fn new(game: Game, players: u64) -> Stage {
+        let mut bench = Bench::new(A);
+        let Bench { cx, objects, .. } = &mut bench;
+        cx.work_clock = || CLOCK.get();
+        cx.stopwatch = crate::leader::Stopwatch::new(cx.work_clock);
+        objects.write(cx.now.time, HOT.into(), Some(Value::new("new".into())));
+        for number in 0..players {
+            let identity = Identity { account: "7".into(), operator: false };
+            let session = Session::new(identity, Connection { gateway: GATEWAY, number }, 0, 1).to_value();
+            objects.write(cx.now.time, format!("$s/~0.{number}")[..].into(), Some(session));
+            objects.write(
+                cx.now.time,
+                format!("counter/~0.{number}")[..].into(),
+                Some(Value::new("new".into())),
+            );
+        }
+        let jobs = Scheduler::new(cx, &objects.draft, Arc::new(game), 1);
+        Stage { bench, jobs, placement: Placement::default(), swept_at: CLOCK.get() }
+    }
+
+    fn with(&mut self, act: impl FnOnce(&mut Dispatch)) {
+        let Stage { bench: Bench { cx, objects, peers }, jobs, placement, .. } = self;
+        act(&mut Dispatch { cx, objects, peers, placement, broker: &mut Default::default(), jobs });
+    }
+
+    fn send(&mut self, connection: u64, seq: u64, name: &str, key: &str) {
+        let (mut requests, session) = (Requests::new(GATEWAY), &format!("$s/~0.{connection}"));
+        let born_us = self.bench.cx.now.wall_us - 1000 + seq;
+        let header = Header { connection, ticket: 1, born_us, session, epoch: 1, ack: 0 };
+        requests.push_tasks(header, [TaskRef { seq, name, args: key.as_bytes(), id: None }]);
+        self.with(|dispatch| dispatch.handle_requests(requests));
+    }
+
+    /// Works for a slice of time, and returns each answer with its player.
+    fn work(&mut self) -> Vec<(u64, Outcome)> {
+        if CLOCK.get() - self.swept_at >= Duration::from_millis(25) {
+            self.swept_at = CLOCK.get();
+            self.with(|dispatch| dispatch.sweep());
+        }
+        self.with(|dispatch| dispatch.work());
+        CLOCK.set(CLOCK.get() + Duration::from_micros(10));
+        self.bench.cx.now.time = CLOCK.get();
+        self.bench.commit();
+        self.bench.peers.send(&mut self.bench.cx, Default::default(), Default::default());
+        let responses = self.bench.cx.output.packets.drain(..).flat_map(|packet| match packet.body {
+            Body::Gateway { responses, .. } => responses.owned().collect(),
+            _ => Vec::new(),
+        });
+        responses.map(|response| (response.connection, response.outcome)).collect()
+    }
+}
+
+/// For two seconds, 600 players hit the hot object 3,000 times a second, and 100 others send a task of this name 1,000 times.
+/// Checks those from `from_ms` on.
+#[track_caller]
+fn check_storm(game: Game, bystanders_task: &str, from_ms: u64) {
+    let (mut stage, began) = (Stage::new(game, 700), CLOCK.get());
+    let (mut next, mut finished, mut sent_at) = (vec![1; 700], vec![0; 700], BTreeMap::new());
+    let (mut hits, mut longest) = (0, 0);
+    for ms in 0..2000 {
+        for player in [3 * ms % 600, (3 * ms + 1) % 600, (3 * ms + 2) % 600, 600 + ms % 100] {
+            let seq = next[player as usize];
+            match player < 600 {
+                true => stage.send(player, seq, "hit", HOT),
+                false => stage.send(player, seq, bystanders_task, &format!("counter/~0.{player}")),
+            }
+            sent_at.insert((player, seq), ms);
+            next[player as usize] += 1;
+        }
+        while CLOCK.get() - began <= Duration::from_millis(ms) {
+            for (player, outcome) in stage.work() {
+                let (Outcome::Finished { seq, .. } | Outcome::Busy { seq }) = outcome else {
+                    panic!("{outcome:?}")
+                };
+                let (at, is_checked) = (player as usize, player >= 600 && sent_at[&(player, seq)] >= from_ms);
+                if let Outcome::Busy { .. } = outcome {
+                    assert!(!is_checked, "a bystander was refused at {ms} ms");
+                    next[at] = next[at].min(seq).max(finished[at] + 1);
+                    continue;
+                }
+                assert!(seq <= finished[at] + 1, "task {seq} of player {player} has overtaken another");
+                hits += u64::from(player < 600 && seq > finished[at]);
+                finished[at] = finished[at].max(seq);
+                longest = longest.max(if is_checked { ms - sent_at[&(player, seq)] } else { 0 });
+            }
+        }
+    }
+    assert!((1..=30).contains(&longest), "a bystander waited {longest} ms");
+    assert!(hits > 1900, "only {hits} hits were made");
+}
+
+#[test]
+fn a_storm_on_an_object_that_its_tasks_name_holds_up_nobody_else() {
+    check_storm(Game { shows_references: true }, "hit", 0);
+}
+
+#[test]
+fn a_storm_of_tasks_that_always_write_one_object_holds_up_nobody_else() {
+    check_storm(Game { shows_references: false }, "sail", 0);
+}
+
+#[test]
+fn a_storm_on_an_object_that_only_handlers_can_find_holds_up_nobody_else_once_each_of_its_players_has_been_seen()
+ {
+    check_storm(Game { shows_references: false }, "hit", 1500);
+}
+
+#[test]
+fn an_object_whose_tasks_are_few_and_slow_is_hot_to_other_cells_too() {
+    let mut stage = Stage::new(Game { shows_references: true }, 100);
+    for player in 0..100 {
+        stage.send(player, 1, "hit", HOT);
+        stage.work();
+        CLOCK.set(CLOCK.get() + Duration::from_millis(7));
+    }
+    let weight = stage.bench.objects.weight(CLOCK.get(), &HOT.into());
+    assert!(weight >= crate::leader::objects::heat::HOT, "it weighs {weight}");
+}
+
+#[test]
+fn a_storm_of_visitors_has_no_bystander_refused() {
+    let (mut stage, began) = (Stage::new(Game { shows_references: true }, 2000), CLOCK.get());
+    let mut finished = [0, 0];
+    for ms in 0..500 {
+        for number in 3 * ms..3 * ms + 3 {
+            let session = Key::from(&*format!("$s/~0.{number}"));
+            let needs = vec![Need::sure(&session, Access::Write), Need::sure(&HOT.into(), Access::Write)];
+            let (mut requests, born_us) = (Requests::new(GATEWAY), number);
+            let header = Header {
+                connection: number,
+                ticket: 1,
+                born_us,
+                session: session.as_str(),
+                epoch: 1,
+                ack: 0,
+            };
+            requests.push_tasks(header, [TaskRef { seq: 1, name: "hit", args: HOT.as_bytes(), id: None }]);
+            let errand = Errand::Request(requests.owned().next().unwrap());
+            let ((minted, path, retries, loans), drawn_by) = (Default::default(), (HOT.into(), 100.0));
+            let visit = Visit { errand, born_us, needs, travels: 1, minted, path, retries, drawn_by, loans };
+            stage.with(|dispatch| dispatch.handle_visit(B, visit));
+        }
+        stage.send(1500 + ms, 1, "hit", &format!("counter/~0.{}", 1500 + ms));
+        while CLOCK.get() - began <= Duration::from_millis(ms) {
+            for (player, outcome) in stage.work() {
+                let has_finished = matches!(outcome, Outcome::Finished { .. });
+                assert!(has_finished || player < 1500, "a bystander was refused at {ms} ms");
+                finished[usize::from(player >= 1500)] += u64::from(has_finished);
+            }
+        }
+    }
+    assert!(finished.iter().all(|&count| count > 400), "{finished:?} visitors and bystanders were served");
+}
+
+#[test]
+fn only_a_windowful_of_tasks_sets_out_for_another_cells_hot_object_and_the_rest_hold_nothing() {
+    let mut stage = Stage::new(Game { shows_references: true }, 200);
+    let mut host = Bench::new(B);
+    host.peers.send_receipt(A);
+    let mail: Mail = host.sent().remove(0).1;
+    stage.bench.peers.note_mail(CLOCK.get(), &mail);
+    stage.placement.locations.note(FAR.into(), Location { owner: B, weight: 1000.0, read_mostly: false });
+    (0..200).for_each(|player| stage.send(player, 1, "hit", FAR));
+    assert_eq!(stage.work(), []);
+    assert_eq!((stage.bench.cx.counters.get(Event::TasksTravelled), stage.jobs.waiting.len()), (32, 0));
+
+    stage.bench.pass(300);
+    stage.with(|dispatch| dispatch.sweep());
+    assert_eq!(stage.work(), Vec::from_iter((32..200).map(|player| (player, Outcome::Busy { seq: 1 }))));
+}

@@ -1,0 +1,102 @@
+//! Whether a cell has room for more work.
+
+use std::time::Duration;
+
+use unzoned_api::host::Access;
+
+use super::{MAX_ARRIVED_BYTES, MAX_DELAY, STALE_AFTER};
+use crate::Time;
+use crate::leader::Context;
+use crate::leader::commit::Draft;
+use crate::leader::route::job::Job;
+use crate::leader::scheduler::Scheduler;
+use crate::wire::errand::{Errand, Need};
+
+/// But only after this many slices in a row have run out. Otherwise the queue is cheap and the thread was
+/// merely kept waiting, and to refuse a job would cost about as much as to finish it.
+const FULL_SLICES: u8 = 4;
+/// So few ready jobs are no queue, however long they wait: the cell's handlers are merely slow.
+const SHORT_QUEUE: usize = 8;
+
+impl Scheduler {
+    /// Whether new work is being refused.
+    pub fn is_congested(&self, cx: &Context, draft: &Draft) -> bool {
+        self.is_fuller_than(cx, draft, cx.config.max_waiting)
+    }
+
+    pub fn refuses(&self, cx: &Context, draft: &Draft, errand: &Errand) -> bool {
+        self.is_fuller_than(cx, draft, places_for(cx, errand))
+    }
+
+    /// How long the next job has been waiting for the thread.
+    pub fn delay(&self, cx: &Context) -> Duration {
+        let ready_since = self
+            .fresh
+            .front()
+            .map(|job| job.turn.since)
+            .into_iter()
+            .chain(self.waiting.woken_since())
+            .chain(self.arrivals.since());
+        cx.inbox_delay + (cx.now.time - ready_since.min().unwrap_or(cx.now.time))
+    }
+
+    pub fn is_fuller_than(&self, cx: &Context, draft: &Draft, places: usize) -> bool {
+        self.delay(cx) > MAX_DELAY && self.has_queue()
+            || self.active() >= places
+            || self.arrivals.bytes() >= MAX_ARRIVED_BYTES
+            || draft.is_too_far_ahead()
+            || cx.is_ahead_of_disk
+    }
+
+    /// Whether so many visitors wait here that more would only tie up their objects.
+    pub fn is_overrun(&self) -> bool {
+        self.admission.is_overrun(&self.waiting)
+    }
+
+    /// Whether the cell can take on work of its own, even if it refuses that of players.
+    pub fn has_room(&self, cx: &Context) -> bool {
+        self.active() < 2 * cx.config.max_waiting && !cx.is_ahead_of_disk
+    }
+
+    /// Whether more work of the cell's own would keep no player waiting.
+    pub fn has_time_to_spare(&self, cx: &Context, draft: &Draft) -> bool {
+        self.admission.len() == 0 && !self.is_congested(cx, draft)
+    }
+
+    pub fn has_queue(&self) -> bool {
+        self.fresh.len() + self.waiting.woken() + self.arrivals.count(SHORT_QUEUE) >= SHORT_QUEUE
+    }
+
+    pub fn is_stale(&self, now: Time, job: &Job, ready_since: Time) -> bool {
+        self.is_too_late(now, ready_since) && matches!(job.errand, Errand::Request(_))
+    }
+
+    /// Whether it is a player's, and has gathered a hot object whose tasks keep the cell behind. Such jobs go before all
+    /// arrivals, and are in no crowd. So they are refused well before everybody would be.
+    pub fn holds_up_others(&self, cx: &Context, job: &Job) -> bool {
+        let spots = &self.runner.hot_spots;
+        let is_hot = |need: &Need| need.access == Access::Write && spots.keys().any(|key| *key == need.key);
+        self.full_slices >= FULL_SLICES
+            && job.needs.iter().any(is_hot)
+            && job.errand.next_task().is_some()
+            && self.delay(cx) > MAX_DELAY / 2
+            && (self.has_queue() || self.arrivals.since().is_some())
+            && spots.are_to_blame()
+    }
+
+    pub fn is_too_late(&self, now: Time, ready_since: Time) -> bool {
+        now - ready_since > STALE_AFTER && self.full_slices >= FULL_SLICES && self.has_queue()
+    }
+
+    pub fn active(&self) -> usize {
+        self.fresh.len() + self.visitors.len() + self.reads.len() + self.admission.len() + self.waiting.len()
+            - self.waiting.stalled()
+            - self.waiting.behind()
+            - self.waiting.own_in_line()
+    }
+}
+
+/// One more place is kept for other work than watches, which keep asking to be renewed, and could take every one.
+pub(super) fn places_for(cx: &Context, errand: &Errand) -> usize {
+    cx.config.max_waiting + usize::from(!errand.is_watch())
+}

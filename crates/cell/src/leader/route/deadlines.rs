@@ -1,0 +1,83 @@
+//! Finds the jobs that have waited too long.
+
+use super::job::{Job, Phase};
+use crate::leader::gate::admission::awaited;
+use crate::leader::scheduler::Dispatch;
+use crate::leader::scheduler::Scheduler;
+use crate::wire::errand::{Errand, Need};
+use crate::{CellId, Event};
+
+/// As a multiple of [`Config::max_waiting`](crate::Config): how many jobs may wait on silent cells.
+const STALLED_SHARE: usize = 4;
+
+impl Dispatch<'_> {
+    /// Deals with the jobs that have waited too long.
+    pub fn sweep(&mut self) {
+        let (now, deadline) = (self.cx.now.time, self.cx.config.task_deadline);
+        let is_late = |job: &Job| {
+            now - job.turn.since >= deadline * if job.turn.phase == Phase::Expired { 2 } else { 1 }
+        };
+        let overdue = self.jobs.waiting.iter().filter(|(_, job)| {
+            job.turn.is_out_of_patience(now) || job.turn.is_left_behind(now) || is_late(job)
+        });
+        let overdue = Vec::from_iter(overdue.map(|(id, job)| (id, self.jobs.waiting.is_in_line(id, job))));
+        let chore = self.cx.stopwatch.started();
+        for (id, is_in_line) in overdue.into_iter().take_while(|_| !chore.is_up_for_chore()) {
+            let mut job = self.unpark(id);
+            if job.turn.phase == Phase::Behind {
+                self.refuse(&job.errand);
+            } else if is_in_line && matches!(job.errand, Errand::Request(_)) {
+                // Nothing is out of reach. The object merely has more users than time.
+                self.cx.counters.count(Event::CrowdsRefused);
+                self.refuse(&job.errand);
+            } else if is_in_line {
+                job.turn.renew(now);
+                self.park_awake(job);
+            } else if !is_late(&job)
+                && self.jobs.waiting.stalled() < STALLED_SHARE * self.cx.config.max_waiting
+            {
+                self.cx.counters.count(Event::TasksStalled);
+                job.turn.stall();
+                job.needs.retain(|need| need.sure);
+                self.park_awake(job);
+            } else if is_late(&job) && job.turn.blame_handler(now) {
+                job.needs.clear();
+                self.park_awake(job);
+            } else if self.waits_for_mail_to_be_read(&job) {
+                self.refuse(&job.errand);
+            } else {
+                self.give_up(job);
+            }
+        }
+        let Scheduler { waiting, admission, .. } = self.jobs;
+        let unanswered = waiting.iter().filter(|(_, job)| job.turn.is_read_overdue(now));
+        Vec::from_iter(unanswered.map(|(id, _)| id)).into_iter().for_each(|id| waiting.wake(now, id));
+        if self.peers.any_silent() {
+            let reach = self.placement.reach(now, self.objects, self.peers);
+            let is_lost = |need: &Need| reach.is_lost(&need.key, need.access);
+            let hopeless = waiting.iter().filter(|(_, job)| job.needs.iter().any(is_lost));
+            Vec::from_iter(hopeless.map(|(id, _)| id)).into_iter().for_each(|id| waiting.wake(now, id));
+        }
+        admission.sweep(self.cx, self.objects, self.peers, self.placement, waiting);
+        while let Some(job) = self.jobs.admission.pop_stale(now) {
+            self.refuse(&job.errand);
+        }
+        for job in self.jobs.departures.sweep(now, self.objects, self.peers) {
+            self.cx.counters.count(Event::CrowdsRefused);
+            self.refuse(&job.errand);
+        }
+        self.jobs.runner.hot_spots.sweep();
+        for key in self.jobs.runner.hot_spots.keys() {
+            self.objects.heat_mut(key).into_iter().for_each(|heat| heat.note_hot(now));
+        }
+        self.broker.immovable = self.jobs.runner.hot_spots.heaviest().cloned();
+        self.broker.sweep(now, self.objects, self.peers, &self.jobs.waiting);
+    }
+
+    /// Then its objects are not out of reach, however late they are.
+    pub fn waits_for_mail_to_be_read(&self, job: &Job) -> bool {
+        let is_behind = |&cell: &CellId| self.peers.lags.was_behind_of_late(cell);
+        is_behind(&self.objects.here())
+            || awaited(self.cx.now.time, self.objects, self.placement, job, is_behind).is_some()
+    }
+}

@@ -1,0 +1,20 @@
+//! A job's way through a cell.
+//!
+//! ```text
+//!   admitted ──> attempt ──> done
+//!                 │   ^
+//!      misses an  │   │ has all that it needs
+//!         object  v   │
+//!                waiting ──> travels to a cell with more of its weight
+//!                 │   ^
+//!   patience ends v   │ the missing objects come
+//!                stalled ──> deadline: rejected as `unavailable`, as it is at once if it needs a silent cell
+//! ```
+
+mod deadlines;
+pub(super) mod itineraries;
+pub(super) mod job;
+mod moves;
+mod remote;
+mod travel;
+pub(super) mod waiting;

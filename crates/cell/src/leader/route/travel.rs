@@ -1,0 +1,89 @@
+//! A job's departure for another cell.
+
+use smallvec::SmallVec;
+use unzoned_api::Key;
+use unzoned_api::host::Access;
+
+use super::job::Job;
+use crate::leader::objects::heat::{HEAVY, HOT};
+use crate::leader::placement::Lending;
+use crate::leader::rights::{Demands, Tending};
+use crate::leader::run::attempt::is_unclaimed;
+use crate::leader::scheduler::Dispatch;
+use crate::request::Task;
+use crate::state::session::Session;
+use crate::wire::errand::Need;
+use crate::wire::mail::{Hint, Unnumbered, Visit};
+use crate::{CellId, Event};
+
+impl Dispatch<'_> {
+    /// Gives a new job its needs without an attempt, if its [itinerary](crate::leader::route::itineraries) is known.
+    #[inline]
+    pub fn knows_the_way(&mut self, Job { errand, needs, turn, .. }: &mut Job) -> bool {
+        let Dispatch { cx, objects, placement, jobs, .. } = self;
+        let (Some(task), Some(anchor)) = (errand.next_task(), errand.anchor()) else { return false };
+        let is_hot = |key: &Key| {
+            objects.get(key, Access::Read).is_none()
+                && placement.locations.locate(cx.now.time, objects, key).weight >= HOT
+        };
+        let caller = || {
+            let session = Session::from_value(objects.get(anchor, Access::Write)?.as_ref()?)?;
+            (session.next == task.seq && !session.identity.operator).then_some(session.identity.account)
+        };
+        let Some(guessed) = jobs.itineraries.guess(&*jobs.runner.logic, task, is_hot, caller) else {
+            return false;
+        };
+        *needs = guessed;
+        needs.insert(0, Need::sure(anchor, Access::Write));
+        turn.start(cx.now.time, task.seq);
+        true
+    }
+}
+
+/// Sends a job to another cell, with those of its objects that are light and free.
+pub(crate) fn travel(here: &mut Tending<impl Demands>, mut job: Job, to: CellId, drawn_by: (Key, f32)) {
+    let now = here.cx.now.time;
+    here.cx.counters.count(Event::TasksTravelled);
+    // The names that it has been given are this cell's, so elsewhere it needs loans of them.
+    for key in &job.turn.luck.minted {
+        if is_unclaimed(here.objects.draft.books(), key) && job.needs.iter().all(|need| need.key != *key) {
+            here.objects.note_absent(now, key);
+            job.needs.push(Need { sure: false, ..Need::sure(key, Access::Write) });
+        }
+    }
+    let anchor = job.errand.anchor().expect("only a job with an anchor travels");
+    let is_heading_home = job.needs.iter().any(|need| need.own && need.key == drawn_by.0);
+    let vote = (to, if is_heading_home { 1.0 } else { drawn_by.1 });
+    let moves = here.placement.handle_departure(now, here.objects.usage(), here.peers, anchor, vote);
+    here.cx.counters.add(Event::HouseholdsMoved, moves.into());
+    let player = job.needs.iter().find(|need| need.own && moves).map(|need| need.key.name());
+    let mut belongings = player.map_or(Vec::new(), |it| here.placement.belongings(now, here.objects, it));
+    // A hot object's trail is there already.
+    let expects_more = |task: &Task| here.placement.prefetch.expects_more(&task.name, &job.needs);
+    if drawn_by.1 < HOT && job.errand.next_task().is_some_and(expects_more) {
+        here.peers.hint(to, Hint::Announce { key: drawn_by.0.clone(), age: job.age });
+    }
+    let mut luggage = SmallVec::<[_; 4]>::new();
+    for Need { key, access, .. } in &job.needs {
+        let is_free = here.objects.can_lend(key)
+            && (key == anchor
+                || here.objects.draft.cargo().has_room(to, here.objects.size(key).unwrap_or(0)))
+            && !here.broker.is_wanted(key)
+            && here.placement.holds(now, key).is_none()
+            && here.demands.demand(key).is_none_or(|demand| job.age < demand.oldest);
+        let Some(heat) = here.objects.heat_mut(key).filter(|_| is_free) else { continue };
+        let is_light = heat.weight(now) < HEAVY.max(drawn_by.1 / 4.0) || key.is_internal();
+        if is_light && (*access == Access::Write || !heat.is_read_mostly()) {
+            heat.note_uses(now, *access, 1);
+            let stays = belongings.extract_if(.., |own| own == key).count() > 0 || moves && key == anchor;
+            luggage.push((key, if stays { Lending::Gift } else { Lending::Carried }));
+        }
+    }
+    let loans = here.lend_along(luggage, to);
+    here.placement.send_away(belongings, to);
+    let Job { errand, age, needs, turn, path, .. } = job;
+    let (travels, minted, retries) = (turn.travels + 1, turn.luck.minted, turn.story.retries);
+    let visit =
+        Visit { errand, born_us: age.born_us, needs, travels, minted, retries, path, drawn_by, loans };
+    here.objects.draft.send(to, Unnumbered::Visit(Box::new(visit)));
+}

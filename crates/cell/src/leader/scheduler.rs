@@ -1,0 +1,230 @@
+//! The jobs in a leader's hands, and which of them has the thread next.
+
+use super::gate::logins::Logins;
+use super::gate::standby::Standby;
+use super::objects::Objects;
+use super::peers::Peers;
+use super::placement::Placement;
+use super::rights::{Broker, Tending};
+use super::route::itineraries::Itineraries;
+use crate::wire::errand::Age;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use rand::Rng;
+use unzoned_api::host::Logic;
+
+use super::Context;
+use super::commit::Draft;
+use crate::Time;
+use crate::leader::batch::Parallel;
+use crate::leader::gate::admission::Admission;
+use crate::leader::gate::arrivals::Arrivals;
+use crate::leader::gate::crowds::{Crowds, Departures};
+use crate::leader::route::job::Job;
+use crate::leader::route::waiting::Waiting;
+use crate::leader::run::ringer::Ringer;
+use crate::leader::run::runner::Runner;
+use crate::wire::errand::Errand;
+use crate::wire::mail::Read;
+
+/// How many jobs are looked at before the replica attends to its other duties.
+const JOBS_AT_A_TIME: usize = 256;
+
+/// The jobs in a leader's hands. [`Dispatch`] moves them on.
+pub(crate) struct Scheduler {
+    pub waiting: Waiting,
+    pub runner: Runner,
+    pub ringer: Ringer,
+    pub arrivals: Arrivals,
+    pub crowds: Crowds,
+    pub departures: Departures,
+    /// Those that came later wait for the next period, to make one batch.
+    pub arrivals_due: Time,
+    pub next_batch: Time,
+    pub parallel: Parallel,
+    pub logins: Logins,
+    pub itineraries: Itineraries,
+    /// Jobs that have not come straight from a gateway and have yet to be tried, or are back for another turn.
+    pub fresh: VecDeque<Box<Job>>,
+    /// Have just come, with their loans. Most run at once, and never need to pin them.
+    pub visitors: VecDeque<Box<Job>>,
+    /// Other cells' tasks that only read.
+    pub reads: VecDeque<Read>,
+    pub admission: Admission,
+    pub standby: Standby,
+    /// How many slices in a row have run out.
+    pub full_slices: u8,
+}
+
+impl Scheduler {
+    /// Call it before anything is logged.
+    pub fn new(cx: &Context, draft: &Draft, logic: Arc<dyn Logic>, seed: u64) -> Scheduler {
+        logic.enter_world(draft.start());
+        Scheduler {
+            waiting: Waiting::default(),
+            runner: Runner::new(logic, cx.layout.mark() + draft.index() - 1, seed),
+            ringer: Ringer::new(draft),
+            arrivals: Arrivals::default(),
+            crowds: Crowds::default(),
+            departures: Departures::new(&cx.config),
+            arrivals_due: Time(u64::MAX),
+            next_batch: Time(0),
+            parallel: Parallel::default(),
+            logins: Default::default(),
+            itineraries: Default::default(),
+            fresh: VecDeque::new(),
+            visitors: VecDeque::new(),
+            reads: VecDeque::new(),
+            admission: Admission::new(&cx.config),
+            standby: Default::default(),
+            full_slices: 0,
+        }
+    }
+
+    /// Call it when the cell may have heard of another's recovery.
+    pub fn enter_world(&self, draft: &Draft) {
+        self.runner.logic.enter_world(draft.start());
+    }
+
+    pub fn rng(&mut self) -> &mut impl Rng {
+        &mut self.runner.rng
+    }
+
+    pub fn has_work(&self, draft: &Draft) -> bool {
+        let is_ready = !self.fresh.is_empty()
+            || self.arrivals.since().is_some_and(|since| since <= self.arrivals_due)
+            || !self.reads.is_empty()
+            || !self.parallel.boarding.is_empty()
+            || !self.crowds.is_empty()
+            || self.departures.has_due()
+            || self.admission.len() > 0 && self.admission.is_open(&self.waiting)
+            || self.waiting.woken_since().is_some();
+        is_ready && !draft.is_too_far_ahead()
+    }
+
+    /// A busy leader starts requests once in each period. They would wait for its entry anyway.
+    pub fn pace_arrivals(&mut self, cx: &Context, tasks_per_s: f32, next_period: Time) {
+        if cx.now.time >= self.next_batch {
+            let waits = next_period > cx.now.time && self.parallel.is_worth_waiting_for(cx, tasks_per_s);
+            (self.arrivals_due, self.next_batch) =
+                (if waits { cx.now.time } else { Time(u64::MAX) }, next_period);
+        }
+    }
+
+    pub fn next_batch(&self) -> Option<Time> {
+        self.arrivals.since().filter(|&since| since > self.arrivals_due).map(|_| self.next_batch)
+    }
+
+    /// When the next alarm should ring, if there is time for it.
+    pub fn next_alarm(&self, cx: &Context, draft: &Draft) -> Option<Time> {
+        self.ringer.wake_at(cx.now).filter(|_| self.has_room(cx) && self.has_time_to_spare(cx, draft))
+    }
+
+    pub fn timers_late_ms(&self) -> u64 {
+        self.ringer.late_ms
+    }
+
+    /// Whether a request from a gateway has been ready for at least as long as any job.
+    #[inline]
+    fn is_an_arrival_next(&self) -> bool {
+        self.arrivals.since().is_some_and(|since| {
+            since <= self.arrivals_due && self.fresh.front().is_none_or(|job| since <= job.turn.since)
+        })
+    }
+}
+
+/// The scheduler at work.
+pub(crate) struct Dispatch<'a> {
+    pub cx: &'a mut Context,
+    pub objects: &'a mut Objects,
+    pub peers: &'a mut Peers,
+    pub placement: &'a mut Placement,
+    pub broker: &'a mut Broker,
+    pub jobs: &'a mut Scheduler,
+}
+
+impl Dispatch<'_> {
+    /// Works through some jobs. Those that have waited go first.
+    pub fn work(&mut self) {
+        let now = self.cx.now.time;
+        self.refuse_the_stale();
+        self.attend_to_crowds();
+        self.cx.stopwatch.start();
+        for _ in 0..JOBS_AT_A_TIME {
+            let Some(login) = self.jobs.logins.pop(now, !self.placement.newcomers.is_behind()) else { break };
+            let born_us = login.born_us;
+            self.attempt(Box::new(self.job(Errand::Request(login), born_us)));
+        }
+        for done in 0..JOBS_AT_A_TIME {
+            let stopwatch = &self.cx.stopwatch;
+            if self.objects.draft.is_too_far_ahead()
+                || done > 0 && stopwatch.is_up() && (self.jobs.visitors.is_empty() || stopwatch.is_long_up())
+            {
+                break;
+            } else if let Some(job) = self.jobs.departures.pop() {
+                self.wait(job);
+            } else if let Some((since, id)) = self.jobs.waiting.poll_woken() {
+                if self.boards(id) {
+                    continue;
+                }
+                let job = self.unpark(id);
+                match self.jobs.is_stale(now, &job, since) {
+                    true => self.refuse(&job.errand),
+                    false => self.review(job),
+                }
+            } else if let Some(job) = self.jobs.visitors.pop_front() {
+                self.review(job);
+            } else if let Some(read) = self.jobs.reads.pop_front() {
+                self.serve_read(read);
+            } else if self.jobs.admission.is_open(&self.jobs.waiting)
+                && let Some(mut job) = self.jobs.admission.pop()
+            {
+                job.turn.start_over(now);
+                self.start(job);
+            } else if self.jobs.is_an_arrival_next() {
+                if self.jobs.arrivals.has_decoded() || !self.run_in_parallel() {
+                    self.start_arrival();
+                }
+            } else if let Some(job) = self.jobs.fresh.pop_front() {
+                self.start(job);
+            } else if !self.jobs.parallel.boarding.is_empty() {
+                self.run_in_parallel();
+            } else {
+                break;
+            }
+            self.objects.draft.seal_if_full();
+        }
+        self.jobs.full_slices =
+            if self.cx.stopwatch.is_up() { self.jobs.full_slices.saturating_add(1) } else { 0 };
+        // Or the broker would send their loans back.
+        for job in std::mem::take(&mut self.jobs.visitors) {
+            if let Some(errand) = self.merge(job.errand) {
+                self.park_awake(Box::new(Job { errand, ..*job }));
+            }
+        }
+        if self
+            .jobs
+            .standby
+            .peek()
+            .is_some_and(|it| !self.jobs.refuses(self.cx, &self.objects.draft, &it.errand))
+        {
+            self.jobs.standby.take().into_iter().for_each(|ask| self.admit(ask));
+        }
+        self.tending().tend_all();
+        self.jobs.ringer.tidy(self.cx, self.objects, &mut self.jobs.runner.mint);
+    }
+
+    pub fn tending(&mut self) -> Tending<'_, Waiting> {
+        let Dispatch { cx, objects, peers, placement, broker, jobs } = self;
+        Tending { cx, objects, peers, placement, broker, demands: &jobs.waiting }
+    }
+
+    pub fn job(&self, errand: Errand, born_us: u64) -> Job {
+        Job::new(self.cx.now.time, errand, self.age(born_us))
+    }
+
+    pub fn age(&self, born_us: u64) -> Age {
+        Age::of(born_us, self.cx.now, self.objects.here())
+    }
+}
