@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use unzoned_wire::{CellId, Era, Stage};
 
+use crate::etcd_term::Stopwatch;
 use crate::{ClusterMap, EtcdTerm, Member, Unknown};
 
 /// So many of the latest writes are remembered. No birth is forgotten: a replica may be away for any time.
@@ -33,6 +34,9 @@ pub struct Ancestry {
     /// The one in which the map [is believed](ClusterMap::is_believed_in).
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) etcd_term: Option<EtcdTerm>,
+    /// `None` from a doubt until the planner may end it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) stopwatch: Option<Stopwatch>,
     #[serde(flatten)]
     unknown: Unknown,
 }

@@ -19,6 +19,13 @@ pub struct EtcdTerm {
     pub raft_term: u64,
 }
 
+/// The ids of two of etcd's leases, whose ages show a restore that has reached the same term. See `etcd/stopwatch.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stopwatch {
+    pub first: i64,
+    pub second: i64,
+}
+
 impl ClusterMap {
     /// `None` for a map that a node has put back, and for one of format 6.
     pub fn etcd_term(&self) -> Option<EtcdTerm> {
@@ -31,16 +38,22 @@ impl ClusterMap {
 
     /// What the planner must write before anything else, if the map is not believed in this term.
     pub fn renewed_in(&self, term: EtcdTerm, random: u32) -> Option<ClusterMap> {
-        if self.is_believed_in(term) {
-            return None;
-        }
+        (!self.is_believed_in(term)).then(|| self.doubted_in(term, random))
+    }
+
+    /// Whether nothing has been planned since the last doubt. Such a map does no harm, even if a restore has brought it back.
+    pub(crate) fn is_only_a_doubt(&self) -> bool {
+        self.ancestry.stopwatch.is_none() && self.cells.values().all(|wish| wish.doubted)
+    }
+
+    pub(crate) fn doubted_in(&self, term: EtcdTerm, random: u32) -> ClusterMap {
         let mut map = self.put_back_with(None, random);
         map.ancestry.etcd_term = Some(term);
         // A grant that was meant for one etcd may have reached its restored copy. The low half names the cell's birth.
         for wish in map.cells.values_mut() {
             wish.granted = wish.granted.map(|nonce| u64::from(nonce as u32));
         }
-        Some(map)
+        map
     }
 }
 

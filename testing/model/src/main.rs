@@ -14,6 +14,7 @@ use unzoned_model::restart::{self, Restart};
 use unzoned_model::rules::{Rule, Rules};
 use unzoned_model::sessions::Sessions;
 use unzoned_model::slots::Slots;
+use unzoned_model::stopwatch::Stopwatch;
 use unzoned_model::witnesses::{self, Witnesses};
 
 /// Visits every state of a model, and prints a shortest execution that breaks it, if there is one.
@@ -69,6 +70,15 @@ enum Which {
         #[arg(long, default_value_t = 5, value_parser = value_parser!(u8).range(2..=16))]
         writes: u8,
     },
+    /// The two leases that show a restore of etcd.
+    Stopwatch {
+        #[arg(long, default_value_t = 2, value_parser = value_parser!(u8).range(1..=8))]
+        doubts: u8,
+        #[arg(long, default_value_t = 2, value_parser = value_parser!(u8).range(1..=8))]
+        restores: u8,
+        #[arg(long, default_value_t = 2, value_parser = value_parser!(u8).range(1..=8))]
+        waits: u8,
+    },
     /// A machine that goes back with its memory.
     Witnesses {
         #[command(flatten)]
@@ -120,6 +130,9 @@ fn main() -> ExitCode {
             run(Cells { protocol: Sessions { resumes }, size, rules }, threads)
         }
         Which::Changes { writes } => run(Changes { writes, rules }, threads),
+        Which::Stopwatch { doubts, restores, waits } => {
+            run(Stopwatch { planners: 2, doubts, restores, waits, rules }, threads)
+        }
         Which::Witnesses { size } => run(Witnesses { size, rules }, threads),
         Which::Restart { size, extras, after } => {
             match Restart::new(size, rules).with(extras).after(&after) {

@@ -219,6 +219,17 @@ pub enum Rule {
     DigestGuardsWrites,
     /// A node reads the whole map again if the changes do not lead to etcd's digest.
     DigestChecksReads,
+
+    /// A node believes a roll only while the ages of the planner's two leases differ.
+    CompareTheLeases,
+    /// It asks for the leases that the map itself names.
+    PairInTheMap,
+    /// The second lease must be older than the node's question for the first.
+    SecondLeaseHasAged,
+    /// A planner gives a pair only to a doubt that it has written since it took the first lease.
+    EndOwnDoubt,
+    /// Once it has the second, it checks by its own clock that the first has aged all along.
+    FirstLeaseHasAged,
 }
 
 /// The rules that are in force.

@@ -66,7 +66,7 @@ pub(crate) struct Revision(pub i64);
 
 /// Keys that are put under a lease vanish when it is not renewed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Lease(i64);
+pub(crate) struct Lease(pub(super) i64);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Entry<T> {

@@ -6,6 +6,7 @@
 //! PREFIX/planner    the name of the node that plans, under the same lease
 //! PREFIX/disk/NAME  how far a node's disk had got. It outlives the lease
 //! PREFIX/restored   written once the map has been doubted, after etcd was restored from a snapshot
+//! PREFIX/lease/ID   under each lease of a `stopwatch`, so that it can be found and revoked
 //! ```
 //!
 //! A node does all this under one lease. After any hiccup it takes a new lease and starts from the top, so
@@ -23,6 +24,7 @@ mod planning;
 pub(crate) mod presence;
 mod registry;
 mod restores;
+mod stopwatch;
 mod stored;
 #[cfg(test)]
 mod tests;
@@ -57,6 +59,7 @@ struct Etcd {
     planner_key: String,
     milestone_prefix: String,
     restore_key: String,
+    stopwatch_prefix: String,
 }
 
 impl Etcd {
@@ -71,6 +74,7 @@ impl Etcd {
             planner_key: format!("{prefix}/planner"),
             milestone_prefix: format!("{prefix}/disk/"),
             restore_key: format!("{prefix}/restored"),
+            stopwatch_prefix: format!("{prefix}/lease/"),
         }
     }
 }

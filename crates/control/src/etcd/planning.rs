@@ -11,7 +11,7 @@ use unzoned_wire::{Move, Time};
 use super::client::{Guard, Hiccup, Lease, Revision};
 use super::mirror::Mirror;
 use super::restores::Restores;
-use super::{Etcd, history};
+use super::{Etcd, history, stopwatch};
 use crate::map::MAX_BIRTHS;
 use crate::{ClusterMap, Planner, Settings};
 
@@ -41,14 +41,12 @@ async fn plan(etcd: &Etcd, settings: &Settings, lease: Lease) -> Result<Infallib
         if term.raft_term == 0 {
             return Err(Hiccup("etcd's replies have no Raft term, so a restore would go unnoticed".into()));
         }
-        let (health, health_seen) = mirror.look(etcd, map).await?;
-        let is_planner = Some(Guard::HeldBy(&etcd.planner_key, lease));
-        if let Some(renewed) = map.renewed_in(term, rand::random()) {
-            if etcd.put_map(Some(&stored), is_planner, &renewed, map.births).await? && map.is_founded() {
-                info!(term = term.raft_term, "etcd is in a new term, so each cell is to confirm its roll");
-            }
+        if !map.is_believed_in(term) || !stopwatch::is_running(etcd, map).await? {
+            stopwatch::restart(etcd, lease).await?;
             continue;
         }
+        let (health, health_seen) = mirror.look(etcd, map).await?;
+        let is_planner = Some(Guard::HeldBy(&etcd.planner_key, lease));
         let now = Time::default() + started.elapsed();
         // In a large cluster a plan can take longer than the lease lasts, which this task must go on renewing.
         let current = map.clone();

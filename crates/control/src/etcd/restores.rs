@@ -4,6 +4,9 @@
 //! takes an entry of etcd's own log, and a restore begins that log afresh and keeps the revision. So the log is then too
 //! short: for all revisions, or for those since the planner noted the last restore, with the log's length at that time.
 //!
+//! Leases take entries too, and can hide that. The [`stopwatch`](super::stopwatch) does not miss those restores, but it needs
+//! an etcd that does not checkpoint its leases. So there are both.
+//!
 //! No guard of a write can see that, so a plan from before a restore may be written after it. It is the readers that keep it
 //! harmless: no node takes a map until the planner has doubted it.
 

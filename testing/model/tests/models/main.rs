@@ -10,6 +10,7 @@ mod objects;
 mod restart;
 mod sessions;
 mod slots;
+mod stopwatch;
 mod witnesses;
 
 use expect_test::Expect;

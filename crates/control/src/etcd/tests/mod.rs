@@ -6,6 +6,7 @@ mod logins;
 mod proxy;
 mod restores;
 mod server;
+mod stopwatch;
 
 use std::time::Duration;
 
@@ -16,6 +17,8 @@ use unzoned_wire::{CellId, NodeId, Stage, Wish};
 use self::server::{MAP, Server};
 use super::client::Op;
 use super::history::{self, Limits};
+use super::stopwatch::{GAP, LIFE};
+use crate::etcd_term::Stopwatch;
 use crate::{Backend, ClusterId, ClusterMap, Control, Credentials, Policy, Profile, Settings};
 
 const CELL: CellId = CellId(0);
@@ -59,6 +62,9 @@ async fn store_a_world(server: &Server, nodes: u16) -> ClusterMap {
     wish.away.insert(STRUCK);
     (map.cells, map.births, map.opened) = ([(CELL, wish)].into(), 1, true);
     map.settle_founders();
+    let first = server.client.grant(LIFE).await.unwrap().0;
+    tokio::time::sleep(GAP).await;
+    map.ancestry.stopwatch = Some(Stopwatch { first, second: server.client.grant(LIFE).await.unwrap().0 });
     server.client.put_if(&[], MAP, &map, None).await.unwrap();
     map
 }

@@ -126,8 +126,10 @@ async fn restore_to_the_same_term(server: &mut Server) -> u64 {
     map.cells[&CELL].roll.edition
 }
 
+/// And for the stopwatch, without which the next planner would doubt the map in any case.
 async fn await_a_doubt(node: &Node, edition: u64) {
     until("the restore to be noticed", async || node.wish().roll.edition > edition + JUMP).await;
+    until("a stopwatch", async || node.control.map().ancestry.stopwatch.is_some()).await;
 }
 
 #[tokio::test]
@@ -164,10 +166,8 @@ async fn a_restore_to_just_after_the_last_one_was_noticed_is_noticed_too() {
     restore_twice(1).await;
 }
 
-/// A known bug: `journal/bugs/second-restore-of-etcd.md`.
 #[tokio::test]
-#[should_panic(expected = "an old map is believed")]
-async fn known_bug_a_restore_is_noticed_though_leases_have_made_etcds_log_as_long_as_it_was() {
+async fn a_restore_is_noticed_though_leases_have_made_etcds_log_as_long_as_it_was() {
     restore_twice(200).await;
 }
 
