@@ -22,7 +22,7 @@ pub const TIMEOUT: Duration = Duration::from_secs(1);
 /// The node may also be only slow. So one call at a time is given this long.
 pub const PATIENCE: Duration = Duration::from_secs(20);
 
-/// It is followed by the caller's [`Card`], except from builds that spoke only wire version 3.
+/// It is followed by the caller's [`Card`], except from builds that spoke only wire version 3, and then by its [`Whereabouts`].
 #[derive(Serialize, Deserialize)]
 struct Hello {
     newest_wire: u32,
@@ -31,7 +31,13 @@ struct Hello {
     to: NodeId,
 }
 
+/// `None` from a caller that has no [`CopyGuard`].
+type Whereabouts = Option<(Location, Process)>;
+
+/// A card is followed by the `Option<Process>` that answers.
 type Welcome = Result<Card, String>;
+
+const MALFORMED: &str = "its handshake is malformed";
 
 /// What a node says of itself.
 #[derive(Clone, Serialize, Deserialize)]
@@ -100,18 +106,13 @@ pub async fn say(
     Call { from, to }: Call,
 ) -> anyhow::Result<Accord> {
     let hello = Hello { newest_wire: card.wire.newest, cluster: card.cluster, from, to };
-    match &card.guard {
-        Some(guard) => write(stream, kind, &(hello, card, &guard.ours, guard.process())).await?,
-        None => write(stream, kind, &(hello, card)).await?,
-    }
+    let whereabouts: Whereabouts = card.guard.as_ref().map(|it| (it.ours.clone(), it.process()));
+    write(stream, kind, &(hello, card, whereabouts)).await?;
     let (_, body) = read(stream, &[Kind::Welcome]).await?;
-    let (welcome, rest) =
-        postcard::take_from_bytes::<Welcome>(&body).context("its handshake is malformed")?;
+    let (welcome, rest) = postcard::take_from_bytes::<Welcome>(&body).context(MALFORMED)?;
     let theirs = welcome.map_err(|reason| anyhow!("it refused: {reason}"))?;
-    Ok(Accord {
-        process: postcard::from_bytes(rest).ok(),
-        ..card.agree(&theirs).map_err(anyhow::Error::msg)?
-    })
+    let accord = card.agree(&theirs).map_err(anyhow::Error::msg)?;
+    Ok(Accord { process: postcard::from_bytes(rest).context(MALFORMED)?, ..accord })
 }
 
 /// The receiver's side. A call for another node is still to be answered, with [`welcome`] or [`refuse`].
@@ -121,13 +122,14 @@ pub async fn hear(
     id: NodeId,
 ) -> anyhow::Result<(Call, Accord)> {
     let (kind, body) = read(stream, &[Kind::Hello, Kind::Relay]).await?;
-    let (hello, rest) = postcard::take_from_bytes::<Hello>(&body).context("its handshake is malformed")?;
+    let (hello, rest) = postcard::take_from_bytes::<Hello>(&body).context(MALFORMED)?;
     let Hello { newest_wire, from, to, .. } = hello;
     let verdict = match postcard::take_from_bytes::<Card>(rest) {
         Ok((theirs, rest)) => card.agree(&theirs).and_then(|accord| {
-            let Ok((location, rest)) = postcard::take_from_bytes::<Location>(rest) else { return Ok(accord) };
+            let whereabouts: Whereabouts = postcard::from_bytes(rest).map_err(|_| MALFORMED)?;
+            let Some((location, process)) = whereabouts else { return Ok(accord) };
             card.guard.iter().try_for_each(|guard| guard.check(from, &location))?;
-            Ok(Accord { process: postcard::from_bytes(rest).ok(), ..accord })
+            Ok(Accord { process: Some(process), ..accord })
         }),
         Err(_) => Err(format!("one speaks wire version {}, and the other {newest_wire}", card.wire)),
     };
@@ -145,11 +147,8 @@ pub async fn hear(
 }
 
 pub async fn welcome(stream: &mut (impl AsyncWrite + Unpin), card: &Card) -> std::io::Result<()> {
-    let welcome = Welcome::Ok(card.clone());
-    match &card.guard {
-        Some(guard) => write(stream, Kind::Welcome, &(welcome, guard.process())).await,
-        None => write(stream, Kind::Welcome, &welcome).await,
-    }
+    let process = card.guard.as_ref().map(CopyGuard::process);
+    write(stream, Kind::Welcome, &(Welcome::Ok(card.clone()), process)).await
 }
 
 pub async fn refuse(stream: &mut (impl AsyncWrite + Unpin), why: &str) -> std::io::Result<()> {
@@ -227,7 +226,10 @@ mod tests {
         let heard = async |frame: Vec<u8>| {
             hear(&mut tokio::io::join(&frame[..], tokio::io::sink()), &card(), NodeId(2)).await
         };
-        heard(frame::of(Kind::Hello, &(hello(), card(), "a field of the future"))).await.unwrap();
+        let longer = (hello(), card(), Whereabouts::None, "a field of the future");
+        heard(frame::of(Kind::Hello, &longer)).await.unwrap();
+        let refusal = heard(frame::of(Kind::Hello, &(hello(), card()))).await.unwrap_err();
+        assert!(refusal.to_string().contains(MALFORMED));
         let refusal = heard(frame::of(Kind::Hello, &hello())).await.unwrap_err();
         assert!(refusal.to_string().contains("the other 3"));
     }
