@@ -422,7 +422,7 @@ impl Group {
             || self.is_below_floor(&message)
             || self.is_below_hearsay(&message)
             || self.witness.refutes(&message, &annex.testimony)
-            || kind == MsgTimeoutNow && self.is_installing()
+            || kind == MsgTimeoutNow && self.must_not_stand()
         {
             return;
         }
@@ -457,7 +457,7 @@ impl Group {
 
     /// `rank` is this node's place in the layout's wish. The earlier ones stand for election sooner.
     pub fn tick(&mut self, now: Time, period: Duration, rank: usize) {
-        if self.is_installing() || self.leader_heard_at > Some(now) || self.waits_for_votes(period) {
+        if self.must_not_stand() || self.leader_heard_at > Some(now) || self.waits_for_votes(period) {
             return;
         }
         if self.raft.raft.election_elapsed == 0 {
@@ -482,6 +482,13 @@ impl Group {
             // Raft gives up after one timeout. Our next entry would then spoil the successor's election.
             self.raft.raft.lead_transferee = self.raft.raft.lead_transferee.or(successor);
         }
+    }
+
+    /// Raft's new leader must have its whole log on disk. A vote request waits for that, but a lone voter sends none.
+    fn must_not_stand(&self) -> bool {
+        let log = &self.raft.raft.raft_log;
+        let would_win_at_once = || !self.is_leader() && self.membership().is_quorum(|id| id == self.id);
+        self.is_installing() || log.persisted < log.last_index() && would_win_at_once()
     }
 
     /// Whether this tick is left out, so that the election in which this replica has voted can end.
@@ -741,12 +748,8 @@ impl Group {
         if self.is_leader() && !has.voters.contains(&self.id) {
             self.raft.raft.become_follower(self.term(), raft::INVALID_ID);
         }
-        let had = self.raft.raft.prs().conf().to_conf_state();
-        if !had.voters_outgoing.is_empty() {
-            let is_same = |had: &[u64], has: &[ReplicaId]| {
-                had.len() == has.len() && has.iter().all(|id| had.contains(&id.0))
-            };
-            if is_same(&had.voters, &has.voters) && is_same(&had.voters_outgoing, &has.outgoing) {
+        if !self.raft.raft.prs().conf().to_conf_state().voters_outgoing.is_empty() {
+            if self.raft_has_our_members() {
                 return;
             }
             self.raft.apply_conf_change(&ConfChangeV2::default()).expect("its voters are joint");
@@ -756,7 +759,11 @@ impl Group {
         let first = if has.outgoing.is_empty() { &has.voters } else { &has.outgoing };
         let voters = first.iter().filter(|id| !had.voters.contains(&id.0));
         let learners = has.learners.iter().filter(|id| !had.learners.contains(&id.0));
-        let gone = had.voters.iter().chain(&had.learners).filter(|&&id| !has.contains(ReplicaId(id)));
+        let is_gone = |id| {
+            !has.contains(id)
+                || had.voters.contains(&id.0) && !first.contains(&id) && !has.learners.contains(&id)
+        };
+        let gone = had.voters.iter().chain(&had.learners).filter(|&&id| is_gone(ReplicaId(id)));
         let changes = (voters.map(|id| (AddNode, id.0)))
             .chain(learners.map(|id| (AddLearnerNode, id.0)))
             .chain(gone.map(|&id| (RemoveNode, id)));
@@ -775,28 +782,19 @@ impl Group {
             let joint = ConfChangeV2 { transition, changes, ..Default::default() };
             self.raft.apply_conf_change(&joint).expect("a voter always remains");
         }
+        assert!(self.raft_has_our_members(), "Raft has other members than {has:?}");
+    }
+
+    fn raft_has_our_members(&self) -> bool {
+        let (rafts, ours) = (self.raft.raft.prs().conf().to_conf_state(), self.membership());
+        let is_same = |rafts: &[u64], ours: &[ReplicaId]| {
+            rafts.len() == ours.len() && ours.iter().all(|id| rafts.contains(&id.0))
+        };
+        is_same(&rafts.voters, &ours.voters)
+            && is_same(&rafts.voters_outgoing, &ours.outgoing)
+            && is_same(&rafts.learners, &ours.learners)
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_late_rejection_does_not_send_a_leader_back_behind_what_was_acknowledged() {
-        let (leader, learner, mut log) = (ReplicaId(1), ReplicaId(2), Log::default());
-        (log.state.membership.voters, log.state.membership.learners) = (vec![leader], vec![learner]);
-        log.state.identity = Some(Identity::new(leader, 0));
-        let mut group = Group::new(leader.node(), 0, log, 0).unwrap();
-        group.raft.campaign().unwrap();
-        (0..9).for_each(|_| _ = group.propose(vec![0]));
-        // The second answer has the leader probe from entry 5. The third was sent before the first.
-        for (index, reject) in [(5, false), (8, true), (5, true)] {
-            let (from, to, term) = (learner.0, leader.0, group.term());
-            let msg_type = MessageType::MsgAppendResponse;
-            let answer = eraftpb::Message { msg_type, from, to, term, index, reject, ..Default::default() };
-            group.step(Time(0), answer, &Annex::default());
-        }
-        assert_eq!(group.progress(learner).map(|it| (it.matched, it.next)), Some((5, 6)));
-    }
-}
+mod tests;
