@@ -132,9 +132,20 @@ impl Bench {
 
 #[test]
 fn each_room_uses_only_those_below_it() {
-    let rooms =
-        ["commit", "objects", "peers", "placement", "lending", "tasks", "watch", "reshape", "operate"];
-    for (floor, room) in rooms.iter().enumerate() {
+    let floors = [
+        &["commit"][..],
+        &["objects"],
+        &["peers"],
+        &["placement"],
+        &["rights"],
+        &["gate", "route", "run", "batch", "scheduler.rs"],
+        &["watch"],
+        &["reshape"],
+        &["operate"],
+    ];
+    for (floor, room) in
+        floors.iter().enumerate().flat_map(|(floor, rooms)| rooms.iter().map(move |it| (floor, it)))
+    {
         let mut paths =
             vec![std::path::PathBuf::from(format!("{}/src/leader/{room}", env!("CARGO_MANIFEST_DIR")))];
         while let Some(path) = paths.pop() {
@@ -143,7 +154,7 @@ fn each_room_uses_only_those_below_it() {
                 continue;
             }
             let text = std::fs::read_to_string(&path).unwrap();
-            for above in &rooms[floor + 1..] {
+            for above in floors[floor + 1..].concat().iter().map(|it| it.trim_end_matches(".rs")) {
                 let is_used = ["leader", "super"].iter().any(|by| text.contains(&format!("{by}::{above}::")));
                 assert!(!is_used, "{} uses {above}", path.display());
             }

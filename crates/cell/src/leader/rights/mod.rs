@@ -5,10 +5,8 @@
 //! so whatever is still wanted is tended again on each sweep.
 
 mod backlog;
-mod letters;
 mod tending;
 mod upkeep;
-mod visitors;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};

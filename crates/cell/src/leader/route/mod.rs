@@ -17,4 +17,5 @@ pub(super) mod job;
 mod moves;
 mod remote;
 mod travel;
+mod visitors;
 pub(super) mod waiting;

@@ -1,5 +1,7 @@
 //! Takes in another cell's mail: what it says of its sender's log, its receipt, its letters in order, and the rest.
 
+mod letters;
+
 use std::collections::VecDeque;
 
 use super::scheduler::Dispatch;
