@@ -1,0 +1,89 @@
+//! Takes in another cell's mail: what it says of its sender's log, its receipt, its letters in order, and the rest.
+
+mod letters;
+
+use std::collections::VecDeque;
+
+use super::scheduler::Dispatch;
+use crate::CellId;
+use crate::state::books::Tenure;
+use crate::wire::mail::{Hint, Mail, Unnumbered};
+
+/// Mail concerns every room that the scheduler works with.
+pub(super) struct Inbox<'a>(pub Dispatch<'a>);
+
+impl Inbox<'_> {
+    pub fn handle_mail(&mut self, mail: Mail) {
+        let from = mail.from.cell;
+        if !self.heed_header(&mail) {
+            return;
+        }
+        let (mut visits, mut unnumbered) = (VecDeque::new(), Vec::new());
+        for message in mail.unnumbered {
+            match message {
+                Unnumbered::Visit(visit) if visit.loans.is_some() => visits.push_back(visit),
+                other => unnumbered.push(other),
+            }
+        }
+        if !self.take_letters(from, mail.rewinds, mail.parcels, &mut visits) {
+            return;
+        }
+        for message in visits.into_iter().map(Unnumbered::Visit).chain(unnumbered) {
+            match message {
+                Unnumbered::Hint(hint) => self.handle_hint(from, hint),
+                Unnumbered::Visit(visit) => self.0.handle_visit(from, *visit),
+                Unnumbered::ReadAnswer(ticket, answer) => self.0.handle_read_answer(ticket, Some(answer)),
+                Unnumbered::AlarmDone(alarm) => self.0.objects.draft.clear_alarm(alarm),
+            }
+        }
+    }
+
+    fn handle_hint(&mut self, from: CellId, hint: Hint) {
+        let Dispatch { cx, objects, peers, placement, broker, jobs } = &mut self.0;
+        let now = cx.now.time;
+        match hint {
+            // As if it were lost. What borrowers write comes back to this log, and to this node's memory.
+            Hint::Want(_) if cx.is_ahead_of_disk => {}
+            Hint::Want(want) => broker.handle_want(cx, objects, peers, placement, want),
+            Hint::Recall { key, loan: id, age } => {
+                let is_current = match objects.tenure(&key) {
+                    Tenure::Borrowed { from: lender, loan, .. } => (lender, loan) == (from, id),
+                    _ => false,
+                };
+                if let Some(loan) = objects.loan(&key).filter(|_| is_current) {
+                    loan.recall = Some(loan.recall.map_or(age, |earlier| earlier.min(age)));
+                    broker.touch(key);
+                }
+            }
+            Hint::Location { key, location } => {
+                broker.handle_location(&key, location.weight);
+                jobs.waiting.wake_all(now, &key);
+                placement.locations.note(key, location);
+            }
+            Hint::OutOfReach { key, access, age } => {
+                if broker.is_asking(&key, age) {
+                    jobs.waiting.wake_all(now, &key);
+                    placement.handle_out_of_reach(now, key, access);
+                }
+            }
+            Hint::Crowded { key, age } => self.0.handle_crowded(&key, age),
+            Hint::Forward(forward) => self.0.admit(*forward),
+            Hint::Announce { key, age } => self.0.tending().ask_ahead(&key, age),
+            Hint::AlarmStuck(alarm) => self.0.put_off(alarm, self.0.objects.here()),
+            Hint::Read(read) => self.0.handle_read(*read),
+            Hint::ReadDeclined(ticket) => self.0.handle_read_answer(ticket, None),
+            Hint::Gap { lacks, rewinds } => peers.handle_gap(cx, objects, from, lacks, rewinds),
+            Hint::Sent { letter, rewinds } if objects.draft.books().taken_from(from) < letter => {
+                peers.hint(from, Hint::Gap { lacks: objects.draft.books().taken_from(from).next(), rewinds })
+            }
+            Hint::Sent { .. } | Hint::HowBusy => peers.send_receipt(from),
+            Hint::Report(report) => {
+                placement.balance.packing.handle_report(now, from, report);
+                peers.send_receipt(from);
+            }
+            Hint::Reads { key, count } => {
+                objects.heat_mut(&key).into_iter().for_each(|it| it.note_copied_reads(count))
+            }
+        }
+    }
+}
