@@ -22,22 +22,30 @@ The package must be updated and the types generated again. A client with an `f32
 
 TypeScript has no narrow float, and reads large integers as `bigint`.
 
-The Rust client read by serde's rules, under which a float takes any number and rounds it. Replies, watches, looks and messages now pass through `crates/client/src/exact.rs`, and such a number is `BadReply`.
+The Rust client read by serde's rules, under which a float takes any number and rounds it. Replies, watches, looks and messages now pass through `crates/client/src/exact/`, and such a number is `BadReply`.
 An `f32` takes what it holds exactly, and also what JSON writes for an `f32`. The rule of C# alone would be wrong here: over JSON, a game's own `f32` of 0.1 arrives as the `f64` 0.1.
 
 A program that asked for an `f64` as an `f32` on purpose now gets errors, once it is built with this client. It must read an `f64` and cast it. No manual offered that rounding, and the client cannot tell it from a reply that was widened.
 
+## In parts that serde copies
+
+In 92b0118b, a float in a tagged or untagged enum or a flattened struct still rounded in Rust. Serde copies such a part, and casts its numbers without asking the decoder.
+
+The client now notes the numbers there that an `f32` would round. If there are any, the result serializes itself, and a float that has come from rounding one is `BadReply`.
+So a type that is decoded must be `Serialize` too, which breaks programs at compile time. [313](../313-floats-that-serde-copies.md) has the other options and the costs.
+
 ## What is left
 
-In Rust, a float in a tagged or untagged enum or a flattened struct still rounds. Serde copies such a part, and casts its numbers without asking the decoder.
-A node finds that out by encoding what it has read, but a client's type need only be `Deserialize`, and to ask for more would break programs.
-To put a string in a number's place makes serde's error name the float. That takes one decoding of the whole reply for each number, and was not built.
+A float in such a part escapes if its type does not serialize it as that float, as with `skip_serializing`, or a `from` without its `into`. The only check that would see those takes a decoding for each number.
+`known_bug_a_copied_f32_that_is_never_serialized_rounds_no_number` shows it.
+
+Over JSON, 7.038531e-26 is refused there, where serde's cast gave the next `f32`. It is [the one](one-f32-is-refused-over-json.md) whose digits round twice.
 
 ## Tests
 
 "a number that its float cannot hold is of the wrong type" failed without the fix. The case that first showed it now passes.
 In Rust, `a_number_that_an_f32_cannot_hold_is_a_bad_reply` and `an_integer_that_an_f64_cannot_hold_is_a_bad_reply` fail without the fix, and `an_f32_is_read_though_it_has_come_as_json` tries 100,000 floats.
-`known_bug_a_number_that_an_f32_in_a_tagged_enum_cannot_hold_is_a_bad_reply` shows what is left.
+`a_number_that_an_f32_in_a_tagged_enum_cannot_hold_is_a_bad_reply`, `no_float_rounds_in_any_part_that_serde_copies` and two more fail without the check of copied parts.
 
 ## Attempts to break it
 

@@ -8,8 +8,7 @@ use serde::de::DeserializeOwned;
 use smol_str::{SmolStr, ToSmolStr};
 use unzoned_protocol::{ClientMessage, Encoding, NO_ARGS, Seq, Task};
 
-use crate::Error;
-use crate::exact::Exact;
+use crate::{Error, exact};
 
 /// A task that has not been given its place in a session yet.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -75,10 +74,12 @@ pub struct Reply(pub Bytes);
 
 impl Reply {
     /// Reads the reply as an `R`, or fails with [`Error::BadReply`]. So it does for a number that its float would round, such as
-    /// most of `f64` in an `f32`, unless that is in a tagged, untagged or flattened part.
-    pub fn decode<R: DeserializeOwned>(&self) -> Result<R, Error> {
-        R::deserialize(Exact(&mut rmp_serde::Deserializer::from_read_ref(&self.0[..])))
-            .map_err(|error| Error::BadReply(error.to_string()))
+    /// most of `f64` in an `f32`.
+    ///
+    /// `R` is `Serialize` because serde rounds the numbers of a tagged, untagged or flattened part where no decoder can see it,
+    /// so only the result can show that. A float there that `R` does not serialize as one is not checked.
+    pub fn decode<R: DeserializeOwned + Serialize>(&self) -> Result<R, Error> {
+        exact::decode(&self.0).map_err(|error| Error::BadReply(error.to_string()))
     }
 }
 
@@ -101,12 +102,12 @@ mod tests {
 
     use super::*;
 
-    fn read<R: DeserializeOwned>(sent: &impl Serialize) -> Result<R, Error> {
+    fn read<R: DeserializeOwned + Serialize>(sent: &impl Serialize) -> Result<R, Error> {
         Reply(rmp_serde::to_vec_named(sent).unwrap().into()).decode()
     }
 
     #[track_caller]
-    fn assert_refused<R: DeserializeOwned + std::fmt::Debug>(sent: impl Serialize) {
+    fn assert_refused<R: DeserializeOwned + Serialize + std::fmt::Debug>(sent: impl Serialize) {
         let read = read::<R>(&sent);
         assert!(matches!(read, Err(Error::BadReply(_))), "it was rounded to {read:?}");
     }
@@ -163,15 +164,98 @@ mod tests {
         }
     }
 
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(tag = "is")]
+    enum Prize<T> {
+        Gold { amount: T },
+    }
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Loose<T> {
+        Text(String),
+        Other(T),
+    }
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Flat<T> {
+        #[serde(flatten)]
+        parts: BTreeMap<String, T>,
+    }
+
+    /// Each way in which serde comes to copy a part.
+    fn copies<T: Copy>(it: T) -> (Prize<T>, Loose<T>, Flat<Vec<Option<T>>>) {
+        (Prize::Gold { amount: it }, Loose::Other(it), Flat { parts: [("a".into(), vec![Some(it)])].into() })
+    }
+
+    #[track_caller]
+    fn assert_copies_refused<R: DeserializeOwned + Serialize + std::fmt::Debug>(sent: impl Serialize + Copy) {
+        let (tagged, untagged, flat) = copies(sent);
+        assert_refused::<Prize<R>>(tagged);
+        assert_refused::<Loose<R>>(untagged);
+        assert_refused::<Flat<Vec<Option<R>>>>(flat);
+    }
+
+    #[test]
+    fn a_number_that_an_f32_in_a_tagged_enum_cannot_hold_is_a_bad_reply() {
+        assert_refused::<Prize<f32>>(Prize::Gold { amount: 1_000_000_031.0_f64 });
+    }
+
+    #[test]
+    fn no_float_rounds_in_any_part_that_serde_copies() {
+        for sent in [1_000_000_031.0_f64, 1e39, -1e39, 1e-60, -1e-60, 1.0 / 3.0] {
+            assert_copies_refused::<f32>(sent);
+        }
+        assert_copies_refused::<f32>(16_777_217);
+        assert_copies_refused::<f32>(-16_777_217);
+        assert_copies_refused::<f32>(u64::MAX);
+        assert_copies_refused::<f64>(u64::MAX);
+        assert_copies_refused::<f64>(-(1_i64 << 53) - 1);
+    }
+
+    #[test]
+    fn all_that_fits_a_copied_part_is_read() {
+        let all = (1.0_f64 / 3.0, 1.0_f32 / 3.0, u64::MAX, u64::MAX as f64, 16_777_217, 16_777_216.0_f32);
+        assert_eq!(read(&copies(all)), Ok(copies(all)));
+        assert_eq!(read(&copies((0.1_f64, 16_777_217))), Ok(copies((0.1_f32, 16_777_217.0_f64))));
+        let any = serde_json::to_value(copies(all)).unwrap();
+        assert_eq!(read(&any), Ok(any));
+    }
+
+    #[test]
+    fn a_rounding_that_was_sent_beside_its_number_neither_hides_nor_raises_an_error() {
+        #[derive(Debug, PartialEq, Serialize, Deserialize)]
+        struct Known {
+            old: f32,
+        }
+        #[derive(Serialize)]
+        struct Both {
+            old: f64,
+            new: f64,
+        }
+        let sent = |old, new| Prize::Gold { amount: Both { old, new } };
+        assert_eq!(read(&sent(1e9, 1_000_000_031.0)), Ok(Prize::Gold { amount: Known { old: 1e9 } }));
+        assert_refused::<Prize<Known>>(sent(1_000_000_031.0, 1e9));
+    }
+
+    #[test]
+    fn a_run_of_numbers_that_round_to_neighbours_is_a_bad_reply() {
+        let amount = Vec::from_iter((0..50).map(|step| 1_000_000_031_u64 + 64 * step));
+        assert_refused::<Prize<Vec<f32>>>(Prize::Gold { amount });
+    }
+
     /// A known bug: `journal/bugs/csharp-rounds-a-widened-float.md`.
     #[test]
     #[should_panic(expected = "it was rounded")]
-    fn known_bug_a_number_that_an_f32_in_a_tagged_enum_cannot_hold_is_a_bad_reply() {
+    fn known_bug_a_copied_f32_that_is_never_serialized_rounds_no_number() {
         #[derive(Debug, Serialize, Deserialize)]
         #[serde(tag = "is")]
-        enum Prize<T> {
-            Gold { amount: T },
+        enum Hidden {
+            Gold {
+                #[serde(rename = "amount", skip_serializing)]
+                _amount: f32,
+            },
         }
-        assert_refused::<Prize<f32>>(Prize::Gold { amount: 1_000_000_031.0_f64 });
+        assert_refused::<Hidden>(Prize::Gold { amount: 1_000_000_031.0_f64 });
     }
 }

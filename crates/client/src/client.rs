@@ -111,7 +111,7 @@ impl Client {
     }
 
     /// Sends a task at once, whether or not the future is awaited, so that calls can be pipelined.
-    pub fn call<R: DeserializeOwned, A: Serialize + ?Sized>(
+    pub fn call<R: DeserializeOwned + Serialize, A: Serialize + ?Sized>(
         &self,
         name: &str,
         args: &A,

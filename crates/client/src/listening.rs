@@ -1,5 +1,6 @@
 //! A session's part in channels and direct messages: it keeps the cursors, and gives them to each new node.
 
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use unzoned_protocol::{ClientMessage, Cursors, Delivery, Trail};
 
@@ -67,6 +68,6 @@ impl Listening {
 }
 
 /// Reads the `body` of a [`Delivery::Message`].
-pub fn decode_body<T: DeserializeOwned>(body: &bytes::Bytes) -> Result<T, Error> {
+pub fn decode_body<T: DeserializeOwned + Serialize>(body: &bytes::Bytes) -> Result<T, Error> {
     Reply(body.clone()).decode()
 }

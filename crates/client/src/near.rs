@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use unzoned_protocol::near::{self, Member, Scene};
@@ -45,7 +46,7 @@ impl Near {
 
     /// Waits for news, and returns how the latest sight differs from the one that this last returned. That may be not at
     /// all, as when the first sight is empty.
-    pub async fn changed<L: DeserializeOwned>(&mut self) -> Result<Vec<Change<L>>, Error> {
+    pub async fn changed<L: DeserializeOwned + Serialize>(&mut self) -> Result<Vec<Change<L>>, Error> {
         self.subscription.changed(|scene| self.known.catch_up(scene)).await
     }
 }
@@ -56,7 +57,10 @@ pub struct Known(BTreeMap<u64, Member>);
 
 impl Known {
     /// Returns those that have left, and then the rest by id. After an error, it knows what it knew before.
-    pub fn catch_up<L: DeserializeOwned>(&mut self, scene: &Scene) -> Result<Vec<Change<L>>, Error> {
+    pub fn catch_up<L: DeserializeOwned + Serialize>(
+        &mut self,
+        scene: &Scene,
+    ) -> Result<Vec<Change<L>>, Error> {
         let (mut known, mut left, mut news) = (self.0.values().peekable(), Vec::new(), Vec::new());
         for member in scene.members().values() {
             left.extend(std::iter::from_fn(|| known.next_if(|it| it.id < member.id)).map(|it| it.id));

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::time::Instant;
 
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use smol_str::SmolStr;
 use tokio::sync::watch;
@@ -18,7 +19,7 @@ pub type Sight = Result<Option<Reply>, Rejection>;
 ///
 /// ```no_run
 /// # async fn example(client: unzoned_client::Client) -> Result<(), unzoned_client::Error> {
-/// #[derive(serde::Deserialize)]
+/// #[derive(serde::Serialize, serde::Deserialize)]
 /// struct Boss { hp: u64 }
 ///
 /// let mut boss = client.watch("boss/0")?;
@@ -37,7 +38,7 @@ impl Watch {
 
     /// Waits for a value that this has not returned yet. It is the latest: any that came meanwhile are
     /// skipped. `None` says that the object does not exist, and the watch goes on.
-    pub async fn changed<T: DeserializeOwned>(&mut self) -> Result<Option<T>, Error> {
+    pub async fn changed<T: DeserializeOwned + Serialize>(&mut self) -> Result<Option<T>, Error> {
         self.0.changed(|value| value.as_ref().map(Reply::decode).transpose()).await
     }
 }

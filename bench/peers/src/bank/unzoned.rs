@@ -50,7 +50,7 @@ impl Unzoned {
     }
 
     /// Runs an operator's task on batches of accounts, and returns each batch with its reply.
-    fn for_all_accounts<R: DeserializeOwned>(
+    fn for_all_accounts<R: DeserializeOwned + serde::Serialize>(
         &self,
         task: &str,
         args: serde_json::Value,

@@ -32,13 +32,13 @@ pub struct Played {
     pub cpu_us: u64,
 }
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Answer {
     tasks: u64,
     mark: u64,
 }
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Pushed {
     mark: u64,
 }

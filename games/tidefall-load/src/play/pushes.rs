@@ -28,7 +28,7 @@ pub struct Watch {
     pub sights: Vec<(u64, u64)>,
 }
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Shown {
     rev: u64,
 }

@@ -98,7 +98,7 @@ async fn queue(writers: &[Client], entries: u64) {
 }
 
 /// Deals tasks `0..count` round the writers, who each send one at a time. Returns each writer's replies.
-async fn share<R: DeserializeOwned + Send + 'static>(
+async fn share<R: DeserializeOwned + serde::Serialize + Send + 'static>(
     writers: &[Client],
     task: &'static str,
     count: u64,
@@ -127,7 +127,7 @@ async fn share<R: DeserializeOwned + Send + 'static>(
 async fn all_pages<K, V>(client: &Client, task: &str) -> Vec<(K, V)>
 where
     K: serde::Serialize + DeserializeOwned,
-    V: DeserializeOwned,
+    V: serde::Serialize + DeserializeOwned,
 {
     let (started, mut entries, mut after) = (Instant::now(), Vec::new(), None::<K>);
     loop {

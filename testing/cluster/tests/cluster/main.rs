@@ -54,7 +54,7 @@ async fn cluster(flags: &[&str]) -> Cluster {
 }
 
 /// Sends a task that should commit. `unavailable` changes nothing, and is a fair answer on a slow machine.
-async fn call<R: DeserializeOwned>(client: &Client, name: &str, args: Value) -> R {
+async fn call<R: DeserializeOwned + serde::Serialize>(client: &Client, name: &str, args: Value) -> R {
     within(name, async {
         loop {
             match client.call(name, &args).await {

@@ -90,7 +90,7 @@ impl Shop {
     }
 
     /// Until it commits, or the session ends.
-    fn try_send<R: DeserializeOwned>(&mut self, guest: usize, call: Call) -> Option<R> {
+    fn try_send<R: DeserializeOwned + serde::Serialize>(&mut self, guest: usize, call: Call) -> Option<R> {
         self.world.guest(guest).session.submit(call.clone());
         loop {
             match self.world.guest(guest).answers.pop_front() {
@@ -102,7 +102,11 @@ impl Shop {
         }
     }
 
-    fn run<T: Task<Reply: DeserializeOwned>>(&mut self, guest: usize, task: T) -> T::Reply {
+    fn run<T: Task<Reply: DeserializeOwned + serde::Serialize>>(
+        &mut self,
+        guest: usize,
+        task: T,
+    ) -> T::Reply {
         self.try_send(guest, call(task)).expect("the session goes on")
     }
 

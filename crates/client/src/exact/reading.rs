@@ -1,6 +1,4 @@
-//! Serde's floats take any number, and round it. This stands between a decoder and a type, and refuses such a number.
-//!
-//! It does not see into tagged, untagged and flattened parts, which serde copies and then reads by itself.
+//! Stands between a decoder and a type. It refuses a number that a float would round, and notes one that serde copies.
 
 use std::fmt;
 
@@ -8,8 +6,13 @@ use serde::de::{
     DeserializeSeed, Deserializer, EnumAccess, Error, MapAccess, SeqAccess, VariantAccess, Visitor,
 };
 
+use super::{Number, as_f32, copied};
+
 /// Acts as any of the pieces that serde passes between a format and a type.
-pub(crate) struct Exact<T>(pub T);
+pub(super) struct Exact<T>(pub T);
+
+/// Acts as the visitor of a type that takes whatever comes.
+struct Any<V>(V);
 
 /// Acts as the visitor of a float, which is an `f32` if it `is_narrow`.
 struct Float<V> {
@@ -18,25 +21,14 @@ struct Float<V> {
 }
 
 impl<V> Float<V> {
-    fn check<E: Error>(&self, is_held: bool, number: impl fmt::Debug) -> Result<(), E> {
+    fn check<E: Error>(&self, is_held: bool, sent: Number) -> Result<(), E> {
         let name = if self.is_narrow { "f32" } else { "f64" };
-        if is_held { Ok(()) } else { Err(E::custom(format_args!("an `{name}` cannot hold {number:?}"))) }
+        if is_held { Ok(()) } else { Err(E::custom(format_args!("an `{name}` cannot hold {sent}"))) }
     }
 
-    fn check_whole<E: Error>(&self, sent: i128) -> Result<(), E> {
-        let read = if self.is_narrow { sent as f32 as i128 } else { sent as f64 as i128 };
-        self.check(read == sent, sent)
+    fn check_whole<E: Error>(&self, sent: Number) -> Result<(), E> {
+        self.check(sent.is(if self.is_narrow { sent.narrow().into() } else { sent.wide() }), sent)
     }
-}
-
-/// JSON has an `f32` in as few digits as tell it from the next, so 0.1 arrives as the `f64` of that name.
-fn as_f32(sent: f64) -> Option<f32> {
-    if f64::from(sent as f32) == sent || sent.is_nan() {
-        return Some(sent as f32);
-    }
-    // By its digits, since a cast would round those a second time.
-    let narrow: f32 = format!("{sent:e}").parse().ok()?;
-    serde_json::to_string(&narrow).is_ok_and(|digits| digits.parse() == Ok(sent)).then_some(narrow)
 }
 
 /// Visits to values with nothing inside, which go to this field.
@@ -57,17 +49,21 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Float<V> {
 
     pass_on! { inner: visit_unit() visit_bool(v: bool) visit_f32(v: f32) }
 
+    #[inline]
     fn visit_f64<E: Error>(self, sent: f64) -> Result<V::Value, E> {
         let read = if self.is_narrow { as_f32(sent).map(f64::from) } else { Some(sent) };
-        self.check(read.is_some(), sent).and_then(|()| self.inner.visit_f64(read.unwrap_or(sent)))
+        self.check(read.is_some(), Number::Real(sent))
+            .and_then(|()| self.inner.visit_f64(read.unwrap_or(sent)))
     }
 
+    #[inline]
     fn visit_i64<E: Error>(self, sent: i64) -> Result<V::Value, E> {
-        self.check_whole(sent.into()).and_then(|()| self.inner.visit_i64(sent))
+        self.check_whole(Number::Signed(sent)).and_then(|()| self.inner.visit_i64(sent))
     }
 
+    #[inline]
     fn visit_u64<E: Error>(self, sent: u64) -> Result<V::Value, E> {
-        self.check_whole(sent.into()).and_then(|()| self.inner.visit_u64(sent))
+        self.check_whole(Number::Unsigned(sent)).and_then(|()| self.inner.visit_u64(sent))
     }
 }
 
@@ -85,7 +81,7 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Exact<D> {
     type Error = D::Error;
 
     wrap! {
-        Visitor: deserialize_any() deserialize_ignored_any() deserialize_identifier() deserialize_bool()
+        Visitor: deserialize_ignored_any() deserialize_identifier() deserialize_bool()
         deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
         deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
         deserialize_char() deserialize_str() deserialize_string() deserialize_bytes() deserialize_byte_buf()
@@ -98,10 +94,17 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Exact<D> {
         deserialize_enum(name: &'static str, variants: &'static [&'static str])
     }
 
+    #[inline]
+    fn deserialize_any<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, D::Error> {
+        self.0.deserialize_any(Any(inner))
+    }
+
+    #[inline]
     fn deserialize_f32<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, D::Error> {
         self.0.deserialize_f32(Float { inner, is_narrow: true })
     }
 
+    #[inline]
     fn deserialize_f64<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, D::Error> {
         self.0.deserialize_f64(Float { inner, is_narrow: false })
     }
@@ -111,9 +114,22 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Exact<D> {
     }
 }
 
-/// Visits that go one level down.
-macro_rules! descend {
-    ($($method:ident($access:ident))*) => {$(
+/// All visits but those to numbers that an `f32` may not hold.
+macro_rules! visit_the_rest {
+    () => {
+        pass_on! {
+            0: visit_none() visit_unit() visit_bool(v: bool) visit_f32(v: f32) visit_char(v: char)
+            visit_i8(v: i8) visit_i16(v: i16) visit_i128(v: i128) visit_u8(v: u8) visit_u16(v: u16) visit_u128(v: u128)
+            visit_str(v: &str) visit_borrowed_str(v: &'de str) visit_string(v: String)
+            visit_bytes(v: &[u8]) visit_borrowed_bytes(v: &'de [u8]) visit_byte_buf(v: Vec<u8>)
+        }
+
+        visit_the_rest! {
+            visit_some(Deserializer) visit_newtype_struct(Deserializer)
+            visit_seq(SeqAccess) visit_map(MapAccess) visit_enum(EnumAccess)
+        }
+    };
+    ($($method:ident($access:ident))+) => {$(
         #[inline]
         fn $method<A: $access<'de>>(self, inside: A) -> Result<V::Value, A::Error> {
             self.0.$method(Exact(inside))
@@ -121,26 +137,37 @@ macro_rules! descend {
     )*};
 }
 
+/// Visits to those numbers. They are noted if they have a `$kind`.
+macro_rules! visit_numbers {
+    ($($method:ident($type:ty $(, $kind:ident)?))*) => {$(
+        #[inline]
+        fn $method<E: Error>(self, sent: $type) -> Result<V::Value, E> {
+            $(let sent = copied::note(Number::$kind(sent.into())).map_or(sent, |other| other as $type);)?
+            self.0.$method(sent)
+        }
+    )*};
+}
+
 impl<'de, V: Visitor<'de>> Visitor<'de> for Exact<V> {
     type Value = V::Value;
 
-    pass_on! {
-        0: visit_none() visit_unit() visit_bool(v: bool) visit_f32(v: f32) visit_f64(v: f64) visit_char(v: char)
-        visit_i8(v: i8) visit_i16(v: i16) visit_i32(v: i32) visit_i64(v: i64) visit_i128(v: i128)
-        visit_u8(v: u8) visit_u16(v: u16) visit_u32(v: u32) visit_u64(v: u64) visit_u128(v: u128)
-        visit_str(v: &str) visit_borrowed_str(v: &'de str) visit_string(v: String)
-        visit_bytes(v: &[u8]) visit_borrowed_bytes(v: &'de [u8]) visit_byte_buf(v: Vec<u8>)
-    }
+    visit_the_rest! {}
+    visit_numbers! { visit_i32(i32) visit_i64(i64) visit_u32(u32) visit_u64(u64) visit_f64(f64) }
+}
 
-    descend! {
-        visit_some(Deserializer) visit_newtype_struct(Deserializer)
-        visit_seq(SeqAccess) visit_map(MapAccess) visit_enum(EnumAccess)
+impl<'de, V: Visitor<'de>> Visitor<'de> for Any<V> {
+    type Value = V::Value;
+
+    visit_the_rest! {}
+    visit_numbers! {
+        visit_i32(i32, Signed) visit_i64(i64, Signed) visit_u32(u32, Unsigned) visit_u64(u64, Unsigned) visit_f64(f64, Real)
     }
 }
 
 impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for Exact<S> {
     type Value = S::Value;
 
+    #[inline]
     fn deserialize<D: Deserializer<'de>>(self, from: D) -> Result<S::Value, D::Error> {
         self.0.deserialize(Exact(from))
     }
@@ -149,10 +176,12 @@ impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for Exact<S> {
 impl<'de, A: SeqAccess<'de>> SeqAccess<'de> for Exact<A> {
     type Error = A::Error;
 
+    #[inline]
     fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
         self.0.next_element_seed(Exact(seed))
     }
 
+    #[inline]
     fn size_hint(&self) -> Option<usize> {
         self.0.size_hint()
     }
@@ -161,14 +190,17 @@ impl<'de, A: SeqAccess<'de>> SeqAccess<'de> for Exact<A> {
 impl<'de, A: MapAccess<'de>> MapAccess<'de> for Exact<A> {
     type Error = A::Error;
 
+    #[inline]
     fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
         self.0.next_key_seed(Exact(seed))
     }
 
+    #[inline]
     fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, A::Error> {
         self.0.next_value_seed(Exact(seed))
     }
 
+    #[inline]
     fn size_hint(&self) -> Option<usize> {
         self.0.size_hint()
     }
@@ -178,6 +210,7 @@ impl<'de, A: EnumAccess<'de>> EnumAccess<'de> for Exact<A> {
     type Error = A::Error;
     type Variant = Exact<A::Variant>;
 
+    #[inline]
     fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<(S::Value, Self::Variant), A::Error> {
         self.0.variant_seed(seed).map(|(name, contents)| (name, Exact(contents)))
     }
