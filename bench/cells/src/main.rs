@@ -1,20 +1,25 @@
 //! Times the one thread that a cell cannot spread its work over. A cell's most tasks a second is one over that.
 
-mod cell;
 mod clock;
+mod conditions;
+mod costs;
+mod disk;
+mod host;
 mod loads;
 mod players;
+mod report;
 mod waits;
 mod world;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use clap::Parser;
 use tidefall_load::traffic::Scenario;
 
-use self::loads::Bank;
-use self::world::{STEP, World};
+use self::conditions::Conditions;
+use self::loads::bank::Bank;
+use self::report::Sample;
+use self::world::STEP;
 
 #[derive(Parser)]
 #[command(about)]
@@ -36,10 +41,16 @@ struct Args {
     #[arg(long, default_value_t = 1, value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..))]
     burst: usize,
     /// In virtual seconds
-    #[arg(long, default_value_t = 6)]
+    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u64).range(..=3600))]
     warm_up: u64,
-    #[arg(long, default_value_t = 5)]
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u64).range(1..=3600))]
     seconds: u64,
+    /// Players begin evenly over so many seconds, and not all at once
+    #[arg(long, value_name = "S", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=3600))]
+    ramp: u64,
+    /// Give Tidefall's offline accounts no lore and no quests, to save memory
+    #[arg(long)]
+    shrunk: bool,
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// Also print the cells' counters, for each task
@@ -51,74 +62,49 @@ struct Args {
     /// Pack the load into as few cells as it needs
     #[arg(long, requires = "waits")]
     packed: bool,
-    /// How many threads a cell is taken to have for its handlers
-    #[arg(long, default_value_t = 8, requires = "waits", value_parser = clap::value_parser!(u8).range(1..))]
-    threads: u8,
-    /// Stall every commit for this long, in the middle of the timed part
-    #[arg(long, default_value_t = 0, requires = "waits")]
-    stall_ms: u32,
+    #[command(flatten)]
+    conditions: Conditions,
 }
 
 fn main() -> anyhow::Result<()> {
     let args = Args::parse();
+    anyhow::ensure!(args.conditions.settle <= args.warm_up, "--settle is a part of --warm-up, so raise that");
     assert!(unzoned_api::host::salt_tables(args.seed), "nothing has been hashed yet");
     let (mut world, mut load) = match args.bank {
-        Some(bank) => loads::bank(&args, bank)?,
-        None => loads::tidefall(&args, args.scenario)?,
+        Some(bank) => loads::bank::load(&args, bank)?,
+        None => loads::tidefall::load(&args, args.scenario)?,
     };
-    let mut play = |world: &mut World, seconds: u64| {
-        for _ in 0..Duration::from_secs(seconds).as_micros() / STEP.as_micros() {
-            load(world);
+    world.players.waits = args.waits.then(Vec::new);
+    let mut samples = vec![Sample::of(&world)];
+    for second in 0..args.warm_up + args.seconds {
+        if second == args.warm_up {
+            eprintln!("timing");
+        }
+        if args.waits {
+            world.set_conditions(args.conditions.in_second(second));
+        }
+        if second == args.warm_up + args.seconds / 2 {
+            world.stall_syncs(args.conditions.stall);
+        }
+        for _ in 0..Duration::from_secs(1).as_micros() / STEP.as_micros() {
+            load(&mut world);
             world.step();
         }
-    };
-    let began = world.now.time;
-    world.players.waits = args.waits.then(Vec::new);
-    play(&mut world, args.warm_up);
-    let timed = world.now.time..world.now.time + Duration::from_secs(args.seconds);
-    let before = counts(&world);
-    world.cells.iter_mut().for_each(|cell| cell.spent = Duration::ZERO);
-    eprintln!("timing");
-    play(&mut world, args.seconds / 2);
-    let stalled_until = world.now.time + Duration::from_millis(args.stall_ms.into());
-    world.cells.iter_mut().for_each(|cell| cell.stalled_until = stalled_until);
-    play(&mut world, args.seconds.div_ceil(2));
-    let counted =
-        BTreeMap::from_iter(counts(&world).into_iter().map(|(name, count)| (name, count - before[name])));
-    let tasks = counted["tasks_committed"] as f64;
-    anyhow::ensure!(tasks > 0.0, "no task committed: raise --rate or --seconds");
-    let spent = || world.cells.iter().map(|cell| cell.spent.as_secs_f64());
-    println!(
-        "{:.0} tasks/s, {:.2} µs and {:.0} log bytes each, busiest thread {:.0}%, {:.1}% waited, {} unanswered",
-        tasks / args.seconds as f64,
-        1e6 * spent().sum::<f64>() / tasks,
-        counted["log_bytes"] as f64 / tasks,
-        100.0 * spent().fold(0.0, f64::max) / args.seconds as f64,
-        100.0 * counted["tasks_waited"] as f64 / tasks,
-        world.players.pending,
-    );
-    for (name, count) in counted.iter().filter(|(_, count)| args.counters && **count as f64 >= tasks / 2000.0)
-    {
-        println!("{name} {:.3}", *count as f64 / tasks);
+        anyhow::ensure!(
+            world.is_led(),
+            "a cell has lost its leader in second {second}, and no follower here can lead"
+        );
+        samples.push(Sample::of(&world));
     }
+    let timed = samples[samples.len() - 1].since(&samples[args.warm_up as usize]);
+    anyhow::ensure!(timed.count("tasks_committed") > 0, "no task committed: raise --rate or --seconds");
+    let unanswered = world.players.pending;
     if args.waits {
         world.run(Duration::from_millis(500));
-        let mut all = world.players.waits.take().unwrap_or_default();
-        all.extend(world.players.unanswered());
-        waits::print(&all, began, timed);
+        let mut waits = world.players.waits.take().unwrap_or_default();
+        waits.extend(world.players.unanswered());
+        report::print_waits(waits, &samples, &timed);
     }
+    report::print_costs(&timed, unanswered, args.counters);
     Ok(())
-}
-
-fn counts(world: &World) -> BTreeMap<&'static str, u64> {
-    let mut sums = BTreeMap::new();
-    for (name, count) in world
-        .cells
-        .iter()
-        .flat_map(|cell| cell.replica.counters().iter())
-        .chain(world.gateway.counters().iter())
-    {
-        *sums.entry(name).or_default() += count;
-    }
-    sums
 }

@@ -3,12 +3,13 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use unzoned_cell::Time;
 use unzoned_protocol::{MAX_UNACKNOWLEDGED, ServerMessage, Task};
 
 use crate::waits::Wait;
 
-#[derive(Default)]
 pub struct Players {
     all: Vec<Player>,
     /// When each pause ends.
@@ -20,6 +21,7 @@ pub struct Players {
     pub logged_in: usize,
     /// Of the tasks that have been answered, if anybody wants to know.
     pub waits: Option<Vec<Wait>>,
+    rng: SmallRng,
 }
 
 #[derive(Default)]
@@ -35,6 +37,11 @@ struct Player {
 }
 
 impl Players {
+    pub fn new(seed: u64) -> Players {
+        let (all, pauses, stirred, pending, logged_in, waits) = Default::default();
+        Players { all, pauses, stirred, pending, logged_in, waits, rng: SmallRng::seed_from_u64(seed) }
+    }
+
     /// Returns its number.
     pub fn add(&mut self) -> usize {
         self.all.push(Player::default());
@@ -69,7 +76,7 @@ impl Players {
                 (player.sent, player.window) = (player.sent.min(seq - 1), Some((1, 0)));
                 if !std::mem::replace(&mut player.is_paused, true) {
                     let pause = Duration::from_millis(retry_after_ms.max(50 << player.pauses.min(3)));
-                    self.pauses.insert((now + pause.mul_f64(rand::random_range(1.0..1.5)), number));
+                    self.pauses.insert((now + pause.mul_f64(self.rng.random_range(1.0..1.5)), number));
                     player.pauses += 1;
                 }
             }

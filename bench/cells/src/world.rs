@@ -1,59 +1,86 @@
-//! Real cells and a real gateway on one thread, under virtual time. Each cell has one replica, and a disk in memory.
+//! Real cells and a real gateway on one thread, under virtual time. All leaders and the gateway share a node's id, and nothing else.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::Exp1;
 use unzoned_api::host::Logic;
 use unzoned_cell::packet::{Body, Packet};
 use unzoned_cell::{CellId, Config, GatewayId, Layout, NodeId, Now, Replica, Role, Time};
 use unzoned_gateway::{ConnectionId, DevTokens, Gateway, ToClient};
 use unzoned_protocol::ClientMessage;
 
-use crate::cell::{self, Cell};
 use crate::clock::{self, Threads};
+use crate::conditions::Conditions;
+use crate::costs;
+use crate::disk::Disk;
+use crate::host::{self, Arrival, Host, Pace};
 use crate::players::Players;
 use crate::waits::Wait;
 
-/// A packet takes one step, and so does a sync.
+/// The gateway and the players act once in each step. No packet is read in the step in which it was sent.
 pub const STEP: Duration = Duration::from_micros(500);
-pub const NODE: NodeId = NodeId(1);
+/// The first has the leaders.
+const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const LOGINS_AT_ONCE: usize = 2048;
 
+/// What a world is made of.
+pub struct Design {
+    pub cells: u32,
+    pub has_followers: bool,
+    pub cell: Config,
+    pub gateway: unzoned_gateway::Config,
+    pub seed: u64,
+}
+
 pub struct World {
-    pub cells: Vec<Cell>,
     pub now: Now,
     pub players: Players,
-    pub gateway: Gateway,
+    gateway: Gateway,
+    /// Each cell's leader, then each one's first follower, and so on.
+    hosts: Vec<Host>,
     layout: Arc<Layout>,
     logic: Arc<dyn Logic>,
-    /// The gateway's, with their sizes.
-    packets: Vec<(usize, Packet)>,
-    has_delays: bool,
+    /// By when they arrive, and then by their numbers. Each with its size.
+    network: BTreeMap<(Time, u64), (usize, Packet)>,
+    packets_sent: u64,
+    conditions: Option<Conditions>,
+    rng: SmallRng,
 }
 
 impl World {
-    pub fn new(cells: u32, config: &Config, door: unzoned_gateway::Config, logic: Arc<dyn Logic>) -> World {
+    pub fn new(design: Design, logic: Arc<dyn Logic>) -> World {
         let now = Now { time: Time(1_000_000), wall_us: 1_800_000_000_000_000 };
-        let layout = Arc::new(Layout::founded(vec![NODE], vec![vec![NODE]; cells as usize], false));
-        let cells = Vec::from_iter((0..cells).map(|cell| {
-            let (config, layout, logic) = (config.clone(), layout.clone(), logic.clone());
+        let nodes = &NODES[..if design.has_followers { NODES.len() } else { 1 }];
+        let layout = Layout::founded(nodes.to_vec(), vec![nodes.to_vec(); design.cells as usize], false);
+        let (layout, mut rng) = (Arc::new(layout), SmallRng::seed_from_u64(design.seed));
+        let seats = nodes.iter().flat_map(|&node| (0..design.cells).map(move |cell| (node, CellId(cell))));
+        let hosts = Vec::from_iter(seats.map(|(node, cell)| {
+            let (config, layout, logic) = (design.cell.clone(), layout.clone(), logic.clone());
             let replica =
-                Replica::new(now, NODE, CellId(cell), cell.into(), config, layout, logic, Default::default());
-            Cell::new(replica.expect("the disk is empty"))
+                Replica::new(now, node, cell, rng.random(), config, layout, logic, Default::default());
+            Host::new(replica.expect("the disk is empty"), Disk::new(node == NODES[0]))
         }));
-        let id = GatewayId { node: NODE, shard: 0 };
-        let gateway = Gateway::new(id, door, layout.clone(), Box::new(DevTokens), 1);
+        let id = GatewayId { node: NODES[0], shard: 0 };
+        let gateway = Gateway::new(id, design.gateway, layout.clone(), Box::new(DevTokens), 1);
+        let (players, network) = (Players::new(rng.random()), BTreeMap::new());
         let mut world = World {
-            cells,
             now,
+            players,
+            gateway,
+            hosts,
             layout,
             logic,
-            gateway,
-            players: Players::default(),
-            packets: Vec::new(),
-            has_delays: false,
+            network,
+            packets_sent: 0,
+            conditions: None,
+            rng,
         };
-        while world.cells.iter().any(|cell| cell.replica.status().role != Role::Leader) {
+        while !world.is_led() {
+            assert!(world.now.time < now.time + Duration::from_secs(60), "the cells could not be founded");
             world.grant_petitions();
             world.run(Duration::from_millis(50));
         }
@@ -63,27 +90,55 @@ impl World {
         world
     }
 
+    pub fn leaders(&self) -> &[Host] {
+        &self.hosts[..self.layout.cells.len()]
+    }
+
+    pub fn is_led(&self) -> bool {
+        self.leaders().iter().all(|host| host.replica.status().role == Role::Leader)
+    }
+
     /// Does etcd's part in founding a cell.
     fn grant_petitions(&mut self) {
-        for (wish, cell) in Arc::make_mut(&mut self.layout).cells.values_mut().zip(&self.cells) {
-            if let Some(petition) =
-                cell.replica.status().petition.filter(|it| it.edition == wish.roll.edition)
-            {
+        let wishes = &mut Arc::make_mut(&mut self.layout).cells;
+        for status in self.hosts.iter().map(|host| host.replica.status()) {
+            let wish = wishes.get_mut(&status.cell).expect("no cell goes");
+            if let Some(petition) = status.petition.filter(|it| it.edition == wish.roll.edition) {
                 (wish.granted, wish.roll.edition) = (Some(petition.nonce), petition.edition + 1);
             }
         }
         self.gateway.set_layout(self.layout.clone());
-        self.cells.iter_mut().for_each(|cell| cell.replica.handle_layout(self.layout.clone()));
+        self.hosts.iter_mut().for_each(|host| host.replica.handle_layout(self.layout.clone()));
     }
 
-    /// From now on the cells' work takes virtual time, and so do packets and commits.
-    pub fn add_delays(&mut self, threads: usize) {
-        self.has_delays = true;
-        for Cell { replica, .. } in &mut self.cells {
-            replica.set_stopwatch(clock::time);
-            replica.set_work_clock(clock::time);
-            replica.set_workers(Box::new(Threads(self.logic.clone(), threads)));
+    /// From now on the leaders' work takes virtual time, and so do packets and syncs.
+    pub fn set_conditions(&mut self, conditions: Conditions) {
+        self.conditions = Some(conditions);
+        for (number, host) in self.hosts.iter_mut().enumerate() {
+            (host.sync, host.pace) = (conditions.sync, Pace::Follower);
+            if number < self.layout.cells.len() {
+                host.pace =
+                    Pace::Leader { slowness: conditions.slowness_of(number), is_counted: conditions.counted };
+                host.replica.set_stopwatch(clock::time);
+                host.replica.set_work_clock(clock::time);
+                host.replica.set_mail_toll(costs::charge_mail);
+                host.replica.set_workers(Box::new(Threads(self.logic.clone(), conditions.threads.into())));
+            }
         }
+    }
+
+    pub fn stall_syncs(&mut self, length: Duration) {
+        self.hosts.iter_mut().for_each(|host| host.stalled_until = self.now.time + length);
+    }
+
+    /// The leaders' and the gateway's counters, summed.
+    pub fn counts(&self) -> BTreeMap<&'static str, u64> {
+        let mut sums = BTreeMap::new();
+        let leaders = self.leaders().iter().flat_map(|host| host.replica.counters().iter());
+        for (name, count) in leaders.chain(self.gateway.counters().iter()) {
+            *sums.entry(name).or_default() += count;
+        }
+        sums
     }
 
     /// Players are numbered from 0, in the order in which they log in.
@@ -126,20 +181,30 @@ impl World {
 
     pub fn step(&mut self) {
         self.now = Now { time: self.now.time + STEP, wall_us: self.now.wall_us + STEP.as_micros() as u64 };
-        let (now, mut door) = (self.now, unzoned_gateway::Output::default());
-        for cell in &mut self.cells {
-            while let Some((_, bytes, packet)) = cell.sent.pop_front_if(|(at, ..)| *at <= now.time) {
-                self.packets.push((bytes, packet));
+        let (now, cells, mut door) = (self.now, self.layout.cells.len(), unzoned_gateway::Output::default());
+        let hop = self.conditions.map_or(Duration::ZERO, |it| it.round_trip / 2);
+        for number in 0..self.hosts.len() {
+            for (left_at, bytes, packet) in std::mem::take(&mut self.hosts[number].sent) {
+                match packet.body {
+                    // Players are taken to be at the node that leads their cell. The gateway cannot read ahead, as a host does.
+                    Body::Gateway { .. } => {
+                        self.post(Time(left_at.0 + STEP.as_micros() as u64 - 1), bytes, packet)
+                    }
+                    _ => self.post(left_at + hop, bytes, packet),
+                }
             }
         }
-        for (bytes, Packet { body, .. }) in self.packets.drain(..) {
+        while let Some(entry) = self.network.first_entry().filter(|it| it.key().0 < now.time + STEP) {
+            let ((at, _), (bytes, Packet { from, to, body })) = entry.remove_entry();
+            let node = NODES.iter().position(|node| *node == to).expect("there are no others");
+            let hosts = &mut self.hosts[node * cells..][..cells];
             match body {
                 Body::Cell { cell, message } => {
-                    self.cells[cell.0 as usize].messages.push_back((now.time, bytes, message))
+                    hosts[cell.0 as usize].receive(Arrival { at, bytes, from, message })
                 }
                 Body::Gateway { responses, .. } => self.gateway.handle_responses(now, responses),
                 Body::News(news) => {
-                    self.cells.iter_mut().for_each(|cell| cell.replica.handle_news(now, news));
+                    hosts.iter_mut().for_each(|host| host.replica.handle_news(now, news));
                     self.gateway.handle_news(now, news);
                 }
             }
@@ -148,15 +213,26 @@ impl World {
             self.gateway.handle_message(now, ConnectionId(number as u64), ClientMessage::Task(task));
         });
         self.gateway.poll(now, &mut door);
-        self.packets.extend(
-            door.packets.into_iter().map(Packet::from).map(|packet| (cell::encode(&packet).len(), packet)),
-        );
+        for packet in door.packets.into_iter().map(Packet::from) {
+            self.post(now.time + STEP, host::encode(&packet).len(), packet);
+        }
         for (ConnectionId(number), said) in door.clients {
             if let ToClient::Message(message) = said {
                 self.players.hear(now.time, number as usize, message);
             }
         }
-        let step = if self.has_delays { Cell::step_with_delays } else { Cell::step };
-        self.cells.iter_mut().for_each(|cell| step(cell, now));
+        if let Some(Conditions { pauses_per_s, pause, .. }) = self.conditions {
+            for leader in &mut self.hosts[..cells] {
+                if self.rng.random_bool(pauses_per_s * STEP.as_secs_f64()) {
+                    leader.pause(now.time, pause.mul_f64(self.rng.sample(Exp1)));
+                }
+            }
+        }
+        self.hosts.iter_mut().for_each(|host| host.step(now));
+    }
+
+    fn post(&mut self, arrives_at: Time, bytes: usize, packet: Packet) {
+        self.packets_sent += 1;
+        self.network.insert((arrives_at, self.packets_sent), (bytes, packet));
     }
 }

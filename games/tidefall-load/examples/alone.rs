@@ -71,6 +71,7 @@ fn measure(args: &Args) -> Result<()> {
         seed: rand::random(),
         storm_per_s: args.storm_rate,
         timed_us: SECOND_US..(1 + args.seconds) * SECOND_US,
+        ramp_us: 0,
         closed_lots: Default::default(),
     });
     let threads = args.threads.unwrap_or(script.threads(1.0));

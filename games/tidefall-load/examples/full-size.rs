@@ -28,7 +28,15 @@ fn main() -> anyhow::Result<()> {
     println!("listed {objects} objects in {:.1?}", began.elapsed());
 
     let (timed_us, closed_lots) = (30 * SECOND_US..90 * SECOND_US, Default::default());
-    let plan = Plan { scenario: Scenario::Peak, size: SIZE, seed: 1, storm_per_s: 1, timed_us, closed_lots };
+    let plan = Plan {
+        scenario: Scenario::Peak,
+        size: SIZE,
+        seed: 1,
+        storm_per_s: 1,
+        timed_us,
+        ramp_us: 0,
+        closed_lots,
+    };
     let began = Instant::now();
     let mine: Vec<_> = Generator::new(plan.clone())?.filter(|it| SHARE.place(it.player).is_some()).collect();
     println!("drew 90 s of traffic in {:.1?}, and kept {} tasks", began.elapsed(), mine.len());

@@ -228,6 +228,7 @@ fn plan(traffic: &Traffic, size: Size) -> Result<Plan> {
         seed: traffic.seed.unwrap_or_else(|| rand::random::<u32>().into()),
         storm_per_s: traffic.storm_rate,
         timed_us: timed_us(traffic, 60 * SECOND_US)?,
+        ramp_us: 0,
         closed_lots: BTreeSet::new(),
     };
     plan.validate()?;

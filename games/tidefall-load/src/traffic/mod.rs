@@ -10,7 +10,7 @@ mod tests;
 pub mod trace;
 mod untidy;
 
-pub use plan::{Plan, Scenario};
+pub use plan::{Plan, Scenario, begins_at_us};
 pub use scenario::{Generator, play_per_s};
 
 use crate::task::Task;

@@ -87,11 +87,22 @@ pub struct Plan {
     pub storm_per_s: u32,
     /// It starts when the warm-up ends, and ends with the run.
     pub timed_us: Range<u64>,
+    /// Players begin evenly over this long. See [`begins_at_us`].
+    pub ramp_us: u64,
     /// The lots that earlier runs closed.
     pub closed_lots: BTreeSet<u32>,
 }
 
+/// When a player begins, in a ramp of this length.
+pub fn begins_at_us(player: u32, players: u32, ramp_us: u64) -> u64 {
+    (u128::from(ramp_us) * u128::from(player) / u128::from(players)) as u64
+}
+
 impl Plan {
+    pub fn begins_at_us(&self, player: u32) -> u64 {
+        begins_at_us(player, self.size.players, self.ramp_us)
+    }
+
     pub fn validate(&self) -> Result<()> {
         let Plan { scenario, size, .. } = self;
         let least = if scenario.has_steady_storm() { STORM_PLAYERS } else { UNTIDY_PLAYERS };

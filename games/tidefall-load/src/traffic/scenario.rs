@@ -48,6 +48,13 @@ enum Source {
     Untidy(Storm),
 }
 
+impl Source {
+    /// Whether it goes by the clock, however many play.
+    fn is_regular(self) -> bool {
+        matches!(self, Source::Retune | Source::Closing | Source::Hammer)
+    }
+}
+
 struct Stream {
     source: Source,
     next_us: f64,
@@ -59,8 +66,7 @@ struct Stream {
 
 impl Stream {
     fn advance(&mut self, rng: &mut impl Rng) {
-        let regular = matches!(self.source, Source::Retune | Source::Closing | Source::Hammer);
-        self.next_us += self.gap_us * if regular { 1.0 } else { rng.sample(Exp1) };
+        self.next_us += self.gap_us * if self.source.is_regular() { 1.0 } else { rng.sample(Exp1) };
         if let Some(ends_us) = self.burst_ends_us.as_mut().filter(|ends_us| self.next_us >= **ends_us) {
             self.next_us = *ends_us + rng.random_range(LULL_US);
             *ends_us = self.next_us + rng.random_range(BURST_US);
@@ -122,7 +128,7 @@ impl Generator {
             recipes,
             raiders,
             stormers,
-            sea: Sea::new(size),
+            sea: if plan.ramp_us == 0 { Sea::new(size) } else { Sea::empty(size) },
             friends: plan.scenario.has_friends().then(|| Friends::new(size.players, &mut rng)),
             untidy,
             has_sailed: vec![plan.scenario == Scenario::Uniform; size.players as usize],
@@ -134,6 +140,33 @@ impl Generator {
 
     pub fn raiders(&self) -> &[u32] {
         &self.raiders
+    }
+
+    /// `None` if its sender has yet to begin.
+    fn arrival(&mut self, source: Source, due_us: u64) -> Option<Arrival> {
+        if let (Source::Untidy(storm), Some(untidy)) = (source, &mut self.untidy) {
+            let (player, task) = untidy.draw(storm, due_us, &self.sea, &mut self.rng);
+            if due_us < self.plan.begins_at_us(player) {
+                return None;
+            }
+            self.held = Some(Arrival { due_us, player, task, storm: true });
+            let has_sailed = std::mem::replace(&mut self.has_sailed[player as usize], true);
+            return if has_sailed { self.next() } else { Some(self.first_sail(due_us, player)) };
+        }
+
+        let player = match self.sender(source) {
+            player if due_us >= self.plan.begins_at_us(player) => player,
+            _ if source.is_regular() => 0,
+            _ => return None,
+        };
+        let storm = source == Source::Storm;
+        if std::mem::replace(&mut self.has_sailed[player as usize], true) {
+            return Some(Arrival { due_us, player, task: self.task(source, player, due_us), storm });
+        }
+        if source != Source::Everyday {
+            self.held = Some(Arrival { due_us, player, task: self.task(source, player, due_us), storm });
+        }
+        Some(self.first_sail(due_us, player))
     }
 
     fn sender(&mut self, source: Source) -> u32 {
@@ -238,26 +271,15 @@ impl Iterator for Generator {
             }
             return Some(held);
         }
-        let running = self.streams.iter_mut().filter(|stream| stream.next_us < stream.until_us);
-        let stream = running.min_by(|a, b| a.next_us.total_cmp(&b.next_us))?;
-        let (source, due_us) = (stream.source, stream.next_us as u64);
-        stream.advance(&mut self.rng);
-        if let (Source::Untidy(storm), Some(untidy)) = (source, &mut self.untidy) {
-            let (player, task) = untidy.draw(storm, due_us, &self.sea, &mut self.rng);
-            self.held = Some(Arrival { due_us, player, task, storm: true });
-            let has_sailed = std::mem::replace(&mut self.has_sailed[player as usize], true);
-            return if has_sailed { self.next() } else { Some(self.first_sail(due_us, player)) };
+        loop {
+            let running = self.streams.iter_mut().filter(|stream| stream.next_us < stream.until_us);
+            let stream = running.min_by(|a, b| a.next_us.total_cmp(&b.next_us))?;
+            let (source, due_us) = (stream.source, stream.next_us as u64);
+            stream.advance(&mut self.rng);
+            if let Some(arrival) = self.arrival(source, due_us) {
+                return Some(arrival);
+            }
         }
-
-        let player = self.sender(source);
-        let storm = source == Source::Storm;
-        if std::mem::replace(&mut self.has_sailed[player as usize], true) {
-            return Some(Arrival { due_us, player, task: self.task(source, player, due_us), storm });
-        }
-        if source != Source::Everyday {
-            self.held = Some(Arrival { due_us, player, task: self.task(source, player, due_us), storm });
-        }
-        Some(self.first_sail(due_us, player))
     }
 }
 

@@ -5,20 +5,23 @@ use rand::seq::index;
 use tidefall::Size;
 
 pub struct Sea {
-    /// Each player's sector, and its place in that sector's crowd.
-    berths: Vec<(u32, usize)>,
+    /// Each player's sector, and its place in that sector's crowd if it is online.
+    berths: Vec<(u32, Option<usize>)>,
     crowds: Vec<Vec<u32>>,
 }
 
 impl Sea {
     /// Everybody is where a new world puts them.
     pub fn new(size: Size) -> Sea {
-        let mut sea = Sea { berths: Vec::new(), crowds: vec![Vec::new(); size.sectors() as usize] };
-        for player in 0..size.players {
-            let berth = sea.enter(player, player % size.sectors());
-            sea.berths.push(berth);
-        }
+        let mut sea = Sea::empty(size);
+        (0..size.players).for_each(|player| sea.sail(player, sea.sector_of(player)));
         sea
+    }
+
+    /// Nobody is near until they have sailed.
+    pub fn empty(size: Size) -> Sea {
+        let berths = (0..size.players).map(|player| (player % size.sectors(), None)).collect();
+        Sea { berths, crowds: vec![Vec::new(); size.sectors() as usize] }
     }
 
     pub fn sector_of(&self, player: u32) -> u32 {
@@ -26,19 +29,16 @@ impl Sea {
     }
 
     pub fn sail(&mut self, player: u32, sector: u32) {
-        let (old, place) = self.berths[player as usize];
-        let crowd = &mut self.crowds[old as usize];
-        crowd.swap_remove(place);
-        if let Some(&moved) = crowd.get(place) {
-            self.berths[moved as usize].1 = place;
+        if let (old, Some(place)) = self.berths[player as usize] {
+            let crowd = &mut self.crowds[old as usize];
+            crowd.swap_remove(place);
+            if let Some(&moved) = crowd.get(place) {
+                self.berths[moved as usize].1 = Some(place);
+            }
         }
-        self.berths[player as usize] = self.enter(player, sector);
-    }
-
-    fn enter(&mut self, player: u32, sector: u32) -> (u32, usize) {
         let crowd = &mut self.crowds[sector as usize];
+        self.berths[player as usize] = (sector, Some(crowd.len()));
         crowd.push(player);
-        (sector, crowd.len() - 1)
     }
 
     /// Somebody else in the same sector, or anybody online if `me` is alone.
@@ -63,7 +63,7 @@ impl Sea {
         let (sector, place) = self.berths[me as usize];
         match &self.crowds[sector as usize][..] {
             [_alone] => nth as u32 + u32::from(nth as u32 >= me),
-            crowd => crowd[nth + usize::from(nth >= place)],
+            crowd => crowd[nth + usize::from(nth >= place.expect("a player sails first"))],
         }
     }
 }

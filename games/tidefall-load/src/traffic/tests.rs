@@ -10,7 +10,15 @@ const SIZE: Size = Size { players: 6_000, accounts: 24_000, shrunk: false };
 
 fn plan(scenario: Scenario, seconds: u64) -> Plan {
     let timed_us = 2 * SECOND_US..seconds * SECOND_US;
-    Plan { scenario, size: SIZE, seed: 7, storm_per_s: 10_000, timed_us, closed_lots: BTreeSet::new() }
+    Plan {
+        scenario,
+        size: SIZE,
+        seed: 7,
+        storm_per_s: 10_000,
+        timed_us,
+        ramp_us: 0,
+        closed_lots: BTreeSet::new(),
+    }
 }
 
 fn draw(plan: Plan) -> Vec<Arrival> {
@@ -197,4 +205,26 @@ fn a_trace_may_have_a_byte_order_mark_and_crlf() {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, "\u{feff}{\"players\": 3000, \"accounts\": 12000}\r\n").unwrap();
     assert_eq!(trace::Reader::open(file.path()).unwrap().size.players, 3000);
+}
+
+#[test]
+fn in_a_ramp_players_begin_evenly_and_strike_neighbours_who_have_begun() {
+    let plan = Plan { ramp_us: 10 * SECOND_US, ..plan(Scenario::Peak, 12) };
+    let (mut sectors, mut by_second, mut strikes, mut near) = (BTreeMap::new(), [0; 12], 0, 0);
+    for Arrival { player, task, due_us, .. } in draw(plan.clone()) {
+        assert!(due_us >= plan.begins_at_us(player), "player {player} is early");
+        by_second[(due_us / SECOND_US) as usize] += 1;
+        match task {
+            Task::Sail { sector, .. } => drop(sectors.insert(player, sector)),
+            Task::Strike { target } if (2 * SECOND_US..6 * SECOND_US).contains(&due_us) => {
+                strikes += 1;
+                near += usize::from(sectors.get(&target) == sectors.get(&player));
+            }
+            _ => {}
+        }
+    }
+    for (second, share) in [(2, 0.25), (7, 0.75), (11, 1.0)] {
+        assert_near("tasks", by_second[second], share * 30_000.0);
+    }
+    assert_near("near strikes", near, 0.9 * f64::from(strikes));
 }

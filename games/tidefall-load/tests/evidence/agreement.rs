@@ -13,7 +13,15 @@ use crate::table::{SIZE, Table};
 
 pub fn play_peak(table: &mut Table, seed: u64) {
     let (timed_us, closed_lots) = (0..20_000_000, Default::default());
-    let plan = Plan { scenario: Scenario::Peak, size: SIZE, seed, storm_per_s: 1, timed_us, closed_lots };
+    let plan = Plan {
+        scenario: Scenario::Peak,
+        size: SIZE,
+        seed,
+        storm_per_s: 1,
+        timed_us,
+        ramp_us: 0,
+        closed_lots,
+    };
     for arrival in Generator::new(plan).unwrap() {
         table.fire_timers();
         table.play(arrival.player, arrival.task);

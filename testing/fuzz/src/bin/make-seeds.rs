@@ -259,7 +259,7 @@ fn files() {
     let (size, dir) = (Size { players: 120, accounts: 150, shrunk: false }, tempfile::tempdir().unwrap());
     for name in ["trace", "trace.zst"] {
         let (scenario, timed_us, closed_lots) = (Scenario::Peak, 0..1_000_000, BTreeSet::new());
-        let plan = Plan { scenario, size, seed: 1, storm_per_s: 1, timed_us, closed_lots };
+        let plan = Plan { scenario, size, seed: 1, storm_per_s: 1, timed_us, ramp_us: 0, closed_lots };
         trace::write(&dir.path().join(name), size, Generator::new(plan).unwrap().step_by(40)).unwrap();
         save("trace", &[fs::read(dir.path().join(name)).unwrap()]);
     }

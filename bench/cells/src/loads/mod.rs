@@ -1,0 +1,88 @@
+//! What is played, and the making of a world for it.
+
+pub mod bank;
+pub mod tidefall;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidefall_load::traffic::{SECOND_US, begins_at_us};
+use unzoned::Game;
+use unzoned_api::host::Logic;
+use unzoned_api::{Handlers, Task};
+use unzoned_cell::{Config, Time};
+
+use crate::Args;
+use crate::costs::Charged;
+use crate::world::{Design, World};
+
+/// Sends what is due in the next step.
+pub type Load = Box<dyn FnMut(&mut World)>;
+
+/// The one gateway stands for so many, or for one beside each cell.
+const GATEWAYS: usize = 12;
+
+/// When each player begins.
+struct Ramp {
+    began: Time,
+    length_us: u64,
+    players: u32,
+}
+
+impl Ramp {
+    /// From now.
+    fn new(args: &Args, world: &World) -> Ramp {
+        Ramp { began: world.now.time, length_us: args.ramp * SECOND_US, players: args.players }
+    }
+
+    fn has_begun(&self, player: u32, world: &World) -> bool {
+        world.now.time.0 - self.began.0 >= begins_at_us(player, self.players, self.length_us)
+    }
+}
+
+/// With the players logged in, and the number of the first.
+fn seeded<T: Task>(
+    args: &Args,
+    game: Game,
+    seeds: impl Iterator<Item = T>,
+) -> anyhow::Result<(World, usize)> {
+    let (mut config, mut door) = (Config::default(), unzoned_gateway::Config::default());
+    (config.pack_to, config.cache_bytes) = (config.pack_to.filter(|_| args.packed), 16 << 30);
+    if args.waits {
+        let gateways = GATEWAYS.max(args.cells as usize);
+        (door.min_in_flight, door.max_in_flight) =
+            (gateways * door.min_in_flight, gateways * door.max_in_flight);
+    } else {
+        (config.max_waiting, config.gathering) = (1 << 20, 1 << 14);
+        (door.min_in_flight, door.max_in_flight) = (1 << 20, 1 << 20);
+    }
+    door.max_connections = usize::MAX;
+    let mut logic: Arc<dyn Logic> = Arc::new(Handlers::from(game));
+    if args.conditions.counted {
+        logic = Arc::new(Charged(logic));
+    }
+    let design =
+        Design { cells: args.cells, has_followers: args.waits, cell: config, gateway: door, seed: args.seed };
+    let mut world = World::new(design, logic);
+    let mut operator = 0;
+    for (number, seed) in seeds.enumerate() {
+        // A session draws what it makes after it, so each makes little.
+        if number % 8 == 0 {
+            operator = world.log_in(format!("dev-operator:{number}"));
+            world.run(Duration::from_millis(20));
+        }
+        world.send(operator, T::NAME, rmp_serde::to_vec_named(&seed)?, false);
+        let deadline = world.now.time + Duration::from_secs(10);
+        while world.players.pending > 0 {
+            anyhow::ensure!(world.now.time < deadline, "the world could not be seeded");
+            world.step();
+        }
+    }
+    if args.waits {
+        world.set_conditions(args.conditions.ideal());
+    }
+    world.run(Duration::from_secs(3));
+    let numbers = Vec::from_iter((0..args.players).map(|player| world.log_in(format!("dev:{player}"))));
+    world.await_logins(numbers[0] + numbers.len());
+    Ok((world, numbers[0]))
+}

@@ -1,0 +1,41 @@
+//! The instrument shows what it is told to make believe. All times here are virtual.
+
+use std::process::Command;
+
+fn run(flags: &str) -> String {
+    let small = "--waits --counted --shrunk --counters --cells 3 --players 300 --warm-up 1 --seconds 2";
+    let output = Command::new(env!("CARGO_BIN_EXE_cells"))
+        .args(small.split(' '))
+        .args(flags.split_whitespace())
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// From the line that begins with this word.
+fn figure(output: &str, word: &str, column: usize) -> f64 {
+    let mut lines = output.lines().map(|line| Vec::from_iter(line.split_whitespace()));
+    lines.find(|words| words[0] == word).expect(word)[column].trim_end_matches('%').parse().unwrap()
+}
+
+#[test]
+fn a_counted_run_repeats_exactly_and_another_seed_differs() {
+    let [first, again, other] = [1, 1, 2].map(|seed| run(&format!("--pauses-per-s 2 --seed {seed}")));
+    assert_eq!(first, again);
+    assert_ne!(first, other);
+}
+
+#[test]
+fn a_commit_takes_one_round_trip_and_one_sync_though_others_are_under_way() {
+    let output = run("--round-trip-ms 4 --sync-ms 1");
+    let commit_us = figure(&output, "commit_micros", 1) / figure(&output, "entries_proposed", 1);
+    assert!((5000.0..5800.0).contains(&commit_us), "{output}");
+}
+
+#[test]
+fn a_host_is_slow_from_the_second_that_is_given() {
+    let output = run("--slow-cell 10 --slow-from 2");
+    let excess = |second| figure(&output, second, 6) / figure(&output, second, 5);
+    assert!(excess("1") < 3.0 && excess("2") > 3.0, "{output}");
+}
