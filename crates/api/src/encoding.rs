@@ -93,6 +93,9 @@ pub(crate) trait AnyObject: Any + Send + Sync {
         unknown: Option<Arc<Unknown>>,
         before: Option<&Value>,
     ) -> Result<(Value, usize)>;
+
+    /// Whether to write it would change nothing but the stamp of `value`, from which it has been decoded.
+    fn is_stored_as(&self, key: &Key, value: &Value, stamp: Stamp) -> bool;
 }
 
 /// How an object is cached if more is stored than its type knows. Others are cached as themselves.
@@ -127,6 +130,10 @@ impl<T: Object> AnyObject for T {
         let decoded = to_cache(Arc::new(decoded), unknown.map(Arc::from));
         let length = bytes.len() - STAMP_BYTES;
         Ok((Value::with_decoded(bytes, as_written.unwrap_or(decoded)), length))
+    }
+
+    fn is_stored_as(&self, key: &Key, value: &Value, stamp: Stamp) -> bool {
+        value.is_proved::<T>() || Reading::new(value.bytes(), stamp, key).is_up_to_date(self)
     }
 }
 

@@ -125,7 +125,8 @@ impl<T: fmt::Debug> fmt::Debug for ReadGuard<T> {
 
 /// An object that the handler may change. The task can ask for the object again once this is dropped.
 ///
-/// The object is cloned at the first change. A guard that is only looked through writes nothing.
+/// The object is cloned at the first change. A guard that is only looked through writes nothing, unless an older
+/// type has stored the object. Then it is stored as this type has it, so `tx.write(object)?` alone migrates one.
 pub struct WriteGuard<'tx, T: Object> {
     object: Held<T>,
     place: Place,
@@ -181,12 +182,12 @@ impl<T: Object> DerefMut for WriteGuard<'_, T> {
 
 impl<T: Object> Drop for WriteGuard<'_, T> {
     fn drop(&mut self) {
-        let changed = match std::mem::replace(&mut self.object, Held::Released) {
-            Held::Shared { object, is_changed } => is_changed.then_some(object),
-            Held::Own(object) => Some(Arc::new(object)),
-            Held::Released => None,
+        let (object, is_changed) = match std::mem::replace(&mut self.object, Held::Released) {
+            Held::Shared { object, is_changed } => (object, is_changed),
+            Held::Own(object) => (Arc::new(object), true),
+            Held::Released => return,
         };
-        self.touched.borrow_mut()[self.place].release(changed);
+        self.touched.borrow_mut()[self.place].release(object, is_changed);
     }
 }
 

@@ -2,10 +2,12 @@
 //!
 //! ```text
 //!                 hold                release (changed)
-//!   Unchanged  <------->  Held  <------------------------>  Written
-//!       |       release                    hold               ^  |
-//!       |                                              create |  | delete
-//!       +------------------- delete ----------------------> Deleted
+//!   Unchanged  -------->  Held  <------------------------>  Written
+//!       |         release |  ^             hold               ^  |
+//!       |                 v  | hold                           |  |
+//!       |                Opened                        create |  | delete
+//!       |                  |                                  |  v
+//!       +------------------+-- delete --------------------> Deleted
 //! ```
 //!
 //! An absent object starts as `Unchanged` too, and `create` takes it straight to `Written`.
@@ -52,6 +54,8 @@ enum State {
     Unchanged,
     /// A write guard has the object.
     Held,
+    /// A write guard has had it, and has changed nothing. It is written only if what is stored is out of date.
+    Opened(Arc<dyn AnyObject>),
     Written(Arc<dyn AnyObject>),
     /// A timer that this attempt made or changed, or a session that it changed.
     Encoded {
@@ -105,7 +109,13 @@ impl Touched {
                 State::Deleted if before.is_none() => continue,
                 State::Deleted => (None, 0),
                 State::Held => return Err(in_use(key)),
-                State::Written(object) => {
+                State::Opened(object)
+                    if unknown.get().is_some()
+                        || before.as_ref().is_some_and(|it| object.is_stored_as(key, it, stamp)) =>
+                {
+                    continue;
+                }
+                State::Opened(object) | State::Written(object) => {
                     let (value, bound) = object.into_value(key, stamp, unknown.take(), before.as_ref())?;
                     (Some(value), bound)
                 }
@@ -136,7 +146,9 @@ impl Touched {
 impl Drop for Touched {
     fn drop(&mut self) {
         for entry in &mut self.entries {
-            if let State::Written(object) = std::mem::replace(&mut entry.state, State::Unchanged) {
+            if let State::Opened(object) | State::Written(object) =
+                std::mem::replace(&mut entry.state, State::Unchanged)
+            {
                 panics::discard(object);
             }
         }
@@ -163,7 +175,7 @@ impl Entry {
     pub fn exists(&self) -> bool {
         match self.state {
             State::Unchanged => self.before.is_some(),
-            State::Held | State::Written(_) | State::Encoded { .. } => true,
+            State::Held | State::Opened(_) | State::Written(_) | State::Encoded { .. } => true,
             State::Deleted => false,
         }
     }
@@ -186,7 +198,7 @@ impl Entry {
             )
         };
         match &self.state {
-            State::Unchanged => self
+            State::Unchanged | State::Opened(_) => self
                 .before
                 .as_ref()
                 .map(|value| encoding::decode_object(key, value, stamp, &self.unknown))
@@ -208,8 +220,8 @@ impl Entry {
     }
 
     /// Takes the object back from a write guard.
-    pub fn release<T: Object>(&mut self, changed: Option<Arc<T>>) {
-        self.state = changed.map_or(State::Unchanged, |object| State::Written(object));
+    pub fn release<T: Object>(&mut self, object: Arc<T>, is_changed: bool) {
+        self.state = if is_changed { State::Written(object) } else { State::Opened(object) };
     }
 
     pub fn create<T: Object>(&mut self, object: T) -> Result<()> {
@@ -224,7 +236,7 @@ impl Entry {
         match &self.state {
             State::Unchanged => Timer::from_value(self.before.as_ref()?),
             State::Encoded { value, .. } => Timer::from_value(value),
-            State::Held | State::Written(_) | State::Deleted => None,
+            State::Held | State::Opened(_) | State::Written(_) | State::Deleted => None,
         }
     }
 

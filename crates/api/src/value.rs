@@ -206,6 +206,12 @@ impl Value {
         }
     }
 
+    /// Whether the bytes are just what the codec of `T` writes.
+    #[inline]
+    pub(crate) fn is_proved<T: Object>(&self) -> bool {
+        self.proved().is_some_and(|object| (object as &dyn Any).is::<T>())
+    }
+
     #[inline]
     fn proved(&self) -> Option<&dyn Proved> {
         match &*self.0 {

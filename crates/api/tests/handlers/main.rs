@@ -22,6 +22,7 @@ mod removed_keys;
 mod renames;
 mod revisions;
 mod schemas;
+mod sweeps;
 mod timers;
 mod untagged;
 mod views;
