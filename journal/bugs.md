@@ -59,6 +59,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | bug | how it showed |
 |---|---|
 | [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#in-parts-that-serde-copies) | The Rust client read 1000000031 as 1e9 in a tagged enum |
+| [write-does-not-store-an-upgrade](bugs/write-does-not-store-an-upgrade.md) | A sweep of `tx.write(object)` committed, and left every object in its old version |
 
 ## Fixed since 298533c1
 
