@@ -1,21 +1,18 @@
-//! Replicas whose work takes time. Each has a thread of its own, with a queue in front of it, as in a real node.
+//! Replicas whose work takes time. Each has a thread of its own, with its inbox in front of it, as in a real node.
 
 use std::cell::Cell;
-use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
 use unzoned_api::host::Call;
-use unzoned_cell::packet::{Body, CellMessage, Packet};
-use unzoned_cell::{NodeId, Now, Output, Replica, Time};
+use unzoned_cell::packet::{Body, Packet};
+use unzoned_cell::{Now, Output, Replica, Time};
+use unzoned_host::Inbox;
 
 use crate::env::{MS, Micros};
 
-/// These four are a real node's.
-const QUEUE_BYTES: usize = 32 << 20;
-const OVERHEAD_BYTES: usize = 256;
-const BATCH_BYTES: usize = 256 << 10;
+/// As in a real node.
 const EXCUSE_EVERY: Micros = 25 * MS;
 
 /// What things cost a replica's thread. Replication is free.
@@ -63,9 +60,6 @@ pub(crate) fn spend_on_attempt(call: &Call<'_>) {
 
 #[derive(Default)]
 pub(crate) struct Thread {
-    /// Each with when it came, and its size.
-    queue: VecDeque<(Micros, usize, NodeId, CellMessage)>,
-    queued_bytes: usize,
     /// When the turn ends, and what comes out then.
     turn: Option<(Micros, Time, Output)>,
     excuse_at: Micros,
@@ -80,26 +74,8 @@ impl Thread {
         Thread::default()
     }
 
-    /// False if the queue is full.
-    pub fn push(&mut self, now: Micros, from: NodeId, message: CellMessage, bytes: usize) -> bool {
-        let fits = self.queued_bytes < QUEUE_BYTES;
-        if fits {
-            self.queued_bytes += bytes + OVERHEAD_BYTES;
-            self.queue.push_back((now, bytes + OVERHEAD_BYTES, from, message));
-        }
-        fits
-    }
-
-    pub fn has_queue(&self) -> bool {
-        !self.queue.is_empty()
-    }
-
     pub fn is_idle(&self) -> bool {
         self.turn.is_none()
-    }
-
-    pub fn delay(&self, now: Micros) -> Micros {
-        self.queue.front().map_or(0, |&(since, ..)| now - since)
     }
 
     /// During a turn.
@@ -116,18 +92,21 @@ impl Thread {
         is_due
     }
 
-    /// Gives the replica a batch from the queue, and polls it.
-    pub fn begin_turn(&mut self, replica: &mut Replica, costs: Costs, (instant, now): (Micros, Now)) {
+    /// Gives the replica a batch from its inbox, and polls it.
+    pub fn begin_turn(
+        &mut self,
+        replica: &mut Replica,
+        inbox: &mut Inbox,
+        costs: Costs,
+        (instant, now): (Micros, Now),
+    ) {
         TURN.set((costs, now.time));
-        let (mut taken, mut output) = (0, Output::default());
-        while taken < BATCH_BYTES
-            && let Some((_, bytes, from, message)) = self.queue.pop_front()
-        {
-            taken += bytes;
+        let (mut batch, mut output) = (Vec::new(), Output::default());
+        inbox.take(&mut batch);
+        for (from, message) in batch {
             spend(|costs| costs.packet);
             replica.handle_message(now, from, message);
         }
-        self.queued_bytes -= taken;
         let next = replica.poll(now, &mut output);
         let is_free =
             |it: &Packet| matches!(&it.body, Body::Cell { message, .. } if message.is_replication());

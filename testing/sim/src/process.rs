@@ -12,7 +12,7 @@ use unzoned_cell::query::{Query, Reply};
 use unzoned_cell::{CellId, Event, GatewayId, Layout, NodeId, Now, Output, Replica, Role, Status, Time};
 use unzoned_control::ClusterMap;
 use unzoned_gateway::{ConnectionId, DevTokens, Gateway, ToClient};
-use unzoned_host::{Ending, Fate, Hiccups, Roster, Surroundings};
+use unzoned_host::{Ending, Fate, Hiccups, Inbox, Lane, Roster, Surroundings};
 use unzoned_recording::Spool;
 
 use crate::clock::Clock;
@@ -126,8 +126,8 @@ struct Hosted {
     due: Due,
     /// Until then it is between two beats, and only replication, news and the disk wake it.
     listens_from: Micros,
-    /// What has come meanwhile.
-    unheard: Vec<(NodeId, CellMessage)>,
+    /// What has come meanwhile, or waits for its thread. It goes by the true time. Replication is free, so that is handed over at once.
+    inbox: Inbox,
     /// Until then its handover goes wrong.
     fumbles_until: Micros,
     /// If its work takes time.
@@ -152,10 +152,10 @@ impl Hosted {
         };
         if thread.is_idle() {
             self.due.has_input = false;
-            thread.begin_turn(&mut self.replica, costs, (around.env.now, around.now()));
+            thread.begin_turn(&mut self.replica, &mut self.inbox, costs, (around.env.now, around.now()));
         }
         if let Some((next, output)) = thread.end_turn(around.env.now) {
-            return Some((if self.due.has_input || thread.has_queue() { Time(0) } else { next }, output));
+            return Some((if self.due.has_input || !self.inbox.is_empty() { Time(0) } else { next }, output));
         }
         if thread.take_excuse(around.env.now) && self.replica.is_elected() {
             around.env.coverage.count("sim_turns_excused");
@@ -171,13 +171,17 @@ impl Hosted {
     fn prepare(&mut self, around: &mut Around<'_>, surroundings: Surroundings) {
         surroundings.tell(&mut self.replica);
         let usual = match &self.thread {
-            Some(thread) => thread.delay(around.env.now),
+            Some(_) => self.inbox.oldest().map_or(0, |since| around.env.now - since.0),
             // It rises and falls, and draws no dice.
             None => around.env.now / 8 % (around.setup.inbox_delay + 1),
         };
         let delay = if around.machine.congested { SECOND } else { usual };
         self.replica.set_inbox_delay(std::time::Duration::from_micros(delay));
-        for (from, message) in self.unheard.drain(..) {
+        let mut unheard = Vec::new();
+        while self.thread.is_none() && !self.inbox.is_empty() {
+            self.inbox.take(&mut unheard);
+        }
+        for (from, message) in unheard {
             self.replica.handle_message(around.now(), from, message);
         }
         if self.replica.take_refuted_lineage() == Some(around.machine.lineage) {
@@ -194,19 +198,19 @@ impl Hosted {
         (from, bytes): (NodeId, usize),
         message: CellMessage,
     ) {
-        let is_deaf = around.env.now < self.listens_from || !self.unheard.is_empty();
-        if let Some(thread) = self.thread.as_mut().filter(|_| !message.is_replication()) {
-            if !thread.push(around.env.now, from, message, bytes) {
-                around.env.coverage.count("sim_inboxes_overflowed");
-            }
-            self.due.by(around, self.listens_from.max(around.env.now), Input::PollReplica(cell));
-        } else if is_deaf && !message.is_replication() {
-            around.env.coverage.count("sim_messages_between_beats");
-            self.unheard.push((from, message));
-            self.due.by(around, self.listens_from, Input::PollReplica(cell));
-        } else {
+        let is_deaf = around.env.now < self.listens_from || !self.inbox.is_empty();
+        if message.is_replication() || self.thread.is_none() && !is_deaf {
             self.replica.handle_message(around.now(), from, message);
-            self.due.soon(around, Input::PollReplica(cell));
+            return self.due.soon(around, Input::PollReplica(cell));
+        }
+        if self.thread.is_none() {
+            around.env.coverage.count("sim_messages_between_beats");
+        }
+        let beat = self.listens_from.max(around.env.now);
+        match self.inbox.push_message(Time(around.env.now), from, message, bytes) {
+            Ok(Lane::Urgent) => self.due.soon(around, Input::PollReplica(cell)),
+            Ok(Lane::Ordinary) => self.due.by(around, beat, Input::PollReplica(cell)),
+            Err(_) => around.env.coverage.count("sim_inboxes_overflowed"),
         }
     }
 }
@@ -537,8 +541,9 @@ impl Process {
                 }
                 let mut due = Due::default();
                 due.soon(around, Input::PollReplica(cell));
-                let (thread, unheard) = (around.setup.costs.map(|_| Thread::new(&mut replica)), Vec::new());
-                let hosted = Hosted { replica, run, due, listens_from: 0, unheard, fumbles_until: 0, thread };
+                let (thread, inbox) =
+                    (around.setup.costs.map(|_| Thread::new(&mut replica)), Inbox::default());
+                let hosted = Hosted { replica, run, due, listens_from: 0, inbox, fumbles_until: 0, thread };
                 self.replicas.insert(cell, hosted);
             }
             Err(damaged) => self.start_afresh(around, cell, damaged),

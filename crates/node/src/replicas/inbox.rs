@@ -1,6 +1,5 @@
-//! A replica's queue of inputs. What keeps the cell alive has a lane of its own, and overtakes requests.
+//! The lock and the wake-ups around a replica's [queue of inputs](unzoned_host::Inbox).
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,17 +10,10 @@ use unzoned_cell::disk::DiskReply;
 use unzoned_cell::finding::Finding;
 use unzoned_cell::packet::{CellMessage, LeaderNews};
 use unzoned_cell::{Layout, NodeId, Time};
+use unzoned_host::Lane;
 
 use crate::clock;
 use crate::queries::Asked;
-
-/// A lane that holds this much drops messages. So one message always fits in an empty lane.
-const URGENT_BYTES: usize = 128 << 20;
-const ORDINARY_BYTES: usize = 32 << 20;
-/// About what a message takes in memory, beyond its encoded size.
-const OVERHEAD_BYTES: usize = 256;
-/// A batch takes no more ordinary messages once it has this much: a few milliseconds of work.
-const BATCH_BYTES: usize = 256 << 10;
 
 pub enum Input {
     Message(NodeId, CellMessage),
@@ -35,51 +27,36 @@ pub enum Input {
     Query(Asked),
 }
 
+impl From<(NodeId, CellMessage)> for Input {
+    fn from((from, message): (NodeId, CellMessage)) -> Input {
+        Input::Message(from, message)
+    }
+}
+
 #[derive(Default)]
 pub struct Inbox {
-    lanes: Mutex<Lanes>,
+    shared: Mutex<Shared>,
     arrival: Condvar,
 }
 
 #[derive(Default)]
-struct Lanes {
-    urgent: Vec<Input>,
-    urgent_bytes: usize,
-    ordinary: VecDeque<Queued>,
-    ordinary_bytes: usize,
+struct Shared {
+    lanes: unzoned_host::Inbox<Input>,
     /// The replica is between two beats, and will look at the ordinary lane on the next.
     deaf: bool,
-}
-
-struct Queued {
-    input: Input,
-    bytes: usize,
-    since: Time,
 }
 
 impl Inbox {
     /// False if the message was dropped.
     pub fn push_message(&self, from: NodeId, message: CellMessage, bytes: usize) -> bool {
-        if message.is_replication() {
-            return self.push_urgent(Input::Message(from, message), bytes);
-        }
-        let queued = Queued {
-            input: Input::Message(from, message),
-            bytes: bytes + OVERHEAD_BYTES,
-            since: clock::time(),
-        };
-        let mut lanes = self.lanes.lock();
-        if lanes.ordinary_bytes >= ORDINARY_BYTES {
-            return false;
-        }
-        lanes.ordinary_bytes += queued.bytes;
-        lanes.ordinary.push_back(queued);
-        let deaf = lanes.deaf;
-        drop(lanes);
-        if !deaf {
+        let now = clock::time();
+        let mut shared = self.shared.lock();
+        let (lane, deaf) = (shared.lanes.push_message(now, from, message, bytes), shared.deaf);
+        drop(shared);
+        if lane.as_ref().is_ok_and(|&lane| lane == Lane::Urgent || !deaf) {
             self.arrival.notify_one();
         }
-        true
+        lane.is_ok()
     }
 
     pub fn push_news(&self, news: LeaderNews) {
@@ -103,77 +80,32 @@ impl Inbox {
 
     /// For inputs that nobody would send again. The replica itself bounds how many there can be.
     pub fn push_certain(&self, input: Input) {
-        self.lanes.lock().urgent.push(input);
+        self.shared.lock().lanes.push_certain(input);
         self.arrival.notify_one();
     }
 
-    fn push_urgent(&self, input: Input, bytes: usize) -> bool {
-        let mut lanes = self.lanes.lock();
-        if lanes.urgent_bytes >= URGENT_BYTES {
-            return false;
+    fn push_urgent(&self, input: Input, bytes: usize) {
+        let pushed = self.shared.lock().lanes.push_urgent(input, bytes);
+        if pushed.is_ok() {
+            self.arrival.notify_one();
         }
-        lanes.urgent_bytes += bytes + OVERHEAD_BYTES;
-        lanes.urgent.push(input);
-        drop(lanes);
-        self.arrival.notify_one();
-        true
     }
 
     /// Returns when there is an input, or after `timeout`. For the first `deaf_for`, only urgent inputs count.
     pub fn wait(&self, timeout: Duration, deaf_for: Duration) {
-        let mut lanes = self.lanes.lock();
-        if lanes.urgent.is_empty() && lanes.ordinary.is_empty() && !timeout.is_zero() {
-            lanes.deaf = !deaf_for.is_zero();
-            let timeout = if lanes.deaf { timeout.min(deaf_for) } else { timeout };
-            self.arrival.wait_for(&mut lanes, timeout);
+        let mut shared = self.shared.lock();
+        if shared.lanes.is_empty() && !timeout.is_zero() {
+            shared.deaf = !deaf_for.is_zero();
+            let timeout = if shared.deaf { timeout.min(deaf_for) } else { timeout };
+            self.arrival.wait_for(&mut shared, timeout);
         }
     }
 
-    /// Appends every urgent input, then some ordinary ones. Returns when the oldest of those was queued.
+    /// Appends the next batch. Returns when the oldest of its ordinary messages was queued.
     pub fn take(&self, batch: &mut Vec<Input>) -> Option<Time> {
-        let mut lanes = self.lanes.lock();
-        batch.append(&mut lanes.urgent);
-        lanes.urgent_bytes = 0;
-        let oldest = lanes.ordinary.front().map(|queued| queued.since);
-        let mut taken = 0;
-        while taken < BATCH_BYTES
-            && let Some(queued) = lanes.ordinary.pop_front()
-        {
-            taken += queued.bytes;
-            batch.push(queued.input);
-        }
-        lanes.ordinary_bytes -= taken;
+        let lanes = &mut self.shared.lock().lanes;
+        let oldest = lanes.oldest();
+        lanes.take(batch);
         oldest
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn push_request(inbox: &Inbox, bytes: usize) -> bool {
-        let requests =
-            unzoned_cell::request::Requests::new(unzoned_cell::GatewayId { node: NodeId(1), shard: 0 });
-        inbox.push_message(NodeId(1), CellMessage::requests(Default::default(), requests), bytes)
-    }
-
-    #[test]
-    fn a_disk_reply_overtakes_a_flood_of_requests() {
-        let inbox = Inbox::default();
-        while push_request(&inbox, 1000) {}
-        inbox.push_certain(Input::Disk(DiskReply::Appended));
-        let mut batch = Vec::new();
-        inbox.take(&mut batch);
-        assert!(matches!(batch[0], Input::Disk(_)));
-        assert!(batch.len() < 1000);
-    }
-
-    #[test]
-    fn a_full_lane_takes_requests_again_once_it_is_drained() {
-        let inbox = Inbox::default();
-        assert!(push_request(&inbox, 2 * ORDINARY_BYTES));
-        assert!(!push_request(&inbox, 1));
-        inbox.take(&mut Vec::new());
-        assert!(push_request(&inbox, 1));
     }
 }
