@@ -108,6 +108,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [75](75-a-closed-door.md) A certificate names a cluster, and the map knows who signs
 - [76](76-versions.md) Versions for builds that do not exist yet
 - [140](140-a-map-is-believed-for-one-term.md) A map is believed only in the etcd term that wrote it
+- [304](304-a-stopwatch-in-etcd.md) A stopwatch in etcd, which shows any restore
 - [190](190-the-map-as-changes.md) The map is kept in etcd as changes
 - [191](191-planning-in-few-rounds.md) Joins, leads and restarts in a few rounds
 - [235](235-forty-million-objects.md) Forty million objects
