@@ -180,6 +180,12 @@ impl Entry {
         }
     }
 
+    /// What is stored, unless this attempt has changed it.
+    #[inline]
+    pub fn unchanged(&self) -> Option<&Value> {
+        self.before.as_ref().filter(|_| matches!(self.state, State::Unchanged | State::Opened(_)))
+    }
+
     /// Zero once any attempt has decoded the object.
     #[inline]
     pub fn undecoded_bytes(&self) -> usize {

@@ -10,22 +10,22 @@
 
 use std::any::Any;
 use std::fmt;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 
 use crate::codec::{Changes, Sink, audit};
 use crate::prefetch::{prefetch, prefetch_counted};
-use crate::schema::{STAMP_BYTES, Stored};
-use crate::{Object, panics};
+use crate::schema::{STAMP_BYTES, Stamp, Stored};
+use crate::{Object, Result, panics};
 
 /// An object's bytes and its decoded form, each made once somebody needs it. Cheap to clone.
 #[derive(Clone)]
 pub struct Value(Arc<Forms>);
 
 enum Forms {
-    Stored { bytes: Bytes, decoded: OnceLock<Decoded> },
+    Stored { bytes: Bytes, decoded: OnceLock<Decoded>, is_checked: AtomicBool },
     Written(Written),
 }
 
@@ -62,7 +62,7 @@ impl Value {
     /// An object that nobody has decoded yet.
     #[inline]
     pub fn new(bytes: Bytes) -> Value {
-        Value(Arc::new(Forms::Stored { bytes, decoded: OnceLock::new() }))
+        Value(Arc::new(Forms::Stored { bytes, decoded: OnceLock::new(), is_checked: false.into() }))
     }
 
     /// What is stored and replicated. The first call encodes the object, if it [is not yet](Value::is_encoded). That cannot
@@ -121,7 +121,7 @@ impl Value {
     pub fn prefetch_contents(&self) {
         match &*self.0 {
             Forms::Written(written) => prefetch_counted(&*written.object),
-            Forms::Stored { bytes, decoded } => match decoded.get() {
+            Forms::Stored { bytes, decoded, .. } => match decoded.get() {
                 Some(Decoded::Proved(object)) => prefetch_counted(&**object),
                 Some(Decoded::Other(object)) => prefetch_counted(&**object),
                 None => prefetch(&bytes[..]),
@@ -185,7 +185,11 @@ impl Value {
 
     /// `object` must be what `bytes` decode to.
     pub(crate) fn with_decoded(bytes: Bytes, object: Arc<dyn Any + Send + Sync>) -> Value {
-        Value(Arc::new(Forms::Stored { bytes, decoded: OnceLock::from(Decoded::Other(object)) }))
+        Value(Arc::new(Forms::Stored {
+            bytes,
+            decoded: OnceLock::from(Decoded::Other(object)),
+            is_checked: true.into(),
+        }))
     }
 
     #[inline]
@@ -204,6 +208,20 @@ impl Value {
         if let Forms::Stored { decoded, .. } = &*self.0 {
             decoded.get_or_init(object);
         }
+    }
+
+    /// Makes the check, unless this very build has written the value, or it has passed before.
+    #[inline]
+    pub(crate) fn check_once(&self, build: Stamp, check: impl FnOnce() -> Result<()>) -> Result<()> {
+        if let Forms::Stored { bytes, is_checked, .. } = &*self.0
+            && !is_checked.load(Relaxed)
+        {
+            if !build.has_written(Stored::of(bytes)) {
+                check()?;
+            }
+            is_checked.store(true, Relaxed);
+        }
+        Ok(())
     }
 
     /// Whether the bytes are just what the codec of `T` writes.

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
+use super::key_type::KeyType;
 use super::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use crate::schema::{self, Reading, Unknown};
 use crate::{Key, Object, ReadGuard, Ref, Result, Storable, Tx, code, encoding, panics, reject};
@@ -37,11 +38,23 @@ pub(super) struct Handle {
     pub capacity: Capacity,
     /// A tree that grows its first branch through this handle counts its entries.
     pub is_counting: bool,
+    pub keys: Keys,
+}
+
+/// What the keys of a tree stand for.
+#[derive(Clone, Copy)]
+pub(super) enum Keys {
+    /// They are the game's own.
+    Sorted,
+    /// Each is a game's key, encoded, behind its hash.
+    Hashed(&'static KeyType),
+    /// They are the runtime's, and so change only with its format.
+    Fixed,
 }
 
 impl Handle {
     pub fn new(key: Key) -> Handle {
-        Handle { key, capacity: Capacity::USUAL, is_counting: false }
+        Handle { key, capacity: Capacity::USUAL, is_counting: false, keys: Keys::Sorted }
     }
 
     /// For a name that a game or a player has chosen. If that starts with `~` it gets a second, which no minted name has.

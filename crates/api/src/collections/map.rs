@@ -6,8 +6,9 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::handle::{Handle, impl_handle};
+use super::handle::{Handle, Keys, impl_handle};
 use super::hashed::{HASH_BYTES, with_hash};
+use super::key_type::KeyType;
 use super::tree::Tree;
 use super::{Page, SortedMap};
 use crate::{Result, Storable, Tx, code, reject};
@@ -129,7 +130,7 @@ impl<K: Serialize + DeserializeOwned, V: Storable> Map<K, V> {
     }
 
     fn by_hash(&self) -> SortedMap<Bytes, V> {
-        SortedMap::with_handle(self.handle.clone())
+        SortedMap::with_handle(Handle { keys: Keys::Hashed(KeyType::hashed::<K>()), ..self.handle.clone() })
     }
 
     fn hash(&self, key: &K) -> Result<Bytes> {

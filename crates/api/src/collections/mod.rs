@@ -9,10 +9,12 @@
 
 mod handle;
 pub(crate) mod hashed;
+mod key_type;
 mod map;
 mod node;
 mod queue;
 mod ranked_map;
+mod sampler;
 mod scan;
 mod sorted_map;
 mod tree;

@@ -3,12 +3,12 @@
 use std::any::Any;
 
 use bytes::Bytes;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use super::handle::{Capacity, weight};
-use crate::codec::{Proof, Prover};
-use crate::{Codec, Object, Ref};
+use crate::codec::{Changes, Codec, Input, Proof, Prover, Sink, around};
+use crate::{Object, Ref};
 
 /// What a tree can be sorted by.
 pub(super) trait Sortable: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static {}
@@ -18,7 +18,7 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Sort
 /// A leaf has a value for each key. A branch has one more child than keys, and each key is the least that
 /// the child after it may hold. There are no links between leaves, and counts only in a ranked map: either has to be
 /// written by tasks that otherwise have nothing in common.
-#[derive(Clone, Codec)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(bound = "K: Sortable")]
 pub(super) struct Node<K> {
     /// Zero in a leaf.
@@ -29,7 +29,67 @@ pub(super) struct Node<K> {
     /// The entries below each child, or nothing. If a branch has counts, so have all below it, and every change keeps them.
     #[serde(default)]
     pub counts: Vec<u64>,
+    /// Only a root has any. See [`key_type`](super::key_type).
+    #[serde(default, skip_serializing_if = "Bytes::is_empty")]
+    pub samples: Bytes,
 }
+
+/// The derive cannot leave a field out. Without `samples`, a node is just what format 8 has stored, and keeps its fast path.
+macro_rules! impl_codec {
+    ($($field:ident $name:literal)*) => {
+        impl<K: Sortable + Codec> Codec for Node<K> {
+            const NESTING: usize = around(&[Vec::<K>::NESTING]);
+
+            #[inline]
+            fn encode<S: Sink>(&self, sink: &mut S) {
+                sink.put(if self.samples.is_empty() { FIVE_FIELDS } else { SIX_FIELDS });
+                $(sink.put($name); self.$field.encode(sink);)*
+                if !self.samples.is_empty() {
+                    sink.put(SAMPLES);
+                    self.samples.encode(sink);
+                }
+            }
+
+            #[inline]
+            fn decode(input: &mut Input<'_>) -> Option<Self> {
+                let has_samples = input.expect(FIVE_FIELDS).is_none();
+                if has_samples {
+                    input.expect(SIX_FIELDS)?;
+                }
+                $(input.expect($name)?; let $field = Codec::decode(input)?;)*
+                let samples = match has_samples {
+                    true => input.expect(SAMPLES).and_then(|()| Bytes::decode(input)).filter(|it| !it.is_empty())?,
+                    false => Bytes::new(),
+                };
+                Some(Node { $($field,)* samples })
+            }
+
+            #[inline]
+            fn is_same(&self, other: &Self) -> bool {
+                $(self.$field.is_same(&other.$field) &&)* self.samples.is_same(&other.samples)
+            }
+
+            #[inline]
+            fn compare(&self, old: &Self, changes: &mut Changes) {
+                if self.samples.is_empty() != old.samples.is_empty() {
+                    return changes.replace(old, self);
+                }
+                changes.keep(FIVE_FIELDS.len());
+                $(changes.keep($name.len()); self.$field.compare(&old.$field, changes);)*
+                if !self.samples.is_empty() {
+                    changes.keep(SAMPLES.len());
+                    self.samples.compare(&old.samples, changes);
+                }
+            }
+        }
+    };
+}
+
+const FIVE_FIELDS: &[u8; 1] = b"\x85";
+const SIX_FIELDS: &[u8; 1] = b"\x86";
+const SAMPLES: &[u8; 8] = b"\xa7samples";
+
+impl_codec!(height b"\xa6height" keys b"\xa4keys" values b"\xa6values" children b"\xa8children" counts b"\xa6counts");
 
 /// A root has its collection's kind instead, so no handle can lead into the middle of a tree.
 #[diagnostic::do_not_recommend]
@@ -50,7 +110,8 @@ impl<K: Sortable> Object for Node<K> {
 
 impl<K: Sortable> Node<K> {
     pub fn empty() -> Node<K> {
-        Node { height: 0, keys: Vec::new(), values: Vec::new(), children: Vec::new(), counts: Vec::new() }
+        let (keys, values, children, counts, samples) = Default::default();
+        Node { height: 0, keys, values, children, counts, samples }
     }
 
     pub fn is_leaf(&self) -> bool {

@@ -6,9 +6,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::SortedMap;
-use super::handle::{self, Handle, impl_handle};
+use super::handle::{Handle, impl_handle};
 use super::node::Node;
 use super::sorted_map::KIND;
+use super::tree::Tree;
+use crate::host::Access;
 use crate::{ReadGuard, Ref, Result, Storable, Tx, code, reject};
 
 /// A [`SortedMap`] that also knows each key's place, in logarithmic time. It has all the methods of one, and shares its
@@ -46,28 +48,32 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
 
     /// How many entries it has.
     pub fn len(&self, tx: &Tx) -> Result<u64> {
-        Ok(self.root(tx)?.and_then(|root| root.len()).unwrap_or(0))
+        Ok(self.counted(&self.tree(tx, |_| true)?)?.and_then(|root| root.len()).unwrap_or(0))
     }
 
     /// How many keys are less than this one, which need not be there. So the first has rank 0.
     pub fn rank(&self, tx: &Tx, key: &K) -> Result<u64> {
-        let Some(mut node) = self.root(tx)? else { return Ok(0) };
+        let tree = self.tree(tx, |_| true)?;
+        let Some(mut node) = self.counted(&tree)? else { return Ok(0) };
         let mut rank = 0;
         while !node.is_leaf() {
             let place = node.child_for(key);
             rank += node.counts[..place].iter().sum::<u64>();
-            node = tx.read(&node.children[place])?;
+            node = tree.read(&node.children[place], Access::Read)?;
         }
         Ok(rank + node.keys.partition_point(|other| other < key) as u64)
     }
 
     /// The key that has this rank, if there are so many.
     pub fn key_at(&self, tx: &Tx, mut rank: u64) -> Result<Option<K>> {
-        let Some(mut node) = self.root(tx)?.filter(|root| Some(rank) < root.len()) else { return Ok(None) };
+        let tree = self.tree(tx, |_| true)?;
+        let Some(mut node) = self.counted(&tree)?.filter(|root| Some(rank) < root.len()) else {
+            return Ok(None);
+        };
         while !node.is_leaf() {
             let is_passed = |&&count: &&u64| rank.checked_sub(count).map(|rest| rank = rest).is_some();
             let place = node.counts.iter().take_while(is_passed).count();
-            node = tx.read(&node.children[place])?;
+            node = tree.read(&node.children[place], Access::Read)?;
         }
         Ok(node.keys.get(rank as usize).cloned())
     }
@@ -76,31 +82,35 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
     /// counted. If not, schedule a task that calls this again. In between it can be used as usual, but ranks fail with `wrong_type`.
     #[must_use = "one call may not be enough: until it returns `true`, schedule another"]
     pub fn count_entries(&self, tx: &Tx) -> Result<bool> {
-        let root = self.tree(tx, |_| true)?.root;
-        let Some(mut node) = handle::open(tx, &root)?.filter(|root| root.len().is_none()) else {
+        let tree = self.tree(tx, |_| true)?;
+        let Some(mut node) = tree.open()?.filter(|root| root.len().is_none()) else {
             return Ok(true);
         };
-        let mut branch = root.clone();
+        let mut branch = tree.root.clone();
         loop {
             tx.prefetch(node.children.iter().map(Ref::for_read))?;
-            let counts =
-                node.children.iter().map(|child| Ok(tx.read(child)?.len())).collect::<Result<Vec<_>>>()?;
+            let counts = node
+                .children
+                .iter()
+                .map(|child| Ok(tree.read(child, Access::Read)?.len()))
+                .collect::<Result<Vec<_>>>()?;
             let Some(uncounted) = counts.iter().position(Option::is_none) else {
                 tx.write(&branch)?.counts = counts.into_iter().flatten().collect();
-                return Ok(branch == root);
+                return Ok(branch == tree.root);
             };
             branch = node.children[uncounted].clone();
             node = tx.read(&branch)?;
         }
     }
 
-    fn root(&self, tx: &Tx) -> Result<Option<ReadGuard<Node<K>>>> {
-        match handle::open(tx, &self.tree(tx, |_| true)?.root)? {
-            Some(root) if root.len().is_none() => tx.note_misfit(Err(reject!(
+    /// The root, unless there is none.
+    fn counted(&self, tree: &Tree<K>) -> Result<Option<ReadGuard<Node<K>>>> {
+        match tree.open()? {
+            Some(root) if root.len().is_none() => tree.tx.note_misfit(Err(reject!(
                 code = code::WRONG_TYPE,
                 "{self:?} has grown as a `SortedMap`, so it has no ranks yet: call `count_entries` until it is done"
             ))),
-            root => Ok(root),
+            root => tree.check_ends().map(|()| root),
         }
     }
 }

@@ -6,8 +6,8 @@ use bytes::Bytes;
 
 use super::node::{Node, Sortable};
 use super::tree::Tree;
-use super::{MAX_PAGE_ENTRIES, Page, handle};
-use crate::host::MAX_REPLY_BYTES;
+use super::{MAX_PAGE_ENTRIES, Page};
+use crate::host::{Access, MAX_REPLY_BYTES};
 use crate::{Result, code, reject};
 
 /// A page ends once its values come to this.
@@ -41,7 +41,8 @@ pub(super) fn page<K: Sortable>(tree: &Tree<K>, span: Span<K>, limit: usize) -> 
     let limit = limit.min(MAX_PAGE_ENTRIES);
     let mut scan =
         Scan { span, limit, entries: Vec::new(), bytes: 0, key_bytes: 0, leaves: 0, is_cut_short: false };
-    if let Some(root) = handle::open(tree.tx, &tree.root)? {
+    if let Some(root) = tree.open()? {
+        tree.check_ends()?;
         scan.visit(tree, &root)?;
     }
     let next = scan.entries.last().filter(|_| scan.is_cut_short).map(|(key, _)| key.clone());
@@ -75,7 +76,7 @@ impl<K: Sortable> Scan<'_, K> {
                 let ahead = places[done..].iter().take(expected.min(LEAVES_AHEAD));
                 tree.tx.prefetch(ahead.map(|&place| node.children[place].for_read()))?;
             }
-            self.visit(tree, &*tree.tx.read(&node.children[place])?)?;
+            self.visit(tree, &*tree.read(&node.children[place], Access::Read)?)?;
         }
         self.leaves += usize::from(node.is_leaf());
         Ok(())

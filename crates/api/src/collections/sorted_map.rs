@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::Page;
-use super::handle::{Handle, impl_handle};
+use super::handle::{Handle, Keys, impl_handle};
 use super::scan::{self, Span};
 use super::tree::Tree;
 use crate::{Result, Storable, Tx};
@@ -111,13 +111,13 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
     /// not, schedule a task that calls this again. It can be used as usual in between.
     #[must_use = "one call may not be enough: until it returns `true`, schedule another"]
     pub fn clear(&self, tx: &Tx) -> Result<bool> {
-        self.tree(tx, |_| true)?.clear()
+        self.tree(tx, |_| true)?.with_any_keys().clear()
     }
 
     /// As [`clear`](Self::clear), and one that was made by [`new`](Self::new) then ceases to exist.
     #[must_use = "one call may not be enough: until it returns `true`, schedule another"]
     pub fn delete(&self, tx: &Tx) -> Result<bool> {
-        self.tree(tx, |_| true)?.delete()
+        self.tree(tx, |_| true)?.with_any_keys().delete()
     }
 
     /// As `update`, with the check that a key must pass if it is new.
@@ -144,7 +144,7 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
 
     /// One of the runtime's own, which no name of a game's can lead to.
     pub(crate) fn of_kind(kind: &str, name: &str) -> Self {
-        Self::at(Handle::chosen(crate::Key::new(kind, name)))
+        Self::at(Handle { keys: Keys::Fixed, ..Handle::chosen(crate::Key::new(kind, name)) })
     }
 
     /// For fetching a small map together with other objects.

@@ -7,20 +7,32 @@
 //! Each bound in a branch is the least key that is stored after it. So a removed key, which may name an erased
 //! account, stays nowhere.
 
+use std::any::Any;
+use std::cell::OnceCell;
+use std::rc::Rc;
+
 use bytes::Bytes;
 
-use super::handle::{self, Capacity, Handle};
+use super::handle::{self, Capacity, Handle, Keys};
+use super::key_type::{Fit, KeyType, OTHER_ORDER};
 use super::node::{Node, Sortable};
-use crate::{Key, Ref, Result, Tx};
+use crate::host::Access;
+use crate::{Error, Key, ReadGuard, Ref, Result, Tx, code, reject};
 
 /// How many leaves one step of clearing deletes. Each has to be fetched first.
 const LEAVES_PER_STEP: usize = 64;
+/// A root that is a leaf does without more samples than this. It has all of the real keys, and there may be one for each player.
+const MAX_SAMPLE_BYTES_IN_LEAF: usize = 256;
 
 pub(super) struct Tree<'t, 'a, K> {
     pub tx: &'t Tx<'a>,
     pub root: Ref<Node<K>>,
     pub capacity: Capacity,
     is_counting: bool,
+    /// `None` if the keys are not checked.
+    key_type: Option<&'static KeyType>,
+    /// Set once the root's samples have been found to fit that type.
+    fit: OnceCell<Rc<Fit>>,
 }
 
 /// The way down to a node.
@@ -37,7 +49,103 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
             root: Ref::from_key(handle.key.clone()),
             capacity: handle.capacity,
             is_counting: handle.is_counting,
+            key_type: match handle.keys {
+                Keys::Sorted => Some(KeyType::sorted::<K>()),
+                Keys::Hashed(key_type) => Some(key_type),
+                Keys::Fixed => None,
+            },
+            fit: OnceCell::new(),
         }
+    }
+
+    /// For work that looks for no key.
+    pub fn with_any_keys(self) -> Self {
+        Tree { key_type: None, ..self }
+    }
+
+    /// The root, if there is one. Fails if this build might not find the keys below it.
+    pub fn open(&self) -> Result<Option<ReadGuard<Node<K>>>> {
+        let root = handle::open(self.tx, &self.root)?;
+        if let (Some(key_type), None) = (self.key_type, self.fit.get()) {
+            let fit = key_type.fit(root.as_ref().map_or(&[], |root| &root.samples));
+            _ = self.fit.set(self.tx.note_misfit(fit.map_err(|why| self.misfit(key_type, why)))?);
+            if root.is_some() && self.checks_real_keys() {
+                self.read(&self.root, Access::Read)?;
+            }
+        }
+        Ok(root)
+    }
+
+    /// A node of a tree that is [open](Self::open). Fails if this build might not find the keys in it.
+    pub fn read(&self, node: &Ref<Node<K>>, access: Access) -> Result<ReadGuard<Node<K>>> {
+        let key_type = self.key_type.filter(|_| self.checks_real_keys());
+        let check = key_type.map(|key_type| {
+            move |node: &Node<K>| {
+                let outcome = match (&node.keys as &dyn Any).downcast_ref::<Vec<Bytes>>() {
+                    Some(keys) if key_type.is_hashed => {
+                        keys.iter().try_for_each(|it| key_type.check_hashed(it))
+                    }
+                    _ => node
+                        .keys
+                        .is_sorted_by(|one, next| one.cmp(next).is_lt())
+                        .then_some(())
+                        .ok_or(OTHER_ORDER),
+                };
+                outcome.map_err(|why| self.misfit(key_type, why))
+            }
+        });
+        self.tx.read_checked(node, access, check)
+    }
+
+    /// Stands in for the samples that a root of format 8 lacks, wherever an answer rests on a key's absence. The nodes on one
+    /// way down may all be in order though the tree is not, so this holds the first leaf and the last against the root.
+    pub fn check_ends(&self) -> Result<()> {
+        let lacks_samples = self.fit.get().is_some_and(|fit| fit.more_samples.is_some());
+        let Some(key_type) = self.key_type.filter(|it| lacks_samples && !it.is_hashed) else { return Ok(()) };
+        let Some(root) = self.open()?.filter(|it| it.samples.is_empty() && !it.is_leaf()) else {
+            return Ok(());
+        };
+        let leaf = |choose: fn(&Node<K>) -> usize| {
+            self.read(&self.descend(choose)?.expect("it has a root").node, Access::Read)
+        };
+        let (first, last) = (leaf(|_| 0)?, leaf(|branch| branch.children.len() - 1)?);
+        match first
+            .keys
+            .iter()
+            .chain(&root.keys)
+            .chain(&last.keys)
+            .is_sorted_by(|one, next| one.cmp(next).is_le())
+        {
+            true => Ok(()),
+            false => self.tx.note_misfit(Err(self.misfit(key_type, OTHER_ORDER))),
+        }
+    }
+
+    /// To encode a leaf's keys again costs more than to decode the leaf, so a `Map` relies on samples where it can.
+    fn checks_real_keys(&self) -> bool {
+        self.key_type.is_some_and(|it| !it.is_hashed || self.fit.get().is_none_or(|fit| !fit.is_whole))
+    }
+
+    #[cold]
+    fn misfit(&self, key_type: &KeyType, why: &str) -> Error {
+        reject!(
+            code = code::WRONG_TYPE,
+            "{} was stored with another type of key, and `{}` {why}, so entries would seem to be gone: restore the \
+             type. To change it, move the entries to a collection with another name",
+            self.root,
+            (key_type.name)()
+        )
+    }
+
+    /// Gives the root the samples that it lacks.
+    fn add_samples(&self) -> Result<()> {
+        let Some(samples) = self.fit.get().and_then(|fit| fit.more_samples.as_ref()) else { return Ok(()) };
+        let Some(root) = self.tx.try_read(&self.root)?.filter(|root| !root.is_empty()) else { return Ok(()) };
+        if !root.is_leaf() || !root.samples.is_empty() || samples.len() <= MAX_SAMPLE_BYTES_IN_LEAF {
+            drop(root);
+            self.tx.write(&self.root)?.samples = samples.clone();
+        }
+        Ok(())
     }
 
     /// Makes a tree with a name that has never been used.
@@ -51,13 +159,17 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
 
     pub fn get(&self, key: &K) -> Result<Option<Bytes>> {
         let Some(path) = self.descend(|branch| branch.child_for(key))? else { return Ok(None) };
-        Ok(self.tx.read(path.node)?.value(key).cloned())
+        match self.read(&path.node, Access::Read)?.value(key) {
+            None => self.check_ends().map(|()| None),
+            value => Ok(value.cloned()),
+        }
     }
 
     /// As `get`, but fetches the leaf for writing. To ask for one and then the other could take two trips.
     pub fn get_to_change(&self, key: &K) -> Result<Option<Bytes>> {
         let Some(path) = self.descend(|branch| branch.child_for(key))? else { return Ok(None) };
-        let value = self.tx.write(&path.node)?.value(key).cloned();
+        let value = self.read(&path.node, Access::Write)?.value(key).cloned();
+        self.check_ends()?;
         // Earlier releases left removed keys as bounds.
         self.tighten(&path)?;
         Ok(value)
@@ -65,6 +177,11 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
 
     /// Sets or removes an entry.
     pub fn put(&self, key: &K, value: Option<Bytes>) -> Result<()> {
+        self.put_in_leaf(key, value)?;
+        self.add_samples()
+    }
+
+    fn put_in_leaf(&self, key: &K, value: Option<Bytes>) -> Result<()> {
         let path = self.descend(|branch| branch.child_for(key))?;
         self.check_room(path.as_ref().map_or(0, |path| path.above.len()))?;
         let Some(path) = path else {
@@ -87,11 +204,11 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
 
     /// Fetches the leaves of all these keys for writing, with one wait for each level.
     pub fn prefetch(&self, keys: &[&K]) -> Result<()> {
-        let Some(root) = handle::open(self.tx, &self.root)? else { return Ok(()) };
+        let Some(root) = self.open()? else { return Ok(()) };
         let mut nodes = vec![self.root.clone(); keys.len()];
         for height in (0..root.height).rev() {
             for (node, key) in nodes.iter_mut().zip(keys) {
-                let branch = self.tx.read(&*node)?;
+                let branch = self.read(node, Access::Read)?;
                 *node = branch.children[branch.child_for(key)].clone();
             }
             self.tx.prefetch(nodes.iter().map(if height == 0 { Ref::for_write } else { Ref::for_read }))?;
@@ -131,12 +248,14 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
 
     /// The way to a leaf, which is not touched unless it is the root. `None` if there is no root.
     fn descend(&self, choose: impl Fn(&Node<K>) -> usize) -> Result<Option<Path<K>>> {
-        let Some(root) = handle::open(self.tx, &self.root)? else { return Ok(None) };
+        let Some(mut node) = self.open()? else { return Ok(None) };
         let mut path = Path { above: Vec::new(), node: self.root.clone() };
-        for _ in 0..root.height {
-            let branch = self.tx.read(&path.node)?;
-            let place = choose(&branch);
-            path.above.push((std::mem::replace(&mut path.node, branch.children[place].clone()), place));
+        for height in (0..node.height).rev() {
+            let place = choose(&node);
+            path.above.push((std::mem::replace(&mut path.node, node.children[place].clone()), place));
+            if height > 0 {
+                node = self.read(&path.node, Access::Read)?;
+            }
         }
         Ok(Some(path))
     }
@@ -216,6 +335,9 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
         let before = self.tx.read(parent)?;
         let (lower, upper) = (&before.children[place], &before.children[place + 1]);
         self.tx.prefetch([parent, lower, upper].map(Ref::for_write))?;
+        for half in [lower, upper] {
+            self.tx.must_finish(self.read(half, Access::Write))?;
+        }
         let (mut joined, emptied) = (self.tx.write(lower)?, self.tx.read(upper)?);
         self.tx.delete(upper)?;
         joined.join(before.keys[place].clone(), &emptied);
@@ -233,6 +355,7 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
             let mut lower = std::mem::replace(&mut *root, Node::empty());
             let (bound, upper) = lower.split();
             (root.height, root.keys) = (lower.height + 1, vec![bound]);
+            root.samples = std::mem::take(&mut lower.samples);
             if let (true, Some(lower), Some(upper)) =
                 (self.is_counting || lower.has_counts(), lower.len(), upper.len())
             {
@@ -244,12 +367,12 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
             self.tx.prefetch([only.for_write()])?;
             let child = self.tx.read(only)?;
             self.tx.delete(only)?;
-            *root = Node::clone(&child);
+            *root = Node { samples: root.samples.clone(), ..Node::clone(&child) };
         }
         if !root.is_empty() {
             return Ok(());
         }
-        root.height = 0;
+        *root = Node::empty();
         drop(root);
         if handle::is_minted(self.root.key()) { Ok(()) } else { self.tx.delete(&self.root) }
     }

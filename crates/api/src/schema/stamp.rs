@@ -41,6 +41,11 @@ impl Stamp {
         writer.revision < self.revision || writer == self && self.build != Stamp::NO_BUILD
     }
 
+    #[inline]
+    pub(crate) fn has_written(self, stored: Stored<'_>) -> bool {
+        stored.writer == Some(self) && self.trusts(self)
+    }
+
     /// For a value that this build writes, and in which it keeps fields of `writer` that it does not know. No build
     /// may trust that value unless it knows what both have put there.
     pub(super) fn joined_with(self, writer: Stamp) -> Stamp {

@@ -2,6 +2,7 @@
 
 mod arguments;
 mod attempts;
+mod changed_keys;
 mod changing_types;
 mod channels;
 mod collections;

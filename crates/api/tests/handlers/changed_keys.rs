@@ -1,0 +1,332 @@
+//! A release that changes the type of a map's keys finds all of the entries, or is refused.
+
+use std::any::type_name;
+use std::cmp::{Ordering, Reverse};
+
+use serde::de::DeserializeOwned;
+use unzoned_api::host::{Rejection, Stored, Value};
+use unzoned_api::prelude::*;
+
+use crate::heroes::parts;
+use crate::world::{World, assert_rejected};
+
+trait Key: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static {}
+
+impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Key for K {}
+
+parts! {
+    enum Metal { Copper, Silver, Gold }
+    enum Reordered { Silver, Copper, Gold }
+    enum Renumbered { Copper = 2, Silver = 1, Gold = 3 }
+    enum Renamed { Copper, Silver, Aurum }
+    enum Aliased { Copper, Silver, #[serde(alias = "Gold")] Aurum }
+    enum More { Tin, Copper, Silver, Gold, Mithril }
+    enum MoreReordered { Tin, Copper, Silver, Mithril, Gold }
+    struct Plot { x: u8, y: u8 }
+    struct Turned { y: u8, x: u8 }
+    struct Raised { x: u8, y: u8, #[serde(default)] z: u8 }
+    struct Seat { id: u8 }
+    struct Numbered { id: u8, row: u8 }
+}
+
+#[derive(Object, Serialize, Deserialize, Clone)]
+struct Ship;
+
+#[derive(Clone, Copy, PartialEq, Debug)]
+enum Kind {
+    Sorted,
+    Hashed,
+}
+
+use Kind::*;
+
+fn sorted<K>() -> RankedMap<K, u8> {
+    RankedMap::named("it").with_tiny_objects()
+}
+
+fn hashed<K>() -> Map<K, u8> {
+    Map::named("it").with_tiny_objects()
+}
+
+/// Each type of key stands for a build, which starts with nothing cached.
+fn deploy<K>(world: &mut World) -> &mut World {
+    world.objects.values_mut().for_each(|value| *value = Value::new(value.bytes().clone()));
+    world.use_build(type_name::<K>())
+}
+
+fn insert<K: Key>(world: &mut World, kind: Kind, key: K) -> Result<Option<u8>, Rejection> {
+    deploy::<K>(world).eval(move |tx| match kind {
+        Sorted => sorted().insert(tx, &key, 7),
+        Hashed => hashed().insert(tx, &key, 7),
+    })
+}
+
+fn get<K: Key>(world: &mut World, kind: Kind, key: K) -> Result<Option<u8>, Rejection> {
+    deploy::<K>(world).eval(move |tx| match kind {
+        Sorted => sorted().get(tx, &key),
+        Hashed => hashed().get(tx, &key),
+    })
+}
+
+fn filled<K: Key>(kind: Kind, keys: impl IntoIterator<Item = K>) -> World {
+    let mut world = World::default();
+    keys.into_iter().for_each(|key| assert_eq!(insert(&mut world, kind, key), Ok(None)));
+    world
+}
+
+/// With a map of one object, of a few, and of many. Each of the keys is then found, or else none may be looked for.
+#[track_caller]
+fn check<Old: Key, New: Key>(kind: Kind, is_found: bool, key: impl Fn(u8) -> (Old, New)) {
+    for count in [1, 3, 6, 40] {
+        let mut world = filled(kind, (0..count).map(|n| key(n).0));
+        for n in 0..count {
+            match get(&mut world, kind, key(n).1) {
+                found if is_found => assert_eq!(found, Ok(Some(7)), "{kind:?} of {count}"),
+                refused => assert_rejected(refused, "wrong_type", "restore the type"),
+            }
+        }
+        assert_eq!(insert(&mut world, kind, key(0).1).is_ok(), is_found);
+        assert!(is_found || get(&mut world, kind, key(0).0) == Ok(Some(7)));
+    }
+}
+
+macro_rules! metals {
+    ($new:ident, $gold:ident) => {
+        |n| {
+            let at = usize::from(n % 3);
+            let old = [Metal::Gold, Metal::Copper, Metal::Silver][at].clone();
+            ((old, n), ([$new::$gold, $new::Copper, $new::Silver][at].clone(), n))
+        }
+    };
+}
+
+#[test]
+fn variants_in_another_order_are_refused_by_a_sorted_map_only() {
+    for kind in [Sorted, Hashed] {
+        check(kind, kind == Hashed, metals!(Reordered, Gold));
+        check(kind, kind == Hashed, metals!(Renumbered, Gold));
+    }
+}
+
+#[test]
+fn fields_in_another_order_are_refused_at_any_depth() {
+    for kind in [Sorted, Hashed] {
+        check(kind, false, |n| (Plot { x: n, y: 9 }, Turned { x: n, y: 9 }));
+        check(kind, false, |n| {
+            ((n, Some(vec![Plot { x: 1, y: 9 }])), (n, Some(vec![Turned { x: 1, y: 9 }])))
+        });
+    }
+}
+
+#[test]
+fn a_renamed_variant_is_refused_unless_a_sorted_map_has_an_alias() {
+    for kind in [Sorted, Hashed] {
+        let mut world = filled(kind, (0..40).map(|n| (if n == 0 { Metal::Gold } else { Metal::Copper }, n)));
+        assert_rejected(get(&mut world, kind, (Renamed::Aurum, 0)), "wrong_type", "");
+        check(kind, kind == Sorted, metals!(Aliased, Aurum));
+    }
+}
+
+#[test]
+fn an_order_that_is_written_by_hand_is_refused_once_it_has_changed() {
+    #[derive(Serialize, Deserialize, Clone, PartialEq, Eq)]
+    struct Name(String);
+    impl Ord for Name {
+        fn cmp(&self, other: &Name) -> Ordering {
+            (self.0.to_lowercase(), &self.0).cmp(&(other.0.to_lowercase(), &other.0))
+        }
+    }
+    impl PartialOrd for Name {
+        fn partial_cmp(&self, other: &Name) -> Option<Ordering> {
+            Some(self.cmp(other))
+        }
+    }
+    check(Sorted, false, |n| (format!("no. {n}"), Name(format!("no. {n}"))));
+    check(Sorted, false, |n| ((n, 0u8), (Reverse(n), 0u8)));
+}
+
+#[test]
+fn an_order_that_differs_only_for_real_keys_is_refused_where_they_are_read() {
+    #[derive(Serialize, Deserialize, Clone, PartialEq, Eq)]
+    struct Hour(u8);
+    impl Ord for Hour {
+        fn cmp(&self, other: &Hour) -> Ordering {
+            (self.0 % 12, self.0).cmp(&(other.0 % 12, other.0))
+        }
+    }
+    impl PartialOrd for Hour {
+        fn partial_cmp(&self, other: &Hour) -> Option<Ordering> {
+            Some(self.cmp(other))
+        }
+    }
+    let mut world = filled(Sorted, [9u8, 11, 13]);
+    assert_rejected(get(&mut world, Sorted, Hour(13)), "wrong_type", "another order");
+}
+
+#[test]
+fn a_key_that_is_encoded_in_another_way_is_refused_by_a_hashed_map() {
+    check(Hashed, false, |n| (u64::from(n), u128::from(n)));
+    check(Hashed, false, |n| (n, n.to_string()));
+    check(Hashed, false, |n| (n.to_string(), Ref::<Ship>::named(n)));
+    check(Hashed, false, |n| (Plot { x: n, y: 9 }, Raised { x: n, y: 9, z: 0 }));
+}
+
+#[test]
+fn a_change_that_keeps_every_key_in_its_place_is_allowed() {
+    for kind in [Sorted, Hashed] {
+        check(kind, true, metals!(More, Gold));
+        check(kind, true, |n| (n, i64::from(n)));
+        check(kind, true, |n| (n, Some(n)));
+    }
+    check(Sorted, true, |n| (Seat { id: n }, Numbered { id: n, row: 0 }));
+}
+
+#[test]
+fn added_variants_can_be_undone_but_not_reordered_later() {
+    for kind in [Sorted, Hashed] {
+        let mut world = filled(kind, (0..40).map(|n| (Metal::Copper, n)));
+        insert(&mut world, kind, (More::Copper, 40)).unwrap();
+        assert_eq!(insert(&mut world, kind, (Metal::Copper, 40)), Ok(Some(7)));
+        assert_eq!(insert(&mut world, kind, (Metal::Silver, 0)), Ok(None));
+        let reordered = get(&mut world, kind, (MoreReordered::Copper, 0));
+        assert_eq!(reordered.is_ok(), kind == Hashed);
+    }
+}
+
+#[test]
+fn a_key_that_cannot_be_made_up_is_checked_by_the_real_ones() {
+    parts! {
+        #[serde(tag = "is")] enum Old { At { x: u8, y: u8 } }
+        #[serde(tag = "is")] enum New { At { y: u8, x: u8 } }
+    }
+    check(Hashed, false, |n| (Some(Old::At { x: n, y: 9 }), Some(New::At { x: n, y: 9 })));
+    check(Hashed, true, |n| (Old::At { x: n, y: 9 }, Box::new(Old::At { x: n, y: 9 })));
+}
+
+#[test]
+fn a_key_that_panics_at_a_made_up_value_or_holds_itself_works_as_any_other() {
+    parts! {
+        #[serde(from = "u8")] struct Big(u8);
+        enum Path { End(u8), Fork(Box<Path>, Box<Path>) }
+    }
+    impl From<u8> for Big {
+        fn from(it: u8) -> Big {
+            Big(it.checked_sub(100).map(|_| it).expect("it is big"))
+        }
+    }
+    for kind in [Sorted, Hashed] {
+        check(kind, true, |n| (Big(100 + n), Box::new(Big(100 + n))));
+        let mut world = filled(kind, (0..6).map(Path::End));
+        assert_eq!(get(&mut world, kind, Box::new(Path::End(5))), Ok(Some(7)));
+    }
+}
+
+#[test]
+fn every_use_of_a_changed_key_is_refused_but_the_map_can_be_cleared_and_used_again() {
+    let key = || Turned { x: 1, y: 9 };
+    let uses: [fn(&Tx, Turned) -> Result<()>; 9] = [
+        |tx, key| sorted().contains_key(tx, &key).map(drop),
+        |tx, key| sorted().discard(tx, &key).map(drop),
+        |tx, key| sorted().prefetch(tx, [&key]),
+        |tx, key| sorted().range(key..).page(tx, 1).map(drop),
+        |tx, key| sorted().rank(tx, &key).map(drop),
+        |tx, _| sorted::<Turned>().key_at(tx, 0).map(drop),
+        |tx, key| hashed().remove(tx, &key).map(drop),
+        |tx, key| hashed().discard(tx, &key).map(drop),
+        |tx, key| hashed().page(tx, Some(key), 1).map(drop),
+    ];
+    let mut world = filled(Sorted, (0..40).map(|x| Plot { x, y: 9 }));
+    (0..40).for_each(|x| assert_eq!(insert(&mut world, Hashed, Plot { x, y: 9 }), Ok(None)));
+    while !world.objects.is_empty() {
+        let is_whole = ["@sorted/it", "@map/it"].iter().all(|it| world.objects.contains_key(&(*it).into()));
+        for it in uses.into_iter().filter(|_| is_whole) {
+            assert_rejected(deploy::<Turned>(&mut world).eval(move |tx| it(tx, key())), "wrong_type", "");
+        }
+        world.eval(|tx| sorted::<Turned>().clear(tx).and(hashed::<Turned>().delete(tx))).unwrap();
+    }
+    assert_eq!(insert(&mut world, Sorted, key()), Ok(None));
+}
+
+#[test]
+fn a_minted_map_that_has_been_emptied_takes_another_type_of_key() {
+    let mut world = World::default();
+    let map = world.eval(|tx| {
+        let map = Map::new(tx)?;
+        map.insert(tx, &1u8, ()).and(map.remove(tx, &1)).map(|_| serde_json::json!(map))
+    });
+    let map: Map<String, ()> = serde_json::from_value(map.unwrap()).unwrap();
+    assert_eq!(world.eval(move |tx| map.insert(tx, &"ann".into(), ())), Ok(None));
+}
+
+#[test]
+fn a_small_map_does_without_the_samples_of_a_large_type() {
+    let size = |count| {
+        let world = filled(Hashed, (0..count).map(|n| [n; 32]));
+        world.objects[&"@map/it".into()].len()
+    };
+    assert!(size(1) < 200 && size(5) > 2000);
+    check(Hashed, false, |n| (([n; 32], Plot { x: 1, y: 9 }), ([n; 32], Turned { x: 1, y: 9 })));
+}
+
+/// What 92b0118b has stored for `filled`: 40 keys of `metals!` in the sorted map, and 40 of `Plot` in the other.
+fn format8() -> World {
+    let objects: Vec<(String, Bytes)> =
+        rmp_serde::from_slice(include_bytes!("format8_maps.msgpack")).unwrap();
+    let mut world = World::default();
+    world.objects.extend(objects.into_iter().map(|(key, bytes)| ((*key).into(), Value::new(bytes))));
+    world.minted.resize(1000, "taken".into());
+    world
+}
+
+#[test]
+fn maps_of_format_8_open_and_get_samples_at_their_first_change() {
+    let (mut world, metal) = (format8(), metals!(More, Gold));
+    let has_samples = |world: &World, root: &str| {
+        let root = rmp_serde::from_slice(Stored::of(world.objects[&root.into()].bytes()).body);
+        root.is_ok_and(|it: std::collections::BTreeMap<String, serde::de::IgnoredAny>| {
+            it.contains_key("samples")
+        })
+    };
+    for is_changed in [false, true] {
+        assert_eq!(["@sorted/it", "@map/it"].map(|root| has_samples(&world, root)), [is_changed; 2]);
+        for n in 0..40 {
+            assert_eq!(get(&mut world, Sorted, metal(n).1), Ok(Some(7)));
+            assert_eq!(get(&mut world, Hashed, Box::new(Plot { x: n, y: 9 })), Ok(Some(7)));
+        }
+        insert(&mut world, Sorted, (Metal::Gold, 99u8)).unwrap();
+        insert(&mut world, Hashed, Plot { x: 99, y: 9 }).unwrap();
+    }
+}
+
+#[test]
+fn maps_of_format_8_refuse_a_changed_key_by_their_real_ones() {
+    let (mut world, metal) = (format8(), metals!(Reordered, Gold));
+    for n in 0..40 {
+        // What is found on the way is right, whatever the order is elsewhere.
+        match get(&mut world, Sorted, metal(n).1) {
+            Ok(Some(7)) => {}
+            other => assert_rejected(other, "wrong_type", "another order"),
+        }
+        assert_rejected(insert(&mut world, Sorted, metal(n).1), "wrong_type", "another order");
+        assert_rejected(get(&mut world, Hashed, Turned { x: n, y: 9 }), "wrong_type", "another way");
+    }
+}
+
+#[test]
+fn known_bug_a_sorted_map_refuses_an_order_that_has_moved_only_one_real_key() {
+    #[derive(Serialize, Deserialize, Clone, PartialEq, Eq)]
+    struct Moved(Metal, u8);
+    impl Ord for Moved {
+        fn cmp(&self, other: &Moved) -> Ordering {
+            let place = |it: &Moved| (it.0 == Metal::Silver && it.1 == 17, it.0.clone(), it.1);
+            place(self).cmp(&place(other))
+        }
+    }
+    impl PartialOrd for Moved {
+        fn partial_cmp(&self, other: &Moved) -> Option<Ordering> {
+            Some(self.cmp(other))
+        }
+    }
+    assert_eq!(get(&mut format8(), Sorted, (Metal::Silver, 17)), Ok(Some(7)));
+    assert_eq!(get(&mut format8(), Sorted, Moved(Metal::Silver, 17)), Ok(None), "the bug is fixed");
+}
