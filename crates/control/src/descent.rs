@@ -37,6 +37,9 @@ pub struct Ancestry {
     /// `None` from a doubt until the planner may end it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) stopwatch: Option<Stopwatch>,
+    /// An operator has [said so](crate::alone) since the last doubt.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) has_not_grown: bool,
     #[serde(flatten)]
     unknown: Unknown,
 }

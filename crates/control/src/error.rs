@@ -66,6 +66,11 @@ pub enum ControlError {
     #[error("the node in {dir} has a world already, so nothing was done")]
     HasWorld { dir: PathBuf },
 
+    #[error(
+        "no node in {dir} waits for `go-on-alone`, so nothing was changed. Run it only where `status` or the log asks for it"
+    )]
+    NotAlone { dir: PathBuf },
+
     #[error("{0:?} is not an etcd address. Write it like https://10.0.0.1:2379")]
     EtcdAddress(String),
 

@@ -5,6 +5,7 @@
 //! No task ever waits for any of this.
 
 mod admission;
+mod alone;
 mod control;
 mod descent;
 mod embedded;
@@ -27,6 +28,7 @@ mod turns;
 mod versions;
 
 pub use admission::{Credentials, Trust};
+pub use alone::{go_on_alone, may_have_grown};
 pub use control::{Backend, Control, Owner, Settings};
 pub use descent::{Ancestry, Birth};
 pub use error::{ControlError, DrainError};

@@ -73,6 +73,10 @@ pub struct Wish {
     /// etcd may have lost data, as at any election, and no leader has confirmed the roll since. So it may lack nodes that the cell has counted.
     #[serde(default)]
     pub doubted: bool,
+    /// The doubted roll has one node, though more were asked for, and no operator has said that there never were. It follows
+    /// from the rest of the map, and is set only in a [`Layout`].
+    #[serde(skip)]
+    pub may_have_grown: bool,
 }
 
 /// More editions than etcd can have lost.
@@ -96,6 +100,7 @@ impl Wish {
             holders,
             trusted,
             doubted,
+            may_have_grown: false,
         }
     }
 

@@ -12,6 +12,7 @@
 //! A node does all this under one lease. After any hiccup it takes a new lease and starts from the top, so
 //! a blip, a restart of etcd and a wiped etcd all take the path that every start takes.
 
+mod alone;
 pub(crate) mod client;
 mod doorstep;
 mod draining;
@@ -200,6 +201,7 @@ async fn attend(
         tokio::select! {
             ended = registry.follow(id, link, &founded) => ended,
             ended = draining::run(etcd, orders) => Ok(ended?),
+            ended = alone::run(etcd, &settings.dir) => Ok(ended?),
             ended = presence.report(reports) => Ok(ended?),
             ended = plan => ended,
         }

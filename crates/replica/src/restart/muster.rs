@@ -28,6 +28,9 @@ pub(crate) const PATIENCE: u32 = 10;
 
 pub(crate) const NEEDS_ETCD: &str = "it has lost its majority, and needs etcd to found itself again";
 
+const MAY_HAVE_GROWN: &str = "it has one replica, and etcd may have lost data, so this may be an old copy of a world that has \
+                              grown since: start every node that the cluster has had. If it has had no other, see `go-on-alone`";
+
 pub(crate) fn is_granted(setting: &Setting, nonce: u64) -> bool {
     setting.wish.granted == Some(nonce) || planted::is(Bug::TrustOldRoll)
 }
@@ -164,8 +167,9 @@ impl Caller {
                 let grown = founding::check_no_growth_is_unseen(setting.wish, &hellos).err();
                 grown
                     .or_else(|| founding::check_no_move_is_forgotten(setting.wish, &hellos).err())
-                    // Last, since any other trouble has a remedy that gives up less.
+                    // After those, since their remedies give up less.
                     .or_else(|| founding::check_losses_can_be_made_good(setting.wish, &hellos).err())
+                    .or_else(|| setting.wish.may_have_grown.then(|| MAY_HAVE_GROWN.into()))
             };
             self.trouble = missing
                 .or_else(|| Founding::new(setting, &hellos).err())

@@ -18,6 +18,7 @@ mod export;
 mod exported;
 mod folder;
 mod found;
+mod go_on_alone;
 mod inspect;
 mod login;
 mod notes;
@@ -90,6 +91,8 @@ enum Command {
     Recover(disaster::Recover),
     /// Let a node go on without writes that its disk has lost. THIS MAY LOSE ACKNOWLEDGED TASKS
     AcceptLoss(accept_loss::AcceptLoss),
+    /// Tell a world of one node that it has never had another. IF IT HAS, ACKNOWLEDGED TASKS ARE LOST
+    GoOnAlone(go_on_alone::GoOnAlone),
     /// Send one task as a player, and print its reply
     Call(call::Call),
     /// Watch an object as a player, and print it whenever it changes
@@ -136,6 +139,7 @@ fn run(command: Command, logic: Handlers) -> anyhow::Result<()> {
         Command::Found(found) => found.run(),
         Command::Cluster(command) => command.run(&logic),
         Command::Status(status) => status.run(),
+        Command::GoOnAlone(word) => word.run(),
         Command::Drain(drain) => drain.run(),
         Command::NextTurn(turn) => turn.run(),
         Command::Record(record) => record.run(),

@@ -5,9 +5,9 @@ use std::net::TcpListener;
 use std::path::Path;
 
 use serde_json::{Value, json};
-use unzoned_e2e::{Cluster, Program, Running, until};
+use unzoned_e2e::{Cluster, Crash, Program, Running, until};
 
-use crate::control_plane::{ask_etcd, map_key};
+use crate::control_plane::{ask_etcd, map_key, start_etcd};
 use crate::{append, cluster, entries};
 
 const LISTS: u64 = 12;
@@ -182,10 +182,8 @@ async fn a_node_that_is_given_a_forgotten_nodes_id_does_not_answer_for_its_disk(
     await_a_wait_for(&cluster, "the node with id 4 has none of this cell").await;
 }
 
-/// A known bug: `journal/bugs/founder-is-a-world-of-one.md`.
-#[tokio::test]
-#[should_panic(expected = "the founder serves the world as it was before it grew")]
-async fn known_bug_a_founder_that_goes_back_with_etcd_to_before_the_world_grew_serves_nothing_old() {
+/// Leaves all stopped, with the first node's folder and etcd's as they were before the world grew.
+async fn go_back_to_before_the_growth() -> Cluster {
     let cluster = Cluster::new(crate::TESTBED);
     cluster.up(&["--nodes", "1", "--cells-per-node", "1"]).await;
     append(&cluster.client(0, 1).await, "l", 1).await;
@@ -196,15 +194,84 @@ async fn known_bug_a_founder_that_goes_back_with_etcd_to_before_the_world_grew_s
     }
     cluster.up(&[]).await;
     cluster.command(&["cluster", "add", "--dir", "DIR", "--nodes", "2"]).succeeds().await;
+    // That returns before the new nodes have replicas.
+    await_rolls(&cluster, json!([1, 2, 3])).await;
+    cluster.up(&[]).await;
     append(&cluster.client(1, 1).await, "l", 2).await;
 
-    cluster.crash(&[0, 1, 2], unzoned_e2e::Crash::PowerCut).await;
+    cluster.crash(&[0, 1, 2], Crash::PowerCut).await;
     cluster.kill_etcd().await;
     for folder in &folders {
         std::fs::remove_dir_all(folder).unwrap();
         copy(&folder.with_extension("old"), folder).await;
     }
-    let _running = (crate::control_plane::start_etcd(&cluster).await, cluster.start_by_hand(0));
-    let found = entries(&cluster.client(0, 1).await, "l").await;
-    assert_eq!(found, [1, 2], "the founder serves the world as it was before it grew");
+    cluster
+}
+
+#[tokio::test]
+async fn a_founder_that_goes_back_with_etcd_to_before_the_world_grew_waits_for_the_others() {
+    let cluster = go_back_to_before_the_growth().await;
+    let _running = (start_etcd(&cluster).await, cluster.start_by_hand(0));
+    await_a_wait_for(&cluster, "`go-on-alone`").await;
+    let _others = [1, 2].map(|node| cluster.start_by_hand(node));
+    // The cells that were born later have one blank disk and two that have rebooted, on a doubted roll.
+    cluster.until_logged("n2", "the node with id 1 has none of this cell").await;
+    cluster.command(&["recover", "--cluster", "DIR", "--accept-data-loss"]).succeeds().await;
+    assert_eq!(entries(&cluster.client(0, 1).await, "l").await, [1, 2]);
+}
+
+#[tokio::test]
+async fn up_does_not_let_such_a_founder_go_on_while_another_of_its_nodes_is_unheard() {
+    let cluster = go_back_to_before_the_growth().await;
+    // They cannot reach etcd, as `up` finds them.
+    let mut file = cluster.file();
+    let closed = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (url, silent) = (cluster.etcd().url, format!("http://{}", closed.local_addr().unwrap()));
+    for word in file.nodes[1..].iter_mut().flat_map(|node| &mut node.command).filter(|it| **it == url) {
+        word.clone_from(&silent);
+    }
+    file.save(cluster.dir()).unwrap();
+    std::fs::remove_file(cluster.log("n1")).unwrap();
+    cluster
+        .command(&["cluster", "up", "--dir", "DIR", "--timeout-s", "12"])
+        .fails_saying(&["does not serve"])
+        .await;
+    let log = std::fs::read_to_string(cluster.log("n1")).unwrap();
+    assert!(log.contains("`go-on-alone`") && !log.contains("may go on alone"), "{log}");
+}
+
+/// A world of one node that has committed, and has then lost power with its etcd.
+async fn cut_off_a_world_of_one(flags: &[&str]) -> Cluster {
+    let cluster = cluster(&[&["--nodes", "1"], flags].concat()).await;
+    append(&cluster.client(0, 1).await, "l", 1).await;
+    cluster.crash(&[0], Crash::PowerCut).await;
+    cluster.kill_etcd().await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_world_of_one_needs_an_operators_word_after_each_power_cut_with_etcd() {
+    let cluster = cut_off_a_world_of_one(&[]).await;
+    let word = || cluster.command(&["go-on-alone", "--data", "DIR/n1"]);
+    word().fails_saying(&["nothing was changed"]).await;
+    for count in 2..=3 {
+        let (mut etcd, mut node) = (start_etcd(&cluster).await, cluster.start_by_hand(0));
+        await_a_wait_for(&cluster, "`go-on-alone`").await;
+        word().succeeds().await;
+        assert_eq!(append(&cluster.client(0, 1).await, "l", 1).await, count);
+        await_rolls(&cluster, json!([1])).await;
+        node.kill().await.unwrap();
+        etcd.kill().await.unwrap();
+        let data = cluster.node(0).data;
+        unzoned_node::drop_proof(&unzoned_node::NodeConfig { data, ..Default::default() }).unwrap();
+    }
+    cluster.up(&[]).await;
+    assert_eq!(entries(&cluster.client(0, 1).await, "l").await, [1, 1, 1]);
+}
+
+#[tokio::test]
+async fn a_world_that_asked_for_one_replica_goes_on_by_itself_after_a_power_cut_with_etcd() {
+    let cluster = cut_off_a_world_of_one(&["--replicas", "1"]).await;
+    let _running = (start_etcd(&cluster).await, cluster.start_by_hand(0));
+    assert_eq!(entries(&cluster.client(0, 1).await, "l").await, [1]);
 }

@@ -2,6 +2,7 @@
 //!
 //! The cluster's folder holds `cluster.json`, and a data folder and a log for each process.
 
+mod alone;
 mod commands;
 mod delays;
 mod drained;

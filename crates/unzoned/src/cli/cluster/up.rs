@@ -205,6 +205,7 @@ pub(super) fn launch_until(
             let hint = ours.map_or("It was running already: is it paused?".into(), Started::last_words);
             bail!("{} does not serve after {timeout_s} s. {hint}", late.name);
         }
+        super::alone::vouch_once_all_are_heard(&admin, file)?;
         std::thread::sleep(POLL_INTERVAL);
     }
 }
