@@ -26,3 +26,24 @@ Calls wait for up to about 10 s, once, for each session in a dead cell. A droppe
 ## Attempts to break it
 
 An AI model that had not written the fix paused two nodes of six, so that 3 of 12 cells lost their majority, with a service that failed a third of the tries. In each of two runs, all 462 calls that committed meanwhile were sent during the pause, each under one key. In the first, 9 of all 762 calls did not show exactly one answer 25 s after the nodes went on, probably because pauses between tries reach a minute. The second run waited 70 s, and each had exactly one.
+
+## It came back
+
+An AI model that sorted the open bugs of 92b0118b ran the first case again: 3 of 12 cells were dead, and 223 of 854 calls were not sent until they returned. Nothing was lost.
+
+Each step of a call replaces its timer, and an account listed its timers by name. So that an erasure finds a call which a build without tracking has tried again, d616a01f made every step look at `@timers/ACCOUNT`, in every build.
+In a game that tracks no accounts that object does not exist, and its home is any cell: a quarter of them were dead. No test in the repository had the whole case, so nothing failed.
+
+**Now an account lists the call itself,** whose name never changes, and the call knows whether it is listed. A try needs only the call and its timer, in any game. The list is needed when a listed call is made, and when it ends.
+
+| option | why not |
+|---|---|
+| Look at the list only in a build that tracks accounts | It brings back the miss that d616a01f fixed |
+| A flag alone, with the timers still listed | It cures only games without tracking. In the others each try still needs the list, which can move to another cell with its account. An erased account's call needs a tag whose home is any cell |
+| Keep one name for all of a call's timers | The cell uses a timer up after its task. It would have to learn that a task can set its own timer again, and tell the old alarm from the new |
+
+**What is left.** A call that format 7 or 8 stored does not say whether it is listed, so its first step after the upgrade looks at the list, once. So does the first step of a call from before tracking.
+A call's *answer* is taken only when its account's usage, and any list that has it, can be reached. Until then the call is sent again under its key.
+
+`dead_cells_hold_up_no_call_of_the_living_in_a_game_that_tracks_no_accounts` is the whole case, on six real nodes, and gave up after 120 s without the fix. Its twin for a game with tracking passed before too.
+The five tests of `crates/api/tests/handlers/calls.rs` check which objects each step asks for, two of them on calls that 92b0118b stored. All five failed without the fix.

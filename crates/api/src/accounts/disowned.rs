@@ -1,14 +1,13 @@
-//! The timers that have lost their caller to an erasure which is still under way, and those that they set.
+//! The timers and calls that have lost their caller to an erasure which is still under way, and those that they set.
 //!
 //! A later build may yet have the erasure cancel them. They no longer name the account, so a [`Tag`] leads back from each.
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use super::timers::TIMERS_PER_STEP;
+use super::timers::{TIMERS_PER_STEP, entry_of, key_of};
 use super::{ERASED, Terms};
 use crate::collections::SortedMap;
-use crate::host::TIMER_KIND;
 use crate::{Key, Object, Ref, Result, Tx};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -27,7 +26,7 @@ fn tag_of(timer: &Key) -> Ref<Tag> {
     Ref::named(timer.as_str())
 }
 
-/// By [`Tag::cancelled`] and their names.
+/// By [`Tag::cancelled`] and their [entries](entry_of).
 fn disowned_by(account: &str) -> SortedMap<(usize, String), ()> {
     SortedMap::of_kind("@disowned", account)
 }
@@ -37,9 +36,10 @@ impl Tx<'_> {
         self.tag(timer, Tag { account: account.into(), cancelled: terms.cancelled.len() })
     }
 
-    /// Lists `timer` where `parent` is listed, if anywhere.
-    pub(super) fn list_disowned_like(&self, parent: &Key, timer: &Key) -> Result<()> {
-        self.try_read(self.tag_beside(parent)?)?.map_or(Ok(()), |tag| self.tag(timer, Tag::clone(&tag)))
+    /// Lists `timer` where `parent` is listed, and says whether that is anywhere.
+    pub(super) fn list_disowned_like(&self, parent: &Key, timer: &Key) -> Result<bool> {
+        let Some(tag) = self.try_read(self.tag_beside(parent)?)? else { return Ok(false) };
+        self.tag(timer, Tag::clone(&tag)).map(|()| true)
     }
 
     /// Whether the timer that has started this task is.
@@ -55,20 +55,20 @@ impl Tx<'_> {
     }
 
     fn tag(&self, timer: &Key, tag: Tag) -> Result<()> {
-        disowned_by(&tag.account).insert(self, &(tag.cancelled, timer.name().into()), ())?;
+        disowned_by(&tag.account).insert(self, &(tag.cancelled, entry_of(timer)), ())?;
         self.put(self.tag_beside(timer)?.key(), tag)
     }
 
     pub(super) fn unlist_disowned(&self, timer: &Key) -> Result<()> {
         let Some(tag) = self.try_read(self.tag_beside(timer)?)? else { return Ok(()) };
-        disowned_by(&tag.account).discard(self, &(tag.cancelled, timer.name().into()))?;
+        disowned_by(&tag.account).discard(self, &(tag.cancelled, entry_of(timer)))?;
         self.delete(tag_of(timer))
     }
 
     /// Some of the timers that were spared while fewer than so many tasks were `cancelled`.
     pub(super) fn some_disowned(&self, account: &str, cancelled: usize) -> Result<Vec<Key>> {
         let page = disowned_by(account).range(..(cancelled, String::new())).page(self, TIMERS_PER_STEP)?;
-        Ok(page.entries.iter().map(|((_, name), ())| Key::new(TIMER_KIND, name)).collect())
+        Ok(page.entries.iter().map(|((_, entry), ())| key_of(entry)).collect())
     }
 
     pub(super) fn prefetch_tags(&self, timers: &[Key]) -> Result<()> {

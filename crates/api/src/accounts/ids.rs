@@ -6,6 +6,7 @@ use smol_str::SmolStr;
 use super::id_clock::{IdClock, life_of};
 use crate::collections::{MAX_PAGE_ENTRIES, SortedMap};
 use crate::host::{Access, TIMER_KIND, is_player};
+use crate::outside::calls;
 use crate::{Key, Need, Ref, Result, Tx, code, events, reject};
 
 pub(crate) const OPERATOR_ID_KIND: &str = "$operator_id";
@@ -159,7 +160,11 @@ pub(crate) fn track_ids(tx: &mut Tx<'_>, Untracked { keys }: Untracked) -> Resul
     let owners = ids.iter().map(|key| owner_of(key).ok_or_else(|| no_id(key))).collect::<Result<Vec<_>>>()?;
     tx.prefetch(keys.iter().map(|key| Need { key, access: Access::Write }))?;
     for key in timers {
-        tx.timer(key)?.map_or(Ok(()), |timer| tx.list_timer(&timer.caller, key))?;
+        match tx.timer(key)? {
+            Some(timer) if timer.name == calls::DUE => calls::track(tx, &timer)?,
+            Some(timer) => _ = tx.list_work(&timer.caller, key)?,
+            None => {}
+        }
     }
     for (key, owner) in ids.into_iter().zip(owners) {
         if ids_of(owner).contains_key(tx, &key.as_str().into())? {

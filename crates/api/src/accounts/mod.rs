@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | `@account/ann` | its sessions and eyes | its logins and leaves, and the tasks that open or close an eye |
 //! | `@kept_ids/ann` | its ids | its tasks that have one |
-//! | `@timers/ann` | its pending timers | the tasks that set, cancel or use up one |
+//! | `@timers/ann` | its pending timers and calls | the tasks that set, cancel or use up one |
 //! | `@disowned/ann` | those that its erasure has spared, until that ends | the erasure, and those timers |
 //! | `@emitted/ann` | its events' keys, besides its own name | the first event |
 //! | `@sent/ann` | the channels and accounts that it has talked with | the first message |

@@ -1,4 +1,4 @@
-//! An account's list of the pending timers that its tasks have set, and what an erasure does with them.
+//! An account's list of the pending timers and calls that its tasks have made, and what an erasure does with them.
 //!
 //! A player's task often sets a timer that the world depends on, such as the end of an auction. So an erasure cancels
 //! only the tasks that the game has named. The others go on with [`ERASED`] as their caller.
@@ -14,7 +14,17 @@ pub(crate) const UNLIST_TIMER: &str = "$unlist_timer";
 /// Each has to be fetched from its home.
 pub(super) const TIMERS_PER_STEP: usize = 128;
 
-/// By their names.
+/// What stands on a list for a timer or a call: the former's name, or the latter's whole key.
+pub(super) fn entry_of(work: &Key) -> String {
+    if work.kind() == TIMER_KIND { work.name() } else { work.as_str() }.into()
+}
+
+/// The reverse of [`entry_of`].
+pub(super) fn key_of(entry: &str) -> Key {
+    if entry.starts_with(calls::KIND) { entry.into() } else { Key::new(TIMER_KIND, entry) }
+}
+
+/// By their [entries](entry_of).
 fn timers_of(account: &str) -> SortedMap<String, ()> {
     SortedMap::of_kind("@timers", account)
 }
@@ -35,36 +45,36 @@ impl Timer {
 }
 
 impl Tx<'_> {
-    pub(crate) fn list_timer(&self, caller: &str, timer: &Key) -> Result<()> {
+    /// Lists a timer or a call that this task has made. Says whether there is a list for it.
+    pub(crate) fn list_work(&self, caller: &str, work: &Key) -> Result<bool> {
         if self.tracks(caller) {
-            timers_of(caller).insert(self, &timer.name().into(), ())?;
+            timers_of(caller).insert(self, &entry_of(work), ()).map(|_| true)
         } else if caller == ERASED
             && let Some(running) = self.task_id()
         {
-            self.list_disowned_like(&running, timer)?;
+            self.list_disowned_like(&running, work)
+        } else {
+            Ok(false)
         }
-        Ok(())
     }
 
-    /// Deletes a timer whose work `next` carries on. That is listed in its place, even by a build that tracks no accounts.
-    pub(crate) fn hand_over_timer(
-        &self,
-        caller: &str,
-        earlier: &TimerHandle,
-        next: &TimerHandle,
-    ) -> Result<()> {
+    /// Lists `next` in place of `earlier`, whose work it carries on, even in a build that tracks no accounts. Says whether
+    /// `next` is listed.
+    pub(crate) fn hand_over(&self, caller: &str, earlier: &Key, next: &Key) -> Result<bool> {
         if caller == ERASED {
-            self.list_disowned_like(&earlier.0, &next.0)?;
-            self.unlist_disowned(&earlier.0)?;
-        } else if is_player(caller) && timers_of(caller).discard(self, &earlier.0.name().into())? {
-            timers_of(caller).insert(self, &next.0.name().into(), ())?;
+            let is_listed = self.list_disowned_like(earlier, next)?;
+            return self.unlist_disowned(earlier).map(|()| is_listed);
         }
-        self.delete_timer(earlier).map(drop)
+        let was_listed = is_player(caller) && timers_of(caller).discard(self, &entry_of(earlier))?;
+        if was_listed || self.tracks(caller) {
+            return timers_of(caller).insert(self, &entry_of(next), ()).map(|_| true);
+        }
+        Ok(false)
     }
 
     pub(crate) fn unlist_timer(&self, caller: &str, timer: &Key) -> Result<()> {
         if is_player(caller) {
-            timers_of(caller).discard(self, &timer.name().into())?;
+            timers_of(caller).discard(self, &entry_of(timer))?;
         } else if caller == ERASED {
             self.unlist_disowned(timer)?;
         }
@@ -98,9 +108,9 @@ impl Tx<'_> {
 
     /// Cancels or disowns some of the account's timers, and says whether those were the last.
     pub(super) fn erase_timers(&self, account: &str, terms: &Terms) -> Result<bool> {
-        let names = timers_of(account).range(..).page(self, TIMERS_PER_STEP)?.entries;
+        let entries = timers_of(account).range(..).page(self, TIMERS_PER_STEP)?.entries;
         let spared_too_soon = || self.some_disowned(account, terms.cancelled.len());
-        let keys = names.iter().map(|(name, ())| Key::new(TIMER_KIND, name)).chain(spared_too_soon()?);
+        let keys = entries.iter().map(|(entry, ())| key_of(entry)).chain(spared_too_soon()?);
         let keys = Vec::from_iter(keys.take(TIMERS_PER_STEP));
         self.prefetch_tags(&keys)?;
         self.prefetch(keys.iter().map(|key| Need { key, access: Access::Write }))?;
@@ -112,20 +122,23 @@ impl Tx<'_> {
             }
             self.unlist_timer(account, &key)?;
             self.unlist_disowned(&key)?;
-            let Some(timer) = self.timer(&key)? else { continue };
-            let goes_on = if timer.name == calls::DUE {
-                written_bytes += calls::MAX_STORED_BYTES;
-                calls::erase_caller(self, &timer, is_cancelled)?
-            } else {
-                written_bytes += timer.args.len();
-                timer.name != UNLIST_TIMER && !is_cancelled(&timer.name)
+            let spared = match calls::listed_as(self, &key)? {
+                Some(call) => {
+                    written_bytes += calls::MAX_STORED_BYTES;
+                    calls::erase_caller(self, &call, is_cancelled)?.then_some(call)
+                }
+                None => {
+                    let Some(timer) = self.timer(&key)? else { continue };
+                    written_bytes += timer.args.len();
+                    if timer.name == UNLIST_TIMER || is_cancelled(&timer.name) {
+                        self.delete_timer(&TimerHandle(key))?;
+                        continue;
+                    }
+                    self.replace_timer(&key, &Timer { caller: ERASED.into(), ..timer })?;
+                    Some(key)
+                }
             };
-            if goes_on {
-                self.replace_timer(&key, &Timer { caller: ERASED.into(), ..timer })?;
-                self.list_disowned(account, terms, &key)?;
-            } else {
-                self.delete_timer(&TimerHandle(key))?;
-            }
+            spared.iter().try_for_each(|work| self.list_disowned(account, terms, work))?;
         }
         Ok(timers_of(account).is_empty(self)? && spared_too_soon()?.is_empty())
     }

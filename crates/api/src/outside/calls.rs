@@ -10,6 +10,9 @@
 //! leaves only after a commit, so nothing is sent for a task that is undone. Only one task can delete the call.
 //!
 //! The request is in the hint and not in that reply, since a session stores its replies, where no erasure finds them.
+//!
+//! A try needs only the call and its timer, so no dead cell can hold it up. Hence an account lists the call itself, and
+//! not its timers, which change at each step.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -18,9 +21,9 @@ use smol_str::SmolStr;
 pub use super::message::Hint;
 use super::{MAX_REQUEST_BYTES, Outcome, Request, Response, Service, Try};
 use crate::accounts::ERASED;
-use crate::host::{Origin, Timer};
+use crate::host::{MAX_OBJECT_BYTES, Origin, Timer};
 use crate::timers::{self, whole_ms};
-use crate::{Key, Object, Ref, Result, Task, TimerHandle, Tx, code, reject};
+use crate::{Key, Object, Ref, Result, Task, TimerHandle, Tx, code, encoding, reject};
 
 pub(crate) const KIND: &str = "@call";
 pub const DUE: &str = "$call_due";
@@ -59,6 +62,9 @@ struct Pending {
     #[serde(default)]
     claimant: Option<u64>,
     last_failure: String,
+    /// Whether its caller or an erasure lists it. Formats 7 and 8 do not say, and listed its timer if anything.
+    #[serde(default)]
+    is_listed: Option<bool>,
 }
 
 #[diagnostic::do_not_recommend]
@@ -183,15 +189,18 @@ impl Tx<'_> {
             tried_for_ms,
             claimant,
             last_failure,
+            is_listed: Some(false),
         })?;
         let mut pending = self.write(&call)?;
         // The name is unique in this world, and the rest tells worlds apart.
         let unique = format!("{call} {} {}", self.call.now_ms, self.call.seed);
         pending.tried.idempotency_key = format!("{:032x}", xxhash_rust::xxh3::xxh3_128(unique.as_bytes()));
-        let woken = pending.wake_after(self, &call, 0);
+        let begun =
+            pending.set_timer(self, &call, 0).and_then(|()| self.list_work(self.caller(), call.key()));
+        pending.is_listed = Some(begun == Ok(true));
         drop(pending);
         // The handler may catch the error, and commit.
-        woken.or_else(|error| self.delete(call).and(Err(error)))
+        begun.map(drop).or_else(|error| delete(self, &call).and(Err(error)))
     }
 
     /// How the call has ended that this task answers. Fails with `forbidden` in any other task, so no client can forge it.
@@ -217,12 +226,28 @@ pub(crate) fn without_outcome(args: &[u8]) -> &[u8] {
 }
 
 impl Pending {
-    /// The timer is the caller's, so an account's quota of timers bounds its calls too.
+    /// Needs a list once at most: for a call of an older format, or from before the game tracked accounts.
+    fn bring_listing_up_to_date(&mut self, tx: &Tx<'_>, call: &Ref<Pending>) -> Result<()> {
+        self.is_listed = Some(match (self.is_listed, &self.timer) {
+            (None, Some(timer)) => tx.hand_over(&self.caller, &timer.0, call.key())?,
+            (Some(true), _) => true,
+            _ => tx.tracks(&self.caller) && tx.list_work(&self.caller, call.key())?,
+        });
+        Ok(())
+    }
+
     fn wake_after(&mut self, tx: &Tx<'_>, call: &Ref<Pending>, delay_ms: u64) -> Result<()> {
+        self.bring_listing_up_to_date(tx, call)?;
+        self.set_timer(tx, call, delay_ms)
+    }
+
+    /// The timer is the caller's, so an account's quota of timers bounds its calls too.
+    fn set_timer(&mut self, tx: &Tx<'_>, call: &Ref<Pending>, delay_ms: u64) -> Result<()> {
         let due = Due { call: call.key().clone(), bytes: self.tried.request.bytes() + self.then.len() };
-        let next = tx.schedule_builtin(DUE, &due, &self.caller, delay_ms)?;
-        let earlier = self.timer.replace(next.clone());
-        earlier.map_or(Ok(()), |earlier| tx.hand_over_timer(&self.caller, &earlier, &next))
+        let (args, due_ms) =
+            (encoding::encode(&due, DUE, MAX_OBJECT_BYTES)?, tx.now_ms().saturating_add(delay_ms));
+        let next = tx.store_unlisted_timer(&timers::once(DUE, args, &self.caller, due_ms))?;
+        self.timer.replace(next).map_or(Ok(()), |earlier| tx.remove(&earlier.0).map(drop))
     }
 
     fn hint(&self, call: &Ref<Pending>) -> Hint {
@@ -256,25 +281,57 @@ impl Pending {
 }
 
 fn finish(tx: &Tx<'_>, call: &Ref<Pending>, outcome: &Outcome) -> Result<()> {
-    let pending = tx.read(call)?;
+    let mut pending = tx.write(call)?;
+    pending.bring_listing_up_to_date(tx, call)?;
     let then: Timer = rmp_serde::from_slice(&pending.then)?;
     let args = [&[HAS_OUTCOME], &*rmp_serde::to_vec_named(outcome)?, &then.args].concat().into();
     let then = Timer { args, due_ms: tx.now_ms(), caller: pending.caller.clone(), ..then };
-    let next = tx.store_timer(then.to_value(), &then.caller, then.due_ms)?;
-    pending.timer.iter().try_for_each(|timer| tx.hand_over_timer(&then.caller, timer, &next))?;
+    let next = tx.store_unlisted_timer(&then)?;
+    if pending.is_listed == Some(true) {
+        tx.hand_over(&then.caller, call.key(), &next.0)?;
+    }
+    drop(pending);
+    delete(tx, call)
+}
+
+/// With its timer.
+fn delete(tx: &Tx<'_>, call: &Ref<Pending>) -> Result<()> {
+    let timer = tx.read(call)?.timer.clone();
+    timer.map(|timer| tx.remove(&timer.0)).transpose()?;
     tx.delete(call)
 }
 
-/// The caller of the call that has this timer is being erased. Deletes the call if its task `is_cancelled`, and says
-/// whether it goes on.
-pub(crate) fn erase_caller(tx: &Tx<'_>, due: &Timer, is_cancelled: impl Fn(&str) -> bool) -> Result<bool> {
-    let Some(call) = due.call() else { return Ok(false) };
-    let Some(mut pending) = tx.try_write(&call)? else { return Ok(false) };
+/// Lists the call that has this timer, if the game tracks accounts.
+pub(crate) fn track(tx: &Tx<'_>, due: &Timer) -> Result<()> {
+    let Some(call) = due.call() else { return Ok(()) };
+    tx.try_write(&call)?.map_or(Ok(()), |mut pending| pending.bring_listing_up_to_date(tx, &call))
+}
+
+/// The pending call for which this key stands on a list, if any.
+pub(crate) fn listed_as(tx: &Tx<'_>, key: &Key) -> Result<Option<Key>> {
+    let call = match key.kind() {
+        KIND => Some(Ref::from_key(key.clone())),
+        _ => tx.timer(key)?.and_then(|timer| timer.call()),
+    };
+    let Some(call) = call else { return Ok(None) };
+    Ok(tx.try_write(&call)?.map(|_| call.key().clone()))
+}
+
+/// The call's caller is being erased. Deletes the call if its task `is_cancelled`, and says whether it goes on. If so, the
+/// erasure must list it.
+pub(crate) fn erase_caller(tx: &Tx<'_>, call: &Key, is_cancelled: impl Fn(&str) -> bool) -> Result<bool> {
+    let call = Ref::<Pending>::from_key(call.clone());
+    let mut pending = tx.write(&call)?;
     if is_cancelled(&rmp_serde::from_slice::<Timer>(&pending.then)?.name) {
         drop(pending);
-        return tx.delete(call).map(|()| false);
+        return delete(tx, &call).map(|()| false);
     }
-    pending.caller = ERASED.into();
+    (pending.caller, pending.is_listed) = (ERASED.into(), Some(true));
+    if let Some(TimerHandle(key)) = &pending.timer
+        && let Some(timer) = tx.timer(key)?
+    {
+        tx.replace_timer(key, &Timer { caller: ERASED.into(), ..timer })?;
+    }
     Ok(true)
 }
 

@@ -2,6 +2,7 @@
 
 mod arguments;
 mod attempts;
+mod calls;
 mod changing_types;
 mod channels;
 mod collections;

@@ -1,13 +1,17 @@
 //! An outside call's steps, among quotas, sessions that expire, and operators.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use axum::body::Body;
+use axum::http::StatusCode;
 use axum::response::IntoResponse;
+use futures_util::{StreamExt, stream};
 use serde_json::{Value, json};
+use tokio::time::timeout;
 use unzoned_client::{Call, Client};
 use unzoned_e2e::payments::Payments;
-use unzoned_e2e::{Cluster, Program, Socket, until};
+use unzoned_e2e::{Cluster, Crash, Program, Socket, until};
 
 use crate::{call, is_unavailable};
 
@@ -98,6 +102,67 @@ async fn a_call_that_is_cancelled_during_a_try_leaves_nothing_of_an_erased_accou
     let op = Client::open(cluster.options(0, "dev-operator:op")).await.unwrap();
     call::<()>(&op, "erase", json!({"account": "annabel"})).await;
     until("a backup without the account", async || !is_in_a_backup(&cluster, "annabel").await).await;
+}
+
+/// Two nodes of six die, so some cells lose their majority. The service fails each call's first try.
+async fn every_call_that_commits_beside_dead_cells_is_sent_and_tried_again(is_tracked: bool) {
+    let payments = Payments::start(|charge| {
+        Some(
+            if charge.earlier == 0 { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK }
+                .into_response(),
+        )
+    });
+    let (payments, cluster) = (payments.await, Cluster::new(SHOP));
+    let up = cluster.up_command(&["--nodes", "6", "--cells-per-node", "2", "--", "--placement", "even"]);
+    let up = up.env("SHOP_PAYMENTS", Some(&payments.url)).env("SHOP_UNTRACKED", (!is_tracked).then_some("1"));
+    up.succeeds().await;
+    let ping_all = async |nodes: &[usize], prefix: &str, count: usize| {
+        let ping = async |player: usize| {
+            let account = format!("{prefix}{player}");
+            let mut options = cluster.options(nodes[player % nodes.len()], &format!("dev:{account}"));
+            // A player whose own objects are in a dead cell may get no answer.
+            options.urls.truncate(1);
+            let play = async { Client::open(options).await?.call::<(), _>("ping", &json!({})).await };
+            timeout(Duration::from_secs(10), play).await.ok()?.ok().map(|()| format!("/v1/ping/{account}"))
+        };
+        let paths = stream::iter(0..count).map(ping).buffer_unordered(100).filter_map(async |path| path);
+        let mut unanswered: BTreeSet<_> = paths.collect().await;
+        assert!(unanswered.len() >= count / 10, "only {} of {count} calls have committed", unanswered.len());
+        until("a second try of every call", async || {
+            payments
+                .charges()
+                .iter()
+                .filter(|it| it.earlier > 0)
+                .for_each(|it| _ = unanswered.remove(&it.path));
+            unanswered.is_empty()
+        })
+        .await;
+    };
+    // So the nodes have sessions of their own in the cells that will die.
+    ping_all(&[0, 1, 2, 3, 4, 5], "before", 200).await;
+
+    let cells = cluster.status().await["cells"].take();
+    let dead_with = |pair: &[usize; 2]| {
+        let has =
+            |cell: &Value, node| cell["voters"].as_array().unwrap().contains(&json!(cluster.node(node).name));
+        cells.as_array().unwrap().iter().filter(|cell| pair.iter().all(|&node| has(cell, node))).count()
+    };
+    let pairs = (0..6).flat_map(|second| (0..second).map(move |first| [first, second]));
+    let pair = pairs.filter(|pair| dead_with(pair) > 0).min_by_key(dead_with).unwrap();
+    cluster.crash(&pair, Crash::Kill).await;
+    ping_all(&Vec::from_iter((0..6).filter(|node| !pair.contains(node))), "after", 300).await;
+    let keys = BTreeSet::from_iter(payments.charges().into_iter().map(|it| (it.path, it.idempotency_key)));
+    assert_eq!(keys.len(), BTreeMap::from_iter(keys).len(), "a call has two keys");
+}
+
+#[tokio::test]
+async fn dead_cells_hold_up_no_call_of_the_living_in_a_game_that_tracks_no_accounts() {
+    every_call_that_commits_beside_dead_cells_is_sent_and_tried_again(false).await;
+}
+
+#[tokio::test]
+async fn dead_cells_hold_up_no_call_of_the_living_in_a_game_that_tracks_accounts() {
+    every_call_that_commits_beside_dead_cells_is_sent_and_tried_again(true).await;
 }
 
 async fn erase(cluster: &Cluster, account: &str) {

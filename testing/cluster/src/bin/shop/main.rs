@@ -1,6 +1,6 @@
 //! The game of `unzoned-shop`. `SHOP_PAYMENTS` and `SHOP_MIRROR` are the URLs of the services that it lists.
-//! With `SHOP_UNTRACKED` it has only the tasks to be timed, and tracks no accounts. With `SHOP_PATIENT` a try may take minutes.
-//! With `SHOP_KEYED` the keys of its sales are accounts.
+//! With `SHOP_UNTRACKED` it has only the tasks to be timed and `ping`, and tracks no accounts. With `SHOP_PATIENT` a try may take
+//! minutes. With `SHOP_KEYED` the keys of its sales are accounts.
 
 mod loads;
 mod measure;
@@ -8,8 +8,19 @@ mod measure;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use unzoned::Game;
-use unzoned::outside::Service;
+use unzoned::outside::{Request, Service};
+use unzoned::prelude::*;
+
+/// A call that needs no object of the game's.
+#[task]
+fn ping(tx: &mut Tx) -> Result<()> {
+    tx.call(Request::post("payments", "/ping").segment(tx.caller()), pong())
+}
+
+#[task]
+fn pong(_: &mut Tx) -> Result<()> {
+    Ok(())
+}
 
 fn main() -> ExitCode {
     if std::env::args().nth(1).is_some_and(|command| command == "measure") {
@@ -26,6 +37,8 @@ fn main() -> ExitCode {
     let shop =
         if std::env::var_os("SHOP_KEYED").is_some() { shop.erase_events_by_key("sales") } else { shop };
     // A game is known by the crate of its first task.
-    let untracked = Game::new().task(unzoned_shop::accounts::note);
-    loads::add_to(if std::env::var_os("SHOP_UNTRACKED").is_some() { untracked } else { shop }).main()
+    let untracked =
+        Game::new().task(unzoned_shop::accounts::note).service("payments", service("SHOP_PAYMENTS"));
+    let game = if std::env::var_os("SHOP_UNTRACKED").is_some() { untracked } else { shop };
+    loads::add_to(game.task(ping).scheduled(pong)).main()
 }
