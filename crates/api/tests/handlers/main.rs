@@ -23,6 +23,7 @@ mod removed_keys;
 mod renames;
 mod revisions;
 mod schemas;
+mod sweeps;
 mod timers;
 mod untagged;
 mod views;
