@@ -60,6 +60,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#in-parts-that-serde-copies) | The Rust client read 1000000031 as 1e9 in a tagged enum |
 | [write-does-not-store-an-upgrade](bugs/write-does-not-store-an-upgrade.md) | A sweep of `tx.write(object)` committed, and left every object in its old version |
 | [second-restore-of-etcd](bugs/second-restore-of-etcd.md) | A restore of etcd went unnoticed if leases had made its log long again |
+| [dead-cell-stops-others-calls](bugs/dead-cell-stops-others-calls.md#it-came-back) | A dead cell stopped the calls of living ones again, in games that track no accounts |
 
 ## Fixed since 298533c1
 
