@@ -9,7 +9,7 @@ and for the promise that makes them go on in it. This was done by reading, excep
 |---|---|
 | The seed with a fork that was never traced | **Fixed:** [heartbeat-commits-a-stale-tail](bugs/heartbeat-commits-a-stale-tail.md) |
 | A paused planner outlives a restore of etcd | **[Fixed](bugs/paused-planner-outlives-a-restore.md).** The writer cannot prevent it, but the readers can |
-| [founder-is-a-world-of-one](bugs/founder-is-a-world-of-one.md#the-argument-checked) | It stands |
+| [founder-is-a-world-of-one](bugs/founder-is-a-world-of-one.md#what-it-costs) | It stands. The harmless twin has since been made to wait |
 | [memory-goes-back](bugs/memory-goes-back.md#the-argument-checked) | It stands |
 | [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#the-argument-checked) | It stands for noticing the fork. To preserve the branch unnoticed is possible: that was built, and given up. So was [keeping only its entries](bugs/resumed-leader-forks-its-log.md#keeping-only-the-replaced-entries) |
 | [busy-after-going-back](bugs/busy-after-going-back.md#the-argument-checked) | It stands |

@@ -296,6 +296,8 @@ async fn a_node_stops_and_changes_nothing_if_its_cells_have_been_founded_again_o
     let log = fs::read_to_string(cluster.log("n1")).unwrap();
     let code = log.rsplit_once("`accept-loss ").unwrap().1.split(' ').next().unwrap();
     cluster.command(&["accept-loss", code, "--data", "DIR/n1"]).succeeds().await;
+    cluster.until_logged("n1", "`go-on-alone`").await;
+    cluster.command(&["go-on-alone", "--data", "DIR/n1"]).succeeds().await;
     assert_eq!(entries(&cluster.client(0, 1).await, "l").await, [7]);
 }
 
