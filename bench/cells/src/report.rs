@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use tidefall_load::report::PerCommit;
 use unzoned_cell::Time;
 
 use crate::waits::{Wait, Waits};
@@ -101,6 +102,7 @@ pub fn print_costs(timed: &Stretch, unanswered: u64, with_counters: bool) {
         timed.per_commit("log_bytes"),
         100.0 * timed.per_commit("tasks_waited"),
     );
+    println!("for each commit: {}", PerCommit::new(|name| timed.counts.get(name).copied()));
     for name in timed.counts.keys().filter(|name| with_counters && timed.per_commit(name) >= 0.0005) {
         println!("{name} {:.3}", timed.per_commit(name));
     }

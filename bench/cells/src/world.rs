@@ -47,6 +47,8 @@ pub struct World {
     /// By when they arrive, and then by their numbers. Each with its size.
     network: BTreeMap<(Time, u64), (usize, Packet)>,
     packets_sent: u64,
+    /// Those that neither come from the gateway nor go to it.
+    peer_packets_sent: u64,
     conditions: Option<Conditions>,
     rng: SmallRng,
 }
@@ -76,6 +78,7 @@ impl World {
             logic,
             network,
             packets_sent: 0,
+            peer_packets_sent: 0,
             conditions: None,
             rng,
         };
@@ -133,7 +136,7 @@ impl World {
 
     /// The leaders' and the gateway's counters, summed.
     pub fn counts(&self) -> BTreeMap<&'static str, u64> {
-        let mut sums = BTreeMap::new();
+        let mut sums = BTreeMap::from([("peer_packets_sent", self.peer_packets_sent)]);
         let leaders = self.leaders().iter().flat_map(|host| host.replica.counters().iter());
         for (name, count) in leaders.chain(self.gateway.counters().iter()) {
             *sums.entry(name).or_default() += count;
@@ -190,7 +193,10 @@ impl World {
                     Body::Gateway { .. } => {
                         self.post(Time(left_at.0 + STEP.as_micros() as u64 - 1), bytes, packet)
                     }
-                    _ => self.post(left_at + hop, bytes, packet),
+                    _ => {
+                        self.peer_packets_sent += 1;
+                        self.post(left_at + hop, bytes, packet)
+                    }
                 }
             }
         }

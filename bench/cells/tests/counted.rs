@@ -34,6 +34,14 @@ fn a_commit_takes_one_round_trip_and_one_sync_though_others_are_under_way() {
 }
 
 #[test]
+fn every_count_for_each_commit_has_its_counter() {
+    let output = run("");
+    let counts = output.lines().find_map(|line| line.strip_prefix("for each commit: ")).unwrap();
+    assert_eq!(counts.split(", ").count(), 10, "{counts}");
+    assert!(figure(&output, "peer_packets_sent", 1) > figure(&output, "mails_sent", 1), "{output}");
+}
+
+#[test]
 fn a_host_is_slow_from_the_second_that_is_given() {
     let output = run("--slow-cell 10 --slow-from 2");
     let excess = |second| figure(&output, second, 6) / figure(&output, second, 5);

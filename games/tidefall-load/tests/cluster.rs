@@ -90,6 +90,8 @@ async fn kill_a_node_and_run_again() {
         .iter()
         .for_each(|it| assert!(report[it]["mean_ms"].is_number(), "{it} is missing"));
     assert!(report["within_tick"].is_boolean());
+    let per_commit = report["per_commit"].as_object().unwrap();
+    assert!(per_commit.len() == 10 && per_commit.values().all(Value::is_number), "{per_commit:?}");
 
     let trace = path("trace.zst");
     load("trace --scenario uniform --players 60 --seed 2 --warm-up 0 --seconds 1 --out")

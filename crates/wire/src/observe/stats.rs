@@ -108,6 +108,10 @@ pub enum Event {
     LoansGranted,
     /// A borrower was asked to give an object back.
     LoansRecalled,
+    /// It was asked again, because the object had not come back in time.
+    RecallsRepeated,
+    /// Another cell was asked again for an object, because that had not come in time.
+    WantsRepeated,
     /// A borrower kept an object for good.
     LoansKept,
     /// An object stayed, whoever wanted it, because a hot object's next task is likely to need it.
@@ -158,6 +162,8 @@ pub enum Event {
     ObjectsFoundWarm,
     /// An object was dropped from a leader's cache, to make room.
     ObjectsEvicted,
+    /// A packet went to another cell's leader, with letters, hints or only a receipt.
+    MailsSent,
     /// A letter to another cell was sent again.
     LettersResent,
     /// A letter came that had been taken already.

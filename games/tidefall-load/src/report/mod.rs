@@ -1,6 +1,7 @@
 //! The result of a run: JSON for programs, and a summary for people.
 
 mod paths;
+mod per_commit;
 mod reach;
 mod recovery;
 mod settling;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use sysinfo::{CpuRefreshKind, MemoryRefreshKind, RefreshKind, System};
 
 pub use paths::TimeSpent;
+pub use per_commit::PerCommit;
 pub use reach::Reach;
 pub use recovery::{Fault, Passage, Recovery, STEP_US};
 pub use surroundings::Surroundings;
@@ -132,6 +134,7 @@ pub struct Cost {
     pub peer_writes_per_task: Option<f64>,
     pub peer_bytes_per_task: Option<f64>,
     pub waited_share: Option<f64>,
+    pub per_commit: PerCommit,
     /// Of tasks whose gateway was on the node that led their session's cell.
     pub beside_share: Option<f64>,
     /// How often a player followed a hint to that node.
@@ -151,10 +154,10 @@ impl Cost {
         let sum = |of: fn(&NodeLoad) -> u64| nodes.iter().map(of).sum::<u64>() as f64;
         let commits: u64 = timing.windows.iter().map(|window| window.commits_answered).sum();
         let per_task = |total: f64| (commits > 0).then(|| total / commits as f64);
-        let counted_per_task = |name| {
-            let total = nodes.iter().filter_map(|node| node.counters.get(name).copied()).reduce(|a, b| a + b);
-            per_task(total? as f64)
+        let growth = |name: &str| {
+            nodes.iter().filter_map(|node| node.counters.get(name).copied()).reduce(|a, b| a + b)
         };
+        let counted_per_task = |name| per_task(growth(name)? as f64);
         let finished = sum(|node| node.counter("tasks_committed") + node.counter("tasks_rejected"));
         let beside = sum(|node| node.counter("gateway_answers_beside"));
         let answers = beside + sum(|node| node.counter("gateway_answers_from_afar"));
@@ -168,6 +171,7 @@ impl Cost {
             peer_writes_per_task: counted_per_task("peer_writes"),
             peer_bytes_per_task: counted_per_task("peer_bytes_sent"),
             waited_share: Some((sum(|node| node.counter("tasks_waited")) / finished.max(1.0)).min(1.0)),
+            per_commit: PerCommit::new(growth),
             beside_share: (answers > 0.0).then(|| beside / answers),
             player_moves: Some(nodes.iter().map(|node| node.counter("gateway_moves_made")).sum()),
             most_moved_per_s: Some(most_moved.as_ref().map_or(0, |&(_, times)| times)),

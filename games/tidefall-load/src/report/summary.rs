@@ -119,6 +119,7 @@ impl Report {
             "each task",
             format_args!("{cpu:.0} µs of CPU, {log:.0} bytes of log; {waited:.0}% waited for another cell"),
         )?;
+        line(f, "for each commit", &cost.per_commit)?;
         if let (Some(packets), Some(writes), Some(bytes)) =
             (cost.peer_packets_per_task, cost.peer_writes_per_task, cost.peer_bytes_per_task)
         {

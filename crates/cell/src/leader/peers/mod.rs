@@ -14,7 +14,7 @@ use crate::packet::{Body, CellMessage, Input, LeaderNews, Packet};
 use crate::request::Request;
 use crate::state::books::LetterNo;
 use crate::wire::mail::{Dateline, Hint, Load, Mail, Parcel, Unnumbered};
-use crate::{CellId, GatewayId, Layout, NodeId, Routes, Stage, Time, Wish};
+use crate::{CellId, Event, GatewayId, Layout, NodeId, Routes, Stage, Time, Wish};
 
 const FIRST_RESEND: Duration = Duration::from_millis(150);
 const LAST_RESEND: Duration = Duration::from_millis(1200);
@@ -420,6 +420,7 @@ impl Peers {
                     parcels: some_parcels,
                     unnumbered: rest,
                 };
+                cx.counters.count(Event::MailsSent);
                 let message = CellMessage::for_leader(Input::Mail(postmark, mail));
                 cx.output.packets.push(Packet { from, to, body: Body::Cell { cell, message } });
                 if parcels.is_empty() && unnumbered.is_empty() {

@@ -245,6 +245,7 @@ impl<D: Demands> Tending<'_, D> {
             return;
         }
         self.cx.counters.count(Event::LoansRecalled);
+        self.cx.counters.add(Event::RecallsRepeated, is_overdue.into());
         // A recall that overtook its loan would be ignored.
         let recall = Hint::Recall { key, loan, age };
         if self.peers.has_sent(to, loan) {
@@ -321,6 +322,7 @@ impl<D: Demands> Tending<'_, D> {
         if covered && !tries.is_multiple_of(stride(now, self.peers, of)) {
             return;
         }
+        self.cx.counters.add(Event::WantsRepeated, overdue.is_some().into());
         self.peers.hint(
             of,
             Hint::Want(Want { key, by: self.objects.here(), access, age, pull, follows, hops: 0, tries }),
@@ -397,6 +399,19 @@ mod tests {
         };
         assert!(!waits(1, false));
         assert!(waits(0, false) && waits(1, true), "the cell may have given the loan back, and need another");
+    }
+
+    #[test]
+    fn a_want_counts_as_repeated_only_when_it_is_sent_again() {
+        let Bench { cx, objects, peers } = &mut Bench::new(B);
+        let (broker, placement) = (&mut Broker::default(), &mut Placement::default());
+        let repeats = [Duration::ZERO, ASK_AGAIN_AFTER / 2, ASK_AGAIN_AFTER / 2].map(|pause| {
+            cx.now.time = cx.now.time + pause;
+            broker.touch(x());
+            Tending { cx, objects, peers, placement, broker, demands: &Waiter(Some(1)) }.tend_all();
+            cx.counters.get(Event::WantsRepeated)
+        });
+        assert_eq!(repeats, [0, 0, 1]);
     }
 
     #[test]
