@@ -17,6 +17,7 @@ use super::handle::{self, Capacity, Handle, Keys};
 use super::key_type::{Fit, KeyType, OTHER_ORDER};
 use super::node::{Node, Sortable};
 use crate::host::Access;
+use crate::tx::not_found;
 use crate::{Error, Key, ReadGuard, Ref, Result, Tx, code, reject};
 
 /// How many leaves one step of clearing deletes. Each has to be fetched first.
@@ -65,11 +66,14 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
 
     /// The root, if there is one. Fails if this build might not find the keys below it.
     pub fn open(&self) -> Result<Option<ReadGuard<Node<K>>>> {
-        let root = handle::open(self.tx, &self.root)?;
+        let root = match self.try_read(&self.root, Access::Read)? {
+            None => handle::open(self.tx, &self.root)?,
+            found => found,
+        };
         if let (Some(key_type), None) = (self.key_type, self.fit.get()) {
             let fit = key_type.fit(root.as_ref().map_or(&[], |root| &root.samples));
             _ = self.fit.set(self.tx.note_misfit(fit.map_err(|why| self.misfit(key_type, why)))?);
-            if root.is_some() && self.checks_real_keys() {
+            if root.is_some() && key_type.is_hashed && self.checks_real_keys() {
                 self.read(&self.root, Access::Read)?;
             }
         }
@@ -78,6 +82,11 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
 
     /// A node of a tree that is [open](Self::open). Fails if this build might not find the keys in it.
     pub fn read(&self, node: &Ref<Node<K>>, access: Access) -> Result<ReadGuard<Node<K>>> {
+        self.try_read(node, access)?.ok_or_else(|| not_found(node.key()))
+    }
+
+    #[inline]
+    fn try_read(&self, node: &Ref<Node<K>>, access: Access) -> Result<Option<ReadGuard<Node<K>>>> {
         let key_type = self.key_type.filter(|_| self.checks_real_keys());
         let check = key_type.map(|key_type| {
             move |node: &Node<K>| {
@@ -94,7 +103,7 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
                 outcome.map_err(|why| self.misfit(key_type, why))
             }
         });
-        self.tx.read_checked(node, access, check)
+        self.tx.try_read_checked(node, access, check)
     }
 
     /// Stands in for the samples that a root of format 8 lacks, wherever an answer rests on a key's absence. The nodes on one
@@ -123,7 +132,7 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
 
     /// To encode a leaf's keys again costs more than to decode the leaf, so a `Map` relies on samples where it can.
     fn checks_real_keys(&self) -> bool {
-        self.key_type.is_some_and(|it| !it.is_hashed || self.fit.get().is_none_or(|fit| !fit.is_whole))
+        self.key_type.is_some_and(|it| !it.is_hashed || self.fit.get().is_some_and(|fit| !fit.is_whole))
     }
 
     #[cold]

@@ -1,0 +1,26 @@
+# `changed-key-hides-entries`: a release changed a key's type, and entries vanished
+
+The manual said that a key's type must never change, and nothing enforced that. An AI model that had not written the collections ran the case on a real node.
+
+## How it showed
+
+A release reordered the variants of a `SortedMap`'s key and the fields of a `Map`'s key. 4 of 4 lookups then gave `None`, with no error. An insertion would have added each key a second time.
+
+## Cause
+
+A sorted map searches by the running build's `Ord`, and a `Map` by the hash of the running build's encoding. Nothing stored said what either had been.
+
+## Fix
+
+A root keeps made-up keys, which each build must order and encode alike. Real keys are checked too, when a node that another build wrote is loaded. A misfit is `wrong_type`.
+[307](../307-changed-keys.md) has the options and the costs.
+
+## Tests
+
+`crates/api/tests/handlers/changed_keys.rs`. Of its first 15 tests, 12 failed before the fix, and the other 3 are changes that must go on working. `format8_maps.msgpack` was written by the `api` crate of 92b0118b.
+
+## What is left
+
+A change that treats all made-up keys as before, and leaves the nodes that a task reads in order, is not seen. It takes a hand-written `Ord` or `Serialize` that changes for a few values only,
+or a map that format 8 wrote and that has not been changed since. `known_bug_a_sorted_map_refuses_an_order_that_has_moved_only_one_real_key` has such a case.
+Only reading every node would show it, which no task may do.
