@@ -24,6 +24,8 @@ pub(super) struct Dev {
     /// The loopback port for health, status and metrics [default: 7002, or a free one]
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     admin_port: Option<u16>,
+    #[command(flatten)]
+    relocation: notes::Relocation,
     /// More flags for the node: see `node --help`
     #[arg(last = true, value_name = "NODE_FLAGS")]
     node_flags: Vec<String>,
@@ -38,6 +40,8 @@ impl Dev {
             last.etcd.is_none(),
             "{dir} holds a cluster: start it with `cluster up`, or give `dev` another --dir"
         );
+        let data = folder.path.join(NAME);
+        last.nodes.first().map(|last| self.keep_notes_apart(last, &folder.path)).transpose()?;
         let mut ports = Ports::default();
         let mut choose = |wanted: Option<u16>, usual, flag| match wanted.map(ports::loopback) {
             Some(address) if ports::becomes_free(address) => Ok(address),
@@ -51,8 +55,7 @@ impl Dev {
         let had = |flag| own?.command.windows(2).find(|pair| pair[0] == flag)?[1].parse().ok();
         let play = choose(self.port, had("--port").unwrap_or(7001), "--port")?;
         let admin = choose(self.admin_port, had("--admin-port").unwrap_or(7002), "--admin-port")?;
-        let (peer, data) = (ports.any()?, folder.path.join(NAME));
-        last.nodes.first().map(|last| self.keep_notes_apart(last, &data)).transpose()?;
+        let peer = ports.any()?;
         let command = |words: &[&dyn ToString]| -> anyhow::Result<Vec<String>> {
             let words = words.iter().map(|word| word.to_string()).chain(self.node_flags.iter().cloned());
             Ok([super::program()?].into_iter().chain(words).collect())
@@ -79,9 +82,10 @@ impl Dev {
         super::run_node(config, logic.built_as(Some(build)))
     }
 
-    /// A folder that was copied or moved gets a place for its note, and keeps it.
-    fn keep_notes_apart(&mut self, last: &NodeEntry, data: &Path) -> anyhow::Result<()> {
-        let name = if last.data == data { notes::name_in(&last.command) } else { Some(notes::new_name()) };
+    /// A copy gets a place for its note, and keeps it.
+    fn keep_notes_apart(&mut self, last: &NodeEntry, dir: &Path) -> anyhow::Result<()> {
+        let is_copy = last.data != dir.join(NAME) && self.relocation.is_copy(dir, &last.data)?;
+        let name = if is_copy { Some(notes::new_name()) } else { notes::name_in(&last.command) };
         if let Some(name) = name {
             let place = notes::take_for_copy(&mut self.node_flags, &name)?;
             self.node_flags.extend([notes::FLAG.into(), place.display().to_string()]);

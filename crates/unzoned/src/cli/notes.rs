@@ -1,6 +1,7 @@
 //! Gives a copy of the folder of `dev` or `cluster up` a `--proof-dir` of its own.
 //!
 //! Its nodes have the names of the original's. With the same notes, each of the two would lack what the other has logged.
+//! A folder that was only moved must keep them, or an old copy of it would go unnoticed. Only the user knows which it is.
 
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
@@ -8,6 +9,30 @@ use std::path::{Path, PathBuf};
 
 pub(super) const FLAG: &str = "--proof-dir";
 const PREFIX: &str = "unzoned-copy-";
+
+#[derive(clap::Args)]
+pub(super) struct Relocation {
+    /// The folder has been moved here, or takes the place of one. It is then checked for tasks that it lacks
+    #[arg(long, conflicts_with = "copy")]
+    moved: bool,
+    /// The folder is a copy, and goes on as a world of its own. It is served as it is, however old
+    #[arg(long)]
+    copy: bool,
+}
+
+impl Relocation {
+    /// For a `dir` whose first node last had its `data` elsewhere.
+    pub fn is_copy(&self, dir: &Path, data: &Path) -> anyhow::Result<bool> {
+        anyhow::ensure!(
+            self.moved || self.copy,
+            "the world in {} was last started in {}, so nothing was started. Pass --moved if it has been moved here, or is \
+             to take the place of that world. Pass --copy if it is to be a world of its own",
+            dir.display(),
+            data.parent().unwrap_or(data).display()
+        );
+        Ok(self.copy)
+    }
+}
 
 /// Removes the flag from these words, and returns its value.
 pub(super) fn take(words: &mut Vec<String>) -> Option<PathBuf> {

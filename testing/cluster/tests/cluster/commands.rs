@@ -8,7 +8,12 @@ use crate::{TESTBED, append, cluster, entries};
 
 /// With no etcd to be found, to show that it needs none.
 async fn dev(folder: &Cluster) -> Running {
-    let command = folder.command(&["dev", "--dir", "DIR"]).env("PATH", None).env("UNZONED_ETCD_BIN", None);
+    dev_with(folder, &[]).await
+}
+
+async fn dev_with(folder: &Cluster, flags: &[&str]) -> Running {
+    let command =
+        folder.command(&["dev", "--dir", "DIR"]).args(flags).env("PATH", None).env("UNZONED_ETCD_BIN", None);
     let dev = command.start(&folder.log("dev"));
     let is_listed = |file: ClusterFile| Some(file.nodes[0].pid) == dev.id();
     until("cluster.json", async || ClusterFile::load(folder.dir()).unwrap().is_some_and(is_listed)).await;
@@ -79,7 +84,7 @@ async fn a_copy_of_a_clusters_folder_runs_beside_the_original() {
     append(&original.client(0, 1).await, "l", 1).await;
     original.down().await;
     Program::new(["cp".into(), "-R".into(), original.dir().join("."), copy.dir().into()]).succeeds().await;
-    tokio::join!(original.up(&[]), copy.up(&[]));
+    tokio::join!(original.up(&[]), copy.up(&["--copy"]));
     append(&copy.client(0, 1).await, "l", 2).await;
     assert_eq!(entries(&copy.client(1, 1).await, "l").await, [1, 2]);
     copy.down().await;
@@ -105,7 +110,7 @@ async fn a_cluster_and_its_copy_each_go_on_after_the_other_has_written() {
                 other.down().await;
             }
             // New flags replace only the user's own.
-            world.up(&["--", "--build", "same"]).await;
+            world.up(&["--copy", "--", "--build", "same"]).await;
             assert_eq!(append(&world.client(0, 1).await, "l", 0).await, round);
         }
     }
@@ -122,36 +127,58 @@ async fn a_copy_keeps_its_notes_apart_whatever_proof_dir_it_is_given() {
     let (given, other) = (["--", "--proof-dir", shared.path().to_str().unwrap()], ["--", "--build", "same"]);
     for (round, flags) in (1..).zip([given, given, other, other]) {
         for world in [&original, &copy] {
-            world.up(&flags).await;
+            world.up(&[&["--copy"], &flags[..]].concat()).await;
             assert_eq!(append(&world.client(0, 1).await, "l", 0).await, round);
             world.down().await;
         }
     }
 }
 
-/// A known bug: `journal/bugs/moved-world-takes-an-old-copy.md`.
+/// Puts a copy of `old` in the place of `world`. The command must ask what that is, and change nothing.
+#[cfg(target_os = "linux")]
+async fn replace(world: &Cluster, old: &Cluster, command: Program) {
+    std::fs::remove_dir_all(world.dir()).unwrap();
+    Program::new(["cp".into(), "-R".into(), old.dir().to_owned(), world.dir().into()]).succeeds().await;
+    command.fails_saying(&["--moved", "--copy", old.dir().to_str().unwrap()]).await;
+    assert_eq!(world.file(), old.file());
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
-#[should_panic(expected = "the old copy is served")]
-async fn known_bug_an_old_copy_is_marked_in_the_place_of_a_folder_that_has_been_moved() {
-    let old = Cluster::new(TESTBED);
+async fn an_old_copy_is_marked_in_the_place_of_a_folder_of_dev_that_has_been_moved() {
+    let (old, moved) = (Cluster::new(TESTBED), Cluster::new(TESTBED));
     let mut first = dev(&old).await;
     append(&old.client(0, 1).await, "l", 0).await;
     first.kill().await.unwrap();
-    let moved = copy_of(&old).await;
-    let mut second = dev(&moved).await;
-    append(&moved.client(0, 1).await, "l", 0).await;
+    replace(&moved, &old, moved.command(&["dev", "--dir", "DIR"])).await;
+    let mut second = dev_with(&moved, &["--moved"]).await;
+    assert_eq!(append(&moved.client(0, 1).await, "l", 0).await, 2);
     second.kill().await.unwrap();
 
-    std::fs::remove_dir_all(moved.dir()).unwrap();
-    Program::new(["cp".into(), "-R".into(), old.dir().to_owned(), moved.dir().into()]).succeeds().await;
-    let _third = dev(&moved).await;
-    moved.until_logged("dev", "the disk is ").await;
+    replace(&moved, &old, moved.command(&["dev", "--dir", "DIR"])).await;
+    let _third = dev_with(&moved, &["--moved"]).await;
+    moved.until_logged("dev", "no other replica is sure to have them").await;
     let marks = std::fs::read_dir(moved.dir().join("dev/store")).unwrap().map(|it| it.unwrap().file_name());
     assert!(
         Vec::from_iter(marks).iter().any(|it| it.to_string_lossy().starts_with("lost-writes")),
         "the old copy is served"
     );
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn an_old_copy_is_not_served_in_the_place_of_a_clusters_folder_that_has_been_moved() {
+    let (old, moved) = (cluster(&["--nodes", "1"]).await, Cluster::new(TESTBED));
+    append(&old.client(0, 1).await, "l", 0).await;
+    old.down().await;
+    replace(&moved, &old, moved.up_command(&[])).await;
+    moved.up(&["--moved"]).await;
+    assert_eq!(append(&moved.client(0, 1).await, "l", 0).await, 2);
+    moved.down().await;
+
+    replace(&moved, &old, moved.up_command(&[])).await;
+    let _up = moved.up_command(&["--moved"]).start(&moved.log("up"));
+    moved.until_logged("n1", "no other replica is sure to have them").await;
 }
 
 #[tokio::test]
@@ -169,7 +196,7 @@ async fn a_world_of_dev_and_its_copy_each_go_on_after_the_other_has_written() {
             for mut last in running[stopping].iter_mut().filter_map(Option::take) {
                 last.kill().await.unwrap();
             }
-            running[at] = Some(dev(world).await);
+            running[at] = Some(dev_with(world, &["--copy"]).await);
             assert_eq!(append(&world.client(0, 1).await, "l", 0).await, round);
         }
     }

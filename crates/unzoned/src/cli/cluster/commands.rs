@@ -92,7 +92,7 @@ pub(super) fn relocate(file: &mut ClusterFile, dir: &Path) -> bool {
     *file != before
 }
 
-/// For a folder that was copied or moved.
+/// For a copy.
 pub(super) fn assign_notes(file: &mut ClusterFile) -> anyhow::Result<()> {
     file.nodes.iter_mut().try_for_each(|node| keep_notes_apart(&mut node.command, &notes::new_name()))
 }

@@ -17,6 +17,7 @@ use super::process::{Census, Service, Started};
 use crate::cli::admin::Admin;
 use crate::cli::disaster::{Restoring, Whole};
 use crate::cli::folder::Folder;
+use crate::cli::notes::Relocation;
 use crate::cli::ports::Ports;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -43,6 +44,8 @@ pub(in crate::cli) struct Up {
     secure: bool,
     #[command(flatten)]
     restoring: Restoring,
+    #[command(flatten)]
+    relocation: Relocation,
     /// How long to wait for the nodes to serve
     #[arg(long, default_value_t = 180, value_name = "SECONDS")]
     timeout_s: u32,
@@ -139,10 +142,13 @@ impl Up {
         folder: &Folder,
         ports: &mut Ports,
     ) -> anyhow::Result<ClusterFile> {
-        // A copy must not take the ports or the notes of its original, which may be running.
+        let last = file.nodes.first().map(|node| node.data.clone()).unwrap_or_default();
         if commands::relocate(&mut file, &folder.path) {
+            if self.relocation.is_copy(&folder.path, &last)? {
+                commands::assign_notes(&mut file)?;
+            }
+            // An original may be running, whatever the user has said.
             commands::assign_ports(&mut file, ports)?;
-            commands::assign_notes(&mut file)?;
         }
         drained::forget(&mut file, folder)?;
         let shape = Shape::of(&file);
