@@ -20,7 +20,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md) | `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind`, `known_bug_that_return_is_noticed_though_the_new_disk_logged_only_in_another_cell`, `known_bug_that_return_is_noticed_though_32_other_cells_have_logged_since` |
 | [unavailable-rolls-again](bugs/unavailable-rolls-again.md) | `known_bug_the_same_players_win_though_the_prize_is_out_of_reach_for_a_while`, `known_bug_players_cannot_choose_their_rolls_by_giving_up_those_that_wait` |
 | [upgrade-after-two-wrong-folders](bugs/upgrade-after-two-wrong-folders.md) | `known_bug_the_right_folder_is_served_though_its_note_and_etcd_are_of_two_wrong_ones` |
-| [moved-world-takes-an-old-copy](bugs/moved-world-takes-an-old-copy.md) | `known_bug_an_old_copy_is_marked_in_the_place_of_a_folder_that_has_been_moved` |
 | [mend-empties-a-lookalike](bugs/mend-empties-a-lookalike.md) | `known_bug_a_task_whose_reply_looks_like_a_batch_keeps_that_reply_after_mend` |
 | [waits-for-a-map](bugs/waits-for-a-map.md#what-is-left) | `known_bug_two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart` |
 | [refused-again-after-recover](bugs/refused-again-after-recover.md#what-is-left) | `known_bug_disks_that_were_given_up_are_not_missed_again_after_a_muster_that_came_to_nothing` |
@@ -61,6 +60,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [second-restore-of-etcd](bugs/second-restore-of-etcd.md) | A restore of etcd went unnoticed if leases had made its log long again |
 | [dead-cell-stops-others-calls](bugs/dead-cell-stops-others-calls.md#it-came-back) | A dead cell stopped the calls of living ones again, in games that track no accounts |
 | [founder-is-a-world-of-one](bugs/founder-is-a-world-of-one.md) | The first node and etcd, from a copy from before the world grew, committed on the old state |
+| [moved-world-takes-an-old-copy](bugs/moved-world-takes-an-old-copy.md) | An old copy of a local world was served in the place of its moved folder |
 
 ## Fixed since 298533c1
 
