@@ -1,5 +1,6 @@
 """The quick checks of deploy/, which are part of `make test`. BINARIES names the folder that holds `tidefall`."""
 
+import json
 import os
 import re
 import shutil
@@ -93,9 +94,9 @@ class Manifests(unittest.TestCase):
             for manifest in specs.manifests():
                 kubernetes_validate.validate(manifest, version, strict=True)
 
-    def test_every_selector_finds_the_pods_of_a_stateful_set(self):
+    def test_every_selector_finds_the_pods_of_a_workload(self):
         objects = specs.manifests()
-        pods = [it["spec"]["template"]["metadata"]["labels"] for it in objects if it["kind"] == "StatefulSet"]
+        pods = [it["spec"]["template"]["metadata"]["labels"] for it in objects if "template" in it["spec"]]
         for manifest in objects:
             selector = manifest["spec"].get("selector") or manifest["spec"]["podSelector"]
             self.assertIn(selector.get("matchLabels", selector), pods)
@@ -119,6 +120,23 @@ class Manifests(unittest.TestCase):
         [mount] = [it for it in spec["containers"][0]["volumeMounts"] if it["mountPath"] == folder]
         [volume] = [it for it in spec["volumes"] if it["name"] == mount["name"]]
         self.assertRegex(volume["hostPath"]["path"], "^/run/")
+
+    def test_a_node_gets_the_generation_counter_and_starts_on_a_machine_without_one(self) -> None:
+        objects = specs.manifests()
+        nodes = specs.find(objects, "StatefulSet", "node")
+        [node] = nodes["spec"]["template"]["spec"]["containers"]
+        [plugin] = specs.find(objects, "DaemonSet", "vmclock")["spec"]["template"]["spec"]["containers"]
+        flags = dict(word.split("=", 1) for word in plugin["args"])
+        device = json.loads(flags["--device"])
+        self.assertEqual(node["resources"]["limits"].get(f"{flags['--domain']}/{device['name']}"), 1)
+
+        [group] = device["groups"]
+        [sought] = re.findall(r"\[default: (/dev/\w+), if it does\]", " ".join(run(GAME, "node", "--help-all").split()))
+        self.assertIn({"path": sought, "permissions": "r", "optional": True}, group["paths"])
+        # A group of which nothing is found is not offered, and with the variable a node insists on the counter.
+        self.assertEqual([it["path"] for it in group["paths"] if not it.get("optional")], ["/dev/null"])
+        self.assertNotIn("UNZONED_VMCLOCK", specs.pod(nodes, 0).env)
+        self.assertFalse(any(it["securityContext"].get("privileged") for it in [node, plugin]))
 
     def test_no_standing_configuration_lets_a_node_make_a_world(self):
         for file in [DEPLOY / "Dockerfile", *DEPLOY.glob("kubernetes/*.yaml"), *DEPLOY.glob("systemd/*")]:

@@ -5,6 +5,7 @@ namespace: unzoned
 resources:
   - etcd.yaml
   - nodes.yaml
+  - vmclock.yaml
   - services.yaml
   - network-policies.yaml
 images:
