@@ -47,6 +47,17 @@ Three nodes and an etcd of one member on four busy cores, with debug builds:
 
 The guarantees had allowed about two seconds for the first. A muster after a power cut that took etcd too waits as long. A node makes two more calls for each new map, and the planner two in each round. That was not measured in a large cluster.
 
+### Why a new world waits too
+
+A map that was never founded has no roll to misbelieve. But the maps that follow it have. None of these was built:
+
+| option | why not |
+|---|---|
+| Believe a new world's maps until its second lease is due | A restored map of those seconds looks just as young, for just as long. That is the snapshot from an etcd's first moments with which the bug began |
+| Found the world during the gap, and only open it afterwards | From the founding to the opening took 0.3 to 0.4 s in two logs of a world of one node. So it saves that much, for a second kind of map that nodes take unchecked |
+| Open it on doubted rolls | A new voter counts only once a map without a doubt lists it, so nothing would commit |
+| Start the stopwatch before `found` is given | It helps only an operator who types for two seconds. `cluster up` gives the order before any node runs |
+
 ## What is left
 
 - An etcd that checkpoints its leases, so the test of the log's length stays.
