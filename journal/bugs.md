@@ -50,6 +50,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 - A newcomer never caught up in one seed, in which [heartbeats kept passing an append](bugs/overtaken-appends-are-dropped.md#the-simulators-jitter-did-the-same). By reading, a real link keeps their order.
 - 1,000 real nodes have never run. With mimics on a real etcd, changes of the map [cost no lease](111-suspicions.md#leases-at-1000-nodes).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
+| [changed-key-hides-entries](bugs/changed-key-hides-entries.md#what-is-left) | `known_bug_a_sorted_map_refuses_an_order_that_has_moved_only_one_real_key` |
 
 ## Fixed since 92b0118b
 
@@ -61,6 +62,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [dead-cell-stops-others-calls](bugs/dead-cell-stops-others-calls.md#it-came-back) | A dead cell stopped the calls of living ones again, in games that track no accounts |
 | [founder-is-a-world-of-one](bugs/founder-is-a-world-of-one.md) | The first node and etcd, from a copy from before the world grew, committed on the old state |
 | [moved-world-takes-an-old-copy](bugs/moved-world-takes-an-old-copy.md) | An old copy of a local world was served in the place of its moved folder |
+| [changed-key-hides-entries](bugs/changed-key-hides-entries.md) | A release reordered a key's variants or fields, and a map's entries vanished with no error |
 
 ## Fixed since 298533c1
 
