@@ -274,7 +274,7 @@ fn format8() -> World {
         rmp_serde::from_slice(include_bytes!("format8_maps.msgpack")).unwrap();
     let mut world = World::default();
     world.objects.extend(objects.into_iter().map(|(key, bytes)| ((*key).into(), Value::new(bytes))));
-    world.minted.resize(1000, "taken".into());
+    world.skip_names(1000);
     world
 }
 
