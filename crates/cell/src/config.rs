@@ -72,6 +72,8 @@ pub struct Config {
     pub pack_to: Option<f32>,
     /// A batch of tasks gets one thread for each this much work. With less, waking a thread costs more than it gives.
     pub thread_work: Duration,
+    /// A batch is cut into lanes of at most about this many tasks. A lane prefetches for all of its tasks at once.
+    pub lane_tasks: usize,
     /// What a task costs its leader outside of its attempt, which is timed. A simulation has no other cost.
     pub task_overhead: Duration,
     /// Whether leaders note tasks by name, and the hottest and most moved objects. Nothing else depends on it.
@@ -132,6 +134,7 @@ impl Default for Config {
             busy_tasks_per_s: 600.0,
             pack_to: Some(0.6),
             thread_work: Duration::from_micros(200),
+            lane_tasks: 24,
             task_overhead: Duration::from_nanos(300),
             keeps_diary: true,
         }

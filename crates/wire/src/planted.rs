@@ -21,6 +21,10 @@ pub enum Bug {
     EvictBeforeFiling,
     /// A request that ran beside others counts, though one before it has written what it read.
     TrustStaleReads,
+    /// An object's writes in a batch are taken in the order of their lanes, and not of their turns.
+    LastLaneWins,
+    /// A lane that has found an object absent does not notice that another has created it.
+    AbsenceHasNoMark,
     /// What a visitor wrote to a loan that then stays is not logged.
     ForgetVisitorsWrites,
     /// A replica counts an entry as durable before its disk has said so.
@@ -31,6 +35,10 @@ pub enum Bug {
     ReadRemotelyWithoutConfirming,
     /// A cell takes a repeated letter as if it were new.
     TakeTransferTwice,
+    /// A cell takes a letter though one before it is missing.
+    TakeLettersOutOfOrder,
+    /// A leader takes requests and visits that come a second time, or were meant for its predecessor.
+    IgnorePostmarks,
     /// An owner writes an object while copies of it are out.
     SkipRecall,
     /// Replicas that restart trust their disks, and found their cell again with a mere majority.

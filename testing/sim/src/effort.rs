@@ -42,8 +42,12 @@ thread_local! {
     static TURN: Cell<(Costs, Time)> = Cell::default();
 }
 
-fn clock() -> Time {
+pub(crate) fn clock() -> Time {
     TURN.get().1
+}
+
+pub(crate) fn set_clock(time: Time) {
+    TURN.set((TURN.get().0, time));
 }
 
 fn spend(cost: impl FnOnce(Costs) -> Micros) {

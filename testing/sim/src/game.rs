@@ -78,6 +78,7 @@ pub fn handlers() -> Handlers {
         .task(roll)
         .task(chase)
         .task(bid)
+        .task(mint)
         .task(audit);
     let objects = lists.task(transfer).task(count_gold).task(toggle).task(peek).task(shelve).task(visit);
     let objects = objects.task(talk::speak).task(pieces::read_ends).task(pieces::read_piece);
@@ -349,6 +350,15 @@ pub fn shelve(tx: &mut Tx, mark: Mark, shelf: Ref<List>) -> Result<Reply> {
     let child = tx.insert(List::default())?;
     witness.append(&child, |_| ())?;
     witness.append(&shelf, |shelf| shelf.children.push(child))?;
+    Ok(witness.notes)
+}
+
+/// Reads the lists, and appends to a new one.
+#[task]
+pub fn mint(tx: &mut Tx, mark: Mark, reads: Vec<Ref<List>>) -> Result<Reply> {
+    let mut witness = Witness::new(tx, mark);
+    reads.iter().try_for_each(|list| witness.read(list, TAIL).map(drop))?;
+    witness.append(&tx.insert(List::default())?, |_| ())?;
     Ok(witness.notes)
 }
 

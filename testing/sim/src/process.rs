@@ -23,6 +23,7 @@ use crate::lines::{Down, LineId, Lines, Up};
 use crate::network::Network;
 use crate::strains::{Hang, coarsen};
 use crate::trap::Moment;
+use crate::workers::Interleaved;
 use crate::{Setup, tools, trace};
 
 /// Polling takes time, so a replica that always has more to do cannot stop the clock.
@@ -533,7 +534,7 @@ impl Process {
         match Replica::new(around.now(), node, cell, run, config, layout, logic.clone(), disk) {
             Ok(mut replica) => {
                 if !run.is_multiple_of(5) {
-                    replica.set_workers(Box::new(crate::workers::InTurn::new(logic, run)));
+                    replica.set_workers(Box::new(Interleaved::new(logic, run, around.setup.costs.is_some())));
                 }
                 replica.set_warm(warm);
                 if run.is_multiple_of(2) {

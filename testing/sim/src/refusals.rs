@@ -9,6 +9,7 @@ use unzoned_api::host::{Call, Effects, HookSet, Host, Logic, Origin, Patience, R
 use unzoned_api::{Handlers, Key, code};
 
 use crate::dice::Dice;
+use crate::workers::give_way;
 use crate::{Mode, Seed, Setup};
 
 const CODES: [&str; 6] =
@@ -30,8 +31,10 @@ pub(crate) struct Refusing {
 
 impl Logic for Refusing {
     fn run(&self, call: &Call<'_>, host: &mut dyn Host) -> Result<Effects, Rejection> {
+        give_way();
         crate::effort::spend_on_attempt(call);
         let (outcome, lot) = (self.game.run(call, host), FxBuildHasher.hash_one(call.seed));
+        give_way();
         if matches!(call.origin, Origin::Timer | Origin::Hook(_)) && lot % 100 < self.percent.load(Relaxed) {
             return Err(Rejection::new(
                 CODES[(lot / 100) as usize % CODES.len()],

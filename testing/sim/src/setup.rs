@@ -228,6 +228,7 @@ impl Setup {
         if Dice::new(seed.rotate_left(60)).chance(0.25) {
             setup.players.iter_mut().for_each(|habits| habits.trusts_resume = 0.5);
         }
+        setup.cell.lane_tasks = shrunk(&mut Dice::new(seed.rotate_left(52)), 1, 4, setup.cell.lane_tasks);
         if extras.moves {
             moving::add_to(&mut setup, &mut Dice::new(seed.rotate_left(4)));
         }

@@ -45,4 +45,5 @@ pub const LEFT_TO_SCENARIOS: &[Bug] = &[
     Bug::StrikeOnOldReport,
     Bug::ReadRemotelyWithoutConfirming,
     Bug::CutBeforeWrites,
+    Bug::IgnorePostmarks,
 ];

@@ -160,6 +160,13 @@ impl World {
         })
     }
 
+    /// Sends a task that reads some lists, and appends to a new one, whose name the runtime chooses.
+    pub fn mint(&mut self, player: usize, reads: &[&str]) -> Mark {
+        self.submit(player, |mark| {
+            Order::new(mark, game::mint(mark, reads.iter().map(Ref::named).collect()), &[])
+        })
+    }
+
     /// Sends a task that shows a random number. The history cannot be checked after that.
     pub fn roll(&mut self, player: usize) -> Mark {
         self.submit(player, |mark| Order::new(mark, game::roll(mark), &[]))

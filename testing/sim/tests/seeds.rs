@@ -260,6 +260,7 @@ fn every_planted_bug_is_caught() {
             Bug::PushBeforeCommit | Bug::ShowWhileLent => "plain+watchers",
             Bug::TrustTermAndIndex => "resumed-process",
             Bug::TrustInbox => "plain+talk",
+            Bug::LastLaneWins => "storms",
             Bug::TaskAfterDrop => "hooks",
             Bug::SlotsWithoutRecords | Bug::BelieveOldNews => "reshaping",
             Bug::CheckpointWhileListing => "reshaping+late-listings",

@@ -62,6 +62,7 @@ pub(crate) use self::stopwatch::Stopwatch;
 use self::watch::Publisher;
 use crate::disk::{Damaged, Stored};
 use crate::packet::{Body, Input, LeaderNews, Packet};
+use crate::planted::{self, Bug};
 use crate::query::{Order, Reply};
 use crate::request::Work;
 use crate::state::books::Books;
@@ -131,7 +132,7 @@ impl Leader {
 
     pub fn handle_input(&mut self, cx: &mut Context, input: Input) {
         let (Input::Requests(postmark, _) | Input::Mail(postmark, _)) = input;
-        let is_first = cx.postmarks.is_first(self.term(), postmark);
+        let is_first = cx.postmarks.is_first(self.term(), postmark) || planted::is(Bug::IgnorePostmarks);
         cx.counters.add(Event::PacketsMisdirected, (!is_first).into());
         if postmark.term < self.term()
             && let Some(to) = input.sender()

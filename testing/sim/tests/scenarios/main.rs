@@ -17,6 +17,7 @@ mod given_twice;
 mod growing;
 mod hooks;
 mod instants;
+mod lanes;
 mod large_worlds;
 mod late_founding;
 mod lone_voter;
@@ -28,8 +29,8 @@ mod old_maps;
 mod one_death;
 mod outages;
 mod overlapping;
-#[cfg(debug_assertions)]
 mod packing;
+#[cfg(debug_assertions)]
 mod planted;
 mod quiescence;
 mod relapses;

@@ -4,7 +4,7 @@
 use unzoned_cell::planted::{Bug, plant};
 use unzoned_sim::{LEFT_TO_SCENARIOS, trace};
 
-use crate::{broken_drafts, restarts, single_rules};
+use crate::{broken_drafts, lanes, restarts, single_rules};
 
 /// The failure must have one of these.
 type Words = &'static [&'static str];
@@ -103,6 +103,10 @@ const GUARDS: &[(Bug, fn(), Words)] = &[
         single_rules::objects_that_are_on_their_way_to_the_store_go_with_their_slots,
         VERDICT,
     ),
+    (Bug::IgnorePostmarks, single_rules::a_task_that_was_told_busy_does_not_run_when_its_packet_comes_again, &["Busy: "]),
+    (Bug::LastLaneWins, lanes::an_object_that_many_lanes_write_ends_as_the_last_turn_has_left_it, VERDICT),
+    (Bug::AbsenceHasNoMark, lanes::of_the_lanes_that_find_an_object_absent_only_one_creates_it, VERDICT),
+    (Bug::ForgetIds, lanes::an_id_that_two_sessions_send_in_one_instant_commits_once, VERDICT),
 ];
 
 #[test]

@@ -1,7 +1,7 @@
 //! For each of several rules, an execution in which nothing else prevents a wrong answer.
 
 use unzoned_cell::NodeId;
-use unzoned_sim::{Cut, Fault, MS, SECOND, Setup};
+use unzoned_sim::{Cut, Fault, Habits, MS, SECOND, Setup, Weather, run};
 
 use crate::stage::{A, B, C, D, play, play_on};
 
@@ -41,6 +41,33 @@ pub fn a_task_does_not_overtake_one_that_was_refused() {
         let reader = stage.add_player(None);
         stage.commit(reader, &[x], &[]);
     });
+}
+
+#[test]
+pub fn a_task_that_was_told_busy_does_not_run_when_its_packet_comes_again() {
+    for seed in 0..4 {
+        let (mischief, trusts_resume, watches) = Default::default();
+        let habits = Habits {
+            pause: 50 * MS,
+            burst: 1,
+            window: 1,
+            mischief,
+            trusts_busy: 1.0,
+            trusts_resume,
+            watches,
+        };
+        let mut setup = Setup {
+            players: vec![habits; 24],
+            storm: 6 * SECOND,
+            weather: Weather { jitter: 30 * MS, repeat: 0.3, ..Weather::FAIR },
+            ..Setup::quiet(seed, 3, 1)
+        };
+        // So a cell is full at one moment, and has room at the next.
+        (setup.cell.max_waiting, setup.workload.mix) = (2, vec![(unzoned_sim::Kind::Many, 1)]);
+        let outcome = run(setup);
+        assert!(outcome.failure.is_none(), "{}", outcome.failure.unwrap_or_default());
+        assert!(outcome.coverage.times("requests_refused") > 0, "no cell was full");
+    }
 }
 
 #[test]

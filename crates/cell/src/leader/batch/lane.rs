@@ -14,7 +14,6 @@ use super::results::Results;
 use super::trial::{Finished, Lack, Ordinary, Run, Traces, Use};
 use super::{Scene, Share, Source};
 use crate::leader::run::serving::TASKS_AT_A_TIME;
-use crate::leader::stopwatch::Stopwatch;
 use crate::request::{Header, Request, RequestRef, TaskRef, Work};
 use crate::wire::errand::Errand;
 
@@ -56,7 +55,7 @@ impl Lane {
         }
 
         let asked = (scene.clock)();
-        let mut order = take_turn(order, scene.stopwatch.started());
+        let mut order = take_turn(order, scene);
         let began = (scene.clock)();
         let scene = Scene { stopwatch: &scene.stopwatch.started(), ..scene };
         traces.uses.iter().for_each(|it| scene.objects.prefetch_marks(it.place));
@@ -82,6 +81,7 @@ impl Lane {
         ((results.first_number, counted), bytes) =
             (order.end_turn(uses, (scene.clock)() - began), order.bytes);
         drop(order);
+        scene.give_way.inspect(|give_way| give_way());
 
         for Item { request, run, .. } in &mut items {
             match run {
@@ -189,7 +189,16 @@ impl Lane {
 }
 
 /// A turn takes less time than a thread does to wake.
-fn take_turn<'m, 'a>(order: &'m Mutex<Order<'a>>, patience: Stopwatch) -> MutexGuard<'m, Order<'a>> {
+fn take_turn<'m, 'a>(order: &'m Mutex<Order<'a>>, scene: Scene) -> MutexGuard<'m, Order<'a>> {
+    let patience = scene.stopwatch.started();
+    if let Some(give_way) = scene.give_way {
+        loop {
+            give_way();
+            if let Some(order) = order.try_lock() {
+                return order;
+            }
+        }
+    }
     while !patience.is_up() {
         match (!order.is_locked()).then(|| order.try_lock()).flatten() {
             Some(order) => return order,

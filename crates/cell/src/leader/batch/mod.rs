@@ -50,6 +50,7 @@ use crate::leader::scheduler::Dispatch;
 use crate::leader::scheduler::Scheduler;
 use crate::leader::stopwatch::Stopwatch;
 use crate::observe::diary::{Heading, Story};
+use crate::planted::{self, Bug};
 use crate::{CellId, Event, Now, Time};
 
 /// A batch keeps commits waiting, and goes into one entry.
@@ -79,6 +80,8 @@ struct Scene<'a> {
     contended: &'a [SmolStr],
     stopwatch: &'a Stopwatch,
     clock: fn() -> Time,
+    /// See [`Workers::gives_way`](crate::Workers::gives_way).
+    give_way: Option<fn()>,
     sampling: Sampling,
     secret: u128,
     now: Now,
@@ -180,8 +183,9 @@ impl Dispatch<'_> {
         }
         let useful = if least > 0.0 { (work / least) as usize } else { usize::MAX };
         let threads = Some(useful.min(parallel.threads(self.cx))).filter(|&threads| threads > 1)?;
-        let shares = arrivals.shares(parallel.sizing.lane_bytes()).take(threads * sizing::LANES_PER_THREAD);
-        let jobs = parallel.boarding.chunks(parallel.sizing.lane_jobs());
+        let (sizing, most) = (&parallel.sizing, self.cx.config.lane_tasks);
+        let shares = arrivals.shares(sizing.lane_bytes(most)).take(threads * sizing::LANES_PER_THREAD);
+        let jobs = parallel.boarding.chunks(sizing.lane_jobs(most));
         let jobs = jobs.map(|jobs| Share { jobs: jobs.to_vec(), ..Share::default() });
         let shares = jobs.chain(shares.map(|parts| Share { parts, ..Share::default() }));
         let shares = Vec::from_iter(shares.map(|share| Share { seed: runner.rng.random(), ..share }));
@@ -193,6 +197,7 @@ impl Dispatch<'_> {
         let Dispatch { cx, objects, placement, jobs, .. } = self;
         // The lanes find changes from the values in the cache, so the log must have those.
         objects.draft.log_held();
+        let workers = cx.workers.as_ref().expect("the batch was planned for them");
         let scene = Scene {
             objects: objects.snapshot(),
             arrivals: &jobs.arrivals,
@@ -201,6 +206,7 @@ impl Dispatch<'_> {
             contended: &jobs.parallel.sizing.contended(),
             stopwatch: &cx.stopwatch,
             clock: cx.work_clock,
+            give_way: workers.gives_way(),
             sampling: placement.sampling,
             secret: cx.config.secret,
             now: cx.now,
@@ -218,7 +224,7 @@ impl Dispatch<'_> {
             if has_room || work.len() == shares.len() { work.next() } else { None }
         };
         let is_alone = placement.balance.packing.works_alone(scene.here);
-        cx.workers.as_ref().expect("the batch was planned for them").run(threads, is_alone, &|logic| {
+        workers.run(threads, is_alone, &|logic| {
             let (began, mut waited) = ((scene.clock)(), Duration::ZERO);
             for (share, lane) in std::iter::from_fn(next) {
                 waited += lane.run(scene, logic, &order, share);
@@ -249,7 +255,8 @@ impl Dispatch<'_> {
     fn take_last_writes(&mut self, Lane { uses, results, .. }: &Lane) {
         for &at in &results.later_writes {
             let Placed { key, marks, .. } = self.objects.snapshot().at(uses[at].place);
-            if marks.written.load(Relaxed) == results.first_number + at as u64 {
+            let is_last = marks.written.load(Relaxed) == results.first_number + at as u64;
+            if is_last || planted::is(Bug::LastLaneWins) {
                 self.objects.write(self.cx.now.time, key.clone(), uses[at].value.clone());
             }
         }

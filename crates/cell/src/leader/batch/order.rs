@@ -74,7 +74,9 @@ impl<'a> Order<'a> {
             self.objects.at(place).marks.read.load(Relaxed) >= self.first
                 && !planted::is(Bug::TrustStaleReads)
         };
-        uses.iter().all(|it| !self.is_written(it.place))
+        let is_overlooked =
+            |place| planted::is(Bug::AbsenceHasNoMark) && self.objects.at(place).value.is_none();
+        uses.iter().all(|it| !self.is_written(it.place) || is_overlooked(it.place))
             || uses.iter().all(|it| it.value.is_none() || !self.is_written(it.place) && !is_read(it.place))
     }
 

@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use smol_str::SmolStr;
 
-/// A lane prefetches for all of its tasks at once, and the threads should finish together.
-const LANE_TASKS: f32 = 24.0;
+/// The threads should finish together.
 const LANE_TIME: Duration = Duration::from_micros(150);
 pub(super) const LANES_PER_THREAD: usize = 8;
 /// A batch has failed if a smaller share than this of its tasks get anywhere, or if one thread alone would have been as quick.
@@ -136,16 +135,16 @@ impl Sizing {
         self.work_of(bytes as f32 / self.task_bytes)
     }
 
-    fn lane_tasks(&self) -> f32 {
-        (LANE_TIME.as_secs_f32() / self.task_seconds).min(LANE_TASKS).floor()
+    fn lane_tasks(&self, most: usize) -> f32 {
+        (LANE_TIME.as_secs_f32() / self.task_seconds).min(most as f32).floor()
     }
 
     /// They have loans to decode.
-    pub(super) fn lane_jobs(&self) -> usize {
-        (self.lane_tasks() as usize / 3).max(1)
+    pub(super) fn lane_jobs(&self, most_tasks: usize) -> usize {
+        (self.lane_tasks(most_tasks) as usize / 3).max(1)
     }
 
-    pub(super) fn lane_bytes(&self) -> usize {
-        (self.lane_tasks() * self.task_bytes) as usize
+    pub(super) fn lane_bytes(&self, most_tasks: usize) -> usize {
+        (self.lane_tasks(most_tasks) * self.task_bytes) as usize
     }
 }

@@ -36,6 +36,9 @@ impl Inbox<'_> {
                     self.0.cx.counters.count(Event::LettersRepeated);
                     self.0.peers.send_receipt(from);
                 }
+                Ordering::Greater if planted::is(Bug::TakeLettersOutOfOrder) => {
+                    self.take(from, parcel, visits)
+                }
                 Ordering::Greater => {
                     self.0.cx.counters.count(Event::LettersOutOfOrder);
                     self.0.peers.hint(from, Hint::Gap { lacks: next, rewinds });
