@@ -6,11 +6,13 @@
 //! PREFIX/planner    the name of the node that plans, under the same lease
 //! PREFIX/disk/NAME  how far a node's disk had got. It outlives the lease
 //! PREFIX/restored   written once the map has been doubted, after etcd was restored from a snapshot
+//! PREFIX/lease/ID   under each lease of a `stopwatch`, so that it can be found and revoked
 //! ```
 //!
 //! A node does all this under one lease. After any hiccup it takes a new lease and starts from the top, so
 //! a blip, a restart of etcd and a wiped etcd all take the path that every start takes.
 
+mod alone;
 pub(crate) mod client;
 mod doorstep;
 mod draining;
@@ -23,6 +25,7 @@ mod planning;
 pub(crate) mod presence;
 mod registry;
 mod restores;
+mod stopwatch;
 mod stored;
 #[cfg(test)]
 mod tests;
@@ -57,6 +60,7 @@ struct Etcd {
     planner_key: String,
     milestone_prefix: String,
     restore_key: String,
+    stopwatch_prefix: String,
 }
 
 impl Etcd {
@@ -71,6 +75,7 @@ impl Etcd {
             planner_key: format!("{prefix}/planner"),
             milestone_prefix: format!("{prefix}/disk/"),
             restore_key: format!("{prefix}/restored"),
+            stopwatch_prefix: format!("{prefix}/lease/"),
         }
     }
 }
@@ -196,6 +201,7 @@ async fn attend(
         tokio::select! {
             ended = registry.follow(id, link, &founded) => ended,
             ended = draining::run(etcd, orders) => Ok(ended?),
+            ended = alone::run(etcd, &settings.dir) => Ok(ended?),
             ended = presence.report(reports) => Ok(ended?),
             ended = plan => ended,
         }
