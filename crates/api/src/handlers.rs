@@ -248,7 +248,8 @@ impl Handlers {
                     };
                     handlers.accounts.guard(tx, call)?;
                     let reply = task.run(tx)?;
-                    id.map_or(Ok(()), |id| tx.track_task(&id)).map(|()| reply)
+                    id.map_or(Ok(()), |id| tx.check_partial_reads().and_then(|()| tx.track_task(&id)))
+                        .map(|()| reply)
                 })
             },
             decode: |args| encoding::decode_by_serde::<T>(Stored::of(args).body).map(drop),

@@ -161,6 +161,7 @@ pub(crate) fn attempt(
     let hooks = handlers.hooks.as_ref().filter(|_| call.name != TRACK_SESSION);
     let outcome = Tx::attempt(handlers, call, host, |tx| {
         hooks.map_or(Ok(()), |it| it.run(hook, tx, session))?;
+        tx.check_partial_reads()?;
         tx.track_session(hook, session)
     });
     // A sequel that had to wait for the list would let go of the hook's objects, and they might never be here together.

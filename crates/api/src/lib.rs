@@ -112,7 +112,7 @@ pub mod __private {
 
     pub use crate::__field_default as field_default;
     pub use crate::panics::install_hook as silence_game_panics;
-    pub use crate::schema::{Reading, version_before};
+    pub use crate::schema::{Keeps, Reading, version_before};
     pub use crate::task::Outcome;
 
     pub fn nothing() {}

@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::codec::Proof;
-use crate::schema::Reading;
+use crate::schema::{Keeps, Reading};
 use crate::shape::Shape;
 use crate::touched::{Place, Touched};
 
@@ -38,6 +38,10 @@ use crate::touched::{Place, Touched};
 /// old type under another name, and give the new one a version and a function that is applied on read.
 /// `docs/changing-types.md` specifies every case, and says when to raise the game's revision.
 ///
+/// A task that reads a field which its build does not know, and changes anything, is `outdated`. With
+/// `#[object(keep_unknown_fields)]` it works, and the field stays under the object's name. So you promise that no handler
+/// swaps, replaces or copies a whole value of the type. `keep_unknown_fields(nested)` promises that of its parts too.
+///
 /// ```
 /// # use unzoned_api::prelude::*;
 /// #[derive(Object, Serialize, Deserialize, Clone)]
@@ -61,6 +65,11 @@ pub trait Object: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
 
     /// Stored with each value, so that it is never taken for another version. See [above](Object#changing-a-type).
     const VERSION: u16 = 1;
+
+    /// The runtime never moves the values of its own kinds.
+    #[doc(hidden)]
+    const KEEPS: Keeps =
+        if matches!(Self::KIND.as_bytes(), [b'@', ..]) { Keeps::Nested } else { Keeps::Nothing };
 
     /// See [`StoredType::omitted`](crate::host::probe::StoredType::omitted).
     #[doc(hidden)]

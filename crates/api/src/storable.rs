@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::codec::{Proof, Prover, Unproved};
-use crate::schema::Reading;
+use crate::schema::{Keeps, Reading};
 use crate::{Bytes, Object, Ref, Result, TimerHandle};
 
 /// What a collection can hold: any [`Object`], and the usual numbers, strings, tuples and containers.
@@ -27,6 +27,9 @@ pub trait Storable: Serialize + DeserializeOwned {
     const STORED_NAME: &'static str = "";
 
     #[doc(hidden)]
+    const STORED_KEEPS: Keeps = Keeps::Nothing;
+
+    #[doc(hidden)]
     fn from_older(older: Reading<'_>) -> Result<Self> {
         older.refuse()
     }
@@ -41,6 +44,7 @@ pub trait Storable: Serialize + DeserializeOwned {
 impl<T: Object> Storable for T {
     const STORED_VERSION: u16 = T::VERSION;
     const STORED_NAME: &'static str = T::KIND;
+    const STORED_KEEPS: Keeps = T::KEEPS;
 
     fn from_older(older: Reading<'_>) -> Result<T> {
         T::upgrade_stored(older)

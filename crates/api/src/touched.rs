@@ -99,6 +99,10 @@ impl Touched {
         place
     }
 
+    pub fn has_changes(&self) -> bool {
+        self.entries.iter().any(|entry| !matches!(entry.state, State::Unchanged | State::Opened(_)))
+    }
+
     /// What has changed, in the order in which it was first touched.
     pub fn take_effects(&mut self, stamp: Stamp) -> Result<Effects> {
         let mut effects = Effects::default();
@@ -184,6 +188,12 @@ impl Entry {
     #[inline]
     pub fn unchanged(&self) -> Option<&Value> {
         self.before.as_ref().filter(|_| matches!(self.state, State::Unchanged | State::Opened(_)))
+    }
+
+    /// What is stored that the object's type does not know, once it has been read.
+    #[inline]
+    pub fn unknown(&self) -> Option<(&Unknown, &Key)> {
+        self.unknown.get().map(|unknown| (&**unknown, &self.key))
     }
 
     /// Zero once any attempt has decoded the object.

@@ -264,6 +264,7 @@ fn changes_are_found_on_another_thread_with_neither_value_encoded() {
 }
 
 #[derive(Object, Codec, Clone, Debug, PartialEq)]
+#[object(keep_unknown_fields)]
 struct Purse {
     gold: u64,
     gems: u8,

@@ -31,6 +31,7 @@ pub fn task(options: TokenStream, function: TokenStream) -> TokenStream {
 /// Lets a type be stored in the world. Its kind is its name in snake case, or `#[object(kind = "...")]`.
 ///
 /// `#[object(version = 2, upgrade = function)]` has `function` convert objects that were stored as version 1.
+/// `#[object(keep_unknown_fields)]` lets this build change objects to which a newer one has added fields.
 #[proc_macro_derive(Object, attributes(object))]
 pub fn object(item: TokenStream) -> TokenStream {
     object::expand(parse_macro_input!(item)).unwrap_or_else(Error::into_compile_error).into()

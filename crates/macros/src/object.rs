@@ -28,11 +28,12 @@ pub fn expand(item: DeriveInput) -> Result<TokenStream> {
     let (api, name, options) = (crate::api_path(), &item.ident, Options::parse(&item)?);
     let (kind, (versioning, check)) = (options.kind()?, options.versioning(name)?.unzip());
     let (shape, proof) = (crate::shape::of(&api, name), crate::codec::proof(&api, name));
-    let omitted = omitted(&item);
+    let (omitted, keeps) = (omitted(&item), &options.keeps);
     Ok(quote! {
         #[automatically_derived]
         impl #api::Object for #name {
             const KIND: &'static str = #kind;
+            const KEEPS: #api::__private::Keeps = #api::__private::Keeps::#keeps;
             #versioning
             #omitted
 
@@ -77,21 +78,31 @@ struct Options {
     kind: LitStr,
     version: Option<LitInt>,
     upgrade: Option<Path>,
+    /// A variant of `Keeps`.
+    keeps: TokenStream,
 }
 
 impl Options {
     fn parse(item: &DeriveInput) -> Result<Options> {
         let kind = LitStr::new(&item.ident.unraw().to_string().to_snake_case(), item.ident.span());
-        let mut options = Options { kind, version: None, upgrade: None };
+        let mut options = Options { kind, version: None, upgrade: None, keeps: quote!(Nothing) };
         for attribute in item.attrs.iter().filter(|attribute| attribute.path().is_ident("object")) {
             attribute.parse_nested_meta(|option| {
                 match option.path.get_ident().map(Ident::to_string).as_deref() {
                     Some("kind") => options.kind = option.value()?.parse()?,
                     Some("version") => options.version = Some(option.value()?.parse()?),
                     Some("upgrade") => options.upgrade = Some(option.value()?.parse()?),
+                    Some("keep_unknown_fields") if option.input.peek(syn::token::Paren) => {
+option.parse_nested_meta(|depth| match depth.path.is_ident("nested") {
+true => Ok(()),
+false => Err(depth.error("write `keep_unknown_fields`, or `keep_unknown_fields(nested)`")),
+})?;
+options.keeps = quote!(Nested);
+}
+Some("keep_unknown_fields") => options.keeps = quote!(Own),
                     _ => {
                         return Err(option.error(
-                            "the options are `kind = \"...\"`, and `version = 2, upgrade = function`",
+                            "the options are `kind = \"...\"`, `keep_unknown_fields`, and `version = 2, upgrade = function`",
                         ));
                     }
                 }

@@ -118,7 +118,15 @@ impl Handle {
     }
 
     pub fn decode<V: Storable>(&self, tx: &Tx, bytes: &Bytes) -> Result<V> {
-        Ok(self.read(tx, bytes)?.0)
+        let (value, unknown) = self.read(tx, bytes)?;
+        unknown.inspect(|unknown| self.note_partial_read(tx, unknown));
+        Ok(value)
+    }
+
+    fn note_partial_read(&self, tx: &Tx, unknown: &Unknown) {
+        if !matches!(self.keys, Keys::Fixed) {
+            tx.note_partial_read(unknown, self);
+        }
     }
 
     /// Decodes a value that is about to be removed.
@@ -142,8 +150,9 @@ impl Handle {
         change: impl FnOnce(&mut Option<V>) -> R,
     ) -> Result<(R, Option<Bytes>)> {
         let (mut slot, unknown) = stored.map(|bytes| self.read(tx, bytes)).transpose()?.unzip();
+        let unknown = unknown.flatten().inspect(|unknown| self.note_partial_read(tx, unknown));
         let outcome = change(&mut slot);
-        match (slot, unknown.flatten()) {
+        match (slot, unknown) {
             (Some(value), unknown) => {
                 Ok((outcome, Some(self.encode(tx, &value, unknown.as_deref(), stored)?)))
             }

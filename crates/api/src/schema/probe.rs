@@ -31,6 +31,8 @@ pub struct StoredType {
     pub omitted: fn() -> Option<&'static [usize]>,
     /// The places of those whose default is a function, or comes from the struct's.
     pub defaulted: &'static [usize],
+    /// Whether it has `#[object(keep_unknown_fields)]`.
+    pub keeps_unknown_fields: bool,
     /// What the type asks for at the end of a path. `None` if it cannot be led there.
     pub probe: fn(&[Step]) -> Option<Asked>,
 }
@@ -46,6 +48,7 @@ impl StoredType {
             shapes: || vec![(None, T::shape())],
             omitted: || T::OMITTED.or(T::proof().map(|_| &[][..])),
             defaulted: T::DEFAULTED,
+            keeps_unknown_fields: !matches!(T::KEEPS, super::Keeps::Nothing),
             probe: probe::<T>,
         }
     }
@@ -58,6 +61,7 @@ impl StoredType {
             shapes,
             omitted: || Some(&[]),
             defaulted: &[],
+            keeps_unknown_fields: false,
             probe: probe::<T>,
         }
     }

@@ -11,7 +11,7 @@ use crate::world::World;
 macro_rules! heroes {
     ($($item:item)*) => {$(
         #[derive(Object, Serialize, Deserialize, Clone, Debug, PartialEq)]
-        #[object(kind = "hero")]
+        #[object(kind = "hero", keep_unknown_fields(nested))]
         $item
     )*};
 }

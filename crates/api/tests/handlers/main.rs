@@ -15,6 +15,7 @@ mod heroes;
 mod id_clock;
 mod limits;
 mod models;
+mod newer_fields;
 mod objects;
 mod reading_back;
 mod rebuilds;

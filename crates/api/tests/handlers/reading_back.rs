@@ -93,6 +93,7 @@ fn an_older_build_can_read_and_change_the_deepest_object() {
         bag: Bag,
     }
     #[derive(Object, Serialize, Deserialize, Clone)]
+    #[object(keep_unknown_fields)]
     struct Vault {
         gold: u8,
     }

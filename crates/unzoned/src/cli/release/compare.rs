@@ -34,14 +34,14 @@ pub(super) fn releases(old: &Outlines, new: &Outlines) -> Vec<Change> {
     for (kind, old) in &old.objects {
         let what = "is gone: if its type was only renamed, keep the kind".into();
         match new.objects.get(kind) {
-            Some(new) => changes.extend(outlines(kind, old, new)),
+            Some(new) => changes.extend(outlines(kind, old, new, Effect::Kept)),
             None => changes.push(Change { effect: Effect::Unknown, path: kind.clone(), what }),
         }
     }
     for (task, outline) in &new.tasks {
         let timers = |change: Change| Change { effect: Effect::Timers, ..change };
         match old.tasks.get(task) {
-            Some(old) => changes.extend(outlines(task, old, outline).into_iter().map(timers)),
+            Some(old) => changes.extend(outlines(task, old, outline, Effect::Timers).into_iter().map(timers)),
             None => changes.push(Change {
                 effect: Effect::Timers,
                 path: task.clone(),
@@ -52,10 +52,11 @@ pub(super) fn releases(old: &Outlines, new: &Outlines) -> Vec<Change> {
     changes
 }
 
-pub(super) fn outlines(name: &str, old: &Outline, new: &Outline) -> Vec<Change> {
+/// `added` is the least that a new field means.
+pub(super) fn outlines(name: &str, old: &Outline, new: &Outline, added: Effect) -> Vec<Change> {
     let mut walk = Walk { old, new, changes: Vec::new(), around: Vec::new(), same: BTreeSet::new() };
     match old.version == new.version {
-        true => walk.forms(name, &old.form, &new.form, Effect::Kept),
+        true => walk.forms(name, &old.form, &new.form, added),
         false => {
             walk.note(Effect::OneWay, name, format!("goes from version {} to {}", old.version, new.version))
         }
@@ -138,6 +139,9 @@ impl Walk<'_> {
             (Form::Struct { fields: old, denies_unknown }, Form::Struct { fields: new, .. }) => {
                 // A struct that lacks a field and has an unknown one looks renamed.
                 let (noun, added) = match added {
+                    Effect::Kept if !self.old.keeps_unknown_fields => {
+                        ("field, and the older type lacks `keep_unknown_fields`", nested)
+                    }
                     Effect::Kept if self.may_lack_a_field(old, new) => {
                         ("field beside one that may be left out", nested)
                     }

@@ -85,7 +85,7 @@ fn meaning(effect: Effect) -> &'static str {
     match effect {
         Effect::Kept => "it is kept, but a task cannot read and then delete what has it",
         Effect::Timers => "if this build has scheduled it, the timer may be stuck",
-        Effect::MustDrop => "tasks that change it are rejected, until it is dropped",
+        Effect::MustDrop => "tasks that use it may be rejected, until it is dropped",
         Effect::Unknown => "not known",
         Effect::OneWay => "tasks that meet it may be rejected",
     }

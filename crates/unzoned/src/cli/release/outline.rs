@@ -35,6 +35,9 @@ pub(super) struct Outline {
     /// Earlier releases printed no [`Form::Only`].
     #[serde(default)]
     pub is_detailed: bool,
+    /// See [`StoredType::keeps_unknown_fields`].
+    #[serde(default)]
+    pub keeps_unknown_fields: bool,
 }
 
 fn none_omitted() -> Option<Vec<usize>> {
@@ -102,6 +105,7 @@ impl Outline {
             omitted,
             defaulted,
             is_detailed: true,
+            keeps_unknown_fields: stored.keeps_unknown_fields,
         }
     }
 

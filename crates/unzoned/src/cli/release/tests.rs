@@ -13,7 +13,7 @@ use crate::testing::World;
 macro_rules! types {
     ($($item:item)*) => {$(
         #[derive(Object, Serialize, Deserialize, Clone)]
-        #[object(kind = "it")]
+        #[object(kind = "it", keep_unknown_fields)]
         $item
     )*};
 }
@@ -23,7 +23,7 @@ mod defaults;
 fn compared<Old: Object, New: Object>() -> Vec<compare::Change> {
     let [old, new] = [StoredType::object::<Old>(), StoredType::object::<New>()].map(Outline::of);
     let old = serde_json::from_str(&serde_json::to_string(&old).unwrap()).unwrap();
-    compare::outlines("it", &old, &new)
+    compare::outlines("it", &old, &new, Kept)
 }
 
 fn changes<Old: Object, New: Object>() -> Vec<(Effect, String)> {
@@ -72,6 +72,17 @@ fn a_field_of_the_object_itself_is_kept_unless_unknown_fields_are_denied() {
     check(STACK, STACK, &[]);
     check(STACK, TRADED, &[(Kept, "it.traded")]);
     check(Strict { count: 1 }, TRADED, &[(MustDrop, "it.traded")]);
+}
+
+#[test]
+fn a_field_of_the_object_itself_must_be_dropped_unless_the_older_type_opts_in() {
+    #[derive(Object, Serialize, Deserialize, Clone)]
+    #[object(kind = "it")]
+    struct Plain {
+        count: u32,
+    }
+    check(Plain { count: 1 }, TRADED, &[(MustDrop, "it.traded")]);
+    assert!(compared::<Plain, Traded>()[0].what.contains("`keep_unknown_fields`"));
 }
 
 #[test]
@@ -347,6 +358,6 @@ fn what_an_earlier_release_printed_is_compared_as_far_as_it_goes() {
         {"names": ["cards"], "form": {"list": {"plain": "u32"}}}, {"names": ["plays"], "form": {"plain": "u32"}}
     ], "denies_unknown": false}}]}"#;
     let new = Outline::of(StoredType::object::<Deck>());
-    let changes = compare::outlines("it", &serde_json::from_str(printed).unwrap(), &new);
-    assert_eq!(Vec::from_iter(changes.iter().map(|it| (it.effect, &*it.path))), [(Kept, "it.gems")]);
+    let changes = compare::outlines("it", &serde_json::from_str(printed).unwrap(), &new, Kept);
+    assert_eq!(Vec::from_iter(changes.iter().map(|it| (it.effect, &*it.path))), [(MustDrop, "it.gems")]);
 }

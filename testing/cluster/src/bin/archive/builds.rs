@@ -38,6 +38,7 @@ pub mod first {
     use unzoned::prelude::*;
 
     #[derive(Object, Serialize, Deserialize, Clone)]
+    #[object(keep_unknown_fields(nested))]
     struct Hero {
         gold: u32,
         sword: Sword,
