@@ -247,3 +247,29 @@ fn timers_and_hooks_run_once_under_random_faults_and_refusals() {
     }
     assert!(coverage.times("hooks_put_off") > 0);
 }
+
+/// The stop outlasts `drop_after`, and there is no node to resume at. See `journal/bugs/orderly-stop-loses-sessions.md`.
+#[test]
+fn a_full_stop_that_takes_long_starts_nobodys_grace_period() {
+    play(|world, _, life| {
+        let nodes = [1, 2, 3].map(NodeId);
+        nodes.into_iter().for_each(|node| world.cluster.apply(Fault::Stop(node)));
+        world.run_for(3 * DROP_AFTER);
+        nodes.into_iter().for_each(|node| world.cluster.apply(Fault::Crash(node)));
+        world.run_for(2 * GRACE);
+        nodes.into_iter().for_each(|node| world.cluster.apply(Fault::Start(node)));
+        world.run_for(2 * GRACE);
+        assert_eq!(life(world), [Event::Login, Event::Drop, Event::Resume]);
+    });
+}
+
+#[test]
+fn a_player_who_is_sent_away_and_stays_away_is_dropped_as_if_its_node_had_died() {
+    play(|world, _, life| {
+        world.cluster.apply(Fault::Stop(NodeId(1)));
+        world.run_for(3 * SECOND + DROP_AFTER + SECOND);
+        assert_eq!(life(world), [Event::Login, Event::Drop]);
+        world.run_for(GRACE);
+        assert_eq!(life(world), [Event::Login, Event::Drop, Event::Expiry]);
+    });
+}

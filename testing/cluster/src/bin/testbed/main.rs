@@ -1,5 +1,6 @@
 //! The game that the tests play. Its tasks leave traces from which a loss, a repeat or a reordering shows.
 
+mod hooks;
 mod names;
 mod runaways;
 
@@ -144,7 +145,7 @@ fn found(tx: &mut Tx) -> Result<()> {
 }
 
 fn main() -> ExitCode {
-    runaways::add_to(names::add_to(Game::new()))
+    runaways::add_to(names::add_to(hooks::add_to(Game::new())))
         .task(pay)
         .task(gold)
         .task(append)
