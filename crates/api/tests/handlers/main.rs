@@ -2,6 +2,7 @@
 
 mod arguments;
 mod attempts;
+mod calls;
 mod changing_types;
 mod channels;
 mod collections;
@@ -22,6 +23,7 @@ mod removed_keys;
 mod renames;
 mod revisions;
 mod schemas;
+mod sweeps;
 mod timers;
 mod untagged;
 mod views;
