@@ -269,7 +269,7 @@ impl Gateway {
                 _ if is_anothers() => {}
                 // It closed during its login. A farewell that was sent then could have overtaken the resume.
                 Outcome::Opened { session, heartbeat: Some(_), .. }
-                    if !self.connections.contains_key(&id) =>
+                    if !self.connections.contains_key(&id) && self.leaving.is_none() =>
                 {
                     let connection = request::Connection { gateway: self.id, number: response.connection };
                     let farewell = Farewell {
@@ -434,7 +434,7 @@ impl Gateway {
         self.context.load.replace(load, connection.load());
         if connection.is_closed() {
             self.schedule.remove(id, place);
-            if let Some(farewell) = connection.farewell() {
+            if let Some(farewell) = connection.farewell().filter(|_| self.leaving.is_none()) {
                 self.farewells.begin(now, id, farewell, &mut self.context.cells);
             }
             self.connections.remove(&id);

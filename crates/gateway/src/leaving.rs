@@ -1,5 +1,8 @@
 //! A node that is stopping or draining sends its players to the others, a few at a time, so that their logins do
 //! not all come at once.
+//!
+//! Like a node that has died, it sends no farewells. A drop starts the player's grace period, and if the others are
+//! stopping too, that would run out while there is no node to resume at.
 
 use std::time::Duration;
 

@@ -24,7 +24,7 @@ async fn assert_no_grace_is_lost(stop: impl AsyncFnOnce(&Cluster)) {
     // It starts nothing, and keeps other tests off the ports while the nodes are down.
     cluster.up(&[]).await;
     let players = join_all((0..PLAYERS).map(|player| cluster.client(player % 3, player))).await;
-    join_all(players.iter().map(|player| append(player, player.session(), 1))).await;
+    join_all(players.iter().map(|player| append(player, "all", 1))).await;
 
     stop(&cluster).await;
     let stopped = SystemTime::now();
@@ -33,7 +33,7 @@ async fn assert_no_grace_is_lost(stop: impl AsyncFnOnce(&Cluster)) {
     up(&cluster).await;
 
     // On a slow machine a player may need more than the grace period to come back, so the times are what counts.
-    let tasks = players.iter().map(|player| player.call::<i64, _>("gold", &json!({"of": player.session()})));
+    let tasks = players.iter().map(|player| player.call::<i64, _>("gold", &json!({"of": "ann"})));
     within("each player to resume or to give up", join_all(tasks)).await;
     let expiries = entries(&cluster.client(0, "reader").await, "expiries").await;
     let early = expiries.iter().filter(|&&at_ms| at_ms < earliest_ms).count();
