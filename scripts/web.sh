@@ -50,6 +50,7 @@ export CHROMIUM UNZONED_BINARIES
 "$UNZONED_BINARIES/tidefall" types --out $page/src/game.ts --check
 "$UNZONED_BINARIES/tidefall" types --out $client/test/tidefall.ts
 (cd $client && npm test)
+scripts/released-client.sh
 (cd $page && npm test)
 "$UNZONED_BINARIES/meadow" types --out $meadow/src/game.ts --check
 (cd $meadow && npm test)

@@ -1,6 +1,8 @@
 //! Builds that may share a cluster, and builds that may not.
 
 mod format7;
+mod format8;
+mod old_worlds;
 mod tools;
 
 use std::collections::BTreeMap;

@@ -1,0 +1,142 @@
+//! Worlds that the `shop` and the `archive` of 92b0118b wrote come forward whole, by their folders and by their backups.
+//!
+//! `examples/make_old_worlds.rs` made the fixture. Each world has the folders of three nodes, which were killed, a `backup`
+//! from just before that, and `facts.json`, with what its clients had been told.
+//!
+//! - In the shop, twenty buyers had each been given 10 gems, and the last five had a second call pending.
+//! - In the archive, 600 players had scores, and 24 clients were raising theirs. All but the first of 600 numbers were queued.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use axum::response::IntoResponse;
+use futures_util::future::join_all;
+use serde_json::{Value, json};
+use unzoned::collections::Page;
+use unzoned_e2e::payments::Payments;
+use unzoned_e2e::{Cluster, until};
+
+use super::old_worlds::{FLAGS, assert_accounts_are_whole, take_folders, unpack, unread};
+use crate::observing::metrics;
+use crate::{ARCHIVE, call};
+
+const PACKED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-8.tar.gz");
+
+#[derive(Clone, Copy)]
+enum Way {
+    Folders,
+    Backup,
+}
+
+/// Returns the running world, and its facts.
+async fn bring_forward(program: &str, game: &str, way: Way, payments: Option<&str>) -> (Cluster, Value) {
+    let cluster = Cluster::new(program);
+    let old = unpack(&cluster, PACKED).await.join(game);
+    let backup = old.join("backup");
+    let flags = match way {
+        Way::Folders => {
+            take_folders(&cluster, &old).await;
+            Vec::new()
+        }
+        Way::Backup => [&["--restore", backup.to_str().unwrap()], &FLAGS[..]].concat(),
+    };
+    cluster.up_command(&flags).env("SHOP_PAYMENTS", payments).succeeds().await;
+    until("the new format", async || cluster.saved_map(0)["format"] == unzoned_control::FORMATS.newest).await;
+    (cluster, serde_json::from_slice(&fs::read(old.join("facts.json")).unwrap()).unwrap())
+}
+
+async fn assert_shop_is_whole(way: Way) {
+    let payments = Payments::start(|_| Some("5".into_response())).await;
+    let (cluster, facts) = bring_forward(env!("CARGO_BIN_EXE_shop"), "shop", way, Some(&payments.url)).await;
+    assert_accounts_are_whole(&cluster, &facts["session"]).await;
+
+    let name = |number: usize| format!("buyer{number:02}");
+    let buyers = join_all((0..20).map(|number| cluster.client(number % 3, name(number)))).await;
+    for (number, buyer) in buyers.iter().enumerate().skip(15) {
+        let purchase =
+            async || call::<Value>(buyer, "purchase", json!({"receipt": format!("pending{number}")})).await;
+        until("a pending call to end", async || purchase().await != "Pending").await;
+        assert_eq!(purchase().await, "Delivered");
+    }
+    for charge in payments.charges() {
+        assert_eq!(facts["keys"][&charge.path], charge.idempotency_key, "{}", charge.path);
+    }
+    for (number, buyer) in buyers.iter().enumerate() {
+        let standing = if number < 15 { (10, number + 5) } else { (15, number - 15) };
+        assert_eq!(call::<(i64, usize)>(buyer, "standing", json!({})).await, standing);
+    }
+
+    for (reader, anns) in [("warehouse", vec![3, 4]), ("audit", vec![0, 1, 2, 3, 4])] {
+        let sales = (0..20).map(|number| (name(number), if number < 15 { vec![10] } else { vec![10, 15] }));
+        let expected = BTreeMap::from_iter(sales.chain([("ann".into(), anns)]));
+        let mut read = BTreeMap::<String, Vec<i64>>::new();
+        until("the last sales to be posted", async || {
+            for event in unread(&cluster, reader).await {
+                let bodies = read.entry(event["key"].as_str().unwrap().into()).or_default();
+                bodies.push(event["body"].as_i64().unwrap());
+            }
+            read.values().flatten().count() >= expected.values().flatten().count()
+        })
+        .await;
+        assert_eq!(read, expected, "{reader}");
+    }
+}
+
+/// Each raised score is at least as in the facts' `floor`, and at most one beyond the last that was confirmed.
+async fn assert_archive_is_whole(cluster: &Cluster, facts: &Value, floor: &str) {
+    let client = cluster.client(0, "reader").await;
+    let read = async || {
+        let scores = call::<Page<u64, u64>>(&client, "list_scores", json!({})).await.entries;
+        let best = call::<Page<(u64, u64), ()>>(&client, "list_best", json!({})).await.entries;
+        let mut expected = Vec::from_iter(scores.iter().map(|&(player, score)| ((score, player), ())));
+        expected.sort_by(|one, other| other.cmp(one));
+        assert_eq!(best, expected, "the ranking disagrees with the scores");
+        BTreeMap::from_iter(scores)
+    };
+    let scores = read().await;
+    assert_eq!(Vec::from_iter(scores.keys().copied()), Vec::from_iter(0..600));
+    for (&player, &score) in &scores {
+        let fact = |name: &str| facts[name][player as usize].as_u64();
+        let allowed = fact(floor).unwrap_or(0)..=fact("confirmed").map_or(0, |it| it + 1);
+        assert!(allowed.contains(&score), "player {player} has {score}, and not one of {allowed:?}");
+    }
+
+    // The old collections can be changed too.
+    for (&player, &score) in scores.iter().step_by(20) {
+        assert_eq!(call::<u64>(&client, "rescore", json!({"player": player, "score": 1000})).await, score);
+    }
+    assert_eq!(read().await.values().filter(|&&score| score == 1000).count(), 30);
+    call::<()>(&client, "push", json!({"value": 600})).await;
+    for number in (1..=600).map(Some).chain([None]) {
+        assert_eq!(call::<Option<u64>>(&client, "pop", json!({})).await, number);
+    }
+}
+
+#[tokio::test]
+async fn folders_of_format_8_keep_their_sessions_ids_timers_messages_events_and_pending_calls() {
+    assert_shop_is_whole(Way::Folders).await;
+}
+
+#[tokio::test]
+async fn a_backup_of_format_8_keeps_its_sessions_ids_timers_messages_events_and_pending_calls() {
+    assert_shop_is_whole(Way::Backup).await;
+}
+
+#[tokio::test]
+async fn folders_of_format_8_that_were_killed_with_loans_in_flight_keep_their_collections() {
+    let (cluster, facts) = bring_forward(ARCHIVE, "archive", Way::Folders, None).await;
+    until("a loan of the old release to be returned", async || {
+        let pages = join_all((0..3).map(|node| metrics(&cluster, node))).await;
+        let mut counts =
+            pages.iter().flat_map(|page| page.lines()).filter(|it| it.contains("loans_without_value"));
+        counts.any(|line| !line.starts_with('#') && !line.ends_with(" 0"))
+    })
+    .await;
+    assert_archive_is_whole(&cluster, &facts, "confirmed").await;
+}
+
+#[tokio::test]
+async fn a_backup_of_format_8_that_was_taken_under_load_keeps_its_collections() {
+    let (cluster, facts) = bring_forward(ARCHIVE, "archive", Way::Backup, None).await;
+    assert_archive_is_whole(&cluster, &facts, "before_backup").await;
+}
