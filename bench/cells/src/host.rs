@@ -6,13 +6,11 @@ use std::time::{Duration, Instant};
 use unzoned_cell::disk::{DiskReply, DiskRequest};
 use unzoned_cell::packet::{Body, CellMessage, Packet};
 use unzoned_cell::{Filing, NodeId, Now, Output, Replica, Time};
+use unzoned_host::Inbox;
 
 use crate::disk::Disk;
 use crate::world::STEP;
 use crate::{clock, costs};
-
-/// As much as a node hands a replica at once.
-const BATCH_BYTES: usize = 256 << 10;
 
 /// How a host spends virtual time.
 #[derive(Clone, Copy, Default)]
@@ -43,9 +41,9 @@ pub struct Host {
     pub spent: Duration,
     /// Each with when it left, and its size.
     pub sent: Vec<(Time, usize, Packet)>,
-    /// What keeps the replicas in step overtakes the rest, and wakes a leader between its beats.
-    urgent: VecDeque<Arrival>,
-    ordinary: VecDeque<Arrival>,
+    /// What has come, or will in this step. It goes into the inbox when the next turn begins.
+    arrivals: VecDeque<Arrival>,
+    inbox: Inbox,
     replies: Vec<(Time, DiskReply)>,
     wake_at: Time,
     listens_from: Time,
@@ -56,7 +54,7 @@ pub struct Host {
 impl Host {
     pub fn new(replica: Replica, disk: Disk) -> Host {
         let (pace, sync, stalled_until, spent, sent) = Default::default();
-        let (urgent, ordinary, replies, wake_at, listens_from, busy_until) = Default::default();
+        let (arrivals, inbox, replies, wake_at, listens_from, busy_until) = Default::default();
         Host {
             replica,
             pace,
@@ -64,8 +62,8 @@ impl Host {
             stalled_until,
             spent,
             sent,
-            urgent,
-            ordinary,
+            arrivals,
+            inbox,
             replies,
             wake_at,
             listens_from,
@@ -75,8 +73,7 @@ impl Host {
     }
 
     pub fn receive(&mut self, arrival: Arrival) {
-        if arrival.message.is_replication() { &mut self.urgent } else { &mut self.ordinary }
-            .push_back(arrival);
+        self.arrivals.push_back(arrival);
     }
 
     /// Its thread stands still.
@@ -102,23 +99,34 @@ impl Host {
     }
 
     fn due_at(&self) -> Time {
+        if !self.inbox.is_empty() {
+            return Time(0);
+        }
         let wake_at = if let Pace::Follower = self.pace { Time(u64::MAX) } else { self.wake_at };
-        let urgent = self.urgent.front().map(|it| it.at);
-        let ordinary = self.ordinary.front().map(|it| it.at.max(self.listens_from));
-        self.replies.iter().map(|(at, _)| *at).chain(urgent).chain(ordinary).fold(wake_at, Time::min)
+        let heard_at =
+            |it: &Arrival| if it.message.is_replication() { it.at } else { it.at.max(self.listens_from) };
+        self.replies
+            .iter()
+            .map(|(at, _)| *at)
+            .chain(self.arrivals.iter().map(heard_at))
+            .fold(wake_at, Time::min)
     }
 
     fn turn(&mut self, now: Now) {
-        let mut output = Output::default();
+        while let Some(Arrival { at, bytes, from, message }) =
+            self.arrivals.pop_front_if(|it| it.at <= now.time)
+        {
+            // A node too drops what does not fit.
+            drop(self.inbox.push_message(at, from, message, bytes));
+        }
+        let (mut batch, mut output) = (Vec::new(), Output::default());
         let (frames, took) = match self.pace {
             Pace::Leader { slowness, is_counted } => {
-                self.replica
-                    .set_inbox_delay(self.ordinary.front().map_or(Duration::ZERO, |it| now.time - it.at));
-                let (before, queued) =
-                    (self.replica.counters().clone(), self.urgent.len() + self.ordinary.len());
+                self.replica.set_inbox_delay(now.time - self.inbox.oldest().unwrap_or(now.time));
+                self.inbox.take(&mut batch);
+                let (before, taken) = (self.replica.counters().clone(), batch.len());
                 clock::begin_turn(now.time, slowness, is_counted);
-                let frames = self.work(now, BATCH_BYTES, 1, &mut output);
-                let taken = queued - self.urgent.len() - self.ordinary.len();
+                let frames = self.work(now, batch, 1, &mut output);
                 costs::charge_turn(taken + frames.len(), &before, self.replica.counters());
                 let took = clock::end_turn();
                 self.replica.note_awake(took);
@@ -126,8 +134,11 @@ impl Host {
                 (frames, took)
             }
             Pace::Stepwise | Pace::Follower => {
+                while !self.inbox.is_empty() {
+                    self.inbox.take(&mut batch);
+                }
                 let began = Instant::now();
-                let frames = self.work(now, usize::MAX, 64, &mut output);
+                let frames = self.work(now, batch, 64, &mut output);
                 self.spent += began.elapsed();
                 (frames, Duration::ZERO)
             }
@@ -147,24 +158,24 @@ impl Host {
     /// All that is timed. It has a frame of its own, for profilers. What is for the cell's other replicas stays in `output`,
     /// so that they share the log's memory.
     #[inline(never)]
-    fn work(&mut self, now: Now, mut room: usize, polls: usize, output: &mut Output) -> Vec<Vec<u8>> {
+    fn work(
+        &mut self,
+        now: Now,
+        batch: Vec<(NodeId, CellMessage)>,
+        polls: usize,
+        output: &mut Output,
+    ) -> Vec<Vec<u8>> {
         for (_, reply) in self.replies.extract_if(.., |(at, _)| *at <= now.time) {
             self.replica.handle_disk(now, reply).expect("the disk is good");
         }
-        while let Some(Arrival { from, message, .. }) = self.urgent.pop_front_if(|it| it.at <= now.time) {
-            self.replica.handle_message(now, from, message);
-        }
-        while let Some(arrival) = self.ordinary.pop_front_if(|it| it.at <= now.time && room > 0) {
-            room = room.saturating_sub(arrival.bytes);
-            self.replica.handle_message(now, arrival.from, arrival.message);
-        }
+        batch.into_iter().for_each(|(from, message)| self.replica.handle_message(now, from, message));
         for _ in 0..polls {
             self.wake_at = self.replica.poll(now, output);
             if self.wake_at > now.time {
                 break;
             }
         }
-        self.listens_from = if room > 0 { self.replica.listens_from(now) } else { now.time };
+        self.listens_from = self.replica.listens_from(now);
         let stays = |it: &Packet| matches!(&it.body, Body::Cell { message, .. } if message.is_replication());
         output.packets.extract_if(.., |packet| !stays(packet)).map(|packet| encode(&packet)).collect()
     }

@@ -17,6 +17,7 @@ use clap::Parser;
 use tidefall_load::traffic::Scenario;
 
 use self::conditions::Conditions;
+use self::loads::OtherGame;
 use self::loads::bank::Bank;
 use self::report::Sample;
 use self::world::STEP;
@@ -30,6 +31,9 @@ struct Args {
     /// Make transfers instead
     #[arg(long, value_enum, conflicts_with = "scenario")]
     bank: Option<Bank>,
+    /// Play another game instead
+    #[arg(long, value_enum, conflicts_with_all = ["scenario", "bank"])]
+    game: Option<OtherGame>,
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=256))]
     cells: u32,
     #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(2..))]
@@ -70,9 +74,10 @@ fn main() -> anyhow::Result<()> {
     let args = Args::parse();
     anyhow::ensure!(args.conditions.settle <= args.warm_up, "--settle is a part of --warm-up, so raise that");
     assert!(unzoned_api::host::salt_tables(args.seed), "nothing has been hashed yet");
-    let (mut world, mut load) = match args.bank {
-        Some(bank) => loads::bank::load(&args, bank)?,
-        None => loads::tidefall::load(&args, args.scenario)?,
+    let (mut world, mut load) = match (args.bank, args.game) {
+        (Some(bank), _) => loads::bank::load(&args, bank)?,
+        (_, Some(game)) => game.load(&args)?,
+        _ => loads::tidefall::load(&args, args.scenario)?,
     };
     world.players.waits = args.waits.then(Vec::new);
     let mut samples = vec![Sample::of(&world)];

@@ -19,6 +19,7 @@ pub struct Players {
     /// How many tasks have yet to be answered.
     pub pending: u64,
     pub logged_in: usize,
+    pub rejected: u64,
     /// Of the tasks that have been answered, if anybody wants to know.
     pub waits: Option<Vec<Wait>>,
     rng: SmallRng,
@@ -34,12 +35,22 @@ struct Player {
     window: Option<(u64, u64)>,
     is_paused: bool,
     pauses: u32,
+    last_reply: Vec<u8>,
 }
 
 impl Players {
     pub fn new(seed: u64) -> Players {
-        let (all, pauses, stirred, pending, logged_in, waits) = Default::default();
-        Players { all, pauses, stirred, pending, logged_in, waits, rng: SmallRng::seed_from_u64(seed) }
+        let (all, pauses, stirred, pending, logged_in, rejected, waits) = Default::default();
+        Players {
+            all,
+            pauses,
+            stirred,
+            pending,
+            logged_in,
+            rejected,
+            waits,
+            rng: SmallRng::seed_from_u64(seed),
+        }
     }
 
     /// Returns its number.
@@ -64,6 +75,10 @@ impl Players {
                 if seq == player.answered + 1 =>
             {
                 let (_, wait) = player.tasks.pop_front().expect("it was sent");
+                match &message {
+                    ServerMessage::Committed { reply, .. } => reply[..].clone_into(&mut player.last_reply),
+                    _ => self.rejected += 1,
+                }
                 self.waits.iter_mut().for_each(|all| all.push(Wait { answered_at: Some(now), ..wait }));
                 player.window =
                     player.window.map(|(size, n)| if n + 1 < size { (size, n + 1) } else { (size + 1, 0) });
@@ -101,6 +116,10 @@ impl Players {
                 send(number, Task { ack: *answered, ..task.clone() });
             }
         }
+    }
+
+    pub fn last_reply(&self, number: usize) -> &[u8] {
+        &self.all[number].last_reply
     }
 
     pub fn unanswered(&self) -> impl Iterator<Item = Wait> {

@@ -97,10 +97,11 @@ pub fn print_costs(timed: &Stretch, unanswered: u64, with_counters: bool) {
         (timed.count("tasks_committed") as f64 / timed.seconds(), timed.busy_percents());
     println!(
         "{tasks_per_s:.0} tasks/s, {:.2} µs and {:.0} log bytes each, median thread {median:.0}%, busiest {busiest:.0}%, \
-         {:.1}% waited, {unanswered} unanswered",
+         {:.1}% waited, {} rejected, {unanswered} unanswered",
         1e4 * timed.busy_percents.iter().sum::<f64>() / tasks_per_s,
         timed.per_commit("log_bytes"),
         100.0 * timed.per_commit("tasks_waited"),
+        timed.count("tasks_rejected"),
     );
     println!("for each commit: {}", PerCommit::new(|name| timed.counts.get(name).copied()));
     for name in timed.counts.keys().filter(|name| with_counters && timed.per_commit(name) >= 0.0005) {

@@ -42,6 +42,17 @@ fn every_count_for_each_commit_has_its_counter() {
 }
 
 #[test]
+fn each_other_game_plays_across_cells_and_rejects_nothing() {
+    for game in ["matches", "guilds", "city", "meadow"] {
+        let output = run(&format!("--game {game}"));
+        assert!(
+            output.contains(" 0 rejected") && figure(&output, "tasks_waited", 1) > 0.0,
+            "{game}: {output}"
+        );
+    }
+}
+
+#[test]
 fn a_host_is_slow_from_the_second_that_is_given() {
     let output = run("--slow-cell 10 --slow-from 2");
     let excess = |second| figure(&output, second, 6) / figure(&output, second, 5);

@@ -5,7 +5,7 @@ use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
 use unzoned::prelude::*;
 
-use super::{Load, Ramp, seeded};
+use super::{Encoded, Load, Ramp, by_home, seeded};
 use crate::Args;
 use crate::world::{STEP, World};
 
@@ -41,9 +41,7 @@ fn transfer(tx: &mut Tx, from: Ref<Account>, to: Ref<Account>, gold: u64, fee: u
 }
 
 pub fn load(args: &Args, bank: Bank) -> anyhow::Result<(World, Load)> {
-    let mut accounts = Vec::from_iter((0..=ACCOUNTS).map(Ref::<Account>::named));
-    accounts.sort_by_key(|account| account.key().slot());
-    let seeds = accounts.chunks(100).map(|accounts| open(accounts.to_vec()));
+    let seeds = by_home(0..=ACCOUNTS).into_iter().map(|accounts| Encoded::new(open(accounts)));
     let (world, first) = seeded(args, Game::new().task(transfer).operator(open), seeds)?;
     let (mut rng, zipf) = (SmallRng::seed_from_u64(args.seed), Zipf::new(f64::from(ACCOUNTS), 1.0)?);
     let (players, burst, ramp) = (args.players, args.burst, Ramp::new(args, &world));

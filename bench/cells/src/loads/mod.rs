@@ -1,13 +1,18 @@
 //! What is played, and the making of a world for it.
 
 pub mod bank;
+mod crowd;
+mod groups;
+mod heroes;
+mod matches;
+mod meadow;
 pub mod tidefall;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidefall_load::traffic::{SECOND_US, begins_at_us};
-use unzoned::Game;
+use unzoned::prelude::{Game, Object, Ref};
 use unzoned_api::host::Logic;
 use unzoned_api::{Handlers, Task};
 use unzoned_cell::{Config, Time};
@@ -21,6 +26,48 @@ pub type Load = Box<dyn FnMut(&mut World)>;
 
 /// The one gateway stands for so many, or for one beside each cell.
 const GATEWAYS: usize = 12;
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum OtherGame {
+    /// Matches of five, which one lobby makes
+    Matches,
+    /// Guilds of uneven sizes, which players seldom leave
+    Guilds,
+    /// Zones, with a fifth of all players in one city
+    City,
+    /// Creatures on tiles, each with its timer, and shepherds who walk among them
+    Meadow,
+}
+
+impl OtherGame {
+    pub fn load(self, args: &Args) -> anyhow::Result<(World, Load)> {
+        match self {
+            OtherGame::Matches => matches::load(args),
+            OtherGame::Guilds => groups::load(args, groups::GUILDS),
+            OtherGame::City => groups::load(args, groups::CITY),
+            OtherGame::Meadow => meadow::load(args),
+        }
+    }
+}
+
+/// A task, as it is sent.
+struct Encoded {
+    name: &'static str,
+    args: Vec<u8>,
+}
+
+impl Encoded {
+    fn new<T: Task>(task: T) -> Encoded {
+        Encoded { name: T::NAME, args: rmp_serde::to_vec_named(&task).expect("it is plain data") }
+    }
+}
+
+/// The objects with these numbers, in batches that mostly have one home each, so that making them moves few.
+fn by_home<T: Object>(numbers: impl Iterator<Item = u32>) -> Vec<Vec<Ref<T>>> {
+    let mut objects = Vec::from_iter(numbers.map(Ref::<T>::named));
+    objects.sort_by_key(|object| object.key().slot());
+    objects.chunks(objects.len().div_ceil(256).clamp(1, 100)).map(<[_]>::to_vec).collect()
+}
 
 /// When each player begins.
 struct Ramp {
@@ -41,11 +88,7 @@ impl Ramp {
 }
 
 /// With the players logged in, and the number of the first.
-fn seeded<T: Task>(
-    args: &Args,
-    game: Game,
-    seeds: impl Iterator<Item = T>,
-) -> anyhow::Result<(World, usize)> {
+fn seeded(args: &Args, game: Game, seeds: impl Iterator<Item = Encoded>) -> anyhow::Result<(World, usize)> {
     let (mut config, mut door) = (Config::default(), unzoned_gateway::Config::default());
     (config.pack_to, config.cache_bytes) = (config.pack_to.filter(|_| args.packed), 16 << 30);
     if args.waits {
@@ -71,13 +114,14 @@ fn seeded<T: Task>(
             operator = world.log_in(format!("dev-operator:{number}"));
             world.run(Duration::from_millis(20));
         }
-        world.send(operator, T::NAME, rmp_serde::to_vec_named(&seed)?, false);
+        world.send(operator, seed.name, seed.args, false);
         let deadline = world.now.time + Duration::from_secs(10);
         while world.players.pending > 0 {
             anyhow::ensure!(world.now.time < deadline, "the world could not be seeded");
             world.step();
         }
     }
+    anyhow::ensure!(world.players.rejected == 0, "the game has rejected some of the world's seeding");
     if args.waits {
         world.set_conditions(args.conditions.ideal());
     }

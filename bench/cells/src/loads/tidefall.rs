@@ -6,7 +6,7 @@ use tidefall_load::object::Kind;
 use tidefall_load::traffic::{Generator, Plan, SECOND_US, Scenario};
 use tidefall_load::world::batches;
 
-use super::{Load, seeded};
+use super::{Encoded, Load, seeded};
 use crate::Args;
 use crate::world::World;
 
@@ -14,8 +14,11 @@ pub fn load(args: &Args, scenario: Scenario) -> anyhow::Result<(World, Load)> {
     let size = Size::new(args.players, Some(2 * args.players)).map_err(anyhow::Error::msg)?;
     let size = Size { shrunk: args.shrunk, ..size };
     let groups = batches::lanes(size, &Vec::from_iter(Kind::iter())).into_iter().flatten();
-    let (world, first) =
-        seeded(args, tidefall::game(), groups.map(|it| tidefall::operator::seed(size, it.batch())))?;
+    let (world, first) = seeded(
+        args,
+        tidefall::game(),
+        groups.map(|it| Encoded::new(tidefall::operator::seed(size, it.batch()))),
+    )?;
     let timed_us = args.warm_up * SECOND_US..(args.warm_up + args.seconds + 1) * SECOND_US;
     let (seed, storm_per_s, closed_lots) = (args.seed, args.rate, Default::default());
     let mut arrivals = Generator::new(Plan {
