@@ -20,7 +20,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md) | `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind`, `known_bug_that_return_is_noticed_though_the_new_disk_logged_only_in_another_cell`, `known_bug_that_return_is_noticed_though_32_other_cells_have_logged_since` |
 | [unavailable-rolls-again](bugs/unavailable-rolls-again.md) | `known_bug_the_same_players_win_though_the_prize_is_out_of_reach_for_a_while`, `known_bug_players_cannot_choose_their_rolls_by_giving_up_those_that_wait` |
 | [upgrade-after-two-wrong-folders](bugs/upgrade-after-two-wrong-folders.md) | `known_bug_the_right_folder_is_served_though_its_note_and_etcd_are_of_two_wrong_ones` |
-| [moved-world-takes-an-old-copy](bugs/moved-world-takes-an-old-copy.md) | `known_bug_an_old_copy_is_marked_in_the_place_of_a_folder_that_has_been_moved` |
 | [mend-empties-a-lookalike](bugs/mend-empties-a-lookalike.md) | `known_bug_a_task_whose_reply_looks_like_a_batch_keeps_that_reply_after_mend` |
 | [waits-for-a-map](bugs/waits-for-a-map.md#what-is-left) | `known_bug_two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart` |
 | [refused-again-after-recover](bugs/refused-again-after-recover.md#what-is-left) | `known_bug_disks_that_were_given_up_are_not_missed_again_after_a_muster_that_came_to_nothing` |
@@ -31,7 +30,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [others-charged-for-spoilt-objects](bugs/others-charged-for-spoilt-objects.md) | `known_bug_a_player_is_not_barred_for_watching_objects_that_another_spoilt_long_ago` |
 | [jumps-forget-ids](bugs/jumps-forget-ids.md#what-is-left) | `known_bug_an_id_goes_on_time_though_nearly_every_tick_has_a_failover`, `known_bug_the_time_for_which_all_machines_were_off_ages_an_id` |
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `known_bug_two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
-| [founder-is-a-world-of-one](bugs/founder-is-a-world-of-one.md) | `known_bug_a_founder_that_goes_back_with_etcd_to_before_the_world_grew_serves_nothing_old` |
 | [awaits-leave-a-loop-that-waits-first](bugs/awaits-leave-a-loop-that-waits-first.md#what-remains) | `known_bug_a_loops_call_is_a_workers_if_the_loop_leaves_that_thread_without_a_poll`, in C# |
 | [workers-await-freezes-the-game](bugs/workers-await-freezes-the-game.md#what-remains) | `known_bug_a_thread_that_has_handed_the_loop_over_is_still_the_games`, `known_bug_a_worker_on_the_pool_is_taken_for_a_loop_that_awaits` and `known_bug_a_workers_await_of_the_end_goes_on_inside_a_poll`, in C# |
 | [left-out-tagged-struct](bugs/left-out-tagged-struct.md#what-is-left) | `known_bug_a_tagged_struct_that_would_be_left_out_gains_a_field_that_takes_no_sample` |
@@ -52,6 +50,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 - A newcomer never caught up in one seed, in which [heartbeats kept passing an append](bugs/overtaken-appends-are-dropped.md#the-simulators-jitter-did-the-same). By reading, a real link keeps their order.
 - 1,000 real nodes have never run. With mimics on a real etcd, changes of the map [cost no lease](111-suspicions.md#leases-at-1000-nodes).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
+| [changed-key-hides-entries](bugs/changed-key-hides-entries.md#what-is-left) | `known_bug_a_sorted_map_refuses_an_order_that_has_moved_only_one_real_key` |
 
 ## Fixed since 92b0118b
 
@@ -61,6 +60,9 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [write-does-not-store-an-upgrade](bugs/write-does-not-store-an-upgrade.md) | A sweep of `tx.write(object)` committed, and left every object in its old version |
 | [second-restore-of-etcd](bugs/second-restore-of-etcd.md) | A restore of etcd went unnoticed if leases had made its log long again |
 | [dead-cell-stops-others-calls](bugs/dead-cell-stops-others-calls.md#it-came-back) | A dead cell stopped the calls of living ones again, in games that track no accounts |
+| [founder-is-a-world-of-one](bugs/founder-is-a-world-of-one.md) | The first node and etcd, from a copy from before the world grew, committed on the old state |
+| [moved-world-takes-an-old-copy](bugs/moved-world-takes-an-old-copy.md) | An old copy of a local world was served in the place of its moved folder |
+| [changed-key-hides-entries](bugs/changed-key-hides-entries.md) | A release reordered a key's variants or fields, and a map's entries vanished with no error |
 
 ## Fixed since 298533c1
 
