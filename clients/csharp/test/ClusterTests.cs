@@ -80,6 +80,19 @@ namespace Unzoned.Tests
                 var (_, pilot) = await tasks.Moor((await tasks.Moor()).Item2);
                 Assert.Equal($"{pilot.Office}", "{\"V4\":[[127,0,0,1],80]}");
             } },
+            { "a skipped default that the schema does not have is not set, and a type's own default is read", async () =>
+            {
+                using var client = await Client.Connect(cluster.For("seller"));
+                var tasks = new GameClient(client).Tasks;
+                var (charter, hold, _) = await tasks.Charter();
+                Assert.Equal($"{charter.Fee.IsSet} {charter.Luck.IsSet} {hold.Crates} {hold.Labels?.Count}", "False False 0 0");
+                Assert.Throws<InvalidOperationException>(() => _ = charter.Luck.Value);
+                Assert.Equal($"{charter.Office}", "{\"V4\":[[127,0,0,1],80]}");
+                Assert.Equal((await tasks.Charter(charter)).Item3, 100u);
+                charter.Fee = null;
+                var (again, _, fee) = await tasks.Charter(charter);
+                Assert.Equal(again.Fee.IsSet && again.Fee.Value == null && fee == null, true);
+            } },
             { "a walker enters a watcher's sight, moves and leaves it", async () =>
             {
                 using Client one = await Client.Connect(cluster.For("watcher")), other = await Client.Connect(cluster.For("walker"));

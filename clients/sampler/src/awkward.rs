@@ -275,6 +275,32 @@ pub fn moor(_tx: &mut Tx, pilot: Option<Pilot>) -> Result<(Harbour, Pilot)> {
     Ok((Harbour::default(), pilot.unwrap_or(Pilot { office, wealth })))
 }
 
+/// As a type of another crate would be.
+#[derive(Serialize, Deserialize, schemars::JsonSchema)]
+pub struct Charter {
+    #[serde(default = "hundred", skip_serializing_if = "is_hundred")]
+    fee: Option<u32>,
+    #[serde(default = "seven", skip_serializing_if = "is_terse")]
+    luck: u32,
+    office: SocketAddr,
+}
+
+#[derive(Serialize, JsonSchema, Default)]
+pub struct Hold {
+    #[serde(default, skip_serializing_if = "is_terse")]
+    crates: u32,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    labels: Vec<String>,
+}
+
+/// Also says which fee the handler found.
+#[task]
+pub fn charter(_tx: &mut Tx, old: Option<Charter>) -> Result<(Charter, Hold, Option<u32>)> {
+    let charter = old.unwrap_or(Charter { fee: hundred(), luck: seven(), office: Harbour::default().office });
+    let fee = charter.fee;
+    Ok((charter, Hold::default(), fee))
+}
+
 #[task]
 pub fn trace(_tx: &mut Tx, address: Ipv4Addr) -> Result<(Ipv4Addr, IpAddr)> {
     Ok((address, address.into()))

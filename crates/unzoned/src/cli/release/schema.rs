@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
-use unzoned_api::annotations::{DEFAULT_KEYWORD, SOCKET_KEYWORD};
+use unzoned_api::annotations::{DEFAULT_KEYWORD, ORIGIN_KEYWORD, SOCKET_KEYWORD};
 use unzoned_api::host::probe::StoredType;
 use unzoned_api::schemars::transform::{RecursiveTransform, Transform};
 use unzoned_api::schemars::{Schema, SchemaGenerator};
@@ -99,7 +99,7 @@ impl<'a> Place<'a> {
         let (mut wanted, mut schemas) = (vec![self.schema], BTreeMap::new());
         while let Some(Ok(mut schema)) = wanted.get(schemas.len()).map(|&it| Schema::try_from(it.clone())) {
             let simplify = |part: &mut Schema| {
-                for comment in ["title", "description", DEFAULT_KEYWORD, SOCKET_KEYWORD] {
+                for comment in ["title", "description", DEFAULT_KEYWORD, ORIGIN_KEYWORD, SOCKET_KEYWORD] {
                     part.remove(comment);
                 }
                 if let Some((_, other)) = referent(part.as_value(), self.definitions) {

@@ -9,8 +9,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use unzoned_api::Handlers;
+use unzoned_api::annotations::is_vouched_for;
 
-use super::schemas::Schemas;
+use super::schemas::{Lack, Schemas};
 
 #[derive(clap::Args)]
 pub(super) struct Types {
@@ -39,7 +40,7 @@ enum Language {
 
 impl Types {
     pub fn run(self, handlers: &Handlers) -> anyhow::Result<()> {
-        let schemas = Schemas::of(handlers, self.operator);
+        let schemas = Schemas::for_clients(handlers, self.operator);
         let is_csharp = self.out.as_ref().and_then(|out| out.extension()).is_some_and(|it| it == "cs");
         let usual = if is_csharp { Language::Csharp } else { Language::Typescript };
         let (text, untyped) = match self.lang.unwrap_or(usual) {
@@ -52,11 +53,8 @@ impl Types {
                 (csharp::generate(&schemas, namespace), "a `Value` in C#")
             }
         };
-        for rust in schemas.undescribed {
-            unzoned_node::remark!(
-                "warning: `{rust}` is {untyped}: derive `JsonSchema` for your types in it, \
-                 and if it is a view, name it with `.describe`. A socket's address has no type"
-            );
+        for (rust, lack) in schemas.undescribed {
+            unzoned_node::remark!("warning: {}", advice(&rust, lack, untyped));
         }
         let Some(out) = &self.out else {
             say!("{}", text.strip_suffix('\n').unwrap_or(&text));
@@ -70,5 +68,29 @@ impl Types {
             return Ok(());
         }
         std::fs::write(out, text).with_context(|| format!("cannot write {}", out.display()))
+    }
+}
+
+/// `untyped` is what the language has for a value without a type.
+fn advice(rust: &str, lack: Lack, untyped: &str) -> String {
+    let derive = if is_vouched_for(rust) {
+        ""
+    } else {
+        ", and derive `JsonSchema` for any type of yours in it that lacks it"
+    };
+    match lack {
+        Lack::Describe => {
+            format!("the view `{rust}` is {untyped}: add `.describe::<{rust}>()` to the `Game`{derive}")
+        }
+        Lack::Schema => format!(
+            "`{rust}` is {untyped}: derive `JsonSchema` for your types in it. An argument with a decoder of its own has no type"
+        ),
+        Lack::Socket => {
+            format!("`{rust}` is {untyped}, since a socket's address has no type: use a `String`")
+        }
+        Lack::Origin => format!(
+            "a string in `{rust}` is {untyped}, since it may be a socket's address: use the prelude's derive of `JsonSchema` \
+             for the types in it, or put `#[schemars(with = \"String\")]` on a field that is text"
+        ),
     }
 }

@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use super::typescript::{PRELUDE, generate};
 use crate::Handlers;
-use crate::cli::schemas::Schemas;
+use crate::cli::schemas::{Lack, Schemas};
 use crate::prelude::*;
 use crate::watch::{anyone, owner};
 
@@ -57,7 +57,7 @@ fn whisper(_tx: &mut Tx) -> Result<Vec<Secret>> {
 
 /// The generated types on one line.
 fn types(handlers: &Handlers, for_operators: bool) -> String {
-    generate(&Schemas::of(handlers, for_operators))[PRELUDE.len()..]
+    generate(&Schemas::for_clients(handlers, for_operators))[PRELUDE.len()..]
         .split_whitespace()
         .collect::<Vec<_>>()
         .join(" ")
@@ -120,7 +120,12 @@ fn no_two_types_get_one_name() {
 #[test]
 fn a_type_without_a_schema_is_unknown_and_is_named_in_a_warning() {
     let handlers = Handlers::new().task(whisper);
-    assert!(Schemas::of(&handlers, false).undescribed.first().is_some_and(|rust| rust.ends_with("Secret>")));
+    assert!(
+        Schemas::for_clients(&handlers, false)
+            .undescribed
+            .first()
+            .is_some_and(|(rust, _)| rust.ends_with("Secret>"))
+    );
     check(handlers, &[r#""whisper-back": { args: Record<never, never>; reply: unknown; };"#]);
 }
 
@@ -171,7 +176,7 @@ fn a_type_is_what_travels_and_not_what_serde_would_write_for_people() {
     );
     let sockets = || Handlers::new().message::<Vec<SocketAddr>>();
     check(sockets(), &["message: unknown;"]);
-    assert_eq!(Schemas::of(&sockets(), false).undescribed.len(), 1);
+    assert_eq!(Schemas::for_clients(&sockets(), false).undescribed.len(), 1);
 }
 
 #[test]
@@ -237,13 +242,173 @@ fn a_socket_address_is_found_wherever_it_is_and_a_string_stays_one() {
     );
 }
 
-/// See journal/bugs/socket-address-is-typed-as-text.md.
 #[test]
-#[should_panic(expected = "server: unknown;")]
-fn known_bug_a_socket_address_is_not_typed_as_a_string_by_the_derive_of_schemars() {
+fn a_socket_address_is_not_typed_as_a_string_by_the_derive_of_schemars() {
     #[derive(Serialize, schemars::JsonSchema)]
     struct Match {
         server: std::net::SocketAddr,
     }
     check(Handlers::new().message::<Match>(), &["server: unknown;"]);
+}
+
+/// As the types of another crate would be.
+mod foreign {
+    use std::net::SocketAddr;
+
+    use serde::Serialize;
+
+    use crate::prelude::schemars;
+
+    #[derive(Serialize, schemars::JsonSchema, Clone)]
+    #[serde(transparent)]
+    pub struct Host(SocketAddr);
+
+    #[derive(Serialize, schemars::JsonSchema)]
+    pub struct Site {
+        site: Option<SocketAddr>,
+        port: u16,
+        flag: char,
+        pub(super) deeper: Vec<Deeper>,
+    }
+
+    #[derive(Serialize, schemars::JsonSchema)]
+    pub struct Deeper(SocketAddr);
+
+    #[derive(Serialize, schemars::JsonSchema)]
+    pub struct Flat {
+        flat: SocketAddr,
+    }
+}
+
+#[test]
+fn no_type_can_hide_a_socket_address_in_a_string() {
+    use std::net::SocketAddr as Renamed;
+
+    use self::foreign::{Flat, Host, Site};
+    #[derive(Serialize, JsonSchema)]
+    #[serde(transparent)]
+    struct Bare(Renamed);
+    #[derive(Serialize, JsonSchema)]
+    #[serde(transparent)]
+    struct BareSite(Site);
+    #[derive(Serialize, JsonSchema, Clone)]
+    #[serde(into = "Renamed")]
+    struct Converted(Renamed);
+    impl From<Converted> for Renamed {
+        fn from(it: Converted) -> Renamed {
+            it.0
+        }
+    }
+    #[derive(Serialize, JsonSchema)]
+    struct Labelled<T> {
+        label: T,
+    }
+    #[derive(Serialize, JsonSchema)]
+    struct Match {
+        name: String,
+        bare: Bare,
+        converted: Converted,
+        site: BareSite,
+        hosts: Vec<Host>,
+        first: Labelled<String>,
+        second: Labelled<Host>,
+        tried: std::result::Result<u8, Host>,
+        page: Page<u8, Host>,
+        #[serde(flatten)]
+        rest: Flat,
+    }
+    let handlers = || Handlers::new().message::<Match>().message::<Host>();
+    let expected = [
+        "message: Match | unknown;",
+        "name: string;",
+        "bare: unknown;",
+        "type Converted = unknown;",
+        "flag: string; port: number; site: unknown | null;",
+        "type Deeper = unknown;",
+        "hosts: unknown[];",
+        "label: unknown;",
+        "Err: unknown;",
+        "entries: Array<[number, unknown]>;",
+        "flat: unknown;",
+    ];
+    check(handlers(), &expected);
+    let warned = Schemas::for_clients(&handlers(), false).undescribed;
+    assert!(warned.contains(&(std::any::type_name::<Host>().into(), Lack::Origin)), "{warned:?}");
+}
+
+#[test]
+fn the_strings_of_a_games_own_types_stay_strings() {
+    #[derive(Object, Serialize, Deserialize, Clone)]
+    struct Hidden;
+    #[derive(Serialize, JsonSchema)]
+    #[serde(transparent)]
+    struct Name(String);
+    #[derive(Serialize, JsonSchema)]
+    #[serde(transparent)]
+    struct Nickname(Option<String>);
+    #[derive(Serialize, JsonSchema)]
+    #[schemars(with = "String")]
+    struct Code(u8);
+    #[derive(Serialize, JsonSchema)]
+    struct Crew {
+        name: Name,
+        nickname: Nickname,
+        code: Code,
+        mates: Vec<(String, Crew, Ref<Hidden>)>,
+        orders: std::collections::HashMap<Name, (Order, Box<str>)>,
+        tried: std::result::Result<Ship, String>,
+        page: Page<String, Name>,
+        timer: TimerHandle,
+        #[schemars(with = "String")]
+        host: foreign::Host,
+        #[serde(flatten)]
+        rest: BTreeMap<String, String>,
+    }
+    let handlers = Handlers::new().message::<Crew>().message::<(Name, &'static str)>();
+    let types = types(&handlers, false);
+    assert!(
+        !types.contains("unknown") && !types.contains("type Name") && !types.contains("type Code"),
+        "{types}"
+    );
+    assert_eq!(Schemas::for_clients(&handlers, false).undescribed, [].into());
+}
+
+#[test]
+fn csharp_reads_a_skipped_field_as_null_only_if_it_is_known_to_be() {
+    fn hundred() -> Option<u32> {
+        Some(100)
+    }
+    fn always<T>(_: &T) -> bool {
+        true
+    }
+    #[derive(Serialize, schemars::JsonSchema)]
+    struct Theirs {
+        #[serde(default = "hundred", skip_serializing_if = "always")]
+        fee: Option<u32>,
+    }
+    #[derive(Serialize, JsonSchema)]
+    struct Ours {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        note: Option<String>,
+        #[serde(default, skip_serializing_if = "always")]
+        crates: u8,
+    }
+    let schemas = Schemas::for_clients(&Handlers::new().message::<(Theirs, Ours)>(), false);
+    let text = super::csharp::generate(&schemas, "Game");
+    for part in [
+        "public U::Optional<uint?> Fee;",
+        "public string? Note ",
+        "if (v.Crates is null) { r = new U::Reader(new byte[] { 0 })",
+    ] {
+        assert!(text.contains(part), "`{part}` is not in: {text}");
+    }
+}
+
+#[test]
+fn a_plain_view_is_only_told_to_describe_itself() {
+    let watched = || Handlers::new().watch(anyone, |ship: &Ship| ship.speed > 0.0);
+    let (rust, lack) = Schemas::for_clients(&watched(), false).undescribed.pop_first().unwrap();
+    let advice = super::advice(&rust, lack, "`unknown`");
+    assert_eq!(advice, "the view `bool` is `unknown`: add `.describe::<bool>()` to the `Game`");
+    check(watched().describe::<bool>(), &["objects: { ship: boolean; };"]);
 }

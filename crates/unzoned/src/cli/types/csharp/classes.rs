@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use super::defaults::fill_in;
+use super::defaults::{fill_in, has_known_default};
 use super::forms::{Content, Field, Form, Variant};
 use super::names::{Scope, block, comment, literal};
 use super::types::{Type, Types};
@@ -18,6 +18,8 @@ pub(super) struct Member<'a> {
     pub is_optional: bool,
     /// For an option whose default need not be `None`. It is left out until it is set, and null is then sent.
     pub sends_null: bool,
+    /// A reply may leave it out, and nothing says what that stands for. So it is not null then, but not set.
+    may_be_unset: bool,
     schema: &'a Value,
 }
 
@@ -29,11 +31,12 @@ impl<'a> Member<'a> {
         may_have_default: bool,
     ) -> Member<'a> {
         let of = types.of(schema);
+        let may_be_unset = types.are_received && is_optional && !has_known_default(schema);
         let is_option =
             matches!(of, Type::Option(_)) || list(schema, "anyOf").iter().any(|it| it["type"] == "null");
         let sends_null = may_have_default && is_option;
-        let of = if is_optional { of.optional() } else { of };
-        Member { key, name, of, is_optional, sends_null, schema }
+        let of = if is_optional && !may_be_unset { of.optional() } else { of };
+        Member { key, name, of, is_optional, sends_null, may_be_unset, schema }
     }
 
     pub fn as_parameter(&self) -> String {
@@ -55,6 +58,9 @@ impl<'a> Member<'a> {
 
     fn as_field(&self) -> String {
         let (name, of, default) = (&self.name, self.of.name(), &self.schema["default"]);
+        if self.may_be_unset {
+            return format!("public U::Optional<{of}> {name};\n");
+        }
         if !self.sends_null {
             return declare_field(name, &self.of, default);
         }
@@ -73,11 +79,12 @@ pub(super) fn write_members(members: &[Member], owner: &str, tag: Option<(&str, 
     let mut writes = String::from_iter(
         tag.map(|(key, it)| format!("\n    .String({}).String({})", literal(key), literal(it))),
     );
-    for Member { key, name, of, is_optional, sends_null, .. } in members {
+    for Member { key, name, of, is_optional, sends_null, may_be_unset, .. } in members {
         let (key, value) = (literal(key), format!("{owner}{name}"));
         writes += &match of {
-            _ if *sends_null => {
-                let value = if owner.is_empty() { value } else { format!("{owner}__{name}") };
+            _ if *sends_null || *may_be_unset => {
+                let value =
+                    if owner.is_empty() || *may_be_unset { value } else { format!("{owner}__{name}") };
                 count += &format!(" + ({value}.IsSet ? 1 : 0)");
                 format!("\n    .FieldIfSet({key}, {value}, {})", of.writer())
             }

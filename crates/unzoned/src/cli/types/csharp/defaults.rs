@@ -7,6 +7,11 @@ use super::types::Type;
 
 const NIL: u8 = 0xc0;
 
+/// Whether the prelude's derive has said what the field is when it is left out.
+pub(super) fn has_known_default(schema: &Value) -> bool {
+    schema[DEFAULT_KEYWORD].is_array()
+}
+
 /// A statement that reads the default into `target`, as if it had been sent. `None` if the field has it from the start.
 pub(super) fn fill_in(target: &str, of: &Type, schema: &Value) -> Option<String> {
     let bytes = schema[DEFAULT_KEYWORD].as_array()?;

@@ -44,8 +44,9 @@ pub(super) fn generate(schemas: &Schemas, namespace: &str) -> String {
     let differ = inputs.iter().any(|(name, input)| is_shared(name) && !are_alike(input, &outputs[name]));
     let mut scope = Scope::without(["GameClient", "GameTasks", "GameWatches", "Kind", "Wire"]);
     let mut classes = Classes::default();
-    let [mut received, mut sent] =
-        [outputs, inputs].map(|definitions| Types { definitions, classes: BTreeMap::new(), kinds: &kinds });
+    let [mut received, mut sent] = [(outputs, true), (inputs, false)].map(|(definitions, are_received)| {
+        Types { definitions, are_received, classes: BTreeMap::new(), kinds: &kinds }
+    });
     received.classes.extend(outputs.keys().map(|name| (name.as_str(), scope.upper(name))));
     sent.classes.extend(inputs.keys().map(|name| match (is_shared(name), differ) {
         (true, false) => (name.as_str(), received.classes[name.as_str()].clone()),

@@ -42,6 +42,7 @@ const BYTES: Type = Type::Plain { name: "byte[]", method: "Bytes" };
 /// The types that travel in one direction.
 pub(super) struct Types<'a> {
     pub definitions: &'a Definitions,
+    pub are_received: bool,
     /// The C# names of the definitions that have a [`Form`], and of the kinds.
     pub classes: BTreeMap<&'a str, String>,
     pub kinds: &'a BTreeMap<String, String>,

@@ -1,6 +1,8 @@
 //! What the prelude's `JsonSchema` derive adds to a field's schema. `schemars` describes what serde writes for people,
 //! and these two things about MessagePack cannot be told from that.
 
+mod vouching;
+
 use std::any::type_name;
 use std::marker::PhantomData;
 use std::ops::Deref;
@@ -10,16 +12,23 @@ use schemars::Schema;
 use schemars::transform::Transform;
 use serde::Serialize;
 
+pub use self::vouching::{
+    ORIGIN_KEYWORD, StandsFor, is_plain_string, is_vouched_for, register, stamp, stamp_field,
+    stamp_written_field,
+};
 use crate::panics;
 
 /// Has the MessagePack of a default that a reply may leave out, as a list of bytes. It is null if that cannot be encoded.
+/// Without it, nobody knows what a field that is left out stands for.
 pub const DEFAULT_KEYWORD: &str = "x-default";
 /// Marks a part that holds a socket's address. It says whether the part is an `Option`.
 pub const SOCKET_KEYWORD: &str = "x-socket";
 
+const SOCKETS: &str = "::net::socket_addr::";
+
 /// Whether the name of a Rust type has a socket's address in it, whose schema is that of any string.
 pub fn names_a_socket(rust: &str) -> bool {
-    rust.contains("::net::socket_addr::")
+    rust.contains(SOCKETS)
 }
 
 /// A generic `Owner` has one schema for strings and for sockets. So it is marked where it is used, and not inside.
@@ -115,6 +124,16 @@ pub struct Encoded {
 }
 
 impl Encoded {
+    /// For a field that is `None` if it is left out, or has no default at all.
+    pub fn nil() -> Self {
+        Self { json: None, reply: Some(vec![rmp::Marker::Null.to_u8()]) }
+    }
+
+    /// Leaves the schema's own `default` as `schemars` has made it.
+    pub fn only_as_a_reply(self) -> Self {
+        Self { json: None, ..self }
+    }
+
     /// serde never writes a value that is skipped, so the game's serializer may well panic at this one.
     fn new<T: ?Sized>(value: &T, json: WriteJson<T>, reply: WriteReply<T>) -> Self {
         let encode = || {

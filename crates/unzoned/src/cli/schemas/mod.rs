@@ -1,10 +1,12 @@
 //! A game's tasks, views and messages as JSON Schema, for the commands that go by their types.
 
+mod doubts;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::{Map, Value, json};
 use unzoned_api::Handlers;
-use unzoned_api::annotations::{DEFAULT_KEYWORD, SOCKET_KEYWORD, names_a_socket};
+use unzoned_api::annotations::{DEFAULT_KEYWORD, ORIGIN_KEYWORD, SOCKET_KEYWORD, names_a_socket, stamp};
 use unzoned_api::schemars::generate::SchemaSettings;
 use unzoned_api::schemars::transform::{RecursiveTransform, Transform};
 use unzoned_api::schemars::{Schema, SchemaGenerator};
@@ -22,8 +24,20 @@ pub(super) struct Schemas {
     /// Those of arguments. They differ from the rest: a field with a default need not be sent, but always comes back.
     pub inputs: Definitions,
     pub outputs: Definitions,
-    /// The Rust names of the types that do not describe themselves.
-    pub undescribed: BTreeSet<&'static str>,
+    /// The Rust names of the types that clients get no type for, or not for all of.
+    pub undescribed: BTreeSet<(String, Lack)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Lack {
+    /// It does not implement `JsonSchema`, or has a decoder of its own.
+    Schema,
+    /// It is a view, and nothing says whether it does.
+    Describe,
+    /// It holds a socket's address.
+    Socket,
+    /// Nobody vouches for a string in it.
+    Origin,
 }
 
 pub(super) struct Task {
@@ -41,15 +55,54 @@ pub(super) struct Argument {
 }
 
 impl Schemas {
+    /// Takes each string at its word, as suits arguments that an operator types.
     pub fn of(handlers: &Handlers, for_operators: bool) -> Schemas {
+        Schemas::as_derived(handlers, for_operators).corrected()
+    }
+
+    /// A string that may be a socket's address gets no type.
+    pub fn for_clients(handlers: &Handlers, for_operators: bool) -> Schemas {
+        let mut all = Schemas::as_derived(handlers, for_operators);
+        let doubted = all.directions().map(|(roots, definitions)| doubts::mark(roots, definitions));
+        let unexplained = doubted.into_iter().flatten().filter(|it| !names_a_socket(it));
+        all.undescribed.extend(unexplained.map(|it| (it, Lack::Origin)));
+        all.corrected()
+    }
+
+    /// What is sent, and what is received.
+    fn directions(&mut self) -> [(Vec<&mut Value>, &mut Definitions); 2] {
+        let mut sent = Vec::new();
+        let mut received = Vec::from_iter(self.messages.iter_mut().chain(self.views.values_mut().flatten()));
+        for task in &mut self.tasks {
+            sent.extend(task.arguments.iter_mut().map(|it| &mut it.schema));
+            received.push(&mut task.reply);
+        }
+        [(sent, &mut self.inputs), (received, &mut self.outputs)]
+    }
+
+    fn corrected(mut self) -> Schemas {
+        for (roots, definitions) in self.directions() {
+            // A unit struct travels as an empty list, and a struct around `()`, which has the same schema, as null.
+            definitions.values_mut().filter(|it| it["type"] == "null").for_each(|it| *it = Value::Bool(true));
+            roots.into_iter().for_each(make_as_it_travels);
+            definitions.values_mut().for_each(make_as_it_travels);
+        }
+        self
+    }
+
+    fn as_derived(handlers: &Handlers, for_operators: bool) -> Schemas {
         let mut sent = SchemaSettings::draft2020_12().for_deserialize().into_generator();
         let mut received = SchemaSettings::draft2020_12().for_serialize().into_generator();
         let mut undescribed = BTreeSet::new();
-        let mut schema = |generator: &mut SchemaGenerator, shape: Shape| {
-            // Its schema is that of any string, so it cannot be found and put right.
-            let schema = shape.schema.filter(|_| !names_a_socket(shape.rust));
-            undescribed.extend(schema.is_none().then_some(shape.rust));
-            schema.map_or(Value::Bool(true), |schema| as_it_travels(schema(generator)))
+        let mut schema = |generator: &mut SchemaGenerator, shape: Shape, lack| {
+            let is_socket = names_a_socket(shape.rust);
+            let Some(schema) = shape.schema.filter(|_| !is_socket) else {
+                undescribed.insert((shape.rust.into(), if is_socket { Lack::Socket } else { lack }));
+                return Value::Bool(true);
+            };
+            let mut schema = schema(generator);
+            stamp(&mut schema, shape.rust, "");
+            schema.to_value()
         };
         let mut tasks = Vec::new();
         for (name, signature) in handlers.signatures(for_operators) {
@@ -57,32 +110,28 @@ impl Schemas {
                 name,
                 is_optional: has_default || shape.rust.starts_with("core::option::Option<"),
                 has_own_default,
-                schema: schema(&mut sent, shape),
+                schema: schema(&mut sent, shape, Lack::Schema),
             };
             let arguments = signature.parameters.iter().map(argument).collect();
-            let reply = schema(&mut received, signature.reply);
+            let reply = schema(&mut received, signature.reply, Lack::Schema);
             tasks.push(Task { name, docs: signature.docs.join("\n"), arguments, reply });
         }
-        let messages = handlers.messages().iter().map(|&shape| schema(&mut received, shape)).collect();
+        let messages =
+            handlers.messages().iter().map(|&shape| schema(&mut received, shape, Lack::Schema)).collect();
         let mut views = BTreeMap::<_, Vec<_>>::new();
         for (kind, shape) in handlers.views() {
-            views.entry(kind).or_default().push(schema(&mut received, shape));
+            views.entry(kind).or_default().push(schema(&mut received, shape, Lack::Describe));
         }
-        let definition = |(name, schema): (String, Value)| match Schema::try_from(schema) {
-            // A unit struct travels as an empty list, and a struct around `()`, which has the same schema, as null.
-            Ok(schema) if schema.as_value()["type"] != "null" => (name, as_it_travels(schema)),
-            _ => (name, Value::Bool(true)),
-        };
-        let [inputs, outputs] =
-            [sent, received].map(|mut it| it.take_definitions(false).into_iter().map(definition).collect());
+        let [inputs, outputs] = [sent, received].map(|mut it| it.take_definitions(false));
         Schemas { tasks, views, messages, inputs, outputs, undescribed }
     }
 }
 
 /// `schemars` describes what serde writes for people. In MessagePack, addresses and UUIDs are bytes and not text,
 /// and a part with a socket's address in it gets no type.
-fn as_it_travels(mut schema: Schema) -> Value {
-    let correct = |part: &mut Schema| {
+fn make_as_it_travels(schema: &mut Value) {
+    each_part(schema, |part| {
+        part.remove(ORIGIN_KEYWORD);
         let (types, byte) = (list(part.as_value(), "type"), json!({"type": "integer", "format": "uint8"}));
         let is_optional = types.contains(&"null".into());
         let version = |name: &str| json!({"type": "object", "properties": {name: {"type": "array", "items": byte}}, "required": [name]});
@@ -102,14 +151,22 @@ fn as_it_travels(mut schema: Schema) -> Value {
         // A default is text too. All that can be said is that there is one.
         part.get_mut("default").into_iter().for_each(|it| *it = Value::Null);
         part.ensure_object().extend(right.as_object().cloned().unwrap_or_default());
-    };
-    RecursiveTransform(correct).transform(&mut schema);
-    schema.to_value()
+    });
+}
+
+fn each_part(schema: &mut Value, visit: impl FnMut(&mut Schema)) {
+    if let Ok(schema) = <&mut Schema>::try_from(schema) {
+        RecursiveTransform(visit).transform(schema);
+    }
 }
 
 /// The name and the schema of the definition that this schema points to.
 pub(super) fn referent<'a>(schema: &Value, definitions: &'a Definitions) -> Option<(&'a String, &'a Value)> {
-    definitions.get_key_value(schema["$ref"].as_str()?.rsplit('/').next()?)
+    definitions.get_key_value(referent_name(schema)?)
+}
+
+fn referent_name(schema: &Value) -> Option<&str> {
+    schema["$ref"].as_str()?.rsplit('/').next()
 }
 
 /// The schema of a map's values, and the pattern of its keys if they are not plain strings.
