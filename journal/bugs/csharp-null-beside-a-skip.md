@@ -32,7 +32,7 @@ The derive now also encodes the default as a reply would have it, through the fi
 The author of the fix also saw in the code that a newtype around an address got an empty array for its default, and that is read from the bytes too.
 Maps are sorted, so that a `HashMap` does not change the file each time. `check-release` ignores the bytes. The C# package must be updated with the types, since they use a new constructor of `Reader`.
 
-The derive of `schemars` itself puts no skipped default into the schema, and nothing else can reach the function that gives it. With that derive the field is null, as the manual says of any default that is not known.
+The derive of `schemars` itself puts no skipped default into the schema, and nothing else can reach the function that gives it. With that derive the field was null, and [is now not set](csharp-reads-a-skipped-default-as-null.md).
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # `socket-address-is-typed-as-text`: clients' types called a `SocketAddr` in a struct a string
 
-**Fixed for the prelude's derive.** It was found by the author of the fix of [types-differ-from-the-wire](types-differ-from-the-wire.md), and is what is left of that.
+It was found by the author of the fix of [types-differ-from-the-wire](types-differ-from-the-wire.md), and is what is left of that.
 
 ## How it showed
 
@@ -12,25 +12,29 @@ A game's struct has a `SocketAddr`. The generated TypeScript and C# gave the fie
 
 ## Fix
 
-The prelude's `JsonSchema` derive looks at the Rust name of each field's type, which sees through aliases, and marks the field if a socket's address is in it (`crates/api/src/annotations.rs`).
+The prelude's `JsonSchema` derive looks at the Rust name of each field's type, which sees through aliases, and marks the field if a socket's address is in it (`crates/api/src/annotations/`).
 Such a field is `unknown` in TypeScript and a `Value` in C#, as an argument of that type is. A field with a serializer of its own keeps its type. `check-release` ignores the mark.
 
 A generic struct has one schema for `String` and for `SocketAddr`, so the field that holds it is marked, and not its own. To send the address as text would change the wire for clients that have shipped.
 
+## Without the prelude's derive
+
+In 92b0118b, a struct that derives `schemars::JsonSchema`, as one from another crate does, was still typed with a string. So was a `#[serde(transparent)]` or `into` type that names the address by an alias.
+
+Now a plain string keeps its type only if the prelude's derive vouches for it, and `types` warns of the others. [314](../314-strings-that-somebody-vouches-for.md) has the design, and the options that lost.
+
 ## What is left
 
-A struct that derives `schemars::JsonSchema`, as one from another crate does, is still typed with a string. Its schema is the same as that of a struct with a `String`, and a reply's type need only be `Serialize`, so there is no value to inspect.
-
-So is a `#[serde(transparent)]` or `into` type that names the address by an alias. A mark on all of those would give each a definition of its own, and change generated names.
+`#[schemars(with = "String")]` and `schema_with` are believed, though they can lie.
 
 ## What it cost
 
-The types must be generated again. A list or a map with addresses in it has no type as a whole.
+The types must be generated again. A list or a map with addresses in it has no type as a whole. A true string in a type without the prelude's derive has none either.
 
 ## Tests
 
 `a_socket_address_in_a_struct_is_not_typed_as_a_string` and `a_socket_address_is_found_wherever_it_is_and_a_string_stays_one` fail without the fix. In C#, "a socket's address in a struct is read, and can be sent back" runs on a cluster.
-`known_bug_a_socket_address_is_not_typed_as_a_string_by_the_derive_of_schemars` shows what is left.
+`a_socket_address_is_not_typed_as_a_string_by_the_derive_of_schemars` and `no_type_can_hide_a_socket_address_in_a_string` fail if every string is believed. `the_strings_of_a_games_own_types_stay_strings` guards the other side.
 
 ## Attempts to break it
 
