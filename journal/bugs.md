@@ -33,7 +33,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [awaits-leave-a-loop-that-waits-first](bugs/awaits-leave-a-loop-that-waits-first.md#what-remains) | `known_bug_a_loops_call_is_a_workers_if_the_loop_leaves_that_thread_without_a_poll`, in C# |
 | [workers-await-freezes-the-game](bugs/workers-await-freezes-the-game.md#what-remains) | `known_bug_a_thread_that_has_handed_the_loop_over_is_still_the_games`, `known_bug_a_worker_on_the_pool_is_taken_for_a_loop_that_awaits` and `known_bug_a_workers_await_of_the_end_goes_on_inside_a_poll`, in C# |
 | [left-out-tagged-struct](bugs/left-out-tagged-struct.md#what-is-left) | `known_bug_a_tagged_struct_that_would_be_left_out_gains_a_field_that_takes_no_sample` |
-| [socket-address-is-typed-as-text](bugs/socket-address-is-typed-as-text.md#what-is-left) | `known_bug_a_socket_address_is_not_typed_as_a_string_by_the_derive_of_schemars` |
 | [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#what-is-left) | `known_bug_a_copied_f32_that_is_never_serialized_rounds_no_number`, in the Rust client |
 | [split-takes-every-cell](bugs/split-takes-every-cell.md) | `known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six` |
 | [renewals-fill-a-cell](bugs/renewals-fill-a-cell.md) | `known_bug_tasks_go_before_more_renewals_of_watches_than_a_cell_has_time_for` |
@@ -63,6 +62,9 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [founder-is-a-world-of-one](bugs/founder-is-a-world-of-one.md) | The first node and etcd, from a copy from before the world grew, committed on the old state |
 | [moved-world-takes-an-old-copy](bugs/moved-world-takes-an-old-copy.md) | An old copy of a local world was served in the place of its moved folder |
 | [changed-key-hides-entries](bugs/changed-key-hides-entries.md) | A release reordered a key's variants or fields, and a map's entries vanished with no error |
+| [socket-address-is-typed-as-text](bugs/socket-address-is-typed-as-text.md#without-the-preludes-derive) | Clients' types called a `SocketAddr` in another crate's struct a string |
+| [csharp-reads-a-skipped-default-as-null](bugs/csharp-reads-a-skipped-default-as-null.md) | C# read a skipped `Some(100)` as null |
+| [useless-advice-for-a-plain-view](bugs/useless-advice-for-a-plain-view.md) | `types` said to derive `JsonSchema` for the types in `bool` |
 
 ## Fixed since 298533c1
 
