@@ -1,4 +1,4 @@
-//! Has a release's `shop` and `archive` write the worlds that `tests/cluster/versions/format8.rs` brings forward.
+//! Has a release's `shop`, `archive` and `testbed` write the worlds that `tests/cluster/versions/format8.rs` brings forward.
 //!
 //! Usage: `make_old_worlds FOLDER_OF_PROGRAMS LIBFAKETIME OUT.tar.gz`. The nodes' clocks are set years back, so that the
 //! worlds are in the past of any machine that runs the tests.
@@ -56,9 +56,6 @@ async fn shop(programs: &str, libfaketime: &str, out: &Path) {
     )
     .await;
     assert_eq!(ann.receive().await["type"], "committed");
-    let bob = cluster.client(1, "bob").await;
-    call(&bob, "say", json!({"room": "inn", "text": "ahoy"})).await;
-    call(&bob, "whisper", json!({"to": "ann", "text": "psst"})).await;
     let tasks = [
         ("say", json!({"room": "inn", "text": "hello"})),
         ("report", json!({"key": "ann", "from": 0, "count": 3, "commits": true})),
@@ -76,6 +73,9 @@ async fn shop(programs: &str, libfaketime: &str, out: &Path) {
             }
         }
     }
+    let bob = cluster.client(1, "bob").await;
+    call(&bob, "say", json!({"room": "inn", "text": "ahoy"})).await;
+    call(&bob, "whisper", json!({"to": "ann", "text": "psst"})).await;
     for number in 0..20 {
         let buyer = cluster.client(number % 3, format!("buyer{number:02}")).await;
         let receipt = json!({"receipt": format!("paid{number}")});
@@ -114,25 +114,44 @@ async fn archive(programs: &str, libfaketime: &str, out: &Path) {
     }
     assert_eq!(call(&clients[0], "pop", json!({})).await, 0);
 
-    // Each client raises one player's score by one at a time.
-    let scores = Vec::from_iter(clients.iter().map(|_| AtomicU64::new(0)));
-    let confirmed = || Vec::from_iter(scores.iter().map(|it| it.load(Relaxed)));
-    let play = join_all(clients.iter().zip(&scores).enumerate().map(async |(player, (client, score))| {
+    let raise = |player, score| json!({"player": player, "score": score});
+    kill_under_load(&cluster, &clients, "rescore", raise, out).await;
+}
+
+/// Payments between the cells keep wallets on loan.
+async fn testbed(programs: &str, libfaketime: &str, out: &Path) {
+    let cluster = Cluster::new(&format!("{programs}/testbed"));
+    up(&cluster, libfaketime).succeeds().await;
+    let clients = join_all((0..48).map(|client| cluster.client(client % 3, client))).await;
+    let pay = |payer, count| json!({"to": (payer + count) % 48, "gold": count});
+    kill_under_load(&cluster, &clients, "pay", pay, out).await;
+}
+
+/// Each client sends one task after another. `args` is given the client's number, and the task's, from 1.
+async fn kill_under_load(
+    cluster: &Cluster,
+    clients: &[Client],
+    task: &str,
+    args: fn(u64, u64) -> Value,
+    out: &Path,
+) {
+    let counts = Vec::from_iter(clients.iter().map(|_| AtomicU64::new(0)));
+    let confirmed = || Vec::from_iter(counts.iter().map(|it| it.load(Relaxed)));
+    let play = join_all((0..).zip(clients).zip(&counts).map(async |((number, client), count)| {
         loop {
-            let args = json!({"player": player, "score": score.load(Relaxed) + 1});
-            if client.call::<u64, _>("rescore", &args).await.is_ok() {
-                score.fetch_add(1, Relaxed);
+            if client.call::<u64, _>(task, &args(number, count.load(Relaxed) + 1)).await.is_ok() {
+                count.fetch_add(1, Relaxed);
             }
         }
     }));
     let end = async {
-        until("every score to rise", async || confirmed().iter().all(|&score| score >= 3)).await;
+        until("a few tasks of each client", async || confirmed().iter().all(|&count| count >= 3)).await;
         let before_backup = confirmed();
-        back_up(&cluster, out).await;
-        kill_and_keep(&cluster, out).await;
+        back_up(cluster, out).await;
+        kill_and_keep(cluster, out).await;
         before_backup
     };
-    let before_backup = tokio::select! { _ = play => unreachable!(), scores = end => scores };
+    let before_backup = tokio::select! { _ = play => unreachable!(), counts = end => counts };
     let facts = json!({"before_backup": before_backup, "confirmed": confirmed()});
     fs::write(out.join("facts.json"), facts.to_string()).unwrap();
 }
@@ -145,7 +164,6 @@ async fn main() {
     let out = tempfile::tempdir().unwrap();
     shop(programs, libfaketime, &out.path().join("shop")).await;
     archive(programs, libfaketime, &out.path().join("archive")).await;
-    Program::new(["tar", "-czf", packed, "-C", out.path().to_str().unwrap(), "shop", "archive"])
-        .succeeds()
-        .await;
+    testbed(programs, libfaketime, &out.path().join("testbed")).await;
+    Program::new(["tar", "-czf", packed, "-C", out.path().to_str().unwrap(), "."]).succeeds().await;
 }

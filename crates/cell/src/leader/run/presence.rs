@@ -42,6 +42,8 @@ const NOTICE_INTERVAL: Duration = Duration::from_millis(100);
 const TIME_TO_CONFIRM: Duration = Duration::from_secs(10);
 /// A session whose login is put off is given up after this, so that its client opens another, perhaps under another build.
 const TIME_TO_LOG_IN: Duration = Duration::from_secs(2);
+/// A leader whose node is stopping leaves a quiet session for its successor, who looks again after this.
+const STAY_WHILE_STOPPING: Duration = Duration::from_secs(1);
 
 /// A connection wants the session, by a resume of this number. Returns the answer if it may not have it.
 pub(crate) fn arrive(
@@ -214,6 +216,12 @@ fn step_if_due(serving: &mut Serving, key: &Key, session: &mut Session, now_ms: 
             return Ok(());
         }
         Presence::Ended { .. } => return leave(serving, key, session, Leaving::Ended),
+        // If this leader keeps its place, all nodes may be stopping, and the player has none to resume at.
+        _ if serving.cx.is_stopping => {
+            set_alarm(serving, key, session, now_ms + STAY_WHILE_STOPPING.as_millis() as u64);
+            serving.write(key.clone(), session);
+            return Ok(());
+        }
         _ => {}
     }
     if session.used_ms + allowance_ms(serving.cx, serving.runner.patience, &session.presence) <= now_ms {

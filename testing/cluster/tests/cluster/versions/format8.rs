@@ -1,13 +1,15 @@
-//! Worlds that the `shop` and the `archive` of 92b0118b wrote come forward whole, by their folders and by their backups.
+//! Worlds that three games of 92b0118b wrote come forward whole, by their folders and by their backups.
 //!
 //! `examples/make_old_worlds.rs` made the fixture. Each world has the folders of three nodes, which were killed, a `backup`
 //! from just before that, and `facts.json`, with what its clients had been told.
 //!
 //! - In the shop, twenty buyers had each been given 10 gems, and the last five had a second call pending.
 //! - In the archive, 600 players had scores, and 24 clients were raising theirs. All but the first of 600 numbers were queued.
+//! - In the testbed, 48 clients were paying each other. A client's nth payment was of n gold, to the nth client after it.
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::ops::RangeInclusive;
 
 use axum::response::IntoResponse;
 use futures_util::future::join_all;
@@ -17,8 +19,8 @@ use unzoned_e2e::payments::Payments;
 use unzoned_e2e::{Cluster, until};
 
 use super::old_worlds::{FLAGS, assert_accounts_are_whole, take_folders, unpack, unread};
-use crate::observing::metrics;
-use crate::{ARCHIVE, call};
+use crate::observing::{metrics, sample};
+use crate::{ARCHIVE, TESTBED, call};
 
 const PACKED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-8.tar.gz");
 
@@ -82,8 +84,18 @@ async fn assert_shop_is_whole(way: Way) {
     }
 }
 
-/// Each raised score is at least as in the facts' `floor`, and at most one beyond the last that was confirmed.
-async fn assert_archive_is_whole(cluster: &Cluster, facts: &Value, floor: &str) {
+/// How many of a client's tasks the world may have.
+fn allowed(facts: &Value, way: Way, client: u64) -> RangeInclusive<u64> {
+    let fact = |name: &str| facts[name][client as usize].as_u64();
+    let least = match way {
+        Way::Folders => fact("confirmed"),
+        Way::Backup => fact("before_backup"),
+    };
+    least.unwrap_or(0)..=fact("confirmed").map_or(0, |it| it + 1)
+}
+
+async fn assert_archive_is_whole(way: Way) {
+    let (cluster, facts) = bring_forward(ARCHIVE, "archive", way, None).await;
     let client = cluster.client(0, "reader").await;
     let read = async || {
         let scores = call::<Page<u64, u64>>(&client, "list_scores", json!({})).await.entries;
@@ -96,8 +108,7 @@ async fn assert_archive_is_whole(cluster: &Cluster, facts: &Value, floor: &str) 
     let scores = read().await;
     assert_eq!(Vec::from_iter(scores.keys().copied()), Vec::from_iter(0..600));
     for (&player, &score) in &scores {
-        let fact = |name: &str| facts[name][player as usize].as_u64();
-        let allowed = fact(floor).unwrap_or(0)..=fact("confirmed").map_or(0, |it| it + 1);
+        let allowed = allowed(&facts, way, player);
         assert!(allowed.contains(&score), "player {player} has {score}, and not one of {allowed:?}");
     }
 
@@ -112,6 +123,21 @@ async fn assert_archive_is_whole(cluster: &Cluster, facts: &Value, floor: &str) 
     }
 }
 
+async fn assert_payments_are_whole(cluster: &Cluster, facts: &Value, way: Way) {
+    let mut expected = [0; 48];
+    for payer in 0..48 {
+        let client = cluster.client(0, payer).await;
+        let count = call::<u64>(&client, "pay", json!({"to": payer, "gold": 0})).await - 1;
+        assert!(allowed(facts, way, payer).contains(&count), "client {payer} has made {count} payments");
+        for gold in 1..=count {
+            expected[payer as usize] -= gold as i64;
+            expected[(payer + gold) as usize % 48] += gold as i64;
+        }
+    }
+    let reader = cluster.client(1, "reader").await;
+    assert_eq!(join_all((0..48).map(|of| call::<i64>(&reader, "gold", json!({"of": of})))).await, expected);
+}
+
 #[tokio::test]
 async fn folders_of_format_8_keep_their_sessions_ids_timers_messages_events_and_pending_calls() {
     assert_shop_is_whole(Way::Folders).await;
@@ -123,20 +149,28 @@ async fn a_backup_of_format_8_keeps_its_sessions_ids_timers_messages_events_and_
 }
 
 #[tokio::test]
-async fn folders_of_format_8_that_were_killed_with_loans_in_flight_keep_their_collections() {
-    let (cluster, facts) = bring_forward(ARCHIVE, "archive", Way::Folders, None).await;
-    until("a loan of the old release to be returned", async || {
-        let pages = join_all((0..3).map(|node| metrics(&cluster, node))).await;
-        let mut counts =
-            pages.iter().flat_map(|page| page.lines()).filter(|it| it.contains("loans_without_value"));
-        counts.any(|line| !line.starts_with('#') && !line.ends_with(" 0"))
-    })
-    .await;
-    assert_archive_is_whole(&cluster, &facts, "confirmed").await;
+async fn folders_of_format_8_keep_their_collections() {
+    assert_archive_is_whole(Way::Folders).await;
 }
 
 #[tokio::test]
-async fn a_backup_of_format_8_that_was_taken_under_load_keeps_its_collections() {
-    let (cluster, facts) = bring_forward(ARCHIVE, "archive", Way::Backup, None).await;
-    assert_archive_is_whole(&cluster, &facts, "before_backup").await;
+async fn a_backup_of_format_8_keeps_its_collections() {
+    assert_archive_is_whole(Way::Backup).await;
+}
+
+#[tokio::test]
+async fn folders_of_format_8_that_were_killed_with_loans_in_flight_keep_every_payment() {
+    let (cluster, facts) = bring_forward(TESTBED, "testbed", Way::Folders, None).await;
+    until("a loan of the old release to be returned", async || {
+        let pages = join_all((0..3).map(|node| metrics(&cluster, node))).await;
+        pages.iter().any(|page| sample(page, "loans_without_value_total") > Some(0.0))
+    })
+    .await;
+    assert_payments_are_whole(&cluster, &facts, Way::Folders).await;
+}
+
+#[tokio::test]
+async fn a_backup_of_format_8_that_was_taken_with_loans_in_flight_has_no_half_of_a_payment() {
+    let (cluster, facts) = bring_forward(TESTBED, "testbed", Way::Backup, None).await;
+    assert_payments_are_whole(&cluster, &facts, Way::Backup).await;
 }

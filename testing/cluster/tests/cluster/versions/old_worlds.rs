@@ -65,7 +65,7 @@ pub async fn assert_accounts_are_whole(cluster: &Cluster, session: &Value) {
     ann.send(json!({"type": "listen", "cursors": {}}).to_string()).await;
     let mut heard = Vec::new();
     while heard.len() < 4 {
-        let message = ann.receive().await;
+        let message = within("her four messages", ann.receive()).await;
         assert!(!message.is_null(), "she heard only {heard:?}");
         heard.extend(message["body"].as_str().map(String::from));
     }
