@@ -79,6 +79,7 @@ pub fn handlers() -> Handlers {
         .task(chase)
         .task(bid)
         .task(mint)
+        .task(discover)
         .task(audit);
     let objects = lists.task(transfer).task(count_gold).task(toggle).task(peek).task(shelve).task(visit);
     let objects = objects.task(talk::speak).task(pieces::read_ends).task(pieces::read_piece);
@@ -255,6 +256,14 @@ pub fn chase(tx: &mut Tx, mark: Mark, start: u64, links: u64, hops: u8) -> Resul
     }
     witness.append(&named("link", at), |_| ())?;
     witness.append(&named("link", start), |_| ())?;
+    Ok(witness.notes)
+}
+
+/// Its arguments are no references, so nothing can be fetched ahead.
+#[task]
+pub fn discover(tx: &mut Tx, mark: Mark, names: Vec<String>) -> Result<Reply> {
+    let mut witness = Witness::new(tx, mark);
+    names.iter().try_for_each(|name| witness.append(&Ref::named(name), |_| ()))?;
     Ok(witness.notes)
 }
 

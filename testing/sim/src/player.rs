@@ -15,6 +15,7 @@ use crate::dice::Dice;
 use crate::env::{Env, Happening, MS, Micros, SECOND};
 use crate::lines::{Down, LineId, Lines, Up};
 use crate::record::Record;
+use crate::scripts::Script;
 use crate::workload::{Order, account_of};
 use crate::{Setup, game, moving};
 
@@ -68,8 +69,9 @@ pub struct Player {
     /// The only node that it connects to, if it is that stubborn.
     pub node: Option<NodeId>,
     pub habits: Option<Habits>,
+    pub script: Option<Script>,
     pub client: Session,
-    session: usize,
+    pub session: usize,
     pub line: Option<LineId>,
     /// To the node that it is moving to.
     spare: Option<LineId>,
@@ -105,6 +107,7 @@ impl Player {
             account,
             node,
             habits: None,
+            script: None,
             client,
             session,
             line: None,
@@ -413,7 +416,9 @@ impl Player {
 
     fn choose(&mut self, reach: &mut Reach<'_>) -> Order {
         let (workload, dice, mark) = (&reach.setup.workload, &mut reach.env.dice, reach.record.next_mark());
-        if let Some(society) = &reach.setup.society {
+        if let Some(script) = &self.script {
+            return script(dice).order(mark);
+        } else if let Some(society) = &reach.setup.society {
             return society.order(dice, mark, self.number);
         }
         let mut order = workload.order(dice, mark, self.number, &reach.record.armed);

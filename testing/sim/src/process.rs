@@ -533,7 +533,7 @@ impl Process {
         config.thread_work = std::time::Duration::ZERO;
         match Replica::new(around.now(), node, cell, run, config, layout, logic.clone(), disk) {
             Ok(mut replica) => {
-                if !run.is_multiple_of(5) {
+                if around.setup.has_workers && !run.is_multiple_of(5) {
                     replica.set_workers(Box::new(Interleaved::new(logic, run, around.setup.costs.is_some())));
                 }
                 replica.set_warm(warm);

@@ -173,6 +173,10 @@ impl Record {
         self.task(session, *seq).heard.push(Heard { at: env.now, node: node.0, answer });
     }
 
+    pub fn tasks_of(&self, session: usize) -> impl Iterator<Item = &Task> {
+        self.sessions[session].iter().map(|&place| &self.history.tasks[place])
+    }
+
     /// Tasks are submitted in the order of their marks.
     pub fn by_mark(&self, mark: Mark) -> &Task {
         let tasks = &self.history.tasks;

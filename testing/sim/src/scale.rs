@@ -9,8 +9,7 @@ use std::time::Duration;
 use unzoned_api::Key;
 use unzoned_cell::NodeId;
 
-use crate::env::{Happening, MS, Micros, SECOND};
-use crate::player::Habits;
+use crate::env::{MS, Micros, SECOND};
 use crate::society::Society;
 use crate::traffic::{Traffic, json_bytes};
 use crate::{Coverage, Fault, Setup, World};
@@ -258,14 +257,8 @@ impl Survey {
 }
 
 pub(crate) fn start_players(world: &mut World, tasks_per_s: u64) {
-    let pause = SECOND / tasks_per_s;
-    for (number, player) in world.players.iter_mut().enumerate() {
-        let (mischief, trusts_busy, trusts_resume, watches) = Default::default();
-        player.habits =
-            Some(Habits { pause, burst: 1, window: 16, mischief, trusts_busy, trusts_resume, watches });
-        let delay = world.cluster.env.dice.within(0..=pause);
-        world.cluster.env.after(delay, Happening::Play(number));
-    }
+    let players = Vec::from_iter(0..world.players.len());
+    world.offer(&players, tasks_per_s * players.len() as u64);
 }
 
 fn stop_players(world: &mut World) {

@@ -86,6 +86,8 @@ pub struct Setup {
     /// In the storm, one node fails soon after every start.
     pub has_a_crash_loop: bool,
     pub strains: Strains,
+    /// Whether most leaders have threads for their batches. Otherwise none has.
+    pub has_workers: bool,
     /// Without these, work takes no time.
     pub costs: Option<Costs>,
     /// Without this, a packet's size makes no difference.
@@ -128,6 +130,7 @@ impl Setup {
             needs_a_stand_in: false,
             has_a_crash_loop: false,
             strains: Strains::default(),
+            has_workers: true,
             costs: None,
             link_bytes_per_s: None,
         }
@@ -317,6 +320,7 @@ impl Setup {
             needs_a_stand_in: false,
             has_a_crash_loop: false,
             strains: Strains::default(),
+            has_workers: true,
             costs: None,
             link_bytes_per_s: None,
         }

@@ -161,16 +161,23 @@ pub fn objects_that_are_on_their_way_to_the_store_go_with_their_slots() {
 
 #[test]
 pub fn a_backup_that_is_cut_in_the_middle_of_an_entry_has_all_of_a_hot_objects_writes() {
-    play(3, 3, |stage| {
-        let (players, hot) = ([(); 10].map(|()| stage.player_in(A)), stage.list_in(A, "hot"));
-        let own = Vec::from_iter(players.iter().map(|player| stage.list_in(A, &format!("own{player}"))));
-        players.iter().zip(&own).for_each(|(&player, own)| stage.commit(player, &[], &[&hot, own]));
-        // So many come that the open entry nearly always holds some writes back.
-        stage.begin_backup(u64::MAX);
-        for (&player, own) in players.iter().zip(&own).cycle().take(1000) {
-            stage.send(player, &[], &[&hot, own], None);
-            stage.run_for(MS / 10);
-        }
-        stage.finish_backup();
-    });
+    // A batch of several lanes begins by logging the writes that are held.
+    for has_workers in [false, true] {
+        play_on(
+            |seed| Setup { has_workers, ..Setup::quiet(seed, 3, 3) },
+            |stage| {
+                let (players, hot) = ([(); 10].map(|()| stage.player_in(A)), stage.list_in(A, "hot"));
+                let own =
+                    Vec::from_iter(players.iter().map(|player| stage.list_in(A, &format!("own{player}"))));
+                players.iter().zip(&own).for_each(|(&player, own)| stage.commit(player, &[], &[&hot, own]));
+                // So many come that the open entry nearly always holds some writes back.
+                stage.begin_backup(u64::MAX);
+                for (&player, own) in players.iter().zip(&own).cycle().take(1000) {
+                    stage.send(player, &[], &[&hot, own], None);
+                    stage.run_for(MS / 10);
+                }
+                stage.finish_backup();
+            },
+        );
+    }
 }
