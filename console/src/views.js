@@ -62,7 +62,7 @@ const nodes = new Table(section("nodes"), {
   columns: [
     { title: "node", value: (it) => it.name },
     bar("tasks/s", (it) => it.tasks_per_s),
-    number("p99", (it) => it.p99_ms, ms),
+    number("p99 within", (it) => it.p99_ms, ms),
     number("sessions", (it) => it.sessions),
     number(
       "leads",
@@ -164,9 +164,9 @@ const tasks = new Table(section("tasks"), {
   ],
 });
 
+/** Gives the kind and the word of the cluster's health. */
 export function show(overview) {
   const { history, recent } = overview;
-  showSummary(overview);
   showStuck(recent.stuck, overview.at_ms);
   charts.forEach((chart) => chart.show(history));
   nodeTiles.show(overview.nodes.map((node) => tile(node, node.name, node.name, nodeKind(node))));
@@ -183,6 +183,7 @@ export function show(overview) {
   mostRetried.show(recent.most_retried);
   const named = Object.entries(recent.tasks).map(([name, counts]) => ({ name, ...counts }));
   tasks.show(named.sort((a, b) => runs(b) - runs(a)));
+  return showSummary(overview);
 }
 
 function tile(row, name, label, kind) {
@@ -219,16 +220,13 @@ function showSummary({ history, nodes, cells, migrations, recent, cluster, serve
   patch(section("troubles"), [...lines.slice(0, MAX_TROUBLES), ...more]);
   section("troubles").hidden = lines.length === 0;
 
-  const [kind, word] = isHurt
-    ? ["bad", "in trouble"]
-    : lines.length
-      ? ["warn", "degraded"]
-      : recent.stuck.length
-        ? ["warn", "tasks stuck"]
-        : ["good", "healthy"];
-  Object.assign(section("health"), { className: `badge ${kind}`, textContent: word });
   const builds = [...new Set(nodes.map((node) => node.build).filter(Boolean))].sort();
   section("source").textContent = `cluster ${cluster} · build ${some(builds)} · seen from ${served_by}`;
+
+  if (isHurt) return ["bad", "in trouble"];
+  // The figures may have come from a node that is gone, or whose clock is off.
+  if (lines.length > 0 || p99 > TICK_MS || last?.per_s.busy > 0) return ["warn", "degraded"];
+  return recent.stuck.length > 0 ? ["warn", "tasks stuck"] : ["good", "healthy"];
 }
 
 /** One line for each thing that is wrong, with all that suffer from it. What is out of action comes first. */

@@ -10,16 +10,20 @@ const binaries = process.env.UNZONED_BINARIES;
 assert(binaries, "run this through `make test-web`");
 
 export class Cluster {
-  async start() {
+  /** `flags` are for `cluster up`. */
+  async up(...flags) {
     this.world = await mkdtemp(join(binaries, "console-"));
-    await this.run("tidefall", "cluster", "up", "--dir", this.world, "--secure");
+    await this.run("tidefall", "cluster", "up", "--dir", this.world, "--secure", ...flags);
     this.token = (await readFile(join(this.world, "secrets/admin.token"), "utf8")).trim();
     this.nodes = JSON.parse(await readFile(join(this.world, "cluster.json"), "utf8")).nodes;
+  }
 
+  async start(...flags) {
+    await this.up(...flags);
     const players = ["--cluster", this.world, "--players", "100"];
     await this.run("tidefall-load", "seed", ...players);
-    const flags = ["run", ...players, "--scenario", "peak", "--warm-up", "0", "--seconds", "300"];
-    this.load = spawn(join(binaries, "tidefall-load"), flags, { stdio: "ignore" });
+    const run = ["run", ...players, "--scenario", "peak", "--warm-up", "0", "--seconds", "300"];
+    this.load = spawn(join(binaries, "tidefall-load"), run, { stdio: "ignore" });
   }
 
   async stop() {

@@ -25,8 +25,10 @@ sound:
   task_latency_seconds_count: 0+10000x200
   task_latency_seconds_bucket{le="0.05"}: 0+9950x200
   sync_latency_seconds_bucket{le="0.01"}: 0+995x200
+  sync_latency_seconds_bucket{le="0.025"}: 0+995x200
   sync_latency_seconds_bucket{le="0.1"}: 0+1000x200
   sync_latency_seconds_bucket{le="+Inf"}: 0+1000x200
+  sync_latency_seconds_count: 0+1000x200
   disk_size_bytes: 100000x200
   disk_free_bytes: 90000-100x200
   cpu_seconds_total: 0+240x200
@@ -95,7 +97,12 @@ stories:
     fires: [UnzonedCertificateExpiring]
   - {name: a disk will be full tomorrow, a: {disk_free_bytes: 60000-100x200}, fires: [UnzonedDiskFilling]}
   - {name: a disk is all but full, a: {disk_free_bytes: 4000x200}, fires: [UnzonedDiskFilling, UnzonedDiskFull]}
-  - {name: a disk is slow, a: {'sync_latency_seconds_bucket{le="0.01"}': 0+900x200}, fires: [UnzonedDiskSlow]}
+  - name: a disk is slow
+    a: {'sync_latency_seconds_bucket{le="0.01"}': 0+900x200, 'sync_latency_seconds_bucket{le="0.025"}': 0+900x200}
+    fires: [UnzonedDiskSlow]
+  - name: a disk syncs just within the limit
+    a: {'sync_latency_seconds_bucket{le="0.01"}': 0x200, 'sync_latency_seconds_bucket{le="0.025"}': 0+1000x200}
+    fires: []
   - {name: a node is busy, a: {cpu_seconds_total: 0+400x200}, fires: [UnzonedCpuHigh]}
   - {name: a node swells, a: {rss_bytes: 14e9x200}, fires: [UnzonedMemoryHigh]}
   - {name: a node is crowded, a: {connections: 70x200}, fires: [UnzonedConnectionsHigh]}

@@ -169,7 +169,10 @@ groups:
           summary: "{{ $labels.instance }} is running out of disk."
 
       - alert: UnzonedDiskSlow
-        expr: histogram_quantile(0.99, rate(unzoned_sync_latency_seconds_bucket[5m])) > 0.025
+        # By counting, since a quantile is guessed within its bucket.
+        expr: |
+          rate(unzoned_sync_latency_seconds_bucket{le="0.025"}[5m])
+          < ignoring (le) 0.99 * rate(unzoned_sync_latency_seconds_count[5m])
         for: 10m
         labels: {severity: warning}
         annotations:

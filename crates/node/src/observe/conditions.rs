@@ -3,12 +3,14 @@
 use serde::{Deserialize, Serialize};
 use unzoned_cell::Latencies;
 
+use super::strain;
 use crate::admin::Admin;
+use crate::clock;
 
 /// The unit of `/proc/stat`, on every architecture that Linux still has but Alpha.
 const TICK_MS: u64 = 10;
 
-/// Totals, so that a reader can take the difference over any stretch of time.
+/// The figures are totals, so that a reader can take the difference over any stretch of time.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Conditions {
@@ -20,6 +22,8 @@ pub struct Conditions {
     pub machine_ms: u64,
     /// The part of it in which a core had work, and the hypervisor ran another machine.
     pub stolen_ms: u64,
+    /// In what ways the node has been slow or has refused players in the last seconds.
+    pub strains: Vec<String>,
 }
 
 impl Conditions {
@@ -27,7 +31,8 @@ impl Conditions {
     pub(crate) fn of(admin: &Admin) -> Conditions {
         let round_trips = *admin.board.round_trips.lock();
         let syncs = admin.joined.get().map(|(_, store)| store.stats().sync_latencies).unwrap_or_default();
-        Conditions { round_trips, syncs, ..Conditions::since_boot() }.since(&admin.observer.at_start)
+        let strains = strain::of(admin.observer.history.lock().steps.iter(), clock::now().wall_ms() / 1000);
+        Conditions { round_trips, syncs, strains, ..Conditions::since_boot() }.since(&admin.observer.at_start)
     }
 
     /// Only the machine's part.
@@ -49,6 +54,7 @@ impl Conditions {
             syncs: self.syncs.since(&earlier.syncs),
             machine_ms: self.machine_ms.saturating_sub(earlier.machine_ms),
             stolen_ms: self.stolen_ms.saturating_sub(earlier.stolen_ms),
+            strains: self.strains.clone(),
         }
     }
 

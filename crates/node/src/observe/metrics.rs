@@ -149,13 +149,54 @@ fn latencies(registry: &mut Registry, totals: &Step, round_trips: Latencies) {
     }
 }
 
+/// Each is a series at every node, so there are fewer than the console has. The alerts' limits are among them.
+const BOUNDS_US: [u64; 36] = [
+    100,
+    200,
+    500,
+    1_000,
+    2_000,
+    3_000,
+    5_000,
+    7_500,
+    10_000,
+    15_000,
+    20_000,
+    25_000,
+    30_000,
+    40_000,
+    50_000,
+    75_000,
+    100_000,
+    150_000,
+    200_000,
+    250_000,
+    300_000,
+    500_000,
+    750_000,
+    1_000_000,
+    1_500_000,
+    2_000_000,
+    3_000_000,
+    5_000_000,
+    7_500_000,
+    10_000_000,
+    15_000_000,
+    30_000_000,
+    60_000_000,
+    120_000_000,
+    300_000_000,
+    1_000_000_000,
+];
+
 #[derive(Debug)]
 struct Histogram(Latencies);
 
 impl EncodeMetric for Histogram {
     fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
-        let bounds = Latencies::BOUNDS_US.map(|us| us as f64 / 1e6).into_iter().chain([f64::INFINITY]);
-        let buckets = Vec::from_iter(bounds.zip(self.0.counts));
+        debug_assert!(BOUNDS_US.into_iter().all(Latencies::is_bound));
+        let bounds = BOUNDS_US.map(|us| us as f64 / 1e6).into_iter().chain([f64::INFINITY]);
+        let buckets = Vec::from_iter(bounds.zip(self.0.regrouped(&BOUNDS_US)));
         encoder.encode_histogram::<NoLabelSet>(self.0.sum_us as f64 / 1e6, self.0.count(), &buckets, None)
     }
 

@@ -19,6 +19,7 @@ mod inspection;
 mod metrics;
 mod migrations;
 mod overview;
+mod strain;
 #[cfg(test)]
 mod tests;
 mod values;
@@ -35,7 +36,7 @@ use self::gatherer::Gatherer;
 use self::history::History;
 pub use self::inspection::{Inspection, Stored, Whereabouts};
 pub use self::migrations::Migration;
-pub use self::overview::{CellRow, NodeRow, Overview, Point, shortfall};
+pub use self::overview::{CellRow, NodeRow, Overview, Point, lateness, shortfall};
 pub use self::values::json_line;
 use crate::admin::Admin;
 use crate::{NodeConfig, clock, process};

@@ -43,7 +43,7 @@ pub struct Point {
     pub nodes: u32,
     /// Without those that are 0.
     pub per_s: BTreeMap<SmolStr, f64>,
-    /// Each is the median and the 99th percentile, if there were any.
+    /// Each is the median and the 99th percentile, if there were any, rounded up by at most an eighth.
     pub task_ms: Option<[f64; 2]>,
     pub commit_ms: Option<[f64; 2]>,
     pub sync_ms: Option<[f64; 2]>,
@@ -61,7 +61,7 @@ pub struct NodeRow {
     pub replicas: usize,
     pub tasks_per_s: u64,
     pub sessions: usize,
-    /// Of the tasks that came through its gateways.
+    /// Of the tasks that came through its gateways, rounded up.
     pub p99_ms: Option<f64>,
     pub cores_used: f64,
     pub cores: usize,
@@ -193,7 +193,7 @@ fn newest<'a>(accounts: &[Account<'a>]) -> Option<&'a Status> {
 }
 
 fn point(at_s: u64, step: &Step) -> Point {
-    let quantiles = |of: &Latencies| Some([of.quantile_ms(0.5)?, of.quantile_ms(0.99)?].map(round));
+    let quantiles = |of: &Latencies| Some([of.within_ms(0.5)?, of.within_ms(0.99)?]);
     Point {
         at_s,
         nodes: step.nodes,
@@ -252,18 +252,23 @@ fn node_row(member: &Member, word: Result<&Digest, &str>, is_led: impl Fn(CellId
         replicas: status.replicas.len(),
         tasks_per_s: led().fold(0, |sum, replica| sum.saturating_add(replica.tasks_per_s)),
         sessions: status.sessions,
-        p99_ms: steps.last().and_then(|step| step.task.quantile_ms(0.99)).map(round),
+        p99_ms: steps.last().and_then(|step| step.task.within_ms(0.99)),
         cores_used: round(steps.last().map_or(0.0, |step| step.count(CPU_US) as f64 / (STEP_S as f64 * 1e6))),
         cores: vitals.cores,
         rss_bytes: status.rss_bytes,
         disk_free_bytes: vitals.disk_bytes.map(|(free, _)| free),
-        troubles: troubles.into_iter().flatten().collect(),
+        troubles: troubles.into_iter().flatten().chain(status.conditions.strains.iter().cloned()).collect(),
     }
 }
 
 /// The trouble of a cell with these voters, if they are too few.
 pub fn shortfall(voters: &[NodeId], wanted: usize) -> Option<String> {
     (1..wanted).contains(&voters.len()).then(|| format!("only {} of {wanted} replicas", voters.len()))
+}
+
+/// The trouble of a cell whose most overdue timer has been due for this long, if that is a second or more.
+pub fn lateness(timers_late_ms: u64) -> Option<String> {
+    (timers_late_ms >= 1000).then(|| format!("timers are {} s late", timers_late_ms / 1000))
 }
 
 fn cell_row(cell: CellId, stage: Stage, accounts: &[Account], names: &Names, map: &ClusterMap) -> CellRow {
@@ -275,6 +280,7 @@ fn cell_row(cell: CellId, stage: Stage, accounts: &[Account], names: &Names, map
     troubles.extend(shortfall(voters, map.wanted_replicas()));
     let unheard = voters.iter().filter(|&&node| !names.is_heard(node));
     troubles.extend(unheard.map(|&node| format!("no word from {}", names.of(node))));
+    troubles.extend(best.and_then(|best| lateness(best.timers_late_ms)));
     let is_led = best.is_some_and(|best| best.role == Role::Leader);
     troubles.extend(
         accounts.iter().filter_map(|(node, it)| Some(format!("{node}: {}", it.trouble_given(is_led)?))),

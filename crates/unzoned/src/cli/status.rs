@@ -178,8 +178,7 @@ fn cells(nodes: &[Node]) -> Vec<Cell> {
         troubles.extend(unzoned_node::shortfall(&best.voters, wanted));
         let unseen = best.voters.iter().filter(|&&id| statuses().all(|node| node.id != id));
         troubles.extend(unseen.map(|&id| format!("no word from {}", label(id))));
-        let late_s = best.timers_late_ms / 1000;
-        troubles.extend((late_s > 0).then(|| format!("timers are {late_s} s late")));
+        troubles.extend(unzoned_node::lateness(best.timers_late_ms));
         let is_led = best.role == Role::Leader;
         for (node, replica) in &replicas {
             let recovering = (!replica.is_counted).then_some("catching up");
@@ -237,12 +236,11 @@ fn tables(nodes: &[Node], cells: &[Cell]) -> String {
              nodes are up that are no spares."
         );
     }
-    let mut slowed: BTreeMap<&str, Vec<&str>> = BTreeMap::new();
-    for node in nodes.iter().filter_map(Node::status) {
-        node.simulated.iter().for_each(|delays| slowed.entry(delays).or_default().push(&node.name));
+    for (strain, names) in by_remark(nodes, |node| &node.conditions.strains) {
+        text += &format!("\n\nSTRAINED at {names}: {strain}.");
     }
-    for (delays, names) in slowed {
-        text += &format!("\n\nSIMULATED DELAYS at {}: {delays}.", names.join(" "));
+    for (delays, names) in by_remark(nodes, |node| node.simulated.as_slice()) {
+        text += &format!("\n\nSIMULATED DELAYS at {names}: {delays}.");
     }
     let builds = BTreeSet::from_iter(nodes.iter().filter_map(Node::status).map(|status| &status.build.id));
     if builds.len() > 1 {
@@ -256,6 +254,15 @@ fn tables(nodes: &[Node], cells: &[Cell]) -> String {
         nodes.len(),
         cells.len()
     )
+}
+
+/// Each thing that nodes say, with the names of those that do.
+fn by_remark(nodes: &[Node], remarks: fn(&NodeStatus) -> &[String]) -> impl Iterator<Item = (&str, String)> {
+    let mut names: BTreeMap<&str, Vec<&str>> = BTreeMap::new();
+    for node in nodes.iter().filter_map(Node::status) {
+        remarks(node).iter().for_each(|remark| names.entry(remark).or_default().push(&node.name));
+    }
+    names.into_iter().map(|(remark, names)| (remark, names.join(" ")))
 }
 
 /// It is shown for a while, since only some tasks may meet such data.

@@ -132,7 +132,7 @@ impl Top {
         self.section("Rate and latency", header, &Vec::from_iter(all.history.iter().rev()), |point| {
             let Point { at_s, per_s, task_ms, commit_ms, sync_ms, .. } = point;
             let rate = |name: &str| format!("{:.0}", per_s.get(name).unwrap_or(&0.0));
-            let quantile = |both: &Option<[f64; 2]>, which: usize| ms(both.map(|both| both[which]));
+            let quantile = |both: &Option<[f64; 2]>, which: usize| at_most(both.map(|both| both[which]));
             [
                 ago(all, at_s * 1000),
                 rate("committed"),
@@ -155,7 +155,7 @@ impl Top {
             [
                 node.name.clone(),
                 node.tasks_per_s.to_string(),
-                ms(node.p99_ms),
+                at_most(node.p99_ms),
                 node.sessions.to_string(),
                 format!("{} of {}", node.leads, node.replicas),
                 format!("{:.1} of {}", node.cores_used, node.cores),
@@ -263,6 +263,11 @@ impl Top {
 
 fn ms(ms: Option<f64>) -> String {
     ms.map_or("-".into(), |ms| format!("{ms:.1} ms"))
+}
+
+/// A percentile is the top of a bucket.
+fn at_most(ms: Option<f64>) -> String {
+    ms.map_or("-".into(), |ms| format!("≤{ms} ms"))
 }
 
 fn ago(all: &Overview, at_ms: u64) -> String {

@@ -144,7 +144,7 @@ impl Display for Surroundings {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         for (name, times) in [("round trip", &self.round_trip), ("sync", &self.sync)] {
             let Some(times) = times else { continue };
-            line(f, name, format_args!("mean {:.2} ms, p99 about {} ms", times.mean_ms, ms(times.p99_ms)))?;
+            line(f, name, format_args!("mean {:.2} ms, p99 within {} ms", times.mean_ms, ms(times.p99_ms)))?;
         }
         if let (Some(all), Some(most)) = (self.stolen_share, self.most_stolen_share) {
             let (all, most) = (all * 100.0, most * 100.0);

@@ -20,7 +20,7 @@ pub struct Surroundings {
     pub simulated: Option<String>,
 }
 
-/// The mean is exact. The percentiles are estimated from the buckets of the nodes' metrics.
+/// The mean is exact. The percentiles are rounded up to the top of a bucket.
 #[derive(Debug, PartialEq, Serialize)]
 pub struct Times {
     pub samples: u64,
@@ -48,7 +48,7 @@ impl Surroundings {
 
 impl Times {
     fn of(latencies: &Latencies) -> Option<Times> {
-        let (p50_ms, p99_ms) = (latencies.quantile_ms(0.5)?, latencies.quantile_ms(0.99)?);
+        let (p50_ms, p99_ms) = (latencies.within_ms(0.5)?, latencies.within_ms(0.99)?);
         let samples = latencies.count();
         Some(Times { samples, mean_ms: latencies.sum_us as f64 / 1e3 / samples as f64, p50_ms, p99_ms })
     }
