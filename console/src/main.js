@@ -50,7 +50,7 @@ function showBadge() {
   if (!last) return;
   const isStale = isPaused() ? Boolean(isLost) : Math.abs(Date.now() - heardAt) > FRESH_MS;
   main.classList.toggle("stale", isStale);
-  if (isPaused()) say("dim", `paused at ${time(last.at_ms)}`);
+  if (isPaused()) say("", `paused at ${time(last.at_ms)}`);
   else if (isStale) say("warn", `no word since ${time(last.at_ms)}`);
   else say(...health);
 }
