@@ -25,5 +25,5 @@ A cell's row is "ok" while its tasks are slow, since times are kept by node. A q
 
 ## Tests
 
-All five of `console/test/health.test.js` fail on the old build, in Chromium. So does the alerts' story "a disk syncs just within the limit" with the old rule.
+All five of `console/test/health.test.js` fail on the old build, in Chromium. The alerts' story "a disk syncs just within the limit" passes with the old rule too, once it is given the new bucket at 25 ms. What guards that bucket is the test that each rule's labels are exported by a real node.
 Times over 10 s are tested only in `latencies.rs`: 1,500 players on four nodes with syncs of 200 ms stayed just under that.
