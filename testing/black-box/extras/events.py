@@ -66,7 +66,7 @@ class Players(Extra):
 
     async def read_by_command(self, reader, seconds, *flags):
         cluster = ",".join(f"ws://{node.ip}:7001/play" for node in self.workload.nodes)
-        words = ["events", TOPICS[reader], "--reader", reader, "--as", "ann", "--cluster", cluster, *flags]
+        words = ["events", TOPICS[reader], "--reader", reader, "--as", "ann", "--cluster", cluster, *flags, "--", "cat"]
         _, said = await run([self.options.binary, *words], seconds)
         self.note(reader, [json.loads(line) for line in said.split("\n")[:-1] if line.startswith("{")])
 

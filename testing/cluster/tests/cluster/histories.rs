@@ -182,6 +182,43 @@ async fn events_that_cannot_be_synced_to_their_file_stay_unread() {
 }
 
 #[tokio::test]
+async fn events_stay_unread_until_a_consumer_or_a_file_has_them() {
+    let world = shop(&[]).await;
+    emit(&world, 0, 50).await;
+    read(&world, &mut 0, 49).await;
+    let events = |rest: &str| {
+        let script = format!(r#""$0" events sales --cluster "$1" --as op --reader warehouse {rest}"#);
+        Program::new(["bash", "-o", "pipefail", "-c", &script, SHOP, world.dir().to_str().unwrap()])
+    };
+    for (rest, complaint) in [
+        ("--once | sleep 3", "nothing was read"),
+        ("--once > /dev/null", "nothing was read"),
+        ("-- true", "before it read"),
+        ("-- sh -c 'cat; exit 1'", "stay unread"),
+        ("-- /no/such/program", "cannot be started"),
+    ] {
+        events(rest).fails_saying(&[complaint]).await;
+    }
+    // The command is killed while its consumer works.
+    events("-- sh -c 'cat; sleep 1; kill -9 $PPID'").prints().await;
+    assert_eq!(read(&world, &mut 0, 49).await, Vec::from_iter(0..50));
+
+    for (from, rest) in [(0, "--once -- cat"), (600, r#"--once > "$1/events" && cat "$1/events""#)] {
+        let (first, end) = (from.max(50), from + 600);
+        emit(&world, first, end - first).await;
+        let mut bodies = Vec::new();
+        until("all events", async || {
+            let lines = events(rest).succeeds().await;
+            bodies.extend(lines.lines().map(|it| serde_json::from_str::<Value>(it).unwrap()["body"].take()));
+            bodies.len() >= 600
+        })
+        .await;
+        assert_eq!(bodies, Vec::from_iter(from..end));
+    }
+    assert_eq!(events("--once -- cat").succeeds().await, "");
+}
+
+#[tokio::test]
 async fn listeners_and_readers_miss_nothing_in_a_cluster_that_has_stood_by_since_before_the_last_restore() {
     let standby = Cluster::new(SHOP);
     let _up = standby.up_command(&["--nodes", "1", "--", "--await-restore"]).start(&standby.log("up"));

@@ -143,7 +143,7 @@ async fn purchases_at_a_flaky_service_are_each_delivered_reported_and_ranked_onc
         || cluster.command(&["events", "sales", "--cluster", "DIR", "--as", "op", "--once", "--reader"]);
     let mut events = Vec::<Value>::new();
     until("all events", async || {
-        let lines = read().args(&["warehouse"]).succeeds().await;
+        let lines = read().args(&["warehouse", "--", "cat"]).succeeds().await;
         events.extend(lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()));
         events.len() >= 210
     })
@@ -153,7 +153,7 @@ async fn purchases_at_a_flaky_service_are_each_delivered_reported_and_ranked_onc
         assert!(events.iter().filter(|event| event["key"] == key).map(|event| &event["body"]).eq(1..=gems));
         assert_eq!(call::<(i64, i64)>(&client, "standing", json!({})).await, (gems, 20 - gems));
     }
-    read().args(&["nobody"]).fails_saying(&["no reader `nobody`"]).await;
+    read().args(&["nobody", "--", "cat"]).fails_saying(&["no reader `nobody`"]).await;
 }
 
 #[tokio::test]

@@ -1,8 +1,9 @@
-//! `events`: prints a topic's events from a reader's cursor on, and moves the cursor past what it has printed.
+//! `events`: gives a topic's events to a file or a program, and moves a reader's cursors past what that has taken.
 
-use std::fs::File;
-use std::io::{self, Write};
-use std::os::fd::AsFd;
+mod sink;
+
+use std::ffi::OsString;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -11,9 +12,10 @@ use serde_json::value::RawValue;
 use unzoned_api::events::{Batch, Event, PARTS, READ, Read};
 use unzoned_client::{Client, Error};
 
+use self::sink::Sink;
 use super::login::Login;
 
-/// After a part had nothing new.
+/// After a round that has left no events waiting.
 const PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -28,17 +30,21 @@ pub(super) struct Events {
     once: bool,
     /// As the game declares it
     topic: String,
+    /// A program to run for each batch, with the lines as its input. By exiting with 0 it says that it has stored them.
+    /// Without one, the output must be a file
+    #[arg(last = true, value_name = "CONSUMER")]
+    consumer: Vec<OsString>,
 }
 
 impl Events {
     pub fn run(self) -> anyhow::Result<()> {
-        let Events { login, reader, once, topic } = self;
-        let login = login.of_operator();
+        let Events { login, reader, once, topic, consumer } = self;
+        let (login, sink) = (login.of_operator(), Arc::new(Sink::new(consumer)?));
         let follow_all = async |client: &Client| {
             let reads =
                 (0..PARTS).map(|part| Read { topic: topic.clone(), reader: reader.clone(), part, done: 0 });
             tokio::select! {
-                ended = try_join_all(reads.map(|read| follow(client, read, once))) => ended.map(drop),
+                ended = follow(client, reads.collect(), &sink, once) => ended,
                 _ = tokio::signal::ctrl_c() => Ok(()),
             }
         };
@@ -52,21 +58,33 @@ impl Events {
     }
 }
 
-async fn follow(client: &Client, mut read: Read, once: bool) -> anyhow::Result<()> {
-    loop {
-        let events = match client.call::<Batch<rmpv::Value>, _>(READ, &read).await {
-            Ok(batch) if batch.events.is_empty() && once => return Ok(()),
-            Err(Error::Rejected(why)) if why.code == "unavailable" && !once => Vec::new(),
-            batch => batch?.events,
+/// In rounds. Each reads all parts, which also moves their cursors past what the sink has taken of the round before.
+async fn follow(client: &Client, mut reads: Vec<Read>, sink: &Arc<Sink>, once: bool) -> anyhow::Result<()> {
+    let fetch = async |read| match client.call::<Batch<rmpv::Value>, Read>(READ, &read).await {
+        Err(Error::Rejected(why)) if why.code == "unavailable" && !once => {
+            Ok(Batch { events: Vec::new(), more: 0 })
+        }
+        batch => batch,
+    };
+    while !reads.is_empty() {
+        let (batches, mut lines) = (try_join_all(reads.iter().cloned().map(fetch)).await?, Vec::new());
+        batches.iter().flat_map(|batch| &batch.events).try_for_each(|event| write_line(event, &mut lines))?;
+        if !lines.is_empty() {
+            // The connection must stay alive meanwhile.
+            let sink = sink.clone();
+            let taken = tokio::task::spawn_blocking(move || sink.give(&lines)).await?;
+            taken.context("the last events may not have been stored, so they stay unread")?;
+        }
+        let go_on = |(read, batch): (Read, &Batch<_>)| match batch.events.last() {
+            Some(last) => Some(Read { done: last.number, ..read }),
+            None => (!once).then_some(read),
         };
-        let mut lines = Vec::new();
-        events.iter().try_for_each(|event| write_line(event, &mut lines))?;
-        print(&lines).context("cannot print events, so they stay unread")?;
-        match events.last() {
-            Some(last) => read.done = last.number,
-            None => tokio::time::sleep(PAUSE).await,
+        reads = reads.into_iter().zip(&batches).filter_map(go_on).collect();
+        if !once && batches.iter().all(|batch| batch.more == 0) {
+            tokio::time::sleep(PAUSE).await;
         }
     }
+    Ok(())
 }
 
 /// Only the body is sent as bytes, if JSON cannot say it.
@@ -77,13 +95,6 @@ fn write_line(event: &Event<rmpv::Value>, lines: &mut Vec<u8>) -> anyhow::Result
     serde_json::to_writer(&mut *lines, &Event { part, number, key: event.key.clone(), at_ms, body })?;
     lines.push(b'\n');
     Ok(())
-}
-
-/// The cursor moves next, and then a file has the only copy. So that must survive a power cut.
-fn print(lines: &[u8]) -> io::Result<()> {
-    let mut out = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-    out.write_all(lines)?;
-    if !lines.is_empty() && out.metadata()?.is_file() { out.sync_data() } else { Ok(()) }
 }
 
 #[cfg(test)]
