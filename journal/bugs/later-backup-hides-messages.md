@@ -39,20 +39,29 @@ A client that has met a restore or a recovery stores up to 16 more numbers for e
 
 `a_listener_that_has_had_messages_after_an_older_backup_gets_what_only_a_newer_one_has_and_only_once` runs the Rust client through three restores. `a_trail_gets_exactly_what_its_world_lacked_whichever_backup_that_was_made_of` tests the gateway, and three transcripts test each client.
 
-## What is left
+## Without a trail
 
-A listener without a trail still misses those messages: `known_bug_a_listener_without_a_trail_that_has_had_a_message_after_an_older_backup_learns_of_what_a_newer_one_has`. That is a client built at 298533c1, or a program that stores only the numbers, as `Since::Cursors` does.
+A listener without a trail still missed those messages, with `missed` 0. That is a client built at 298533c1, or a program that stores only the numbers, as `Since::Cursors` does.
 
-No node can fix that. Take two runs: the middle world is made of the older backup, or of the newer one. The last world and the cursor are exactly the same in both. In the first, the listener has missed messages, and in the second it has had them all.
+No node can send it the right ones. Take two runs: the middle world is made of the older backup, or of the newer one. The last world and the cursor are exactly the same in both. In the first, the listener has missed messages, and in the second it has had them all.
+We left the bug open for that reason. But the argument rules out only a right count, and the node does know that it cannot count.
+
+**So such a gap now has `"unsure": true`, and a `missed` of at least 1,** which older clients see too. It is for a cursor of another history that no trail places, if the backup has anything of that listener's membership or inbox.
+A deleted channel's count was already a lower bound, and now says so too. A gateway sends no unsure gap before it knows all the earlier worlds, since one of those may place the cursor.
+
+It costs a false alarm in the second run. `listeners_and_readers_miss_nothing_in_a_cluster_that_has_stood_by_since_before_the_last_restore` forbade that. It now has two listeners: one with a trail must be told of no loss, and one without must get just two unsure gaps. Both must get the same messages as before.
+`a_listener_that_no_trail_places_is_told_that_it_may_have_missed_what_only_a_newer_backup_has` takes the place of the expected failure.
+
+What is left: a cursor that is below this world's numbers is told only with the next entry, since to move it sooner was the first bug on this page. Two worlds that began within a second are taken for one.
 
 | option | why not |
 |---|---|
-| Count all of the backup's entries as missed | Built in 975de5b7. It reports losses that did not happen whenever one backup is restored twice, which `listeners_and_readers_miss_nothing_in_a_cluster_that_has_stood_by_since_before_the_last_restore` forbids |
+| Count all of the backup's entries as missed | Built in 975de5b7. It states losses that did not happen as a fact, whenever one backup is restored twice |
 | Send them all again | They would come twice in that same case |
 | Put the parting point into the numbers | 53 bits have no room for it beside the start |
 | Hide it in the cursor of a made-up channel | Old clients would show that channel to the game |
 
-A listener that began with `listening` in the middle world does not get them either. It had asked only for what is sent from then on.
+A listener that began with `listening` in the middle world does not get them either. It had asked only for what is sent from then on, but gets an unsure gap too.
 
 ## Attempts to break it
 

@@ -22,7 +22,7 @@ namespace Unzoned
     public sealed class Delivery<TBody>
     {
         internal Delivery(DeliveryType type, Message message, TBody body) =>
-            (Type, Channel, Number, Missed, Body) = (type, message.Channel, message.Number, message.Missed, body);
+            (Type, Channel, Number, Missed, Unsure, Body) = (type, message.Channel, message.Number, message.Missed, message.Unsure, body);
 
         /// <summary>What it tells of.</summary>
         public DeliveryType Type { get; }
@@ -35,6 +35,9 @@ namespace Unzoned
 
         /// <summary>Of a gap: how many entries, up to and including this one, were missed.</summary>
         public ulong Missed { get; }
+
+        /// <summary>Of a gap: the cluster cannot tell how many. <see cref="Missed"/> is then at least 1, but there may be more, or none.</summary>
+        public bool Unsure { get; }
 
         /// <summary>Of a message: what the handler sent. Any other delivery has the type's default.</summary>
         public TBody Body { get; }

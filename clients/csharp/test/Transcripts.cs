@@ -143,6 +143,7 @@ namespace Unzoned.Tests
             {
                 ("delivery", it.Type.ToString().ToLowerInvariant()), ("channel", it.Channel), ("number", it.Number),
                 ("body", it.Body), ("missed", it.Type == DeliveryType.Gap ? it.Missed : default(Value)),
+                ("unsure", it.Unsure ? true : default(Value)),
             };
             See(fields.Where(field => field.Value.Kind != ValueKind.Nil).ToArray());
         }

@@ -14,7 +14,8 @@ export interface Cursors {
 /** A `message` or a `gap` without a `channel` is from the inbox, which holds the direct messages. */
 export type Delivery<Body> =
   | { type: "message"; channel?: string; number: number; body: Body }
-  | { type: "gap"; channel?: string; number: number; missed: number }
+  /** With `unsure`, the cluster cannot tell how many were missed. It says at least 1, but there may be more, or none. */
+  | { type: "gap"; channel?: string; number: number; missed: number; unsure?: boolean }
   | { type: "joined"; channel: string; number: number; after: number }
   | { type: "left"; channel: string; number: number };
 

@@ -26,6 +26,15 @@ pub struct Start {
 /// The starts of all the restores and recoveries that have led to this world, also those before its backup.
 pub type Lineage = BTreeSet<u64>;
 
+/// How many entries a listener has missed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Missed {
+    /// Just so many.
+    Exactly(u64),
+    /// It cannot be told how many. These are all that can be counted.
+    Unsure(u64),
+}
+
 /// Where a run goes on that has come to `last`, and skips for a start.
 fn end_of_skip(last: u64, start: u64) -> u64 {
     if last < start { start } else { last.saturating_add(LEAST_SKIP + start % (LEAST_SKIP << 8)) }
@@ -92,11 +101,14 @@ impl Skips {
     }
 
     /// The same, for numbers that may be of a deleted run of this name, whose skips went with it. Those before such a skip
-    /// cannot be told, so they count as one at most.
-    pub fn least_count(&self, after: u64, until: u64, lineage: &Lineage) -> u64 {
+    /// cannot be told.
+    pub fn missed(&self, after: u64, until: u64, lineage: &Lineage) -> Missed {
         let unnoted = lineage.range(..=until).rfind(|&&start| after < start && !self.has(start));
-        let count = unnoted.map_or(self.count(after, until), |&start| self.count(start, until).max(1));
-        if count < LEAST_SKIP { count } else { 1 }
+        match self.count(unnoted.map_or(after, |&start| start), until) {
+            LEAST_SKIP.. => Missed::Unsure(0),
+            count if unnoted.is_some() => Missed::Unsure(count),
+            count => Missed::Exactly(count),
+        }
     }
 
     /// Whether the cursor was given on a branch that this world does not descend from. By itself it says nothing of what
@@ -110,6 +122,22 @@ impl Skips {
             && !ends.any(|end| follows(end) || lineage.iter().any(|&start| follows(end_of_skip(end, start))))
     }
 
+    /// Those of a cursor's places, now and before its jumps, that are of this history.
+    fn own_places(&self, cursor: u64, trail: &[(u64, u64)], last: u64, lineage: &Lineage) -> BTreeSet<u64> {
+        let is_ours = |number| !self.is_foreign(number, last, lineage);
+        // A place is on the branch where the jump before it landed, however far it has come since.
+        let places = trail.iter().map(|&(from, _)| from).chain([cursor]);
+        let landings = [None].into_iter().chain(trail.iter().map(|&(_, to)| Some(to)));
+        let ours =
+            places.zip(landings).filter(|&(place, landing)| is_ours(place) || landing.is_some_and(is_ours));
+        ours.map(|(place, _)| place).collect()
+    }
+
+    /// Whether nothing tells how far the cursor's holder had got in this history.
+    pub fn is_adrift(&self, cursor: u64, trail: &[(u64, u64)], last: u64, lineage: &Lineage) -> bool {
+        self.is_foreign(cursor, last, lineage) && self.own_places(cursor, trail, last, lineage).is_empty()
+    }
+
     /// Where a foreign cursor goes on: at the furthest of its earlier places that is of this history. Without one, where this
     /// world's own numbers begin, if it is above that.
     ///
@@ -119,12 +147,7 @@ impl Skips {
         if is_ours(cursor) && !was_taken_back(trail) {
             return None;
         }
-        // A place is on the branch where the jump before it landed, however far it has come since.
-        let places = trail.iter().map(|&(from, _)| from).chain([cursor]);
-        let landings = [None].into_iter().chain(trail.iter().map(|&(_, to)| Some(to)));
-        let ours =
-            places.zip(landings).filter(|&(place, landing)| is_ours(place) || landing.is_some_and(is_ours));
-        let ours = BTreeSet::from_iter(ours.map(|(place, _)| place));
+        let ours = self.own_places(cursor, trail, last, lineage);
         if is_ours(cursor) {
             let place = last.min(*ours.last()?);
             let mut starts = lineage.iter().chain(self.stretches.iter().map(|(_, until)| until));

@@ -14,6 +14,7 @@ mod discretion;
 mod farewells;
 mod feeds;
 mod flight;
+mod gaps;
 mod gateway;
 mod history;
 mod leaving;

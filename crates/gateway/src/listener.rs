@@ -10,10 +10,11 @@ use std::ops::Range;
 
 use smol_str::SmolStr;
 use unzoned_api::Bytes;
-use unzoned_api::channels::{Membership, Notice, Window, was_taken_back};
+use unzoned_api::channels::{Membership, Missed, Notice, was_taken_back};
 use unzoned_protocol::{Cursors, Delivery, Trail};
 use unzoned_wire::planted::{self, Bug};
 
+use crate::gaps::{Source, gap};
 use crate::{ChannelView, History, InboxView};
 
 /// About how much one turn delivers. It keeps a crowd that is catching up from filling the node's buffers.
@@ -100,9 +101,9 @@ impl Listener {
         if was_taken_back(&self.trail.inbox) && !history.is_whole() {
             return turn;
         }
+        let source = Source::inbox(inbox, history, &self.trail);
         if let Some(cursors) = &mut self.cursors
-            && let Some(gap) =
-                gap_if_foreign(None, &inbox.log, cursors.inbox, 0..u64::MAX, history, &self.trail)
+            && let Some(gap) = source.gap_if_foreign(cursors.inbox)
         {
             if !history.is_whole() {
                 return turn;
@@ -115,7 +116,11 @@ impl Listener {
             && cursors.inbox > inbox.log.last()
             && inbox.log.awaits(history.start.recovery)
         {
-            turn.give(cursors, Delivery::Gap { channel: None, number: inbox.log.last(), missed: 0 });
+            let gap = source.gap_to(cursors.inbox, inbox.log.last());
+            if source.must_wait(&gap) {
+                return turn;
+            }
+            turn.give(cursors, gap);
             self.memberships = None;
         }
         // Such cursors are of another world, and would skip this one's messages in silence.
@@ -133,7 +138,10 @@ impl Listener {
         if cursors.inbox == 0 && inbox.log.forgotten() == 0 {
             cursors.inbox = inbox.log.past_gap(0);
         }
-        if let Some(gap) = gap(None, &inbox.log, cursors.inbox, u64::MAX, history) {
+        if let Some(gap) = source.gap(cursors.inbox) {
+            if source.must_wait(&gap) {
+                return turn;
+            }
             turn.give(cursors, gap);
             self.memberships = None;
         }
@@ -187,7 +195,7 @@ impl Listener {
                 Notice::Left(channel, Membership { after, .. }, until) => {
                     let is_missing = view(&channel).is_some_and(|view| !view.exists);
                     if let Some(view) = view(&channel).filter(|_| !is_missing) {
-                        relay(&channel, &view.log, after..until, history, &self.trail, cursors, turn);
+                        relay(&channel, view, after..until, history, &self.trail, cursors, turn);
                     }
                     if let Some(&cursor) = cursors.channels.get(&channel).filter(|&&cursor| cursor < until) {
                         if self.written_off != Some(number) {
@@ -197,17 +205,19 @@ impl Listener {
                         if !history.is_whole() {
                             break;
                         }
-                        let count = |view: &ChannelView| view.log.count(cursor, until, &history.lineage);
-                        let (missed, channel) =
-                            (view(&channel).map_or(0, count).max(1), Some(channel.clone()));
-                        turn.give(cursors, Delivery::Gap { channel, number: until, missed });
+                        let trail = self.trail.of(Some(&channel));
+                        let count = |view: &ChannelView| {
+                            view.log.missed(after, cursor, until, trail, &history.lineage)
+                        };
+                        let missed = view(&channel).map_or(Missed::Unsure(0), count);
+                        turn.give(cursors, gap(Some(channel.clone()), until, missed));
                     }
                     memberships.remove(&channel);
                     Delivery::Left { channel, number }
                 }
             };
             turn.give(cursors, delivery);
-            if let Some(skip) = gap(None, &inbox.log, cursors.inbox, u64::MAX, history) {
+            if let Some(skip) = Source::inbox(inbox, history, &self.trail).gap(cursors.inbox) {
                 turn.give(cursors, skip);
             }
         }
@@ -224,7 +234,7 @@ impl Listener {
         if let Some((view, &membership)) = view.zip(memberships.get(channel))
             && (view.roster.has(&self.account, membership) || planted::is(Bug::TrustInbox))
         {
-            relay(channel, &view.log, membership.after..u64::MAX, history, &self.trail, cursors, turn);
+            relay(channel, view, membership.after..u64::MAX, history, &self.trail, cursors, turn);
         }
     }
 }
@@ -248,19 +258,20 @@ fn reconcile(inbox: &InboxView, cursors: &mut Cursors, turn: &mut Turn) -> BTree
 /// Delivers a channel's messages after the start of a `stay`, up to and including its end.
 fn relay(
     channel: &SmolStr,
-    log: &Window<Bytes>,
+    view: &ChannelView,
     stay: Range<u64>,
     history: &History,
     trail: &Trail,
     cursors: &mut Cursors,
     turn: &mut Turn,
 ) {
-    let until = stay.end;
+    let (log, Range { start, end: until }) = (&view.log, stay.clone());
+    let source = Source { channel: Some(channel), log, stay, history, trail: trail.of(Some(channel)) };
     if was_taken_back(trail.of(Some(channel))) && !history.is_whole() {
         return;
     }
-    if let Some(&cursor) = cursors.channels.get(channel).filter(|&&cursor| cursor >= stay.start)
-        && let Some(gap) = gap_if_foreign(Some(channel), log, cursor, stay, history, trail)
+    if let Some(&cursor) = cursors.channels.get(channel).filter(|&&cursor| cursor >= start)
+        && let Some(gap) = source.gap_if_foreign(cursor)
     {
         if !history.is_whole() {
             return;
@@ -271,7 +282,7 @@ fn relay(
         cursors.channels.get(channel).filter(|&&cursor| cursor < until && !turn.is_full())
     {
         let next = || Some(message(Some(channel.clone()), cursor + 1, log.get(cursor + 1)?.clone()));
-        let Some(delivery) = gap(Some(channel), log, cursor, until, history).or_else(next) else { return };
+        let Some(delivery) = source.gap(cursor).or_else(next) else { return };
         if matches!(delivery, Delivery::Gap { missed: 1.., .. }) && !history.is_whole() {
             return;
         }
@@ -282,39 +293,7 @@ fn relay(
 /// A message without a body has been erased with its sender.
 fn message(channel: Option<SmolStr>, number: u64, body: Bytes) -> Delivery {
     match body.is_empty() {
-        true => Delivery::Gap { channel, number, missed: 1 },
+        true => gap(channel, number, Missed::Exactly(1)),
         false => Delivery::Message { channel, number, body },
     }
-}
-
-/// A skip is crossed only on the way to something. Until then the cursor stays where it is, and so keeps its meaning if this
-/// world is given up for another backup.
-fn gap<T>(
-    channel: Option<&SmolStr>,
-    log: &Window<T>,
-    cursor: u64,
-    until: u64,
-    history: &History,
-) -> Option<Delivery> {
-    let is_last = log.past_gap(cursor) == log.last() && log.last() < until;
-    let number = if is_last && cursor >= log.forgotten() { cursor } else { log.past_gap(cursor).min(until) };
-    (cursor < number).then(|| Delivery::Gap {
-        channel: channel.cloned(),
-        number,
-        missed: log.count(cursor, number, &history.lineage),
-    })
-}
-
-/// Takes a cursor that has been in another history to its place in this one, but not out of its `stay`.
-fn gap_if_foreign<T>(
-    channel: Option<&SmolStr>,
-    log: &Window<T>,
-    cursor: u64,
-    stay: Range<u64>,
-    history: &History,
-    trail: &Trail,
-) -> Option<Delivery> {
-    let number = log.rewind(cursor, trail.of(channel), &history.lineage)?;
-    let number = number.min(stay.end.max(cursor)).max(stay.start);
-    (number != cursor).then(|| Delivery::Gap { channel: channel.cloned(), number, missed: 0 })
 }

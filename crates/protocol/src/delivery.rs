@@ -21,8 +21,9 @@ pub enum Delivery {
     Listening { cursors: Cursors },
     /// `body` is MessagePack.
     Message { channel: Option<SmolStr>, number: u64, body: Bytes },
-    /// `missed` entries, up to and including `number`, are no longer kept.
-    Gap { channel: Option<SmolStr>, number: u64, missed: u64 },
+    /// `missed` entries, up to and including `number`, are no longer kept. If it is `unsure`, the cluster cannot tell how
+    /// many: `missed` is then at least 1, though there may be more, or none.
+    Gap { channel: Option<SmolStr>, number: u64, missed: u64, unsure: bool },
     /// `number` is in the inbox. The channel's messages follow, from `after + 1`.
     Joined { channel: SmolStr, number: u64, after: u64 },
     /// `number` is in the inbox. All of the membership's messages have come.
@@ -83,8 +84,9 @@ impl Delivery {
             Delivery::Message { channel, number, body } => {
                 numbered(frame.kind("message"), channel.as_ref(), number).payload("body", body)
             }
-            Delivery::Gap { channel, number, missed } => {
-                numbered(frame.kind("gap"), channel.as_ref(), number).field("missed", missed)
+            Delivery::Gap { channel, number, missed, unsure } => {
+                let frame = numbered(frame.kind("gap"), channel.as_ref(), number).field("missed", missed);
+                if *unsure { frame.field("unsure", unsure) } else { frame }
             }
             Delivery::Joined { channel, number, after } => {
                 numbered(frame.kind("joined"), Some(channel), number).field("after", after)

@@ -36,6 +36,7 @@ pub(crate) struct Fields {
     number: Option<u64>,
     body: Option<Payload>,
     missed: Option<u64>,
+    unsure: Option<bool>,
     after: Option<u64>,
     moves: Option<bool>,
     confirms: Option<bool>,
@@ -107,6 +108,7 @@ impl Fields {
             "number" => self.number = Deserialize::deserialize(reader)?,
             "body" => self.body = copy(payload::skip(reader)?),
             "missed" => self.missed = Deserialize::deserialize(reader)?,
+            "unsure" => self.unsure = Deserialize::deserialize(reader)?,
             "after" => self.after = Deserialize::deserialize(reader)?,
             "moves" => self.moves = Deserialize::deserialize(reader)?,
             "confirms" => self.confirms = Deserialize::deserialize(reader)?,
@@ -182,6 +184,7 @@ impl Fields {
                 channel: self.channel,
                 number: need(self.number, "number")?,
                 missed: need(self.missed, "missed")?,
+                unsure: self.unsure.unwrap_or(false),
             }),
             "joined" => ServerMessage::Delivery(Delivery::Joined {
                 channel: need(self.channel, "channel")?,

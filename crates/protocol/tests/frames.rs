@@ -198,7 +198,12 @@ fn answers_are_spelled_as_the_documents_say() {
             json!({"type": "message", "number": 3, "body": "hi"}),
         ),
         (
-            ServerMessage::Delivery(Delivery::Gap { channel: Some("a".into()), number: 9, missed: 2 }),
+            ServerMessage::Delivery(Delivery::Gap {
+                channel: Some("a".into()),
+                number: 9,
+                missed: 2,
+                unsure: false,
+            }),
             json!({"type": "gap", "channel": "a", "number": 9, "missed": 2}),
         ),
         (

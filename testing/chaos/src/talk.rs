@@ -221,7 +221,7 @@ fn as_push(delivery: Delivery) -> Push {
             let said = decode_body::<String>(&body).ok().and_then(|text| Said::from_text(&text));
             Push::Message { channel, number, said: said.unwrap_or(Said(u64::MAX, 0)) }
         }
-        Delivery::Gap { channel, number, missed } => Push::Gap { channel, number, missed },
+        Delivery::Gap { channel, number, missed, .. } => Push::Gap { channel, number, missed },
         Delivery::Joined { channel, number, after } => Push::Joined { channel, number, after },
         Delivery::Left { channel, number } => Push::Left { channel, number },
     }

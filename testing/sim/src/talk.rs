@@ -106,7 +106,7 @@ impl Transcripts {
                 let said = decode_body::<String>(&body).ok().and_then(|text| Said::from_text(&text));
                 Push::Message { channel, number, said: said.expect("a message is the handler's own") }
             }
-            Delivery::Gap { channel, number, missed } => Push::Gap { channel, number, missed },
+            Delivery::Gap { channel, number, missed, .. } => Push::Gap { channel, number, missed },
             Delivery::Joined { channel, number, after } => Push::Joined { channel, number, after },
             Delivery::Left { channel, number } => Push::Left { channel, number },
         };

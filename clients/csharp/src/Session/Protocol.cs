@@ -39,6 +39,7 @@ namespace Unzoned
         public string Type = "", Code = "", Text = "", Session = "", Address = "";
         public string? Key, Channel;
         public ulong Seq, Next, Number, After, Missed, Highest, Cell, RetryAfterMs;
+        public bool Unsure;
         /// <summary>A reply, a watched value or a message's body.</summary>
         public Value Payload;
         public Cursors? Cursors;
@@ -65,6 +66,7 @@ namespace Unzoned
                     case "number": Number = reader.UInt(); break;
                     case "after": After = reader.UInt(); break;
                     case "missed": Missed = reader.UInt(); break;
+                    case "unsure": Unsure = reader.Bool(); break;
                     case "highest": Highest = reader.UInt(); break;
                     case "cell": Cell = reader.UInt(); break;
                     case "retry_after_ms": RetryAfterMs = reader.UInt(); break;

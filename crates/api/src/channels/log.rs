@@ -10,7 +10,7 @@ use sha2::{Digest, Sha256};
 
 use super::WINDOW_BYTES;
 use crate::Result;
-use crate::numbering::{Lineage, Skips, Start};
+use crate::numbering::{Lineage, Missed, Skips, Start};
 
 /// What a [`Log`] holds.
 pub trait Entry: Serialize + DeserializeOwned {
@@ -176,10 +176,27 @@ impl<T> Window<T> {
         self.skips.awaits(recovery)
     }
 
-    /// How many entries there have been after the first number, up to and including the second. Of a deleted namesake's, only
-    /// those since its last skip are counted, and at least one.
-    pub fn count(&self, after: u64, until: u64, lineage: &Lineage) -> u64 {
-        self.skips.least_count(after, until, lineage)
+    /// What a listener misses whose cursor goes straight to `until`. It was owed the entries after `owed_after`.
+    ///
+    /// A cursor of another history, which its `trail` does not place, may have had any of them, or none.
+    pub fn missed(
+        &self,
+        owed_after: u64,
+        cursor: u64,
+        until: u64,
+        trail: &[(u64, u64)],
+        lineage: &Lineage,
+    ) -> Missed {
+        let between = |after| self.skips.missed(after, until, lineage);
+        match between(cursor) {
+            Missed::Exactly(count)
+                if self.skips.is_adrift(cursor, trail, self.last, lineage)
+                    && between(owed_after) != Missed::Exactly(count) =>
+            {
+                Missed::Unsure(count)
+            }
+            missed => missed,
+        }
     }
 
     /// The kept entries that follow this number.

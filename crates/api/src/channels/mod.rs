@@ -19,7 +19,7 @@ pub use self::log::{Entry, Log, Window};
 pub use self::stored::{Channel, Inbox, Membership, Notice, Roster};
 pub(crate) use self::sweep::SWEEP;
 pub(crate) use self::unsend::{MEND_PLACES, PLACES_KIND, mend_places};
-pub use crate::numbering::{Lineage, was_taken_back};
+pub use crate::numbering::{Lineage, Missed, was_taken_back};
 use crate::{Name, Object, Ref, Result, Tx, WriteGuard, code, encoding, reject};
 
 /// The largest encoded message.

@@ -143,6 +143,7 @@ impl Scene {
                 Delivery::Message { channel, number, .. } => {
                     format!("{}{number}", channel.unwrap_or_default())
                 }
+                Delivery::Gap { number, missed, unsure: true, .. } => format!("{missed}? missed to {number}"),
                 Delivery::Gap { number: number @ 1000.., missed, .. } => {
                     format!("{missed} missed to {number}")
                 }
@@ -243,7 +244,7 @@ fn what_went_with_a_deleted_channel_is_counted_without_the_numbers_that_a_restor
     scene.restore();
     scene.commit(|tx| tx.send("b", "one").and(tx.send("b", "two")));
     scene.commit(|tx| tx.leave("b", "ann").and(tx.forget_messages("b")));
-    assert_eq!(scene.listen(1, &[("b", 0)]), "0 missed to 1000, 2 missed to 1002, left b");
+    assert_eq!(scene.listen(1, &[("b", 0)]), "0 missed to 1000, 2? missed to 1002, left b");
 }
 
 #[test]
@@ -273,7 +274,7 @@ fn a_channel_that_was_made_again_does_not_count_the_numbers_that_its_namesake_sk
     scene.commit(|tx| tx.leave("b", "ann").and(tx.forget_messages("b")));
     scene.commit(|tx| tx.join("b", "bob").map(drop));
     let heard = scene.listen(1, &[("b", 0)]);
-    assert!(heard.ends_with(&format!(", 2 missed to {last}, left b")), "{heard}");
+    assert!(heard.ends_with(&format!(", 2? missed to {last}, left b")), "{heard}");
 }
 
 #[test]
@@ -432,7 +433,7 @@ fn a_cursor_of_another_history_gets_all_of_this_worlds_own_messages_whether_it_i
             scene.gateway.set_layout(layout.into());
         }
         let heard = scene.listen(foreign, &[("b", foreign)]);
-        assert_eq!(heard, format!("0 missed to {NOON}, {new}, 0 missed to {NOON}, b{new}"));
+        assert_eq!(heard, format!("1? missed to {NOON}, {new}, 1? missed to {NOON}, b{new}"));
     }
 }
 
@@ -496,15 +497,41 @@ fn a_forged_trail_opens_no_past() {
     assert_eq!(scene.listen_with(1, &[("b", NOON + 5 * S)], trail(&[], &[(0, NOON + 5 * S)])), "gap to 1");
 }
 
-/// Ann has had a message in a world that was restored from an older backup, which lacks `b1` and `b2`. She keeps no trail.
+/// Ann has had a message in a world that was restored from an older backup, which lacks `b1` and `b2`. She keeps no trail,
+/// or one that has lost its start.
 #[test]
-#[should_panic(expected = "neither sent nor counted")]
-fn known_bug_a_listener_without_a_trail_that_has_had_a_message_after_an_older_backup_learns_of_what_a_newer_one_has()
- {
-    let mut scene = scene_of_a_backup();
-    scene.commit(|tx| tx.send("b", "new"));
-    let heard = scene.listen(3, &[("b", NOON - 5 * S + 1)]);
-    assert!(heard.contains("b1, b2") || heard.contains("2 missed"), "neither sent nor counted: {heard}");
+fn a_listener_that_no_trail_places_is_told_that_it_may_have_missed_what_only_a_newer_backup_has() {
+    for middle in [NOON - 5 * S + 1, NOON + 5 * S + 1] {
+        for jumps in [&[][..], &[(NOON - 9 * S, middle)]] {
+            let mut scene = scene_of_a_backup();
+            scene.commit(|tx| tx.send("b", "new"));
+            let heard = scene.listen_with(3, &[("b", middle)], trail(&[], jumps));
+            assert_eq!(heard, format!("1? missed to {NOON}, b{}", NOON + 1));
+        }
+    }
+}
+
+#[test]
+fn a_listener_that_no_trail_places_has_surely_missed_nothing_if_the_backup_had_nothing_for_it() {
+    for middle in [NOON - 5 * S + 1, NOON + 5 * S + 1] {
+        let mut scene = Scene::new();
+        scene.commit(|tx| tx.join("a", "ann").map(drop));
+        scene.restore_at(NOON);
+        scene.commit(|tx| tx.send("a", "new"));
+        assert_eq!(scene.listen(1, &[("a", middle)]), format!("0 missed to {NOON}, a{}", NOON + 1));
+    }
+}
+
+#[test]
+fn a_cursor_of_the_backups_own_world_is_not_called_unsure_while_that_world_is_unknown() {
+    let (mut scene, lost, new) = (scene_with_an_ancestor(), NOON - 5 * S + 1, NOON + 1);
+    scene.commit(|tx| tx.send_to("ann", "new"));
+    scene.late = "@ancestor";
+    assert_eq!(scene.listen(lost, &[("b", 2)]), "");
+    assert_eq!(
+        scene.publish("@ancestor") + &scene.publish("@ancestor"),
+        format!("0 missed to {NOON}, {new}")
+    );
 }
 
 /// The backup was made of a world that had been restored five seconds before this one.
@@ -543,7 +570,7 @@ fn a_channel_that_was_made_again_does_not_count_a_short_skip_of_its_namesake() {
     scene.commit(|tx| tx.leave("b", "ann").and(tx.forget_messages("b")));
     scene.commit(|tx| tx.join("b", "bob").map(drop));
     let heard = scene.listen(3, &[("b", NOON - 5 * S)]);
-    assert_eq!(heard, format!("0 missed to {NOON}, 3 missed to {}, left b", NOON + 3));
+    assert_eq!(heard, format!("0 missed to {NOON}, 3? missed to {}, left b", NOON + 3));
 }
 
 #[test]
@@ -558,7 +585,7 @@ fn no_missed_messages_are_counted_before_the_earlier_worlds_are_known() {
         scene.late = "@ancestor";
         assert_eq!(scene.listen(3, &[("b", NOON - 5 * S)]), format!("0 missed to {NOON}"));
         let heard = scene.publish("@ancestor") + &scene.publish("@ancestor");
-        assert_eq!(heard, format!("{} missed to {}, left b", 3, NOON + 3));
+        assert_eq!(heard, format!("{}? missed to {}, left b", 3, NOON + 3));
     }
 }
 

@@ -46,6 +46,9 @@ async fn talk(world: &Cluster, numbers: std::ops::Range<u32>, listeners: &[&str]
     }
 }
 
+/// Stands for a gap that is unsure.
+const UNSURE: u32 = u32::MAX;
+
 /// Listens until `last` has come so many times. Returns the numbers that bob has sent, sorted, and moves the cursors.
 async fn hear(world: &Cluster, account: &str, cursors: &mut Value, last: u32, times: usize) -> Vec<u32> {
     let mut socket = Socket::open(&world.node(0).url, &format!("dev:{account}")).await.0;
@@ -62,7 +65,9 @@ async fn hear(world: &Cluster, account: &str, cursors: &mut Value, last: u32, ti
             ("message" | "gap", None) => cursors["inbox"] = frame["number"].clone(),
             _ => panic!("{frame}"),
         }
-        assert!(frame["type"] != "gap" || frame["missed"] == 0, "{frame}");
+        let is_unsure = frame["unsure"] == true;
+        assert!(frame["type"] != "gap" || frame["missed"] == u8::from(is_unsure), "{frame}");
+        heard.extend(is_unsure.then_some(UNSURE));
         heard.extend(frame["body"].as_str().and_then(|body| body.strip_prefix("bob: ")?.parse::<u32>().ok()));
     }
     heard.sort();
@@ -232,12 +237,16 @@ async fn listeners_and_readers_miss_nothing_in_a_cluster_that_has_stood_by_since
     let (second, mut cursors, mut done) = (shop(&["--restore", &backup]).await, json!({}), 0);
     talk(&second, 0..2, &["ann"]).await;
     hear(&second, "ann", &mut cursors, 1, 2).await;
+    let mut with_a_trail = Since::Trail(Default::default(), Default::default());
+    hear_since(&second, &mut with_a_trail, 1).await;
     emit(&second, 0, 2).await;
     read(&second, &mut done, 1).await;
 
     standby.command(&["restore", "--cluster", "DIR", "--from", &backup]).succeeds().await;
     talk(&standby, 10..12, &["ann"]).await;
-    assert_eq!(hear(&standby, "ann", &mut cursors, 11, 2).await, [10, 10, 11, 11]);
+    assert_eq!(hear_since(&standby, &mut with_a_trail, 11).await, [10, 10, 11, 11]);
+    // Without a trail, nothing shows that both worlds were made of one backup.
+    assert_eq!(hear(&standby, "ann", &mut cursors, 11, 2).await, [10, 10, 11, 11, UNSURE, UNSURE]);
     emit(&standby, 10, 2).await;
     assert_eq!(read(&standby, &mut done, 11).await, [10, 11]);
 }
