@@ -3,6 +3,7 @@
 mod arguments;
 mod attempts;
 mod calls;
+mod changed_keys;
 mod changing_types;
 mod channels;
 mod collections;
