@@ -39,6 +39,8 @@ pub mod code {
     pub const UNSETTLED: &str = "unsettled";
     /// The handler has looped, blocked or ended its process, and the call or the whole task is barred.
     pub const RUNAWAY: &str = "runaway";
+    /// A task with this operator's `id` has committed, and `mend` has withdrawn its reply.
+    pub const WITHDRAWN: &str = "withdrawn";
     /// One of the runtime's own tasks, such as a step of an erasure, has failed. It is tried again, and no client sees this.
     pub const UNFINISHED: &str = "unfinished";
 }

@@ -4,6 +4,7 @@
 //! No task can search the world, so an operator names the objects. Mending one that is sound does no harm.
 
 use serde::Deserialize;
+use smol_str::SmolStr;
 
 use crate::channels::{self, Channel};
 use crate::collections::given_name;
@@ -12,25 +13,27 @@ use crate::outside::calls;
 use crate::space::Eye;
 use crate::{Key, Need, Object, Ref, Result, Tx, accounts, code, events, reject};
 
-/// The task by which an operator has objects mended. It takes their `keys`.
+/// The task by which an operator has objects mended. It takes their `keys`, and in `read_as` the names of the
+/// operators who have read events.
 pub const MEND: &str = "$mend";
 
-type Mender = fn(&Tx<'_>, &Key) -> Result<()>;
+/// The last argument is [`Suspects::read_as`].
+type Mender = fn(&Tx<'_>, &Key, &[SmolStr]) -> Result<()>;
 
 /// One task mends many objects, so what takes many steps is left to a timer. A collection goes by its [`given_name`].
 const MENDERS: [(&str, Mender); 10] = [
-    (accounts::KIND, |tx, key| accounts::mend(tx, key.name())),
-    (calls::KIND, |tx, key| calls::mend(tx, key.name())),
-    (Channel::KIND, |tx, key| tx.mend_channel(key.name())),
-    (channels::PLACES_KIND, |tx, key| {
+    (accounts::KIND, |tx, key, _| accounts::mend(tx, key.name())),
+    (calls::KIND, |tx, key, _| calls::mend(tx, key.name())),
+    (Channel::KIND, |tx, key, _| tx.mend_channel(key.name())),
+    (channels::PLACES_KIND, |tx, key, _| {
         tx.schedule_builtin(channels::MEND_PLACES, &(given_name(key), None::<String>), "", 0).map(drop)
     }),
-    (events::KEYS_KIND, |tx, key| events::mend_keys(tx, given_name(key))),
-    (events::OUTBOX_KIND, |tx, key| events::mend_outbox(tx, given_name(key))),
-    (events::PART_KIND, |tx, key| events::mend_part(tx, key.name())),
+    (events::KEYS_KIND, |tx, key, _| events::mend_keys(tx, given_name(key))),
+    (events::OUTBOX_KIND, |tx, key, _| events::mend_outbox(tx, given_name(key))),
+    (events::PART_KIND, |tx, key, _| events::mend_part(tx, key.name())),
     (accounts::OPERATOR_ID_KIND, events::mend_read_id),
-    (SESSION_KIND, |tx, key| events::mend_session(tx, key.name())),
-    (EYES, |tx, key| match tx.exists(Ref::<Eye>::from_key(key.clone()))? {
+    (SESSION_KIND, events::mend_session),
+    (EYES, |tx, key, _| match tx.exists(Ref::<Eye>::from_key(key.clone()))? {
         true => tx.track_eye(key, true),
         false => Ok(()),
     }),
@@ -41,10 +44,12 @@ const EYES: &str = "@eye:*";
 #[derive(Deserialize)]
 pub(crate) struct Suspects {
     keys: Vec<Key>,
+    #[serde(default)]
+    read_as: Vec<SmolStr>,
 }
 
 /// The handler of [`MEND`].
-pub(crate) fn mend(tx: &mut Tx<'_>, Suspects { keys }: Suspects) -> Result<()> {
+pub(crate) fn mend(tx: &mut Tx<'_>, Suspects { keys, read_as }: Suspects) -> Result<()> {
     let mender_of = |key: &Key| {
         let own = Eye::space_of(key).map_or(key.kind(), |_| EYES);
         MENDERS.iter().find(|(kind, _)| *kind == own).map(|&(_, mender)| mender).ok_or_else(|| {
@@ -54,5 +59,5 @@ pub(crate) fn mend(tx: &mut Tx<'_>, Suspects { keys }: Suspects) -> Result<()> {
     };
     let menders = keys.iter().map(mender_of).collect::<Result<Vec<_>>>()?;
     tx.prefetch(keys.iter().map(|key| Need { key, access: Access::Write }))?;
-    keys.iter().zip(menders).try_for_each(|(key, mender)| mender(tx, key))
+    keys.iter().zip(menders).try_for_each(|(key, mender)| mender(tx, key, &read_as))
 }

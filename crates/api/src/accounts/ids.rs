@@ -24,7 +24,7 @@ pub fn key_of_id(account: &str, is_operator: bool, id: &str) -> Key {
 }
 
 /// The reverse of [`key_of_id`].
-fn owner_of(key: &Key) -> Option<&str> {
+pub(crate) fn owner_of(key: &Key) -> Option<&str> {
     let (length, rest) = key.name().split_once(':')?;
     let (account, id) = rest.split_at_checked(length.parse().ok()?)?;
     (key_of_id(account, key.kind() != "$id", id.get(1..)?) == *key).then_some(account)

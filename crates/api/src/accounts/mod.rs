@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 pub(crate) use self::erasure::{ERASE, erase};
-pub(crate) use self::ids::{EXPIRE_IDS, OPERATOR_ID_KIND, expire_ids, track_ids};
+pub(crate) use self::ids::{EXPIRE_IDS, OPERATOR_ID_KIND, expire_ids, owner_of, track_ids};
 pub use self::ids::{TRACK_IDS, key_of_id};
 pub use self::sessions::Ending;
 pub(crate) use self::sessions::{END_SESSION, UNLIST_SESSIONS, unlist_sessions};

@@ -8,13 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
-use super::Batch;
 use super::parts::{Emitter, Record, hash};
+use super::{Batch, READ};
 use crate::collections::SortedMap;
-use crate::host::{MAX_REPLY_BYTES, SESSION_KIND, Value};
-use crate::{Key, Object, Ref, Result, Storable, Tx, encoding};
+use crate::host::{MAX_REPLY_BYTES, Origin, Rejection, SESSION_KIND};
+use crate::{Key, Object, Ref, Result, Storable, Tx, code, encoding};
 
-/// A cell runs this in place of an operator's task whose `id` has committed, if the reply [`is_batch`].
+/// See [`Repeat::Listed`].
 pub const LIST_REPEAT: &str = "$list_repeat";
 pub(crate) const UNLIST_BATCHES: &str = "$unlist_batches";
 /// How often a listed session is looked at, to see whether it has ended.
@@ -23,6 +23,38 @@ const LISTED_MS: u64 = 600_000;
 const SESSIONS_PER_STEP: usize = 2;
 /// Each may have to be fetched from its home.
 const IDS_PER_STEP: usize = 128;
+
+/// What an id holds in place of a reply that `mend` has withdrawn. MessagePack never uses it.
+pub(super) const WITHDRAWN: &[u8] = &[0xc1];
+
+/// What becomes of a task whose `id` has committed.
+pub enum Repeat {
+    /// It gets the id's reply.
+    Answered,
+    /// The same, once [`LIST_REPEAT`] has run in its place. Its session is about to hold events, and an erasure must find them.
+    Listed,
+    /// The reply has been withdrawn. It is a read, so it runs as if it had no id.
+    Afresh,
+    /// The reply has been withdrawn, and it must not run again.
+    Refused(Rejection),
+}
+
+impl Repeat {
+    /// `stored` is what the id holds.
+    #[inline]
+    pub fn of(task: &str, origin: Origin, stored: &[u8]) -> Repeat {
+        match stored {
+            _ if origin != Origin::Operator => Repeat::Answered,
+            WITHDRAWN if task == READ => Repeat::Afresh,
+            WITHDRAWN => Repeat::Refused(Rejection::new(
+                code::WITHDRAWN,
+                "a task with this id has committed, and `mend` has withdrawn its reply: do not send it under another id",
+            )),
+            _ if is_batch(stored) => Repeat::Listed,
+            _ => Repeat::Answered,
+        }
+    }
+}
 
 /// It is named after the session. While it exists, that is among the [`holders`], and an [`UNLIST_BATCHES`] is pending.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -79,7 +111,7 @@ fn holders() -> SortedMap<String, ()> {
 }
 
 /// Whether the reply is, byte for byte, one that a read with events could have given.
-pub fn is_batch(reply: &[u8]) -> bool {
+pub(super) fn is_batch(reply: &[u8]) -> bool {
     let is_as_encoded =
         |batch| encoding::encode(&batch, "a batch", MAX_REPLY_BYTES).is_ok_and(|it| it == reply);
     rmp_serde::from_slice::<Batch<rmpv::Value>>(reply)
@@ -184,28 +216,13 @@ pub(crate) fn unlist_read_ids(tx: &Tx<'_>, ids: &[String]) -> Result<()> {
     ids.iter().try_for_each(|id| held_by_ids().discard(tx, id).map(drop))
 }
 
-/// Empties the batch of an operator's id, if that is on no list. Nothing tells whose events those are. Nor does anything
-/// prove that a read gave the reply, so the id stays, and its task cannot run again.
-pub(crate) fn mend_read_id(tx: &Tx<'_>, id: &Key) -> Result<()> {
-    let Some(reply) = tx.reply_of(id)?.filter(|it| is_batch(it)) else { return Ok(()) };
-    if held_by_ids().get(tx, &id.as_str().into())?.map_or(Ok(false), |held| held.is_stored_in(tx, id))? {
-        return Ok(());
-    }
-    let Batch::<IgnoredAny> { events, more } = rmp_serde::from_slice(&reply)?;
-    let emptied = Batch::<()> { events: Vec::new(), more: more.saturating_add(events.len() as u64) };
-    tx.replace(id, Value::new(encoding::encode(&emptied, "a batch", MAX_REPLY_BYTES)?))
+/// Whether the id's reply is a batch that an erasure would find.
+pub(super) fn is_id_listed(tx: &Tx<'_>, id: &Key) -> Result<bool> {
+    held_by_ids().get(tx, &id.as_str().into())?.map_or(Ok(false), |held| held.is_stored_in(tx, id))
 }
 
-/// Withdraws such batches from a session.
-pub(crate) fn mend_session(tx: &Tx<'_>, name: &str) -> Result<()> {
-    let session = Key::new(SESSION_KIND, name);
-    let replies = tx.operators_replies(&session)?;
-    let mut seqs = Vec::from_iter(replies.iter().filter(|(_, it)| is_batch(it)).map(|&(seq, _)| seq));
-    if seqs.is_empty() || tx.sent_as().is_some_and(|(own, _)| own == session) {
-        return Ok(());
-    }
-    if let Some(list) = tx.try_read(Ref::<Batches>::named(name))? {
-        seqs.retain(|&seq| list.batches.iter().all(|held| held.seq != seq));
-    }
-    if seqs.is_empty() { Ok(()) } else { tx.withdraw_answers(&session, &seqs) }
+/// The numbers of the session's answers that an erasure would find.
+pub(super) fn listed_in(tx: &Tx<'_>, session: &Key) -> Result<BTreeSet<u64>> {
+    let list = tx.try_read(Ref::<Batches>::named(session.name()))?;
+    Ok(list.iter().flat_map(|list| &list.batches).map(|held| held.seq).collect())
 }

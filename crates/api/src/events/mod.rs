@@ -12,14 +12,14 @@ mod erasure;
 mod outbox;
 mod parts;
 mod readers;
+mod unlisted;
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::batches::{
-    UNLIST_BATCHES, forget_read_ids, list_repeat, mend_read_id, mend_session, unlist_batches,
-    unlist_read_ids, withdraw_batches,
+    UNLIST_BATCHES, forget_read_ids, list_repeat, unlist_batches, unlist_read_ids, withdraw_batches,
 };
 pub(crate) use self::erasure::{
     Found, KEYS_KIND, RELIST_KEYS, Search, UNLIST_KEY, mend_keys, relist_keys, unlist_key,
@@ -27,6 +27,7 @@ pub(crate) use self::erasure::{
 pub(crate) use self::outbox::{FORWARD, OUTBOX_KIND, forward, mend_outbox};
 pub(crate) use self::parts::{PART_KIND, TRIM, mend_part, trim};
 pub(crate) use self::readers::read;
+pub(crate) use self::unlisted::{mend_read_id, mend_session};
 use crate::{Handlers, Result, code, reject};
 
 /// A topic has this many parts, each with its own order. Stored events depend on it, so it never changes.

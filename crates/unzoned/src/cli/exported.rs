@@ -3,7 +3,7 @@
 use std::io::BufRead;
 
 use anyhow::Context;
-use serde_json::json;
+use serde_json::{Value, json};
 use unzoned_api::code;
 use unzoned_api::host::{MEND, TRACK_IDS};
 use unzoned_client::{Client, Error};
@@ -20,6 +20,22 @@ pub(super) struct WithExported {
     login: Login,
 }
 
+#[derive(clap::Args)]
+pub(super) struct Mend {
+    #[command(flatten)]
+    exported: WithExported,
+    /// The operators as whom events were read. Only their ids and sessions lose replies that look like batches of events
+    #[arg(long, value_name = "NAME")]
+    read_as: Vec<String>,
+}
+
+impl Mend {
+    pub fn run(self) -> anyhow::Result<()> {
+        let report = |count| say!("Checked {count} objects, and mended any that needed it");
+        self.exported.run(MEND, |keys| json!({"keys": keys, "read_as": self.read_as}), "@outbox", report)
+    }
+}
+
 #[derive(serde::Deserialize)]
 struct Exported {
     key: String,
@@ -27,14 +43,16 @@ struct Exported {
 
 impl WithExported {
     pub fn track_ids(self) -> anyhow::Result<()> {
-        self.run(TRACK_IDS, "$id", |count| say!("Tracked {count} ids"))
+        self.run(TRACK_IDS, |keys| json!({"keys": keys}), "$id", |count| say!("Tracked {count} ids"))
     }
 
-    pub fn mend(self) -> anyhow::Result<()> {
-        self.run(MEND, "@outbox", |count| say!("Checked {count} objects, and mended any that needed it"))
-    }
-
-    fn run(self, task: &str, usual_kind: &str, report: fn(usize)) -> anyhow::Result<()> {
+    fn run(
+        self,
+        task: &str,
+        args: impl Fn(&[String]) -> Value,
+        usual_kind: &str,
+        report: fn(usize),
+    ) -> anyhow::Result<()> {
         let mut input = std::io::stdin().lock();
         if input.fill_buf()?.starts_with(BOM) {
             input.consume(BOM.len());
@@ -45,7 +63,7 @@ impl WithExported {
             keys.with_context(|| format!("the input must be what `export --kind '{usual_kind}'` prints"))?;
         self.login.of_operator().play(async |client: &Client| {
             for (done, keys) in keys.chunks(KEYS_PER_TASK).enumerate() {
-                let sent = send(client, task, keys).await;
+                let sent = send(client, task, &args, keys).await;
                 sent.with_context(|| format!("stopped after the first {} lines", done * KEYS_PER_TASK))?;
             }
             report(keys.len());
@@ -55,8 +73,13 @@ impl WithExported {
 }
 
 /// Sends the keys one at a time if their objects are too much for one task, as a few full sessions are.
-async fn send(client: &Client, task: &str, keys: &[String]) -> Result<(), Error> {
-    let call = async |keys: &[String]| client.call::<(), _>(task, &json!({"keys": keys})).await;
+async fn send(
+    client: &Client,
+    task: &str,
+    args: impl Fn(&[String]) -> Value,
+    keys: &[String],
+) -> Result<(), Error> {
+    let call = async |keys: &[String]| client.call::<(), _>(task, &args(keys)).await;
     match call(keys).await {
         Err(Error::Rejected(rejection)) if rejection.code == code::TOO_LARGE => {
             for key in keys.chunks(1) {

@@ -97,12 +97,12 @@ enum Command {
     Call(call::Call),
     /// Watch an object as a player, and print it whenever it changes
     Watch(watch::Watch),
-    /// Print a topic's events as lines of JSON, from where a reader left off
+    /// Give a topic's events to a file or a program as lines of JSON, from where a reader left off
     Events(events::Events),
     /// Let older ids expire and be erased. It reads what `export --kind '$id'` prints
     TrackIds(exported::WithExported),
     /// Take up the runtime's own work, where an earlier release has lost it. It reads what `export` prints
-    Mend(exported::WithExported),
+    Mend(exported::Mend),
     /// Sign a token with the nodes' shared secret
     Token(token::Token),
     /// Make the certificates and tokens that a real cluster needs
@@ -157,7 +157,7 @@ fn run(command: Command, logic: Handlers) -> anyhow::Result<()> {
         Command::Watch(watch) => watch.run(),
         Command::Events(events) => events.run(),
         Command::TrackIds(exported) => exported.track_ids(),
-        Command::Mend(exported) => exported.mend(),
+        Command::Mend(mend) => mend.run(),
         Command::Token(token) => token.run(),
         Command::Certs(command) => command.run(),
         Command::Types(types) => types.run(&logic),

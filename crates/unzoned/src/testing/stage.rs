@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use unzoned_api::host::{self, Call, Effects, Ending, Hook, Logic, Origin, Rejection, Timer, Value};
+use unzoned_api::host::{self, Call, Effects, Ending, Hook, Logic, Origin, Rejection, Repeat, Timer, Value};
 use unzoned_api::{Bytes, Handlers, Key, Leaving, Tx};
 
 use super::services::Server;
@@ -117,8 +117,12 @@ impl Stage {
     #[track_caller]
     pub fn run_once(&mut self, order: Order<'_>, id: String) -> Result<Bytes, Rejection> {
         let id = host::key_of_id(order.caller, order.origin == Origin::Operator, &id);
-        if let Some(first_reply) = self.state.shelf.objects.get(&id) {
-            return Ok(first_reply.bytes().clone());
+        if let Some(stored) = self.state.shelf.objects.get(&id) {
+            return match Repeat::of(order.name, order.origin, stored.bytes()) {
+                Repeat::Answered | Repeat::Listed => Ok(stored.bytes().clone()),
+                Repeat::Afresh => self.run(order),
+                Repeat::Refused(rejection) => Err(rejection),
+            };
         }
         let reply = self.run_with(order, Some(&id))?;
         self.state.shelf.write(id, Some(Value::new(reply.clone())));

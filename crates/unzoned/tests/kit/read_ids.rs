@@ -113,23 +113,49 @@ fn an_erasure_forgets_a_reads_id_together_with_its_period() {
     assert_eq!(world.operator("op").call_with_id("monday", read(part)).unwrap().events, []);
 }
 
-#[test]
-fn a_task_whose_reply_looks_like_a_batch_does_not_run_again_after_mend() {
-    let world = World::new(game());
-    let op = world.operator("op");
-    op.call_with_id("monday", grant_as_batch()).unwrap();
-    op.call(Mend(json!({"keys": [KEY]}))).unwrap();
-    op.call_with_id("monday", grant_as_batch()).unwrap();
-    assert_eq!(op.call(grant()), Ok(2));
+fn mend(world: &World, read_as: &[&str]) -> Result<(), String> {
+    let mend = Mend(json!({"keys": [KEY], "read_as": read_as}));
+    world.operator("op").call(mend).map_err(|rejection| rejection.code.into())
 }
 
-/// A known bug: `journal/bugs/mend-empties-a-lookalike.md`.
 #[test]
-#[should_panic(expected = "the repeat has another reply")]
-fn known_bug_a_task_whose_reply_looks_like_a_batch_keeps_that_reply_after_mend() {
+fn a_task_whose_reply_looks_like_a_batch_keeps_that_reply_after_a_mend_that_does_not_name_its_operator() {
     let world = World::new(game());
     let op = world.operator("op");
     let first = op.call_with_id("monday", grant_as_batch()).unwrap();
-    op.call(Mend(json!({"keys": [KEY]}))).unwrap();
-    assert_eq!(op.call_with_id("monday", grant_as_batch()).unwrap(), first, "the repeat has another reply");
+    for (read_as, outcome) in [(&[][..], Err("bad_arguments".into())), (&["clerk"], Ok(()))] {
+        let mended = mend(&world, read_as);
+        assert_eq!(
+            op.call_with_id("monday", grant_as_batch()).unwrap(),
+            first,
+            "the repeat has another reply"
+        );
+        assert_eq!(mended, outcome);
+    }
+}
+
+#[test]
+fn a_task_whose_reply_mend_has_withdrawn_gets_no_other_and_does_not_run_again() {
+    let world = World::new(game());
+    let op = world.operator("op");
+    op.call_with_id("monday", grant_as_batch()).unwrap();
+    for _ in 0..2 {
+        mend(&world, &["clerk", "op"]).unwrap();
+        assert_eq!(op.call_with_id("monday", grant_as_batch()).unwrap_err().code, "withdrawn");
+        op.call_with_id("monday", read(0)).unwrap();
+    }
+    assert_eq!(world.traces_of("gift"), [""; 0]);
+    assert_eq!(op.call(grant()), Ok(2));
+}
+
+#[test]
+fn a_read_whose_batch_mend_has_withdrawn_reads_afresh() {
+    let (world, part) = after_a_read();
+    let batch = world.operator("op").call(read(part)).unwrap();
+    let old = Event { key: "old stall".into(), ..batch.events[0].clone() };
+    world.plant_raw(KEY, &Batch { events: vec![old], more: 0 });
+    mend(&world, &["op"]).unwrap();
+    assert_eq!(world.traces_of("old stall"), [""; 0]);
+    assert_eq!(world.operator("op").call_with_id("monday", read(part)), Ok(batch));
+    erase(&world);
 }

@@ -13,7 +13,7 @@ use unzoned_client::{Call, Client};
 use unzoned_e2e::payments::Payments;
 use unzoned_e2e::{Cluster, Crash, Program, Socket, until};
 
-use crate::{call, is_unavailable};
+use crate::{call, is_unavailable, rejection};
 
 const SHOP: &str = env!("CARGO_BIN_EXE_shop");
 
@@ -307,13 +307,28 @@ async fn mend_removes_the_batches_that_are_on_no_list_and_no_other_reply() {
     assert!(is_in_a_backup(&cluster, "stall of bertrand").await);
 
     let script = r#"for kind in '$operator_id' '$s'; do
-        "$0" export --cluster "$1" --kind $kind | "$0" mend --cluster "$1" --as op || exit
+        "$0" export --cluster "$1" --kind $kind | "$0" mend --cluster "$1" --as op $2 || exit
     done"#;
-    Program::new(["sh", "-c", script, SHOP, cluster.dir().to_str().unwrap()]).succeeds().await;
+    let mend = |flags| Program::new(["sh", "-c", script, SHOP, cluster.dir().to_str().unwrap(), flags]);
+    mend("").fails_saying(&["operator#old", "--read-as"]).await;
+    mend("--read-as reader").succeeds().await;
+    let kept = send_with_an_id(&other, "unlisted_batch", &json!({"key": "another"}), "sunday").await;
+    assert_eq!(kept["events"][0]["key"], "stall of bertrand");
+    mend("--read-as reader --read-as old").succeeds().await;
     assert!(!is_in_a_backup(&cluster, "stall of bertrand").await, "a batch is still on no list");
     let ids = export(&cluster, "$operator_id").await;
     assert!(ids.contains("monday") && ids.contains("saturday"), "{ids}");
     assert!(!call::<bool>(&old, "is_being_erased", json!({"account": "cy"})).await);
+
+    let afresh = send_with_an_id(&old, "$read_events", &read, "sunday").await;
+    assert_eq!(afresh["events"][0]["key"], "stall of annabel");
+    let repeat = Call::new("unlisted_batch", &json!({"key": "another"})).unwrap().with_id("sunday");
+    assert_eq!(rejection(other.send(repeat)).await.code, "withdrawn");
+    erase(&cluster, "annabel").await;
+    assert!(
+        !is_in_a_backup(&cluster, "stall of annabel").await,
+        "a batch that was read afresh is on no list"
+    );
 }
 
 #[tokio::test]
@@ -334,7 +349,7 @@ async fn mend_gets_through_sessions_that_are_too_large_for_one_task_to_write() {
         }
     }
     assert!(is_in_a_backup(&cluster, "stall of bertrand").await);
-    let script = r#""$0" export --cluster "$1" --kind '$s' | "$0" mend --cluster "$1" --as op"#;
+    let script = r#""$0" export --cluster "$1" --kind '$s' | "$0" mend --cluster "$1" --as op --read-as old"#;
     Program::new(["sh", "-c", script, SHOP, cluster.dir().to_str().unwrap()]).succeeds().await;
     assert!(!is_in_a_backup(&cluster, "stall of bertrand").await, "a batch is still on no list");
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use unzoned_api::host::{
-    Access, Call, Effects, Host, LIST_REPEAT, Logic, Missing, Origin, Patience, Rejection, Timer, Value,
-    is_batch, is_builtin,
+    Access, Call, Effects, Host, LIST_REPEAT, Logic, Missing, Origin, Patience, Rejection, Repeat, Timer,
+    Value, is_builtin,
 };
 use unzoned_api::{Key, code};
 
@@ -112,21 +112,26 @@ pub(crate) fn run(serving: &mut Serving, task: Assignment) -> Result<Finished, N
         return Ok(Finished { answer: answer.clone(), wrote: false });
     }
     let mut attempt = Attempt::new(objects, waiting, &mut runner.mint, &mut turn.luck.minted, *age, touched);
-    let id = task.id.as_ref().or(task.timer.and(Some(anchor)));
+    let mut id = task.id.as_ref().or(task.timer.and(Some(anchor)));
     let sent_as = matches!(origin, Origin::Player | Origin::Operator).then_some((anchor, seq));
     (attempt.id, attempt.sent_as) = (id, sent_as);
 
     let first_reply = task.id.as_ref().map_or(Ok(None), |id| attempt.get(id, Access::Write));
-    let repeated = first_reply.ok().flatten().filter(|_| !planted::is(Bug::ForgetIds));
-    let (call, new_id) = match &repeated {
+    let mut repeated = first_reply.ok().flatten().filter(|_| !planted::is(Bug::ForgetIds));
+    let (call, new_id) = match repeated.as_ref().map(|it| (Repeat::of(name, origin, it.bytes()), it)) {
         None => (call, task.id.as_ref()),
-        // The session is about to hold events, and an erasure must find them.
-        Some(reply) if origin == Origin::Operator && is_batch(reply.bytes()) => {
-            (Call { name: LIST_REPEAT, ..call }, None)
+        Some((Repeat::Listed, _)) => (Call { name: LIST_REPEAT, ..call }, None),
+        Some((Repeat::Afresh, _)) => {
+            (repeated, id, attempt.id) = (None, None, None);
+            (call, None)
         }
-        Some(reply) => {
+        Some((Repeat::Answered, reply)) => {
             cx.counters.count(Event::IdsRepeated);
             return Ok(Finished { answer: Ok(reply.bytes().clone()), wrote: false });
+        }
+        Some((Repeat::Refused(rejection), _)) => {
+            cx.counters.count(Event::IdsRepeated);
+            return Ok(Finished { answer: Err(rejection), wrote: false });
         }
     };
     // The handler runs even if the id is missing. Only that shows whether the caller may send the task, and whether
