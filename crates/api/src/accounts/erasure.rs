@@ -141,7 +141,8 @@ impl Stage {
     fn step(&mut self, tx: &mut Tx<'_>, account: &Ref<Account>, terms: &Terms) -> Result<Option<u64>> {
         let (name, settings) = (account.name(), &tx.handlers.accounts);
         match self {
-            Stage::Timers if tx.erase_timers(name, terms)? => {
+            Stage::Timers if !tx.erase_timers(name, terms)? => {
+                tx.check_all_is_listed(name)?;
                 *self = Stage::Events { search: Search::begin(tx, name)?, since_ms: tx.now_ms() };
             }
             Stage::Events { search, since_ms } => {

@@ -1,5 +1,7 @@
 //! An account's list of ids for tasks, and their expiry. The id itself is an object that holds the task's reply.
 
+use std::collections::BTreeMap;
+
 use serde::Deserialize;
 use smol_str::SmolStr;
 
@@ -166,12 +168,14 @@ pub(crate) fn track_ids(tx: &mut Tx<'_>, Untracked { keys }: Untracked) -> Resul
             None => {}
         }
     }
+    let mut newly_listed = BTreeMap::<&str, u64>::new();
     for (key, owner) in ids.into_iter().zip(owners) {
         if ids_of(owner).contains_key(tx, &key.as_str().into())? {
             tx.wind_id_clock(owner)?;
         } else if tx.exists(Ref::<super::Account>::from_key(key.clone()))? {
             tx.track_id(owner, key)?;
+            *newly_listed.entry(owner).or_default() += 1;
         }
     }
-    Ok(())
+    newly_listed.into_iter().try_for_each(|(owner, ids)| tx.count_as_listed(owner, ids))
 }

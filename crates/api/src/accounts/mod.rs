@@ -19,6 +19,7 @@ mod ids;
 mod sessions;
 mod terms;
 mod timers;
+mod unlisted;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -33,6 +34,8 @@ pub use self::sessions::Ending;
 pub(crate) use self::sessions::{END_SESSION, UNLIST_SESSIONS, unlist_sessions};
 use self::terms::Terms;
 pub(crate) use self::timers::UNLIST_TIMER;
+pub use self::unlisted::Holdings;
+pub(crate) use self::unlisted::mend_usage;
 use crate::host::{Call, Origin, is_player};
 use crate::timers::whole_ms;
 use crate::{Handler, Handlers, Key, Name, Object, Ref, Result, Task, TimerHandle, Tx, code, reject};

@@ -106,16 +106,16 @@ impl Tx<'_> {
         Ok(())
     }
 
-    /// Cancels or disowns some of the account's timers, and says whether those were the last.
+    /// Cancels or disowns some of the account's timers, and says whether there were any.
     pub(super) fn erase_timers(&self, account: &str, terms: &Terms) -> Result<bool> {
         let entries = timers_of(account).range(..).page(self, TIMERS_PER_STEP)?.entries;
-        let spared_too_soon = || self.some_disowned(account, terms.cancelled.len());
-        let keys = entries.iter().map(|(entry, ())| key_of(entry)).chain(spared_too_soon()?);
+        let spared_too_soon = self.some_disowned(account, terms.cancelled.len())?;
+        let keys = entries.iter().map(|(entry, ())| key_of(entry)).chain(spared_too_soon);
         let keys = Vec::from_iter(keys.take(TIMERS_PER_STEP));
         self.prefetch_tags(&keys)?;
         self.prefetch(keys.iter().map(|key| Need { key, access: Access::Write }))?;
         let is_cancelled = |task: &str| terms.cancelled.contains(task);
-        let mut written_bytes = 0;
+        let (mut written_bytes, has_any) = (0, !keys.is_empty());
         for key in keys {
             if written_bytes > MAX_WRITTEN_BYTES / 2 {
                 break;
@@ -140,6 +140,6 @@ impl Tx<'_> {
             };
             spared.iter().try_for_each(|work| self.list_disowned(account, terms, work))?;
         }
-        Ok(timers_of(account).is_empty(self)? && spared_too_soon()?.is_empty())
+        Ok(has_any)
     }
 }

@@ -12,6 +12,7 @@ use super::PARTS;
 use super::outbox::outbox_of;
 use super::parts::{Emitter, Record, part_of, stored_topics};
 use crate::collections::{MAX_PAGE_ENTRIES, SortedMap};
+use crate::host::is_player;
 use crate::{Result, Storable, TimerHandle, Tx};
 
 /// Each may take a leaf, its neighbour and their branches.
@@ -52,12 +53,16 @@ pub(crate) enum Found {
 }
 
 impl Tx<'_> {
-    /// The caller is about to emit an event with this key. Returns what the event keeps of it, if the game tracks accounts.
+    /// The caller is about to emit an event with this key. Returns what the event keeps of it, if it is a player.
+    /// A build without tracking lists nothing, but a later one still finds the event in its part.
     pub(super) fn track_emitter(&self, key: &str) -> Result<Option<Emitter>> {
-        if !self.tracks(self.caller()) {
+        if !is_player(self.caller()) {
             return Ok(None);
         }
-        if key != self.caller() && !keys_of(self.caller()).contains_key(self, &key.into())? {
+        if self.tracks(self.caller())
+            && key != self.caller()
+            && !keys_of(self.caller()).contains_key(self, &key.into())?
+        {
             self.list_key(self.caller(), key.into())?;
         }
         Ok(Some(Emitter::Named(self.caller().into())))

@@ -14,7 +14,7 @@ pub(crate) const PART_KIND: &str = "@topic";
 pub(crate) const TRIM: &str = "$trim_events";
 const DELETIONS_PER_STEP: usize = 256;
 
-/// An event's key, time and body, and its account if that was tracked.
+/// An event's key, time and body, and its player. Up to format 8, only a build with tracking stored that.
 pub(super) type Record = (String, u64, Bytes, Option<Emitter>);
 
 /// The account whose task emitted an event.

@@ -89,6 +89,31 @@ fn a_reader_that_has_read_keeps_its_events_until_it_is_retired() {
 }
 
 #[test]
+fn an_erasure_finds_the_events_that_its_account_emitted_in_a_build_without_tracking() {
+    let world = World::new(Game::new().task(report).topic("sales", &["warehouse"]));
+    ["annabel", "robert"].into_iter().for_each(|account| sell(&world, account, "market", 2));
+    world.deploy(read_by(&["warehouse"]));
+    erase(&world, "annabel");
+    world.advance(HOUR);
+    assert_eq!((world.traces_of("annabel").len(), sales(&world, "warehouse")), (0, 2));
+}
+
+/// A known bug: `journal/bugs/erasure-misses-untracked-data.md`.
+#[test]
+#[should_panic(expected = "the erasure has ended without her message")]
+fn known_bug_an_erasure_does_not_end_while_a_message_from_a_build_without_tracking_is_kept() {
+    let world = World::new(Game::new().task(say));
+    world.player("robert").call(say("inn".into(), "hello".into())).unwrap();
+    world.player("annabel").call(say("inn".into(), "her secret".into())).unwrap();
+    world.deploy(plain());
+    erase(&world, "annabel");
+    world.advance(HOUR);
+    let is_honest =
+        world.traces_of("her secret").is_empty() || world.run(|tx| tx.is_being_erased("annabel")).unwrap();
+    assert!(is_honest, "the erasure has ended without her message");
+}
+
+#[test]
 fn an_erasure_spares_the_events_of_a_market_that_has_the_accounts_name() {
     let world = World::new(read_by(&["warehouse"]));
     sell(&world, "ann", "17", 5);

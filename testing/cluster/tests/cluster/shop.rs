@@ -226,3 +226,53 @@ async fn a_world_that_begins_to_track_accounts_can_erase_its_older_sessions_and_
     assert_eq!(call::<Value>(&op, "exits", json!({"session": ann.session()})).await, json!(["Ended"]));
     assert_eq!(note(&cluster.client(1, "ann").await, 7, "new").await, ("new".into(), 1));
 }
+
+#[tokio::test]
+async fn an_erasure_is_stuck_while_its_account_has_an_id_or_a_timer_that_is_on_no_list() {
+    let cluster = Cluster::new(env!("CARGO_BIN_EXE_shop"));
+    cluster.up_command(&["--nodes", "1"]).env("SHOP_UNTRACKED", Some("1")).succeeds().await;
+    for (account, task, ids) in [
+        ("annabel", "count", &[1, 2][..]),
+        ("bertrand", "pong_later", &[]),
+        ("cynthia", "count", &[]),
+        ("dorothy", "count", &[1]),
+    ] {
+        let client = cluster.client(0, account).await;
+        call::<()>(&client, task, json!({})).await;
+        for &id in ids {
+            within("a task", client.send(Call::new(task, &()).unwrap().with_id(id))).await.unwrap();
+        }
+        client.log_out().await.unwrap();
+    }
+    cluster.down().await;
+    cluster.up(&[]).await;
+    let op = Client::open(cluster.options(0, "dev-operator:op")).await.unwrap();
+    let is_being_erased =
+        async |account| call::<bool>(&op, "is_being_erased", json!({"account": account})).await;
+    for account in ["annabel", "bertrand", "cynthia", "dorothy"] {
+        call::<()>(&op, "erase", json!({"account": account})).await;
+    }
+    until("the erasure that misses nothing", async || !is_being_erased("cynthia").await).await;
+    for (account, kind) in [("annabel", "$id"), ("bertrand", "$timer"), ("dorothy", "$id")] {
+        until("the erasure to be stuck", async || {
+            assert!(is_being_erased(account).await, "the erasure of {account} has ended without its {kind}");
+            let listed = cluster.command(&["stuck", "--cluster", "DIR"]).prints().await;
+            listed.lines().any(|line| line.contains(account) && line.contains(&format!("for '{kind}'")))
+        })
+        .await;
+    }
+
+    // As if a recovery had lost Dorothy's id.
+    let script = r#"for kind in '$id' '$timer'; do
+        "$0" export --cluster "$1" --kind $kind | grep -v dorothy | "$0" track-ids --cluster "$1" --as op || exit
+    done
+    echo '{"key": "$usage/dorothy"}' | "$0" mend --cluster "$1" --as op"#;
+    Program::new(["sh", "-c", script, env!("CARGO_BIN_EXE_shop"), cluster.dir().to_str().unwrap()])
+        .succeeds()
+        .await;
+    for account in ["annabel", "bertrand", "dorothy"] {
+        until("the erasure", async || !is_being_erased(account).await).await;
+    }
+    let left = cluster.command(&["export", "--cluster", "DIR", "--prefix", "$"]).succeeds().await;
+    assert!(left.contains("dorothy") && !left.contains("annabel") && !left.contains("bertrand"), "{left}");
+}

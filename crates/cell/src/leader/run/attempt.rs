@@ -1,8 +1,9 @@
 //! One attempt at a task: the cell as a handler sees it. It changes nothing, and only notes what is touched.
 
-use unzoned_api::host::{Access, Host, Missing, Value};
+use unzoned_api::host::{Access, Holdings, Host, Missing, Value};
 use unzoned_api::{Key, SLOTS, Slot};
 
+use super::quota;
 use crate::Run;
 use crate::leader::objects::Objects;
 use crate::leader::route::waiting::Waiting;
@@ -168,6 +169,14 @@ impl Host for Attempt<'_> {
 
     fn operators_replies_in(&self, session: &Value) -> Option<Vec<(Seq, bytes::Bytes)>> {
         Some(Session::from_value(session).filter(|it| it.identity.operator)?.replies().collect())
+    }
+
+    fn holdings_in(&self, usage: &Value) -> Option<Holdings> {
+        quota::holdings_in(usage)
+    }
+
+    fn with_ids_listed(&self, usage: &Value, ids: u64) -> Option<Value> {
+        quota::with_ids_listed(usage, ids)
     }
 
     fn without_answers(&self, session: &Value, seqs: &[Seq]) -> Option<Value> {

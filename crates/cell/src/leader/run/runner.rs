@@ -149,7 +149,7 @@ pub(crate) fn run(serving: &mut Serving, task: Assignment) -> Result<Finished, N
     let charged = if lacks_id || lacks_objects {
         None
     } else {
-        charge(cx, objects.draft.books(), &task, new_id.is_some(), result, &mut attempt).ok()
+        charge(cx, objects.draft.books(), &*runner.logic, &task, new_id.is_some(), result, &mut attempt).ok()
     };
     for need in &mut attempt.touched[1..] {
         need.own = is_own(&call, &need.key);
@@ -252,6 +252,7 @@ fn clear_alarm_of(objects: &mut Objects, key: &Key) {
 fn charge(
     cx: &mut Context,
     books: &Books,
+    logic: &dyn Logic,
     task: &Assignment,
     has_new_id: bool,
     result: Result<Effects, Rejection>,
@@ -265,7 +266,7 @@ fn charge(
     if let Ok(effects) = &result {
         bill.add_timers(effects, books, cx.now.wall_ms(), attempt)?;
         if has_new_id {
-            bill.add_id(task.caller, &effects.reply);
+            bill.add_id(task.caller, &effects.reply, logic.hooks().tracks_accounts());
         }
     }
     let is_used_up = |timer: &&Timer| match &result {
@@ -280,7 +281,7 @@ fn charge(
         Ok(receipts) => Ok((result, receipts)),
         Err(rejection) => {
             cx.counters.count(Event::TasksOverQuota);
-            charge(cx, books, task, has_new_id, Err(rejection), attempt)
+            charge(cx, books, logic, task, has_new_id, Err(rejection), attempt)
         }
     }
 }

@@ -1,5 +1,5 @@
 //! The game of `unzoned-shop`. `SHOP_PAYMENTS` and `SHOP_MIRROR` are the URLs of the services that it lists.
-//! With `SHOP_UNTRACKED` it has only the tasks to be timed and `ping`, and tracks no accounts. With `SHOP_PATIENT` a try may take
+//! With `SHOP_UNTRACKED` it has only the tasks to be timed and those of this file, and tracks no accounts. With `SHOP_PATIENT` a try may take
 //! minutes. With `SHOP_KEYED` the keys of its sales are accounts.
 
 mod loads;
@@ -15,6 +15,11 @@ use unzoned::prelude::*;
 #[task]
 fn ping(tx: &mut Tx) -> Result<()> {
     tx.call(Request::post("payments", "/ping").segment(tx.caller()), pong())
+}
+
+#[task]
+fn pong_later(tx: &mut Tx) -> Result<()> {
+    tx.schedule_after(Duration::from_hours(1), pong()).map(drop)
 }
 
 #[task]
@@ -40,5 +45,5 @@ fn main() -> ExitCode {
     let untracked =
         Game::new().task(unzoned_shop::accounts::note).service("payments", service("SHOP_PAYMENTS"));
     let game = if std::env::var_os("SHOP_UNTRACKED").is_some() { untracked } else { shop };
-    loads::add_to(game.task(ping).scheduled(pong)).main()
+    loads::add_to(game.task(ping).task(pong_later).scheduled(pong)).main()
 }
