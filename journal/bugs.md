@@ -9,7 +9,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [memory-goes-back](bugs/memory-goes-back.md) | `known_bug_a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `known_bug_no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`, `known_bug_an_etcd_that_is_resumed_with_its_memory_and_one_bad_disk_lose_a_commit` |
 | [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#what-is-left) | `known_bug_a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed` and `known_bug_recover_keeps_a_branch_of_one_commit_whose_replica_died_as_it_committed`, of [fork-across-terms](bugs/fork-across-terms.md#what-is-left) |
 | [busy-after-going-back](bugs/busy-after-going-back.md) | `known_bug_a_gateway_that_has_gone_back_says_no_busy_to_a_task_that_it_has_sent_and_forgotten` |
-| [later-backup-hides-messages](bugs/later-backup-hides-messages.md#what-is-left) | `known_bug_a_listener_without_a_trail_that_has_had_a_message_after_an_older_backup_learns_of_what_a_newer_one_has` |
 | [resumed-recording](bugs/resumed-recording.md) | `known_bug_a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `known_bug_a_cell_outlives_a_death_and_a_reboot_at_once`, `known_bug_a_cell_outlives_the_death_of_its_stand_in_in_the_middle_of_their_muster`, `known_bug_a_cell_outlives_a_death_though_the_stand_in_restarts_before_word_of_the_founding`, `known_bug_five_replicas_outlive_two_deaths_though_only_some_join_a_second_muster` |
 | [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `known_bug_a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe` |
@@ -20,7 +19,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md) | `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind`, `known_bug_that_return_is_noticed_though_the_new_disk_logged_only_in_another_cell`, `known_bug_that_return_is_noticed_though_32_other_cells_have_logged_since` |
 | [unavailable-rolls-again](bugs/unavailable-rolls-again.md) | `known_bug_the_same_players_win_though_the_prize_is_out_of_reach_for_a_while`, `known_bug_players_cannot_choose_their_rolls_by_giving_up_those_that_wait` |
 | [upgrade-after-two-wrong-folders](bugs/upgrade-after-two-wrong-folders.md) | `known_bug_the_right_folder_is_served_though_its_note_and_etcd_are_of_two_wrong_ones` |
-| [mend-empties-a-lookalike](bugs/mend-empties-a-lookalike.md) | `known_bug_a_task_whose_reply_looks_like_a_batch_keeps_that_reply_after_mend` |
 | [waits-for-a-map](bugs/waits-for-a-map.md#what-is-left) | `known_bug_two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart` |
 | [refused-again-after-recover](bugs/refused-again-after-recover.md#what-is-left) | `known_bug_disks_that_were_given_up_are_not_missed_again_after_a_muster_that_came_to_nothing` |
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_keep_their_majority`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_were_lost_earlier`, `known_bug_a_lost_cell_in_the_midst_of_many_dead_nodes_is_known_after_a_second_and_a_half_in_a_large_world` |
@@ -41,6 +39,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [put-off-login-still-times-out](bugs/put-off-login-still-times-out.md) | `known_bug_players_log_in_at_the_nodes_that_can_run_the_hook_though_their_cells_rest` |
 | [prefetch-stalls-on-a-shared-link](bugs/prefetch-stalls-on-a-shared-link.md) | [`prefetch-stalls-on-a-shared-link.py`](../testing/open-bugs/cases/prefetch-stalls-on-a-shared-link.py) |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
+| [erasure-misses-untracked-data](bugs/erasure-misses-untracked-data.md#what-is-left) | `known_bug_an_erasure_does_not_end_while_a_message_from_a_build_without_tracking_is_kept` |
 
 **Suspected, and not reproduced.** The page that is named says more.
 
@@ -66,6 +65,10 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [socket-address-is-typed-as-text](bugs/socket-address-is-typed-as-text.md#without-the-preludes-derive) | Clients' types called a `SocketAddr` in another crate's struct a string |
 | [csharp-reads-a-skipped-default-as-null](bugs/csharp-reads-a-skipped-default-as-null.md) | C# read a skipped `Some(100)` as null |
 | [useless-advice-for-a-plain-view](bugs/useless-advice-for-a-plain-view.md) | `types` said to derive `JsonSchema` for the types in `bool` |
+| [events-lost-in-a-pipe](bugs/events-lost-in-a-pipe.md) | `events` deleted what it had printed into a pipe, though nobody had read it |
+| [mend-empties-a-lookalike](bugs/mend-empties-a-lookalike.md) | After `mend`, a repeat of a game's task got an empty batch of events as its reply |
+| [later-backup-hides-messages](bugs/later-backup-hides-messages.md#without-a-trail) | A listener without a trail missed a newer backup's messages, with `missed` 0 |
+| [erasure-misses-untracked-data](bugs/erasure-misses-untracked-data.md) | An erasure ended without the account's ids, timers and events from before tracking |
 
 ## Fixed since 298533c1
 
