@@ -72,6 +72,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [161](161-one-suite-for-three-clients.md) One suite for three clients
 - [313](313-floats-that-serde-copies.md) Floats that serde copies
 - [314](314-strings-that-somebody-vouches-for.md) Strings and defaults that somebody vouches for
+- [315](315-percentiles-that-are-bounds.md) Percentiles that are bounds
 - [162](162-giving-a-task-up.md) Giving a task up
 - [200](200-seeing-what-is-near.md) Seeing what is near
 - [201](201-creatures-that-tick.md) Creatures that tick
