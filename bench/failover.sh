@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: bench/failover.sh kill|pause|cut|stutter|sync [--boss] [NODES [RUN_FLAGS...]]
+# Usage: bench/failover.sh kill|pause|cut|stutter|slow|sync [--boss] [NODES [RUN_FLAGS...]]
 #
 # Hits the busiest node in the middle of a run, brings it back, and prints how the players came through.
 # With --boss the run is the boss storm, and the node is the one that has the boss.
@@ -8,10 +8,10 @@
 #
 # The fault comes FAULT_AT (20) seconds after the start of the warm-up, and lasts DOWN_FOR (10). `cut` parts the
 # node from the others and from etcd, but not from its players. It needs nft and ss, and makes a network
-# namespace for itself. See also play.sh.
+# namespace for itself. `slow` lets it run for only SHARE (0.5) of the time. See also play.sh.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-[[ ${1:-} =~ ^(kill|pause|cut|stutter|sync)$ ]] || { sed -n '2s/# //p' "$0" >&2; exit 2; }
+[[ ${1:-} =~ ^(kill|pause|cut|stutter|slow|sync)$ ]] || { sed -n '2s/# //p' "$0" >&2; exit 2; }
 
 if [[ $1 == cut && -z ${OWN_NETWORK:-} ]]; then
     # Tools are fetched first, since the namespace reaches nothing.

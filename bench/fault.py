@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""Usage: fault.py kill|pause|cut|stutter|sync AT_S FOR_S [KEY]
+"""Usage: fault.py kill|pause|cut|stutter|slow|sync AT_S FOR_S [KEY]
 
 Does the harm for failover.sh, to the cluster in the folder WORLD, and says what it did in the file FAULT.
 It hits the node that owns KEY, or else the one that commits the most.
 `stutter` pauses it for 20 to 80 ms, three times a second. `sync` holds up every node's syncs: see storms.sh.
+`slow` lets it run for only SHARE (0.5) of every 4 ms, as on a host that steals its time, and prints the share that it really had.
 """
 
 import json
@@ -20,6 +21,7 @@ from pathlib import Path
 
 WORLD = Path(os.environ["WORLD"])
 NODES = json.loads((WORLD / "cluster.json").read_text())["nodes"]
+SHARE = float(os.environ.get("SHARE", "0.5"))
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -70,6 +72,23 @@ def stutter(pid: int, for_s: float) -> None:
         time.sleep(1 / 3 - stall_s)
 
 
+def slow(pid: int, for_s: float) -> None:
+    period_s, stopped_s, began = 0.004, 0.0, time.monotonic()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    while (ran_s := time.monotonic() - began - stopped_s) + stopped_s < for_s:
+        # Sleeps are late on a busy machine, so each stop makes up for what the earlier ones were off by.
+        if (owed_s := ran_s * (1 - SHARE) / SHARE - stopped_s) > 0:
+            stopped_at = time.monotonic()
+            try:
+                os.kill(pid, signal.SIGSTOP)
+                time.sleep(min(owed_s, period_s))
+            finally:
+                os.kill(pid, signal.SIGCONT)
+            stopped_s += time.monotonic() - stopped_at
+        time.sleep(period_s * SHARE)
+    print(f"the slow node ran for {ran_s / (ran_s + stopped_s):.0%} of the time", flush=True)
+
+
 def port(node, flag):
     return node["command"][node["command"].index(flag) + 1].rsplit(":", 1)[1]
 
@@ -93,6 +112,8 @@ def rules_to_cut(node):
 
 
 def main(kind, at_s, for_s, key=None):
+    if kind == "slow" and not 0 < SHARE <= 1:
+        sys.exit("SHARE must be over 0, and at most 1")
     await_start()
     time.sleep(max(0, float(at_s) - 0.5))
     index = owner(key) if key else busiest()
@@ -112,9 +133,11 @@ def main(kind, at_s, for_s, key=None):
         Path(os.environ["HANG_WHILE"]).touch()
     elif kind == "stutter":
         stutter(node["pid"], float(for_s))
+    elif kind == "slow":
+        slow(node["pid"], float(for_s))
     else:
         os.kill(node["pid"], signal.SIGKILL if kind == "kill" else signal.SIGSTOP)
-    time.sleep(0 if kind == "stutter" else float(for_s))
+    time.sleep(0 if kind in ("stutter", "slow") else float(for_s))
 
     fault["back_unix_us"] = now_us()
     if kind == "cut":

@@ -146,6 +146,9 @@ pub struct Traffic {
     /// How long to play before the timed part
     #[arg(long, value_name = "S", value_parser = seconds_as_us, default_value = "10")]
     pub warm_up: u64,
+    /// Players log in and begin evenly over this long, and not all at once
+    #[arg(long, value_name = "S", value_parser = seconds_as_us)]
+    pub ramp: Option<u64>,
     /// Decides all of a scenario's traffic [default: a new one]
     #[arg(long, value_name = "K")]
     pub seed: Option<u64>,
@@ -176,7 +179,7 @@ pub struct Run {
     pub traffic: Traffic,
     /// Replay this trace, in place of a scenario
     #[arg(long, value_name = "FILE", required_unless_present = "scenario")]
-    #[arg(conflicts_with_all = ["scenario", "players", "accounts", "seed"])]
+    #[arg(conflicts_with_all = ["scenario", "players", "accounts", "seed", "ramp"])]
     pub trace: Option<PathBuf>,
     #[command(flatten)]
     pub judging: Judging,
@@ -186,6 +189,9 @@ pub struct Run {
     /// Give up a task that has waited this long, or a quarter of it for a move, a blow or a look. A move replaces an unsent one
     #[arg(long, value_name = "S", value_parser = seconds_as_us)]
     pub give_up_after: Option<u64>,
+    /// Run this shell command once the world has been read, which warms it, and before anybody logs in. It may restart the cluster
+    #[arg(long, value_name = "COMMAND")]
+    pub before_connecting: Option<String>,
     /// Threads for the players [default: one for each 15,000 tasks a second, up to half of the cores, or all but one with --summary]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=256))]
     pub threads: Option<u32>,

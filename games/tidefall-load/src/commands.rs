@@ -104,7 +104,14 @@ fn run(options: Run) -> Result<bool> {
     let (script, world_looked_new) = prepare(&world, &options)?;
     let opening = (leads && options.summary.is_none()).then(|| world.opening(script.size())).transpose()?;
 
-    let (began_unix_us, players) = (unix_us(), share.players(script.size()).len());
+    if let Some(command) = &options.before_connecting {
+        let status =
+            std::process::Command::new("sh").args(["-c", command]).status().context("cannot start sh")?;
+        ensure!(status.success(), "the command of --before-connecting has failed ({status})");
+    }
+
+    let (began_unix_us, players) =
+        (unix_us(), share.players(script.size()).filter(|&it| script.logs_in_at_us(it) == 0).count());
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     // One machine among many is taken to have no servers on it.
     let most_threads = if options.summary.is_some() { (cores - 1).max(1) } else { cores.div_ceil(2) };
@@ -228,7 +235,7 @@ fn plan(traffic: &Traffic, size: Size) -> Result<Plan> {
         seed: traffic.seed.unwrap_or_else(|| rand::random::<u32>().into()),
         storm_per_s: traffic.storm_rate,
         timed_us: timed_us(traffic, 60 * SECOND_US)?,
-        ramp_us: 0,
+        ramp_us: traffic.ramp.unwrap_or(0),
         closed_lots: BTreeSet::new(),
     };
     plan.validate()?;

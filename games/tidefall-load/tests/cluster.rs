@@ -35,8 +35,45 @@ fn main() -> ExitCode {
         tokio::runtime::Runtime::new()?.block_on(give_tasks_up());
         Ok(())
     });
+    let ramp = Trial::test("a_ramp_passes_on_a_world_that_is_restarted_once_it_has_been_read", || {
+        tokio::runtime::Runtime::new()?.block_on(ramp_after_a_restart());
+        Ok(())
+    });
     let fleet = fleet.with_ignored_flag(!cfg!(target_os = "linux"));
-    libtest_mimic::run(&Arguments::from_args(), vec![backup, fleet, giving_up, shares, trial]).exit_code()
+    libtest_mimic::run(&Arguments::from_args(), vec![backup, fleet, giving_up, ramp, shares, trial])
+        .exit_code()
+}
+
+async fn ramp_after_a_restart() {
+    let server = std::env::current_exe().unwrap().to_str().unwrap().to_owned();
+    let cluster = Cluster::new(&server);
+    let path = |name| cluster.dir().join(name).to_str().unwrap().to_owned();
+    let run = |words: &str| {
+        let run = "run --players 60 --seed 1 --warm-up 0 --seconds 5 --processes 2"
+            .split(' ')
+            .chain(words.split(' '));
+        Program::new([env!("CARGO_BIN_EXE_tidefall-load")].into_iter().chain(run))
+            .args(&["--cluster", &path("")])
+    };
+    cluster.up(&["--nodes", "3"]).await;
+    run("--scenario peak --ramp 6").fails_saying(&["ramp is longer"]).await;
+    run("--scenario crowd --ramp 2").fails_saying(&["leave out --ramp"]).await;
+    run("--scenario peak --before-connecting false").fails_saying(&["--before-connecting"]).await;
+
+    let restart =
+        format!("'{server}' cluster down --dir '{0}' && '{server}' cluster up --dir '{0}'", path(""));
+    let processes = || std::fs::read_to_string(path("cluster.json")).unwrap();
+    let before = processes();
+    let flags = ["--before-connecting", &restart, "--report", &path("report.json")];
+    run("--scenario peak --ramp 4").args(&flags).succeeds().await;
+    let report: Value = serde_json::from_slice(&std::fs::read(path("report.json")).unwrap()).unwrap();
+    assert_eq!(report["unanswered"], 0);
+    let offered = |second: usize| report["timeline"][second]["offered"].as_u64().unwrap();
+    assert!(3 * offered(0) < offered(4), "{}", report["timeline"]);
+    let nodes = report["nodes"].as_array().unwrap();
+    let sum = |name| nodes.iter().map(|node| node["counters"][name].as_u64().unwrap()).sum::<u64>();
+    assert!(sum("gateway_sessions_opened") > 0, "all logged in before the start");
+    assert_ne!(processes(), before, "the cluster was not restarted");
 }
 
 async fn give_tasks_up() {

@@ -6,12 +6,15 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::net::IpAddr;
 use std::pin::pin;
-use std::sync::{Arc, Mutex, MutexGuard, mpsc as blocking};
+use std::sync::{Arc, Mutex, MutexGuard, Once, mpsc as blocking};
 use std::task::Poll;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{mpsc, oneshot};
 use unzoned_client::{Group, Lookout, Options, Since};
@@ -61,7 +64,7 @@ pub struct Crowd {
 }
 
 impl Crowd {
-    /// Returns when every player of the job has a session.
+    /// Returns when every player of the job has a session, but for those who come later in a ramp.
     pub fn connect(job: &Job) -> Result<Crowd> {
         let (traffic, raiders) = (job.script.traffic()?, job.script.raiders()?);
         let tasks = (job.script.most_per_s() * job.script.timed_us().end as f64 / 1e6) as usize;
@@ -76,13 +79,13 @@ impl Crowd {
             let (job, books, connected) = (Job { share, ..job.clone() }, ledger.clone(), connected.clone());
             let raiders = raiders.clone();
             let play = async move {
-                let mut table = Table { group: Group::default(), ledger: books };
+                let mut table = Table::new(&job, books);
                 let logged_in = table.log_in(&job, raiders.as_deref()).await;
                 let _ = connected.send(logged_in.is_ok());
                 drop(connected);
                 logged_in?;
                 if let Ok(clock) = table.serve_until(started).await {
-                    table.send_on_time(job.share, slices, clock).await;
+                    table.send_on_time(&job, slices, clock).await;
                     let deadline = clock.instant(job.script.timed_us().end + job.patience_us);
                     while table.group.unanswered() > 0 && Instant::now() < deadline {
                         table.serve_for(LOOK_EVERY).await;
@@ -201,30 +204,59 @@ fn source(job: &Job, player: u32) -> Option<IpAddr> {
 struct Table {
     group: Group,
     ledger: SharedLedger,
+    lookout: Lookout,
+    everywhere: Arc<[String]>,
+    /// Those who have yet to log in, each with its place, and with when it will.
+    outside: VecDeque<(usize, u32, u64)>,
+    /// The logins that are under way during the play.
+    late_logins: FuturesUnordered<BoxFuture<'static, Result<Login>>>,
+}
+
+struct Login {
+    place: usize,
+    player: u32,
+    name: Arc<str>,
+    node: usize,
 }
 
 impl Table {
+    fn new(job: &Job, ledger: SharedLedger) -> Table {
+        let players = job.share.players(job.script.size()).enumerate();
+        let outside =
+            VecDeque::from_iter(players.map(|(place, it)| (place, it, job.script.logs_in_at_us(it))));
+        for &(place, player, _) in &outside {
+            ledger.lock().enrol(place, player, known_nodes(player as usize, job.urls.len()));
+        }
+        let (group, lookout, late_logins) = Default::default();
+        Table { group, ledger, lookout, everywhere: job.urls[..].into(), outside, late_logins }
+    }
+
+    /// Begins the next player's login, if that is due.
+    fn let_in(&mut self, job: &Job, now_us: u64, listens: bool) -> Option<BoxFuture<'static, Result<Login>>> {
+        let (place, player, _) = self.outside.pop_front_if(|(.., at_us)| *at_us <= now_us)?;
+        let urls = known_nodes(player as usize, job.urls.len()).into_iter().map(|node| &job.urls[node]);
+        let opening = self.group.open(Options {
+            lookout: self.lookout.clone(),
+            moves_to: Some(self.everywhere.clone()),
+            bind: source(job, player),
+            listen: listens.then_some(Since::Now),
+            ..crate::credentials::options(urls, &player.to_string(), false)
+        });
+        let login = async move {
+            let (name, node) = opening?.await.with_context(|| format!("player {player} cannot log in"))?;
+            Ok(Login { place, player, name, node })
+        };
+        Some(login.boxed())
+    }
+
     /// With `raiders`, all players watch and listen.
     async fn log_in(&mut self, job: &Job, raiders: Option<&[u32]>) -> Result<()> {
-        let (lookout, everywhere) = (Lookout::default(), Arc::<[String]>::from(&job.urls[..]));
-        let (mut players, mut logins) = (job.share.players(job.script.size()).enumerate(), VecDeque::new());
+        let mut logins = VecDeque::new();
         loop {
-            for (place, player) in players.by_ref().take(LOGINS_AT_ONCE - logins.len()) {
-                let nodes = known_nodes(player as usize, job.urls.len());
-                let urls = nodes.iter().map(|&node| &job.urls[node]);
-                let options = Options {
-                    lookout: lookout.clone(),
-                    moves_to: Some(everywhere.clone()),
-                    bind: source(job, player),
-                    listen: raiders.map(|_| Since::Now),
-                    ..crate::credentials::options(urls, &player.to_string(), false)
-                };
-                self.ledger.lock().enrol(place, player, nodes);
-                logins.push_back((place, player, self.group.open(options)?));
-            }
-            let Some((place, player, opening)) = logins.pop_front() else { break };
-            let opened = self.serve_until(opening).await;
-            let (name, node) = opened.with_context(|| format!("player {player} cannot log in"))?;
+            let room = LOGINS_AT_ONCE - logins.len();
+            logins.extend(std::iter::from_fn(|| self.let_in(job, 0, raiders.is_some())).take(room));
+            let Some(login) = logins.pop_front() else { break };
+            let Login { place, player, name, node } = self.serve_until(login).await?;
             self.ledger.lock().logged_in(place, &name, node);
             let boss = raiders.is_some_and(|raiders| raiders.contains(&player)).then_some(Kind::Boss.at(0));
             for object in raiders.map(|_| Kind::Ship.at(player)).into_iter().chain(boss) {
@@ -239,8 +271,9 @@ impl Table {
         Ok(())
     }
 
-    async fn send_on_time(&mut self, share: Share, mut slices: mpsc::Receiver<Vec<Arrival>>, clock: Clock) {
-        let place = |it: &Arrival| share.place(it.player).expect("a thread is dealt only its own players");
+    async fn send_on_time(&mut self, job: &Job, mut slices: mpsc::Receiver<Vec<Arrival>>, clock: Clock) {
+        let place =
+            |it: &Arrival| job.share.place(it.player).expect("a thread is dealt only its own players");
         let mut sent_in_a_row = 0;
         while let Some(slice) = self.serve_until(slices.recv()).await {
             let mut slice = slice.into_iter();
@@ -253,7 +286,11 @@ impl Table {
                     sent_in_a_row = 0;
                     self.serve_until(tokio::task::yield_now()).await;
                 }
-                let (mut ledger, now_us) = (self.ledger.lock(), clock.now_us());
+                let now_us = clock.now_us();
+                while let Some(login) = self.let_in(job, now_us, false) {
+                    self.late_logins.push(login);
+                }
+                let mut ledger = self.ledger.lock();
                 let due = slice.as_slice().iter().take(BURST).take_while(|it| it.due_us <= now_us);
                 let count =
                     due.inspect(|it| ledger.prefetch(place(it), &self.group.seats()[place(it)])).count();
@@ -273,6 +310,19 @@ impl Table {
             let mut ledger = self.ledger.lock();
             self.group.due().for_each(|(place, seat)| ledger.prefetch(place, seat));
             self.group.poll(cx, |place, event| ledger.hear(place, event));
+            while let Poll::Ready(Some(login)) = self.late_logins.poll_next_unpin(cx) {
+                match login {
+                    Ok(Login { place, name, node, .. }) => ledger.logged_in(place, &name, node),
+                    Err(error) => {
+                        static ONCE: Once = Once::new();
+                        ONCE.call_once(|| {
+                            unzoned_node::remark!(
+                                "warning: {error:#}. The tasks of such players count as unanswered"
+                            )
+                        });
+                    }
+                }
+            }
             end.as_mut().poll(cx)
         })
         .await

@@ -25,7 +25,7 @@ pub use crowd::Crowd;
 pub use pushes::{Pushes, Watch};
 
 use crate::history::History;
-use crate::traffic::{Generator, Plan, Scenario, Traffic, play_per_s, trace};
+use crate::traffic::{Generator, Plan, SECOND_US, Scenario, Traffic, play_per_s, trace};
 
 /// This keeps a thread about a third busy, and twice that with TLS and players who move. Its lateness would count as waiting.
 const TASKS_PER_THREAD_PER_S: f64 = 15_000.0;
@@ -47,6 +47,14 @@ impl Script {
     pub fn timed_us(&self) -> Range<u64> {
         let (Script::Scenario(Plan { timed_us, .. }) | Script::Trace { timed_us, .. }) = self;
         timed_us.clone()
+    }
+
+    /// A second before it begins, so that only a slow login delays its tasks. 0 stands for any time before the start.
+    pub fn logs_in_at_us(&self, player: u32) -> u64 {
+        match self {
+            Script::Scenario(plan) => plan.begins_at_us(player).saturating_sub(SECOND_US),
+            Script::Trace { .. } => 0,
+        }
     }
 
     pub fn is_same_as(&self, other: &Script) -> bool {

@@ -111,6 +111,14 @@ impl Plan {
             "the {scenario} storm needs --players {least} or more; lower --storm-rate for a lighter one"
         );
         ensure!(
+            self.ramp_us <= self.timed_us.end,
+            "the ramp is longer than the run; shorten it, or raise --seconds"
+        );
+        ensure!(
+            *scenario != Scenario::Crowd || self.ramp_us == 0,
+            "`crowd` is checked on the ground that everybody listens from the start; leave out --ramp"
+        );
+        ensure!(
             *scenario != Scenario::Auction || self.closed_lots.len() < size.lots() as usize,
             "earlier runs have closed every lot, so there is none to bid on; start a new world"
         );
