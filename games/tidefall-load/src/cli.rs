@@ -39,7 +39,7 @@ pub enum Command {
         sharing: Sharing,
     },
     /// Play a scenario or a trace, then check and audit. Exits with 0 only if both pass
-    Run(Run),
+    Run(Box<Run>),
     /// Read the whole world, and apply the rules that need no history. Nobody may be playing
     Audit {
         #[command(flatten)]

@@ -40,7 +40,7 @@ pub fn execute(command: Command) -> Result<bool> {
                 false => println!("This part is seeded. Others are not yet."),
             }
         }
-        Command::Run(options) => return run(options),
+        Command::Run(options) => return run(*options),
         Command::Audit { cluster, sharing: Sharing { part: Some(share), summary: Some(path) } } => {
             check_writable(&path)?;
             let (world, began_unix_us) = (World::at(&cluster.addresses.play)?, unix_us());
