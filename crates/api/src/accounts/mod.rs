@@ -19,6 +19,7 @@ mod ids;
 mod sessions;
 mod terms;
 mod timers;
+mod unlisted;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -27,12 +28,14 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 pub(crate) use self::erasure::{ERASE, erase};
-pub(crate) use self::ids::{EXPIRE_IDS, OPERATOR_ID_KIND, expire_ids, track_ids};
+pub(crate) use self::ids::{EXPIRE_IDS, OPERATOR_ID_KIND, expire_ids, owner_of, track_ids};
 pub use self::ids::{TRACK_IDS, key_of_id};
 pub use self::sessions::Ending;
 pub(crate) use self::sessions::{END_SESSION, UNLIST_SESSIONS, unlist_sessions};
 use self::terms::Terms;
 pub(crate) use self::timers::UNLIST_TIMER;
+pub use self::unlisted::Holdings;
+pub(crate) use self::unlisted::mend_usage;
 use crate::host::{Call, Origin, is_player};
 use crate::timers::whole_ms;
 use crate::{Handler, Handlers, Key, Name, Object, Ref, Result, Task, TimerHandle, Tx, code, reject};
