@@ -79,8 +79,8 @@ fn packets(packets: Vec<Packet>) {
         }
     }
     let card = unzoned_node::fuzzing::peer_card();
-    save("peer", &[postcard(&(1u8, 1u32, ClusterId(1), NodeId(1), NodeId(2), &card))]);
-    save("peer", &[postcard(&(2u8, Ok::<_, String>(&card)))]);
+    save("peer", &[postcard(&(1u8, 1u32, ClusterId(1), NodeId(1), NodeId(2), &card, None::<()>))]);
+    save("peer", &[postcard(&(2u8, Ok::<_, String>(&card), None::<()>))]);
     save("peer", &[[&[3], &packets[0].0[..]].concat(), postcard(&(4u8, "sail", 7u64, 1u8))]);
 }
 

@@ -44,7 +44,8 @@ async fn note(cluster: &Cluster, account: &str, id: &str) -> (String, u64) {
 
 /// The events that the reader has yet to read.
 pub async fn unread(cluster: &Cluster, reader: &str) -> Vec<Value> {
-    let words = ["events", "sales", "--cluster", "DIR", "--as", "op", "--once", "--reader", reader];
+    let words =
+        ["events", "sales", "--cluster", "DIR", "--as", "op", "--once", "--reader", reader, "--", "cat"];
     let lines = cluster.command(&words).succeeds().await;
     lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
 }
