@@ -189,6 +189,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [21](21-an-honest-load-generator.md) A load generator that cannot flatter the servers
 - [30](30-fair-peers.md) Giving other systems their best chance
 - [31](31-untidy-traffic-and-the-generators-cost.md) Untidy traffic, and what the generator costs
+- [320](320-instruments-for-a-spread-world.md) Instruments for a spread world: followers, counted time, a ramp and a slow node
+- [321](321-other-games-before-anchors.md) Other games, before anchors
 - [323](323-lanes-in-any-order.md) The simulator runs the node's inbox, and lanes in any order
 - [324](324-slow-and-full-cells.md) Scenarios of slow and full cells
 - [74](74-seeing-inside.md) Seeing inside, without paying for it
