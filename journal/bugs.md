@@ -70,6 +70,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [later-backup-hides-messages](bugs/later-backup-hides-messages.md#without-a-trail) | A listener without a trail missed a newer backup's messages, with `missed` 0 |
 | [erasure-misses-untracked-data](bugs/erasure-misses-untracked-data.md) | An erasure ended without the account's ids, timers and events from before tracking |
 | [console-contradicts-itself](bugs/console-contradicts-itself.md) | The console said "healthy" beside a median of 6 s, and "99% within 10 s" of 79% |
+| [orderly-stop-loses-sessions](bugs/orderly-stop-loses-sessions.md) | `cluster down` lost 128 of 300 sessions, and `kill -9` none |
 
 ## Fixed since 298533c1
 
