@@ -71,6 +71,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [160](160-a-csharp-client.md) A C# client
 - [161](161-one-suite-for-three-clients.md) One suite for three clients
 - [313](313-floats-that-serde-copies.md) Floats that serde copies
+- [314](314-strings-that-somebody-vouches-for.md) Strings and defaults that somebody vouches for
+- [315](315-percentiles-that-are-bounds.md) Percentiles that are bounds
 - [162](162-giving-a-task-up.md) Giving a task up
 - [200](200-seeing-what-is-near.md) Seeing what is near
 - [201](201-creatures-that-tick.md) Creatures that tick
@@ -188,6 +190,10 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [21](21-an-honest-load-generator.md) A load generator that cannot flatter the servers
 - [30](30-fair-peers.md) Giving other systems their best chance
 - [31](31-untidy-traffic-and-the-generators-cost.md) Untidy traffic, and what the generator costs
+- [320](320-instruments-for-a-spread-world.md) Instruments for a spread world: followers, counted time, a ramp and a slow node
+- [321](321-other-games-before-anchors.md) Other games, before anchors
+- [323](323-lanes-in-any-order.md) The simulator runs the node's inbox, and lanes in any order
+- [324](324-slow-and-full-cells.md) Scenarios of slow and full cells
 - [74](74-seeing-inside.md) Seeing inside, without paying for it
 - [249](249-timings-of-single-features.md) Timings of single features
 - [80](80-what-grows.md) What grows with the cluster
