@@ -21,7 +21,7 @@ use crate::schema::{Dropped, dropping};
 use crate::shape::{Shape, Signature};
 use crate::watch::Views;
 use crate::{Handler, Key, Object, Ref, Result, Task, Tx};
-use crate::{builtin, code, encoding, panics, reference, reject, timers};
+use crate::{builtin, code, encoding, guessable, panics, reference, reject, timers};
 
 type NewWorld = dyn Fn(&mut Tx<'_>) -> Result<()> + Send + Sync;
 
@@ -244,6 +244,9 @@ impl Handlers {
                 Tx::attempt(handlers, call, host, |tx| {
                     let task: T = match call.origin {
                         Origin::Timer => timers::decode(calls::without_outcome(call.args), handlers.stamp)?,
+                        Origin::Player => {
+                            guessable::without_handles(T::NAME, || encoding::decode_arguments(call.args))?
+                        }
                         _ => encoding::decode_arguments(call.args)?,
                     };
                     handlers.accounts.guard(tx, call)?;

@@ -40,6 +40,7 @@ mod depth;
 mod encoding;
 mod error;
 pub mod events;
+mod guessable;
 mod handlers;
 mod hooks;
 pub mod host;

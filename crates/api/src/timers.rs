@@ -10,11 +10,11 @@ use smol_str::SmolStr;
 use crate::codec::{Codec, Input, Sink};
 use crate::host::{CANCEL_TASK, MAX_NAME_BYTES, MAX_OBJECT_BYTES, TIMER_KIND, Timer, Value};
 use crate::schema::{Reading, STAMP_BYTES, Stamp, Stored};
-use crate::{Error, Key, Result, Storable, Task, Tx, builtin, code, encoding, reject, schema};
+use crate::{Error, Key, Result, Storable, Task, Tx, builtin, code, encoding, guessable, reject, schema};
 
 /// Names a scheduled task. Store it in an object, to [`cancel`](crate::Tx::cancel) the task later.
 ///
-/// Dropping it cancels nothing. Handles can be guessed, so do not take one as an argument from players.
+/// Dropping it cancels nothing. Handles can be guessed, so a player's task that has one in its arguments is `forbidden`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TimerHandle(pub(crate) Key);
 
@@ -50,6 +50,7 @@ impl TimerHandle {
     fn named(name: &str) -> Option<TimerHandle> {
         (name.starts_with('~') && name.len() <= MAX_NAME_BYTES)
             .then(|| TimerHandle(Key::new(TIMER_KIND, name)))
+            .inspect(|_| guessable::note_handle())
     }
 }
 

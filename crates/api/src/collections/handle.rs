@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 use super::key_type::KeyType;
 use super::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use crate::schema::{self, Reading, Unknown};
-use crate::{Key, Object, ReadGuard, Ref, Result, Storable, Tx, code, encoding, panics, reject};
+use crate::{Key, Object, ReadGuard, Ref, Result, Storable, Tx, code, encoding, guessable, panics, reject};
 
 /// A value weighs one for each this many bytes, so that an object is full by count or by size.
 const BYTES_PER_WEIGHT: usize = 256;
@@ -72,11 +72,13 @@ impl Handle {
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D, kind: &str) -> Result<Handle, D::Error> {
-        let key = Key::deserialize(deserializer)?;
-        if key.kind() != kind {
-            return Err(de::Error::custom(format_args!("expected a collection such as `{kind}/name`")));
-        }
-        Ok(Handle::new(key))
+        Handle::decoded(Key::deserialize(deserializer)?, kind)
+            .ok_or_else(|| de::Error::custom(format_args!("expected a collection such as `{kind}/name`")))
+    }
+
+    /// `None` if the key is of another kind.
+    pub fn decoded(key: Key, kind: &str) -> Option<Handle> {
+        (key.kind() == kind).then(|| Handle::new(key)).inspect(|_| guessable::note_handle())
     }
 
     pub fn encode_key(&self, key: &impl Serialize, max_bytes: usize) -> Result<Bytes> {
@@ -253,7 +255,7 @@ macro_rules! impl_handle {
             }
 
             fn decode(input: &mut $crate::codec::Input<'_>) -> Option<Self> {
-                Some($crate::Key::from(input.text()?)).filter(|key| key.kind() == $kind).map(Handle::new).map(Self::at)
+                Handle::decoded($crate::Key::from(input.text()?), $kind).map(Self::at)
             }
 
             fn is_same(&self, other: &Self) -> bool {

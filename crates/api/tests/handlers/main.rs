@@ -11,6 +11,7 @@ mod dated_ids;
 mod dropped_fields;
 mod exactness;
 mod format7_duties;
+mod guessed_handles;
 mod heroes;
 mod id_clock;
 mod limits;
