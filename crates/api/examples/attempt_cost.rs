@@ -27,6 +27,7 @@ macro_rules! game {
             struct Barge { hull: u64, lore: Vec<u8> }
 
             #[derive(Object, $($derive),*, Clone)]
+            #[object(keep_unknown_fields)]
             struct Journal { quests: Vec<Quest> }
 
             #[derive($($derive),*, Clone)]
