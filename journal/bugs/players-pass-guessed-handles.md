@@ -22,7 +22,7 @@ Decoding a handle, by serde or by a codec, raises a flag of the thread. It is lo
 
 ## What it costs
 
-COSTS An untagged variant that reads a handle and then fails also has the task refused.
+A player's task sets a flag and tests it. An untagged variant that reads a handle and then fails also has the task refused.
 
 ## Tests
 
