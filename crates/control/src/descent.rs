@@ -99,6 +99,11 @@ impl ClusterMap {
         self.ancestry.eras.iter().map(|(&cell, &era)| (cell, era))
     }
 
+    /// The latest writes that it was made from, oldest first. The last is its own.
+    pub fn writes(&self) -> impl Iterator<Item = (u64, u32)> {
+        self.ancestry.writes.iter().copied()
+    }
+
     /// Whether this map was made from `other`, or is it. Of a map that is older than all the writes that it remembers,
     /// it can only say that it lacks nothing.
     pub fn descends_from(&self, other: &ClusterMap) -> bool {

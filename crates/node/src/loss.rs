@@ -2,11 +2,14 @@
 //! operator has accepted it. Each cell decides at its muster whether it can go on meanwhile.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use tracing::{error, info};
+use unzoned_cell::disk::MapWrite;
+use unzoned_control::{ClusterMap, saved_map};
 use unzoned_store::Store;
 
 use crate::NodeConfig;
@@ -28,6 +31,14 @@ pub fn accept_loss(data: &Path, code: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// See [`unzoned_store::Options::earlier_maps`]. Call it before the node joins, which may bring it a later map.
+pub(crate) fn earlier_maps(config: &NodeConfig) -> Vec<MapWrite> {
+    let is_earlier = |map: &Arc<ClusterMap>| {
+        map.named(&config.name).is_some_and(|member| member.profile.build.formats.newest < 9)
+    };
+    saved_map(&config.data).filter(is_earlier).map_or(Vec::new(), |map| map.writes().collect())
+}
+
 /// What a node with such a disk is waiting for.
 pub(crate) fn advice(data: &Path, code: &str) -> String {
     format!(
@@ -41,14 +52,15 @@ pub(crate) fn advice(data: &Path, code: &str) -> String {
 pub(crate) fn watch(admin: &Admin, store: &Store) -> anyhow::Result<()> {
     let mut announced = None;
     loop {
+        store.note_caught_up(&admin.caught_up())?;
+        if store.has_loss_to_review() {
+            store.review_loss(admin.caught_up_under(store.lineage()))?;
+        }
         let code = store.loss_code();
         match &code {
             _ if code == announced => {}
             Some(code) => error!("this node waits for {}", advice(&admin.observer.config.data, code)),
             None => info!("the loss of writes has been made good, or accepted"),
-        }
-        if store.has_loss_to_review() {
-            store.review_loss(admin.caught_up_under(store.lineage()))?;
         }
         announced = code;
         thread::sleep(INTERVAL);

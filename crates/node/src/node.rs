@@ -14,6 +14,7 @@ use tracing::{error, info, warn};
 use unzoned_api::host::Logic;
 use unzoned_api::outside::calls;
 use unzoned_cell::GatewayId;
+use unzoned_cell::disk::MapWrite;
 use unzoned_control::{Backend, Control, ControlError, Owner, Policy, Profile, Settings, generation};
 use unzoned_gateway::Gateway;
 use unzoned_store::{Identity, Store};
@@ -161,10 +162,11 @@ async fn serve(
     let contents = Contents::of(&config)?;
     let credentials = security::credentials::follow(&config, certificate.clone())?;
     let settings = Settings { credentials, ..control_settings(&config, profile.clone(), contents.owner()) };
+    let earlier_maps = crate::loss::earlier_maps(&config);
     let control = Control::join(settings).await?;
     contents.set_aside_if_nameless()?;
     let cluster = control.map().cluster;
-    let store = Arc::new(open_store(&config, &control, fatal.clone()).await?);
+    let store = Arc::new(open_store(&config, &control, earlier_maps, fatal.clone()).await?);
     // Only now is it certain that the folder is this node's.
     unzoned_store::make_private(&config.data).context("cannot close the data folder to other users")?;
     admin.joined.get_or_init(|| (control.clone(), store.clone()));
@@ -319,13 +321,18 @@ fn control_settings(config: &NodeConfig, profile: Profile, owner: Option<Owner>)
 }
 
 /// On another thread, so that signals and etcd are seen to while a long log is read.
-async fn open_store(config: &NodeConfig, control: &Control, fatal: Fatal) -> anyhow::Result<Store> {
+async fn open_store(
+    config: &NodeConfig,
+    control: &Control,
+    earlier_maps: Vec<MapWrite>,
+    fatal: Fatal,
+) -> anyhow::Result<Store> {
     let map = control.map();
     let replicas = map.layout().cells_on(control.id()).count();
     let options =
         config.store(Identity { cluster: map.cluster.to_string(), node: config.name.clone() }, replicas);
     let is_only_copy = map.cells.values().any(|wish| unzoned_host::has_only_copy(wish, control.id()));
-    let options = unzoned_store::Options { is_only_copy, ..options };
+    let options = unzoned_store::Options { is_only_copy, earlier_maps, ..options };
     Ok(tokio::task::spawn_blocking(|| Store::open(options, move |fault| fatal.raise(fault))).await??)
 }
 

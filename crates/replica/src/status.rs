@@ -150,6 +150,14 @@ impl Replication {
         self.group.lineage
     }
 
+    pub fn identity(&self) -> u64 {
+        self.group.id.0
+    }
+
+    pub fn is_mustered(&self) -> bool {
+        self.group.floor().index > 0
+    }
+
     pub fn has_data(&self) -> bool {
         self.group.has_data()
     }

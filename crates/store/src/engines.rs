@@ -11,7 +11,7 @@ use unzoned_wire::CellId;
 
 use crate::error::{Result, Trouble, contain};
 use crate::folder::{Folder, Mark};
-use crate::lineage::{End, Loss, Position, Verdict, Witness};
+use crate::lineage::{Ends, History, Loss, Position, Verdict, Witness};
 use crate::log::{Change, Log};
 use crate::objects::Objects;
 use crate::record::{self, sync_dir};
@@ -153,7 +153,9 @@ impl Engines {
         let ends = ends(&log, &objects)?;
         // If the last process was killed before its sync, the log's tail is so far only in memory.
         let verdict = log.begin_run(|history| {
-            history.open(ends);
+            if let Some(remains) = log.remains.clone() {
+                *history = History::upgrade(remains, ends, &options.earlier_maps, &loss);
+            }
             synced.witness.begin(options, of_log, of_objects, history, &mut loss)
         })?;
         Ok(Engines { log, objects, synced, verdict, loss: Mutex::new(loss), is_scrubbed: false.into() })
@@ -163,7 +165,7 @@ impl Engines {
         cells(&self.log, &self.objects).into_iter().collect()
     }
 
-    pub(crate) fn ends(&self) -> Result<Vec<End>> {
+    pub(crate) fn ends(&self) -> Result<Ends> {
         ends(&self.log, &self.objects)
     }
 
@@ -179,8 +181,8 @@ fn cells(log: &Log, objects: &Objects) -> BTreeSet<CellId> {
     log.cells().into_iter().chain(objects.cells()).collect()
 }
 
-fn ends(log: &Log, objects: &Objects) -> Result<Vec<End>> {
-    let mut ends = Vec::new();
+fn ends(log: &Log, objects: &Objects) -> Result<Ends> {
+    let mut ends = Ends::new();
     for cell in cells(log, objects) {
         let stored = objects
             .last_checkpoint(cell)?

@@ -45,7 +45,7 @@ pub use disk::Disk;
 pub use error::{Fault, OpenError, contains_panic};
 pub use folder::{DAMAGED, create_folder, make_private};
 pub use identity::Identity;
-pub use lineage::{DEFAULT_PROOF_DIR, Doubt, accept_loss, drop_proof};
+pub use lineage::{CaughtUp, DEFAULT_PROOF_DIR, Doubt, accept_loss, drop_proof};
 pub use objects::snapshot::Snapshot;
 pub use preserved::{PRESERVED, join_copies};
 pub use progress::Progress;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use unzoned_wire::disk::{DiskReply, Milestone, Recovered};
+use unzoned_wire::disk::{DiskReply, MapWrite, Milestone, Recovered};
 use unzoned_wire::{CellId, Latencies};
 
 use crate::alarm::Alarm;
@@ -17,7 +17,7 @@ use crate::disk::Tenant;
 use crate::engines::Engines;
 use crate::error::Trouble;
 use crate::folder::Folder;
-use crate::lineage::{ALL_CELLS, History, bit};
+use crate::lineage::{CaughtUp, History, Loss};
 use crate::workers::{self, Queues, Thread};
 use crate::{DEFAULT_PROOF_DIR, Disk, Doubt, Fault, Identity, OpenError, PRESERVED, Snapshot, preserved};
 
@@ -37,8 +37,9 @@ pub struct Options {
     pub proves: bool,
     /// etcd keeps its milestones, and it gives none until [`Store::note_checked`].
     pub awaits_check: bool,
-    /// Stands for the machine's clock at the start, to simulate a wrong one.
-    pub clock_us: Option<u64>,
+    /// What the folder's cluster map was made from, oldest first, unless a build of format 9 has saved that map. It tells a
+    /// milestone of an earlier format from one that the folder has outlived.
+    pub earlier_maps: Vec<MapWrite>,
     /// The size of a file of objects. Garbage is collected, and the scrub reads, this much at a time.
     pub file_bytes: u64,
     /// The hypervisor's count of the times that this machine was resumed. To the note, each is a reboot.
@@ -72,7 +73,7 @@ impl Options {
             proof_dir: DEFAULT_PROOF_DIR.into(),
             proves: true,
             awaits_check: false,
-            clock_us: None,
+            earlier_maps: Vec::new(),
             file_bytes: 32 << 20,
             generation: 0,
             scrub_pause: Duration::from_secs(600),
@@ -161,19 +162,17 @@ impl Store {
     }
 
     /// Judges a milestone that the store does not remember giving. One that is not from its past shows a loss, and ends a
-    /// proof. A lineage that has only just been drawn has nothing to be withdrawn for.
-    pub fn hear_of(&self, witnessed: Milestone) -> Result<(), Fault> {
+    /// proof. A lineage that has only just been drawn has nothing to be withdrawn for. Nor has any for a cell of which the disk
+    /// has nothing: its replica may have moved away before this disk came, and an empty one is never relied on.
+    pub fn hear_of(&self, witnessed: &Milestone) -> Result<(), Fault> {
         let (witness, mut loss) = (&self.engines.synced.witness, self.engines.loss.lock());
         // A process that was resumed with its machine may find a milestone of its own successors.
         let has_a_past =
             self.doubt().is_none() || witness.has_testified() || witnessed.lineage == self.lineage();
         self.alarm.guard(|| {
+            let cells = self.engines.cells();
             let is_loss = self.engines.log.amend(|history| {
-                let claim = witness.hear_of(witnessed, history, loss.cells());
-                let lacking = history.judge(claim, loss.cells());
-                let lost = witness.has_gone_back(witnessed).then_some(ALL_CELLS).or(lacking);
-                // The mark is first, or an earlier `accept-loss` would cover this loss after a crash.
-                Ok(lost.map(|cells| loss.record(cells)).transpose()?.is_some())
+                Ok(witness.hear_of(witnessed, history, &mut loss, |cell| cells.contains(cell))?)
             })?;
             if has_a_past && (is_loss || witness.is_superseded_by(witnessed)) {
                 witness.withdraw(self.lineage())?;
@@ -182,19 +181,31 @@ impl Store {
         })
     }
 
-    /// Says that etcd has been asked, and that [`Store::hear_of`] has been given whatever it had. It waits for the disk the
-    /// first time.
-    pub fn note_checked(&self) -> Result<(), Fault> {
+    /// Says that etcd has been asked, and that [`Store::hear_of`] has been given whatever it had.
+    pub fn note_checked(&self) {
         self.engines.synced.witness.note_checked();
-        if self.engines.log.is_unchecked() {
-            self.amend_history(|history| history.is_unchecked = false)?;
-        }
-        Ok(())
     }
 
-    fn amend_history(&self, change: impl FnOnce(&mut History)) -> Result<(), Fault> {
+    /// From now on, what the node has logged of these cells in other folders is not held against this one. It may wait for
+    /// the disk.
+    pub fn note_caught_up(&self, replicas: &[CaughtUp]) -> Result<(), Fault> {
+        if !self.engines.log.with_history(|history| replicas.iter().any(|it| history.is_news(it))) {
+            return Ok(());
+        }
+        self.alarm.guard(|| {
+            let ends = self.engines.ends()?;
+            self.engines.log.amend(|history| {
+                let with_ends = replicas.iter().filter_map(|it| Some((*it, *ends.get(&it.cell)?)));
+                with_ends.for_each(|(replica, end)| history.note_caught_up(replica, end));
+                Ok(())
+            })
+        })
+    }
+
+    fn amend_history(&self, loss: &mut Loss, change: fn(&mut History)) -> Result<(), Fault> {
         let change = |history: &mut History| {
             change(history);
+            loss.follow(history);
             Ok(())
         };
         self.alarm.guard(|| self.engines.log.amend(change))
@@ -207,7 +218,7 @@ impl Store {
             return Ok(());
         }
         self.alarm.guard(|| {
-            loss.record(ALL_CELLS)?;
+            loss.record(true)?;
             self.engines.synced.witness.withdraw(lineage)
         })
     }
@@ -215,19 +226,19 @@ impl Store {
     /// Whether the disk is known to lack writes of this cell that it had synced. That is so before the lineage changes for it, and
     /// stays so through restarts, until [`Store::review_loss`] ends it.
     pub fn has_lost_writes(&self, cell: CellId) -> bool {
-        self.engines.loss.lock().cells() & bit(cell) != 0
+        self.engines.loss.lock().is_lost(cell)
     }
 
     /// Whether it lacks writes of this cell that an operator has given up. That is so from the moment that
     /// [`Store::has_lost_writes`] is not, until every replica has caught up.
     pub fn has_accepted_loss(&self, cell: CellId) -> bool {
-        self.engines.loss.lock().accepted_cells() & bit(cell) != 0
+        self.engines.loss.lock().is_given_up(cell)
     }
 
-    /// Whether [`Store::review_loss`] has anything to end. That may be a loss which etcd has yet to tell of.
+    /// Whether [`Store::review_loss`] has anything to end. That may be a loss from before format 9, which etcd has yet to tell of.
     pub fn has_loss_to_review(&self) -> bool {
-        let loss = self.engines.loss.lock();
-        loss.cells() | loss.accepted_cells() != 0 || self.engines.log.is_unchecked()
+        let is_marked = self.engines.loss.lock().has_any_mark();
+        is_marked || self.engines.log.with_history(History::awaits_review)
     }
 
     /// What [`accept_loss`](crate::accept_loss) must be given, while the disk has lost writes.
@@ -239,11 +250,10 @@ impl Store {
     pub fn review_loss(&self, caught_up_under: Option<u64>) -> Result<(), Fault> {
         let mut loss = self.engines.loss.lock();
         if caught_up_under == Some(self.lineage()) {
-            let ends = self.alarm.guard(|| self.engines.ends())?;
-            self.amend_history(|history| history.catch_up(&ends))?;
+            self.amend_history(&mut loss, History::end_loss)?;
             self.alarm.guard(|| Ok(loss.forget().and_then(|()| loss.forget_accepted())?))?;
         } else if self.alarm.guard(|| Ok(loss.is_accepted()?))? {
-            self.amend_history(History::accept_loss)?;
+            self.amend_history(&mut loss, History::accept_loss)?;
             self.alarm.guard(|| Ok(loss.forget()?))?;
         }
         Ok(())

@@ -2,6 +2,8 @@
 //!
 //! 1. Evidence of a loss is neither erased nor ignored until the loss is mended or accepted.
 //! 2. A folder that has every entry is never marked.
+//!
+//! Each cell has one true log, from which the node copies. It also logs tails that never commit.
 #![cfg(target_os = "linux")]
 
 mod support;
@@ -15,53 +17,59 @@ use rand::{Rng, SeedableRng};
 use support::image::Image;
 use support::{Node, append, options};
 use tempfile::{TempDir, tempdir_in};
-use unzoned_store::{DEFAULT_PROOF_DIR, Options, accept_loss, drop_proof};
+use unzoned_store::{CaughtUp, DEFAULT_PROOF_DIR, Options, accept_loss, drop_proof};
 use unzoned_wire::CellId;
 use unzoned_wire::disk::Milestone;
 
-/// By their places in the order in which the node logged them.
-type Entries = BTreeSet<usize>;
+/// The first and the last differ by 64.
+const CELLS: [u32; 3] = [1, 2, 65];
 
 #[derive(Clone, Default)]
 struct Folder {
     image: Image,
-    logged: Entries,
-    /// It has caught up with so many of the first entries, or has been told of them and given them up.
-    settled: usize,
-    /// So many had been logged by then. To accept a loss may give up more than the node had been told of.
+    cells: [Part; 3],
+    /// It lacked a write when it was marked, and has since neither caught up in every cell nor had that accepted.
+    may_be_marked: bool,
+}
+
+/// What a folder has of one cell.
+#[derive(Clone, Default)]
+struct Part {
+    /// So many of the true log's first entries.
+    has: usize,
+    /// To accept a loss may give up whatever the node had logged, up to this entry.
     excused: usize,
+    /// The node's writes for the cell, by their places in the order in which it made them.
+    writes: BTreeSet<usize>,
+    /// It has caught up with so many of the first writes, or has been told of them and given them up.
+    settled: usize,
     told_of: usize,
-    /// It has neither heard from etcd nor caught up since a start that proved nothing.
-    is_unchecked: bool,
+}
+
+#[derive(Default)]
+struct Cell {
+    /// The term of each entry.
+    log: Vec<u64>,
+    term: u64,
+    writes: usize,
+    /// The last entry that the node has logged, in any folder.
+    reached: usize,
 }
 
 /// What a machine's note, or etcd, must know.
 #[derive(Clone, Default)]
 struct Witness {
-    entries: Entries,
-    /// It has never heard of an entry from this one on.
-    end: usize,
+    /// For each cell: so many entries, and the writes that a folder may be marked for.
+    cells: [(usize, BTreeSet<usize>); 3],
     milestone: Option<Milestone>,
 }
 
-impl Folder {
-    fn end(&self) -> usize {
-        self.logged.last().map_or(0, |last| last + 1)
-    }
-
-    fn lacks(&self, witness: &Witness) -> Entries {
-        witness.entries.range(self.excused..).copied().filter(|it| !self.logged.contains(it)).collect()
-    }
-}
-
 impl Witness {
-    fn learn(&mut self, folder: &Folder, is_marked: bool) {
-        if !is_marked {
-            self.entries.retain(|&it| it >= folder.excused);
+    fn learn(&mut self, folder: &Folder) {
+        for ((entries, writes), part) in self.cells.iter_mut().zip(&folder.cells) {
+            *entries = if *entries <= part.excused { part.has } else { part.has.max(*entries) };
+            writes.extend(&part.writes);
         }
-        let has_passed = !is_marked && folder.end() >= self.end;
-        self.entries.extend(folder.logged.range(if has_passed { 0 } else { self.end }..));
-        self.end = self.end.max(folder.end());
     }
 }
 
@@ -69,16 +77,13 @@ struct World {
     random: StdRng,
     story: String,
     place: TempDir,
-    /// The cell of each entry.
-    cells: Vec<u32>,
+    cells: [Cell; 3],
     folder: Folder,
     copies: Vec<Folder>,
     machine: usize,
     notes: [Witness; 2],
     etcd: Witness,
     old_etcds: Vec<Witness>,
-    clock_us: u64,
-    has_clock_gone_back: bool,
 }
 
 impl World {
@@ -87,15 +92,13 @@ impl World {
             random: StdRng::seed_from_u64(seed),
             story: format!("seed {seed}:\n"),
             place: tempdir_in(DEFAULT_PROOF_DIR).unwrap(),
-            cells: Vec::new(),
+            cells: [(); 3].map(|()| Cell { term: 1, ..Cell::default() }),
             folder: Folder::default(),
             copies: vec![Folder::default()],
             machine: 0,
             notes: Default::default(),
             etcd: Witness::default(),
             old_etcds: vec![Witness::default()],
-            clock_us: 1 << 50,
-            has_clock_gone_back: false,
         }
     }
 
@@ -111,21 +114,10 @@ impl World {
         let [dir, proof_dir] = ["disk", &self.machine.to_string()].map(|it| self.place.path().join(it));
         fs::create_dir_all(&proof_dir).unwrap();
         let usual = Options::new(&dir, options(&dir).identity);
-        Options {
-            proof_dir,
-            awaits_check: true,
-            clock_us: Some(self.clock_us),
-            readers: 1,
-            writers: 1,
-            ..usual
-        }
+        Options { proof_dir, awaits_check: true, readers: 1, writers: 1, ..usual }
     }
 
     fn suffer_while_stopped(&mut self) {
-        self.clock_us += 1_000_000;
-        if self.happens(0.03, "the clock goes back") {
-            (self.clock_us, self.has_clock_gone_back) = (self.clock_us - 3_600_000_000, true);
-        }
         if self.happens(0.15, "on the other machine") {
             self.machine ^= 1;
         }
@@ -138,8 +130,9 @@ impl World {
         } else if self.happens(0.25, "some copy") {
             let recent = &self.copies[self.copies.len().saturating_sub(8)..];
             self.folder = recent.choose(&mut self.random).unwrap().clone();
-        } else if self.happens(0.4, "the folder with the last entry") {
-            self.folder = self.copies.iter().max_by_key(|it| it.end()).unwrap().clone();
+        } else if self.happens(0.4, "the folder with the most entries") {
+            let entries = |it: &&Folder| it.cells.iter().map(|it| it.has).sum::<usize>();
+            self.folder = self.copies.iter().max_by_key(entries).unwrap().clone();
         }
         if self.happens(0.08, "etcd wiped") {
             self.etcd = Witness::default();
@@ -152,26 +145,27 @@ impl World {
         let dir = self.options().dir;
         drop(fs::remove_dir_all(&dir));
         self.folder.image.write_to(&dir);
-        self.story += &format!("starts with {:?}, ", self.folder.logged);
+        self.story += &format!("starts with {:?}, ", self.folder.cells.each_ref().map(|it| it.has));
         let node = Node::with(self.options()).unwrap();
-        self.folder.is_unchecked |= node.store.doubt().is_some();
         self.check(&node, &self.notes[self.machine].clone());
         self.work(&node, 0.25);
         if self.happens(0.65, "hears etcd") {
-            self.etcd.milestone.into_iter().for_each(|it| node.store.hear_of(it).unwrap());
-            node.store.note_checked().unwrap();
-            self.folder.is_unchecked = false;
-            self.check(&node, &self.etcd.clone());
+            self.hear_etcd(&node);
             self.work(&node, 0.5);
-            if self.happens(0.9, "tells etcd") {
-                self.etcd.milestone = node.store.milestone();
-                self.etcd.learn(&self.folder, node.store.loss_code().is_some());
-                self.old_etcds.push(self.etcd.clone());
+            if self.happens(0.05, "etcd is restored under it") {
+                let heard = self.etcd.clone();
+                self.etcd = self.old_etcds.choose(&mut self.random).unwrap().clone();
+                self.hear_etcd(&node);
+                let both = self.etcd.cells.iter_mut().zip(heard.cells);
+                both.for_each(|(ours, theirs)| *ours = (ours.0.max(theirs.0), &ours.1 | &theirs.1));
+                self.tell_etcd(&node);
+            } else if self.happens(0.9, "tells etcd") {
+                self.tell_etcd(&node);
             }
             self.work(&node, 0.15);
         }
         let code = node.store.loss_code();
-        self.notes[self.machine].learn(&self.folder, code.is_some());
+        self.notes[self.machine].learn(&self.folder);
         // A store writes nothing as it stops, so this is also a crash.
         drop(node);
         code.into_iter().for_each(|code| self.maybe_accept(&code));
@@ -179,24 +173,36 @@ impl World {
         self.story += "stops\n";
     }
 
+    fn hear_etcd(&mut self, node: &Node) {
+        // A process knows its own milestones.
+        let run = node.store.milestone().map(|it| it.run);
+        let others = self.etcd.milestone.iter().filter(|it| Some(it.run) != run);
+        others.for_each(|it| node.store.hear_of(it).unwrap());
+        node.store.note_checked();
+        self.check(node, &self.etcd.clone());
+    }
+
+    fn tell_etcd(&mut self, node: &Node) {
+        let at_ms = self.random.random();
+        self.etcd.milestone = node.store.milestone().map(|it| Milestone { at_ms, ..it });
+        self.etcd.learn(&self.folder);
+        self.old_etcds.push(self.etcd.clone());
+    }
+
     fn work(&mut self, node: &Node, chance: f64) {
-        // Nothing but the clock can put an entry after one that the node has never been told of.
-        let is_told = self.folder.told_of.max(self.folder.end()) == self.cells.len();
-        if (is_told || !self.has_clock_gone_back) && self.happens(chance, "logs") {
-            let cell = self.random.random_range(1..=3);
-            node.replica(cell).unwrap().ask(append(1..=1, 1)).unwrap();
-            self.folder.logged.insert(self.cells.len());
-            self.cells.push(cell);
+        let at = self.random.random_range(0..CELLS.len());
+        if self.happens(chance, &format!("cell {} goes on", CELLS[at])) {
+            if self.happens(0.5, "and all catch up") {
+                (0..CELLS.len()).for_each(|at| self.catch_up(node, at));
+                review(node, Some(node.store.lineage()));
+                self.folder.may_be_marked = false;
+            } else if self.happens(0.3, "and catches up") {
+                self.catch_up(node, at);
+            } else {
+                self.follow(node, at);
+            }
             if self.happens(0.2, "is copied") {
                 self.copy();
-            }
-            if self.happens(0.6, "catches up") {
-                // A folder that every witness has passed has no reason to think that it has replaced another.
-                if std::mem::take(&mut self.folder.is_unchecked) || node.store.loss_code().is_some() {
-                    self.folder.settled = self.cells.len();
-                }
-                self.folder.excused = self.cells.len();
-                review(node, Some(node.store.lineage()));
             }
         }
         node.store.loss_code().into_iter().for_each(|code| self.maybe_accept(&code));
@@ -204,11 +210,46 @@ impl World {
         self.check(node, &Witness::default());
     }
 
+    fn follow(&mut self, node: &Node, at: usize) {
+        let Cell { log, term, .. } = &mut self.cells[at];
+        log.push(*term);
+        let (all, has) = (log.len(), self.folder.cells[at].has);
+        if self.happens(0.3, "a part of the way") {
+            let some = self.random.random_range(has + 1..=all);
+            return self.log(node, at, some, 0);
+        }
+        let tail = if self.happens(0.2, "with a tail") { self.random.random_range(1..10) } else { 0 };
+        self.log(node, at, all, tail);
+        self.cells[at].term += u64::from(tail > 0);
+    }
+
+    /// A running group takes the replica in under a new identity, by an entry.
+    fn catch_up(&mut self, node: &Node, at: usize) {
+        let Cell { log, term, .. } = &mut self.cells[at];
+        log.push(*term);
+        self.log(node, at, self.cells[at].log.len(), 0);
+        let identity = self.random.random();
+        node.store
+            .note_caught_up(&[CaughtUp { cell: CellId(CELLS[at]), identity, is_mustered: false }])
+            .unwrap();
+        self.folder.cells[at].settled = self.cells[at].writes;
+    }
+
+    fn log(&mut self, node: &Node, at: usize, entries: usize, tail: u64) {
+        let (cell, part) = (&mut self.cells[at], &mut self.folder.cells[at]);
+        let indexes = entries as u64..=entries as u64 + tail;
+        node.replica(CELLS[at]).unwrap().ask(append(indexes, cell.log[entries - 1])).unwrap();
+        part.writes.insert(cell.writes);
+        (part.has, cell.writes, cell.reached) = (entries, cell.writes + 1, cell.reached.max(entries));
+    }
+
     fn maybe_accept(&mut self, code: &str) {
         if self.happens(0.06, "the loss is accepted") {
             assert!(accept_loss(&self.options().dir, code).unwrap());
-            self.folder.settled = self.folder.settled.max(self.folder.told_of);
-            self.folder.excused = self.cells.len();
+            self.folder.may_be_marked = false;
+            for (part, cell) in self.folder.cells.iter_mut().zip(&self.cells) {
+                (part.settled, part.excused) = (part.settled.max(part.told_of), cell.reached);
+            }
         }
     }
 
@@ -219,16 +260,24 @@ impl World {
 
     fn check(&mut self, node: &Node, witness: &Witness) {
         let World { folder, cells, story, .. } = self;
-        folder.told_of = folder.told_of.max(witness.entries.last().map_or(0, |last| last + 1));
-        for entry in folder.lacks(witness) {
+        let mut has_everything = true;
+        for (at, (part, (entries, writes))) in folder.cells.iter_mut().zip(&witness.cells).enumerate() {
+            let (cell, is_marked) = (CELLS[at], node.store.has_lost_writes(CellId(CELLS[at])));
             assert!(
-                node.store.has_lost_writes(CellId(cells[entry])),
-                "{story}and does not miss entry {entry}"
+                is_marked || *entries <= part.has.max(part.excused),
+                "{story}and does not miss cell {cell}"
             );
+            while writes.contains(&part.told_of) || part.writes.contains(&part.told_of) {
+                part.told_of += 1;
+            }
+            has_everything &= (part.settled..cells[at].writes).all(|it| part.writes.contains(&it));
         }
-        if (folder.settled..cells.len()).all(|it| folder.logged.contains(&it)) {
-            assert_eq!(node.store.loss_code(), None, "{story}and is marked though it has everything");
-        }
+        let is_marked = node.store.loss_code().is_some();
+        assert!(
+            !has_everything || !is_marked || folder.may_be_marked,
+            "{story}and is marked though it has everything"
+        );
+        folder.may_be_marked = is_marked;
     }
 }
 

@@ -30,9 +30,9 @@ fn a_milestone_from_further_on_withdraws_the_lineage_and_the_new_one_outlives_th
     drop(node);
 
     let node = machine.start();
-    node.store.hear_of(reached).unwrap();
+    node.store.hear_of(&reached).unwrap();
     assert_eq!(lineage(&node), first);
-    node.store.hear_of(Milestone { write: reached.write + 100, ..reached }).unwrap();
+    node.store.hear_of(&Milestone { write: reached.write + 100, ..reached }).unwrap();
     let second = lineage(&node);
     node.store.withdraw(first).unwrap();
     assert!(second != first && second == lineage(&node));

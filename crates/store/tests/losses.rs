@@ -4,7 +4,7 @@
 mod support;
 
 use support::image::Image;
-use support::machine::{Machine, lineage, write_log};
+use support::machine::{Machine, catch_up, go_on, lineage, write_log};
 use support::{Node, append, format7};
 use unzoned_store::{Doubt, Identity, Options, accept_loss, drop_proof};
 use unzoned_wire::CellId;
@@ -43,9 +43,9 @@ fn a_milestone_from_further_on_shows_a_loss_with_or_without_a_reboot() {
             drop_proof(machine.memory.path(), &machine.options().identity).unwrap();
         }
         let node = machine.start();
-        node.store.hear_of(reached).unwrap();
+        node.store.hear_of(&reached).unwrap();
         assert!(!node.store.has_lost_writes(CellId(1)));
-        node.store.hear_of(further).unwrap();
+        node.store.hear_of(&further).unwrap();
         drop(node);
         assert!(machine.start().store.has_lost_writes(CellId(1)));
     }
@@ -71,7 +71,7 @@ fn the_right_folder_that_is_put_back_has_lost_only_what_was_logged_in_the_wrong_
 
         machine.put_back(&right);
         let node = machine.start();
-        node.store.hear_of(witnessed).unwrap();
+        node.store.hear_of(&witnessed).unwrap();
         assert_ne!(lineage(&node), last);
         drop(node);
         let node = machine.start();
@@ -136,24 +136,24 @@ fn a_clock_that_has_gone_back_is_no_sign_of_a_loss() {
             machine.run();
         }
         let node = machine.start();
-        node.store.hear_of(Milestone { at_ms: reached.at_ms + 3_600_000, ..reached }).unwrap();
+        node.store.hear_of(&Milestone { at_ms: reached.at_ms + 3_600_000, ..reached }).unwrap();
         assert_eq!(node.store.loss_code(), None);
     }
 }
 
 /// Starts, hears what etcd has, and logs so many writes. Returns what etcd then has.
-fn run_after(machine: &Machine, witnessed: Option<Milestone>, writes: usize) -> Option<Milestone> {
+fn run_after(machine: &Machine, witnessed: &Option<Milestone>, writes: usize) -> Option<Milestone> {
     let node = machine.start();
-    witnessed.into_iter().for_each(|it| node.store.hear_of(it).unwrap());
-    (0..writes).for_each(|_| write_log(&node));
-    node.store.review_loss(Some(lineage(&node))).unwrap();
+    witnessed.iter().for_each(|it| node.store.hear_of(it).unwrap());
+    (0..writes).for_each(|_| go_on(&node, 1));
+    catch_up(&node, false);
     node.store.milestone()
 }
 
-fn shows_a_loss_after_a_reboot(machine: &Machine, witnessed: Option<Milestone>) -> bool {
+fn shows_a_loss_after_a_reboot(machine: &Machine, witnessed: &Option<Milestone>) -> bool {
     drop_proof(machine.memory.path(), &machine.options().identity).unwrap();
     let node = machine.start();
-    node.store.hear_of(Milestone { at_ms: 0, ..witnessed.unwrap() }).unwrap();
+    node.store.hear_of(&Milestone { at_ms: 0, ..witnessed.clone().unwrap() }).unwrap();
     node.store.loss_code().is_some()
 }
 
@@ -161,13 +161,13 @@ fn shows_a_loss_after_a_reboot(machine: &Machine, witnessed: Option<Milestone>) 
 fn a_new_disk_counts_on_from_the_old_one_even_if_it_is_restarted_before_its_first_entry() {
     for idle_runs in [0, 2] {
         let (old, new) = (Machine::new(), Machine::new());
-        let of_old = run_after(&old, None, 30);
+        let of_old = run_after(&old, &None, 30);
         // etcd never hears of these.
-        run_after(&old, of_old, 30);
-        let idle = (0..idle_runs).fold(of_old, |witnessed, _| run_after(&new, witnessed, 0));
-        let of_new = run_after(&new, idle, 1);
-        assert!(!shows_a_loss_after_a_reboot(&new, of_old) && !shows_a_loss_after_a_reboot(&new, of_new));
-        assert!(shows_a_loss_after_a_reboot(&old, of_new));
+        run_after(&old, &of_old, 30);
+        let idle = (0..idle_runs).fold(of_old.clone(), |witnessed, _| run_after(&new, &witnessed, 0));
+        let of_new = run_after(&new, &idle, 1);
+        assert!(!shows_a_loss_after_a_reboot(&new, &of_old) && !shows_a_loss_after_a_reboot(&new, &of_new));
+        assert!(shows_a_loss_after_a_reboot(&old, &of_new));
     }
 }
 
@@ -175,15 +175,15 @@ fn a_new_disk_counts_on_from_the_old_one_even_if_it_is_restarted_before_its_firs
 #[test]
 fn a_run_on_an_empty_folder_that_logged_no_entry_is_not_held_against_the_right_one() {
     let (right, empty) = (Machine::new(), Machine::new());
-    let witnessed = run_after(&empty, run_after(&right, None, 30), 0);
-    assert!(!shows_a_loss_after_a_reboot(&right, witnessed));
+    let witnessed = run_after(&empty, &run_after(&right, &None, 30), 0);
+    assert!(!shows_a_loss_after_a_reboot(&right, &witnessed));
 }
 
 #[test]
 fn what_an_old_disk_writes_before_it_hears_from_etcd_does_not_hide_its_loss() {
     for is_old in [false, true] {
         let machine = Machine::new();
-        let (_, copy, witnessed) = (machine.run(), machine.copy(), run_after(&machine, None, 5));
+        let (_, copy, witnessed) = (machine.run(), machine.copy(), run_after(&machine, &None, 5));
         if is_old {
             machine.put_back(&copy);
         }
@@ -192,14 +192,15 @@ fn what_an_old_disk_writes_before_it_hears_from_etcd_does_not_hide_its_loss() {
         (0..9).for_each(|_| write_log(&start()));
         let node = start();
         assert_eq!(node.store.milestone(), None);
-        node.store.hear_of(witnessed.unwrap()).and_then(|()| node.store.note_checked()).unwrap();
+        node.store.hear_of(&witnessed.unwrap()).unwrap();
+        node.store.note_checked();
         assert_eq!(node.store.loss_code().is_some(), is_old);
 
         node.store.review_loss(Some(lineage(&node))).unwrap();
         let reached = node.store.milestone().unwrap();
         drop(node);
         let node = start();
-        node.store.hear_of(reached).unwrap();
+        node.store.hear_of(&reached).unwrap();
         assert_eq!(node.store.loss_code(), None);
     }
 }
@@ -230,10 +231,10 @@ fn a_folder_that_returns_to_a_machine_has_lost_nothing_unless_it_left_as_an_old_
 #[test]
 fn a_folder_that_was_left_is_marked_though_its_successor_began_with_an_empty_etcd() {
     let (old, new) = (Machine::new(), Machine::new());
-    run_after(&old, None, 30);
+    run_after(&old, &None, 30);
     let node = old.start();
     let proved = node.store.milestone().unwrap().lineage;
-    node.store.hear_of(Milestone { at_ms: 0, ..run_after(&new, None, 1).unwrap() }).unwrap();
+    node.store.hear_of(&Milestone { at_ms: 0, ..run_after(&new, &None, 1).unwrap() }).unwrap();
     assert!(node.store.has_lost_writes(CellId(1)));
     assert_ne!(lineage(&node), proved);
 }
@@ -241,24 +242,23 @@ fn a_folder_that_was_left_is_marked_though_its_successor_began_with_an_empty_etc
 #[test]
 fn a_folder_that_has_caught_up_while_etcd_was_away_is_not_marked_when_it_returns() {
     let (old, new) = (Machine::new(), Machine::new());
-    let witnessed = run_after(&old, None, 30);
+    let witnessed = run_after(&old, &None, 30);
     let node = Node::with(Options { awaits_check: true, ..new.options() }).unwrap();
-    write_log(&node);
-    assert!(node.store.has_loss_to_review());
-    node.store.review_loss(Some(lineage(&node))).unwrap();
+    go_on(&node, 1);
+    catch_up(&node, false);
     drop(node);
-    assert!(!shows_a_loss_after_a_reboot(&new, witnessed));
+    assert!(!shows_a_loss_after_a_reboot(&new, &witnessed));
 }
 
 #[test]
 fn a_folder_that_is_refused_leaves_etcd_able_to_refuse_the_next() {
     let machine = Machine::new();
-    let (_, old, witnessed) = (machine.run(), machine.copy(), run_after(&machine, None, 5));
+    let (_, old, witnessed) = (machine.run(), machine.copy(), run_after(&machine, &None, 5));
     let other = Machine::new();
     let refused = other.start();
-    refused.store.hear_of(witnessed.unwrap()).unwrap();
+    refused.store.hear_of(&witnessed.unwrap()).unwrap();
     machine.put_back(&old);
-    assert!(shows_a_loss_after_a_reboot(&machine, refused.store.milestone()));
+    assert!(shows_a_loss_after_a_reboot(&machine, &refused.store.milestone()));
 }
 
 #[test]
@@ -275,11 +275,11 @@ fn a_boot_on_an_empty_folder_is_not_held_against_the_right_one() {
 #[test]
 fn a_loss_keeps_its_code_through_restarts_and_can_be_accepted_between_two() {
     let machine = Machine::new();
-    let mut witnessed = run_after(&machine, None, 5);
+    let mut witnessed = run_after(&machine, &None, 5);
     machine.put_back(&Image::default());
     let mut run = || {
         let node = machine.start();
-        node.store.hear_of(witnessed.unwrap()).unwrap();
+        node.store.hear_of(witnessed.as_ref().unwrap()).unwrap();
         write_log(&node);
         witnessed = node.store.milestone();
         node.store.loss_code()
@@ -299,61 +299,55 @@ fn a_folder_of_format_7_is_judged_by_the_number_of_its_last_write_in_that_format
     let last = Node::with(options.clone()).unwrap().store.milestone().unwrap().write - 1;
     for write in [last, last + 1] {
         let node = Node::with(options.clone()).unwrap();
-        node.store
-            .hear_of(Milestone { lineage: 1, run: 2, write, claim: None, before_upgrade: None, at_ms: 0 })
-            .unwrap();
+        node.store.hear_of(&Milestone { lineage: 1, run: 2, write, ..Milestone::default() }).unwrap();
         assert_eq!(node.store.loss_code().is_some(), write > last);
     }
 }
 
 #[test]
-#[should_panic(expected = "the new folder is marked")]
-fn known_bug_a_folder_that_began_with_an_empty_etcd_is_not_marked_when_an_earlier_etcd_is_restored() {
+fn a_folder_that_began_with_an_empty_etcd_is_not_marked_when_an_earlier_etcd_is_restored() {
     let (old, new) = (Machine::new(), Machine::new());
-    let restored = run_after(&old, None, 1);
+    let restored = run_after(&old, &None, 1);
     let node = Node::with(Options { awaits_check: true, ..new.options() }).unwrap();
-    node.store.note_checked().unwrap();
-    write_log(&node);
-    if node.store.has_loss_to_review() {
-        node.store.review_loss(Some(lineage(&node))).unwrap();
-    }
+    node.store.note_checked();
+    go_on(&node, 1);
+    catch_up(&node, false);
     drop(node);
-    assert!(!shows_a_loss_after_a_reboot(&new, restored), "the new folder is marked");
+    assert!(!shows_a_loss_after_a_reboot(&new, &restored), "the new folder is marked");
 }
 
-/// An empty folder catches up without etcd, on a machine whose clock is years behind. One cell then goes on.
-/// Returns what etcd learns.
+/// An empty folder catches up without etcd, and one cell then goes on. Returns what etcd learns, by a clock that is years behind.
 fn catch_up_in_the_past(machine: &Machine, cell: u32) -> Option<Milestone> {
-    let node =
-        Node::with(Options { awaits_check: true, clock_us: Some(1 << 50), ..machine.options() }).unwrap();
-    write_log(&node);
-    assert!(node.store.has_loss_to_review());
-    node.store.review_loss(Some(lineage(&node))).and_then(|()| node.store.note_checked()).unwrap();
-    node.replica(cell).unwrap().ask(append(4..=4, 1)).unwrap();
-    node.store.milestone()
+    let node = Node::with(Options { awaits_check: true, ..machine.options() }).unwrap();
+    go_on(&node, 1);
+    catch_up(&node, false);
+    node.store.note_checked();
+    go_on(&node, cell);
+    node.store.milestone().map(|it| Milestone { at_ms: 0, ..it })
 }
 
-/// A known bug: `journal/bugs/slow-clock-misorders-disks.md`.
 #[test]
-#[should_panic(expected = "the new folder is marked")]
-fn known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind() {
+fn a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind() {
     let (old, new) = (Machine::new(), Machine::new());
-    let witnessed = run_after(&old, None, 1);
+    let witnessed = run_after(&old, &None, 1);
     catch_up_in_the_past(&new, 1);
-    assert!(!shows_a_loss_after_a_reboot(&new, witnessed), "the new folder is marked");
+    assert!(!shows_a_loss_after_a_reboot(&new, &witnessed), "the new folder is marked");
 }
 
 #[test]
 fn a_return_to_the_old_disk_is_noticed_though_the_clock_of_the_new_one_was_far_behind() {
     let (old, new) = (Machine::new(), Machine::new());
-    run_after(&old, None, 1);
-    assert!(shows_a_loss_after_a_reboot(&old, catch_up_in_the_past(&new, 1)), "the old folder is not marked");
+    run_after(&old, &None, 1);
+    assert!(
+        shows_a_loss_after_a_reboot(&old, &catch_up_in_the_past(&new, 1)),
+        "the old folder is not marked"
+    );
 }
 
 #[test]
 fn the_note_shows_that_return_too() {
     let machine = Machine::new();
-    let (_, old) = (run_after(&machine, None, 1), machine.copy());
+    let (_, old) = (run_after(&machine, &None, 1), machine.copy());
     drop_proof(machine.memory.path(), &machine.options().identity).unwrap();
     machine.put_back(&Image::default());
     catch_up_in_the_past(&machine, 1);
@@ -366,55 +360,132 @@ fn neither_its_own_later_terms_nor_its_milestones_hide_that_return_until_the_los
     return_after_a_successor_that_logged_in(1);
 }
 
-/// A known bug: `journal/bugs/slow-clock-misorders-disks.md`.
 #[test]
-#[should_panic(expected = "has_lost_writes")]
-fn known_bug_that_return_is_noticed_though_the_new_disk_logged_only_in_another_cell() {
+fn that_return_is_noticed_though_the_new_disk_logged_only_in_another_cell() {
     return_after_a_successor_that_logged_in(2);
 }
 
 fn return_after_a_successor_that_logged_in(cell: u32) {
     let (old, new) = (Machine::new(), Machine::new());
-    run_after(&old, None, 1);
-    old.start().replica(cell).unwrap().ask(append(4..=9, 5)).unwrap();
+    run_after(&old, &None, 1);
+    old.start().replica(cell).unwrap().ask(append(4..=9, 1 << 40)).unwrap();
     let (copy, of_new) = (old.copy(), catch_up_in_the_past(&new, cell));
     let node = old.start();
-    node.store.hear_of(of_new.unwrap()).unwrap();
+    node.store.hear_of(of_new.as_ref().unwrap()).unwrap();
     assert!(node.store.has_lost_writes(CellId(cell)));
     let passed_on = node.store.milestone();
     drop(node);
     old.put_back(&copy);
-    assert!(shows_a_loss_after_a_reboot(&old, passed_on));
+    assert!(shows_a_loss_after_a_reboot(&old, &passed_on));
     let code = old.start().store.loss_code().unwrap();
     assert!(accept_loss(old.disk.path(), &code).unwrap());
-    assert!(!shows_a_loss_after_a_reboot(&old, of_new));
+    assert!(!shows_a_loss_after_a_reboot(&old, &of_new));
 }
 
 /// Both disks have `cells` cells with the same entries, but that the new one has one more in the first cell to catch up.
 fn return_after_a_successor_with(cells: u32) {
     let (old, new) = (Machine::new(), Machine::new());
-    let catch_up = |machine: &Machine, clock_us, first_cells_end| {
-        let node = Node::with(Options { awaits_check: true, clock_us, ..machine.options() }).unwrap();
+    let run = |machine: &Machine, first_cells_end| {
+        let node = Node::with(Options { awaits_check: true, ..machine.options() }).unwrap();
         for cell in 1..=cells {
             let end = if cell == 1 { first_cells_end } else { 3 };
             node.replica(cell).unwrap().ask(append(1..=end, 1)).unwrap();
         }
-        node.store.review_loss(Some(lineage(&node))).and_then(|()| node.store.note_checked()).unwrap();
+        catch_up(&node, false);
+        node.store.note_checked();
         node.store.milestone()
     };
-    catch_up(&old, None, 3);
-    let of_new = catch_up(&new, Some(1 << 50), 4);
-    assert!(shows_a_loss_after_a_reboot(&old, of_new), "the old folder is not marked");
+    run(&old, 3);
+    let of_new = run(&new, 4);
+    assert!(shows_a_loss_after_a_reboot(&old, &of_new), "the old folder is not marked");
 }
 
 #[test]
-fn that_return_is_noticed_though_31_other_cells_have_logged_since() {
-    return_after_a_successor_with(32);
+fn that_return_is_noticed_however_many_other_cells_have_logged_since() {
+    [32, 33, 300].into_iter().for_each(return_after_a_successor_with);
 }
 
-/// A known bug: `journal/bugs/slow-clock-misorders-disks.md`.
+/// With no witness, a majority of old copies go on in a later term. So does a disk that its own old machine still proves.
 #[test]
-#[should_panic(expected = "the old folder is not marked")]
-fn known_bug_that_return_is_noticed_though_32_other_cells_have_logged_since() {
-    return_after_a_successor_with(33);
+fn an_old_folder_that_has_caught_up_only_with_its_like_is_marked_when_a_witness_returns() {
+    for is_mustered in [true, false] {
+        let (old, new) = (Machine::new(), Machine::new());
+        let witnessed = run_after(&new, &run_after(&old, &None, 1), 1);
+        if is_mustered {
+            drop_proof(old.memory.path(), &old.options().identity).unwrap();
+        }
+        let node = old.start();
+        go_on(&node, 1);
+        catch_up(&node, is_mustered);
+        drop(node);
+        assert!(shows_a_loss_after_a_reboot(&old, &witnessed), "mustered: {is_mustered}");
+    }
+}
+
+#[test]
+fn an_old_folder_that_a_running_group_has_taken_in_is_not_marked_when_a_witness_returns() {
+    let (old, new) = (Machine::new(), Machine::new());
+    let witnessed = run_after(&new, &run_after(&old, &None, 1), 1);
+    drop_proof(old.memory.path(), &old.options().identity).unwrap();
+    run_after(&old, &None, 1);
+    assert!(!shows_a_loss_after_a_reboot(&old, &witnessed));
+}
+
+#[test]
+fn a_folder_whose_tail_has_been_replaced_by_an_earlier_one_has_lost_nothing() {
+    let machine = Machine::new();
+    let node = machine.start();
+    go_on(&node, 1);
+    let witnessed = node.store.milestone();
+    write_log(&node);
+    drop(node);
+    assert!(!shows_a_loss_after_a_reboot(&machine, &witnessed));
+}
+
+#[test]
+fn a_cell_that_had_left_before_the_disk_came_costs_it_neither_its_proof_nor_its_other_cells() {
+    let (old, new) = (Machine::new(), Machine::new());
+    let node = old.start();
+    [1, 65].into_iter().for_each(|cell| go_on(&node, cell));
+    let restored = node.store.milestone().unwrap();
+    run_after(&new, &None, 1);
+    let node = new.start();
+    let proved = node.store.lineage();
+    node.store.hear_of(&restored).unwrap();
+    assert_eq!((node.store.lineage(), node.store.has_lost_writes(CellId(1))), (proved, false));
+    catch_up(&node, false);
+    drop(node);
+    assert!(!shows_a_loss_after_a_reboot(&new, &Some(restored)));
+}
+
+#[test]
+fn an_old_copy_is_marked_for_a_cell_that_has_since_left_and_a_claim_does_not_grow_with_such_cells() {
+    let machine = Machine::new();
+    let (_, old) = (machine.run(), machine.copy());
+    let node = machine.start();
+    for cell in (1..=100).rev() {
+        go_on(&node, cell);
+        node.store.erase(CellId(cell)).unwrap();
+    }
+    assert!(node.store.milestone().unwrap().claim.unwrap().cells.len() <= 16);
+    drop(node);
+    drop(machine.start());
+    machine.put_back(&old);
+    assert!(machine.start().store.has_lost_writes(CellId(1)));
+}
+
+#[test]
+fn an_etcd_that_is_restored_under_a_marked_folder_is_told_the_later_of_the_two_claims() {
+    let (right, empty) = (Machine::new(), Machine::new());
+    let node = right.start();
+    go_on(&node, 1);
+    let (early, copy) = (node.store.milestone().unwrap(), right.copy());
+    go_on(&node, 1);
+    let late = node.store.milestone().unwrap();
+    drop(node);
+    let refused = empty.start();
+    [late, early].iter().for_each(|it| refused.store.hear_of(it).unwrap());
+    assert!(!shows_a_loss_after_a_reboot(&right, &refused.store.milestone()));
+    right.put_back(&copy);
+    assert!(shows_a_loss_after_a_reboot(&right, &refused.store.milestone()));
 }

@@ -5,12 +5,11 @@
 //! with its machine has no start, so the node can also ask for a [`Milestones::check`].
 
 use std::convert::Infallible;
-use std::mem::replace;
 use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
-use unzoned_wire::disk::Milestone;
+use unzoned_wire::disk::{MapWrite, Milestone};
 
 use super::Etcd;
 use super::client::{Guard, Hiccup, Revision};
@@ -48,7 +47,7 @@ impl State {
     /// One that is merely before a try may be one that this process has forgotten.
     fn is_ours(&self, it: &Milestone) -> bool {
         self.tried.contains(it)
-            || self.written.is_some_and(|last| it.run == last.run && it.write <= last.write)
+            || self.written.as_ref().is_some_and(|last| it.run == last.run && it.write <= last.write)
     }
 }
 
@@ -57,18 +56,22 @@ impl Milestones {
         &self,
         node: impl FnOnce(Option<Milestone>) -> Result<Option<Milestone>, E>,
     ) -> Result<(), E> {
-        let State { witnessed, judged, .. } = *self.0.borrow();
-        let reached = node(witnessed.filter(|_| witnessed != judged))?;
+        let (witnessed, is_judged) = {
+            let state = self.0.borrow();
+            (state.witnessed.clone(), state.witnessed == state.judged)
+        };
+        let reached = node(witnessed.clone().filter(|_| !is_judged))?;
         self.0.send_if_modified(|state| {
-            (replace(&mut state.judged, witnessed), replace(&mut state.reached, reached))
-                != (witnessed, reached)
+            let is_news = (&state.judged, &state.reached) != (&witnessed, &reached);
+            (state.judged, state.reached) = (witnessed, reached);
+            is_news
         });
         Ok(())
     }
 
     pub fn are_judged(&self) -> bool {
-        let State { witnessed, judged, .. } = *self.0.borrow();
-        witnessed == judged
+        let state = self.0.borrow();
+        state.witnessed == state.judged
     }
 
     /// Returns when etcd has been read afresh and the node has judged what it had, or else when etcd cannot be had.
@@ -107,10 +110,13 @@ impl Milestones {
         etcd: &Etcd,
         name: &str,
     ) -> Result<(Option<Milestone>, Revision), Hiccup> {
-        let (entry, _) = etcd.client.get::<Milestone>(&key(etcd, name)).await?;
+        let (mut entry, seen) = etcd.client.get::<Milestone>(&key(etcd, name)).await?;
+        if let Some(entry) = entry.as_mut().filter(|it| it.value.is_before_format9()) {
+            entry.value.beside_map = map_beside(etcd, entry.changed, seen).await?;
+        }
         let (stored, changed) = entry.map(|entry| (entry.value, entry.changed)).unzip();
         self.0.send_modify(|state| {
-            state.witnessed = stored.filter(|it| !state.is_ours(it)).or(state.witnessed)
+            state.witnessed = stored.clone().filter(|it| !state.is_ours(it)).or(state.witnessed.take())
         });
         Ok((stored, changed.unwrap_or_default()))
     }
@@ -121,12 +127,33 @@ impl Milestones {
             let (stored, changed) = self.read(etcd, name).await?;
             let is_news =
                 |it: &State| it.witnessed == it.judged && it.reached.is_some() && it.reached != stored;
-            let reached = state.wait_for(is_news).await.expect("the sender is in `self`").reached;
-            self.0.send_modify(|state| state.tried.extend(reached));
+            let reached = state.wait_for(is_news).await.expect("the sender is in `self`").reached.clone();
+            self.0.send_modify(|state| state.tried.extend(reached.clone()));
             if etcd.client.put_if(&[Guard::LastChanged(&key, changed)], &key, &reached, None).await? {
                 self.0.send_modify(|state| (state.written, state.tried) = (reached, Vec::new()));
                 tokio::time::sleep(SHORTEST_PAUSE.max(TURN * nodes)).await;
             }
+        }
+    }
+}
+
+/// The map that etcd had with a milestone from before format 9, which was `written` before the revision `seen`.
+///
+/// The first node to reach a restored etcd puts a later map there. So before that, it notes the one that it has found.
+async fn map_beside(etcd: &Etcd, written: Revision, seen: Revision) -> Result<Option<MapWrite>, Hiccup> {
+    let key = format!("{}-map", etcd.milestone_prefix.trim_end_matches('/'));
+    loop {
+        let (noted, _) = etcd.client.get::<(Option<MapWrite>, i64)>(&key).await?;
+        let (noted, changed) = noted.map(|entry| (entry.value, entry.changed)).unzip();
+        // Otherwise the earlier build has gone on since.
+        if let Some((map, _)) = noted.filter(|&(_, as_of)| as_of >= written.0) {
+            return Ok(map);
+        }
+        let stored = etcd.read_map().await?;
+        let map = stored.as_ref().map(|it| it.map()).transpose()?.and_then(|map| map.writes().last());
+        let unchanged = Guard::LastChanged(&key, changed.unwrap_or_default());
+        if etcd.client.put_if(&[unchanged], &key, &(map, seen.0), None).await? {
+            return Ok(map);
         }
     }
 }
@@ -137,17 +164,24 @@ fn key(etcd: &Etcd, name: &str) -> String {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use base64::prelude::{BASE64_STANDARD, Engine};
     use serde_json::{Value, json};
     use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
     use tokio::net::TcpListener;
+    use unzoned_wire::disk::Claim;
 
     use super::super::client::Client;
     use super::super::packing::pack;
     use super::*;
 
-    const SENT: Milestone =
-        Milestone { lineage: 1, run: 2, write: 3, claim: None, before_upgrade: None, at_ms: 4 };
+    const fn milestone(write: u64, at_ms: i64) -> Milestone {
+        let claim = Some(Claim { cells: BTreeMap::new(), earlier: Vec::new() });
+        Milestone { lineage: 1, run: 2, write, claim, claim8: None, beside_map: None, at_ms }
+    }
+
+    const SENT: Milestone = milestone(3, 4);
 
     fn in_touch() -> Milestones {
         Milestones(watch::Sender::new(State { written: Some(SENT), ..State::default() }))
@@ -213,13 +247,13 @@ mod tests {
             }
         };
         tokio::select! {
-            () = script => milestones.0.borrow().witnessed,
+            () = script => milestones.0.borrow().witnessed.clone(),
             never = keep => never,
         }
     }
 
-    const NEXT: Milestone = Milestone { write: 9, at_ms: 50, ..SENT };
-    const FORGOTTEN: Milestone = Milestone { write: 8, at_ms: 20, ..SENT };
+    const NEXT: Milestone = milestone(9, 50);
+    const FORGOTTEN: Milestone = milestone(8, 20);
 
     #[tokio::test]
     async fn a_forgotten_milestone_does_not_pass_for_one_that_was_refused() {

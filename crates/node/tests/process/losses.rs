@@ -173,3 +173,57 @@ async fn a_muster_that_was_called_before_etcd_told_of_a_loss_founds_nothing() {
     refusal(&world).await;
     assert!(world.status(0).await.replicas.iter().all(|replica| replica.leader.is_none()));
 }
+
+/// Returns once etcd has each node's milestone from after a new count.
+async fn count_until_witnessed(world: &World) {
+    let player = world.player().await;
+    for node in 0..3 {
+        for _ in 0..2 {
+            let before = milestone_of(world, node).await;
+            until(async || count(&player).await > 0 && milestone_of(world, node).await != before).await;
+        }
+    }
+}
+
+/// Stops everything, as a power cut does, and starts it again with a copy of this folder for etcd's.
+async fn reboot_with_etcd(world: &mut World, folder: &Path, meanwhile: impl FnOnce()) {
+    kill(world).await;
+    world.configs.iter().for_each(|config| drop_proof(config).unwrap());
+    meanwhile();
+    world.replace_etcd(|data| copy(folder, data)).await;
+    start(world);
+}
+
+#[tokio::test]
+async fn new_disks_that_etcd_was_wiped_for_are_served_when_an_earlier_one_is_restored_and_the_old_are_not() {
+    let (mut world, kept) = (World::start(3).await, tempfile::tempdir().unwrap());
+    let stores = Vec::from_iter(world.configs.iter().map(|config| config.data.join("store")));
+    let [earlier, later] = ["earlier", "later"].map(|name| kept.path().join(name));
+    count_until_witnessed(&world).await;
+    for (node, store) in stores.iter().enumerate() {
+        world.kill(node).await;
+        drop_proof(&world.configs[node]).unwrap();
+        fs::rename(store, store.with_extension("old")).unwrap();
+        let wipe = |data: &Path| {
+            if node == 0 {
+                copy(data, &earlier);
+            }
+            fs::remove_dir_all(data).unwrap();
+        };
+        world.replace_etcd(wipe).await;
+        world.nodes[node] = world.spawn(&world.configs[node]);
+        world.ready().await;
+        count_until_witnessed(&world).await;
+    }
+    let last = count(&world.player().await).await;
+    world.replace_etcd(|data| copy(data, &later)).await;
+
+    reboot_with_etcd(&mut world, &earlier, || {}).await;
+    world.ready().await;
+    assert_eq!(count(&world.player().await).await, last + 1);
+    assert!(world.nodes.iter().all(|node| !node.log().contains("its disk has lost")));
+
+    reboot_with_etcd(&mut world, &later, || stores.iter().for_each(|it| copy(&it.with_extension("old"), it)))
+        .await;
+    refusal(&world).await;
+}

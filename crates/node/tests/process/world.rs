@@ -2,7 +2,7 @@
 
 use std::io::PipeWriter;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use tempfile::TempDir;
@@ -37,15 +37,11 @@ impl World {
         let dir = tempfile::tempdir().unwrap();
         let subnet = Subnet::any().unwrap();
         let ip = subnet.address(1);
-        let (client, peer) = (format!("http://{ip}:22379"), format!("http://{ip}:22380"));
-        let etcd = (nodes > 1).then(|| {
-            Process::start(&mut etcd(&client, &peer, &dir.path().join("etcd")), dir.path().join("etcd.log"))
-                .unwrap()
-        });
+        let etcd = (nodes > 1).then(|| start_etcd(ip, dir.path()));
         let config = |n: u16| NodeConfig {
             name: format!("n{n}"),
             data: dir.path().join(format!("n{n}")),
-            etcd: etcd.iter().map(|_| client.clone()).collect(),
+            etcd: etcd.iter().map(|_| format!("http://{ip}:22379")).collect(),
             listen: SocketAddr::from((ip, 22_001 + 10 * n)),
             admin_listen: SocketAddr::from((ip, 22_002 + 10 * n)),
             peer_listen: SocketAddr::from((ip, 22_003 + 10 * n)),
@@ -90,6 +86,15 @@ impl World {
         self.nodes[node].ending().await;
     }
 
+    /// Kills etcd, has `change` work on its folder, and starts it again.
+    pub async fn replace_etcd(&mut self, change: impl FnOnce(&Path)) {
+        let etcd = self.etcd.as_mut().unwrap();
+        etcd.signal("KILL");
+        etcd.ending().await;
+        change(&self.dir.path().join("etcd"));
+        *etcd = start_etcd(self.configs[0].listen.ip(), self.dir.path());
+    }
+
     pub async fn ready(&self) {
         for node in 0..self.nodes.len() {
             until(async || self.get(node, "readyz").await.is_some()).await;
@@ -115,6 +120,11 @@ impl World {
         let urls = (0..self.nodes.len()).map(|node| self.url(node));
         within(Client::open(Options::new(urls, "dev:1"))).await.unwrap()
     }
+}
+
+fn start_etcd(ip: impl std::fmt::Display, dir: &Path) -> Process {
+    let (client, peer) = (format!("http://{ip}:22379"), format!("http://{ip}:22380"));
+    Process::start(&mut etcd(&client, &peer, &dir.join("etcd")), dir.join("etcd.log")).unwrap()
 }
 
 fn node_command(config: &NodeConfig) -> Command {

@@ -1,211 +1,208 @@
 //! Which of its node's entries a folder has.
 //!
-//! A folder knows the last write with entries of each run that it has been through. A *witness*, which is a machine's note
-//! or etcd, keeps a [`Claim`] that names one such write. Two things must hold:
+//! A *witness*, which is a machine's note or etcd, keeps a [`Claim`]: for each cell, the last write with entries, and the
+//! place in the cell's log at which it ended. Two things must hold:
 //!
 //! 1. **Evidence of a loss is neither erased nor ignored until the loss is mended or accepted.** So only a folder that has
-//!    the write may put a later one in its place. Any other can only add to the claim.
-//! 2. **A folder that has every entry is never marked.** So a run that logs no entry changes neither history nor claim.
+//!    a record may put its own in its place. Any other can only raise it.
+//! 2. **A folder that has every entry is never marked.** So a run that logs no entry changes no record.
 //!
-//! A folder that has caught up in the place of another cannot name all that one's runs. It *settles* all up to an epoch.
-//! Each epoch is later than all that its folder has heard of. The clock puts it after the others, unless it has gone back.
-//! So it settles only entries within its [`Bounds`].
+//! A folder *has* a record if it has been through that write. One that has caught up in the place of another cannot name that
+//! one's writes, so it also has all up to its *bound*: the place at which its log ended then. Neither test will do alone,
+//! since a log's end moves back when its tail is replaced.
+
+use std::cmp::max_by_key;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 
 use serde::{Deserialize, Serialize};
-use unzoned_wire::CellId;
-use unzoned_wire::disk::{Claim, Ends, Stamp};
+use unzoned_wire::disk::{Claim, Record, Write};
+use unzoned_wire::{CellId, Position};
 
-use super::Position;
-use super::bounds::Bounds;
-use super::format7::{ANY_RUN, UPGRADE, follows_wrong_folders};
-use super::loss::{ALL_CELLS, Cells};
+use super::earlier::Inheritance;
+use super::loss::Loss;
 
-/// A witness that has missed more runs than this takes the folder for another.
+/// A witness that has missed more runs than this is judged by the bounds alone.
 const RUNS_KEPT: usize = 1024;
+/// So many erased cells keep their records, against an old copy that still has them.
+const ERASED_KEPT: usize = 16;
 
-/// The last write with entries of one epoch, and the cells that have logged any in it.
-pub(crate) type Stretch = (Stamp, Cells);
-/// The last entry that a folder has of a cell.
-pub(crate) type End = (CellId, unzoned_wire::Position);
+pub(crate) type Ends = BTreeMap<CellId, Position>;
+
+/// A replica that its cell's leader counts as having caught up.
+#[derive(Clone, Copy, Debug)]
+pub struct CaughtUp {
+    pub cell: CellId,
+    /// Its name in Raft, which is never 0.
+    pub identity: u64,
+    /// It got its vote from a muster, and not from a group that was running.
+    pub is_mustered: bool,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct History {
+    /// The last write with entries of each run. The latest is first.
+    pub(super) runs: Vec<Write>,
+    pub(super) last: BTreeMap<CellId, Record>,
     /// The latest is first.
-    runs: Vec<Stretch>,
-    /// Whatever the node logged up to this epoch has been made good, or given up.
-    settled: u64,
-    /// What it will be if the present loss is accepted.
-    owed: u64,
-    /// It has neither heard from etcd nor caught up since a start that proved nothing. So it may have a loss unawares.
-    pub(crate) is_unchecked: bool,
-    /// Stored by themselves. An earlier release kept none.
-    #[serde(skip)]
-    pub(crate) bounds: Option<Bounds>,
-    /// The cell that logged last is first.
-    #[serde(skip)]
-    ends: Vec<End>,
+    erased: Vec<CellId>,
+    pub(super) bounds: Ends,
+    /// Under which each cell has last caught up here.
+    pub(super) identities: BTreeMap<CellId, u64>,
+    /// The cells that are known to lack entries, and up to where.
+    pub(super) owed: Ends,
+    /// Those whose entries an operator has given up, until they have caught up.
+    pub(super) given_up: BTreeSet<CellId>,
+    pub(super) inheritance: Inheritance,
+}
+
+pub(super) fn includes(writes: &[Write], write: Write) -> bool {
+    writes.iter().any(|it| it.run == write.run && it.number >= write.number)
+}
+
+fn raise(ends: &mut Ends, cell: CellId, to: Position) {
+    let end = ends.entry(cell).or_default();
+    *end = to.max(*end);
 }
 
 impl History {
-    /// For a log that has kept none. A new one has no writes.
-    ///
-    /// Its last write goes by two names: that of its run, and the `id` that it shares with all copies, earlier and later.
-    pub(crate) fn up_to(id: u64, Position { run, write }: Position) -> History {
-        let names = [id, run].into_iter().filter(|_| write > 0);
-        let runs = names.map(|run| (Stamp { epoch: UPGRADE, run, write }, 0)).collect();
-        History { runs, ..History::default() }
-    }
-
-    /// Takes in what a start has found.
-    pub(crate) fn open(&mut self, ends: Vec<End>) {
-        if self.bounds.is_none() {
-            self.bounds().owe(ends.iter().copied());
-            self.bounds().settle();
+    /// Returns whether they are the first of their run.
+    pub(crate) fn note_entries(&mut self, cell: CellId, write: Write, end: Position) -> bool {
+        let is_first = self.runs.first().is_none_or(|latest| latest.run != write.run);
+        if is_first {
+            self.runs.insert(0, write);
+            self.runs.truncate(RUNS_KEPT);
         }
-        self.ends = ends;
+        self.recall(cell, write, end);
+        is_first
     }
 
-    fn bounds(&mut self) -> &mut Bounds {
-        self.bounds.get_or_insert_default()
-    }
-
-    /// `None` if the cell is erased.
-    pub(crate) fn move_end(&mut self, cell: CellId, end: Option<unzoned_wire::Position>) {
-        self.ends.retain(|&(it, _)| it != cell);
-        self.ends.splice(..0, end.map(|end| (cell, end)));
-    }
-
-    /// A mark that format 7 left stands for whatever the folder lacks from that time.
-    pub(super) fn inherit(&mut self, marked: Cells) {
-        if marked == ALL_CELLS && self.latest().0.epoch <= UPGRADE {
-            self.owed = self.owed.max(UPGRADE);
+    /// Takes in a cell's last write, which may be later than the history as it was stored.
+    pub(crate) fn recall(&mut self, cell: CellId, write: Write, end: Position) {
+        self.last.insert(cell, Record { write: Some(write), end });
+        if let Some(latest) = self.runs.first_mut().filter(|it| it.run == write.run) {
+            *latest = write.max(*latest);
         }
     }
 
-    pub(crate) fn latest(&self) -> Stretch {
-        self.runs.first().copied().unwrap_or_default()
-    }
-
-    /// What [`History::latest`] is to be after this write, which has entries of `cells`.
-    pub(crate) fn next(&self, run: u64, write: u64, cells: Cells, clock_us: u64) -> Stretch {
-        let ((last, so_far), heard) = (self.latest(), self.settled.max(self.owed).max(UPGRADE));
-        if last.run == run && last.epoch > self.settled && last.epoch >= self.owed {
-            return (Stamp { write, ..last }, so_far | cells);
-        }
-        (Stamp { epoch: clock_us.max(heard.max(last.epoch).saturating_add(1)), run, write }, cells)
-    }
-
-    /// Returns whether it begins an epoch.
-    pub(crate) fn extend(&mut self, stretch @ (stamp, _): Stretch) -> bool {
-        if let Some(latest) = self.runs.first_mut().filter(|(last, _)| last.epoch == stamp.epoch) {
-            *latest = stretch;
-            return false;
-        }
-        if self.owed > self.settled {
-            self.owed = stamp.epoch;
-        }
-        self.runs.insert(0, stretch);
-        self.runs.truncate(RUNS_KEPT);
-        true
-    }
-
-    /// The end of the stretch that has this write.
-    fn end_of(&self, stamp: Stamp) -> Option<Stamp> {
-        self.runs.iter().map(|&(end, _)| end).find(|end| {
-            end.epoch.max(UPGRADE) == stamp.epoch.max(UPGRADE)
-                && [end.run, ANY_RUN].contains(&stamp.run)
-                && end.write >= stamp.write
-        })
-    }
-
-    pub(super) fn reaches(&self, stamp: Stamp) -> bool {
-        self.end_of(stamp).is_some()
-    }
-
-    /// The cells of which it lacks entries up to the claim's last write.
-    fn misses(&self, claim: &Claim) -> Cells {
-        if self.reaches(claim.last) {
-            0
-        } else if claim.last.epoch > self.settled {
-            ALL_CELLS
-        } else {
-            self.bounds.as_ref().map_or(0, |bounds| bounds.passed_by(&claim.ends))
+    pub(crate) fn note_erased(&mut self, cell: CellId, is_here: impl Fn(&CellId) -> bool) {
+        self.identities.remove(&cell);
+        self.inheritance.records.remove(&cell);
+        self.erased.retain(|it| *it != cell && !is_here(it));
+        self.erased.insert(0, cell);
+        for cell in self.erased.drain(ERASED_KEPT.min(self.erased.len())..) {
+            self.last.remove(&cell);
         }
     }
 
-    /// What is to take the place of a write that the folder has.
-    fn successor(&self, stamp: Stamp) -> Stamp {
-        let latest = self.latest().0;
-        if stamp.max(latest).epoch > UPGRADE || self.runs.is_empty() {
-            return stamp.max(latest);
-        }
-        // What a marked folder had in format 7 may be a branch that was left, which the right one need not have.
-        match self.owed > self.settled {
-            true if stamp == latest => Stamp { run: ANY_RUN, ..stamp },
-            true => stamp,
-            false => self.end_of(stamp).unwrap_or(latest),
+    pub(crate) fn is_news(&self, replica: &CaughtUp) -> bool {
+        self.identities.get(&replica.cell) != Some(&replica.identity)
+    }
+
+    /// Old disks can catch up with each other, and pass in a later term what they lack. So a replica moves its bound only if
+    /// it began with nothing, or a running group has taken it in anew.
+    pub(crate) fn note_caught_up(&mut self, replica: CaughtUp, end: Position) {
+        let CaughtUp { cell, identity, is_mustered } = replica;
+        let former = self.identities.insert(cell, identity);
+        if former.is_none_or(|it| !is_mustered && ![identity, Inheritance::IDENTITY].contains(&it)) {
+            raise(&mut self.bounds, cell, end);
+            self.inheritance.records.remove(&cell);
         }
     }
 
-    /// The cells that may have logged entries which are not here.
-    pub(super) fn lacks(&self, claim: Claim) -> Cells {
-        self.misses(&claim) | if claim.stray_epoch > self.settled { claim.stray_cells } else { 0 }
+    fn has_write(&self, cell: CellId, record: &Record) -> bool {
+        let is_named = |write| includes(&self.runs, write) || includes(&self.inheritance.writes, write);
+        self.last.get(&cell) == Some(record) || record.write.is_some_and(is_named)
     }
 
-    /// Returns the cells to mark as having lost writes, unless the loss is one for which `marked` have been already.
-    pub(crate) fn judge(&mut self, claim: Claim, marked: Cells) -> Option<Cells> {
-        if follows_wrong_folders(claim.last) && self.reaches(claim.last) {
-            self.settle(claim.last.epoch);
+    pub(super) fn is_within_bound(&self, cell: CellId, end: Position) -> bool {
+        self.bounds.get(&cell).is_some_and(|&bound| end <= bound)
+    }
+
+    fn has(&self, cell: CellId, record: &Record) -> bool {
+        self.has_write(cell, record) || self.is_within_bound(cell, record.end)
+    }
+
+    pub(super) fn has_all(&self, claim: &Claim) -> bool {
+        claim.cells.iter().all(|(&cell, it)| self.has(cell, it))
+            && claim.earlier.iter().all(|it| self.has_earlier(it))
+    }
+
+    /// Marks the folder if it lacks more than it is marked for. Returns whether that concerns a cell which `is_here`.
+    pub(crate) fn judge(
+        &mut self,
+        claim: &Claim,
+        loss: &mut Loss,
+        is_here: impl Fn(&CellId) -> bool,
+    ) -> io::Result<bool> {
+        let (mut news, is_of_all) = self.judge_earlier(claim, loss);
+        for (&cell, record) in &claim.cells {
+            if self.has(cell, record) {
+                continue;
+            }
+            // Its own entries may have raised the record.
+            let known = self.owed.get(&cell).copied().max(self.last.get(&cell).map(|it| it.end));
+            news.extend((!loss.is_lost(cell) || Some(record.end) > known).then_some(cell));
+            raise(&mut self.owed, cell, record.end);
         }
-        let cells = Some(self.lacks(claim)).filter(|&cells| cells != 0)?;
-        let epoch = claim.last.epoch.max(claim.stray_epoch);
-        let is_news = self.bounds().owe(claim.ends.iter()) && self.misses(&claim) != 0
-            || epoch > self.owed
-            || cells & !marked != 0;
-        self.owed = self.owed.max(epoch).max(self.latest().0.epoch);
-        is_news.then_some(cells)
-    }
-
-    /// What a witness that had `claim` is to keep from now on.
-    pub(crate) fn pass_on(&self, mut claim: Claim) -> Claim {
-        if self.misses(&claim) == 0 {
-            let strays = if self.lacks(claim) == 0 { Claim::default() } else { claim };
-            let last = self.successor(claim.last);
-            let ends =
-                if last != claim.last && last.epoch > UPGRADE { Ends::of(&self.ends) } else { claim.ends };
-            return Claim { last, ends, ..strays };
+        // The mark is stored before the history, or an earlier `accept-loss` would cover this loss after a crash.
+        if is_of_all || !news.is_empty() {
+            loss.record(is_of_all)?;
         }
-        for (stamp, cells) in self.runs.iter().take_while(|(stamp, _)| *stamp > claim.last) {
-            claim.stray_epoch = claim.stray_epoch.max(stamp.epoch);
-            claim.stray_cells |= cells;
+        loss.follow(self);
+        Ok(is_of_all || news.iter().any(is_here))
+    }
+
+    /// Brings a witness's claim up to date. It must have been judged.
+    pub(crate) fn tell(&self, claim: &mut Claim) {
+        self.tell_earlier(claim);
+        let inherited = self.inheritance.records_to_tell().filter(|(cell, _)| !self.last.contains_key(cell));
+        for (&cell, &own) in self.last.iter().chain(inherited) {
+            let record = claim.cells.entry(cell).or_insert(own);
+            if self.has_write(cell, record) || own.end >= record.end && self.has(cell, record) {
+                *record = own;
+            } else if own.end > record.end {
+                *record = Record { write: None, end: own.end };
+            }
         }
-        claim
+        let is_own =
+            |cell: &CellId| self.last.contains_key(cell) || self.inheritance.records.contains_key(cell);
+        let has_left = |cell: &CellId| !is_own(cell) && !self.given_up.contains(cell);
+        claim.cells.retain(|cell, record| !has_left(cell) || !self.has(*cell, record));
     }
 
-    /// One claim for two, as when etcd is restored under a running node.
-    pub(crate) fn join(&self, one: Claim, other: Claim) -> Claim {
-        self.pass_on(Claim {
-            stray_epoch: one.stray_epoch.max(other.stray_epoch),
-            stray_cells: one.stray_cells | other.stray_cells,
-            ..std::cmp::max_by_key(one, other, |it| (self.misses(it), it.last))
-        })
-    }
-
-    pub(super) fn settle(&mut self, epoch: u64) {
-        self.settled = self.settled.max(epoch);
+    /// One claim for two, as when etcd is restored under a running node. Both must have been judged.
+    pub(crate) fn join(&self, claim: &mut Claim, other: &Claim) {
+        for (&cell, &theirs) in &other.cells {
+            let ours = claim.cells.entry(cell).or_insert(theirs);
+            *ours = match (ours.write, theirs.write) {
+                (Some(a), Some(b)) if a.run == b.run => max_by_key(*ours, theirs, |it| it.write),
+                _ => max_by_key(*ours, theirs, |it| (!self.has(cell, it), it.end, it.write)),
+            };
+        }
+        let more = Vec::from_iter(other.earlier.iter().filter(|it| !claim.earlier.contains(it)).cloned());
+        claim.earlier.extend(more);
+        self.tell(claim);
     }
 
     /// An operator has given up what the folder is known to lack.
     pub(crate) fn accept_loss(&mut self) {
-        self.settle(self.owed);
-        self.bounds().settle();
+        self.inheritance.accept_loss();
+        for (cell, owed) in std::mem::take(&mut self.owed) {
+            raise(&mut self.bounds, cell, self.last.get(&cell).map_or(owed, |it| it.end.max(owed)));
+            self.given_up.insert(cell);
+        }
     }
 
-    /// Every replica has caught up, so the folder has replaced whichever came before it.
-    pub(crate) fn catch_up(&mut self, ends: &[End]) {
-        self.bounds().owe(ends.iter().copied());
+    /// Every replica has caught up.
+    pub(crate) fn end_loss(&mut self) {
         self.accept_loss();
-        self.settle(self.latest().0.epoch);
-        self.is_unchecked = false;
+        self.given_up.clear();
+        self.inheritance.note_whole();
+    }
+
+    /// Whether [`History::end_loss`] would change anything in a folder that has no mark.
+    pub(crate) fn awaits_review(&self) -> bool {
+        self.inheritance.awaits_review()
     }
 }

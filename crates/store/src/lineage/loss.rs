@@ -2,36 +2,33 @@
 //! operator accepts it.
 //!
 //! The mark is a file's name and no more, so it fits on a disk that is full. The name ends in a random code, which the
-//! operator must quote. So a command that is left in a script accepts no later loss.
+//! operator must quote. So a command that is left in a script accepts no later loss. If only some cells have lost writes, a
+//! dash follows, and the [history](super::history) says which.
 //!
 //! To accept a loss renames its mark. That stays until the replicas have caught up, since a cell that goes on without
 //! the writes must first be compared with the others.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
 use unzoned_wire::CellId;
 
+use super::History;
 use crate::record::{if_present, sync_dir};
 
 const PREFIX: &str = "lost-writes-";
 const ACCEPTED: &str = "accepted-loss-";
 
-/// A set of cells in a fixed size. It takes those whose numbers differ by a multiple of 64 for one.
-pub(crate) type Cells = u64;
-pub(crate) const ALL_CELLS: Cells = Cells::MAX;
-
-pub(crate) fn bit(cell: CellId) -> Cells {
-    1 << (cell.0 % Cells::BITS)
-}
-
 pub(crate) struct Loss {
     dir: PathBuf,
-    /// The code, and after a dash the cells that have lost writes, unless all may have.
     mark: Option<String>,
     /// The marks that an operator has accepted.
     accepted: Vec<String>,
+    /// As the history has them, for those who must not wait for a sync.
+    owed: BTreeSet<CellId>,
+    given_up: BTreeSet<CellId>,
 }
 
 fn marks(dir: &Path, prefix: &str) -> io::Result<Vec<String>> {
@@ -42,31 +39,52 @@ fn marks(dir: &Path, prefix: &str) -> io::Result<Vec<String>> {
     Ok(marks)
 }
 
-fn cells_in(mark: &str) -> Cells {
-    mark.split_once('-').and_then(|(_, cells)| Cells::from_str_radix(cells, 16).ok()).unwrap_or(ALL_CELLS)
+fn is_of_all(mark: &str) -> bool {
+    !mark.contains('-')
 }
 
 impl Loss {
     pub(crate) fn read(dir: &Path) -> io::Result<Loss> {
-        Ok(Loss { dir: dir.into(), mark: marks(dir, PREFIX)?.pop(), accepted: marks(dir, ACCEPTED)? })
+        let (mark, accepted) = (marks(dir, PREFIX)?.pop(), marks(dir, ACCEPTED)?);
+        Ok(Loss { dir: dir.into(), mark, accepted, owed: BTreeSet::new(), given_up: BTreeSet::new() })
+    }
+
+    pub(crate) fn follow(&mut self, history: &History) {
+        (self.owed, self.given_up) = (history.owed.keys().copied().collect(), history.given_up.clone());
     }
 
     pub(crate) fn code(&self) -> Option<&str> {
         self.mark.as_ref()?.split('-').next()
     }
 
-    pub(crate) fn cells(&self) -> Cells {
-        self.mark.as_deref().map_or(0, cells_in)
+    pub(crate) fn has_any_mark(&self) -> bool {
+        self.mark.is_some() || !self.accepted.is_empty()
     }
 
-    pub(crate) fn accepted_cells(&self) -> Cells {
-        self.accepted.iter().fold(0, |cells, mark| cells | cells_in(mark))
+    pub(super) fn is_of_all(&self) -> bool {
+        self.mark.as_deref().is_some_and(is_of_all)
+    }
+
+    pub(crate) fn is_lost(&self, cell: CellId) -> bool {
+        self.mark.as_ref().is_some_and(|mark| is_of_all(mark) || self.owed.contains(&cell))
+    }
+
+    pub(crate) fn is_given_up(&self, cell: CellId) -> bool {
+        self.accepted.iter().any(|mark| is_of_all(mark) || self.given_up.contains(&cell))
+    }
+
+    /// The cells that are lost, and those that are given up. Their bits followed the dash.
+    pub(super) fn cells_before_format9(&self) -> (Option<u64>, Option<u64>) {
+        let bits = |mark: &String| {
+            mark.split_once('-').and_then(|(_, it)| u64::from_str_radix(it, 16).ok()).unwrap_or(u64::MAX)
+        };
+        (self.mark.as_ref().map(bits), self.accepted.iter().map(bits).reduce(|all, it| all | it))
     }
 
     /// A second loss joins the first under a new code, since the operator has not seen it yet.
-    pub(crate) fn record(&mut self, cells: Cells) -> io::Result<()> {
-        let (code, cells) = (rand::random::<u32>(), cells | self.cells());
-        let mark = if cells == ALL_CELLS { format!("{code:08x}") } else { format!("{code:08x}-{cells:x}") };
+    pub(crate) fn record(&mut self, is_of_all: bool) -> io::Result<()> {
+        let ending = if is_of_all || self.is_of_all() { "" } else { "-some" };
+        let mark = format!("{:08x}{ending}", rand::random::<u32>());
         let renamed = self.mark.as_ref().map(|old| if_present(fs::rename(self.path(old), self.path(&mark))));
         if renamed.transpose()?.flatten().is_none() {
             File::create(self.path(&mark))?;

@@ -12,16 +12,16 @@
 //!
 //! A disk that is not proved need not have lost anything. [`history`] says when it has.
 
-mod bounds;
+mod earlier;
 mod folder;
-mod format7;
 mod history;
 mod loss;
+mod note;
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, Read};
-use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -29,32 +29,22 @@ use parking_lot::Mutex;
 use postcard::fixint;
 use serde::{Deserialize, Serialize};
 use tracing::{error, info, warn};
-use unzoned_wire::disk::{Claim, Milestone, Stamp};
+use unzoned_wire::CellId;
+use unzoned_wire::disk::{Claim, Milestone};
 
+pub(crate) use self::earlier::Remains;
 pub use self::folder::{DEFAULT_PROOF_DIR, drop_proof};
-use self::format7::Earlier;
-pub(crate) use self::history::{End, History, Stretch};
-use self::loss::Cells;
+pub use self::history::CaughtUp;
+pub(crate) use self::history::{Ends, History};
+pub(crate) use self::loss::Loss;
 pub use self::loss::accept_loss;
-pub(crate) use self::loss::{ALL_CELLS, Loss, bit};
+pub(crate) use self::note::Note;
+use self::note::{NoteFile, RETRACTED, Sequel};
+use crate::Options;
 use crate::error::{Result, Trouble};
-use crate::{Options, record};
 
-const NOTE: &[u8] = b"note";
-const CLAIM: &[u8] = b"claim";
-/// What followed a note in format 7, during a loss.
-const EARLIER: &[u8] = b"earlier";
-/// Of a [`Note`]'s record. A [`Claim`]'s follows it, and then zeros.
-const NOTE_BYTES: usize = 72;
-const FILE_BYTES: usize = 1024;
-/// Of an earlier release's file, whose claim has no ends.
-const SHORT_FILE_BYTES: usize = 160;
-/// The boot of a note that is to prove nothing.
-const RETRACTED: u64 = 0;
 /// A write of the note that takes longer than this costs the proof, if it is the last.
 const WRITE_MS: i64 = 250;
-/// A read that meets a twin's write may be torn. A note that fails so many is damaged.
-const READS: usize = 100;
 
 /// Names one write of one engine, and with it all that came before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,29 +53,6 @@ pub(crate) struct Position {
     pub(crate) run: u64,
     #[serde(with = "fixint::le")]
     pub(crate) write: u64,
-}
-
-/// Always the same size, so that one small write replaces it. A kill cannot tear that.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Note {
-    #[serde(with = "fixint::le")]
-    boot: u64,
-    #[serde(with = "fixint::le")]
-    lineage: u64,
-    /// The run that keeps this note. It is named here before it writes anything.
-    #[serde(with = "fixint::le")]
-    run: u64,
-    log: Position,
-    objects: Position,
-    /// A file that the kernel says was changed later than this has been put back from a copy.
-    #[serde(with = "fixint::le")]
-    written_ms: i64,
-}
-
-/// What follows a [`Note`] in its file.
-enum Sequel {
-    Claim(Box<Claim>),
-    Format7(Option<Earlier>),
 }
 
 /// Why a disk is not proved.
@@ -111,70 +78,13 @@ pub enum Doubt {
     OtherHistory,
 }
 
-impl Note {
-    fn write_to(&mut self, file: &File, claim: Claim) -> io::Result<()> {
-        // Straight from the kernel, whose clock stamps the file, whatever a library makes of the time.
-        let now = rustix::time::clock_gettime(rustix::time::ClockId::Realtime);
-        self.written_ms = now.tv_sec * 1000 + now.tv_nsec / 1_000_000;
-        let mut bytes = [record::encode(NOTE, self), record::encode(CLAIM, &claim)].concat();
-        bytes.resize(FILE_BYTES, 0);
-        file.write_all_at(&bytes, 0)
-    }
-
-    /// `None` if it is damaged.
-    fn parse(bytes: &[u8]) -> Option<(Note, Sequel)> {
-        let (first, rest) = bytes.split_at_checked(NOTE_BYTES)?;
-        let note = record::decode(NOTE, first).ok()?;
-        if bytes.len() == FILE_BYTES && record::begins::<Claim>(CLAIM, rest) {
-            return Some((note, Sequel::Claim(postcard::from_bytes(rest).ok()?)));
-        }
-        if bytes.len() == SHORT_FILE_BYTES && record::begins::<(Stamp, u64, Cells)>(CLAIM, rest) {
-            let (last, stray_epoch, stray_cells) = postcard::from_bytes(rest).ok()?;
-            let claim = Claim { last, stray_epoch, stray_cells, ..Claim::default() };
-            return Some((note, Sequel::Claim(claim.into())));
-        }
-        let earlier = (!rest.is_empty()).then(|| record::decode(EARLIER, rest)).transpose().ok()?;
-        Some((note, Sequel::Format7(earlier)))
-    }
-
-    fn read_unlocked(path: &Path) -> Option<(Note, Sequel)> {
-        (0..READS).find_map(|_| Note::parse(&fs::read(path).ok()?))
-    }
-
-    fn milestone(&self, claim: Option<Claim>) -> Milestone {
-        Milestone {
-            lineage: self.lineage,
-            run: self.run,
-            write: self.log.write,
-            claim,
-            before_upgrade: None,
-            at_ms: self.written_ms,
-        }
-    }
-
-    fn vouch(&self, boot: u64, log: Position, objects: Position) -> Result<u64, Doubt> {
-        if self.boot != boot {
-            return Err(if self.boot == RETRACTED { Doubt::NoNote } else { Doubt::OtherBoot });
-        }
-        for (engine, noted, found) in [("log", self.log, log), ("objects", self.objects, objects)] {
-            if found.write < noted.write {
-                return Err(Doubt::Behind(engine));
-            }
-            // The last run may have been killed between a write and its note.
-            if found != noted && found.run != self.run {
-                return Err(Doubt::OtherHistory);
-            }
-        }
-        Ok(self.lineage)
-    }
-}
-
 /// The last run's note, locked and unchanged.
 struct Reading {
-    file: File,
+    file: NoteFile,
     boot: u64,
     /// The lineage, and when the note was written.
     proved: Result<(u64, i64), Doubt>,
+    is_of_format7: bool,
     claim: Claim,
     /// Those of the displaced notes.
     twins: Vec<Claim>,
@@ -187,13 +97,13 @@ impl Reading {
         options: &Options,
         log: Position,
         objects: Position,
-        history: &History,
-        marked: Cells,
+        history: &mut History,
+        loss: &Loss,
     ) -> io::Result<Reading> {
         let boot = folder::boot()? ^ options.generation;
         let (file, displaced) = folder::claim(&options.proof_dir, &options.identity)?;
         let mut bytes = Vec::new();
-        (&file).take(FILE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
+        (&file).read_to_end(&mut bytes)?;
         let changed_ms = file.metadata().map(|it| it.ctime() * 1000 + it.ctime_nsec() / 1_000_000)?;
         let both = Note::parse(&bytes);
         let proved = match &both {
@@ -206,35 +116,38 @@ impl Reading {
             None if bytes.is_empty() => Err(Doubt::NoNote),
             None => Err(Doubt::DamagedNote),
         };
-        let claim_of = |(note, sequel)| match sequel {
-            Sequel::Claim(claim) => *claim,
-            Sequel::Format7(earlier) => format7::claim_of_note(note, earlier, boot, history, marked),
+        let is_of_format7 = matches!(both, Some((_, Sequel::Format7(_))));
+        let mut claim_of = |(note, sequel)| match sequel {
+            Sequel::Claim(claim) => claim,
+            Sequel::Format7(before) => history.claim_of_format7(note, before, boot, loss),
         };
+        let claim = both.map(&mut claim_of).unwrap_or_default();
         let twins =
             displaced.iter().filter_map(|(path, _)| Note::read_unlocked(path)).map(claim_of).collect();
         let ended = displaced.into_iter().filter_map(|(path, has_ended)| has_ended.then_some(path)).collect();
-        Ok(Reading { file, boot, proved, claim: both.map(claim_of).unwrap_or_default(), twins, ended })
+        Ok(Reading { file: NoteFile::new(file, &bytes), boot, proved, is_of_format7, claim, twins, ended })
     }
 
     /// Marks the folder if it lacks what any of the notes claims. Only a folder that has it all can stand for the displaced ones.
     fn judge(&mut self, history: &mut History, loss: &mut Loss) -> io::Result<()> {
-        for &claim in [&self.claim].into_iter().chain(&self.twins) {
-            history.judge(claim, loss.cells()).map(|cells| loss.record(cells)).transpose()?;
+        for claim in [&self.claim].into_iter().chain(&self.twins) {
+            history.judge(claim, loss, |_| true)?;
         }
-        for &twin in &self.twins {
-            if history.lacks(self.claim) == 0 {
-                self.claim = history.join(self.claim, twin);
+        for twin in &self.twins {
+            if history.has_all(&self.claim) {
+                history.join(&mut self.claim, twin);
             }
         }
-        if history.lacks(self.claim) != 0 {
+        if !history.has_all(&self.claim) {
             self.ended.clear();
         }
         Ok(())
     }
 }
 
-fn supersedes(witnessed: Milestone, began: &Milestone) -> bool {
-    witnessed.lineage != began.lineage && witnessed.at_ms > began.at_ms
+fn milestone_of(note: &Note) -> Milestone {
+    let &Note { lineage, run, log, written_ms: at_ms, .. } = note;
+    Milestone { lineage, run, write: log.write, at_ms, ..Milestone::default() }
 }
 
 /// What a start has found.
@@ -263,14 +176,15 @@ pub(crate) struct Witness {
     lineage: AtomicU64,
     /// Where the last run left the disk, or else where this one found it.
     began: OnceLock<Milestone>,
+    /// The lineage that a note of format 7 has proved at this start.
+    proved_by_format7: OnceLock<u64>,
     /// This run has given a milestone.
     has_testified: AtomicBool,
     /// It may give one.
     is_checked: AtomicBool,
     /// What etcd is to keep. It is apart from the note's claim, since neither need imply the other.
     for_etcd: Mutex<Option<Claim>>,
-    before_upgrade: Mutex<Option<Stamp>>,
-    kept: Mutex<Option<(File, Note, Claim)>>,
+    kept: Mutex<Option<(NoteFile, Note, Claim)>>,
 }
 
 impl Default for Witness {
@@ -279,10 +193,10 @@ impl Default for Witness {
             run: rand::random(),
             lineage: AtomicU64::new(0),
             began: OnceLock::new(),
+            proved_by_format7: OnceLock::new(),
             has_testified: AtomicBool::new(false),
             is_checked: AtomicBool::new(false),
             for_etcd: Mutex::default(),
-            before_upgrade: Mutex::default(),
             kept: Mutex::new(None),
         }
     }
@@ -309,14 +223,14 @@ impl Witness {
     ) -> Result<Verdict> {
         let no_place = |error: io::Error| Doubt::NoPlace(error.to_string());
         let mut reading = if options.proves {
-            Reading::of(options, log, objects, history, loss.cells()).map_err(no_place)
+            Reading::of(options, log, objects, history, loss).map_err(no_place)
         } else {
             Err(Doubt::TurnedOff)
         };
-        history.inherit(loss.cells());
-        if loss.cells() == 0 && loss.accepted_cells() != 0 {
+        if loss.code().is_none() && loss.has_any_mark() {
             history.accept_loss();
         }
+        loss.follow(history);
         if let Ok(reading) = &mut reading {
             reading.judge(history, loss)?;
         }
@@ -327,22 +241,21 @@ impl Witness {
         })?;
         self.lineage.store(verdict.lineage, Ordering::Release);
         self.is_checked.store(!options.awaits_check, Ordering::Release);
-        history.is_unchecked |= options.awaits_check && verdict.doubt.is_some();
         Ok(verdict)
     }
 
     fn take_over(&self, reading: Reading, log: Position, objects: Position) -> io::Result<Verdict> {
-        let Reading { file, boot, proved, claim, ended, .. } = reading;
-        if proved == Err(Doubt::DamagedNote) {
-            file.set_len(0)?;
-        }
+        let Reading { mut file, boot, proved, is_of_format7, claim, ended, .. } = reading;
         let lineage = proved.as_ref().map_or_else(|_| rand::random(), |&(lineage, _)| lineage);
         let mut note = Note { boot, lineage, run: self.run, log, objects, written_ms: 0 };
-        note.write_to(&file, claim)?;
+        file.write(&mut note, &claim)?;
         // One that stays only costs the next start its proof.
         ended.iter().for_each(|path| drop(fs::remove_file(path)));
         let at_ms = proved.as_ref().map_or(note.written_ms, |&(_, at_ms)| at_ms);
-        self.began.get_or_init(|| Milestone { at_ms, ..note.milestone(None) });
+        self.began.get_or_init(|| Milestone { at_ms, ..milestone_of(&note) });
+        if is_of_format7 && proved.is_ok() {
+            self.proved_by_format7.get_or_init(|| lineage);
+        }
         *self.kept.lock() = Some((file, note, claim));
         Ok(Verdict { lineage, doubt: proved.err() })
     }
@@ -357,40 +270,43 @@ impl Witness {
         let kept = self.kept.lock();
         let (_, note, noted) = kept.as_ref().filter(|_| is_checked)?;
         // An etcd that had nothing learns what the note knows.
-        let claim = *self.for_etcd.lock().get_or_insert(*noted);
-        let before_upgrade = self.before_upgrade.lock().filter(|_| claim.last.epoch <= format7::UPGRADE);
-        Some(Milestone { before_upgrade, ..note.milestone(Some(claim)) })
+        let claim = self.for_etcd.lock().get_or_insert_with(|| noted.clone()).clone();
+        Some(Milestone { claim: Some(claim), ..milestone_of(note) })
     }
 
     pub(crate) fn has_testified(&self) -> bool {
         self.has_testified.load(Ordering::Acquire)
     }
 
-    /// Takes up what etcd has, so that this run's milestones do not erase it. Returns its claim.
-    pub(crate) fn hear_of(&self, witnessed: Milestone, history: &mut History, marked: Cells) -> Claim {
-        let unmatched = format7::settle_if_own(witnessed, history, marked);
-        {
-            let mut before_upgrade = self.before_upgrade.lock();
-            *before_upgrade = unmatched.max(*before_upgrade);
+    /// Judges what etcd has, and takes it up, so that this run's milestones do not erase it. Returns whether it shows a new
+    /// loss in a cell that `is_here`.
+    pub(crate) fn hear_of(
+        &self,
+        witnessed: &Milestone,
+        history: &mut History,
+        loss: &mut Loss,
+        is_here: impl Fn(&CellId) -> bool,
+    ) -> io::Result<bool> {
+        let mut is_loss = self.has_gone_back(witnessed);
+        is_loss.then(|| loss.record(true)).transpose()?;
+        if let Some(claim) = history.claim_of_milestone(witnessed, self.proved_by_format7.get().copied()) {
+            is_loss |= history.judge(&claim, loss, is_here)?;
+            history.join(self.for_etcd.lock().get_or_insert_default(), &claim);
         }
-        let claim = witnessed
-            .claim
-            .unwrap_or_else(|| format7::claim_of_milestone(witnessed, self.began.get(), history, marked));
-        let mut for_etcd = self.for_etcd.lock();
-        *for_etcd = Some(history.join(for_etcd.unwrap_or_default(), claim));
-        claim
+        Ok(is_loss)
     }
 
     /// Whether the note has gone back with the disk. `witnessed` is not one that this run remembers giving.
-    pub(crate) fn has_gone_back(&self, witnessed: Milestone) -> bool {
+    fn has_gone_back(&self, witnessed: &Milestone) -> bool {
         let is_ahead_of = |it: &Milestone| witnessed.lineage == it.lineage && witnessed.write > it.write;
         // Without a claim, its number is judged as one.
-        witnessed.run == self.run || witnessed.claim.is_some() && self.began.get().is_some_and(is_ahead_of)
+        let has_claim = witnessed.claim.is_some() || witnessed.claim8.is_some();
+        witnessed.run == self.run || has_claim && self.began.get().is_some_and(is_ahead_of)
     }
 
     /// Whether the clocks say that this node has since run under another lineage, which it may have voted under.
-    pub(crate) fn is_superseded_by(&self, witnessed: Milestone) -> bool {
-        self.began.get().is_some_and(|it| supersedes(witnessed, it))
+    pub(crate) fn is_superseded_by(&self, witnessed: &Milestone) -> bool {
+        self.began.get().is_some_and(|it| witnessed.lineage != it.lineage && witnessed.at_ms > it.at_ms)
     }
 
     /// Draws a new lineage, unless this one has been withdrawn already.
@@ -409,11 +325,10 @@ impl Witness {
     }
 
     pub(crate) fn log_synced(&self, write: u64, history: &History) -> Result<()> {
-        let pass_on = |claim: &mut Claim| *claim = history.pass_on(*claim);
-        self.for_etcd.lock().iter_mut().for_each(pass_on);
+        self.for_etcd.lock().iter_mut().for_each(|claim| history.tell(claim));
         self.update(|note, claim| {
             note.log = Position { run: self.run, write };
-            pass_on(claim);
+            history.tell(claim);
         })
     }
 
@@ -425,7 +340,7 @@ impl Witness {
         let mut kept = self.kept.lock();
         let Some((file, note, claim)) = &mut *kept else { return Ok(()) };
         change(note, claim);
-        let Err(error) = note.write_to(file, *claim) else { return Ok(()) };
+        let Err(error) = file.write(note, claim) else { return Ok(()) };
         drop(kept);
         warn!(%error, "cannot update the note in memory, so the next start will not prove the disk");
         self.retract()
@@ -434,10 +349,10 @@ impl Witness {
     /// Makes sure that the next start draws a new lineage. The claim stays, if the note can be written.
     pub(crate) fn retract(&self) -> Result<()> {
         let mut kept = self.kept.lock();
-        if let Some((file, note, claim)) = &*kept
-            && (Note { boot: RETRACTED, ..*note }).write_to(file, *claim).is_err()
+        if let Some((file, note, claim)) = &mut *kept
+            && file.write(&mut Note { boot: RETRACTED, ..*note }, claim).is_err()
         {
-            file.set_len(0).map_err(|error| Trouble::Io(format!("emptying the note in memory: {error}")))?;
+            file.empty().map_err(|error| Trouble::Io(format!("emptying the note in memory: {error}")))?;
         }
         *kept = None;
         Ok(())
@@ -446,68 +361,23 @@ impl Witness {
 
 #[cfg(test)]
 mod tests {
+    use std::fs::File;
+
+    use super::note::tests::A_NOTE;
     use super::*;
-
-    const FIRST: Position = Position { run: 1, write: 1 };
-    const A_NOTE: Note = Note { written_ms: 0, boot: 7, lineage: 9, run: 2, log: FIRST, objects: FIRST };
-
-    #[test]
-    fn a_note_has_the_size_by_which_it_is_told_from_what_follows() {
-        assert_eq!(record::encode(NOTE, &A_NOTE).len(), NOTE_BYTES);
-    }
-
-    #[test]
-    fn a_claim_is_read_back_from_the_longest_note_and_from_one_without_ends() {
-        let read = |bytes: &[u8]| match Note::parse(bytes) {
-            Some((_, Sequel::Claim(claim))) => *claim,
-            _ => panic!("it has no claim"),
-        };
-        let most = u64::MAX;
-        let last = Stamp { epoch: most, run: most, write: most };
-        let short = Claim { last, stray_epoch: most, stray_cells: most, ..Claim::default() };
-        let mut bytes = [record::encode(NOTE, &A_NOTE), record::encode(CLAIM, &(last, most, most))].concat();
-        bytes.resize(SHORT_FILE_BYTES, 0);
-        assert_eq!(read(&bytes), short);
-
-        let end = (unzoned_wire::CellId(u32::MAX), unzoned_wire::Position { term: most, index: most });
-        let (long, file) =
-            (Claim { ends: vec![end; 100].into(), ..short }, tempfile::NamedTempFile::new().unwrap());
-        { A_NOTE }.write_to(file.as_file(), long).unwrap();
-        assert_eq!(read(&std::fs::read(&file).unwrap()), long);
-    }
-
-    #[test]
-    fn a_note_from_another_boot_proves_nothing() {
-        assert_eq!(A_NOTE.vouch(7, FIRST, FIRST), Ok(9));
-        assert_eq!(A_NOTE.vouch(8, FIRST, FIRST), Err(Doubt::OtherBoot));
-    }
-
-    #[test]
-    fn a_write_that_is_not_noted_must_be_the_last_runs() {
-        let second = |run| Position { run, write: 2 };
-        assert_eq!(A_NOTE.vouch(7, second(2), second(2)), Ok(9));
-        assert_eq!(A_NOTE.vouch(7, second(3), FIRST), Err(Doubt::OtherHistory));
-        assert_eq!(A_NOTE.vouch(7, FIRST, second(1)), Err(Doubt::OtherHistory));
-    }
 
     #[test]
     fn only_a_milestone_from_after_the_last_run_refutes_the_proof() {
-        let began = Milestone {
-            lineage: 9,
-            run: 2,
-            write: 100,
-            claim: Some(Claim::default()),
-            before_upgrade: None,
-            at_ms: 5000,
-        };
-        let witness = Witness { run: 2, began: began.into(), ..Witness::default() };
+        let claim = Some(Claim::default());
+        let began = Milestone { lineage: 9, run: 2, write: 100, claim, at_ms: 5000, ..Milestone::default() };
+        let witness = Witness { run: 2, began: began.clone().into(), ..Witness::default() };
         let refutes = |lineage, write, at_ms| {
-            let witnessed = Milestone { lineage, run: 1, write, at_ms, ..began };
-            witness.has_gone_back(witnessed) || witness.is_superseded_by(witnessed)
+            let witnessed = Milestone { lineage, run: 1, write, at_ms, ..began.clone() };
+            witness.has_gone_back(&witnessed) || witness.is_superseded_by(&witnessed)
         };
         assert!(!refutes(9, 100, 9000) && refutes(9, 101, 1000));
         assert!(!refutes(8, 100, 5000) && !refutes(8, 101, 1000) && refutes(8, 1, 5001));
-        assert!(witness.has_gone_back(began));
+        assert!(witness.has_gone_back(&began));
     }
 
     #[test]
@@ -515,7 +385,7 @@ mod tests {
         let path = tempfile::NamedTempFile::new().unwrap();
         let keeping = |file| Witness {
             run: 2,
-            kept: Mutex::new(Some((file, A_NOTE, Claim::default()))),
+            kept: Mutex::new(Some((NoteFile::new(file, &[]), A_NOTE, Claim::default()))),
             ..Witness::default()
         };
         let read_only = keeping(File::open(&path).unwrap());

@@ -24,12 +24,6 @@ use crate::record;
 
 const SEAL_REGION: u64 = 0;
 const SEAL: &[u8] = b"z";
-/// Beside the seal: the folder's history, and its latest stretch, which changes with every write of entries.
-pub(super) const HISTORY: &[u8] = b"y";
-pub(super) const BOUNDS: &[u8] = b"bounds";
-pub(super) const LATEST: &[u8] = b"l";
-/// In some logs that have no history: how far their milestones were ahead of their writes.
-pub(super) const SKIPPED: &[u8] = b"k";
 const HEAD: &[u8] = b"h";
 const STATE: &[u8] = b"s";
 /// More than [`seal_at_end`] looks at.
@@ -184,8 +178,12 @@ impl Ledger {
 }
 
 /// A record that is kept beside the seal, and is not in every write.
-pub(super) fn get<T: DeserializeOwned + Default>(engine: &Engine, name: &[u8]) -> Result<T> {
-    engine.get(SEAL_REGION, name).map_or(Ok(T::default()), |bytes| record::decode(name, &bytes))
+pub(super) fn get<T: DeserializeOwned>(engine: &Engine, name: &[u8]) -> Result<Option<T>> {
+    engine.get(SEAL_REGION, name).map(|bytes| record::decode(name, &bytes)).transpose()
+}
+
+pub(super) fn delete(batch: &mut LogBatch, name: &[u8]) {
+    batch.delete(SEAL_REGION, name.into());
 }
 
 pub(super) fn put(batch: &mut LogBatch, name: &[u8], value: &impl Serialize) -> Result<()> {

@@ -2,6 +2,7 @@
 
 mod cuts;
 mod files;
+mod history;
 pub(crate) mod ledger;
 mod outline;
 mod survey;
@@ -10,23 +11,23 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::{Instant, UNIX_EPOCH};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
 use std::{fs, io, thread};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use raft_engine::internals::LogQueue;
 use raft_engine::{LogBatch, ReadableSize};
-use unzoned_wire::CellId;
-use unzoned_wire::disk::{Append, Entry};
+use unzoned_wire::disk::{Append, Entry, Write};
 use unzoned_wire::query::ENTRY_OVERHEAD_BYTES;
+use unzoned_wire::{CellId, Position};
 
 use self::files::{Files, Meter};
-use self::ledger::{BOUNDS, HISTORY, LATEST, Ledger, SKIPPED};
+use self::ledger::Ledger;
 use crate::engines::{Pairing, Start, Synced};
 use crate::error::{Result, Trouble, contain, contain_with_pool};
-use crate::lineage::{History, Position, Stretch, bit};
+use crate::lineage::{History, Remains};
 use crate::record::sync_dir;
 use crate::{Options, Stats};
 
@@ -57,9 +58,8 @@ pub(crate) struct Log {
     meter: Arc<Meter>,
     /// Locked before the ledger.
     history: Mutex<History>,
-    /// As the history has it, for those who must not wait for a sync.
-    is_unchecked: AtomicBool,
-    opened_us: u64,
+    /// If it was found in an earlier format.
+    pub(crate) remains: Option<Remains>,
     ledger: Mutex<Ledger>,
     /// Each cell's, for readers that must not wait for the ledger, which is locked through each sync.
     regions: Mutex<BTreeMap<CellId, u64>>,
@@ -96,12 +96,10 @@ impl Log {
             Ok((engine, ledger))
         })?;
         ledger.check_tear(&meter.cuts.tails()?)?;
+        let (history, remains) = history::read(&engine, &ledger)?;
         Ok(Log {
-            history: Mutex::new(read_history(&engine, ledger.pairing())?),
-            is_unchecked: AtomicBool::new(false),
-            opened_us: options
-                .clock_us
-                .unwrap_or(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64),
+            history: Mutex::new(history),
+            remains,
             engine,
             dir: dir.into(),
             meter,
@@ -133,7 +131,7 @@ impl Log {
         self.ledger.lock().outlines().get(&cell)?.state.clone()
     }
 
-    pub(crate) fn last(&self, cell: CellId) -> Option<unzoned_wire::Position> {
+    pub(crate) fn last(&self, cell: CellId) -> Option<Position> {
         self.ledger.lock().outlines().get(&cell)?.last()
     }
 
@@ -143,18 +141,19 @@ impl Log {
 
     /// Makes all the changes durable, with one write and one sync.
     pub(crate) fn write<'a>(&self, changes: impl IntoIterator<Item = (CellId, &'a Change)>) -> Result<()> {
-        self.write_after(LogBatch::default(), &mut self.history.lock(), changes)
+        self.write_with(&mut self.history.lock(), false, changes)
     }
 
-    pub(crate) fn is_unchecked(&self) -> bool {
-        self.is_unchecked.load(Ordering::Acquire)
+    /// It waits for any sync.
+    pub(crate) fn with_history<T>(&self, look: impl FnOnce(&History) -> T) -> T {
+        look(&self.history.lock())
     }
 
     /// A run's first write, with the history as `judge` leaves it.
     pub(crate) fn begin_run<T>(&self, judge: impl FnOnce(&mut History) -> Result<T>) -> Result<T> {
         let mut history = self.history.lock();
         let verdict = judge(&mut history)?;
-        self.write_history(&mut history).map(|()| verdict)
+        self.write_with(&mut history, true, []).map(|()| verdict)
     }
 
     /// Changes the history durably. No entry is logged meanwhile.
@@ -163,28 +162,20 @@ impl Log {
         let mut changed = history.clone();
         let result = change(&mut changed)?;
         if changed != *history {
-            self.write_history(&mut changed)?;
+            self.write_with(&mut changed, true, [])?;
             *history = changed;
         }
         Ok(result)
     }
 
-    fn write_history(&self, history: &mut History) -> Result<()> {
-        let mut batch = LogBatch::default();
-        ledger::put(&mut batch, HISTORY, &Some(&history))?;
-        ledger::put(&mut batch, BOUNDS, &history.bounds)?;
-        self.write_after(batch, history, [])?;
-        self.is_unchecked.store(history.is_unchecked, Ordering::Release);
-        Ok(())
-    }
-
-    fn write_after<'a>(
+    fn write_with<'a>(
         &self,
-        mut batch: LogBatch,
         history: &mut History,
+        mut saves_history: bool,
         changes: impl IntoIterator<Item = (CellId, &'a Change)>,
     ) -> Result<()> {
-        let (mut ledger, mut touched) = (self.ledger.lock(), 0);
+        let (mut ledger, mut batch) = (self.ledger.lock(), LogBatch::default());
+        let write = Write { run: self.synced.witness.run(), number: ledger.pairing().own + 1 };
         for (cell, change) in changes {
             ledger.record(&mut batch, cell, change)?;
             match ledger.outlines().get(&cell) {
@@ -192,19 +183,18 @@ impl Log {
                 None => self.regions.lock().remove(&cell),
             };
             if let Change::Append(append) = change
-                && let Some(&Entry { term, index, .. }) = append.entries.last()
+                && let Some(end) = append.entries.last().map(Position::of)
             {
-                touched |= bit(cell);
-                history.move_end(cell, Some(unzoned_wire::Position { term, index }));
+                saves_history |= history.note_entries(cell, write, end);
+                history::put_last(&mut batch, cell, write, end)?;
             } else if matches!(change, Change::Erase) {
-                history.move_end(cell, None);
+                history.note_erased(cell, |it| ledger.outlines().contains_key(it));
+                history::delete_last(&mut batch, cell);
+                saves_history = true;
             }
         }
-        if touched != 0 {
-            let latest =
-                history.next(self.synced.witness.run(), ledger.pairing().own + 1, touched, self.opened_us);
-            ledger::put(&mut batch, LATEST, &Some(latest))?;
-            history.extend(latest).then(|| ledger::put(&mut batch, HISTORY, &Some(&history))).transpose()?;
+        if saves_history {
+            history::put(&mut batch, history)?;
         }
         ledger.seal(&mut batch, &self.synced)?;
         let began = Instant::now();
@@ -293,18 +283,6 @@ impl Log {
     fn current_file(&self) -> u64 {
         self.engine.file_span(LogQueue::Append).1
     }
-}
-
-fn read_history(engine: &Engine, Pairing { id, run, own, .. }: Pairing) -> Result<History> {
-    let skipped: u64 = ledger::get(engine, SKIPPED)?;
-    let kept: Option<History> = ledger::get(engine, HISTORY)?;
-    let mut history =
-        kept.unwrap_or_else(|| History::up_to(id, Position { run, write: own.saturating_add(skipped) }));
-    if let Some(latest) = ledger::get::<Option<Stretch>>(engine, LATEST)? {
-        history.extend(latest);
-    }
-    history.bounds = ledger::get(engine, BOUNDS)?;
-    Ok(history)
 }
 
 /// An error from the files outranks whatever the engine made of it, success included.

@@ -3,9 +3,10 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use tempfile::{TempDir, tempdir, tempdir_in};
-use unzoned_store::{DEFAULT_PROOF_DIR, Doubt, Options};
+use unzoned_store::{CaughtUp, DEFAULT_PROOF_DIR, Doubt, Options};
 
 use super::image::Image;
 use super::{Node, append, checkpoint, options};
@@ -88,6 +89,22 @@ pub fn lineage(node: &Node) -> u64 {
 
 pub fn write_log(node: &Node) {
     node.replica(1).unwrap().ask(append(1..=3, 1)).unwrap();
+}
+
+/// Logs entries that come after all that any folder has.
+pub fn go_on(node: &Node, cell: u32) {
+    static TERM: AtomicU64 = AtomicU64::new(10);
+    node.replica(cell).unwrap().ask(append(1..=3, TERM.fetch_add(1, Ordering::Relaxed))).unwrap();
+}
+
+/// What a node does when all its replicas are counted, each with an identity that lasts as long as the lineage.
+pub fn catch_up(node: &Node, is_mustered: bool) {
+    let identity = node.store.lineage();
+    let replicas = node.store.cells().into_iter().map(|cell| CaughtUp { cell, identity, is_mustered });
+    node.store.note_caught_up(&Vec::from_iter(replicas)).unwrap();
+    if node.store.has_loss_to_review() {
+        node.store.review_loss(Some(identity)).unwrap();
+    }
 }
 
 pub fn write_objects(node: &Node) {

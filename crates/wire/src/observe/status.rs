@@ -62,6 +62,12 @@ pub struct Status {
     /// That of the disk, as far as the replica knows.
     #[serde(skip)]
     pub lineage: u64,
+    /// Its name in Raft.
+    #[serde(skip)]
+    pub identity: u64,
+    /// It has its vote from a muster of disks with data, and not from a group that was running.
+    #[serde(skip)]
+    pub is_mustered: bool,
     /// Whether it has run, in touch with etcd, ever since a leader last counted it as caught up.
     #[serde(skip)]
     pub vouches_for_etcd: bool,

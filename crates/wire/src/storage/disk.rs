@@ -8,13 +8,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 pub use raft::eraftpb::Entry;
-use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 
 pub use super::changes::{Changes, Patched};
 pub use super::delta::Delta;
-pub use super::ends::Ends;
 pub use super::job::{CheckpointJob, Encode};
+pub use super::milestone::{Claim, Claim8, Earlier, MapWrite, Milestone, Record, Stamp8, Write};
 pub use super::records::{Checkpoint, Damaged, Stored};
 
 #[derive(Debug)]
@@ -119,42 +118,4 @@ pub struct Recovered {
     pub checkpoint: Option<Checkpoint>,
     pub state: Option<Bytes>,
     pub entries: Vec<Entry>,
-}
-
-/// How far a node's disk had got. etcd keeps the latest, as a witness against a machine that goes back in time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Milestone {
-    pub lineage: u64,
-    /// Names the process.
-    pub run: u64,
-    /// The number of the log's last write. It orders the milestones of one lineage.
-    pub write: u64,
-    /// Format 7 had none.
-    pub claim: Option<Claim>,
-    /// The write that a milestone of format 7 named, until a folder that has it is started.
-    pub before_upgrade: Option<Stamp>,
-    /// By the machine's clock. It may cast doubt on a proof, but never shows a loss.
-    pub at_ms: i64,
-}
-
-/// What a node's folder must have, if it is to have lost no entry.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Claim {
-    pub last: Stamp,
-    /// The last epoch in which the node has logged entries in a folder that lacked `last`.
-    pub stray_epoch: u64,
-    /// Their cells, by their numbers modulo 64.
-    pub stray_cells: u64,
-    /// Where the folder's logs ended after `last`.
-    #[serde(default)]
-    pub ends: Ends,
-}
-
-/// Names a write of entries to a node's log, and with it all that the folder had before.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Stamp {
-    /// Rises from run to run, across the node's folders.
-    pub epoch: u64,
-    pub run: u64,
-    pub write: u64,
 }

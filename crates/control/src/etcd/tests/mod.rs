@@ -3,6 +3,7 @@
 mod changes;
 mod doorstep;
 mod logins;
+mod milestones;
 mod proxy;
 mod restores;
 mod server;
