@@ -1,5 +1,7 @@
 # What a folder has, and what its witnesses claim
 
+Its epochs have since given way to [places in the cells' logs](301-a-loss-is-judged-by-places.md).
+
 ## The problem
 
 Four bugs were one family: [refuted-disks-serve](bugs/refuted-disks-serve.md), [unchecked-condemns-mended-disks](bugs/unchecked-condemns-mended-disks.md),
@@ -38,7 +40,7 @@ None of these was built.
 
 To settle "all earlier runs" needs an order. Where no witness told a folder of the one before it, only the clock gives one.
 
-- A folder that began on a rebooted machine, with an etcd that had been wiped, is marked if an earlier etcd is then restored. See [old-etcd-condemns-new-disks](bugs/old-etcd-condemns-new-disks.md#what-remains).
+- A folder that began on a rebooted machine, with an etcd that had been wiped, is marked if an earlier etcd is then restored. See [old-etcd-condemns-new-disks](bugs/old-etcd-condemns-new-disks.md#what-remained).
 - If such a folder's clock is behind the last start of the one before it, the order is wrong. It may then be marked though it has caught up. A return to the earlier folder is noticed by where their logs end. See [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md).
 - A witness that has missed 1,024 runs marks a sound folder.
 

@@ -1,6 +1,6 @@
 # An earlier etcd condemned sound disks after a wrong folder, or a missed run
 
-Found by an AI model that tested the system and had not written it. No release had it, and nothing is lost. **One of its two cases is open.**
+Found by an AI model that tested the system and had not written it. 92b0118b has the second of its two cases. Nothing is lost.
 
 ## How it showed
 
@@ -24,14 +24,15 @@ The tester proposed settling for a claim that names the folder's run. That was n
 
 One optional field in a milestone's JSON.
 
-## What remains
+## The second case
 
-The second case. A folder of format 7 knows only its last run, so it leaves the same evidence as a replaced disk that had made more writes. To settle for it would let that disk ignore witnesses too. No cure was built.
+A folder of format 7 knows only its last run, so it leaves the same evidence as a replaced disk that had made more writes. But its map does not.
+A milestone of an earlier format is now passed over if [the folder's map was made from that etcd's](../302-earlier-witnesses.md). That covers the first case too, and its field is gone.
 
 ## Tests
 
 `a_folder_that_etcd_knew_is_not_marked_by_an_earlier_etcd_though_wrong_ones_were_upgraded_first` failed before. `an_old_folder_that_is_upgraded_after_a_wrong_one_is_still_marked` guards the other side.
-`known_bug_a_folder_whose_last_run_etcd_missed_before_a_reboot_is_served_when_an_earlier_etcd_is_restored` shows what remains. The script that showed the first case passed, in one run.
+`a_folder_whose_last_run_etcd_missed_before_a_reboot_is_served_when_an_earlier_etcd_is_restored` was an expected failure. The script that showed the first case passed, in one run.
 
 ## Attempts to break it
 

@@ -29,9 +29,12 @@ The count has since given way to [a history of the folder's runs](../285-evidenc
 
 A milestone has one more field.
 
-## What remains
+## What remained
 
-A disk that was new while etcd had no milestone of its node knows of no disk before it. If an earlier etcd is then restored, it is still suspected, which errs on the safe side. `known_bug_a_folder_that_began_with_an_empty_etcd_is_not_marked_when_an_earlier_etcd_is_restored` shows it.
+A disk that was new while etcd had no milestone of its node knew of no disk before it. If an earlier etcd was then restored, it was still suspected.
+Now [each catch-up leaves a bound](../301-a-loss-is-judged-by-places.md), whether or not the disk knows of a loss, and an earlier disk's entries are within it.
+
+`a_folder_that_began_with_an_empty_etcd_is_not_marked_when_an_earlier_etcd_is_restored` was an expected failure. `new_disks_that_etcd_was_wiped_for_are_served_when_an_earlier_one_is_restored_and_the_old_are_not` has the whole case on real processes.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # An etcd from before the upgrade condemned disks that had everything
 
-Found by an AI model that tested the system and had not written it. No release had it.
+Found by an AI model that tested the system and had not written it. No release had it, but 92b0118b has what the first fix cost.
 
 ## How it showed
 
@@ -10,26 +10,31 @@ etcd was backed up under 298533c1, and each disk was replaced. The world was upg
 
 A folder's number of writes in format 7 stops at the upgrade, and each disk counted from 0. So the earlier disk's milestone stayed ahead for ever.
 
-## Fix
+## The first fix
 
 A claim that is made of a note or a milestone of format 7 keeps its time. If etcd has a milestone of the folder itself, and the folder is not marked, the folder settles all that was witnessed before it.
 
 The tester proposed that passing any milestone should settle all of format 7. That was not built: an old copy that met an etcd as old would then ignore every later witness.
 
-## What it cost
+## What that cost
 
-The order of those witnesses rests on the clocks. If one went back between two milestones, an old copy that is upgraded with the first is not marked by the second. `known_bug_an_old_copy_is_marked_by_a_later_etcd_though_the_clock_went_back` shows it.
+The order of those witnesses rested on the clocks. If one went back between two milestones, an old copy that was upgraded with the first was not marked by the second.
+And a folder of which etcd had no milestone at the upgrade was still marked by an etcd from the time of an earlier disk.
+
+## The cure
+
+[The maps give the order](../302-earlier-witnesses.md), and no clock does. `an_old_copy_is_marked_by_a_later_etcd_though_the_clock_went_back` and `a_folder_that_was_upgraded_with_an_empty_etcd_is_served_when_an_earlier_etcd_is_restored` were expected failures.
 
 ## What remains
 
-Format 7 kept no history. In these cases a folder that has everything leaves the same evidence as a disk that was replaced, and is marked.
+A note has no map. So a folder of format 7 that has everything is marked on a machine that it had left under that format, and that has not rebooted since. It leaves the same evidence as a disk that was replaced. 298533c1 marks it too.
+That ends when a running group has taken in each of its replicas anew, as after a reboot of its node alone. Nothing is lost.
 
-- It starts on a machine that it had left under format 7, and that has not rebooted since, before etcd has known it after the upgrade. 298533c1 marks it too. `known_bug_a_folder_is_served_if_it_is_upgraded_on_a_machine_that_it_had_left` shows it.
-- etcd has no milestone of it at the upgrade, and an etcd from the time of an earlier disk is later restored. 298533c1 marks it only until it has made more writes than that disk. `known_bug_a_folder_that_was_upgraded_with_an_empty_etcd_is_served_when_an_earlier_etcd_is_restored` shows it.
+`known_bug_a_folder_is_served_if_it_is_upgraded_on_a_machine_that_it_had_left` shows it. So does `known_bug_a_folder_is_served_if_it_returns_after_its_upgrade_to_a_machine_that_it_had_left`, whose folder the clocks had excused.
 
 ## Tests
 
-`a_folder_that_etcd_knew_at_the_upgrade_is_not_marked_by_an_earlier_etcd_or_note` failed before. `an_old_copy_that_was_upgraded_with_an_etcd_as_old_is_marked_by_a_later_etcd_or_note` guards the other side. The script that showed it passes.
+`a_folder_that_etcd_knew_at_the_upgrade_is_not_marked_by_an_earlier_etcd` failed before the first fix. `an_old_copy_that_was_upgraded_with_an_etcd_as_old_is_marked_by_a_later_etcd_or_note` guards the other side. The script that showed it passes.
 
 ## Attempts to break it
 
