@@ -78,6 +78,8 @@ pub fn handlers() -> Handlers {
         .task(roll)
         .task(chase)
         .task(bid)
+        .task(mint)
+        .task(discover)
         .task(audit);
     let objects = lists.task(transfer).task(count_gold).task(toggle).task(peek).task(shelve).task(visit);
     let objects = objects.task(talk::speak).task(pieces::read_ends).task(pieces::read_piece);
@@ -257,6 +259,14 @@ pub fn chase(tx: &mut Tx, mark: Mark, start: u64, links: u64, hops: u8) -> Resul
     Ok(witness.notes)
 }
 
+/// Its arguments are no references, so nothing can be fetched ahead.
+#[task]
+pub fn discover(tx: &mut Tx, mark: Mark, names: Vec<String>) -> Result<Reply> {
+    let mut witness = Witness::new(tx, mark);
+    names.iter().try_for_each(|name| witness.append(&Ref::named(name), |_| ()))?;
+    Ok(witness.notes)
+}
+
 /// A mark names a bidder, and the lot's last mark names the one who is outbid.
 #[task]
 pub fn bid(tx: &mut Tx, mark: Mark, bidders: u64) -> Result<Reply> {
@@ -349,6 +359,15 @@ pub fn shelve(tx: &mut Tx, mark: Mark, shelf: Ref<List>) -> Result<Reply> {
     let child = tx.insert(List::default())?;
     witness.append(&child, |_| ())?;
     witness.append(&shelf, |shelf| shelf.children.push(child))?;
+    Ok(witness.notes)
+}
+
+/// Reads the lists, and appends to a new one.
+#[task]
+pub fn mint(tx: &mut Tx, mark: Mark, reads: Vec<Ref<List>>) -> Result<Reply> {
+    let mut witness = Witness::new(tx, mark);
+    reads.iter().try_for_each(|list| witness.read(list, TAIL).map(drop))?;
+    witness.append(&tx.insert(List::default())?, |_| ())?;
     Ok(witness.notes)
 }
 

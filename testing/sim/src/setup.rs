@@ -86,6 +86,8 @@ pub struct Setup {
     /// In the storm, one node fails soon after every start.
     pub has_a_crash_loop: bool,
     pub strains: Strains,
+    /// Whether most leaders have threads for their batches. Otherwise none has.
+    pub has_workers: bool,
     /// Without these, work takes no time.
     pub costs: Option<Costs>,
     /// Without this, a packet's size makes no difference.
@@ -128,6 +130,7 @@ impl Setup {
             needs_a_stand_in: false,
             has_a_crash_loop: false,
             strains: Strains::default(),
+            has_workers: true,
             costs: None,
             link_bytes_per_s: None,
         }
@@ -228,6 +231,7 @@ impl Setup {
         if Dice::new(seed.rotate_left(60)).chance(0.25) {
             setup.players.iter_mut().for_each(|habits| habits.trusts_resume = 0.5);
         }
+        setup.cell.lane_tasks = shrunk(&mut Dice::new(seed.rotate_left(52)), 1, 4, setup.cell.lane_tasks);
         if extras.moves {
             moving::add_to(&mut setup, &mut Dice::new(seed.rotate_left(4)));
         }
@@ -316,6 +320,7 @@ impl Setup {
             needs_a_stand_in: false,
             has_a_crash_loop: false,
             strains: Strains::default(),
+            has_workers: true,
             costs: None,
             link_bytes_per_s: None,
         }
