@@ -162,6 +162,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [287](287-the-eased-modes.md) The eased modes of the simulator
 - [284](284-independent-testing-again.md) Independent testing again
 - [285](285-evidence-of-a-loss.md) What a folder has, and what its witnesses claim
+- [301](301-a-loss-is-judged-by-places.md) A loss is judged by places in the cells' logs
+- [302](302-earlier-witnesses.md) Witnesses of formats 7 and 8
 - [286](286-replaced-tests-checked-again.md) Replaced tests, checked again
 - [290](290-what-cannot-be-fixed.md) The arguments that a bug has no fix, checked
 - [291](291-the-whole-check-again.md) The whole check from outside, again

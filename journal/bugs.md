@@ -12,11 +12,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [resumed-recording](bugs/resumed-recording.md) | `known_bug_a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `known_bug_a_cell_outlives_a_death_and_a_reboot_at_once`, `known_bug_a_cell_outlives_the_death_of_its_stand_in_in_the_middle_of_their_muster`, `known_bug_a_cell_outlives_a_death_though_the_stand_in_restarts_before_word_of_the_founding`, `known_bug_five_replicas_outlive_two_deaths_though_only_some_join_a_second_muster` |
 | [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `known_bug_a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe` |
-| [old-etcd-condemns-new-disks](bugs/old-etcd-condemns-new-disks.md#what-remains) | `known_bug_a_folder_that_began_with_an_empty_etcd_is_not_marked_when_an_earlier_etcd_is_restored` |
-| [old-etcd-condemns-upgraded-disks](bugs/old-etcd-condemns-upgraded-disks.md#what-remains) | `known_bug_a_folder_is_served_if_it_is_upgraded_on_a_machine_that_it_had_left`, `known_bug_a_folder_that_was_upgraded_with_an_empty_etcd_is_served_when_an_earlier_etcd_is_restored`, `known_bug_an_old_copy_is_marked_by_a_later_etcd_though_the_clock_went_back` |
-| [old-etcd-condemns-after-a-missed-run](bugs/old-etcd-condemns-after-a-missed-run.md#what-remains) | `known_bug_a_folder_whose_last_run_etcd_missed_before_a_reboot_is_served_when_an_earlier_etcd_is_restored` |
+| [old-etcd-condemns-upgraded-disks](bugs/old-etcd-condemns-upgraded-disks.md#what-remains) | `known_bug_a_folder_is_served_if_it_is_upgraded_on_a_machine_that_it_had_left`, `known_bug_a_folder_is_served_if_it_returns_after_its_upgrade_to_a_machine_that_it_had_left` |
 | [upgrade-condemns-disks-without-a-proof](bugs/upgrade-condemns-disks-without-a-proof.md) | `known_bug_a_new_disk_that_never_had_a_proof_is_served_after_the_upgrade` |
-| [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md) | `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind`, `known_bug_that_return_is_noticed_though_the_new_disk_logged_only_in_another_cell`, `known_bug_that_return_is_noticed_though_32_other_cells_have_logged_since` |
 | [unavailable-rolls-again](bugs/unavailable-rolls-again.md) | `known_bug_the_same_players_win_though_the_prize_is_out_of_reach_for_a_while`, `known_bug_players_cannot_choose_their_rolls_by_giving_up_those_that_wait` |
 | [upgrade-after-two-wrong-folders](bugs/upgrade-after-two-wrong-folders.md) | `known_bug_the_right_folder_is_served_though_its_note_and_etcd_are_of_two_wrong_ones` |
 | [waits-for-a-map](bugs/waits-for-a-map.md#what-is-left) | `known_bug_two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart` |
@@ -71,6 +68,10 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [erasure-misses-untracked-data](bugs/erasure-misses-untracked-data.md) | An erasure ended without the account's ids, timers and events from before tracking |
 | [console-contradicts-itself](bugs/console-contradicts-itself.md) | The console said "healthy" beside a median of 6 s, and "99% within 10 s" of 79% |
 | [orderly-stop-loses-sessions](bugs/orderly-stop-loses-sessions.md) | `cluster down` lost 128 of 300 sessions, and `kill -9` none |
+| [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md#the-cure) | A slow clock hid a return to an old disk, or had a new one marked |
+| [old-etcd-condemns-new-disks](bugs/old-etcd-condemns-new-disks.md#what-remained) | A restored etcd condemned disks that had come while it was wiped |
+| [old-etcd-condemns-after-a-missed-run](bugs/old-etcd-condemns-after-a-missed-run.md#the-second-case) | A restored etcd condemned upgraded disks whose last run it had missed |
+| [old-etcd-condemns-upgraded-disks](bugs/old-etcd-condemns-upgraded-disks.md#the-cure) | An old copy of format 7 passed a later etcd, if the clock had gone back |
 
 ## Fixed since 298533c1
 
