@@ -291,7 +291,8 @@ fn review(node: &Node, caught_up_under: Option<u64>) {
 #[test]
 fn a_folder_is_marked_if_a_witness_knew_of_an_entry_that_it_lacks_and_never_if_it_has_them_all() {
     let seeds = std::env::var("UNZONED_LINEAGE_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
-    for seed in 0..seeds {
+    // These two have each shown a fault.
+    for seed in (0..seeds).chain([950, 2544]) {
         let mut world = World::new(seed);
         for _ in 0..16 {
             world.suffer_while_stopped();
