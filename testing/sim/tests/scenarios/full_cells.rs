@@ -15,7 +15,11 @@ const CELLS: usize = 6;
 const SLOWNESS: u64 = 120;
 
 fn play_slowly(scenario: impl Fn(&mut Stage)) {
-    for seed in 0..3 {
+    play_slowly_on(0..3, scenario)
+}
+
+fn play_slowly_on(seeds: Range<u64>, scenario: impl Fn(&mut Stage)) {
+    for seed in seeds {
         let stage =
             &mut Stage::new(Setup { costs: Some(Costs::times(SLOWNESS)), ..Setup::quiet(seed, CELLS, 1) });
         scenario(stage);
@@ -69,9 +73,11 @@ fn assert_overloaded(stage: &Stage, players: &[usize], stretch: Range<Micros>) {
     assert!(tally.refused > 0, "the scenario overloads nothing: {tally:?}");
 }
 
+/// A known bug, as are the others here: `journal/bugs/one-slow-cell-holds-all-down.md`.
 #[test]
-fn an_auction_goes_on_though_some_who_are_outbid_are_in_a_cell_that_is_full() {
-    play_slowly(|stage| {
+#[should_panic(expected = "the auction stalls")]
+fn known_bug_an_auction_goes_on_though_some_who_are_outbid_are_in_a_cell_that_is_full() {
+    play_slowly_on(0..12, |stage| {
         let lot = stage.cluster.layout().home(&Key::new("list", "lot-0"));
         let full = cells_but(lot)[0];
         let (flood, bidders) = (players_in(stage, &[lot], 30), players_in(stage, &cells_but(full), 8));
@@ -84,7 +90,7 @@ fn an_auction_goes_on_though_some_who_are_outbid_are_in_a_cell_that_is_full() {
         assert_overloaded(stage, &flood, stretches[0].start..stage.now());
         let tallies = stretches.map(|it| stage.tally(&bidders, it));
         assert!(
-            tallies.iter().all(|it| it.committed > 0 && it.unavailable == 0),
+            tallies.iter().all(|it| it.committed > 0 && it.unavailable == 0 && it.longest_silence < SECOND),
             "the auction stalls: {tallies:?}"
         );
     });
@@ -114,11 +120,10 @@ fn an_old_task_gets_an_object_from_a_cell_that_young_tasks_which_wait_for_it_hav
     });
 }
 
-/// A known bug: `journal/bugs/one-slow-cell-holds-all-down.md`.
 #[test]
 #[should_panic(expected = "bystanders wait for the boss")]
 fn known_bug_a_raid_on_a_boss_has_nobody_refused_who_needs_other_objects_of_its_cell() {
-    play_slowly(|stage| {
+    play_slowly_on(0..6, |stage| {
         let bystanders = players_in(stage, &cells_but(B), 4);
         let raiders = raid(stage);
         send_to_the_home(stage, &bystanders, B, 10);
@@ -135,20 +140,31 @@ fn known_bug_a_raid_on_a_boss_has_nobody_refused_who_needs_other_objects_of_its_
 #[test]
 fn an_object_that_is_offered_twice_what_it_can_do_commits_on_and_refuses_the_rest_soon() {
     play_slowly(|stage| {
-        let trader = stage.player_in(A);
         let raiders = raid(stage);
         let [first, last] = [(); 2].map(|()| stage.stretch(5 * SECOND));
         assert_overloaded(stage, &raiders, last.clone());
-        // A raider who waits must not keep its own objects from others.
-        let (pouch, began) = (stage.list_in(A, &format!("pouch-{}", raiders[0])), stage.now());
-        stage.commit(trader, &[], &[&pouch]);
-        assert!(stage.now() - began < 2 * SECOND, "a raider holds its pouch for {} µs", stage.now() - began);
         let [first, last] = [first, last].map(|it| stage.tally(&raiders, it));
         assert!(10 * last.committed >= 7 * first.committed, "commits fall from {first:?} to {last:?}");
         assert!(
             last.unavailable == 0 && last.longest_silence < 4 * SECOND,
             "the queue has no limit: {last:?}"
         );
+    });
+}
+
+#[test]
+#[should_panic(expected = "a raider holds its pouch")]
+fn known_bug_a_raider_who_waits_for_an_overloaded_boss_keeps_nobody_from_its_own_objects() {
+    play_slowly_on(0..6, |stage| {
+        let trader = stage.player_in(A);
+        let raiders = raid(stage);
+        let stretch = stage.stretch(2 * SECOND);
+        assert_overloaded(stage, &raiders, stretch);
+        for raider in raiders.iter().step_by(cells_but(B).len()) {
+            let (pouch, began) = (stage.list_in(A, &format!("pouch-{raider}")), stage.now());
+            stage.commit(trader, &[], &[&pouch]);
+            assert!(stage.now() - began < SECOND, "a raider holds its pouch for {} µs", stage.now() - began);
+        }
     });
 }
 
