@@ -72,6 +72,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [161](161-one-suite-for-three-clients.md) One suite for three clients
 - [313](313-floats-that-serde-copies.md) Floats that serde copies
 - [314](314-strings-that-somebody-vouches-for.md) Strings and defaults that somebody vouches for
+- [315](315-percentiles-that-are-bounds.md) Percentiles that are bounds
 - [162](162-giving-a-task-up.md) Giving a task up
 - [200](200-seeing-what-is-near.md) Seeing what is near
 - [201](201-creatures-that-tick.md) Creatures that tick
@@ -161,6 +162,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [287](287-the-eased-modes.md) The eased modes of the simulator
 - [284](284-independent-testing-again.md) Independent testing again
 - [285](285-evidence-of-a-loss.md) What a folder has, and what its witnesses claim
+- [301](301-a-loss-is-judged-by-places.md) A loss is judged by places in the cells' logs
+- [302](302-earlier-witnesses.md) Witnesses of formats 7 and 8
 - [286](286-replaced-tests-checked-again.md) Replaced tests, checked again
 - [290](290-what-cannot-be-fixed.md) The arguments that a bug has no fix, checked
 - [291](291-the-whole-check-again.md) The whole check from outside, again
@@ -189,6 +192,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [21](21-an-honest-load-generator.md) A load generator that cannot flatter the servers
 - [30](30-fair-peers.md) Giving other systems their best chance
 - [31](31-untidy-traffic-and-the-generators-cost.md) Untidy traffic, and what the generator costs
+- [320](320-instruments-for-a-spread-world.md) Instruments for a spread world: followers, counted time, a ramp and a slow node
+- [321](321-other-games-before-anchors.md) Other games, before anchors
 - [323](323-lanes-in-any-order.md) The simulator runs the node's inbox, and lanes in any order
 - [324](324-slow-and-full-cells.md) Scenarios of slow and full cells
 - [74](74-seeing-inside.md) Seeing inside, without paying for it

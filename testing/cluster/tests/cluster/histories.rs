@@ -46,6 +46,9 @@ async fn talk(world: &Cluster, numbers: std::ops::Range<u32>, listeners: &[&str]
     }
 }
 
+/// Stands for a gap that is unsure.
+const UNSURE: u32 = u32::MAX;
+
 /// Listens until `last` has come so many times. Returns the numbers that bob has sent, sorted, and moves the cursors.
 async fn hear(world: &Cluster, account: &str, cursors: &mut Value, last: u32, times: usize) -> Vec<u32> {
     let mut socket = Socket::open(&world.node(0).url, &format!("dev:{account}")).await.0;
@@ -62,7 +65,9 @@ async fn hear(world: &Cluster, account: &str, cursors: &mut Value, last: u32, ti
             ("message" | "gap", None) => cursors["inbox"] = frame["number"].clone(),
             _ => panic!("{frame}"),
         }
-        assert!(frame["type"] != "gap" || frame["missed"] == 0, "{frame}");
+        let is_unsure = frame["unsure"] == true;
+        assert!(frame["type"] != "gap" || frame["missed"] == u8::from(is_unsure), "{frame}");
+        heard.extend(is_unsure.then_some(UNSURE));
         heard.extend(frame["body"].as_str().and_then(|body| body.strip_prefix("bob: ")?.parse::<u32>().ok()));
     }
     heard.sort();
@@ -182,6 +187,43 @@ async fn events_that_cannot_be_synced_to_their_file_stay_unread() {
 }
 
 #[tokio::test]
+async fn events_stay_unread_until_a_consumer_or_a_file_has_them() {
+    let world = shop(&[]).await;
+    emit(&world, 0, 50).await;
+    read(&world, &mut 0, 49).await;
+    let events = |rest: &str| {
+        let script = format!(r#""$0" events sales --cluster "$1" --as op --reader warehouse {rest}"#);
+        Program::new(["bash", "-o", "pipefail", "-c", &script, SHOP, world.dir().to_str().unwrap()])
+    };
+    for (rest, complaint) in [
+        ("--once | sleep 3", "nothing was read"),
+        ("--once > /dev/null", "nothing was read"),
+        ("-- true", "before it read"),
+        ("-- sh -c 'cat; exit 1'", "stay unread"),
+        ("-- /no/such/program", "cannot be started"),
+    ] {
+        events(rest).fails_saying(&[complaint]).await;
+    }
+    // The command is killed while its consumer works.
+    events("-- sh -c 'cat; sleep 1; kill -9 $PPID'").prints().await;
+    assert_eq!(read(&world, &mut 0, 49).await, Vec::from_iter(0..50));
+
+    for (from, rest) in [(0, "--once -- cat"), (600, r#"--once > "$1/events" && cat "$1/events""#)] {
+        let (first, end) = (from.max(50), from + 600);
+        emit(&world, first, end - first).await;
+        let mut bodies = Vec::new();
+        until("all events", async || {
+            let lines = events(rest).succeeds().await;
+            bodies.extend(lines.lines().map(|it| serde_json::from_str::<Value>(it).unwrap()["body"].take()));
+            bodies.len() >= 600
+        })
+        .await;
+        assert_eq!(bodies, Vec::from_iter(from..end));
+    }
+    assert_eq!(events("--once -- cat").succeeds().await, "");
+}
+
+#[tokio::test]
 async fn listeners_and_readers_miss_nothing_in_a_cluster_that_has_stood_by_since_before_the_last_restore() {
     let standby = Cluster::new(SHOP);
     let _up = standby.up_command(&["--nodes", "1", "--", "--await-restore"]).start(&standby.log("up"));
@@ -195,12 +237,16 @@ async fn listeners_and_readers_miss_nothing_in_a_cluster_that_has_stood_by_since
     let (second, mut cursors, mut done) = (shop(&["--restore", &backup]).await, json!({}), 0);
     talk(&second, 0..2, &["ann"]).await;
     hear(&second, "ann", &mut cursors, 1, 2).await;
+    let mut with_a_trail = Since::Trail(Default::default(), Default::default());
+    hear_since(&second, &mut with_a_trail, 1).await;
     emit(&second, 0, 2).await;
     read(&second, &mut done, 1).await;
 
     standby.command(&["restore", "--cluster", "DIR", "--from", &backup]).succeeds().await;
     talk(&standby, 10..12, &["ann"]).await;
-    assert_eq!(hear(&standby, "ann", &mut cursors, 11, 2).await, [10, 10, 11, 11]);
+    assert_eq!(hear_since(&standby, &mut with_a_trail, 11).await, [10, 10, 11, 11]);
+    // Without a trail, nothing shows that both worlds were made of one backup.
+    assert_eq!(hear(&standby, "ann", &mut cursors, 11, 2).await, [10, 10, 11, 11, UNSURE, UNSURE]);
     emit(&standby, 10, 2).await;
     assert_eq!(read(&standby, &mut done, 11).await, [10, 11]);
 }
