@@ -37,16 +37,17 @@ There are no credits yet. So `full_cells.rs` says only what players must see. It
 
 | execution | test | today |
 |---|---|---|
-| A bid holds the lot, and then learns of a cell for which it has no credit | `an_auction_goes_on_though_some_who_are_outbid_are_in_a_cell_that_is_full` | passes |
-| Young tasks hold all credit, and wait for what an older one has pinned | `an_old_task_gets_an_object_from_a_cell_that_young_tasks_which_wait_for_it_have_asked_first` | passes, in 0.6 to 0.9 s |
+| A bid holds the lot, and then learns of a cell for which it has no credit | `known_bug_an_auction_goes_on_though_some_who_are_outbid_are_in_a_cell_that_is_full` | **fails:** [it stalls for seconds](325-tests-that-hang-on-luck.md) |
+| Young tasks hold all credit, and wait for what an older one has pinned | `an_old_task_gets_an_object_from_a_cell_that_young_tasks_which_wait_for_it_have_asked_first` | passes, in 0.6 to 0.9 s. One other seed in about 80 took over its 2 s |
 | A boss's visits take all credit for its cell | `known_bug_a_raid_on_a_boss_has_nobody_refused_who_needs_other_objects_of_its_cell` | **fails** |
 | An object is offered twice what it can do | `an_object_that_is_offered_twice_what_it_can_do_commits_on_and_refuses_the_rest_soon` | passes. A task may hear nothing for 2.2 s |
+| Its visitors hold their loans | `known_bug_a_raider_who_waits_for_an_overloaded_boss_keeps_nobody_from_its_own_objects` | **fails** |
 | A full cell never serves its own players | `a_cell_that_others_fill_still_serves_each_of_its_own_players` | passes |
 | A stalled cell catches the others' players | The scenarios of a slow cell, and `outages.rs` for a lost one | fails, for a slow one |
 | A letter overtakes another | The planted bug `take-letters-out-of-order` | caught |
 | A quiet peer must ask for credit first | Waits for credits | |
 | An id is sent again after ids have moved to their accounts | Waits for that move | |
 
-No planted bug shows yet that the passing four can fail. Each should get one with the rule that it guards.
+No planted bug shows yet that the passing three can fail. Each should get one with the rule that it guards.
 
 A first draft of the raid offered four times what the boss can do. A first draft of the limit on silence was 2 s, which one seed in ten exceeded. It is 4 s, below a task's deadline.

@@ -196,6 +196,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [321](321-other-games-before-anchors.md) Other games, before anchors
 - [323](323-lanes-in-any-order.md) The simulator runs the node's inbox, and lanes in any order
 - [324](324-slow-and-full-cells.md) Scenarios of slow and full cells
+- [325](325-tests-that-hang-on-luck.md) Which scenarios hang on their seeds' luck
 - [74](74-seeing-inside.md) Seeing inside, without paying for it
 - [249](249-timings-of-single-features.md) Timings of single features
 - [80](80-what-grows.md) What grows with the cluster

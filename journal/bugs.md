@@ -30,7 +30,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [left-out-tagged-struct](bugs/left-out-tagged-struct.md#what-is-left) | `known_bug_a_tagged_struct_that_would_be_left_out_gains_a_field_that_takes_no_sample` |
 | [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#what-is-left) | `known_bug_a_copied_f32_that_is_never_serialized_rounds_no_number`, in the Rust client |
 | [split-takes-every-cell](bugs/split-takes-every-cell.md) | `known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six` |
-| [one-slow-cell-holds-all-down](bugs/one-slow-cell-holds-all-down.md) | `known_bug_a_settled_world_of_40_cells_keeps_up_when_one_becomes_slow`, `known_bug_a_world_of_40_cells_keeps_up_from_a_cold_start_though_one_is_slow`, `known_bug_a_world_of_40_cells_with_a_slow_one_commits_no_less_as_an_overload_lasts_and_then_recovers`, `known_bug_a_settled_world_of_400_cells_keeps_up_when_one_becomes_slow`, `known_bug_a_world_of_400_cells_keeps_up_from_a_cold_start_though_one_is_slow`, `known_bug_a_raid_on_a_boss_has_nobody_refused_who_needs_other_objects_of_its_cell` |
+| [one-slow-cell-holds-all-down](bugs/one-slow-cell-holds-all-down.md) | `known_bug_a_settled_world_of_40_cells_keeps_up_when_one_becomes_slow`, `known_bug_a_world_of_40_cells_keeps_up_from_a_cold_start_though_one_is_slow`, `known_bug_a_world_of_40_cells_with_a_slow_one_commits_no_less_as_an_overload_lasts_and_then_recovers`, `known_bug_a_settled_world_of_400_cells_keeps_up_when_one_becomes_slow`, `known_bug_a_world_of_400_cells_keeps_up_from_a_cold_start_though_one_is_slow`, `known_bug_a_raid_on_a_boss_has_nobody_refused_who_needs_other_objects_of_its_cell`, `known_bug_an_auction_goes_on_though_some_who_are_outbid_are_in_a_cell_that_is_full`, `known_bug_a_raider_who_waits_for_an_overloaded_boss_keeps_nobody_from_its_own_objects` |
 | [renewals-fill-a-cell](bugs/renewals-fill-a-cell.md) | `known_bug_tasks_go_before_more_renewals_of_watches_than_a_cell_has_time_for` |
 | [resume-restarts-a-slow-task](bugs/resume-restarts-a-slow-task.md) | `known_bug_a_slow_task_commits_though_no_connection_lasts_as_long_as_it_takes` |
 | [put-off-login-still-times-out](bugs/put-off-login-still-times-out.md) | `known_bug_players_log_in_at_the_nodes_that_can_run_the_hook_though_their_cells_rest` |
@@ -44,6 +44,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 - A node's id that an old map gives out twice [lost no commit](bugs/number-given-twice.md) when that was staged.
 - A node with `--drop-fields` that has just lost etcd [may hear too late](bugs/drop-fields-left-on.md#a-newer-node-without-etcd) of a newer build.
 - A newcomer never caught up in one seed, in which [heartbeats kept passing an append](bugs/overtaken-appends-are-dropped.md#the-simulators-jitter-did-the-same). By reading, a real link keeps their order.
+- With other seeds, one scenario's cell of four replicas waited though three ran, and another's slow replica did not catch up. [Neither was traced](325-tests-that-hang-on-luck.md#all-scenarios).
 - 1,000 real nodes have never run. With mimics on a real etcd, changes of the map [cost no lease](111-suspicions.md#leases-at-1000-nodes).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
 | [changed-key-hides-entries](bugs/changed-key-hides-entries.md#what-is-left) | `known_bug_a_sorted_map_refuses_an_order_that_has_moved_only_one_real_key` |

@@ -19,6 +19,7 @@ In a longer run from a cold start, the slow cell stayed 99% busy while the mean 
 Offered five times the load, 40 cells committed 1,786, 1,425, 1,269 and 1,525 a second. Twelve seconds after that had ended, they committed 628 of 1,200.
 
 A cell that one hot object fills does the like to its bystanders. Of about 50 tasks that needed other objects of a boss's cell, 28, 35, 1 and 46 were told `busy`.
+A raider who waited for the boss kept its own object from others for up to 2 s. And an auction, some of whose bidders were in a full cell, left a bid with no word for up to 6.7 s.
 
 ## Cause
 
@@ -31,4 +32,4 @@ Nothing since [the cure for the collapse](collapse-at-full-size.md), which these
 
 ## Tests
 
-The five `known_bug_` tests in `testing/sim/tests/scenarios/slow_cells.rs`, and `known_bug_a_raid_on_a_boss_has_nobody_refused_who_needs_other_objects_of_its_cell`.
+The five `known_bug_` tests in `testing/sim/tests/scenarios/slow_cells.rs`, and the three in `full_cells.rs`.
