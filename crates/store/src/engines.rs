@@ -149,6 +149,13 @@ impl Engines {
         log.finish_recovery()?;
         objects.finish_recovery()?;
         let mut loss = Loss::read(folder.root())?;
+        if log.receipts.show_a_write_after(log.pairing())? {
+            tracing::error!(
+                "the end of the log is damaged or missing, though it had been synced and may have been answered"
+            );
+            loss.record(true)?;
+            log.receipts.discard()?;
+        }
         let (of_log, of_objects) = (log.pairing().position(), objects.pairing().position());
         let ends = ends(&log, &objects)?;
         // If the last process was killed before its sync, the log's tail is so far only in memory.

@@ -7,6 +7,7 @@
 //! identity, identity.copy    whose folder this is
 //! lost-writes-CODE           the disk is known to lack synced writes, and nobody has made that good
 //! data/log/, data/objects/   the two engines
+//! data/receipt               the number of the log's last write, if a cell has had no other replica
 //! damaged/                   the last `data/` that failed its checks, and any before it that may be the only copy
 //! preserved/                 copies of replicas, each a store of its own, unless `preserved_dir` is elsewhere
 //! ```

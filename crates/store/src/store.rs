@@ -145,6 +145,12 @@ impl Store {
         Ok(Store { tenants, queues, threads: Threads(threads), engines, alarm, _folder: folder })
     }
 
+    /// Whether some of its data has no other replica by now. Each write of the log then takes a second sync, by which a later
+    /// start knows if that write has been lost. Never waits for the disk.
+    pub fn set_only_copy(&self, is_only_copy: bool) {
+        self.engines.log.receipts.want(is_only_copy);
+    }
+
     /// Why this start could not prove that the disk is current, and so has a new lineage.
     pub fn doubt(&self) -> Option<&Doubt> {
         self.engines.verdict.doubt.as_ref()

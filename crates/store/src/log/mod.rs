@@ -5,6 +5,7 @@ mod files;
 mod history;
 pub(crate) mod ledger;
 mod outline;
+mod receipt;
 mod survey;
 
 use std::collections::BTreeMap;
@@ -25,6 +26,7 @@ use unzoned_wire::{CellId, Position};
 
 use self::files::{Files, Meter};
 use self::ledger::Ledger;
+use self::receipt::Receipts;
 use crate::engines::{Pairing, Start, Synced};
 use crate::error::{Result, Trouble, contain, contain_with_pool};
 use crate::lineage::{History, Remains};
@@ -61,6 +63,7 @@ pub(crate) struct Log {
     /// If it was found in an earlier format.
     pub(crate) remains: Option<Remains>,
     ledger: Mutex<Ledger>,
+    pub(crate) receipts: Receipts,
     /// Each cell's, for readers that must not wait for the ledger, which is locked through each sync.
     regions: Mutex<BTreeMap<CellId, u64>>,
     synced: Arc<Synced>,
@@ -102,6 +105,7 @@ impl Log {
             remains,
             engine,
             dir: dir.into(),
+            receipts: Receipts::new(dir.parent().expect("the log has a folder in the store's")),
             meter,
             regions: Mutex::new(ledger.outlines().iter().map(|(&cell, it)| (cell, it.region)).collect()),
             ledger: Mutex::new(ledger),
@@ -199,6 +203,7 @@ impl Log {
         ledger.seal(&mut batch, &self.synced)?;
         let began = Instant::now();
         checked(&self.meter, || Ok(self.engine.write(&mut batch, true)?))?;
+        self.receipts.give(ledger.pairing())?;
         self.meter.latencies.lock().record(began.elapsed());
         self.synced.log.store(ledger.pairing().own, Ordering::Release);
         self.synced.witness.log_synced(ledger.pairing().own, history)
