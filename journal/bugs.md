@@ -73,6 +73,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [old-etcd-condemns-new-disks](bugs/old-etcd-condemns-new-disks.md#what-remained) | A restored etcd condemned disks that had come while it was wiped |
 | [old-etcd-condemns-after-a-missed-run](bugs/old-etcd-condemns-after-a-missed-run.md#the-second-case) | A restored etcd condemned upgraded disks whose last run it had missed |
 | [old-etcd-condemns-upgraded-disks](bugs/old-etcd-condemns-upgraded-disks.md#the-cure) | An old copy of format 7 passed a later etcd, if the clock had gone back |
+| [lone-node-drops-its-last-write](bugs/lone-node-drops-its-last-write.md) | After a reboot, a lone node served without an answered task whose write was damaged |
 
 ## Fixed since 298533c1
 
