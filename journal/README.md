@@ -48,6 +48,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [147](147-runaways-take-nothing-from-others.md) Runaways that leak nothing, and take nothing from other players
 - [131](131-changes-from-the-types.md) Finding what changed from the types
 - [307](307-changed-keys.md) Noticing that a key's type has changed
+- [308](308-newer-fields.md) What an older build may do with a value that has a newer field
 
 ## Players and gateways
 

@@ -74,6 +74,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [old-etcd-condemns-after-a-missed-run](bugs/old-etcd-condemns-after-a-missed-run.md#the-second-case) | A restored etcd condemned upgraded disks whose last run it had missed |
 | [old-etcd-condemns-upgraded-disks](bugs/old-etcd-condemns-upgraded-disks.md#the-cure) | An old copy of format 7 passed a later etcd, if the clock had gone back |
 | [lone-node-drops-its-last-write](bugs/lone-node-drops-its-last-write.md) | After a reboot, a lone node served without an answered task whose write was damaged |
+| [newer-field-stays-behind](bugs/newer-field-stays-behind.md) | An older build swapped two objects, and each kept the other's newer field: 1 gem became 1,000 |
+| [players-pass-guessed-handles](bugs/players-pass-guessed-handles.md) | A task took a guessed handle of a timer or a collection from a player |
 
 ## Fixed since 298533c1
 
