@@ -32,6 +32,11 @@ fn pack(name: u8) -> Ref<Pack> {
     Ref::named(name)
 }
 
+fn swap_packs(tx: &mut Tx) -> Result<()> {
+    swap(&mut *tx.write(pack(1))?, &mut *tx.write(pack(2))?);
+    Ok(())
+}
+
 fn shelf<V>() -> Map<u8, V> {
     Map::named("shelf")
 }
@@ -68,7 +73,7 @@ fn assert_outdated(deeds: &[fn(&mut Tx) -> Result<()>]) {
 #[test]
 fn an_object_is_not_swapped_taken_or_replaced() {
     assert_outdated(&[
-        |tx| Ok(swap(&mut *tx.write(pack(1))?, &mut *tx.write(pack(2))?)),
+        swap_packs,
         |tx| tx.write(pack(1)).map(|mut it| *it = Pack::default()),
         |tx| tx.insert(take(&mut *tx.write(pack(2))?)).map(drop),
         |tx| tx.write(pack(1)).map(|mut it| it.slots += 1),
@@ -124,9 +129,8 @@ fn a_task_may_read_such_values_if_it_changes_nothing_or_delete_them_unread() {
 
 #[test]
 fn a_field_that_is_dropped_holds_nothing_up() {
-    let swap = |tx: &mut Tx| Ok(swap(&mut *tx.write(pack(1))?, &mut *tx.write(pack(2))?));
     let mut world = rolled_back();
-    world.run_in(Handlers::new().drop_field("pack.gems"), swap).unwrap();
+    world.run_in(Handlers::new().drop_field("pack.gems"), swap_packs).unwrap();
     assert_eq!(world.eval(|tx| Ok(tx.read(Ref::<NewPack>::named(2))?.gems)), Ok(0));
 }
 
@@ -171,7 +175,15 @@ fn a_type_that_opts_in_keeps_its_own_newer_fields_as_an_object_and_as_an_entry()
 #[test]
 fn parts_that_look_alike_are_not_traded_by_a_type_that_opts_in_for_its_own_fields() {
     let mut world = knights(|gems| json!({"gold": 5, "pack": {"slots": 4, "gems": gems}}));
-    let trade = world.run(|tx| Ok(swap(&mut tx.write(knight(1))?.pack, &mut tx.write(knight(2))?.pack)));
+    let trade = world.run(|tx| {
+        swap(&mut tx.write(knight(1))?.pack, &mut tx.write(knight(2))?.pack);
+        Ok(())
+    });
     assert_rejected(trade, "outdated", "`gems`");
-    world.run(|tx| Ok(tx.write(player(1))?.gold += u64::from(tx.read(knight(1))?.gold))).unwrap();
+    world
+        .run(|tx| {
+            tx.write(player(1))?.gold += u64::from(tx.read(knight(1))?.gold);
+            Ok(())
+        })
+        .unwrap();
 }
