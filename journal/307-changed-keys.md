@@ -35,9 +35,20 @@ Option 3, with option 2 beside it.
 - A sorted map's nodes are checked once when they are loaded, unless this build wrote them. A `Map`'s are only if its samples are missing or do not show the whole type, as with a tagged enum, since that means encoding every key again.
 - A sorted root of format 8 has no samples until its first change. Until then, an answer that rests on a key's absence checks both end leaves. I had left that out, and the test with real bytes of format 8 then got a `None`.
   Reading all leaves of a small tree would be surer, but could take a task that uses many maps over its limit of objects.
-- A root that is a leaf does without samples above 256 bytes. It holds all real keys, and a game may have one for each player.
+- A root that is a leaf does without samples above 256 bytes, or 4 KiB in a `Map`. It holds all real keys, and a game may have one for each player.
 - The runtime's own maps have neither check. `clear` and `delete` skip both, as they must work on any data.
 - The node's codec is written by hand, so that a node without samples has the bytes of format 8. A derived one would have sent every old leaf down serde's slow path.
+
+## What an independent attempt found
+
+An AI model that had not written this tried it on a real node, and found four faults in the first version.
+
+| fault | cure |
+|---|---|
+| A part that checks its values, such as a name of three letters or more, refused the first sample. So the key had none, and 27 of 80 entries vanished after variants were reordered | A value that is refused is followed by the next, and there are longer texts. A type that still has no samples gets the check of the ends, while its map has at most 8 leaves |
+| A small `Map` with an enum of 28 items had no samples. After a rollback, one newer key stopped all others | A `Map`'s leaf has room for 4 KiB of samples. Above that, or for a type with none, such a key still stops its leaf, since it may be a renamed one |
+| A newer build added a variant in front and made a map. The older build had a sample that the root lacked, which looked like a rename | A rename takes a plain value, in some place, that no stored sample has there |
+| `#[serde(other)]` read a newer sample as an older one, which looked like another order | A sample that comes back as another stored one counts as unreadable |
 
 ## What it costs
 

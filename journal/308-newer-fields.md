@@ -24,4 +24,4 @@ Refusing is safe, but makes every added field cost rejections in its rollout. So
 
 ## What it costs
 
-An ordinary read pays for one test of a flag, and an attempt for another. By callgrind, `attempt_cost`'s write of two small objects with a codec went from 4,517 instructions to 4,548, with this, the check for players' handles, and [307](307-changed-keys.md).
+An ordinary read pays for one test of a flag, and an attempt for another. By callgrind, `attempt_cost`'s write of two small objects with a codec went from 4,517 instructions to 4,542, with this, the check for players' handles, and [307](307-changed-keys.md).

@@ -24,3 +24,11 @@ A root keeps made-up keys, which each build must order and encode alike. Real ke
 A change that treats all made-up keys as before, and leaves the nodes that a task reads in order, is not seen. It takes a hand-written `Ord` or `Serialize` that changes for a few values only,
 or a map that format 8 wrote and that has not been changed since. `known_bug_a_sorted_map_refuses_an_order_that_has_moved_only_one_real_key` has such a case.
 Only reading every node would show it, which no task may do.
+
+A key has no samples if it holds a tagged or untagged enum, or a part that refuses all that is made up. Its sorted map is checked only by real keys.
+Its `Map` cannot tell a newer variant from a renamed one, so after a rollback one such key makes the other keys of its leaf `wrong_type`. So does a small `Map` with over 4 KiB of samples:
+`known_bug_a_newer_variant_holds_up_no_other_key_in_a_hashed_map_without_samples`.
+
+## Attempts to break it
+
+An AI model that had not written the fix found one more way to hide entries, and three rollbacks that were refused for no reason. [307](../307-changed-keys.md#what-an-independent-attempt-found) has each with its cure.

@@ -7,9 +7,12 @@
 use std::any::type_name;
 use std::cell::RefCell;
 use std::cmp::Ordering;
+use std::collections::HashSet;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use rmpv::ValueRef;
+use rmpv::decode::read_value_ref;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -105,7 +108,10 @@ impl KeyType {
         let (stored, mut known) = (split(stored).ok_or(OTHER_VALUES)?, Vec::new());
         for &key in &stored {
             let Some(again) = panics::attempt(|| (self.rewrite)(key)) else { continue };
-            if self.is_hashed && again != key {
+            // Such as a newer variant, which `#[serde(other)]` has turned into one that the root has too.
+            if again != key && stored.contains(&&again[..]) {
+                continue;
+            } else if self.is_hashed && again != key {
                 return Err(OTHER_ENCODING);
             }
             known.push(again);
@@ -118,7 +124,13 @@ impl KeyType {
         match self.merge(&known, own) {
             Some(all) if all.len() == known.len() => Ok(Fit { more_samples: None, is_whole }),
             // An older build only lacks some, and a newer one only has more. To do both looks like a rename.
-            Some(_) if known.len() < stored.len() => Err(OTHER_VALUES),
+            // But it may well combine what both have in other ways.
+            Some(all) if known.len() < stored.len() => {
+                match leaves(&all).is_subset(&(&leaves(&stored) | &leaves(&known))) {
+                    true => Ok(Fit { more_samples: None, is_whole }),
+                    false => Err(OTHER_VALUES),
+                }
+            }
             Some(all) => Ok(Fit { more_samples: Some(join(&all)), is_whole }),
             None => Ok(Fit { more_samples: None, is_whole: false }),
         }
@@ -139,6 +151,25 @@ impl KeyType {
     fn is_ascending(&self, keys: &[Vec<u8>]) -> bool {
         keys.is_sorted_by(|one, next| panics::attempt(|| (self.compare)(one, next)) == Some(Ordering::Less))
     }
+}
+
+/// Each plain value in these keys, with the way to it.
+fn leaves(keys: &[impl AsRef<[u8]>]) -> HashSet<String> {
+    fn walk(value: &ValueRef, way: &str, leaves: &mut HashSet<String>) {
+        match value {
+            ValueRef::Array(items) if !items.is_empty() => {
+                items.iter().zip(0..).for_each(|(item, at)| walk(item, &format!("{way}.{at}"), leaves));
+            }
+            ValueRef::Map(entries) if !entries.is_empty() => {
+                entries.iter().for_each(|(name, part)| walk(part, &format!("{way}.{name}"), leaves));
+            }
+            plain => _ = leaves.insert(format!("{way}={plain:?}")),
+        }
+    }
+    let mut leaves = HashSet::new();
+    let parsed = keys.iter().filter_map(|key| read_value_ref(&mut key.as_ref()).ok());
+    parsed.for_each(|key| walk(&key, "", &mut leaves));
+    leaves
 }
 
 fn encoded_samples<K: DeserializeOwned>(write: fn(&K) -> Option<Vec<u8>>) -> (Vec<Vec<u8>>, bool) {
@@ -180,7 +211,7 @@ fn split(stored: &[u8]) -> Option<Vec<&[u8]>> {
     let (mut rest, mut samples) = (stored.get(1 + size_of::<u32>()..).unwrap_or_default(), Vec::new());
     while !rest.is_empty() {
         let before = rest;
-        rmpv::decode::read_value_ref(&mut rest).ok()?;
+        read_value_ref(&mut rest).ok()?;
         samples.push(&before[..before.len() - rest.len()]);
     }
     Some(samples)

@@ -21,37 +21,69 @@ use crate::{Key, panics};
 const MAX_DEPTH: u8 = 12;
 const MAX_TRIES: usize = 2048;
 
-/// Stored roots depend on these: with others, a key's type would look renamed. The first of each suits most types that check
-/// their values, such as a `NonZeroU8`, a timer's handle or a UUID. The texts tell the usual orders apart.
+/// Stored roots depend on these: with others, a key's type would look renamed. Most types that check their values
+/// take one of them, such as a `NonZeroU8`, a timer's handle, a date or a UUID. The texts tell the usual orders apart.
 const NUMBERS: [i64; 3] = [1, 2, -1];
-const TEXTS: [&str; 4] = ["~a", "B", "a", "10"];
+const TEXTS: [&str; 7] = ["~a", "B", "a", "10", "Bbbb", "aaaaaa", "2001-01-01"];
 const BYTES: [&[u8]; 2] = [&[0; 16], &[1; 16]];
 
 /// Some values of a type, and whether they show all of its parts and variants.
 pub(super) fn samples<K: DeserializeOwned>() -> (Vec<K>, bool) {
     let (mut samples, mut is_whole) = (Vec::new(), true);
-    let mut plans = VecDeque::from([(Vec::new(), true)]);
+    let mut plans = VecDeque::from([Plan { options: Vec::new(), varied: None, is_needed: true }]);
     for _ in 0..MAX_TRIES {
-        let Some((plan, is_needed)) = plans.pop_front() else { break };
+        let Some(plan) = plans.pop_front() else { break };
         let walk = Walk { plan, choices: RefCell::default(), is_blind: Cell::new(false) };
         let sample = panics::attempt(|| K::deserialize(Sampler { walk: &walk, depth: 0 }).ok());
-        is_whole &= !walk.is_blind.get() && (sample.is_some() || !is_needed);
-        let Some(sample) = sample else { continue };
-        samples.push(sample);
-        // The choices outside the last one that was varied are those of an earlier sample.
-        let choices = walk.choices.into_inner();
-        for at in walk.plan.last().map_or(0..choices.len(), |&(at, _)| at + 1..choices[at].end) {
-            let varied = |option| ([&walk.plan[..], &[(at, option)]].concat(), choices[at].has_parts);
-            plans.extend((1..choices[at].options).map(varied));
+        is_whole &= !walk.is_blind.get();
+        let (plan, choices) = (walk.plan, walk.choices.into_inner());
+        // The choices outside the one that was varied are those of an earlier sample.
+        let inside = plan.varied.map_or(0..choices.len(), |at| at + 1..choices[at].end.min(choices.len()));
+        if let Some(sample) = sample {
+            samples.push(sample);
+            for (at, option) in
+                inside.flat_map(|at| (plan.option(at) + 1..choices[at].options).map(move |it| (at, it)))
+            {
+                plans.push_back(Plan {
+                    varied: Some(at),
+                    is_needed: choices[at].has_parts,
+                    ..plan.with(at, option)
+                });
+            }
+        } else if let Some(last) =
+            inside.last().filter(|&at| !choices[at].has_parts && plan.option(at) + 1 < choices[at].options)
+        {
+            // The type has checked its last value, and may take the next.
+            plans.push_front(plan.with(last, plan.option(last) + 1));
+        } else {
+            is_whole &= !plan.is_needed;
         }
     }
     (samples, is_whole && plans.is_empty())
 }
 
+struct Plan {
+    /// The choices, each by its place, at which to take another option than the first. A later one overrides.
+    options: Vec<(usize, usize)>,
+    /// The choice in which it differs from an earlier sample.
+    varied: Option<usize>,
+    /// Without this sample, some part of the type has none.
+    is_needed: bool,
+}
+
+impl Plan {
+    fn option(&self, at: usize) -> usize {
+        self.options.iter().rfind(|it| it.0 == at).map_or(0, |it| it.1)
+    }
+
+    fn with(&self, at: usize, option: usize) -> Plan {
+        Plan { options: [&self.options[..], &[(at, option)]].concat(), ..*self }
+    }
+}
+
 /// The making of one sample.
 struct Walk {
-    /// The choices, each by its place, at which to take another option than the first.
-    plan: Vec<(usize, usize)>,
+    plan: Plan,
     choices: RefCell<Vec<Choice>>,
     /// The type has not said what it wants, as an untagged enum does not.
     is_blind: Cell<bool>,
@@ -75,7 +107,7 @@ impl Sampler<'_> {
     fn choose<R>(self, options: usize, has_parts: bool, visit: impl FnOnce(usize) -> R) -> R {
         let at = self.walk.choices.borrow().len();
         self.walk.choices.borrow_mut().push(Choice { options, end: at, has_parts });
-        let outcome = visit(self.walk.plan.iter().find(|it| it.0 == at).map_or(0, |it| it.1));
+        let outcome = visit(self.walk.plan.option(at) % options.max(1));
         let mut choices = self.walk.choices.borrow_mut();
         choices[at].end = choices.len();
         outcome

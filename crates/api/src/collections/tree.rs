@@ -24,6 +24,10 @@ use crate::{Error, Key, ReadGuard, Ref, Result, Tx, code, reject};
 const LEAVES_PER_STEP: usize = 64;
 /// A root that is a leaf does without more samples than this. It has all of the real keys, and there may be one for each player.
 const MAX_SAMPLE_BYTES_IN_LEAF: usize = 256;
+/// A `Map`'s has room for some hundreds of variants, since without samples it cannot tell a newer one from a renamed one.
+const MAX_SAMPLE_BYTES_IN_HASHED_LEAF: usize = 4096;
+/// A root with more leaves than this has enough keys of its own to show their order.
+const FEW_LEAVES: usize = 8;
 
 pub(super) struct Tree<'t, 'a, K> {
     pub tx: &'t Tx<'a>,
@@ -106,14 +110,17 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
         self.tx.try_read_checked(node, access, check)
     }
 
-    /// Stands in for the samples that a root of format 8 lacks, wherever an answer rests on a key's absence. The nodes on one
+    /// Stands in for the samples that a root of format 8 or a type lacks, wherever an answer rests on a key's absence. The nodes on one
     /// way down may all be in order though the tree is not, so this holds the first leaf and the last against the root.
     pub fn check_ends(&self) -> Result<()> {
-        let lacks_samples = self.fit.get().is_some_and(|fit| fit.more_samples.is_some());
-        let Some(key_type) = self.key_type.filter(|it| lacks_samples && !it.is_hashed) else { return Ok(()) };
-        let Some(root) = self.open()?.filter(|it| it.samples.is_empty() && !it.is_leaf()) else {
+        let Some(fit) = self.fit.get().filter(|fit| !fit.is_whole) else { return Ok(()) };
+        let Some(key_type) = self.key_type.filter(|it| !it.is_hashed) else { return Ok(()) };
+        let Some(root) = self.open()?.filter(|root| !root.is_leaf()) else { return Ok(()) };
+        // A type may never have samples, and in a large map that would make tasks conflict at its ends for good.
+        let awaits_samples = root.samples.is_empty() && fit.more_samples.is_some();
+        if !awaits_samples && (root.height > 1 || root.children.len() > FEW_LEAVES) {
             return Ok(());
-        };
+        }
         let leaf = |choose: fn(&Node<K>) -> usize| {
             self.read(&self.descend(choose)?.expect("it has a root").node, Access::Read)
         };
@@ -150,7 +157,9 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
     fn add_samples(&self) -> Result<()> {
         let Some(samples) = self.fit.get().and_then(|fit| fit.more_samples.as_ref()) else { return Ok(()) };
         let Some(root) = self.tx.try_read(&self.root)?.filter(|root| !root.is_empty()) else { return Ok(()) };
-        if !root.is_leaf() || !root.samples.is_empty() || samples.len() <= MAX_SAMPLE_BYTES_IN_LEAF {
+        let is_hashed = self.key_type.is_some_and(|it| it.is_hashed);
+        let room = if is_hashed { MAX_SAMPLE_BYTES_IN_HASHED_LEAF } else { MAX_SAMPLE_BYTES_IN_LEAF };
+        if !root.is_leaf() || !root.samples.is_empty() || samples.len() <= room {
             drop(root);
             self.tx.write(&self.root)?.samples = samples.clone();
         }

@@ -259,13 +259,64 @@ fn a_minted_map_that_has_been_emptied_takes_another_type_of_key() {
 }
 
 #[test]
-fn a_small_map_does_without_the_samples_of_a_large_type() {
+fn a_small_sorted_map_does_without_the_samples_of_a_large_type() {
     let size = |count| {
-        let world = filled(Hashed, (0..count).map(|n| [n; 32]));
-        world.objects[&"@map/it".into()].len()
+        let world = filled(Sorted, (0..count).map(|n| [n; 32]));
+        world.objects[&"@sorted/it".into()].len()
     };
     assert!(size(1) < 200 && size(5) > 2000);
-    check(Hashed, false, |n| (([n; 32], Plot { x: 1, y: 9 }), ([n; 32], Turned { x: 1, y: 9 })));
+    check(Hashed, false, |n| (([[n; 32]; 2], Plot { x: 1, y: 9 }), ([[n; 32]; 2], Turned { x: 1, y: 9 })));
+}
+
+#[test]
+fn a_key_with_a_part_that_refuses_some_made_up_values_is_checked_by_others() {
+    parts! { #[serde(try_from = "String")] struct Nick(String); }
+    impl TryFrom<String> for Nick {
+        type Error = &'static str;
+
+        fn try_from(it: String) -> Result<Nick, &'static str> {
+            (it.len() >= 3).then_some(Nick(it)).ok_or("too short")
+        }
+    }
+    let (metal, nick) = (metals!(Reordered, Gold), |n| Nick(format!("no. {n}")));
+    check(Sorted, false, |n| ((metal(n).0.0, nick(n)), (metal(n).1.0, nick(n))));
+}
+
+#[test]
+fn a_small_sorted_map_whose_key_cannot_be_made_up_is_checked_by_its_ends() {
+    parts! { #[serde(tag = "is")] enum Tagged { At { x: u8 } } }
+    let old = [Metal::Copper, Metal::Copper, Metal::Silver, Metal::Silver, Metal::Gold];
+    let mut world = filled(Sorted, old.into_iter().zip((0..).map(|x| Tagged::At { x })));
+    let found = get(&mut world, Sorted, (Reordered::Copper, Tagged::At { x: 0 }));
+    assert_rejected(found, "wrong_type", "another order");
+}
+
+#[test]
+fn a_release_that_adds_a_variant_can_be_undone_in_a_map_that_it_has_made() {
+    parts! {
+        enum Open { Copper, #[serde(other)] Unknown }
+        enum Wider { Copper, Tin, #[serde(other)] Unknown }
+    }
+    for kind in [Sorted, Hashed] {
+        check(kind, true, |n| ((More::Copper, n), (Metal::Copper, n)));
+        check(kind, true, |n| ((Wider::Copper, n), (Open::Copper, n)));
+    }
+}
+
+#[test]
+fn a_newer_variant_in_a_small_hashed_map_of_a_large_type_holds_up_no_other_key() {
+    let mut world = filled(Hashed, [More::Copper, More::Mithril].map(|it| ([1u8; 8], it)));
+    assert_eq!(get(&mut world, Hashed, ([1u8; 8], Metal::Copper)), Ok(Some(7)));
+    assert_eq!(insert(&mut world, Hashed, ([1u8; 8], Metal::Gold)), Ok(None));
+}
+
+#[test]
+fn a_variant_whose_contents_have_changed_is_not_taken_for_a_newer_one() {
+    parts! {
+        enum Old { Bank, Player(String) }
+        enum New { Bank, Player(u8) }
+    }
+    check(Hashed, false, |n| (Old::Player(n.to_string()), New::Player(n)));
 }
 
 /// What 92b0118b has stored for `filled`: 40 keys of `metals!` in the sorted map, and 40 of `Plot` in the other.
@@ -329,4 +380,12 @@ fn known_bug_a_sorted_map_refuses_an_order_that_has_moved_only_one_real_key() {
     }
     assert_eq!(get(&mut format8(), Sorted, (Metal::Silver, 17)), Ok(Some(7)));
     assert_eq!(get(&mut format8(), Sorted, Moved(Metal::Silver, 17)), Ok(None), "the bug is fixed");
+}
+
+#[test]
+fn known_bug_a_newer_variant_holds_up_no_other_key_in_a_hashed_map_without_samples() {
+    parts! { #[serde(tag = "is")] enum Tagged { At { x: u8 } } }
+    let mut world = filled(Hashed, [More::Copper, More::Mithril].map(|it| (it, Tagged::At { x: 1 })));
+    let found = get(&mut world, Hashed, (Metal::Copper, Tagged::At { x: 1 }));
+    assert_rejected(found, "wrong_type", "cannot read all of them");
 }
