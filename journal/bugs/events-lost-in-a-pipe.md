@@ -29,6 +29,16 @@ An exit status is an acknowledgement that `psql`, `curl --fail` and most other t
 It breaks every `events | consumer`. A consumer starts once for each batch. So that this is not once for each part, the command now reads all 16 parts in one round, and gives their events together.
 Their reads shared one session before, and so already waited for each other.
 
+## Two more ways to lose them in a file
+
+An independent test found both, on three real nodes.
+
+- **A line that was cut short swallowed the next.** The file filled up in the middle of a batch's first line. The next command appended that event to the stump, so 49 of 50 could be read.
+  The command now ends such a line first. Where it may not read its output, as on macOS, it cannot tell, and adds an empty line at each start. To truncate after a failed write would not cover a kill.
+- **A deleted file took events.** A loader renamed the file, read it and deleted it, and the command went on syncing to it: 10 of 60 were gone. The file must now still have a name after the sync.
+
+`the_first_event_after_a_line_that_was_cut_short_has_a_line_of_its_own` and `events_stay_unread_if_their_file_has_been_deleted` failed before.
+
 ## What is left
 
 A consumer that exits with 0 before its data is safe loses it, as `-- cat | other` does. If the command is killed while it writes, the consumer's last line may be cut short. That batch comes again.

@@ -51,6 +51,13 @@ const UNSURE: u32 = u32::MAX;
 
 /// Listens until `last` has come so many times. Returns the numbers that bob has sent, sorted, and moves the cursors.
 async fn hear(world: &Cluster, account: &str, cursors: &mut Value, last: u32, times: usize) -> Vec<u32> {
+    let heard = hear_all(world, account, cursors, last, times).await;
+    assert!(!heard.contains(&UNSURE), "a gap is unsure: {heard:?}");
+    heard
+}
+
+/// The same, with an [`UNSURE`] for each such gap.
+async fn hear_all(world: &Cluster, account: &str, cursors: &mut Value, last: u32, times: usize) -> Vec<u32> {
     let mut socket = Socket::open(&world.node(0).url, &format!("dev:{account}")).await.0;
     socket.send(json!({"type": "listen", "cursors": cursors}).to_string()).await;
     let mut heard = Vec::new();
@@ -187,6 +194,34 @@ async fn events_that_cannot_be_synced_to_their_file_stay_unread() {
 }
 
 #[tokio::test]
+async fn the_first_event_after_a_line_that_was_cut_short_has_a_line_of_its_own() {
+    let (world, cut) = (shop(&[]).await, r#"{"part":3,"num"#);
+    let file = world.dir().join("events");
+    std::fs::write(&file, cut).unwrap();
+    for number in 0..2 {
+        emit(&world, number, 1).await;
+        read(&world, &mut (number as u64), number.into()).await;
+        let script = r#""$0" events sales --cluster "$1" --as op --once --reader warehouse >> "$1/events""#;
+        Program::new(["sh", "-c", script, SHOP, world.dir().to_str().unwrap()]).succeeds().await;
+    }
+    let text = std::fs::read_to_string(file).unwrap();
+    let bodies = text.lines().map(|it| serde_json::from_str::<Value>(it).ok()?["body"].as_i64());
+    assert_eq!(Vec::from_iter(bodies), [None, Some(0), Some(1)], "{text}");
+}
+
+#[tokio::test]
+async fn events_stay_unread_if_their_file_has_been_deleted() {
+    let world = shop(&[]).await;
+    emit(&world, 0, 3).await;
+    read(&world, &mut 0, 2).await;
+    let script = r#"{ rm "$1/events"; "$0" events sales --cluster "$1" --as op --once --reader warehouse; } >> "$1/events""#;
+    Program::new(["sh", "-c", script, SHOP, world.dir().to_str().unwrap()])
+        .fails_saying(&["stay unread", "has been deleted"])
+        .await;
+    assert_eq!(read(&world, &mut 0, 2).await, [0, 1, 2]);
+}
+
+#[tokio::test]
 async fn events_stay_unread_until_a_consumer_or_a_file_has_them() {
     let world = shop(&[]).await;
     emit(&world, 0, 50).await;
@@ -246,7 +281,7 @@ async fn listeners_and_readers_miss_nothing_in_a_cluster_that_has_stood_by_since
     talk(&standby, 10..12, &["ann"]).await;
     assert_eq!(hear_since(&standby, &mut with_a_trail, 11).await, [10, 10, 11, 11]);
     // Without a trail, nothing shows that both worlds were made of one backup.
-    assert_eq!(hear(&standby, "ann", &mut cursors, 11, 2).await, [10, 10, 11, 11, UNSURE, UNSURE]);
+    assert_eq!(hear_all(&standby, "ann", &mut cursors, 11, 2).await, [10, 10, 11, 11, UNSURE, UNSURE]);
     emit(&standby, 10, 2).await;
     assert_eq!(read(&standby, &mut done, 11).await, [10, 11]);
 }

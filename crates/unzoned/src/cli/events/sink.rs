@@ -4,12 +4,13 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::process::Command;
 
 use anyhow::{Context, ensure};
 
 pub(super) enum Sink {
-    /// The proof is a sync.
+    /// The proof is a sync, after which it still has a name.
     File(File),
     /// The proof is that it has read all of its input, and has exited with 0.
     Consumer { program: OsString, args: Vec<OsString> },
@@ -28,17 +29,34 @@ impl Sink {
             "nothing was read: events are deleted once they are read, and only a file or a program can confirm that it has \
              them. Add `>> FILE`, or put `-- PROGRAM` in place of `| PROGRAM`. With `-- cat` they are only shown"
         );
+        end_last_line(&out).context("nothing was read, since the output cannot be written")?;
         Ok(Sink::File(out))
     }
 
     /// Returns once the lines are safe.
     pub fn give(&self, lines: &[u8]) -> anyhow::Result<()> {
         match self {
-            Sink::File(file) => Ok((&*file).write_all(lines).and_then(|()| file.sync_data())?),
+            Sink::File(file) => append(file, lines),
             Sink::Consumer { program, args } => feed(Command::new(program).args(args), lines)
                 .with_context(|| format!("the consumer {program:?}")),
         }
     }
+}
+
+/// A full disk or a kill may have cut it short, and the next event would then be a part of it.
+fn end_last_line(mut out: &File) -> io::Result<()> {
+    let Some(last) = out.metadata()?.len().checked_sub(1) else { return Ok(()) };
+    // A shell opens it for writing only. If we may not read it, an empty line is the lesser harm.
+    let mut byte = [0];
+    let read = File::open("/dev/stdout").and_then(|file| file.read_exact_at(&mut byte, last));
+    if read.is_ok() && byte == *b"\n" { Ok(()) } else { out.write_all(b"\n") }
+}
+
+fn append(mut file: &File, lines: &[u8]) -> anyhow::Result<()> {
+    file.write_all(lines)?;
+    file.sync_data()?;
+    ensure!(file.metadata()?.nlink() > 0, "their file has been deleted");
+    Ok(())
 }
 
 fn feed(consumer: &mut Command, lines: &[u8]) -> anyhow::Result<()> {
