@@ -1,6 +1,6 @@
 # `erasure-misses-untracked-data`: an erasure ended as a success, though it had missed data
 
-**Open for messages.** The manual admitted it, and an AI model that sorted the open bugs of 92b0118b counted it as one.
+**Open for messages and sessions.** The manual admitted it, and an AI model that sorted the open bugs of 92b0118b counted it as one.
 
 ## How it showed
 
@@ -37,6 +37,10 @@ In a game without tracking, an event holds its player's name, and an account tha
 
 **Messages.** A message's task writes no object of its sender's, so there is no place for the evidence. To write one makes every message of a game without tracking need another object, whose cell may be dead. That is just what [held up outside calls](dead-cell-stops-others-calls.md#it-came-back).
 Listing them by a timer instead costs a task for most messages of a busy channel. Neither was built. `known_bug_an_erasure_does_not_end_while_a_message_from_a_build_without_tracking_is_kept` is expected to fail.
+
+**Sessions.** One that a build without tracking opened, and that has not resumed since, is on no list and in no usage. It keeps the account's name and its last replies until it expires, after an hour by default.
+An independent test found that in all 15 accounts that had not logged out. The test above logs out first. Evidence would take another object in every login, as for messages, and was not built.
+`known_bug_an_erasure_does_not_end_while_a_session_from_a_build_without_tracking_is_kept` is expected to fail.
 
 **Ids and events that format 8 or earlier stored without tracking** left no evidence. Listing such an id also counts off a newer one, so an erasure that goes on in the middle of `track-ids` can miss the rest.
 Others' events that have the account's name as their key stay, unless the game says `erase_events_by_key`. That is meant: the key may be a market's.

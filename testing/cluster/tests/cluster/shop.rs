@@ -276,3 +276,28 @@ async fn an_erasure_is_stuck_while_its_account_has_an_id_or_a_timer_that_is_on_n
     let left = cluster.command(&["export", "--cluster", "DIR", "--prefix", "$"]).succeeds().await;
     assert!(left.contains("dorothy") && !left.contains("annabel") && !left.contains("bertrand"), "{left}");
 }
+
+/// A known bug: `journal/bugs/erasure-misses-untracked-data.md`.
+#[tokio::test]
+#[should_panic(expected = "the erasure has ended without her session")]
+async fn known_bug_an_erasure_does_not_end_while_a_session_from_a_build_without_tracking_is_kept() {
+    let cluster = Cluster::new(env!("CARGO_BIN_EXE_shop"));
+    cluster.up_command(&["--nodes", "1"]).env("SHOP_UNTRACKED", Some("1")).succeeds().await;
+    let (mut socket, _) = Socket::open(&cluster.node(0).url, "dev:annabel").await;
+    assert_eq!(socket.task(1, "count", json!({})).await["type"], "committed");
+    drop(socket);
+    cluster.down().await;
+    cluster.up(&[]).await;
+    let (op, account) =
+        (Client::open(cluster.options(0, "dev-operator:op")).await.unwrap(), json!({"account": "annabel"}));
+    call::<()>(&op, "erase", account.clone()).await;
+    until("the erasure to end or be stuck", async || {
+        if !call::<bool>(&op, "is_being_erased", account.clone()).await {
+            let left = cluster.command(&["export", "--cluster", "DIR", "--kind", "$s"]).succeeds().await;
+            assert!(!left.contains("annabel"), "the erasure has ended without her session: {left}");
+            return true;
+        }
+        cluster.command(&["stuck", "--cluster", "DIR"]).prints().await.contains("annabel")
+    })
+    .await;
+}
