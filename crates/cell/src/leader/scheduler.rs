@@ -11,20 +11,21 @@ use crate::wire::errand::Age;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use rand::Rng;
-use unzoned_api::host::Logic;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use unzoned_api::host::{Logic, Patience};
 
 use super::Context;
 use super::commit::Draft;
 use crate::Time;
-use crate::leader::batch::Parallel;
+use crate::leader::batch::Batches;
 use crate::leader::gate::admission::Admission;
-use crate::leader::gate::arrivals::Arrivals;
-use crate::leader::gate::crowds::{Crowds, Departures};
+use crate::leader::gate::arrivals::{Arrivals, OwnKinds};
+use crate::leader::gate::crowds::{Crowds, Departures, HotSpots};
 use crate::leader::route::job::Job;
 use crate::leader::route::waiting::Waiting;
+use crate::leader::run::mint::Mint;
 use crate::leader::run::ringer::Ringer;
-use crate::leader::run::runner::Runner;
 use crate::wire::errand::Errand;
 use crate::wire::mail::Read;
 
@@ -42,7 +43,7 @@ pub(crate) struct Scheduler {
     /// Those that came later wait for the next period, to make one batch.
     pub arrivals_due: Time,
     pub next_batch: Time,
-    pub parallel: Parallel,
+    pub batches: Batches,
     pub logins: Logins,
     pub itineraries: Itineraries,
     /// Jobs that have not come straight from a gateway and have yet to be tried, or are back for another turn.
@@ -57,20 +58,42 @@ pub(crate) struct Scheduler {
     pub full_slices: u8,
 }
 
+/// The game, and what its runs need or have taught.
+pub(crate) struct Runner {
+    pub logic: Arc<dyn Logic>,
+    /// `None` if the game has no hooks.
+    pub patience: Option<Patience>,
+    pub mint: Mint,
+    /// For the leader's own choices, and never for a handler's.
+    pub rng: SmallRng,
+    /// How often the new world's handler has been rejected. Each try after that is another task.
+    pub false_starts: u64,
+    pub own_kinds: OwnKinds,
+    pub hot_spots: HotSpots,
+}
+
 impl Scheduler {
     /// Call it before anything is logged.
     pub fn new(cx: &Context, draft: &Draft, logic: Arc<dyn Logic>, seed: u64) -> Scheduler {
         logic.enter_world(draft.start());
         Scheduler {
             waiting: Waiting::default(),
-            runner: Runner::new(logic, cx.layout.mark() + draft.index() - 1, seed),
+            runner: Runner {
+                patience: logic.patience(),
+                logic,
+                mint: Mint::new(cx.layout.mark() + draft.index() - 1),
+                rng: SmallRng::seed_from_u64(seed),
+                false_starts: 0,
+                own_kinds: OwnKinds::default(),
+                hot_spots: HotSpots::default(),
+            },
             ringer: Ringer::new(draft),
             arrivals: Arrivals::default(),
             crowds: Crowds::default(),
             departures: Departures::new(&cx.config),
             arrivals_due: Time(u64::MAX),
             next_batch: Time(0),
-            parallel: Parallel::default(),
+            batches: Batches::default(),
             logins: Default::default(),
             itineraries: Default::default(),
             fresh: VecDeque::new(),
@@ -95,7 +118,7 @@ impl Scheduler {
         let is_ready = !self.fresh.is_empty()
             || self.arrivals.since().is_some_and(|since| since <= self.arrivals_due)
             || !self.reads.is_empty()
-            || !self.parallel.boarding.is_empty()
+            || !self.batches.boarding.is_empty()
             || !self.crowds.is_empty()
             || self.departures.has_due()
             || self.admission.len() > 0 && self.admission.is_open(&self.waiting)
@@ -106,7 +129,7 @@ impl Scheduler {
     /// A busy leader starts requests once in each period. They would wait for its entry anyway.
     pub fn pace_arrivals(&mut self, cx: &Context, tasks_per_s: f32, next_period: Time) {
         if cx.now.time >= self.next_batch {
-            let waits = next_period > cx.now.time && self.parallel.is_worth_waiting_for(cx, tasks_per_s);
+            let waits = next_period > cx.now.time && self.batches.is_worth_waiting_for(cx, tasks_per_s);
             (self.arrivals_due, self.next_batch) =
                 (if waits { cx.now.time } else { Time(u64::MAX) }, next_period);
         }
@@ -156,7 +179,8 @@ impl Dispatch<'_> {
             let born_us = login.born_us;
             self.attempt(Box::new(self.job(Errand::Request(login), born_us)));
         }
-        for done in 0..JOBS_AT_A_TIME {
+        let mut done = 0;
+        while done < JOBS_AT_A_TIME {
             let stopwatch = &self.cx.stopwatch;
             if self.objects.draft.is_too_far_ahead()
                 || done > 0 && stopwatch.is_up() && (self.jobs.visitors.is_empty() || stopwatch.is_long_up())
@@ -165,9 +189,6 @@ impl Dispatch<'_> {
             } else if let Some(job) = self.jobs.departures.pop() {
                 self.wait(job);
             } else if let Some((since, id)) = self.jobs.waiting.poll_woken() {
-                if self.boards(id) {
-                    continue;
-                }
                 let job = self.unpark(id);
                 match self.jobs.is_stale(now, &job, since) {
                     true => self.refuse(&job.errand),
@@ -183,17 +204,21 @@ impl Dispatch<'_> {
                 job.turn.start_over(now);
                 self.start(job);
             } else if self.jobs.is_an_arrival_next() {
-                if self.jobs.arrivals.has_decoded() || !self.run_in_parallel() {
-                    self.start_arrival();
+                match self.jobs.arrivals.pop_left() {
+                    Some((since, request)) => {
+                        self.job_of_arrival(since, request).into_iter().for_each(|job| self.start(job))
+                    }
+                    None => done += self.run_batch(true).saturating_sub(1),
                 }
             } else if let Some(job) = self.jobs.fresh.pop_front() {
                 self.start(job);
-            } else if !self.jobs.parallel.boarding.is_empty() {
-                self.run_in_parallel();
+            } else if !self.jobs.batches.boarding.is_empty() {
+                done += self.run_batch(false).saturating_sub(1);
             } else {
                 break;
             }
             self.objects.draft.seal_if_full();
+            done += 1;
         }
         self.jobs.full_slices =
             if self.cx.stopwatch.is_up() { self.jobs.full_slices.saturating_add(1) } else { 0 };
@@ -212,7 +237,7 @@ impl Dispatch<'_> {
             self.jobs.standby.take().into_iter().for_each(|ask| self.admit(ask));
         }
         self.tending().tend_all();
-        self.jobs.ringer.tidy(self.cx, self.objects, &mut self.jobs.runner.mint);
+        self.jobs.ringer.tidy(self.cx, self.objects, &self.jobs.runner.mint);
     }
 
     pub fn tending(&mut self) -> Tending<'_, Waiting> {

@@ -13,7 +13,7 @@ const SLICE: Duration = Duration::from_micros(700);
 const CHORE: Duration = Duration::from_millis(10);
 
 /// The default has no clock, and is never up.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Stopwatch {
     clock: Option<fn() -> Time>,
     up_at: Time,
@@ -31,9 +31,15 @@ impl Stopwatch {
 
     /// Another, from now.
     pub fn started(&self) -> Stopwatch {
-        let mut other = Stopwatch { ..*self };
+        let mut other = self.clone();
         other.start();
         other
+    }
+
+    /// Another, from now, that is up only when such a one [would be long up](Stopwatch::is_long_up).
+    pub fn started_long(&self) -> Stopwatch {
+        let other = self.started();
+        Stopwatch { up_at: other.up_at + 2 * SLICE, ..other }
     }
 
     /// The time since the first such call after the last [`Stopwatch::rest`].

@@ -18,7 +18,7 @@ use crate::{CellId, Config, Now};
 const SAMPLED_USES: usize = 128;
 
 /// What a task has been through so far.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Story {
     pub retries: u8,
     travels: u8,

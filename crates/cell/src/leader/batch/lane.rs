@@ -1,195 +1,253 @@
-//! A few dozen requests of a batch, as one thread takes them through all three steps.
+//! A few dozen pieces of work, as one thread takes them through all three steps of a batch.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use smallvec::SmallVec;
+use smol_str::SmolStr;
 use unzoned_api::Key;
 use unzoned_api::host::{Access, Logic};
 
-use super::order::Order;
-use super::results::Results;
-use super::trial::{Finished, Lack, Ordinary, Run, Traces, Use};
-use super::{Scene, Share, Source};
-use crate::leader::run::serving::TASKS_AT_A_TIME;
+use super::results::{Results, Run, Source};
+use crate::leader::gate::arrivals::{Arrivals, OwnKinds};
+use crate::leader::rights::Demands;
+use crate::leader::route::itineraries::Itineraries;
+use crate::leader::route::waiting::JobId;
+use crate::leader::run::deeds::Deeds;
+use crate::leader::run::order::Order;
+use crate::leader::run::scene::Scene;
+use crate::leader::run::uses::Uses;
+use crate::leader::run::{Desk, Work};
 use crate::leader::stopwatch::Stopwatch;
-use crate::request::{Header, Request, RequestRef, TaskRef, Work};
+use crate::request::{self, Request, RequestRef, TaskRef};
 use crate::wire::errand::Errand;
+
+/// Of one request's tasks, so many have their objects prefetched.
+const TASKS_AHEAD: usize = 64;
+
+/// All that the lanes of one batch share.
+pub(super) struct Batch<'a> {
+    pub scene: Scene<'a>,
+    pub arrivals: &'a Arrivals,
+    pub own_kinds: &'a OwnKinds,
+    pub itineraries: &'a Itineraries,
+    pub stopwatch: &'a Stopwatch,
+    /// The names of the tasks that nearly always conflict.
+    pub contended: Vec<SmolStr>,
+    /// There are several lanes. A lane that is alone runs everything in its turn, and leaves the encoding to the leader.
+    pub is_parallel: bool,
+}
+
+/// A lane's work.
+#[derive(Default)]
+pub(super) struct Share<'a> {
+    pub in_hand: Option<Work<'a>>,
+    pub jobs: Vec<JobId>,
+    /// Stretches of the buffers that have arrived, each with its buffer's number.
+    pub parts: SmallVec<[(usize, Range<usize>); 4]>,
+    pub seed: u64,
+}
 
 /// Its buffers are used again.
 #[derive(Default)]
 #[repr(align(128))]
 pub(super) struct Lane {
-    pub uses: Vec<Use>,
+    pub uses: Uses,
+    pub deeds: Deeds,
     pub results: Results,
-    tasks: Vec<Finished>,
     keys: Vec<Key>,
 }
 
-/// A request on its way through a lane.
-struct Item<'r> {
-    request: Ordinary<'r>,
-    /// It would only have to run again.
+/// A piece of work on its way through a lane.
+struct Item<'a> {
+    source: Source,
+    work: Work<'a>,
+    /// To run it on the snapshot would be of no use.
     waits_for_turn: bool,
-    run: Result<Run, Option<Box<Lack>>>,
+    run: Option<Run>,
 }
 
 impl Lane {
     /// Returns how long it has waited for its turn.
     pub fn run<'a>(
         &'a mut self,
-        scene: Scene,
+        batch: &Batch,
         logic: &dyn Logic,
         order: &Mutex<Order<'a>>,
         share: &Share,
     ) -> Duration {
         self.clear();
-        let mut decoded = Vec::with_capacity(32);
-        let mut items = self.prepare(scene, logic, share, &mut decoded);
-        let Lane { uses, results, tasks, .. } = self;
-        let traces = &mut Traces { uses, tasks, rng: SmallRng::seed_from_u64(share.seed) };
-        let scene = Scene { stopwatch: &scene.stopwatch.started(), ..scene };
-        for item in items.iter_mut().filter(|item| !item.waits_for_turn) {
-            item.run = item.request.run(scene, logic, None, traces);
+        let (scene, mut items) = (&batch.scene, self.prepare(batch, logic, share));
+        let Lane { uses, deeds, results, .. } = self;
+        let mut desk = Desk { scene, logic, uses, deeds, rng: SmallRng::seed_from_u64(share.seed) };
+        let stopwatch = &batch.stopwatch(share);
+        for (nth, item) in items.iter_mut().filter(|item| !item.waits_for_turn).enumerate() {
+            if nth == 0 || !stopwatch.is_up() {
+                item.run = Some(item.run(&mut desk, None, stopwatch));
+            }
         }
 
         let asked = (scene.clock)();
-        let mut order = take_turn(order, scene.stopwatch.started());
-        let began = (scene.clock)();
-        let scene = Scene { stopwatch: &scene.stopwatch.started(), ..scene };
-        traces.uses.iter().for_each(|it| scene.objects.prefetch_marks(it.place));
-        for Item { request, run, waits_for_turn, .. } in &mut items {
-            if order.is_full() || order.is_written(request.place) {
-                *run = Err(None);
-            } else if run
-                .as_ref()
-                .map_or(*waits_for_turn, |run| !order.has_place_for(&traces.uses[run.uses.clone()]))
-            {
-                *run = if order.has_time() {
-                    request.run(scene, logic, Some(&order), traces)
-                } else {
-                    Err(None)
-                };
+        let mut order = take_turn(order, batch.stopwatch);
+        let (began, stopwatch) = ((scene.clock)(), &batch.stopwatch(share));
+        desk.uses
+            .all
+            .iter()
+            .filter_map(|it| it.place())
+            .for_each(|place| scene.objects.prefetch_marks(place));
+        let mut has_begun = false;
+        for item in &mut items {
+            let is_overtaken = |run: &Run| !order.has_place_for(&desk.uses.all[run.uses.clone()]);
+            if order.is_full() {
+                item.run = None;
+            } else if item.run.as_ref().map_or(item.waits_for_turn, is_overtaken) {
+                let has_time =
+                    order.has_time() && !(std::mem::replace(&mut has_begun, true) && stopwatch.is_up());
+                item.run = has_time.then(|| item.run(&mut desk, Some(&order), stopwatch));
             }
-            if let Ok(Run { uses, reply_bytes, .. }) = run {
-                order.append(uses.start, &mut traces.uses[uses.clone()], *reply_bytes);
+            if let Some(Run { uses, reply_bytes, .. }) = &item.run {
+                order.append(uses.start, &mut desk.uses.all[uses.clone()], *reply_bytes);
             }
         }
-        let uses: &'a [Use] = uses;
+        let uses: &'a Uses = uses;
         let (bytes, counted);
         ((results.first_number, counted), bytes) =
             (order.end_turn(uses, (scene.clock)() - began), order.bytes);
         drop(order);
 
-        for Item { request, run, .. } in &mut items {
-            match run {
-                Ok(run) => results.add(scene, logic, (request, run), (uses, tasks)),
-                Err(lack) => results.leave(request.source, lack.take()),
+        for Item { source, work, run, .. } in &mut items {
+            if let Some(run) = run.as_ref().filter(|run| batch.is_parallel && run.outcome.committed > 0) {
+                work.task_name().into_iter().for_each(|name| results.kinds.of(name).note(run.has_conflicted));
             }
+            results.add(batch.is_parallel.then_some(scene.objects), *source, run.take(), (uses, deeds));
         }
-        bytes.fetch_sub(counted.saturating_sub(results.ops.len() + results.responses.size()), Relaxed);
-        tasks.clear();
+        bytes.fetch_sub(counted.saturating_sub(results.ops.len() + deeds.responses.size()), Relaxed);
         began - asked
     }
 
-    /// Decodes the requests and their sessions, and leaves those that are out of the ordinary.
-    fn prepare<'r, 't>(
+    /// Finds the work, and starts to bring its objects into the processor's cache.
+    fn prepare<'a>(
         &mut self,
-        scene: Scene<'r>,
+        batch: &'a Batch,
         logic: &dyn Logic,
-        share: &Share,
-        tasks: &'t mut Vec<TaskRef<'r>>,
-    ) -> Vec<Item<'t>> {
-        let mut requests = Vec::with_capacity(32);
-        for &id in &share.jobs {
-            // Something else may have woken it since.
-            let Some(Errand::Request(request)) = scene.waiting.job(id).map(|job| &job.errand) else {
+        share: &'a Share,
+    ) -> SmallVec<[Item<'a>; 1]> {
+        let Scene { objects, waiting, .. } = batch.scene;
+        let mut items = SmallVec::with_capacity(if share.in_hand.is_some() { 1 } else { 32 });
+        let mut add = |source, work: Work<'a>| {
+            let is_contended =
+                || work.task_name().is_some_and(|name| batch.contended.iter().any(|it| it == name));
+            items.push(Item { source, waits_for_turn: !batch.is_parallel || is_contended(), work, run: None })
+        };
+        if let Some(work) = &share.in_hand {
+            add(Source::InHand, work.clone());
+            return items;
+        }
+        // A cell that could mint no keys runs nothing.
+        let has_slots = objects.draft().books().slots() > 0;
+        for (&id, job) in share.jobs.iter().filter_map(|id| Some((id, waiting.job(*id)?))) {
+            if !has_slots {
+                self.results.leave(Source::Job(id));
                 continue;
-            };
-            let &Request {
-                connection,
-                ticket,
-                born_us,
-                work: Work::Tasks { ref session, epoch, ack, tasks: ref its },
-            } = request
-            else {
-                continue;
-            };
-            let header = Header {
-                connection: connection.number,
-                ticket,
-                born_us,
-                session: session.as_str(),
-                epoch,
-                ack,
-            };
-            let first = tasks.len();
-            tasks.extend(its.iter().map(TaskRef::from).take(TASKS_AT_A_TIME));
-            requests.push((Source::Job(id), session.clone(), header, first..tasks.len()));
+            }
+            self.keys
+                .extend(job.needs.iter().map(|need| need.key.clone()).chain(job.errand.anchor().cloned()));
+            add(Source::Job(id), Work::Job(job));
         }
         for (arrival, request) in
-            share.parts.iter().flat_map(|(nth, bytes)| scene.arrivals.read(*nth, bytes.clone()))
+            share.parts.iter().flat_map(|(nth, bytes)| batch.arrivals.read(*nth, bytes.clone()))
         {
-            let RequestRef::Tasks(header, its_tasks) = request else {
-                self.results.leave(Source::Arrival(arrival), None);
+            let RequestRef::Tasks(header, tasks) = request else {
+                self.results.leave(Source::Arrival(arrival));
                 continue;
             };
-            let first = tasks.len();
-            tasks.extend(its_tasks.take(TASKS_AT_A_TIME + 1));
-            requests.push((Source::Arrival(arrival), header.session.into(), header, first..tasks.len()));
+            let (session, first) = (Key::from(header.session), self.keys.len());
+            // An earlier request of the session is waiting, or this very one.
+            let mut is_for_routing = waiting.is_pinned(&session) || !has_slots;
+            for (nth, TaskRef { name, args, .. }) in tasks.clone().take(TASKS_AHEAD).enumerate() {
+                logic.peek_references(name, args, &mut self.keys);
+                let destination =
+                    (nth == 0).then(|| batch.itineraries.destination(name, &self.keys[first..])).flatten();
+                is_for_routing |= destination.is_some_and(|key| objects.find(key, Access::Read).is_none());
+            }
+            if is_for_routing {
+                self.results.leave(Source::Arrival(arrival));
+                continue;
+            }
+            self.keys.push(session.clone());
+            let (since, gateway) = batch.arrivals.origin(arrival);
+            add(Source::Arrival(arrival), Work::Arrival { since, gateway, session, header, tasks });
         }
-        self.prefetch(
-            scene,
-            logic,
-            requests.iter().map(|(_, session, _, its)| (session, &tasks[its.clone()])),
-        );
-        let mut items = Vec::with_capacity(requests.len());
-        for (source, key, header, its) in requests {
-            match Ordinary::new(scene, source, key, header, &tasks[its]) {
-                Some(request) => {
-                    let waits_for_turn = scene.contended.iter().any(|name| name == request.tasks[0].name);
-                    items.push(Item { request, waits_for_turn, run: Err(None) })
+        objects.prefetch(&self.keys);
+        self.keys.clear();
+        for Item { work, .. } in &items {
+            let stored = |session| move || objects.find(session, Access::Write)?.1.as_ref();
+            match work {
+                Work::Arrival { session, tasks, .. } => {
+                    let names = tasks.clone().take(TASKS_AHEAD).map(|task| task.name);
+                    batch.own_kinds.add_keys(names, stored(session), &mut self.keys)
                 }
-                None => self.results.leave(source, None),
+                Work::Job(job)
+                    if let Errand::Request(Request {
+                        work: request::Work::Tasks { session, tasks, .. },
+                        ..
+                    }) = &job.errand =>
+                {
+                    let names = tasks.iter().take(TASKS_AHEAD).map(|task| &*task.name);
+                    batch.own_kinds.add_keys(names, stored(session), &mut self.keys)
+                }
+                Work::Job(_) | Work::Read(_) => {}
             }
         }
+        objects.prefetch(&self.keys);
+        self.keys.clear();
         items
     }
 
-    fn prefetch<'r>(
-        &mut self,
-        scene: Scene,
-        logic: &dyn Logic,
-        requests: impl Iterator<Item = (&'r Key, &'r [TaskRef<'r>])> + Clone,
-    ) {
-        let Scene { objects, own_kinds, .. } = scene;
-        for (session, tasks) in requests.clone() {
-            self.keys.push(session.clone());
-            tasks.iter().for_each(|task| _ = logic.peek_references(task.name, task.args, &mut self.keys));
-        }
-        objects.prefetch(&self.keys);
-        self.keys.clear();
-        for (session, tasks) in requests {
-            let session = || objects.find(session, Access::Write)?.1.as_ref();
-            own_kinds.add_keys(tasks.iter().map(|task| task.name), session, &mut self.keys);
-        }
-        objects.prefetch(&self.keys);
-        self.keys.clear();
-    }
-
     fn clear(&mut self) {
-        let old = || self.uses.iter().filter_map(|it| it.value.as_ref()).chain(self.results.old_sessions());
-        old().for_each(|value| value.prefetch());
-        old().for_each(|value| value.prefetch_contents());
         self.uses.clear();
+        self.deeds.clear();
         self.results.clear();
     }
 }
 
+impl Batch<'_> {
+    /// For one step of a lane. To leave work that has been prepared costs more than to go on for a while.
+    fn stopwatch(&self, share: &Share) -> Stopwatch {
+        if share.in_hand.is_some() { self.stopwatch.clone() } else { self.stopwatch.started_long() }
+    }
+}
+
+impl Item<'_> {
+    #[inline]
+    fn run(&self, desk: &mut Desk, order: Option<&Order>, stopwatch: &Stopwatch) -> Run {
+        let (uses, deeds, replies) = (desk.uses.all.len(), desk.deeds.all.len(), desk.deeds.responses.size());
+        let began = (desk.scene.clock)();
+        let outcome = self.work.run(desk, order, stopwatch);
+        let is_in_vain =
+            outcome.done == 0 && outcome.rest.as_ref().is_some_and(|rest| rest.halt.lacks_objects());
+        Run {
+            in_vain: if is_in_vain { (desk.scene.clock)() - began } else { Duration::ZERO },
+            has_conflicted: order
+                .is_some_and(|order| desk.uses.all[uses..].iter().any(|it| order.is_written(it))),
+            uses: uses..desk.uses.all.len(),
+            deeds: deeds..desk.deeds.all.len(),
+            reply_bytes: desk.deeds.responses.size() - replies,
+            outcome,
+        }
+    }
+}
+
 /// A turn takes less time than a thread does to wake.
-fn take_turn<'m, 'a>(order: &'m Mutex<Order<'a>>, patience: Stopwatch) -> MutexGuard<'m, Order<'a>> {
+fn take_turn<'m, 'a>(order: &'m Mutex<Order<'a>>, stopwatch: &Stopwatch) -> MutexGuard<'m, Order<'a>> {
+    if let Some(order) = order.try_lock() {
+        return order;
+    }
+    let patience = stopwatch.started();
     while !patience.is_up() {
         match (!order.is_locked()).then(|| order.try_lock()).flatten() {
             Some(order) => return order,

@@ -1,115 +1,80 @@
-//! A busy leader runs a batch of requests on several threads at once.
+//! Every handler runs in a batch. A busy leader's batches have several lanes, on several threads.
 //!
 //! ```text
 //!               a lane, on any thread
 //!              ┌─────────────────────────────────────────────────────────────────────────┐
-//!   arrivals ──┤ run on the snapshot ──> take a turn, one lane at a time: ──> compare and ├──> the leader exchanges values,
+//!       work ──┤ run on the snapshot ──> take a turn, one lane at a time: ──> compare and ├──> the leader exchanges values,
 //!              │                         run again what has been overtaken    encode      │    and appends ops and replies
 //!              └─────────────────────────────────────────────────────────────────────────┘
 //! ```
 //!
-//! **A request takes effect in its lane's turn.** If nothing that it used has been written since the snapshot, it has done
+//! **A run takes effect in its lane's turn.** If nothing that it used has been written since the snapshot, it has done
 //! just what it would have done then. If nothing that it wrote has been used, it counts as the first. Otherwise
-//! its handlers run again, on what the earlier ones have written. So only
+//! it runs again, on what the earlier ones have written. So only
 //! the handlers of tasks that share an object are serial. Nothing else happens in the cell from the snapshot to the last
-//! request, so every right to an object stands too, and the whole batch goes into one entry.
+//! run, so every right to an object stands too, and the whole batch goes into one entry.
 //!
-//! Whatever is out of the ordinary becomes a job, so that only jobs need know how to wait, travel or fail.
+//! A lane that is alone has only its turn, on the leader's own thread.
 
-mod jobs;
+mod install;
 mod lane;
-mod order;
 mod results;
 mod sizing;
 #[cfg(test)]
 mod tests;
-mod trial;
 
-use std::ops::Range;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::Rng;
-use smallvec::SmallVec;
-use smol_str::SmolStr;
-use unzoned_api::host::Access;
+use unzoned_api::host::Logic;
 
-use self::lane::Lane;
-use self::order::Order;
-use self::results::{FirstWrite, Kinds, Left, Results, Sample};
+use self::lane::{Batch, Lane, Share};
+use self::results::Source;
 use self::sizing::{Sizing, Spent, Tally};
+use crate::Event;
 use crate::leader::Context;
 use crate::leader::commit::PERIOD;
-use crate::leader::gate::arrivals::{Arrival, Arrivals, OwnKinds};
-use crate::leader::gate::crowds::Measured;
-use crate::leader::objects::{Placed, Snapshot};
-use crate::leader::placement::Sampling;
-use crate::leader::route::waiting::{JobId, Waiting};
-use crate::leader::scheduler::Dispatch;
-use crate::leader::scheduler::Scheduler;
-use crate::leader::stopwatch::Stopwatch;
-use crate::observe::diary::{Heading, Story};
-use crate::{CellId, Event, Now, Time};
+use crate::leader::route::job::Turn;
+use crate::leader::route::waiting::JobId;
+use crate::leader::run::Work;
+use crate::leader::run::order::Order;
+use crate::leader::run::outcome::Outcome;
+use crate::leader::run::scene::Scene;
+use crate::leader::scheduler::{Dispatch, Scheduler};
+use crate::wire::errand::Errand;
 
 /// A batch keeps commits waiting, and goes into one entry.
 const BEGINS_LANES_FOR: Duration = Duration::from_millis(3);
 const BEGINS_LANES_BELOW_BYTES: usize = 4 << 20;
+const MAX_BYTES: usize = 8 << 20;
+/// One lane wakes nobody, so it loses nothing by stopping sooner.
+const MAX_BYTES_OF_ONE_LANE: usize = 1 << 20;
 /// About what share of a large batch's time each thread spends in lanes.
 const EFFICIENCY: f32 = 0.6;
 
 #[derive(Default)]
-pub(crate) struct Parallel {
-    lanes: Vec<Lane>,
-    /// The last number that an [`Order`] has given out.
-    last_number: u64,
-    pub sizing: Sizing,
-    /// The jobs that are ready, and wait for the next batch.
+pub(crate) struct Batches {
+    /// The parked jobs that are ready, and wait for the next batch.
     pub boarding: Vec<JobId>,
+    lanes: Vec<Lane>,
+    sizing: Sizing,
+    /// How many objects had been found warm when the last batch was planned.
+    found_warm: u64,
 }
 
-/// All that a lane may look at.
-#[derive(Clone, Copy)]
-struct Scene<'a> {
-    objects: Snapshot<'a>,
-    arrivals: &'a Arrivals,
-    waiting: &'a Waiting,
-    own_kinds: &'a OwnKinds,
-    /// The names of the tasks that nearly always conflict.
-    contended: &'a [SmolStr],
-    stopwatch: &'a Stopwatch,
-    clock: fn() -> Time,
-    sampling: Sampling,
-    secret: u128,
-    now: Now,
-    here: CellId,
-    is_packed: bool,
+/// What a batch has left to do.
+struct Remains {
+    /// How many lanes have run. The work of the others stays where it is.
+    begun: usize,
+    left: Vec<(Source, Option<Outcome>)>,
+    /// The sessions that have moved on, if any job is behind one.
+    sessions: Vec<unzoned_api::Key>,
 }
 
-/// A lane's requests.
-#[derive(Default)]
-struct Share {
-    jobs: Vec<JobId>,
-    /// Stretches of the buffers that have arrived, each with its buffer's number.
-    parts: SmallVec<[(usize, Range<usize>); 4]>,
-    seed: u64,
-}
-
-/// Where a request in a lane is from.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Source {
-    Job(JobId),
-    Arrival(Arrival),
-}
-
-impl Source {
-    fn job(self) -> Option<JobId> {
-        if let Source::Job(id) = self { Some(id) } else { None }
-    }
-}
-
-impl Parallel {
-    /// How many threads requests could use now.
+impl Batches {
+    /// How many threads could be used now.
     pub fn threads(&self, cx: &Context) -> usize {
         let most = cx.workers.as_ref().map_or(1, |workers| workers.threads());
         match cx.config.thread_work.is_zero() {
@@ -118,218 +83,198 @@ impl Parallel {
         }
     }
 
-    /// Whether a period's requests together would be enough for a few threads.
+    /// Whether a period's tasks together would be enough for a few threads.
     pub fn is_worth_waiting_for(&self, cx: &Context, tasks_per_s: f32) -> bool {
-        self.threads(cx) > 1
-            && self.sizing.work_of(tasks_per_s * PERIOD.as_secs_f32())
-                >= 3.0 * cx.config.thread_work.as_secs_f32()
+        self.sizing.work_of(tasks_per_s * PERIOD.as_secs_f32()) >= 3.0 * cx.config.thread_work.as_secs_f32()
+            && self.threads(cx) > 1
     }
 }
 
 impl Dispatch<'_> {
-    /// Runs a batch of the requests that have arrived, if there are enough. Returns whether it has.
-    pub fn run_in_parallel(&mut self) -> bool {
-        // They are parked, so they may have been woken again, or given up.
-        self.jobs.parallel.boarding.retain(|&id| self.jobs.waiting.job(id).is_some());
-        let Some((threads, mut shares)) = self.plan_batch() else {
-            self.call_off_boarding();
-            return false;
-        };
-        let began = (self.cx.work_clock)();
-        let mut all_lanes = std::mem::take(&mut self.jobs.parallel.lanes);
-        all_lanes.resize_with(all_lanes.len().max(shares.len()), Lane::default);
-        let (begun, spent) = self.run_lanes(threads, &shares, &mut all_lanes);
-        let ended = (self.cx.work_clock)();
-        // Small batches use the threads badly, which is no sign that the cell is full.
-        let at_full_load = spent.all.div_f32(EFFICIENCY * self.jobs.parallel.threads(self.cx) as f32);
-        let in_lanes = (ended - began).min(at_full_load.max(spent.serial));
-        self.jobs.parallel.boarding = shares.drain(begun..).flat_map(|share| share.jobs).collect();
-        let lanes = &mut all_lanes[..begun];
-        lanes.iter_mut().for_each(|lane| self.take_first_writes(lane));
-        lanes.iter().for_each(|lane| self.take_last_writes(lane));
-        lanes.iter().for_each(|lane| self.take_notes(&lane.results));
-        self.note_kinds(lanes);
-        lanes.iter_mut().for_each(|lane| self.take_what_is_left(&mut lane.results.left));
-
-        let parts = || shares.iter().flat_map(|share| &share.parts);
-        parts()
-            .next_back()
-            .into_iter()
-            .for_each(|(buffer, last)| self.jobs.arrivals.skip_to(*buffer, last.end));
-        let tally: Tally = lanes.iter().map(|lane| lane.results.tally).sum();
-        let (parallel, bytes) = (&mut self.jobs.parallel, parts().map(|(_, bytes)| bytes.len()).sum());
-        parallel.sizing.note_batch(tally, bytes, spent, self.cx.counters.get(Event::TasksCommitted));
-        parallel.lanes = all_lanes;
-        self.cx.counters.add(Event::TasksCommitted, tally.committed as u64);
-        self.cx.counters.add(Event::TasksRejected, tally.rejected as u64);
-        self.cx.counters.add(Event::TasksInParallel, (tally.committed + tally.rejected) as u64);
-        self.cx.counters.add(Event::TasksConflicted, tally.conflicted as u64);
-        self.placement.balance.meter.work.add((in_lanes + ((self.cx.work_clock)() - ended)).as_secs_f32());
-        true
+    /// Runs one piece of work now.
+    pub fn run_alone(&mut self, work: Work) -> Outcome {
+        let share = Share { in_hand: Some(work), seed: self.jobs.runner.rng.random(), ..Share::default() };
+        let Remains { mut left, sessions, .. } = self.run_shares(1, &[share]);
+        sessions.iter().for_each(|session| self.jobs.waiting.wake_behind(self.cx.now.time, session));
+        let outcome = left.pop().and_then(|(_, outcome)| outcome);
+        self.jobs.batches.lanes[0].results.left = left;
+        outcome.expect("a batch's first piece of work always runs")
     }
 
-    fn plan_batch(&mut self) -> Option<(usize, Vec<Share>)> {
-        let (Scheduler { parallel, arrivals, runner, .. }, least) =
-            (&mut *self.jobs, self.cx.config.thread_work.as_secs_f32());
-        let work = parallel.sizing.work_in(arrivals.bytes());
-        // Other threads cost more than they save a leader that has time, and no backlog.
-        if work < PERIOD.as_secs_f32()
-            && !parallel.is_worth_waiting_for(self.cx, self.placement.tasks_per_s())
-        {
-            return None;
+    /// Runs the jobs that are boarding, and then the requests that have arrived, as far as one batch goes.
+    /// Returns how many tasks have finished.
+    pub fn run_batch(&mut self, takes_arrivals: bool) -> usize {
+        let before = self.cx.counters.get(Event::TasksCommitted);
+        let (threads, mut shares) = self.plan_batch(takes_arrivals);
+        if shares.is_empty() {
+            return 0;
         }
-        let useful = if least > 0.0 { (work / least) as usize } else { usize::MAX };
-        let threads = Some(useful.min(parallel.threads(self.cx))).filter(|&threads| threads > 1)?;
-        let shares = arrivals.shares(parallel.sizing.lane_bytes()).take(threads * sizing::LANES_PER_THREAD);
-        let jobs = parallel.boarding.chunks(parallel.sizing.lane_jobs());
-        let jobs = jobs.map(|jobs| Share { jobs: jobs.to_vec(), ..Share::default() });
-        let shares = jobs.chain(shares.map(|parts| Share { parts, ..Share::default() }));
-        let shares = Vec::from_iter(shares.map(|share| Share { seed: runner.rng.random(), ..share }));
-        (!shares.is_empty()).then(|| (threads.min(shares.len()), shares))
+        self.take_the_warm(&shares);
+        let Remains { begun, mut left, sessions } = self.run_shares(threads, &shares);
+        self.jobs.batches.boarding.splice(..0, shares.drain(begun..).flat_map(|share| share.jobs));
+        left.sort_unstable_by_key(|(source, _)| *source);
+        for (source, outcome) in left.drain(..) {
+            match source {
+                Source::Job(id) => self.conclude_parked(id, outcome),
+                Source::Arrival(arrival) => self.conclude_arrival(arrival, outcome),
+                Source::InHand => unreachable!("no share has any"),
+            }
+        }
+        self.jobs.batches.lanes[0].results.left = left;
+        // Only now, since a job may have had its turn before its predecessor.
+        sessions.iter().for_each(|session| self.jobs.waiting.wake_behind(self.cx.now.time, session));
+        if let Some((buffer, last)) = shares.iter().flat_map(|share| &share.parts).next_back() {
+            self.jobs.arrivals.skip_to(*buffer, last.end);
+        }
+        (self.cx.counters.get(Event::TasksCommitted) - before) as usize
     }
 
-    /// Returns how many have run. The requests of the others stay where they are.
+    fn plan_batch(&mut self, takes_arrivals: bool) -> (usize, Vec<Share<'static>>) {
+        let (Scheduler { batches, arrivals, runner, waiting, .. }, least) =
+            (&mut *self.jobs, self.cx.config.thread_work.as_secs_f32());
+        // They are parked, so they may have been woken again, or given up.
+        batches.boarding.retain(|&id| waiting.job(id).is_some());
+        let Batches { sizing, boarding, .. } = &*batches;
+        let work = sizing.work_in(if takes_arrivals { arrivals.bytes() } else { 0 })
+            + sizing.work_of(boarding.len() as f32);
+        // Other threads cost more than they save a leader that has time, and no backlog.
+        let is_busy = work >= PERIOD.as_secs_f32()
+            || batches.is_worth_waiting_for(self.cx, self.placement.tasks_per_s());
+        let useful = if least > 0.0 { (work / least) as usize } else { usize::MAX };
+        let threads = if is_busy { useful.min(batches.threads(self.cx)).max(1) } else { 1 };
+        let lanes = if threads > 1 { threads * sizing::LANES_PER_THREAD } else { 1 };
+        let jobs =
+            boarding.chunks(sizing.lane_jobs()).map(|jobs| Share { jobs: jobs.to_vec(), ..Share::default() });
+        let parts = arrivals.shares(sizing.lane_bytes()).take(if takes_arrivals { lanes } else { 0 });
+        let shares = jobs.chain(parts.map(|parts| Share { parts, ..Share::default() }));
+        let shares = shares.take(if threads > 1 { usize::MAX } else { 1 });
+        let shares = Vec::from_iter(shares.map(|share| Share { seed: runner.rng.random(), ..share }));
+        batches.boarding.drain(..shares.iter().map(|share| share.jobs.len()).sum::<usize>());
+        (threads, shares)
+    }
+
+    /// A new leader's objects are in the standby, where no lane can have them. While it keeps finding some, it looks first.
+    fn take_the_warm(&mut self, shares: &[Share]) {
+        let found = self.cx.counters.get(Event::ObjectsFoundWarm);
+        if std::mem::replace(&mut self.jobs.batches.found_warm, found) != found {
+            let Scheduler { arrivals, runner, .. } = &*self.jobs;
+            for share in shares {
+                arrivals.take_the_warm(
+                    &share.parts,
+                    self.cx,
+                    self.objects,
+                    &*runner.logic,
+                    &runner.own_kinds,
+                );
+            }
+        }
+    }
+
+    fn run_shares(&mut self, threads: usize, shares: &[Share]) -> Remains {
+        let began = (self.cx.work_clock)();
+        let mut all_lanes = std::mem::take(&mut self.jobs.batches.lanes);
+        all_lanes.resize_with(all_lanes.len().max(shares.len()), Lane::default);
+        let (begun, spent) = self.run_lanes(threads, shares, &mut all_lanes);
+        let (ended, lanes) = ((self.cx.work_clock)(), &mut all_lanes[..begun]);
+        lanes.sort_by_key(|lane| lane.results.first_number);
+        let sessions = self.install(lanes);
+        let mut left = std::mem::take(&mut lanes[0].results.left);
+        lanes[1..].iter_mut().for_each(|lane| left.append(&mut lane.results.left));
+        let tally: Tally = lanes.iter().map(|lane| lane.results.tally).sum();
+        let in_vain: Duration = lanes.iter().map(|lane| lane.results.in_vain).sum();
+        self.jobs.batches.lanes = all_lanes;
+
+        let Dispatch { cx, placement, jobs: Scheduler { batches, .. }, .. } = self;
+        let bytes = shares[..begun].iter().flat_map(|share| &share.parts).map(|(_, bytes)| bytes.len()).sum();
+        let installing = (cx.work_clock)() - ended;
+        let work = if threads > 1 {
+            batches.sizing.note_batch(tally, bytes, spent, cx.counters.get(Event::TasksCommitted));
+            cx.counters.add(Event::TasksInParallel, (tally.committed + tally.rejected) as u64);
+            cx.counters.add(Event::TasksConflicted, tally.conflicted as u64);
+            // Small batches use the threads badly, which is no sign that the cell is full.
+            let at_full_load = spent.all.div_f32(EFFICIENCY * batches.threads(cx) as f32);
+            (ended - began).min(at_full_load.max(spent.serial)) + installing
+        } else {
+            // An attempt that lacked an object would not have been made if one cell had them all.
+            let took = (ended - began + installing).saturating_sub(in_vain);
+            batches.sizing.note_lane(tally, bytes, took);
+            // With more of them, a cell would run its tasks in parallel.
+            let is_request =
+                |work: &Work| matches!(work, Work::Job(job) if matches!(job.errand, Errand::Request(_)));
+            took / if shares[0].in_hand.as_ref().is_none_or(is_request) {
+                batches.threads(cx).div_ceil(2) as u32
+            } else {
+                1
+            }
+        };
+        placement.balance.meter.work.add(work.as_secs_f32());
+        cx.counters.add(Event::TasksCommitted, tally.committed as u64);
+        cx.counters.add(Event::TasksRejected, tally.rejected as u64);
+        Remains { begun, left, sessions }
+    }
+
+    /// Returns how many have run.
     fn run_lanes(&mut self, threads: usize, shares: &[Share], lanes: &mut [Lane]) -> (usize, Spent) {
         let Dispatch { cx, objects, placement, jobs, .. } = self;
-        // The lanes find changes from the values in the cache, so the log must have those.
-        objects.draft.log_held();
+        let (is_parallel, runner) = (threads > 1, &jobs.runner);
+        if is_parallel {
+            // The lanes find changes from the values in the cache, so the log must have those.
+            objects.draft.log_held();
+        }
         let scene = Scene {
             objects: objects.snapshot(),
-            arrivals: &jobs.arrivals,
             waiting: &jobs.waiting,
-            own_kinds: &jobs.runner.own_kinds,
-            contended: &jobs.parallel.sizing.contended(),
-            stopwatch: &cx.stopwatch,
-            clock: cx.work_clock,
-            sampling: placement.sampling,
-            secret: cx.config.secret,
+            mint: &runner.mint,
+            config: &cx.config,
+            patience: runner.patience,
+            first_turn: Turn::new(cx.now.time, None),
             now: cx.now,
-            here: objects.here(),
+            clock: cx.work_clock,
+            landed_ms: cx.clock_jumps.landed_ms(),
+            sampling: placement.sampling,
+            false_starts: runner.false_starts,
             is_packed: placement.balance.is_packed(),
         };
-        let (bytes, ends_at) = (&AtomicUsize::new(0), (scene.clock)() + BEGINS_LANES_FOR);
-        let order = Mutex::new(Order::after(jobs.parallel.last_number, scene.objects, bytes));
+        let batch = &Batch {
+            scene,
+            arrivals: &jobs.arrivals,
+            own_kinds: &runner.own_kinds,
+            itineraries: &jobs.itineraries,
+            stopwatch: &cx.stopwatch,
+            contended: if is_parallel { jobs.batches.sizing.contended() } else { Vec::new() },
+            is_parallel,
+        };
+        let (bytes, clock) = (&AtomicUsize::new(0), cx.work_clock);
+        let max_bytes = if is_parallel { MAX_BYTES } else { MAX_BYTES_OF_ONE_LANE };
+        let order = Mutex::new(Order::after(objects.last_mark, batch.scene.objects, bytes, max_bytes));
+        let (all_ns, ends_at) = (AtomicU64::new(0), clock() + BEGINS_LANES_FOR);
         // The standard lock does not yield its thread's core.
-        let (work, all_ns) = (std::sync::Mutex::new(shares.iter().zip(&mut *lanes)), AtomicU64::new(0));
+        let work = std::sync::Mutex::new(shares.iter().zip(&mut *lanes));
         let work = || work.lock().expect("nothing can panic under it");
         let next = || {
-            let has_room = bytes.load(Relaxed) < BEGINS_LANES_BELOW_BYTES && (scene.clock)() < ends_at;
+            let has_room = || bytes.load(Relaxed) < BEGINS_LANES_BELOW_BYTES && clock() < ends_at;
             let mut work = work();
-            if has_room || work.len() == shares.len() { work.next() } else { None }
+            if work.len() == shares.len() || work.len() > 0 && has_room() { work.next() } else { None }
         };
-        let is_alone = placement.balance.packing.works_alone(scene.here);
-        cx.workers.as_ref().expect("the batch was planned for them").run(threads, is_alone, &|logic| {
-            let (began, mut waited) = ((scene.clock)(), Duration::ZERO);
+        let run = |logic: &dyn Logic| {
+            let (began, mut waited) = (clock(), Duration::ZERO);
             for (share, lane) in std::iter::from_fn(next) {
-                waited += lane.run(scene, logic, &order, share);
+                waited += lane.run(batch, logic, &order, share);
             }
-            all_ns.fetch_add(((scene.clock)() - began).saturating_sub(waited).as_nanos() as u64, Relaxed);
-        });
+            all_ns.fetch_add((clock() - began).saturating_sub(waited).as_nanos() as u64, Relaxed);
+        };
+        match cx.workers.as_ref().filter(|_| is_parallel) {
+            Some(workers) => workers.run(
+                threads.min(shares.len()),
+                placement.balance.packing.works_alone(objects.here()),
+                &run,
+            ),
+            None => run(&*runner.logic),
+        }
+        let begun = shares.len() - work().len();
         let order = order.into_inner();
-        jobs.parallel.last_number = order.last();
         let spent = Spent { all: Duration::from_nanos(all_ns.into_inner()), serial: order.serial };
-        (shares.len() - work().len(), spent)
-    }
-
-    fn take_first_writes(&mut self, Lane { uses, results, .. }: &mut Lane) {
-        let now = self.cx.now.time;
-        results.first_writes.iter().for_each(|it| self.objects.snapshot().prefetch_for_exchange(it.place));
-        self.objects.draft.append(&results.ops);
-        results.loan_changes.drain(..).for_each(|op| self.objects.draft.record(op));
-        for (gateway, stretch) in &results.gateways {
-            self.objects.draft.answer_all(now, *gateway, &results.responses, stretch.clone());
-        }
-        for FirstWrite { at, place, logged, session } in &mut results.first_writes {
-            let value = if session.is_some() { session } else { &mut uses[*at].value };
-            self.objects.exchange(now, *place, value, *logged);
-        }
-    }
-
-    /// Logs the later writes to each object as one.
-    fn take_last_writes(&mut self, Lane { uses, results, .. }: &Lane) {
-        for &at in &results.later_writes {
-            let Placed { key, marks, .. } = self.objects.snapshot().at(uses[at].place);
-            if marks.written.load(Relaxed) == results.first_number + at as u64 {
-                self.objects.write(self.cx.now.time, key.clone(), uses[at].value.clone());
-            }
-        }
-    }
-
-    fn take_what_is_left(&mut self, left: &mut Vec<Left>) {
-        left.sort_unstable_by_key(|it| it.source);
-        for Left { source, done, lack } in left.drain(..) {
-            match (source, lack) {
-                (Source::Job(id), _) => self.end_job(id, done),
-                (Source::Arrival(arrival), None) => self.jobs.arrivals.leave(arrival, done),
-                (Source::Arrival(arrival), Some(lack)) => {
-                    let (since, request) = self.jobs.arrivals.get(arrival, done);
-                    self.begin_job(since, request, *lack);
-                }
-            }
-        }
-    }
-
-    fn take_notes(&mut self, results: &Results) {
-        if self.jobs.waiting.behind() > 0 {
-            for FirstWrite { place, .. } in results.first_writes.iter().filter(|it| it.session.is_some()) {
-                self.jobs.waiting.wake_behind(self.cx.now.time, self.objects.snapshot().at(*place).key);
-            }
-        }
-        let sampled = results.samples.iter().flat_map(|sample| &sample.touched).map(|need| need.key.clone());
-        self.objects.prefetch_heat(&SmallVec::<[_; 32]>::from_iter(sampled));
-        results.samples.iter().for_each(|sample| self.note_sample(sample));
-    }
-
-    fn note_kinds(&mut self, lanes: &[Lane]) {
-        let mut sums = Kinds::default();
-        for (name, kind) in lanes.iter().flat_map(|lane| &lane.results.kinds.0) {
-            let sum = sums.of(name);
-            sum.unsampled += kind.unsampled;
-            sum.requests += kind.requests;
-            sum.conflicted += kind.conflicted;
-        }
-        for (name, sum) in &sums.0 {
-            self.cx.diary.count_committed(name, sum.unsampled.into());
-            // The first to use a hot object never conflicts, and a batch of slow tasks may have only two.
-            self.jobs.parallel.sizing.note_conflicts(name, sum.conflicted, sum.requests.saturating_sub(1));
-        }
-    }
-
-    fn note_sample(&mut self, sample: &Sample) {
-        let Dispatch { cx, objects, peers, placement, jobs, .. } = self;
-        let &Sample {
-            job,
-            ref name,
-            is_made_up,
-            count,
-            ref caller,
-            born_us,
-            ref touched,
-            took,
-            ref rejection,
-        } = sample;
-        let heading = Heading { name, is_made_up, caller, anchor: &touched[0].key, born_us };
-        let turn = job.and_then(|id| jobs.waiting.job(id)).map(|job| &job.turn);
-        cx.diary.note_task(
-            cx.now,
-            heading,
-            turn.map_or(&Story::default(), |it| &it.story),
-            touched,
-            rejection.as_ref(),
-        );
-        if turn.is_some_and(|turn| turn.waited) {
-            placement.prefetch.learn(name, touched, rejection.is_none());
-        }
-        if count > 0 {
-            objects.note_use(cx.now.time, &touched[0].key, Access::Write, count);
-            jobs.runner.own_kinds.learn(name, touched);
-            jobs.runner.hot_spots.note(Measured {
-                name,
-                touched,
-                took: took + cx.config.task_overhead,
-                count,
-            });
-            placement.handle_task(cx, objects.usage(), peers, caller, touched, count);
-        }
+        objects.last_mark = order.last();
+        (begun, spent)
     }
 }

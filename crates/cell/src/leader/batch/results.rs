@@ -1,43 +1,63 @@
-//! What a lane hands the leader: all that its requests add to the entry, encoded, and the values for the cache.
+//! What a lane hands the leader of the runs that have taken effect. Where lanes are several, each encodes what it can.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use smallvec::SmallVec;
 use smol_str::SmolStr;
-use unzoned_api::host::{Logic, Rejection, Value};
+use unzoned_api::host::Value;
 
 use super::sizing::Tally;
-use super::trial::{Finished, Lack, Ordinary, Run, Use};
-use super::{Scene, Source};
 use crate::leader::commit::{Logged, Write};
+use crate::leader::gate::arrivals::Arrival;
 use crate::leader::objects::{Place, Placed, Snapshot};
 use crate::leader::route::waiting::JobId;
-use crate::request::{Committed, Header, Outcome, Response, Responses};
+use crate::leader::run::deeds::{Deed, Deeds};
+use crate::leader::run::outcome::Outcome;
+use crate::leader::run::uses::{Uses, Written};
 use crate::state::books::Op;
-use crate::wire::errand::{Errand, Need};
-use crate::wire::path::Step;
-use crate::{GatewayId, Path};
+
+/// Responses to one gateway are passed on in stretches of about this size at most, since a stretch goes in one packet.
+const STRETCH_BYTES: usize = 256 << 10;
+
+/// Where a piece of work is from.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Source {
+    InHand,
+    Job(JobId),
+    Arrival(Arrival),
+}
+
+/// One run, with its stretches of the lane's buffers.
+pub(super) struct Run {
+    pub uses: Range<usize>,
+    pub deeds: Range<usize>,
+    pub reply_bytes: usize,
+    /// It has used what an earlier run of the batch wrote.
+    pub has_conflicted: bool,
+    /// How long it took, if all that it found out is what it lacks.
+    pub in_vain: Duration,
+    pub outcome: Outcome,
+}
 
 #[derive(Default)]
 pub(super) struct Results {
-    /// That of the lane's first use, in the batch's [order](super::order).
+    /// That of the lane's first use, in the batch's [order](crate::leader::run::order).
     pub first_number: u64,
-    /// Those of the objects that no earlier request of the batch has written.
+    /// Those of the first writes, but for loans.
     pub ops: Vec<u8>,
-    pub first_writes: Vec<FirstWrite>,
-    /// The other writes, as places among the lane's uses.
-    pub later_writes: Vec<usize>,
-    pub responses: Responses,
-    /// Each with its stretch of the responses.
-    pub gateways: Vec<(GatewayId, Range<usize>)>,
     /// The first writes to loans, which the books must see.
     pub loan_changes: Vec<Op>,
-    /// The jobs, and the requests that are to become jobs.
-    pub left: Vec<Left>,
-    pub samples: Vec<Sample>,
+    /// Of objects that no earlier run of the batch has written.
+    pub first_writes: Vec<FirstWrite>,
+    /// Those that the leader is to encode, as places among the lane's uses.
+    pub other_writes: Vec<usize>,
+    pub deeds: Vec<Deed>,
+    /// The jobs, and the requests that are to become jobs. With no outcome, it has not run.
+    pub left: Vec<(Source, Option<Outcome>)>,
     pub kinds: Kinds,
     pub tally: Tally,
+    pub in_vain: Duration,
     scratch: Vec<u8>,
 }
 
@@ -60,16 +80,15 @@ impl Kinds {
 pub(super) struct Kind {
     /// The tasks that have committed, and are not among the samples.
     pub unsampled: u32,
-    /// The requests that began with such a task, and committed it.
+    /// The requests that began with such a task, and committed something.
     pub requests: u32,
     pub conflicted: u32,
 }
 
-pub(super) struct Left {
-    pub source: Source,
-    /// How many of its tasks have finished.
-    pub done: usize,
-    pub lack: Option<Box<Lack>>,
+impl Kind {
+    pub fn note(&mut self, has_conflicted: bool) {
+        (self.requests, self.conflicted) = (self.requests + 1, self.conflicted + u32::from(has_conflicted));
+    }
 }
 
 pub(super) struct FirstWrite {
@@ -81,152 +100,81 @@ pub(super) struct FirstWrite {
     pub session: Option<Value>,
 }
 
-/// A task that placement or the diary is to look at.
-pub(super) struct Sample {
-    /// Its job, if it has waited as one.
-    pub job: Option<JobId>,
-    pub name: SmolStr,
-    pub is_made_up: bool,
-    pub count: u8,
-    pub caller: SmolStr,
-    pub born_us: u64,
-    pub touched: Vec<Need>,
-    pub took: Duration,
-    pub rejection: Option<Rejection>,
-}
-
 impl Results {
-    /// Adds a request that has taken effect.
+    /// Adds a run that has taken effect. With the `objects`, it encodes the first writes.
     #[inline]
     pub fn add(
         &mut self,
-        scene: Scene,
-        logic: &dyn Logic,
-        (request, run): (&mut Ordinary, &Run),
-        (uses, finished): (&[Use], &mut [Finished]),
+        objects: Option<Snapshot>,
+        source: Source,
+        run: Option<Run>,
+        (uses, deeds): (&Uses, &mut Deeds),
     ) {
-        let (gateway, mut path) = origin(scene, request.source);
-        path.end(scene.now.time);
-        (path.is_packed, path.session_bytes) =
-            (scene.is_packed, request.session.unacknowledged_bytes() as u32);
-        self.tally.conflicted += if run.has_conflicted { run.tasks.len() } else { 0 };
-        if finished[run.tasks.start].answer.is_ok() {
-            let kind = self.kinds.of(request.tasks[0].name);
-            (kind.requests, kind.conflicted) =
-                (kind.requests + 1, kind.conflicted + u32::from(run.has_conflicted));
-        }
-        let start = self.responses.size();
-        self.answer(scene, logic, path, request, &mut finished[run.tasks.clone()]);
-        match self.gateways.last_mut().filter(|(last, _)| *last == gateway) {
-            Some((_, stretch)) => stretch.end = self.responses.size(),
-            None => self.gateways.push((gateway, start..self.responses.size())),
-        }
-
-        if run.tasks.len() < request.tasks.len() || request.source.job().is_some() {
-            self.left.push(Left { source: request.source, done: run.tasks.len(), lack: None });
-        }
-        request.session.note_use(scene.now);
-        self.log(scene.objects, uses, run.uses.start, Some(request.session.to_value()));
-        for at in run.uses.clone().filter(|&at| uses[at].value.is_some()) {
-            if uses[at].is_first {
-                self.log(scene.objects, uses, at, None)
-            } else {
-                self.later_writes.push(at)
+        let Some(Run { outcome, has_conflicted, in_vain, uses: its_uses, deeds: its_deeds, .. }) = run else {
+            return self.leave(source);
+        };
+        for at in its_uses.filter(|&at| uses.all[at].writes()) {
+            if objects.and_then(|objects| self.encode(objects, uses, at)).is_none() {
+                self.other_writes.push(at);
             }
+        }
+        for deed in &mut deeds.all[its_deeds] {
+            match (std::mem::take(deed), self.deeds.last_mut()) {
+                (Deed::Committed(name), _) => self.kinds.of(&name).unsampled += 1,
+                (Deed::Respond(gateway, next), Some(Deed::Respond(last, stretch)))
+                    if gateway == *last && stretch.end == next.start && stretch.len() < STRETCH_BYTES =>
+                {
+                    stretch.end = next.end
+                }
+                (deed, _) => self.deeds.push(deed),
+            }
+        }
+        let tally = &mut self.tally;
+        (tally.committed, tally.rejected) =
+            (tally.committed + outcome.committed, tally.rejected + outcome.rejected);
+        tally.conflicted += if has_conflicted { outcome.committed + outcome.rejected } else { 0 };
+        tally.taskless += usize::from(outcome.committed + outcome.rejected == 0);
+        self.in_vain += in_vain;
+        if outcome.rest.is_some() || !matches!(source, Source::Arrival(_)) {
+            self.left.push((source, Some(outcome)));
         }
     }
 
+    /// `None` unless it is an object's first write, and leaves a value.
     #[inline]
-    fn answer(
-        &mut self,
-        scene: Scene,
-        logic: &dyn Logic,
-        mut path: Path,
-        request: &mut Ordinary,
-        finished: &mut [Finished],
-    ) {
-        let Ordinary { header: Header { connection, ticket, ack, .. }, tasks, ref mut session, age, .. } =
-            *request;
-        session.acknowledge(ack);
-        for (task, Finished { answer, count, touched, took }) in tasks.iter().zip(finished) {
-            let (session_at, seq) = (scene.here, task.seq);
-            path.is_of_known_task = answer.is_ok() || logic.has_task(task.name);
-            if let Ok(reply) = answer {
-                self.tally.committed += 1;
-                self.responses.push_committed(Committed { connection, ticket, session_at, seq, path, reply });
-            } else {
-                self.tally.rejected += 1;
-                let outcome = Outcome::Finished { seq, answer: answer.clone() };
-                self.responses.push(&Response { connection, ticket, session_at, outcome, path });
-            }
-            path.session_bytes = 0;
-            session.finish(answer);
-            if !touched.is_empty() {
-                self.samples.push(Sample {
-                    job: request.source.job().filter(|_| seq == tasks[0].seq),
-                    name: task.name.into(),
-                    is_made_up: !path.is_of_known_task,
-                    count: *count,
-                    caller: session.identity.account.clone(),
-                    born_us: age.born_us,
-                    touched: std::mem::take(touched),
-                    took: *took,
-                    rejection: answer.as_ref().err().cloned(),
-                });
-            } else {
-                self.kinds.of(task.name).unsampled += 1;
-            }
-        }
-    }
-
-    #[inline]
-    fn log(&mut self, objects: Snapshot, uses: &[Use], at: usize, session: Option<Value>) {
-        let Use { place, ref value, .. } = uses[at];
-        let Placed { key, value: old, logged: &(mut logged), is_borrowed, .. } = objects.at(place);
-        let write = Write { key, is_borrowed, old, new: session.as_ref().or(value.as_ref()) };
+    fn encode(&mut self, objects: Snapshot, uses: &Uses, at: usize) -> Option<()> {
+        let it = Some(&uses.all[at]).filter(|it| it.is_first)?;
+        let (place, mut session) = (it.place()?, None);
+        let new = match &it.written {
+            Written::Value(value) => value.as_ref()?,
+            &Written::Session(nth) => &*session.insert(uses.sessions[nth].to_value()),
+            Written::Nothing => return None,
+        };
+        let Placed { key, value: old, logged: &(mut logged), lender, .. } = objects.at(place);
+        let write = Write { key, is_borrowed: lender.is_some(), old, new: Some(new) };
         if let Some(change) = write.change(&mut logged, &mut self.scratch) {
-            match is_borrowed {
+            match write.is_borrowed {
                 true => self.loan_changes.push(Op::WriteBorrowed { key: key.clone(), change: change.into() }),
                 false => Op::encode_write(key, change, &mut self.ops),
             }
             self.first_writes.push(FirstWrite { at, place, logged, session });
         }
+        Some(())
     }
 
-    pub fn leave(&mut self, source: Source, lack: Option<Box<Lack>>) {
+    pub fn leave(&mut self, source: Source) {
         self.tally.left += 1;
-        self.tally.lacking += usize::from(lack.is_some());
-        self.left.push(Left { source, done: 0, lack });
-    }
-
-    pub fn old_sessions(&self) -> impl Iterator<Item = &Value> {
-        self.first_writes.iter().filter_map(|it| it.session.as_ref())
+        self.left.push((source, None));
     }
 
     pub fn clear(&mut self) {
+        let old = || self.first_writes.iter().filter_map(|it| it.session.as_ref());
+        old().for_each(Value::prefetch);
+        old().for_each(Value::prefetch_contents);
         self.ops.clear();
         self.first_writes.clear();
-        self.later_writes.clear();
-        self.responses.truncate(0);
-        self.gateways.clear();
-        self.left.clear();
-        self.samples.clear();
+        self.other_writes.clear();
         self.kinds.0.clear();
-        self.tally = Tally::default();
-    }
-}
-
-#[inline]
-pub(super) fn origin(scene: Scene, source: Source) -> (GatewayId, Path) {
-    match source {
-        Source::Arrival(arrival) => {
-            let ((since, gateway), mut path) = (scene.arrivals.origin(arrival), Path::default());
-            path.enter(since, Step::Queued);
-            (gateway, path)
-        }
-        Source::Job(id) => match scene.waiting.job(id).map(|job| (&job.errand, job.path)) {
-            Some((Errand::Request(request), path)) => (request.connection.gateway, path),
-            _ => unreachable!("a lane has its request"),
-        },
+        (self.tally, self.in_vain) = Default::default();
     }
 }

@@ -42,10 +42,10 @@ pub(super) struct Tally {
     pub rejected: usize,
     /// Those that had used what an earlier one wrote.
     pub conflicted: usize,
-    /// In requests.
+    /// The pieces of work that have not run.
     pub left: usize,
-    /// Those of them for which a lane has found what to fetch.
-    pub lacking: usize,
+    /// The runs that have finished no task. Most have found what to fetch.
+    pub taskless: usize,
 }
 
 impl std::iter::Sum for Tally {
@@ -55,7 +55,7 @@ impl std::iter::Sum for Tally {
             rejected: sum.rejected + it.rejected,
             conflicted: sum.conflicted + it.conflicted,
             left: sum.left + it.left,
-            lacking: sum.lacking + it.lacking,
+            taskless: sum.taskless + it.taskless,
         })
     }
 }
@@ -88,18 +88,31 @@ fn follow(mean: &mut f32, sum: f32, tasks: usize) {
 impl Sizing {
     /// So many tasks have taken this long.
     #[inline]
-    pub fn note_time(&mut self, tasks: usize, time: Duration) {
+    fn note_time(&mut self, tasks: usize, time: Duration) {
         follow(&mut self.task_seconds, time.as_secs_f32(), tasks);
+    }
+
+    /// A lane has been alone.
+    #[inline]
+    pub(super) fn note_lane(&mut self, tally: Tally, bytes: usize, took: Duration) {
+        self.note_time(tally.committed + tally.rejected, took);
+        if bytes > 0 {
+            follow(
+                &mut self.task_bytes,
+                bytes as f32,
+                tally.committed + tally.rejected + tally.taskless + tally.left,
+            );
+        }
     }
 
     /// The cell has now `committed` so many tasks in all.
     pub(super) fn note_batch(&mut self, tally: Tally, bytes: usize, spent: Spent, committed: u64) {
-        let (advanced, tasks) =
-            (tally.committed + tally.rejected + tally.lacking, tally.committed + tally.rejected + tally.left);
+        let advanced = tally.committed + tally.rejected + tally.taskless;
+        let tasks = advanced + tally.left;
         // One thread alone would run no handler twice.
         self.note_time(tasks, spent.all.saturating_sub(spent.serial));
         follow(&mut self.serial_seconds, spent.serial.as_secs_f32(), tasks);
-        follow(&mut self.task_bytes, bytes as f32, tasks);
+        follow(&mut self.task_bytes, bytes as f32, if bytes > 0 { tasks } else { 0 });
         let is_serial = 2 * tally.conflicted > tasks && self.speed_up() < 1.0 + WORTHWHILE;
         if (advanced as f32) < WORTHWHILE * tasks as f32 || is_serial {
             self.paused_until = committed + (TRIED_EVERY * tasks as u64).min(MAX_PAUSE);

@@ -157,7 +157,7 @@ fn a_request_that_has_read_an_old_value_counts_as_the_first_if_nobody_has_used_w
 fn a_sessions_requests_in_one_batch_run_once_each_and_in_order() {
     assert_eq!(
         play(&[(1, 2, [0, 0]), (1, 1, [0, 0]), (1, 1, [0, 0]), (1, 3, [0, 0])]),
-        (vec![1, 1, 2, 3], 1)
+        (vec![1, 1, 2, 3], 3)
     );
 }
 
@@ -167,7 +167,7 @@ fn a_job_may_end_while_it_waits_for_a_batch() {
     let Bench { cx, objects, peers } = &mut Bench::new(A);
     let jobs = &mut Scheduler::new(cx, &objects.draft, Arc::new(Counters), 1);
     let id = jobs.waiting.park(Box::new(Job::new(cx.now.time, Errand::Begin, Age::OLDEST)));
-    jobs.parallel.boarding.push(id);
+    jobs.batches.boarding.push(id);
     let (placement, broker) = (&mut Default::default(), &mut Default::default());
     let mut dispatch = Dispatch { cx, objects, peers, placement, broker, jobs };
     dispatch.unpark(id);

@@ -1,11 +1,4 @@
-//! Gateways' requests, between their arrival and their first attempt.
-//!
-//! ```text
-//!   buffers, as they came ── a few requests ──> decode ──> prefetch sessions ──> prefetch objects ──> ready
-//! ```
-//!
-//! A task spends more time waiting for memory than computing. Its objects are known beforehand, from its arguments and from
-//! what its kind has used before, so those of a few dozen tasks are asked for together.
+//! Gateways' requests, between their arrival and their first run. Lanes read them where they lie.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -17,13 +10,11 @@ use unzoned_api::host::{Logic, SaltedMap, Value};
 
 use crate::leader::Context;
 use crate::leader::objects::Objects;
-use crate::request::{Request, RequestRef, Requests, Work};
+use crate::request::{Request, RequestRef, Requests};
 use crate::state::session::Session;
 use crate::wire::errand::Need;
 use crate::{GatewayId, Time};
 
-/// Enough for the waits to overlap, and few enough that their objects stay in the processor's cache.
-const TASKS_AT_A_TIME: usize = 32;
 /// One finished task in this many is learnt from.
 const LEARN_EVERY: u32 = 61;
 const MAX_OWN_KINDS: usize = 4;
@@ -37,8 +28,6 @@ pub(crate) struct Arrivals {
     bytes: usize,
     /// Those that a batch has left, which come before the buffers.
     left: VecDeque<(Time, Request)>,
-    ready: VecDeque<(Time, Request)>,
-    keys: Vec<Key>,
 }
 
 /// Where a request starts.
@@ -105,11 +94,7 @@ impl Arrivals {
     /// When the next request came.
     #[inline]
     pub fn since(&self) -> Option<Time> {
-        self.ready
-            .front()
-            .or(self.left.front())
-            .map(|(since, _)| *since)
-            .or_else(|| self.buffers.front().map(|(since, _)| *since))
+        self.left.front().map(|(since, _)| *since).or_else(|| self.buffers.front().map(|(since, _)| *since))
     }
 
     /// Of the requests that have not been decoded.
@@ -121,35 +106,26 @@ impl Arrivals {
     pub fn count(&self, most: usize) -> usize {
         let starts = [self.read].into_iter().chain(std::iter::repeat(0));
         let unread = self.buffers.iter().zip(starts).flat_map(|((_, requests), at)| requests.iter_from(at));
-        let decoded = self.ready.len() + self.left.len();
+        let decoded = self.left.len();
         decoded + unread.take(most.saturating_sub(decoded)).count()
     }
 
-    #[inline]
-    pub fn pop(
-        &mut self,
-        cx: &mut Context,
-        objects: &mut Objects,
-        logic: &dyn Logic,
-        own: &OwnKinds,
-    ) -> Option<(Time, Request)> {
-        if self.ready.is_empty() {
-            self.decode();
-            self.prefetch(cx, objects, logic, own);
-        }
-        self.ready.pop_front()
+    /// The next of those that a batch has left.
+    pub fn pop_left(&mut self) -> Option<(Time, Request)> {
+        self.left.pop_front()
     }
 
-    /// For one that will be refused.
-    pub fn pop_unprepared(&mut self) -> Option<(Time, Request)> {
-        if self.ready.is_empty() {
-            self.decode();
+    /// The next of all, for one that will be refused.
+    pub fn pop(&mut self) -> Option<(Time, Request)> {
+        while self.left.is_empty() {
+            let (since, requests) = self.buffers.front()?;
+            let next = requests.iter_from(self.read).next();
+            let end = next.as_ref().map_or(requests.size(), |&(_, end)| end);
+            let request = next.map(|(request, _)| request.into_owned(requests.gateway));
+            self.left.extend(request.filter(Request::is_job).map(|request| (*since, request)));
+            self.skip_to(0, end);
         }
-        self.ready.pop_front()
-    }
-
-    pub fn has_decoded(&self) -> bool {
-        !self.ready.is_empty() || !self.left.is_empty()
+        self.left.pop_front()
     }
 
     /// When it came, and from where.
@@ -198,8 +174,32 @@ impl Arrivals {
     }
 
     /// That is to become a job, though it is about to be skipped.
-    pub fn leave(&mut self, arrival: Arrival, done: usize) {
-        self.left.extend(Some(self.get(arrival, done)).filter(|(_, request)| request.is_job()));
+    pub fn leave(&mut self, arrival: Arrival) {
+        self.left.extend(Some(self.get(arrival, 0)).filter(|(_, request)| request.is_job()));
+    }
+
+    /// Brings what the requests in these stretches will probably use from the standby into the cache.
+    pub fn take_the_warm(
+        &self,
+        parts: &[(usize, Range<usize>)],
+        cx: &mut Context,
+        objects: &mut Objects,
+        logic: &dyn Logic,
+        own: &OwnKinds,
+    ) {
+        let mut keys = Vec::new();
+        for (_, request) in parts.iter().flat_map(|(nth, bytes)| self.read(*nth, bytes.clone())) {
+            let RequestRef::Tasks(header, tasks) = request else { continue };
+            let session = Key::from(header.session);
+            objects.take_if_warm(cx, &session);
+            tasks.clone().for_each(|task| _ = logic.peek_references(task.name, task.args, &mut keys));
+            own.add_keys(
+                tasks.map(|task| task.name),
+                || objects.cached(&session)?.value()?.as_ref(),
+                &mut keys,
+            );
+            keys.drain(..).for_each(|key| objects.take_if_warm(cx, &key));
+        }
     }
 
     pub fn skip_to(&mut self, nth: usize, at: usize) {
@@ -207,47 +207,5 @@ impl Arrivals {
         self.bytes -=
             self.buffers.drain(..nth + usize::from(is_whole)).map(|(_, it)| it.size()).sum::<usize>();
         self.read = if is_whole { 0 } else { at };
-    }
-
-    fn decode(&mut self) {
-        if !self.left.is_empty() {
-            return self.ready.extend(self.left.drain(..self.left.len().min(TASKS_AT_A_TIME)));
-        }
-        let mut tasks = 0;
-        while let Some((since, requests)) = self.buffers.front() {
-            for (request, end) in requests.iter_from(self.read) {
-                if tasks >= TASKS_AT_A_TIME {
-                    return;
-                }
-                let request = request.into_owned(requests.gateway);
-                tasks += if let Work::Tasks { tasks, .. } = &request.work { tasks.len().max(1) } else { 1 };
-                if request.is_job() {
-                    self.ready.push_back((*since, request));
-                }
-                self.read = end;
-            }
-            (self.bytes, self.read) = (self.bytes - requests.size(), 0);
-            self.buffers.pop_front();
-        }
-    }
-
-    fn prefetch(&mut self, cx: &mut Context, objects: &mut Objects, logic: &dyn Logic, own: &OwnKinds) {
-        let requests = self.ready.iter().filter_map(|(_, request)| match &request.work {
-            Work::Tasks { session, tasks, .. } => Some((session, tasks)),
-            _ => None,
-        });
-        let keys = &mut self.keys;
-        keys.clear();
-        for (session, tasks) in requests.clone() {
-            keys.push(session.clone());
-            tasks.iter().for_each(|task| _ = logic.peek_references(&task.name, &task.args, keys));
-        }
-        objects.prefetch(cx, keys);
-        keys.clear();
-        for (session, tasks) in requests {
-            let session = || objects.cached(session)?.value()?.as_ref();
-            own.add_keys(tasks.iter().map(|task| &*task.name), session, keys);
-        }
-        objects.prefetch(cx, keys);
     }
 }

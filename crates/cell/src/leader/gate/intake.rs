@@ -55,7 +55,7 @@ impl Dispatch<'_> {
             let stale = if jobs.fresh.front().is_some_and(|job| jobs.is_stale(now, job, job.turn.since)) {
                 jobs.fresh.pop_front().expect("it was just seen").errand
             } else if jobs.arrivals.since().is_some_and(|since| jobs.is_too_late(now, since))
-                && let Some((_, request)) = jobs.arrivals.pop_unprepared()
+                && let Some((_, request)) = jobs.arrivals.pop()
             {
                 Errand::Request(request)
             } else if let Some(request) = jobs.crowds.pop_stale(now) {
@@ -119,15 +119,6 @@ impl Dispatch<'_> {
             let (born_us, set_by) = (alarm.due_ms.saturating_mul(1000), draft.here());
             self.enqueue(Errand::Alarm { alarm, set_by, is_early }, born_us);
         }
-    }
-
-    pub fn start_arrival(&mut self) {
-        let Scheduler { arrivals, runner, .. } = self.jobs;
-        let Some((since, request)) = arrivals.pop(self.cx, self.objects, &*runner.logic, &runner.own_kinds)
-        else {
-            return;
-        };
-        self.job_of_arrival(since, request).into_iter().for_each(|job| self.start(job));
     }
 
     /// `None` if it is here already, or has been refused.

@@ -7,9 +7,9 @@ use unzoned_api::Key;
 use unzoned_api::host::{Access, Salted, Value, prefetch};
 
 use super::{Borrowed, Entry, Objects, ReadCopy, cache, table};
-use crate::Time;
-use crate::leader::commit::Logged;
-use crate::state::books::{Books, Tenure};
+use crate::leader::commit::{Draft, Logged};
+use crate::state::books::Tenure;
+use crate::{CellId, Time};
 
 /// Where an object is in the cache, or after that among the loans. It holds until an object comes or goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -29,7 +29,8 @@ pub(crate) struct Placed<'a> {
     pub value: Option<&'a Value>,
     pub logged: &'a Logged,
     pub marks: &'a Marks,
-    pub is_borrowed: bool,
+    /// `None` if it is ours.
+    pub lender: Option<CellId>,
 }
 
 #[derive(Clone, Copy)]
@@ -37,15 +38,25 @@ pub(crate) struct Snapshot<'a> {
     entries: &'a IndexMap<Key, Entry, Salted>,
     loans: &'a IndexMap<Key, Borrowed, Salted>,
     copies: &'a IndexMap<Key, ReadCopy, Salted>,
-    books: &'a Books,
+    draft: &'a Draft,
 }
 
 impl<'a> Snapshot<'a> {
+    #[inline]
+    pub fn draft(&self) -> &'a Draft {
+        self.draft
+    }
+
+    #[inline]
+    pub fn here(&self) -> CellId {
+        self.draft.here()
+    }
+
     /// An object that the cell owns or has borrowed, if a task may use it so.
     #[inline]
     pub fn find(&self, key: &Key, access: Access) -> Option<(Place, &'a Option<Value>)> {
         match self.entries.get_full(key) {
-            Some((position, _, entry)) if self.books.allows(key, access) => {
+            Some((position, _, entry)) if self.draft.books().allows(key, access) => {
                 Some((Place(position), entry.value()?))
             }
             _ => {
@@ -56,7 +67,7 @@ impl<'a> Snapshot<'a> {
 
     pub fn copy(&self, key: &Key, access: Access) -> Option<&'a Option<Value>> {
         let copy = self.copies.get(key).filter(|_| access == Access::Read)?;
-        matches!(self.books.tenure(key), Tenure::Elsewhere { .. }).then_some(&copy.value)
+        matches!(self.draft.books().tenure(key), Tenure::Elsewhere { .. }).then_some(&copy.value)
     }
 
     #[inline(always)]
@@ -67,12 +78,12 @@ impl<'a> Snapshot<'a> {
                 value: entry.value().and_then(Option::as_ref),
                 logged,
                 marks,
-                is_borrowed: false,
+                lender: None,
             };
         }
-        let (key, Borrowed { value, logged, marks, .. }) =
+        let (key, Borrowed { value, logged, marks, lender, .. }) =
             self.loans.get_index(position - self.entries.len()).expect("nothing has come or gone since");
-        Placed { key, value: value.as_ref(), logged, marks, is_borrowed: true }
+        Placed { key, value: value.as_ref(), logged, marks, lender: Some(*lender) }
     }
 
     pub fn prefetch(&self, keys: &[Key]) {
@@ -97,7 +108,7 @@ impl Objects {
             entries: self.cache.entries(),
             loans: &self.loans,
             copies: &self.copies,
-            books: self.draft.books(),
+            draft: &self.draft,
         }
     }
 

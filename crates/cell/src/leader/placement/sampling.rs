@@ -11,8 +11,6 @@ const MAX_SHARE: u32 = 16;
 pub(crate) struct Sampling {
     /// One less than a power of two.
     mask: u32,
-    /// Random, since tasks may come in a pattern.
-    dice: u32,
 }
 
 impl Sampling {
@@ -20,14 +18,7 @@ impl Sampling {
         self.mask = (1 << ((tasks_per_s / AMPLE_PER_S) as u32).clamp(1, MAX_SHARE).ilog2()) - 1;
     }
 
-    /// How many tasks the next one stands for, which may be none.
-    #[inline]
-    pub fn next(&mut self) -> u8 {
-        self.dice = self.dice.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
-        self.draw(self.dice)
-    }
-
-    /// The same, by a random number.
+    /// How many tasks the next one stands for, which may be none. It goes by a random number, since tasks may come in a pattern.
     #[inline]
     pub fn draw(&self, dice: u32) -> u8 {
         if dice >> 24 & self.mask == 0 { self.mask as u8 + 1 } else { 0 }
@@ -43,7 +34,11 @@ mod tests {
         for (rate, share) in [(0.0, 1), (19_000.0, 1), (20_000.0, 2), (1e7, 16)] {
             let mut sampling = Sampling::default();
             sampling.set_rate(rate);
-            let counts = Vec::from_iter((0..100_000).map(|_| sampling.next()).filter(|&count| count > 0));
+            let counts = Vec::from_iter(
+                (0..100_000_u32)
+                    .map(|n| sampling.draw(n.wrapping_mul(2_654_435_769)))
+                    .filter(|&count| count > 0),
+            );
             assert!(counts.iter().all(|&count| count == share));
             assert!((97_000..103_000).contains(&(counts.len() * usize::from(share))));
         }

@@ -58,6 +58,12 @@ impl Itineraries {
         Some(())
     }
 
+    /// The one of a task's references for which it may set out without an attempt.
+    #[inline]
+    pub fn destination<'k>(&self, task: &str, references: &'k [Key]) -> Option<&'k Key> {
+        references.get(self.0.get(task).filter(|it| it.uses_left > 0)?.hot)
+    }
+
     /// The task's needs after its anchor, if its object `is_hot` in another cell, and it has a `caller` whose turn it is.
     #[inline]
     pub fn guess(

@@ -56,8 +56,6 @@ pub(crate) struct Turn {
     pub remote: Remote,
     /// The last attempt ended for having decoded enough, so it was not in vain.
     pub has_paused: bool,
-    /// It has been left to a batch once.
-    pub has_boarded: bool,
     /// Whether two attempts have asked for different objects, with no change between them. `None` if not tried.
     pub is_erratic: Option<bool>,
     tried_at: Time,
@@ -125,7 +123,6 @@ impl Turn {
             luck: Luck::default(),
             remote: Remote::Untried(None),
             has_paused: false,
-            has_boarded: false,
             is_erratic: None,
             tried_at: now,
             futile_attempts: 0,
@@ -170,7 +167,7 @@ impl Turn {
     }
 
     pub fn needs_repeating(&self) -> bool {
-        self.futile_attempts >= FUTILE_BEFORE_REPEATING && self.is_erratic.is_none() && !self.has_paused
+        self.futile_attempts >= FUTILE_BEFORE_REPEATING && self.is_erratic.is_none()
     }
 
     /// Its deadline has passed. An erratic task is then unsettled, however few attempts there was time for. But one

@@ -11,6 +11,7 @@
 //!                stalled ──> deadline: rejected as `unavailable`, as it is at once if it needs a silent cell
 //! ```
 
+mod attempts;
 mod deadlines;
 pub(super) mod itineraries;
 pub(super) mod job;

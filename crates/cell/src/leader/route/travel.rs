@@ -8,7 +8,7 @@ use super::job::Job;
 use crate::leader::objects::heat::{HEAVY, HOT};
 use crate::leader::placement::Lending;
 use crate::leader::rights::{Demands, Tending};
-use crate::leader::run::attempt::is_unclaimed;
+use crate::leader::run::mint::is_unclaimed;
 use crate::leader::scheduler::Dispatch;
 use crate::request::Task;
 use crate::state::session::Session;

@@ -168,10 +168,6 @@ impl Waiting {
         self.jobs.get(&id).map(|parked| &*parked.job)
     }
 
-    pub fn note_boarded(&mut self, id: JobId) {
-        self.jobs.entry(id).and_modify(|parked| parked.job.turn.has_boarded = true);
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = (JobId, &Job)> {
         self.jobs.iter().map(|(&id, parked)| (id, &*parked.job))
     }

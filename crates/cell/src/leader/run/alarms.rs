@@ -7,15 +7,17 @@ use bytes::Bytes;
 use unzoned_api::Key;
 use unzoned_api::host::{Access, Origin, Rejection, Timer, Value};
 
+use super::deeds::Deed;
+use super::outcome::Halt;
 use super::presence;
-use super::ringer::{SHEET_KIND, open_sheet};
+use super::ringer::SHEET_KIND;
 use super::runner::{self, Assignment};
-use super::serving::{Halt, Serving};
+use super::serving::Serving;
 use crate::leader::Context;
 use crate::leader::objects::Objects;
 use crate::query::Step;
 use crate::request::SESSION_KIND;
-use crate::state::books::{Alarm, Op, Ring};
+use crate::state::books::{Alarm, Ring};
 use crate::state::session::Session;
 use crate::wire::errand::Needs;
 use crate::wire::mail::Unnumbered;
@@ -29,26 +31,24 @@ const NO_ARGS: &[u8] = &[0x80];
 /// Does what an alarm is for, if that has not been done, and has the alarm cleared.
 pub(crate) fn answer(serving: &mut Serving, alarm: &Alarm, set_by: CellId) -> Result<(), Halt> {
     // The clock of the cell that set the alarm may be ahead of ours.
-    let now_ms = serving.cx.now.wall_ms().max(alarm.due_ms);
+    let now_ms = serving.scene.now.wall_ms().max(alarm.due_ms);
     if let Some(value) = serving.require(&alarm.key, Access::Write)? {
         if alarm.key.kind() == SESSION_KIND {
             let session = Session::from_value(&value).filter(|session| session.alarm_ms == alarm.due_ms);
             session.map_or(Ok(()), |session| presence::look_in(serving, &alarm.key, session, now_ms))?;
         } else if alarm.key.kind() == SHEET_KIND {
-            open_sheet(&mut serving.objects.draft, &value);
-            serving.objects.write(serving.cx.now.time, alarm.key.clone(), None);
+            serving.txn.deed(Deed::OpenSheet(value));
+            serving.txn.put(&alarm.key, None);
         } else if let Some(timer) = Timer::from_value(&value).filter(|timer| timer.due_ms == alarm.due_ms) {
             presence::end_if_ordered(serving, &alarm.key, &timer)?;
             fire(serving, alarm, timer, now_ms)?;
         }
     }
-    serving.cx.stuck.forget(&alarm.key);
-    let draft = &mut serving.objects.draft;
-    if set_by == draft.here() {
-        draft.clear_alarm(alarm.clone());
-    } else {
-        draft.send(set_by, Unnumbered::AlarmDone(alarm.clone()));
-    }
+    serving.txn.deed(Deed::Unstuck(alarm.key.clone()));
+    serving.txn.deed(match set_by == serving.scene.objects.here() {
+        true => Deed::ClearAlarm(alarm.clone()),
+        false => Deed::Send(set_by, Box::new(Unnumbered::AlarmDone(alarm.clone()))),
+    });
     Ok(())
 }
 
@@ -58,11 +58,11 @@ pub(crate) fn answer_early(serving: &mut Serving, alarm: &Alarm) -> Result<(), H
     if alarm.key.kind() == SESSION_KIND {
         Session::from_value(&value).into_iter().for_each(|it| presence::bring_back(serving, &alarm.key, it));
     } else if alarm.key.kind() == SHEET_KIND {
-        return answer(serving, alarm, serving.objects.here());
+        return answer(serving, alarm, serving.scene.objects.here());
     } else if let Some(timer) = Timer::from_value(&value)
-        && let Some(timer) = timer.brought_back(serving.cx.now.wall_ms())
+        && let Some(timer) = timer.brought_back(serving.scene.now.wall_ms())
     {
-        serving.objects.draft.clear_alarm(alarm.clone());
+        serving.txn.deed(Deed::ClearAlarm(alarm.clone()));
         store(serving, &alarm.key, Some(timer));
     }
     Ok(())
@@ -84,61 +84,71 @@ fn fire(serving: &mut Serving, alarm: &Alarm, timer: Timer, now_ms: u64) -> Resu
     let (Timer { name, args, caller, .. }, origin, key) = (&timer, Origin::Timer, &alarm.key);
     let assignment =
         Assignment { name, args, caller, origin, now_ms, anchor: key, id: None, timer: Some(&timer) };
-    serving.turn.start(serving.cx.now.time, timer.due_ms);
+    serving.start(timer.due_ms);
     let verdict = runner::run(serving, assignment)?.answer.err();
     if let Some(rejection) = &verdict {
         if !rejection.is_verdict() {
-            note_stuck(serving.cx, serving.objects, alarm, rejection.to_string());
+            serving.txn.deed(Deed::Stuck(Box::new((alarm.clone(), rejection.to_string()))));
             return Err(Halt::PutOff);
         }
-        serving.cx.counters.count(Event::TimersRejected);
-        let count = serving.cx.counters.get(Event::TimersRejected);
+        let (name, Rejection { code, message }) = (name.clone(), rejection.clone());
+        serving.txn.remark(move |cx| {
+        cx.counters.count(Event::TimersRejected);
+        let count = cx.counters.get(Event::TimersRejected);
         if count < 16 || count.is_power_of_two() {
-            let Rejection { code, message } = rejection;
             tracing::warn!(task = %name, %code, count, reason = ?message, "a scheduled task was rejected");
         }
+        });
     }
-    serving.cx.counters.count(Event::TimersFired);
-    let cancelled_itself = !matches!(serving.objects.get(key, Access::Write), Some(Some(_)));
-    let timer = match serving.cx.clock_jumps.landed_ms() {
+    serving.txn.count(Event::TimersFired);
+    let cancelled_itself = !matches!(serving.txn.get(key, Access::Write), Some(Some(_)));
+    let timer = match serving.scene.landed_ms {
         Some(landed_ms) if landed_ms <= now_ms => timer.after_jump(landed_ms),
         _ => timer,
     };
-    let next =
-        timer.after_run(now_ms, verdict.as_ref(), serving.runner.logic.hooks()).filter(|_| !cancelled_itself);
+    let next = timer.after_run(now_ms, verdict.as_ref(), serving.logic.hooks()).filter(|_| !cancelled_itself);
     store(serving, key, next);
     Ok(())
 }
 
 /// Writes a timer and sets its alarm, or deletes it.
 fn store(serving: &mut Serving, key: &Key, mut timer: Option<Timer>) {
-    let (now, alarm_of) = (serving.cx.now, |timer: &Timer| Alarm { due_ms: timer.due_ms, key: key.clone() });
+    let (now, alarm_of) =
+        (serving.scene.now, |timer: &Timer| Alarm { due_ms: timer.due_ms, key: key.clone() });
     // After a clock has gone back, an older alarm may have this very time, and be about to be cleared.
-    let alarms = serving.objects.draft.books().alarms();
+    let alarms = serving.scene.objects.draft().books().alarms();
     while let Some(clashing) = timer.take_if(|it| it.skips && alarms.contains_key(&alarm_of(it))) {
         timer = clashing.next(0);
     }
-    serving.objects.write(now.time, key.clone(), timer.as_ref().map(Timer::to_value));
+    serving.txn.put(key, timer.as_ref().map(Timer::to_value));
     let Some(timer) = timer else { return };
     // A run that is due already queues behind all else that is, or those that are made up would starve the rest.
     let ring = Ring::of_timer(&timer, timer.due_ms.max(now.wall_ms()));
-    serving.objects.draft.ring_at(ring, alarm_of(&timer));
+    serving.txn.deed(Deed::SetAlarm(ring, alarm_of(&timer)));
 }
 
 /// Each cell does this once. The first to hold [`WORLD`] runs the handler, and the others find it done.
 pub(crate) fn begin(serving: &mut Serving) -> Result<(), Needs> {
     let key = Key::from(WORLD);
     let is_new = serving.require(&key, Access::Read)?.is_none();
-    if is_new && serving.cx.layout.restored {
+    if is_new && serving.scene.objects.draft().layout().restored {
         // The handler ran in the world that was backed up. This one write opens all of the restored one.
-        if serving.objects.draft.books().notes().restore.is_none_or(|restore| restore.step < Step::Open) {
+        if serving
+            .scene
+            .objects
+            .draft()
+            .books()
+            .notes()
+            .restore
+            .is_none_or(|restore| restore.step < Step::Open)
+        {
             return Ok(());
         }
         serving.require(&key, Access::Write)?;
-        serving.objects.write(serving.cx.now.time, key, Some(Value::new(Bytes::new())));
+        serving.txn.put(&key, Some(Value::new(Bytes::new())));
     } else if is_new {
         serving.require(&key, Access::Write)?;
-        let (origin, now_ms) = (Origin::NewWorld, serving.cx.now.wall_ms());
+        let (origin, now_ms) = (Origin::NewWorld, serving.scene.now.wall_ms());
         let assignment = Assignment {
             name: "",
             args: NO_ARGS,
@@ -149,18 +159,20 @@ pub(crate) fn begin(serving: &mut Serving) -> Result<(), Needs> {
             id: None,
             timer: None,
         };
-        serving.turn.start(serving.cx.now.time, serving.runner.false_starts);
+        serving.start(serving.scene.false_starts);
         if let Err(rejection) = runner::run(serving, assignment)?.answer {
-            serving.runner.false_starts += 1;
-            tracing::error!(
-                "nobody can log in until the new world's handler succeeds: {}",
-                rejection.message
-            );
+            serving.txn.deed(Deed::FalseStart);
+            serving.txn.remark(move |_| {
+                tracing::error!(
+                    "nobody can log in until the new world's handler succeeds: {}",
+                    rejection.message
+                )
+            });
             return Ok(());
         }
-        serving.objects.write(serving.cx.now.time, key, Some(Value::new(Bytes::new())));
+        serving.txn.put(&key, Some(Value::new(Bytes::new())));
     }
-    serving.objects.draft.record(Op::Begun);
+    serving.txn.deed(Deed::Begun);
     Ok(())
 }
 
@@ -191,7 +203,8 @@ mod tests {
                 unrun: Vec::new(),
             };
             objects.write(cx.now.time, key.clone(), Some(timer.to_value()));
-            objects.draft.set_alarm(Alarm { due_ms, key: key.clone() });
+            let alarm = Alarm { due_ms, key: key.clone() };
+            objects.draft.ring_at(alarm.first_ring(), alarm);
             key
         });
         let idle = Game(|_: &Call, _: &mut dyn Host| Ok(Effects::default()));
@@ -223,7 +236,8 @@ mod tests {
             let (name, args, caller, due_ms, unrun) = Default::default();
             let timer = Timer { name, args, caller, due_ms, period_ms: Some(10_000), skips: true, unrun };
             objects.write(cx.now.time, key.clone(), Some(timer.to_value()));
-            objects.draft.set_alarm(Alarm { due_ms, key: key.clone() });
+            let alarm = Alarm { due_ms, key: key.clone() };
+            objects.draft.ring_at(alarm.first_ring(), alarm);
         }
         let idle = Game(|_: &Call, _: &mut dyn Host| Ok(Effects::default()));
         let jobs = &mut Scheduler::new(cx, &objects.draft, Arc::new(idle), 1);

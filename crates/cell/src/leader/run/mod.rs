@@ -1,14 +1,26 @@
-//! Runs handlers, with the sessions, ids, timers and quotas around them.
+//! The one way to run a handler, with the sessions, ids, timers and quotas around it.
+//!
+//! [`Work::run`] changes nothing. It looks at a [`Scene`], and notes what it has used and done. So any thread may call it, and
+//! call it again if another run has got in first. A [batch](super::batch) decides which runs take effect.
 
 pub(super) mod alarms;
-pub(super) mod attempt;
+mod attempt;
+pub(super) mod deeds;
 pub(super) mod dice;
+pub(super) mod mint;
+pub(super) mod order;
+pub(super) mod outcome;
 pub(super) mod presence;
 mod quota;
 mod reads;
 pub(super) mod ringer;
 mod rules;
-pub(super) mod runner;
-pub(super) mod serving;
+mod runner;
+pub(super) mod scene;
+mod serving;
 mod spelling;
-mod step;
+mod txn;
+pub(super) mod uses;
+mod work;
+
+pub(crate) use self::work::{Desk, Work};

@@ -18,16 +18,16 @@
 
 use std::time::Duration;
 
-use unzoned_api::host::{Access, Effects, Ending, Hook, Origin, Patience, Rejection, Timer};
+use unzoned_api::host::{Access, Effects, Ending, Hook, Origin, Rejection, Timer};
 use unzoned_api::{Key, Leaving, code};
 
-use super::alarms;
+use super::deeds::Deed;
+use super::outcome::Halt;
 use super::runner::{self, Assignment};
-use super::serving::{Halt, Serving};
+use super::scene::Scene;
+use super::serving::Serving;
+use super::txn::Txn;
 use crate::Event;
-use crate::leader::Context;
-use crate::leader::objects::Objects;
-use crate::leader::route::job::Turn;
 use crate::planted::{self, Bug};
 use crate::request::{Answer, Connection, Outcome, SESSION_KIND};
 use crate::state::books::{Alarm, Ring};
@@ -53,7 +53,7 @@ pub(crate) fn arrive(
 ) -> Result<Option<Outcome>, Halt> {
     let is_repeat = session.connection == connection;
     // One from before the game had hooks logs in now, or no task could end it.
-    let must_log_in = serving.runner.logic.hooks().tracks_accounts() && !session.identity.operator;
+    let must_log_in = serving.logic.hooks().tracks_accounts() && !session.identity.operator;
     match &session.presence {
         Presence::Ignored if !must_log_in => return Ok(None),
         Presence::Present if is_repeat => return Ok(None),
@@ -61,13 +61,13 @@ pub(crate) fn arrive(
         Presence::Refused(message) => return Ok(Some(Outcome::Refused { message: message.clone() })),
         Presence::Leaving | Presence::Ended { .. } => return Ok(refusal(session)),
         Presence::Arriving | Presence::Ignored => {
-            session.hooks = serving.runner.logic.hooks();
+            session.hooks = serving.logic.hooks();
             let answer = run(serving, key, session, Hook::Login);
             if matches!(answer, Err(Halt::PutOff)) && session.presence == Presence::Arriving {
                 expire_soon(serving, key, session);
             }
             if let Err(rejection) = answer? {
-                serving.cx.counters.count(Event::LoginsRefused);
+                serving.txn.count(Event::LoginsRefused);
                 let message = rejection.into_message();
                 enter(serving, key, session, Presence::Refused(message.clone()));
                 return Ok(Some(Outcome::Refused { message }));
@@ -84,12 +84,12 @@ pub(crate) fn arrive(
 }
 
 fn expire_soon(serving: &mut Serving, key: &Key, session: &mut Session) {
-    let due_ms = serving.cx.now.wall_ms() + TIME_TO_LOG_IN.as_millis() as u64;
-    let used_ms = due_ms.saturating_sub(allowance_ms(serving.cx, serving.runner.patience, &session.presence));
+    let due_ms = serving.scene.now.wall_ms() + TIME_TO_LOG_IN.as_millis() as u64;
+    let used_ms = due_ms.saturating_sub(allowance_ms(serving.scene, &session.presence));
     if used_ms < session.used_ms {
         session.used_ms = used_ms;
         ring_by(serving, key, session, due_ms);
-        serving.write(key.clone(), session);
+        serving.write(key, session);
     }
 }
 
@@ -102,7 +102,7 @@ pub(crate) fn drop_out(
 ) -> Result<(), Halt> {
     if session.presence == Presence::Present {
         _ = run(serving, key, session, Hook::Drop)?;
-        serving.cx.counters.count(Event::SessionsDropped);
+        serving.txn.count(Event::SessionsDropped);
         session.epoch += u64::from(!planted::is(Bug::TaskAfterDrop));
         enter(serving, key, session, Presence::Dropped);
         notice.into_iter().for_each(|notice| serving.notify(session.connection, notice));
@@ -167,13 +167,13 @@ fn leave(serving: &mut Serving, key: &Key, session: &Session, why: Leaving) -> R
     ) {
         _ = run(serving, key, session, Hook::Leave(why))?;
     }
-    serving.cx.counters.count(match why {
+    serving.txn.count(match why {
         Leaving::LoggedOut => Event::SessionsLoggedOut,
         Leaving::Expired => Event::SessionsExpired,
         Leaving::Ended => Event::SessionsEnded,
     });
-    serving.objects.draft.clear_alarm(Alarm { due_ms: session.alarm_ms, key: key.clone() });
-    serving.objects.write(serving.cx.now.time, key.clone(), None);
+    serving.txn.deed(Deed::ClearAlarm(Alarm { due_ms: session.alarm_ms, key: key.clone() }));
+    serving.txn.put(key, None);
     Ok(())
 }
 
@@ -186,18 +186,18 @@ pub(crate) fn look_in(
 ) -> Result<(), Halt> {
     let result = step_if_due(serving, key, &mut session, now_ms);
     if matches!(result, Err(Halt::PutOff)) && !std::mem::replace(&mut session.is_stuck, true) {
-        serving.write(key.clone(), &session);
+        serving.write(key, &session);
     }
     result
 }
 
 /// The session's alarm has rung early. Its hooks must not wait until the clock has caught up.
 pub(crate) fn bring_back(serving: &mut Serving, key: &Key, mut session: Session) {
-    let now_ms = serving.cx.now.wall_ms();
+    let now_ms = serving.scene.now.wall_ms();
     session.used_ms = session.used_ms.min(now_ms);
-    let due_ms = session.used_ms + allowance_ms(serving.cx, serving.runner.patience, &session.presence);
+    let due_ms = session.used_ms + allowance_ms(serving.scene, &session.presence);
     if ring_by(serving, key, &mut session, due_ms.max(now_ms)) {
-        serving.write(key.clone(), &session);
+        serving.write(key, &session);
     }
 }
 
@@ -210,31 +210,31 @@ fn step_if_due(serving: &mut Serving, key: &Key, session: &mut Session, now_ms: 
         {
             serving.notify(session.connection, Outcome::Refused { message: reason.clone() });
             set_alarm(serving, key, session, now_ms + NOTICE_INTERVAL.as_millis() as u64);
-            serving.write(key.clone(), session);
+            serving.write(key, session);
             return Ok(());
         }
         Presence::Ended { .. } => return leave(serving, key, session, Leaving::Ended),
         _ => {}
     }
-    if session.used_ms + allowance_ms(serving.cx, serving.runner.patience, &session.presence) <= now_ms {
+    if session.used_ms + allowance_ms(serving.scene, &session.presence) <= now_ms {
         if session.presence != Presence::Present {
             return leave(serving, key, session, Leaving::Expired);
         }
         drop_out(serving, key, session, Some(Outcome::Dropped))?;
-        serving.cx.counters.count(Event::SessionsFellSilent);
+        serving.txn.count(Event::SessionsFellSilent);
     }
-    let due_ms = session.used_ms + allowance_ms(serving.cx, serving.runner.patience, &session.presence);
+    let due_ms = session.used_ms + allowance_ms(serving.scene, &session.presence);
     set_alarm(serving, key, session, due_ms.max(now_ms + 1));
-    serving.objects.write(serving.cx.now.time, key.clone(), Some(session.to_value()));
+    serving.txn.put(key, Some(session.to_value()));
     Ok(())
 }
 
 /// How long a session may stay unused.
-pub(crate) fn allowance_ms(cx: &Context, patience: Option<Patience>, presence: &Presence) -> u64 {
-    let (patience, ttl) = (patience.unwrap_or_default(), cx.config.session_ttl);
+pub(crate) fn allowance_ms(Scene { patience, config, .. }: &Scene, presence: &Presence) -> u64 {
+    let (patience, ttl) = (patience.unwrap_or_default(), config.session_ttl);
     let allowance = match presence {
         // No cell hears when its connection closes, which may be just before a keep-alive.
-        Presence::Ignored => ttl + cx.config.keep_alive(),
+        Presence::Ignored => ttl + config.keep_alive(),
         Presence::Arriving | Presence::Refused(_) => patience.drop_after.max(TIME_TO_CONFIRM),
         Presence::Present => patience.drop_after,
         Presence::Dropped => patience.grace_period.unwrap_or(ttl),
@@ -246,11 +246,11 @@ pub(crate) fn allowance_ms(cx: &Context, patience: Option<Patience>, presence: &
 
 /// An operator may end only a session whose next step has been refused. The list of stuck tasks may be out of date,
 /// and a session whose hook has run since, or has yet to be tried, would lose its `on_leave` for nothing.
-pub(crate) fn check_endings(objects: &Objects, effects: &Effects) -> Result<(), Rejection> {
+pub(crate) fn check_endings(txn: &mut Txn, effects: &Effects) -> Result<(), Rejection> {
     for (key, _) in effects.writes.iter().filter(|(key, value)| key.kind() == SESSION_KIND && value.is_none())
     {
-        if let Some(Some(value)) = objects.get(key, Access::Write)
-            && let Some(session) = Session::from_value(value)
+        if let Some(Some(value)) = txn.get(key, Access::Write)
+            && let Some(session) = Session::from_value(&value)
             && !(session.is_stuck || session.presence == Presence::Leaving)
         {
             let why = format!(
@@ -268,35 +268,35 @@ pub(crate) fn heartbeat(serving: &Serving, session: &Session) -> Option<Duration
 }
 
 fn heartbeat_interval(serving: &Serving) -> Duration {
-    serving.runner.patience.unwrap_or_default().drop_after / HEARTBEATS
+    serving.scene.patience.unwrap_or_default().drop_after / HEARTBEATS
 }
 
 fn enter(serving: &mut Serving, key: &Key, session: &mut Session, presence: Presence) {
-    let due_ms = serving.cx.now.wall_ms() + allowance_ms(serving.cx, serving.runner.patience, &presence);
+    let due_ms = serving.scene.now.wall_ms() + allowance_ms(serving.scene, &presence);
     session.presence = presence;
     ring_by(serving, key, session, due_ms);
-    serving.save(key.clone(), session);
+    serving.save(key, session);
 }
 
 /// Says whether the alarm had to be moved. One that is too early only sets the next.
 fn ring_by(serving: &mut Serving, key: &Key, session: &mut Session, due_ms: u64) -> bool {
     let is_late = due_ms < session.alarm_ms;
     if is_late {
-        serving.objects.draft.clear_alarm(Alarm { due_ms: session.alarm_ms, key: key.clone() });
+        serving.txn.deed(Deed::ClearAlarm(Alarm { due_ms: session.alarm_ms, key: key.clone() }));
         set_alarm(serving, key, session, due_ms);
     }
     is_late
 }
 
 pub(crate) fn set_alarm(serving: &mut Serving, key: &Key, session: &mut Session, due_ms: u64) {
-    let lead_ms = allowance_ms(serving.cx, serving.runner.patience, &session.presence);
-    let (draft, mut alarm) = (&mut serving.objects.draft, Alarm { due_ms, key: key.clone() });
+    let lead_ms = allowance_ms(serving.scene, &session.presence);
+    let (draft, mut alarm) = (serving.scene.objects.draft(), Alarm { due_ms, key: key.clone() });
     // After a clock has gone back, an older alarm may have this very time, and be about to be cleared.
     while draft.books().alarms().contains_key(&alarm) {
         alarm.due_ms += 1;
     }
     session.alarm_ms = alarm.due_ms;
-    draft.ring_at(ring_of_session(session, lead_ms), alarm);
+    serving.txn.deed(Deed::SetAlarm(ring_of_session(session, lead_ms), alarm));
 }
 
 /// Only a session with hooks is worth ringing early.
@@ -308,7 +308,7 @@ pub(crate) fn ring_of_session(session: &Session, lead_ms: u64) -> Ring {
 }
 
 fn run(serving: &mut Serving, key: &Key, session: &Session, hook: Hook) -> Result<Answer, Halt> {
-    let (now_ms, hooks) = (serving.cx.now.wall_ms(), serving.runner.logic.hooks());
+    let (now_ms, hooks) = (serving.scene.now.wall_ms(), serving.logic.hooks());
     let assignment = |name| Assignment {
         name,
         args: key.name().as_bytes(),
@@ -319,7 +319,7 @@ fn run(serving: &mut Serving, key: &Key, session: &Session, hook: Hook) -> Resul
         id: None,
         timer: None,
     };
-    serving.turn.start(serving.cx.now.time, session.epoch);
+    serving.start(session.epoch);
     let answer = match hooks.check(hook, session.hooks) {
         Ok(()) => runner::run(serving, assignment(hook.name()))?.answer,
         Err(lacking) => Err(lacking),
@@ -329,28 +329,32 @@ fn run(serving: &mut Serving, key: &Key, session: &Session, hook: Hook) -> Resul
         None => answer,
     };
     if let Some(refusal) = answer.as_ref().err().filter(|it| !it.is_verdict()) {
-        serving.cx.counters.count(Event::HooksPutOff);
+        serving.txn.count(Event::HooksPutOff);
         let why = format!("`{}`: {refusal}", hook.name());
         if hook == Hook::Login {
             // Nothing is pending yet, and each try has a session of its own.
-            serving.cx.stuck.complain(hook.name(), key, &why);
+            let key = key.clone();
+            serving.txn.remark(move |cx| cx.stuck.complain(hook.name(), &key, &why));
         } else {
-            let since = Alarm { due_ms: serving.age.born_us / 1000, key: key.clone() };
-            alarms::note_stuck(serving.cx, serving.objects, &since, why);
+            let since = Alarm { due_ms: serving.txn.age.born_us / 1000, key: key.clone() };
+            serving.txn.deed(Deed::Stuck(Box::new((since, why))));
         }
         return Err(Halt::PutOff);
     }
-    serving.cx.stuck.forget(key);
+    serving.txn.deed(Deed::Unstuck(key.clone()));
     // The job may have another hook to run.
-    *serving.turn = Turn::new(serving.cx.now.time, None);
+    serving.end_turn();
     if let Err(rejection) = &answer
         && (hook != Hook::Login || rejection.code == code::PANICKED)
     {
-        serving.cx.counters.count(Event::HooksFailed);
-        let count = serving.cx.counters.get(Event::HooksFailed);
-        if count.is_power_of_two() {
-            tracing::warn!(hook = hook.name(), count, reason = ?rejection.message, "a hook failed");
-        }
+        let reason = rejection.message.clone();
+        serving.txn.remark(move |cx| {
+            cx.counters.count(Event::HooksFailed);
+            let count = cx.counters.get(Event::HooksFailed);
+            if count.is_power_of_two() {
+                tracing::warn!(hook = hook.name(), count, ?reason, "a hook failed");
+            }
+        });
     }
     Ok(answer)
 }

@@ -13,8 +13,9 @@ use unzoned_api::host::{
 };
 use unzoned_api::{Key, code};
 
+use super::attempt::Attempt;
 use crate::Config;
-use crate::state::books::{Alarm, Books};
+use crate::state::books::Alarm;
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
 /// A dead alarm that is due within this time is not counted, since it is soon gone.
@@ -79,18 +80,17 @@ fn units(bytes: usize) -> u64 {
 
 impl Bill {
     /// For the timers that a task has set and cancelled. `host` must be the attempt that made the effects.
-    pub fn add_timers(
+    pub(super) fn add_timers(
         &mut self,
         effects: &Effects,
-        books: &Books,
         now_ms: u64,
-        host: &mut dyn Host,
+        host: &mut Attempt,
     ) -> Result<(), Missing> {
         for (key, after) in effects.writes.iter().filter(|(key, _)| is_timer(key)) {
             if let Some(cancelled) = host.get(key, Access::Write)?.as_ref().and_then(Timer::from_value) {
                 self.add_timer(&cancelled, -1);
                 let alarm = Alarm { due_ms: cancelled.due_ms, key: key.clone() };
-                let stays = alarm.due_ms > now_ms + SOON_MS && !books.alarms().contains_key(&alarm);
+                let stays = alarm.due_ms > now_ms + SOON_MS && !host.txn.has_alarm(&alarm);
                 self.line(&cancelled.caller).dead_alarms += u64::from(stays);
             }
             if let Some(set) = after.as_ref().and_then(Timer::from_value) {

@@ -14,7 +14,7 @@ use std::time::Duration;
 use unzoned_api::host::{Salted, Value};
 pub(crate) use unzoned_wire::observe::stuck::SHEET_KIND;
 
-use super::attempt::Mint;
+use super::mint::Mint;
 use crate::leader::Context;
 use crate::leader::commit::Draft;
 use crate::leader::objects::Objects;
@@ -91,7 +91,7 @@ impl Ringer {
     }
 
     /// Catches up with the alarms that have been set and cleared. Call it only between tasks.
-    pub fn tidy(&mut self, cx: &mut Context, objects: &mut Objects, mint: &mut Mint) {
+    pub fn tidy(&mut self, cx: &mut Context, objects: &mut Objects, mint: &Mint) {
         let (now, limit) = (cx.now.time, cx.config.alarms_in_memory);
         let draft = &mut objects.draft;
         self.unanswered.retain(|(_, alarm)| draft.books().alarms().contains_key(alarm));
@@ -194,7 +194,7 @@ fn weight(alarm: &Alarm) -> usize {
     if alarm.key.kind() == SHEET_KIND { SHEET_WEIGHT } else { 1 }
 }
 
-fn fill_sheets(cx: &mut Context, objects: &mut Objects, mint: &mut Mint, staying: &BTreeSet<Alarm>) {
+fn fill_sheets(cx: &mut Context, objects: &mut Objects, mint: &Mint, staying: &BTreeSet<Alarm>) {
     let Config { alarms_in_memory, .. } = cx.config;
     let alarms = objects.draft.books().alarms();
     let mut alarms = Vec::from_iter(alarms.iter().map(|(alarm, &ring)| (ring, alarm.clone())));

@@ -9,7 +9,7 @@ use super::serving::Serving;
 use crate::Event;
 use crate::feed::{Verdict, call_name};
 use crate::request::Identity;
-use crate::wire::errand::Needs;
+use crate::wire::errand::{Need, Needs};
 
 /// Asks the rules about one watcher, as a task of its session would run, or says what they need first.
 /// `touched` is what the runtime has already used for this.
@@ -18,25 +18,25 @@ pub(crate) fn judge(
     session: &Key,
     who: &Identity,
     key: &Key,
-    touched: Needs,
+    touched: &[Need],
 ) -> Result<Verdict, Needs> {
-    let Serving { cx, objects, waiting, runner, age, turn, .. } = serving;
+    let Serving { scene, logic, txn, go, .. } = serving;
     let (name, args, origin) =
         (&call_name(key), key.as_str().as_bytes(), Origin::Watcher { operator: who.operator });
     // Rules that draw numbers are asked again and again, and each question has its own time.
-    let seed = Throw { anchor: session, seq: age.born_us, name, args }.seed(cx.config.secret, origin);
-    let call = Call { name, args, caller: &who.account, origin, now_ms: cx.now.wall_ms(), seed };
-    let before = touched.len();
-    let mut attempt = Attempt::new(objects, waiting, &mut runner.mint, &mut turn.luck.minted, *age, touched);
-    let result = runner.logic.run(&call, &mut attempt);
-    if attempt.missed {
-        turn.has_paused = attempt.has_paused;
-        return Err(attempt.touched);
+    let seed = Throw { anchor: session, seq: txn.age.born_us, name, args }.seed(scene.config.secret, origin);
+    let call = Call { name, args, caller: &who.account, origin, now_ms: scene.now.wall_ms(), seed };
+    let mut attempt = Attempt::new(txn, &mut go.minted, touched);
+    let result = logic.run(&call, &mut attempt);
+    let (missed, has_paused, all) = (attempt.missed, attempt.has_paused, attempt.into_touched());
+    if missed {
+        go.has_paused = Some(has_paused);
+        return Err(all);
     }
-    cx.counters.count(Event::WatchersJudged);
+    txn.count(Event::WatchersJudged);
     Ok(match result.map(|effects| Permit::from_reply(&effects.reply)) {
         Ok(Some(Permit { view, is_fickle })) => {
-            Verdict::Allowed { view, may_lapse: is_fickle || attempt.touched.len() > before }
+            Verdict::Allowed { view, may_lapse: is_fickle || all.len() > touched.len() }
         }
         Ok(None) => Verdict::Refused(Rejection::new(code::FORBIDDEN, "the game has named no view")),
         Err(rejection) => Verdict::Refused(rejection),

@@ -1,45 +1,29 @@
-//! Runs one handler, and logs what it did. Either all of a task goes into the open entry, or nothing.
+//! Runs one handler. Either all of a task goes into its run's writes and deeds, or nothing.
 
-use std::sync::Arc;
+use std::ops::Range;
+use std::time::Duration;
 
-use rand::SeedableRng;
-use rand::rngs::SmallRng;
 use unzoned_api::host::{
-    Access, Call, Effects, Host, LIST_REPEAT, Logic, Missing, Origin, Patience, Rejection, Timer, Value,
-    is_batch, is_builtin,
+    Access, Call, Effects, Host, LIST_REPEAT, Logic, Missing, Origin, Rejection, Timer, Value, is_batch,
+    is_builtin,
 };
 use unzoned_api::{Key, code};
 
-use super::attempt::{Attempt, Mint};
+use super::attempt::Attempt;
+use super::deeds::{Deed, Sample};
 use super::dice::Throw;
+use super::outcome::Lack;
 use super::presence::check_endings;
 use super::quota::{self, Bill, Receipts};
 use super::serving::Serving;
+use super::txn::Txn;
 use crate::Event;
-use crate::leader::Context;
-use crate::leader::gate::arrivals::OwnKinds;
-use crate::leader::gate::crowds::{HotSpots, Measured};
-use crate::leader::objects::Objects;
-use crate::leader::placement::{Placement, is_own};
-use crate::leader::route::job::{Remote, Turn};
-use crate::observe::diary::Heading;
+use crate::leader::placement::is_own;
+use crate::leader::route::job::Remote;
 use crate::planted::{self, Bug};
 use crate::request::Answer;
-use crate::state::books::{Alarm, Books};
-use crate::wire::errand::{Age, Need, Needs};
-
-pub(crate) struct Runner {
-    pub logic: Arc<dyn Logic>,
-    /// `None` if the game has no hooks.
-    pub patience: Option<Patience>,
-    pub mint: Mint,
-    /// For the leader's own choices, and never for a handler's.
-    pub rng: SmallRng,
-    /// How often the new world's handler has been rejected. Each try after that is another task.
-    pub false_starts: u64,
-    pub own_kinds: OwnKinds,
-    pub hot_spots: HotSpots,
-}
+use crate::state::books::Alarm;
+use crate::wire::errand::{Need, Needs};
 
 /// A task that is ready to be tried.
 pub(crate) struct Assignment<'a> {
@@ -56,62 +40,31 @@ pub(crate) struct Assignment<'a> {
     pub timer: Option<&'a Timer>,
 }
 
-impl<'a> Assignment<'a> {
-    pub fn heading(&self, Age { born_us, .. }: Age, logic: &dyn Logic) -> Heading<'a> {
-        let is_made_up =
-            matches!(self.origin, Origin::Player | Origin::Operator) && !logic.has_task(self.name);
-        Heading { name: self.name, is_made_up, caller: self.caller, anchor: self.anchor, born_us }
-    }
-}
-
 pub(crate) struct Finished {
     pub answer: Answer,
     pub wrote: bool,
 }
 
-impl Runner {
-    pub fn new(logic: Arc<dyn Logic>, era: u64, seed: u64) -> Runner {
-        Runner {
-            patience: logic.patience(),
-            logic,
-            mint: Mint::new(era),
-            rng: SmallRng::seed_from_u64(seed),
-            false_starts: 0,
-            own_kinds: OwnKinds::default(),
-            hot_spots: HotSpots::default(),
-        }
-    }
-}
-
 /// Finishes the task, or says what it needs first.
 pub(crate) fn run(serving: &mut Serving, task: Assignment) -> Result<Finished, Needs> {
-    let Serving { cx, objects, peers, placement, waiting, runner, age, turn, .. } = serving;
+    let (scene, logic, turn) = (serving.scene, serving.logic, serving.turn);
     let Assignment { name, args, caller, origin, anchor, .. } = task;
-    let seq = turn.seq.expect("the task's turn has started");
-    let seed = Throw { anchor, seq, name, args }.seed(cx.config.secret, origin);
-    let call = Call { name, args, caller, origin, now_ms: turn.luck.now_ms.unwrap_or(task.now_ms), seed };
     if turn.is_unsettled() {
-        return Ok(Finished {
-            answer: Err(give_up(cx, turn, &task, task.heading(*age, &*runner.logic))),
-            wrote: false,
-        });
+        return Ok(give_up(serving, &task));
     }
-    let mut touched = Needs::with_capacity(8);
-    touched.push(Need::sure(anchor, Access::Write));
+    let (touched, first) = ([Need::sure(anchor, Access::Write)], serving.txn.deeds.touched.len());
     if let Remote::Answered(answer) = &turn.remote {
-        cx.counters.count(Event::TasksWaited);
-        cx.counters.count(if answer.is_ok() { Event::TasksCommitted } else { Event::TasksRejected });
-        cx.diary.note_task(
-            cx.now,
-            task.heading(*age, &*runner.logic),
-            &turn.story,
-            &touched,
-            answer.as_ref().err(),
-        );
-        placement.handle_task(cx, objects.usage(), peers, caller, &touched, 1);
+        serving.txn.deeds.touched.extend(touched);
+        serving.txn.count(Event::TasksWaited);
+        serving.tally(answer.is_ok());
+        sample(serving, &task, (1, Duration::ZERO), first..first + 1, answer.as_ref().err());
         return Ok(Finished { answer: answer.clone(), wrote: false });
     }
-    let mut attempt = Attempt::new(objects, waiting, &mut runner.mint, &mut turn.luck.minted, *age, touched);
+    let (seq, count) = (serving.go.seq.expect("the task's turn has started"), serving.draw());
+    let seed = Throw { anchor, seq, name, args }.seed(scene.config.secret, origin);
+    let call = Call { name, args, caller, origin, now_ms: turn.luck.now_ms.unwrap_or(task.now_ms), seed };
+    let mark = serving.txn.mark();
+    let mut attempt = Attempt::new(&mut serving.txn, &mut serving.go.minted, &touched);
     let id = task.id.as_ref().or(task.timer.and(Some(anchor)));
     let sent_as = matches!(origin, Origin::Player | Origin::Operator).then_some((anchor, seq));
     (attempt.id, attempt.sent_as) = (id, sent_as);
@@ -125,128 +78,146 @@ pub(crate) fn run(serving: &mut Serving, task: Assignment) -> Result<Finished, N
             (Call { name: LIST_REPEAT, ..call }, None)
         }
         Some(reply) => {
-            cx.counters.count(Event::IdsRepeated);
+            serving.txn.deeds.touched.truncate(first);
+            serving.txn.count(Event::IdsRepeated);
             return Ok(Finished { answer: Ok(reply.bytes().clone()), wrote: false });
         }
     };
     // The handler runs even if the id is missing. Only that shows whether the caller may send the task, and whether
     // it gets as far as any object. But the id may have committed, so what it touches is then only a guess.
-    let (lacks_id, before) = (std::mem::take(&mut attempt.missed), attempt.touched.len());
-    let count = if turn.waited { 1 } else { placement.sampling.next() };
-    let began = (count > 0).then(cx.work_clock);
-    let mut result = runner.logic.run(&call, &mut attempt);
-    let took = began.map(|began| (cx.work_clock)() - began + cx.config.task_overhead);
+    let (lacks_id, before) = (std::mem::take(&mut attempt.missed), attempt.touched().len());
+    let began = (count > 0).then(scene.clock);
+    let mut result = logic.run(&call, &mut attempt);
+    let took = began.map_or(Duration::ZERO, |began| (scene.clock)() - began);
     if origin == Origin::Operator {
-        result = result.and_then(|it| check_endings(objects, &it).map(|()| it));
+        result = result.and_then(|it| check_endings(attempt.txn, &it).map(|()| it));
     }
     let lacks_objects = attempt.missed;
-    attempt.touched[before..].iter_mut().for_each(|need| need.sure = !lacks_id);
-    let charged = if lacks_id || lacks_objects {
-        None
-    } else {
-        charge(cx, objects.draft.books(), &task, new_id.is_some(), result, &mut attempt).ok()
-    };
-    for need in &mut attempt.touched[1..] {
-        need.own = is_own(&call, &need.key);
-    }
-    let Some((result, receipts)) = charged else {
-        cx.counters.count(Event::AttemptsAbandoned);
-        turn.has_paused = attempt.has_paused;
-        let mut needs = attempt.touched;
-        if lacks_objects && turn.needs_repeating() {
-            let (mint, minted) = (&mut runner.mint, &mut turn.luck.minted);
-            let mut again = Attempt::new(objects, waiting, mint, minted, *age, needs[..before].to_vec());
+    attempt.touched()[before..].iter_mut().for_each(|need| need.sure = !lacks_id);
+    let charged =
+        (!lacks_id && !lacks_objects).then(|| charge(&task, new_id.is_some(), result, &mut attempt));
+    let Some(Ok((result, receipts))) = charged else {
+        let (has_paused, mut needs) = (attempt.has_paused, attempt.into_touched());
+        note_own(&call, &mut needs);
+        let mut is_erratic = turn.is_erratic;
+        if lacks_objects && !has_paused && turn.needs_repeating() {
+            let mut again = Attempt::new(&mut serving.txn, &mut serving.go.minted, &needs[..before]);
             (again.id, again.sent_as) = (id, sent_as);
-            drop(runner.logic.run(&call, &mut again));
-            let is_same = again.touched.iter().map(|need| &need.key).eq(needs.iter().map(|need| &need.key));
-            turn.is_erratic = (!again.has_paused).then_some(!is_same);
+            drop(logic.run(&call, &mut again));
+            let (has_paused, others) = (again.has_paused, again.into_touched());
+            let is_same = others.iter().map(|need| &need.key).eq(needs.iter().map(|need| &need.key));
+            is_erratic = (!has_paused).then_some(!is_same);
         }
-        if !turn.is_record(&needs) {
-            turn.luck.now_ms = Some(call.now_ms);
-        }
-        placement.prefetch.learn(name, &needs, false);
-        if lacks_objects {
-            guess_the_rest(placement, &*runner.logic, &call, &mut needs);
-        }
-        if let Some(key) = new_id.and_then(|_| quota::key_of(caller))
-            && needs.iter().all(|need| need.key != key)
-        {
-            needs.push(Need { own: is_own(&call, &key), key, access: Access::Write, sure: false });
-        }
+        serving.txn.forget_since(mark);
+        serving.go.has_paused = Some(has_paused);
+        serving.go.lack = Some(Box::new(Lack {
+            name: call.name.into(),
+            caller: caller.into(),
+            now_ms: call.now_ms,
+            references: lacks_objects.then(|| references(logic, &call)),
+            quota: new_id.and_then(|_| quota::key_of(caller)),
+            is_erratic,
+        }));
         return Err(needs);
     };
     for (key, _) in result.iter().flat_map(|effects| &effects.writes) {
         assert!(attempt.may_write(key), "the task {name} wrote {key} without asking for it");
     }
 
-    let (now, touched) = (cx.now.time, attempt.touched);
-    runner.own_kinds.learn(name, &touched);
-    if turn.waited {
-        tracing::trace!(target: "placement", task = name, "waited");
-        cx.counters.count(Event::TasksWaited);
-        placement.prefetch.learn(name, &touched, result.is_ok());
-    }
-    cx.diary.note_task(
-        cx.now,
-        task.heading(*age, &*runner.logic),
-        &turn.story,
-        &touched,
-        result.as_ref().err(),
-    );
-    took.into_iter()
-        .for_each(|took| runner.hot_spots.note(Measured { name, touched: &touched, took, count }));
-    if count > 0
-        && let Some(to) = placement.handle_task(cx, objects.usage(), peers, caller, &touched, count)
-    {
+    if count > 0 || result.is_err() {
+        note_own(&call, attempt.touched());
+        let touched = first..serving.txn.deeds.touched.len();
+        let sample = sample(serving, &task, (count, took), touched, result.as_ref().err());
         let set = result.iter().flat_map(|effects| &effects.alarms).map(|(key, _)| key);
-        let periodic = task.timer.and_then(|timer| timer.period_ms).map(|_| anchor);
-        placement.send_away(set.chain(periodic).cloned(), to);
+        sample
+            .timers
+            .extend(set.chain(task.timer.and_then(|timer| timer.period_ms).map(|_| anchor)).cloned());
+    } else {
+        serving.txn.deeds.touched.truncate(first);
+        serving.txn.deed(Deed::Committed(name.into()));
     }
-    receipts.into_iter().for_each(|(key, value)| objects.write(now, key, value));
-    let effects = match result {
-        Ok(effects) => effects,
-        Err(rejection) => {
-            cx.counters.count(Event::TasksRejected);
-            return Ok(Finished { answer: Err(rejection), wrote: false });
-        }
-    };
-    cx.counters.count(if repeated.is_some() { Event::IdsRepeated } else { Event::TasksCommitted });
-    let id = new_id.map(|id| (id.clone(), Some(Value::new(effects.reply.clone()))));
-    let wrote = !effects.writes.is_empty();
-    for (key, value) in effects.writes.into_iter().chain(id) {
+    if turn.waited {
+        serving.txn.count(Event::TasksWaited);
+    }
+    if repeated.is_some() && result.is_ok() {
+        serving.txn.count(Event::IdsRepeated);
+    } else {
+        serving.tally(result.is_ok());
+    }
+    receipts.into_iter().for_each(|(key, value)| serving.txn.put(&key, value));
+    let wrote = result.as_ref().is_ok_and(|effects| !effects.writes.is_empty());
+    let answer = result.map(|effects| enter(&mut serving.txn, effects, new_id));
+    Ok(Finished { answer: answer.map(|reply| repeated.map_or(reply, |it| it.bytes().clone())), wrote })
+}
+
+/// Writes what a task has done, and its id. Returns its reply.
+#[inline]
+fn enter(txn: &mut Txn, Effects { reply, writes, alarms }: Effects, new_id: Option<&Key>) -> bytes::Bytes {
+    for (key, value) in writes {
         if value.is_none() {
-            cx.stuck.forget(&key);
-            clear_alarm_of(objects, &key);
+            txn.deed(Deed::Unstuck(key.clone()));
+            clear_alarm_of(txn, &key);
         }
-        objects.write(now, key, value);
+        txn.put(&key, value);
     }
-    effects.alarms.into_iter().for_each(|(key, due_ms)| objects.draft.set_alarm(Alarm { due_ms, key }));
-    Ok(Finished { answer: Ok(repeated.map_or(effects.reply, |it| it.bytes().clone())), wrote })
+    new_id.into_iter().for_each(|id| txn.put(id, Some(Value::new(reply.clone()))));
+    for alarm in alarms.into_iter().map(|(key, due_ms)| Alarm { due_ms, key }) {
+        txn.deed(Deed::SetAlarm(alarm.first_ring(), alarm));
+    }
+    reply
 }
 
-/// An attempt has stopped at an object that is missing.
-pub(crate) fn guess_the_rest(placement: &mut Placement, logic: &dyn Logic, call: &Call, needs: &mut Needs) {
-    let mut references = Vec::new();
-    if !logic.peek_references(call.name, call.args, &mut references) {
-        references = logic.references(call.name, call.args);
-    }
-    placement.prefetch.guess(call, references, needs);
+/// Has the leader look at a finished task, which stands for `count`.
+pub(super) fn sample<'s>(
+    Serving { logic, txn, turn, .. }: &'s mut Serving,
+    task: &Assignment,
+    (count, took): (u8, Duration),
+    touched: Range<usize>,
+    rejection: Option<&Rejection>,
+) -> &'s mut Sample {
+    let is_sent = matches!(task.origin, Origin::Player | Origin::Operator);
+    txn.deed(Deed::Sample(txn.deeds.samples.len()));
+    txn.deeds.samples.push_mut(Sample {
+        name: task.name.into(),
+        is_made_up: is_sent && !logic.has_task(task.name),
+        caller: task.caller.into(),
+        anchor: task.anchor.clone(),
+        born_us: txn.age.born_us,
+        story: turn.story.clone(),
+        waited: turn.waited,
+        count,
+        touched,
+        took,
+        rejection: rejection.cloned(),
+        timers: Vec::new(),
+    })
 }
 
-/// If this is a timer that is about to be cancelled, and its alarm is in this cell's books.
-fn clear_alarm_of(objects: &mut Objects, key: &Key) {
+fn note_own(call: &Call, touched: &mut [Need]) {
+    touched[1..].iter_mut().for_each(|need| need.own = is_own(call, &need.key));
+}
+
+fn references(logic: &dyn Logic, call: &Call) -> Vec<Key> {
+    let mut keys = Vec::new();
+    if logic.peek_references(call.name, call.args, &mut keys) {
+        keys
+    } else {
+        logic.references(call.name, call.args)
+    }
+}
+
+/// If this is a timer that is about to be cancelled.
+fn clear_alarm_of(txn: &mut Txn, key: &Key) {
     if quota::is_timer(key)
-        && let Some(Some(value)) = objects.get(key, Access::Write)
-        && let Some(Timer { due_ms, .. }) = Timer::from_value(value)
+        && let Some(Some(value)) = txn.get(key, Access::Write)
+        && let Some(Timer { due_ms, .. }) = Timer::from_value(&value)
     {
-        objects.draft.clear_alarm(Alarm { due_ms, key: key.clone() });
+        txn.deed(Deed::ClearAlarm(Alarm { due_ms, key: key.clone() }));
     }
 }
 
 /// Counts what the task leaves behind against the quotas, which may turn it into a rejection.
 fn charge(
-    cx: &mut Context,
-    books: &Books,
     task: &Assignment,
     has_new_id: bool,
     result: Result<Effects, Rejection>,
@@ -256,9 +227,9 @@ fn charge(
     if !has_new_id && task.timer.is_none() && !result.as_ref().is_ok_and(has_timers) {
         return Ok((result, Receipts::new()));
     }
-    let mut bill = Bill::default();
+    let (mut bill, scene) = (Bill::default(), attempt.txn.scene);
     if let Ok(effects) = &result {
-        bill.add_timers(effects, books, cx.now.wall_ms(), attempt)?;
+        bill.add_timers(effects, scene.now.wall_ms(), attempt)?;
         if has_new_id {
             bill.add_id(task.caller, &effects.reply);
         }
@@ -270,28 +241,40 @@ fn charge(
     };
     task.timer.filter(is_used_up).into_iter().for_each(|timer| bill.add_timer(timer, -1));
     // A player must not be able to have a hook refused, nor a step of what the runtime has taken on.
-    let limits = (!is_builtin(task.name)).then_some(&cx.config);
-    match bill.settle(limits, cx.now.wall_ms(), attempt)? {
+    let limits = (!is_builtin(task.name)).then_some(scene.config);
+    match bill.settle(limits, scene.now.wall_ms(), attempt)? {
         Ok(receipts) => Ok((result, receipts)),
         Err(rejection) => {
-            cx.counters.count(Event::TasksOverQuota);
-            charge(cx, books, task, has_new_id, Err(rejection), attempt)
+            attempt.txn.count(Event::TasksOverQuota);
+            charge(task, has_new_id, Err(rejection), attempt)
         }
     }
 }
 
-fn give_up(cx: &mut Context, turn: &Turn, task: &Assignment, heading: Heading) -> Rejection {
-    cx.counters.count(Event::TasksRejected);
-    cx.counters.count(Event::TasksUnsettled);
+fn give_up(serving: &mut Serving, task: &Assignment) -> Finished {
+    serving.txn.count(Event::TasksUnsettled);
     let message = format!(
         "each attempt at `{}` asked for other objects, the last for {}: take names only from its arguments and `tx`",
         task.name,
-        turn.story.last_wait(),
+        serving.turn.story.last_wait(),
     );
-    if matches!(task.origin, Origin::Player | Origin::Operator | Origin::NewWorld) {
-        cx.stuck.complain(task.name, task.anchor, &message);
+    let complaint =
+        matches!(task.origin, Origin::Player | Origin::Operator | Origin::NewWorld).then(|| message.clone());
+    reject(serving, task, Rejection::new(code::UNSETTLED, message), complaint)
+}
+
+/// Rejects a task whose handler has not run to its end.
+pub(super) fn reject(
+    serving: &mut Serving,
+    task: &Assignment,
+    rejection: Rejection,
+    complaint: Option<String>,
+) -> Finished {
+    if let Some(why) = complaint {
+        let (name, anchor) = (task.name.to_owned(), task.anchor.clone());
+        serving.txn.remark(move |cx| cx.stuck.complain(&name, &anchor, &why));
     }
-    let rejection = Rejection::new(code::UNSETTLED, message);
-    cx.diary.note_task(cx.now, heading, &turn.story, &[], Some(&rejection));
-    rejection
+    serving.tally(false);
+    sample(serving, task, (0, Duration::ZERO), 0..0, Some(&rejection));
+    Finished { answer: Err(rejection), wrote: false }
 }

@@ -2,173 +2,156 @@
 
 use std::time::Duration;
 
+use rand::Rng;
+use rand::rngs::SmallRng;
 use unzoned_api::Key;
-use unzoned_api::host::{Access, Origin, Rejection, Value};
+use unzoned_api::host::{Access, Logic, Origin, Rejection, Value};
 
-use super::presence;
-use super::runner::{self, Assignment, Finished, Runner};
-use crate::leader::Context;
+use super::deeds::Deed;
+use super::outcome::{Go, Halt};
+use super::runner::{self, Assignment, Finished};
+use super::scene::Scene;
+use super::txn::Txn;
+use super::{presence, rules};
+use crate::leader::Stopwatch;
 use crate::leader::commit::Released;
-use crate::leader::objects::Objects;
-use crate::leader::peers::Peers;
-use crate::leader::placement::Placement;
-use crate::leader::route::job::{Phase, Remote, Turn};
-use crate::leader::route::waiting::Waiting;
-use crate::leader::run::rules;
+use crate::leader::route::job::{Phase, Turn};
 use crate::planted::Bug;
-use crate::request::{Connection, Identity, Outcome, Request, Response, SESSION_KIND, Task, Work};
-use crate::state::books::Tenure;
+use crate::request::{
+    Committed, Connection, Identity, Outcome, Request, Response, Responses, SESSION_KIND, Seq, TaskRef, Work,
+};
 use crate::state::session::{Presence, Session};
-use crate::wire::errand::{Age, Need, Needs};
+use crate::wire::errand::{Need, Needs};
 use crate::{CellId, Event, Path};
 
-/// After this many of one request's tasks, the others get a turn.
-pub(crate) const TASKS_AT_A_TIME: usize = 64;
+/// After this many of one request's tasks, or this much of their writes and answers, the others get a turn.
+const TASKS_AT_A_TIME: usize = 64;
+const BYTES_AT_A_TIME: usize = 1 << 20;
 /// While a task is still finding its objects, its gateway hears of it this often.
 const WORD_EVERY: Duration = Duration::from_secs(1);
 
-/// Why a job has not finished.
-pub(crate) enum Halt {
-    /// It needs these first, which is nothing if it has only had its turn.
-    Needs(Needs),
-    /// The runtime has refused its timer or its hook, which stays pending. The job ends, and another tries again.
-    PutOff,
-}
-
-impl From<Needs> for Halt {
-    fn from(needs: Needs) -> Halt {
-        Halt::Needs(needs)
-    }
-}
-
-/// One go at a request.
+/// One go at a piece of work.
 pub(crate) struct Serving<'a> {
-    pub cx: &'a mut Context,
-    pub objects: &'a mut Objects,
-    pub peers: &'a mut Peers,
-    pub placement: &'a mut Placement,
-    pub waiting: &'a Waiting,
-    pub runner: &'a mut Runner,
-    pub age: Age,
-    pub turn: &'a mut Turn,
-    pub path: &'a mut Path,
+    pub scene: &'a Scene<'a>,
+    pub logic: &'a dyn Logic,
+    pub stopwatch: &'a Stopwatch,
+    /// Picks the tasks that are sampled.
+    pub rng: &'a mut SmallRng,
+    pub txn: Txn<'a>,
+    /// That of the present task, as it was before this go.
+    pub turn: &'a Turn,
+    pub go: Go,
+    pub path: Path,
+    pub outcome: super::outcome::Outcome,
+}
+
+/// One copy of a request.
+#[derive(Clone, Copy)]
+pub(crate) struct Asker {
+    pub connection: Connection,
+    pub ticket: u32,
 }
 
 impl Serving<'_> {
-    /// Takes the tasks that it finishes off the request.
-    pub fn serve(&mut self, request: &mut Request) -> Result<(), Halt> {
-        let key = match &request.work {
-            Work::Open { identity } => {
-                self.open(request, identity.clone());
-                return Ok(());
-            }
-            Work::Resume { session, .. }
-            | Work::Tasks { session, .. }
-            | Work::Watch { session, .. }
-            | Work::Drop { session }
-            | Work::Logout { session, .. } => session.clone(),
-            Work::WatchHere { session, key, identity } => {
-                let verdict = rules::judge(self, session, identity, key, Needs::new())?;
-                self.respond(request, self.objects.here(), Outcome::Verdict(verdict));
-                return Ok(());
+    pub fn serve(&mut self, request: &Request) -> Result<(), Halt> {
+        let (&Request { connection, ticket, .. }, here) = (request, self.scene.objects.here());
+        let asker = Asker { connection, ticket };
+        let outcome = match &request.work {
+            Work::Tasks { session, epoch, ack, tasks } => {
+                return self.serve_tasks(asker, session, (*epoch, *ack), tasks.iter().map(TaskRef::from));
             }
             // Orders go straight to the publisher, and are never a job.
             Work::Orders(_) => return Ok(()),
-        };
-        let value = self.require(&key, Access::Write)?.filter(|_| key.kind() == SESSION_KIND);
-        let owner = match self.objects.tenure(&key) {
-            Tenure::Borrowed { from, .. } => from,
-            _ => self.objects.here(),
-        };
-        if let Work::Watch { key: watched, .. } = &request.work
-            && let Some(identity) = value.as_ref().and_then(Session::identity_in)
-        {
-            let verdict =
-                rules::judge(self, &key, &identity, watched, vec![Need::sure(&key, Access::Write)])?;
-            self.respond(request, owner, Outcome::Verdict(verdict));
-            return Ok(());
-        }
-        let outcome = match (value.as_ref().and_then(Session::from_value), &request.work) {
-            (Some(session), Work::Resume { identity, .. }) if session.identity != *identity => {
-                Outcome::UnknownSession
+            Work::Open { identity } => {
+                let outcome = self.open(connection, identity.clone())?;
+                self.respond(asker, here, outcome);
+                return Ok(());
             }
-            (Some(mut session), Work::Drop { .. }) => {
-                if session.connection == request.connection {
-                    presence::hang_up(self, &key, &mut session)?;
+            Work::WatchHere { session, key, identity } => {
+                let verdict = rules::judge(self, session, identity, key, &[])?;
+                self.respond(asker, here, Outcome::Verdict(verdict));
+                return Ok(());
+            }
+            Work::Watch { session, key } => {
+                match self.stored_session(session)?.as_ref().and_then(Session::identity_in) {
+                    Some(identity) => {
+                        let touched = [Need::sure(session, Access::Write)];
+                        Outcome::Verdict(rules::judge(self, session, &identity, key, &touched)?)
+                    }
+                    None => Outcome::UnknownSession,
                 }
-                Outcome::Dropped
             }
-            (Some(session), _) if let Some(refusal) = presence::refusal(&session) => refusal,
-            (Some(session), Work::Resume { number, .. }) => self.resume(request, *number, key, session)?,
-            (Some(session), Work::Tasks { epoch, .. }) if session.is_held_by(request.connection, *epoch) => {
-                return Ok(self.run_tasks(request, key, session, owner)?);
+            Work::Resume { identity, session: key, number } => {
+                match self.session(key)?.filter(|session| session.identity == *identity) {
+                    Some(session) if let Some(refusal) = presence::refusal(&session) => refusal,
+                    Some(session) => self.resume(connection, *number, key, session)?,
+                    None => Outcome::UnknownSession,
+                }
             }
-            (Some(session), Work::Logout { epoch, .. }) if session.is_held_by(request.connection, *epoch) => {
-                presence::log_out(self, &key, session)?
-            }
-            (Some(session), Work::Tasks { .. } | Work::Logout { .. }) => {
-                let is_dropped =
-                    session.presence == Presence::Dropped && session.connection == request.connection;
-                if is_dropped {
+            Work::Drop { session: key } => match self.session(key)? {
+                Some(mut session) if session.connection == connection => {
+                    presence::hang_up(self, key, &mut session)?;
                     Outcome::Dropped
-                } else {
-                    Outcome::Superseded { highest: session.highest_resume }
                 }
-            }
-            _ => Outcome::UnknownSession,
+                Some(_) => Outcome::Dropped,
+                None => Outcome::UnknownSession,
+            },
+            Work::Logout { session: key, epoch } => match held_by(self.session(key)?, connection, *epoch) {
+                Ok(session) => presence::log_out(self, key, session)?,
+                Err(refusal) => refusal,
+            },
         };
-        self.respond(request, owner, outcome);
+        self.respond(asker, self.txn.owner_of_anchor(), outcome);
         Ok(())
     }
 
-    fn open(&mut self, request: &Request, identity: Identity) {
-        let here = self.objects.here();
-        if !self.objects.draft.books().begun() || !self.objects.draft.may_keep() {
-            return self.peers.refuse(request);
+    fn open(&mut self, connection: Connection, identity: Identity) -> Result<Outcome, Halt> {
+        let (scene, draft) = (self.scene, self.scene.objects.draft());
+        if !draft.books().begun() || !draft.may_keep() {
+            return Err(Halt::PutOff);
         }
-        self.cx.counters.count(Event::SessionsOpened);
-        if !identity.operator && self.placement.balance.packing.works_alone(here) {
-            self.placement.newcomers.push(identity.account.clone());
+        self.txn.count(Event::SessionsOpened);
+        if !identity.operator {
+            self.txn.deed(Deed::Newcomer(identity.account.clone()));
         }
-        let has_hooks = self.runner.patience.is_some() && !identity.operator;
+        let has_hooks = scene.patience.is_some() && !identity.operator;
         let presence = if has_hooks { Presence::Arriving } else { Presence::Ignored };
-        let ttl_ms = presence::allowance_ms(self.cx, self.runner.patience, &presence);
-        let mut session = Session::new(identity, request.connection, self.cx.now.wall_ms(), ttl_ms);
+        let ttl_ms = presence::allowance_ms(scene, &presence);
+        let mut session = Session::new(identity, connection, scene.now.wall_ms(), ttl_ms);
         session.presence = presence;
-        let key = self.runner.mint.key(self.objects.draft.books(), SESSION_KIND);
-        let due_ms = session.alarm_ms;
+        let (key, due_ms) = (scene.mint.key(draft.books(), SESSION_KIND), session.alarm_ms);
         presence::set_alarm(self, &key, &mut session, due_ms);
-        let outcome =
-            if has_hooks { Outcome::Made { session: key.clone() } } else { self.opened(&key, &session) };
-        self.save(key, &mut session);
-        self.respond(request, here, outcome);
+        self.save(&key, &mut session);
+        Ok(if has_hooks { Outcome::Made { session: key } } else { self.opened(&key, &session) })
     }
 
     /// A resume is a write, so that a deposed leader cannot answer it with an old `next`.
     fn resume(
         &mut self,
-        request: &Request,
+        connection: Connection,
         number: u64,
-        key: Key,
+        key: &Key,
         mut session: Session,
     ) -> Result<Outcome, Halt> {
-        let start = self.objects.draft.start();
-        if let Some(highest) = session.offer(request.connection, number, start) {
+        let start = self.scene.objects.draft().start();
+        if let Some(highest) = session.offer(connection, number, start) {
             self.write(key, &session);
             return Ok(Outcome::Superseded { highest });
         }
-        if let Some(highest) = session.refusal(request.connection, number, start) {
+        if let Some(highest) = session.refusal(connection, number, start) {
             return Ok(Outcome::Superseded { highest });
         }
         let is_login = session.presence == Presence::Arriving;
-        if let Some(refusal) = presence::arrive(self, &key, &mut session, request.connection, number)? {
+        if let Some(refusal) = presence::arrive(self, key, &mut session, connection, number)? {
             return Ok(refusal);
         }
-        self.cx.counters.add(Event::SessionsResumed, (!is_login).into());
-        if let Some(shut_out) = session.resume(request.connection, number) {
+        if !is_login {
+            self.txn.count(Event::SessionsResumed);
+        }
+        if let Some(shut_out) = session.resume(connection, number) {
             self.notify(shut_out, Outcome::Superseded { highest: number });
         }
-        let outcome = self.opened(&key, &session);
+        let outcome = self.opened(key, &session);
         self.save(key, &mut session);
         Ok(outcome)
     }
@@ -178,153 +161,231 @@ impl Serving<'_> {
         Outcome::Opened { session: key.clone(), epoch: session.epoch, next: session.next, heartbeat }
     }
 
-    fn run_tasks(
+    #[inline]
+    pub fn serve_tasks<'t>(
         &mut self,
-        request: &mut Request,
-        key: Key,
-        mut session: Session,
-        owner: CellId,
-    ) -> Result<(), Needs> {
-        let Work::Tasks { ack, tasks, .. } = &mut request.work else { unreachable!("it has tasks") };
+        asker: Asker,
+        key: &Key,
+        (epoch, ack): (u64, Seq),
+        tasks: impl Iterator<Item = TaskRef<'t>>,
+    ) -> Result<(), Halt> {
+        let (session, owner) = (self.session(key)?, self.txn.owner_of_anchor());
+        let mut session = match held_by(session, asker.connection, epoch) {
+            Ok(session) => session,
+            Err(refusal) => {
+                self.respond(asker, owner, refusal);
+                return Ok(());
+            }
+        };
         let mut session_bytes = session.unacknowledged_bytes() as u32;
-        session.acknowledge(*ack);
-        let mut tasks = std::mem::take(tasks);
-        let (first, mut blocked) = (session.next, None);
-        let mut keeps_alive = tasks.is_empty();
-        while let Some(task) = tasks.front() {
+        session.acknowledge(ack);
+        let (first, mut result, mut keeps_alive) = (session.next, Ok(()), true);
+        for task in tasks {
+            keeps_alive = false;
             if let Some(outcome) = session.outcome_without_running(task.seq) {
                 if task.seq > session.next && self.turn.phase != Phase::Expired {
-                    (self.turn.phase, blocked) = (Phase::Behind, Some(vec![Need::sure(&key, Access::Write)]));
+                    result = Err(Halt::Behind);
                     break;
                 }
                 let is_busy = matches!(outcome, Outcome::Busy { .. });
-                self.cx.counters.count(if is_busy { Event::RequestsRefused } else { Event::AnswersRepeated });
-                let mut response = request.response(owner, outcome);
-                response.path.session_bytes = std::mem::take(&mut session_bytes);
-                self.objects.draft.respond(request.connection.gateway, response);
-                tasks.drain(..if is_busy { tasks.len() } else { 1 });
-                continue;
-            }
-            let has_had_its_turn = session.next - first >= TASKS_AT_A_TIME as u64
-                || session.next > first && (self.objects.draft.is_full() || self.cx.stopwatch.is_up());
-            if has_had_its_turn {
-                blocked = Some(Needs::new());
-                break;
-            }
-            match self.run_task(&key, &session, task) {
-                Ok(Finished { answer, wrote }) => {
-                    session.finish(&answer);
-                    let is_of_known_task =
-                        answer.is_ok() && task.id.is_none() || self.runner.logic.has_task(&task.name);
-                    let (outcome, mut path) =
-                        (Outcome::Finished { seq: task.seq, answer }, self.path.finish(self.cx.now.time));
-                    path.is_packed = self.placement.balance.is_packed();
-                    path.is_of_known_task = is_of_known_task;
-                    path.session_bytes = std::mem::take(&mut session_bytes);
-                    let response = Response { path, ..request.response(owner, outcome) };
-                    let early = Released::forged(Bug::ReadWithoutConfirming, |early| {
-                        if !wrote {
-                            early.responses.to(request.connection.gateway).push(&response);
-                        }
-                    });
-                    early.into_iter().for_each(|early| self.peers.release(self.cx.now.time, early));
-                    self.objects.draft.answer(self.cx.now.time, request.connection.gateway, &response);
-                    tasks.pop_front();
-                }
-                Err(needs) => {
-                    (blocked, keeps_alive) = (Some(needs), self.has_long_been_quiet(&session));
+                self.txn.count(if is_busy { Event::RequestsRefused } else { Event::AnswersRepeated });
+                let mut path = Path::default();
+                path.session_bytes = std::mem::take(&mut session_bytes);
+                self.txn
+                    .respond(asker.connection.gateway, |it| it.push(&asker.response(owner, outcome, path)));
+                if is_busy {
                     break;
                 }
+            } else if session.next > first && self.has_had_its_turn(session.next - first) {
+                result = Err(Halt::Yields);
+                break;
+            } else {
+                match self.run_task(key, &session, task) {
+                    Ok(finished) => {
+                        session.finish(&finished.answer);
+                        self.answer(asker, (owner, std::mem::take(&mut session_bytes)), task, finished);
+                    }
+                    Err(needs) => {
+                        self.go.sender = Some(session.identity.clone());
+                        (result, keeps_alive) = (Err(needs.into()), self.has_long_been_quiet(&session));
+                        break;
+                    }
+                }
             }
+            self.outcome.done += 1;
         }
         if keeps_alive {
-            self.respond(request, owner, Outcome::Alive);
+            self.respond(asker, owner, Outcome::Alive);
         }
         if session.next > first || keeps_alive {
-            self.save(key, &mut session);
+            self.note_use(key, &mut session);
+            self.txn.put_session(key, session);
         }
-        if let Work::Tasks { tasks: rest, .. } = &mut request.work {
-            *rest = tasks;
-        }
-        blocked.map_or(Ok(()), Err)
+        result
+    }
+
+    #[inline]
+    fn has_had_its_turn(&self, tasks: u64) -> bool {
+        tasks >= TASKS_AT_A_TIME as u64
+            || self.txn.written_bytes() >= BYTES_AT_A_TIME
+            || self.stopwatch.is_up()
     }
 
     /// If so, the gateway or the session's alarm might give the connection up, and the task would start from nothing.
     fn has_long_been_quiet(&self, session: &Session) -> bool {
         let interval = presence::heartbeat(self, session).map_or(WORD_EVERY, |it| it.min(WORD_EVERY));
-        let since_ms = session.used_ms.max(self.age.born_us / 1000);
-        u128::from(self.cx.now.wall_ms().abs_diff(since_ms)) >= interval.as_millis()
+        let since_ms = session.used_ms.max(self.txn.age.born_us / 1000);
+        u128::from(self.scene.now.wall_ms().abs_diff(since_ms)) >= interval.as_millis()
     }
 
-    fn run_task(&mut self, key: &Key, session: &Session, task: &Task) -> Result<Finished, Needs> {
-        self.turn.start(self.cx.now.time, task.seq);
+    #[inline]
+    fn run_task(&mut self, key: &Key, session: &Session, task: TaskRef) -> Result<Finished, Needs> {
+        self.start(task.seq);
         let assignment = Assignment {
-            name: &task.name,
-            args: &task.args,
+            name: task.name,
+            args: task.args,
             caller: &session.identity.account,
             origin: if session.identity.operator { Origin::Operator } else { Origin::Player },
-            now_ms: self.cx.now.wall_ms(),
+            now_ms: self.scene.now.wall_ms(),
             anchor: key,
-            id: task.id.as_ref().map(|id| session.key_of_id(id)),
+            id: task.id.map(|id| session.key_of_id(id)),
             timer: None,
         };
         if self.turn.phase == Phase::Expired {
-            self.cx.counters.count(Event::TasksRejected);
-            self.cx.counters.count(Event::TasksUnavailable);
+            self.txn.count(Event::TasksUnavailable);
             let message = "an object that the task needs could not be reached in time; nothing changed, so try again later";
-            let rejection = Rejection::new("unavailable", message);
-            self.cx.stuck.complain(
-                &task.name,
-                key,
-                &format!("{} cannot be reached", self.turn.story.last_wait()),
-            );
-            self.cx.diary.note_task(
-                self.cx.now,
-                assignment.heading(self.age, &*self.runner.logic),
-                &self.turn.story,
-                &[],
-                Some(&rejection),
-            );
-            return Ok(Finished { answer: Err(rejection), wrote: false });
+            let complaint = format!("{} cannot be reached", self.turn.story.last_wait());
+            return Ok(runner::reject(
+                self,
+                &assignment,
+                Rejection::new("unavailable", message),
+                Some(complaint),
+            ));
         }
-        let result = runner::run(self, assignment);
-        if let (Err(_), Remote::Untried(caller @ None)) = (&result, &mut self.turn.remote) {
-            *caller = Some(session.identity.clone());
-        }
-        result
+        runner::run(self, assignment)
     }
 
-    pub fn require(&self, key: &Key, access: Access) -> Result<Option<Value>, Needs> {
-        self.waiting
-            .get(self.objects, key, access, self.age)
-            .cloned()
-            .ok_or_else(|| vec![Need::sure(key, access)])
+    #[inline]
+    fn answer(
+        &mut self,
+        asker: Asker,
+        (session_at, session_bytes): (CellId, u32),
+        task: TaskRef,
+        finished: Finished,
+    ) {
+        let (Finished { answer, wrote }, Asker { connection, ticket }, seq) = (finished, asker, task.seq);
+        let mut path = self.path.finish(self.scene.now.time);
+        path.is_of_known_task = answer.is_ok() && task.id.is_none() || self.logic.has_task(task.name);
+        (path.is_packed, path.session_bytes) = (self.scene.is_packed, session_bytes);
+        let push = |responses: &mut Responses| match &answer {
+            Ok(reply) => responses.push_committed(Committed {
+                connection: connection.number,
+                ticket,
+                session_at,
+                seq,
+                path,
+                reply,
+            }),
+            Err(_) => responses.push(&asker.response(
+                session_at,
+                Outcome::Finished { seq, answer: answer.clone() },
+                path,
+            )),
+        };
+        if !wrote
+            && let Some(early) =
+                Released::forged(Bug::ReadWithoutConfirming, |it| push(it.responses.to(connection.gateway)))
+        {
+            self.txn.deed(Deed::Leak(Box::new(early)));
+        }
+        self.txn.respond(connection.gateway, push);
     }
 
-    pub fn save(&mut self, key: Key, session: &mut Session) {
-        session.note_use(self.cx.now);
-        self.objects.note_use(self.cx.now.time, &key, Access::Write, 1);
+    /// It is this task's turn. A job that has only just found out which task is next keeps its story.
+    #[inline]
+    pub fn start(&mut self, seq: Seq) {
+        if *self.go.seq.get_or_insert(seq) != seq {
+            self.end_turn();
+            self.go.seq = Some(seq);
+        }
+    }
+
+    #[inline]
+    pub fn end_turn(&mut self) {
+        (self.turn, self.go) = (&self.scene.first_turn, Go { is_another_turn: true, ..Go::default() });
+    }
+
+    /// How many tasks the present one stands for with placement.
+    #[inline]
+    pub fn draw(&mut self) -> u8 {
+        if self.turn.waited { 1 } else { self.scene.sampling.draw(self.rng.random()) }
+    }
+
+    #[inline]
+    pub fn tally(&mut self, has_committed: bool) {
+        *if has_committed { &mut self.outcome.committed } else { &mut self.outcome.rejected } += 1;
+    }
+
+    #[inline]
+    pub fn require(&mut self, key: &Key, access: Access) -> Result<Option<Value>, Needs> {
+        self.txn.get(key, access).ok_or_else(|| vec![Need::sure(key, access)])
+    }
+
+    #[inline]
+    fn stored_session(&mut self, key: &Key) -> Result<Option<Value>, Needs> {
+        Ok(self.require(key, Access::Write)?.filter(|_| Session::is_key(key)))
+    }
+
+    #[inline]
+    fn session(&mut self, key: &Key) -> Result<Option<Session>, Needs> {
+        Ok(self.stored_session(key)?.as_ref().and_then(Session::from_value))
+    }
+
+    pub fn save(&mut self, key: &Key, session: &mut Session) {
+        self.note_use(key, session);
         self.write(key, session);
     }
 
+    #[inline]
+    fn note_use(&mut self, key: &Key, session: &mut Session) {
+        session.note_use(self.scene.now);
+        if let count @ 1.. = self.draw() {
+            self.txn.deed(Deed::Used(key.clone(), Access::Write, count));
+        }
+    }
+
     /// Unlike a save, this does not count as a use.
-    pub fn write(&mut self, key: Key, session: &Session) {
-        self.objects.write(self.cx.now.time, key, Some(session.to_value()));
+    pub fn write(&mut self, key: &Key, session: &Session) {
+        self.txn.put(key, Some(session.to_value()));
     }
 
     /// Tells a connection something that it has not asked.
     pub fn notify(&mut self, connection: Connection, outcome: Outcome) {
-        let notice = Response {
-            connection: connection.number,
-            ticket: 0,
-            session_at: self.objects.here(),
-            outcome,
-            path: Path::default(),
-        };
-        self.objects.draft.respond(connection.gateway, notice);
+        self.respond(Asker { connection, ticket: 0 }, self.scene.objects.here(), outcome);
     }
 
-    fn respond(&mut self, request: &Request, session_at: CellId, outcome: Outcome) {
-        self.objects.draft.respond(request.connection.gateway, request.response(session_at, outcome));
+    fn respond(&mut self, asker: Asker, session_at: CellId, outcome: Outcome) {
+        let response = asker.response(session_at, outcome, Path::default());
+        self.txn.respond(asker.connection.gateway, |it| it.push(&response));
+    }
+}
+
+impl Asker {
+    fn response(self, session_at: CellId, outcome: Outcome, path: Path) -> Response {
+        Response { connection: self.connection.number, ticket: self.ticket, session_at, outcome, path }
+    }
+}
+
+/// The session, if it serves a connection that was opened with this epoch. Otherwise what to answer.
+#[inline]
+fn held_by(session: Option<Session>, connection: Connection, epoch: u64) -> Result<Session, Outcome> {
+    match session {
+        None => Err(Outcome::UnknownSession),
+        Some(session) if let Some(refusal) = presence::refusal(&session) => Err(refusal),
+        Some(session) if session.is_held_by(connection, epoch) => Ok(session),
+        Some(session) if session.presence == Presence::Dropped && session.connection == connection => {
+            Err(Outcome::Dropped)
+        }
+        Some(session) => Err(Outcome::Superseded { highest: session.highest_resume }),
     }
 }

@@ -1,6 +1,6 @@
 //! Who gets a place in a cell that is full, and for how long.
 
-use crate::leader::run::attempt;
+use crate::leader::run::mint::Mint;
 use crate::leader::scheduler::{Dispatch, Scheduler};
 use crate::wire::errand::Errand;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ fn a_recovered_cell_mints_other_names_than_a_lost_leader_that_began_at_the_same_
     let Bench { mut objects, .. } = Bench::new(A);
     let names = [0, 7, 8].map(|era| {
         objects.draft.record(Op::Note(Note::Release(crate::Era(era))));
-        attempt::Mint::new(40).key(objects.draft.books(), "sword")
+        Mint::new(40).key(objects.draft.books(), "sword")
     });
     assert_eq!(std::collections::BTreeSet::from(names).len(), 3);
 }

@@ -1,0 +1,139 @@
+//! Hands a job to a batch, and takes up what its run has left.
+
+use unzoned_api::host::{Access, Call, Origin};
+
+use super::job::{Job, Phase, Remote, Turn};
+use super::waiting::JobId;
+use crate::Event;
+use crate::leader::gate::arrivals::Arrival;
+use crate::leader::placement::is_own;
+use crate::leader::run::Work;
+use crate::leader::run::outcome::{Go, Halt, Lack, Outcome, Rest};
+use crate::leader::scheduler::Dispatch;
+use crate::request::{self, Request};
+use crate::wire::errand::{Errand, Need, Needs};
+use crate::wire::path::Step;
+
+impl Dispatch<'_> {
+    /// Has the job run: in the next batch if the cell is busy enough for several threads, and otherwise now.
+    pub fn attempt(&mut self, mut job: Box<Job>) {
+        // It could mint no keys.
+        if self.objects.draft.books().slots() == 0 {
+            return self.refuse(&job.errand);
+        }
+        if self.jobs.holds_up_others(self.cx, &job) {
+            self.cx.counters.count(Event::CrowdsRefused);
+            return self.refuse(&job.errand);
+        }
+        job.path.enter(self.cx.now.time, Step::Queued);
+        // A visitor's letter is not on the books until it has run, and a reservation would hold up its own job.
+        let must_run_now = self.objects.hosted().is_some() || job.turn.is_reserving();
+        if !must_run_now && self.jobs.batches.is_worth_waiting_for(self.cx, self.placement.tasks_per_s()) {
+            let Some(errand) = self.merge(job.errand) else { return };
+            job.errand = errand;
+            return self.jobs.batches.boarding.push(self.jobs.waiting.park(job));
+        }
+        let outcome = self.run_alone(Work::Job(&job));
+        self.end_hosting(outcome.rest.is_none());
+        self.conclude(job, outcome);
+    }
+
+    /// With no outcome, the batch had no room for it.
+    pub fn conclude_parked(&mut self, id: JobId, outcome: Option<Outcome>) {
+        match outcome {
+            Some(outcome) => {
+                let job = self.unpark(id);
+                self.conclude(job, outcome)
+            }
+            None => self.jobs.waiting.wake(self.cx.now.time, id),
+        }
+    }
+
+    /// A request that has not finished becomes a job.
+    pub fn conclude_arrival(&mut self, arrival: Arrival, outcome: Option<Outcome>) {
+        // A request goes in search of its session, and does not have it fetched.
+        let lacks_session = |rest: &Rest| rest.halt.lacks_objects() && rest.go.seq.is_none();
+        let Some(outcome) = outcome.filter(|it| !it.rest.as_deref().is_some_and(lacks_session)) else {
+            return self.jobs.arrivals.leave(arrival);
+        };
+        let (since, request) = self.jobs.arrivals.get(arrival, outcome.done);
+        if let Some(job) = self.job_of_arrival(since, request) {
+            self.conclude(job, Outcome { done: 0, ..outcome });
+        }
+    }
+
+    fn conclude(&mut self, mut job: Box<Job>, Outcome { done, rest, .. }: Outcome) {
+        let Some(rest) = rest else { return };
+        let (now, Rest { halt, go, path }) = (self.cx.now.time, *rest);
+        if let Errand::Request(Request { work: request::Work::Tasks { tasks, .. }, .. }) = &mut job.errand {
+            tasks.drain(..done);
+        }
+        let Go { is_another_turn, seq, minted, has_paused, lack, sender } = go;
+        if is_another_turn {
+            job.turn = Turn::new(now, None);
+        }
+        (job.path, job.turn.seq, job.turn.luck.minted) = (path, seq, minted);
+        job.turn.has_paused = has_paused.unwrap_or(job.turn.has_paused);
+        if let Remote::Untried(known @ None) = &mut job.turn.remote {
+            *known = sender;
+        }
+        match (halt, &job.errand) {
+            (Halt::PutOff, Errand::Alarm { alarm, set_by, .. }) => self.put_off(alarm.clone(), *set_by),
+            (Halt::PutOff, errand) => self.refuse(errand),
+            (Halt::Behind, _) => self.wait_behind(job),
+            (Halt::Yields, _) => {
+                // To the back of the queue, or one long request would keep all others waiting.
+                job.path.enter(now, Step::Queued);
+                let job = Job { path: job.path, ..Job::new(now, job.errand, job.age) };
+                if !self.rejoins_crowd(&job.errand) {
+                    self.jobs.fresh.push_back(Box::new(job));
+                }
+            }
+            (Halt::Needs(mut needs), _) => {
+                lack.into_iter().for_each(|lack| self.guess_the_rest(&mut job.turn, *lack, &mut needs));
+                self.wait_for(job, needs);
+            }
+        }
+    }
+
+    fn wait_behind(&mut self, mut job: Box<Job>) {
+        if self.jobs.waiting.behind() >= self.cx.config.max_waiting {
+            return self.refuse(&job.errand);
+        }
+        self.cx.counters.count(Event::RequestsBehind);
+        job.path.enter(self.cx.now.time, Step::Behind);
+        job.turn.phase = Phase::Behind;
+        job.needs = Vec::from_iter(job.errand.anchor().map(|session| Need::sure(session, Access::Write)));
+        if let Some(errand) = self.merge(job.errand) {
+            self.jobs.waiting.park(Box::new(Job { errand, ..*job }));
+        }
+    }
+
+    fn guess_the_rest(&mut self, turn: &mut Turn, lack: Lack, needs: &mut Needs) {
+        let Lack { ref name, ref caller, now_ms, references, quota, is_erratic } = lack;
+        self.cx.counters.count(Event::AttemptsAbandoned);
+        turn.is_erratic = is_erratic;
+        if !turn.is_record(needs) {
+            turn.luck.now_ms = Some(now_ms);
+        }
+        // No handler runs, so only the names matter.
+        let call = Call { name, args: &[], caller, origin: Origin::Player, now_ms, seed: 0 };
+        self.placement.prefetch.learn(name, needs, false);
+        references.into_iter().for_each(|references| self.placement.prefetch.guess(&call, references, needs));
+        if let Some(key) = quota.filter(|key| needs.iter().all(|need| need.key != *key)) {
+            needs.push(Need { own: is_own(&call, &key), key, access: Access::Write, sure: false });
+        }
+    }
+
+    fn wait_for(&mut self, mut job: Box<Job>, needs: Needs) {
+        let was_reserving = job.turn.is_reserving();
+        // A slow handler would otherwise use up its own patience, and never have two objects at once.
+        job.revise_needs(self.cx.fresh_time(), needs);
+        if job.needs.iter().skip(1).any(|need| need.sure && self.jobs.waiting.has_writers(&need.key)) {
+            job.turn.note_contention();
+        }
+        self.cx.counters.add(Event::TasksReserving, (job.turn.is_reserving() && !was_reserving).into());
+        job.turn.note_held(self.held(&job));
+        self.wait(job);
+    }
+}
