@@ -61,11 +61,11 @@ impl Dispatch<'_> {
     /// Logs the other writes to each object as one.
     fn take_last_writes(&mut self, Lane { uses, results, .. }: &mut Lane) {
         for &at in &results.other_writes {
-            let Some(object) = uses.all[at].place().map(|place| self.objects.snapshot().at(place)) else {
-                continue;
-            };
-            if object.marks.written.load(Relaxed) == results.first_number + at as u64 {
-                self.objects.write(self.cx.now.time, object.key.clone(), uses.take(at));
+            let Some(place) = uses.all[at].place() else { continue };
+            if self.objects.snapshot().at(place).marks.written.load(Relaxed)
+                == results.first_number + at as u64
+            {
+                self.objects.write_at(self.cx.now.time, place, uses.take(at));
             }
         }
     }
@@ -80,7 +80,7 @@ impl Dispatch<'_> {
 
     fn take_deeds(&mut self, Lane { deeds, results, .. }: &mut Lane) {
         let Deeds { responses, samples, touched, .. } = deeds;
-        if samples.len() > 1 {
+        if !samples.is_empty() {
             self.objects
                 .prefetch_heat(&SmallVec::<[_; 32]>::from_iter(touched.iter().map(|need| need.key.clone())));
         }

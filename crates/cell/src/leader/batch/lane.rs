@@ -45,7 +45,7 @@ pub(super) struct Batch<'a> {
 /// A lane's work.
 #[derive(Default)]
 pub(super) struct Share<'a> {
-    pub in_hand: Option<Work<'a>>,
+    pub in_hand: &'a [Work<'a>],
     pub jobs: Vec<JobId>,
     /// Stretches of the buffers that have arrived, each with its buffer's number.
     pub parts: SmallVec<[(usize, Range<usize>); 4]>,
@@ -137,14 +137,15 @@ impl Lane {
         share: &'a Share,
     ) -> SmallVec<[Item<'a>; 1]> {
         let Scene { objects, waiting, .. } = batch.scene;
-        let mut items = SmallVec::with_capacity(if share.in_hand.is_some() { 1 } else { 32 });
+        let mut items =
+            SmallVec::with_capacity(if share.in_hand.is_empty() { 32 } else { share.in_hand.len() });
         let mut add = |source, work: Work<'a>| {
             let is_contended =
                 || work.task_name().is_some_and(|name| batch.contended.iter().any(|it| it == name));
             items.push(Item { source, waits_for_turn: !batch.is_parallel || is_contended(), work, run: None })
         };
-        if let Some(work) = &share.in_hand {
-            add(Source::InHand, work.clone());
+        if !share.in_hand.is_empty() {
+            share.in_hand.iter().for_each(|work| add(Source::InHand, work.clone()));
             return items;
         }
         // A cell that could mint no keys runs nothing.
@@ -218,7 +219,7 @@ impl Lane {
 impl Batch<'_> {
     /// For one step of a lane. To leave work that has been prepared costs more than to go on for a while.
     fn stopwatch(&self, share: &Share) -> Stopwatch {
-        if share.in_hand.is_some() { self.stopwatch.clone() } else { self.stopwatch.started_long() }
+        if share.in_hand.len() == 1 { self.stopwatch.clone() } else { self.stopwatch.started_long() }
     }
 }
 

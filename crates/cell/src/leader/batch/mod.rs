@@ -28,6 +28,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::Rng;
+use smallvec::SmallVec;
 use unzoned_api::host::Logic;
 
 use self::lane::{Batch, Lane, Share};
@@ -91,14 +92,18 @@ impl Batches {
 }
 
 impl Dispatch<'_> {
-    /// Runs one piece of work now.
-    pub fn run_alone(&mut self, work: Work) -> Outcome {
-        let share = Share { in_hand: Some(work), seed: self.jobs.runner.rng.random(), ..Share::default() };
+    /// Runs these now, in one lane. Returns the outcome of each, unless the lane had no room for it. It has for the first.
+    pub fn run_now(&mut self, in_hand: &[Work]) -> SmallVec<[Option<Outcome>; 4]> {
+        let share = Share { in_hand, seed: self.jobs.runner.rng.random(), ..Share::default() };
         let Remains { mut left, sessions, .. } = self.run_shares(1, &[share]);
         sessions.iter().for_each(|session| self.jobs.waiting.wake_behind(self.cx.now.time, session));
-        let outcome = left.pop().and_then(|(_, outcome)| outcome);
+        let outcomes = left.drain(..).map(|(_, outcome)| outcome).collect();
         self.jobs.batches.lanes[0].results.left = left;
-        outcome.expect("a batch's first piece of work always runs")
+        outcomes
+    }
+
+    pub fn run_alone(&mut self, work: Work) -> Outcome {
+        self.run_now(&[work]).pop().flatten().expect("a batch's first piece of work always runs")
     }
 
     /// Runs the jobs that are boarding, and then the requests that have arrived, as far as one batch goes.
@@ -201,7 +206,7 @@ impl Dispatch<'_> {
             // With more of them, a cell would run its tasks in parallel.
             let is_request =
                 |work: &Work| matches!(work, Work::Job(job) if matches!(job.errand, Errand::Request(_)));
-            took / if shares[0].in_hand.as_ref().is_none_or(is_request) {
+            took / if shares[0].in_hand.iter().all(is_request) {
                 batches.threads(cx).div_ceil(2) as u32
             } else {
                 1

@@ -13,6 +13,9 @@ use std::cmp::Ordering;
 use std::collections::VecDeque;
 use unzoned_api::Key;
 
+/// Visitors whose letters follow each other run in one batch, up to this many.
+const GUESTS_AT_A_TIME: usize = 24;
+
 impl Inbox<'_> {
     /// The visitors whose letters these are run as they are taken. False if the rest of the mail must be dropped.
     pub fn take_letters(
@@ -22,19 +25,46 @@ impl Inbox<'_> {
         parcels: Vec<Parcel>,
         visits: &mut VecDeque<Box<Visit>>,
     ) -> bool {
-        let now = self.0.cx.now.time;
+        let (now, mut guests) = (self.0.cx.now.time, Vec::new());
         for parcel in parcels {
-            let next = self.0.objects.draft.books().taken_from(from).next();
+            if !guests.is_empty()
+                && (guests.len() == GUESTS_AT_A_TIME || !self.joins_the_guests(from, &parcel))
+            {
+                self.0.serve(&mut guests);
+            }
+            let next = self.0.objects.next_letter(from);
             match parcel.number.cmp(&next) {
                 Ordering::Equal if !self.expects(from, &parcel.letter) => {
+                    self.0.serve(&mut guests);
                     self.puzzle(format!("cell {from} sent {:?}", parcel.letter));
                     return false;
                 }
-                Ordering::Equal => self.take(from, parcel, visits),
-                Ordering::Less if planted::is(Bug::TakeTransferTwice) => self.take(from, parcel, visits),
-                Ordering::Less => {
+                Ordering::Less if !planted::is(Bug::TakeTransferTwice) => {
                     self.0.cx.counters.count(Event::LettersRepeated);
                     self.0.peers.send_receipt(from);
+                }
+                Ordering::Equal | Ordering::Less => {
+                    // The sender may be waiting for room.
+                    if parcel.cargo_bytes() > SMALL_BYTES {
+                        self.0.objects.draft.send_receipt(from);
+                    }
+                    if let Letter::Loans(loans) = parcel.letter {
+                        let has_values = loans.keys.len() == parcel.cargo.len();
+                        let visit = visits.iter().position(|visit| visit.loans == Some(parcel.number));
+                        guests.push(self.0.host(
+                            from,
+                            loans,
+                            parcel.cargo,
+                            visit.and_then(|at| visits.remove(at)),
+                        ));
+                        // Nothing would show that a later letter names the same objects.
+                        if !has_values {
+                            self.0.serve(&mut guests);
+                        }
+                    } else {
+                        self.take(from, parcel);
+                        self.0.objects.draft.seal_if_full();
+                    }
                 }
                 Ordering::Greater => {
                     self.0.cx.counters.count(Event::LettersOutOfOrder);
@@ -42,13 +72,21 @@ impl Inbox<'_> {
                     break;
                 }
             }
-            self.0.objects.draft.seal_if_full();
         }
+        self.0.serve(&mut guests);
         let books = self.0.objects.draft.books();
         let early =
             Released::forged(Bug::ReceiptBeforeCommit, |it| it.taken.push((from, books.taken_from(from))));
         early.into_iter().for_each(|early| self.0.peers.release(now, early));
         true
+    }
+
+    /// Whether it is the next letter, and a visitor's. The books do not know yet what the earlier ones have brought.
+    fn joins_the_guests(&self, from: CellId, Parcel { number, letter, .. }: &Parcel) -> bool {
+        let objects = &self.0.objects;
+        matches!(letter, Letter::Loans(_))
+            && *number == objects.next_letter(from)
+            && letter.keys().all(|key| objects.borrowed(key).is_none())
     }
 
     fn expects(&self, from: CellId, letter: &Letter) -> bool {
@@ -60,17 +98,10 @@ impl Inbox<'_> {
         self.0.objects.draft.books().expects(from, letter) && !is_successors
     }
 
-    fn take(&mut self, from: CellId, parcel: Parcel, visits: &mut VecDeque<Box<Visit>>) {
-        // The sender may be waiting for room.
-        if parcel.cargo_bytes() > SMALL_BYTES {
-            self.0.objects.draft.send_receipt(from);
-        }
+    /// Any letter but a visitor's.
+    fn take(&mut self, from: CellId, parcel: Parcel) {
         let Some(key) = parcel.letter.key().cloned() else {
             return match parcel.letter {
-                Letter::Loans(loans) => {
-                    let visit = visits.iter().position(|visit| visit.loans == Some(parcel.number));
-                    self.0.host(from, loans, parcel.cargo, visit.and_then(|at| visits.remove(at)))
-                }
                 Letter::Returns { loan, all } => {
                     for Returned { key, .. } in &all {
                         self.0.jobs.waiting.wake_all(self.0.cx.now.time, key);

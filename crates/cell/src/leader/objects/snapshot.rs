@@ -55,14 +55,12 @@ impl<'a> Snapshot<'a> {
     /// An object that the cell owns or has borrowed, if a task may use it so.
     #[inline]
     pub fn find(&self, key: &Key, access: Access) -> Option<(Place, &'a Option<Value>)> {
-        match self.entries.get_full(key) {
-            Some((position, _, entry)) if self.draft.books().allows(key, access) => {
-                Some((Place(position), entry.value()?))
-            }
-            _ => {
-                self.loans.get_full(key).map(|(nth, _, loan)| (Place(self.entries.len() + nth), &loan.value))
-            }
+        if let Some((nth, _, loan)) = self.loans.get_full(key) {
+            return Some((Place(self.entries.len() + nth), &loan.value));
         }
+        let (position, _, entry) =
+            self.entries.get_full(key).filter(|_| self.draft.books().allows(key, access))?;
+        Some((Place(position), entry.value()?))
     }
 
     pub fn copy(&self, key: &Key, access: Access) -> Option<&'a Option<Value>> {
@@ -109,6 +107,14 @@ impl Objects {
             loans: &self.loans,
             copies: &self.copies,
             draft: &self.draft,
+        }
+    }
+
+    #[inline]
+    pub fn write_at(&mut self, now: Time, Place(position): Place, new: Option<Value>) {
+        match position.checked_sub(self.cache.entries().len()) {
+            Some(nth) => self.write_loan(nth, new),
+            None => self.write_own(now, position, new),
         }
     }
 

@@ -16,26 +16,31 @@ use crate::wire::path::Step;
 
 impl Dispatch<'_> {
     /// Has the job run: in the next batch if the cell is busy enough for several threads, and otherwise now.
-    pub fn attempt(&mut self, mut job: Box<Job>) {
-        // It could mint no keys.
-        if self.objects.draft.books().slots() == 0 {
-            return self.refuse(&job.errand);
-        }
-        if self.jobs.holds_up_others(self.cx, &job) {
-            self.cx.counters.count(Event::CrowdsRefused);
-            return self.refuse(&job.errand);
-        }
-        job.path.enter(self.cx.now.time, Step::Queued);
-        // A visitor's letter is not on the books until it has run, and a reservation would hold up its own job.
-        let must_run_now = self.objects.hosted().is_some() || job.turn.is_reserving();
-        if !must_run_now && self.jobs.batches.is_worth_waiting_for(self.cx, self.placement.tasks_per_s()) {
+    pub fn attempt(&mut self, job: Box<Job>) {
+        let Some(mut job) = self.clear_to_run(job) else { return };
+        // A job that is parked would be held up by its own reservation.
+        if !job.turn.is_reserving()
+            && self.jobs.batches.is_worth_waiting_for(self.cx, self.placement.tasks_per_s())
+        {
             let Some(errand) = self.merge(job.errand) else { return };
             job.errand = errand;
             return self.jobs.batches.boarding.push(self.jobs.waiting.park(job));
         }
         let outcome = self.run_alone(Work::Job(&job));
-        self.end_hosting(outcome.rest.is_none());
         self.conclude(job, outcome);
+    }
+
+    /// Hands the job back, unless it has been refused.
+    pub(super) fn clear_to_run(&mut self, mut job: Box<Job>) -> Option<Box<Job>> {
+        let holds_up_others = self.jobs.holds_up_others(self.cx, &job);
+        self.cx.counters.add(Event::CrowdsRefused, holds_up_others.into());
+        // Without a slot it could mint no keys.
+        if holds_up_others || self.objects.draft.books().slots() == 0 {
+            self.refuse(&job.errand);
+            return None;
+        }
+        job.path.enter(self.cx.now.time, Step::Queued);
+        Some(job)
     }
 
     /// With no outcome, the batch had no room for it.
@@ -62,7 +67,7 @@ impl Dispatch<'_> {
         }
     }
 
-    fn conclude(&mut self, mut job: Box<Job>, Outcome { done, rest, .. }: Outcome) {
+    pub(super) fn conclude(&mut self, mut job: Box<Job>, Outcome { done, rest, .. }: Outcome) {
         let Some(rest) = rest else { return };
         let (now, Rest { halt, go, path }) = (self.cx.now.time, *rest);
         if let Errand::Request(Request { work: request::Work::Tasks { tasks, .. }, .. }) = &mut job.errand {

@@ -18,5 +18,5 @@ pub(super) mod job;
 mod moves;
 mod remote;
 mod travel;
-mod visitors;
+pub(super) mod visitors;
 pub(super) mod waiting;

@@ -6,6 +6,8 @@ use smallvec::SmallVec;
 use unzoned_api::Key;
 
 use crate::leader::route::job::Job;
+use crate::leader::run::Work;
+use crate::leader::run::outcome::Outcome;
 use crate::leader::scheduler::Dispatch;
 use crate::observe::diary::Story;
 use crate::state::books::Loans;
@@ -16,6 +18,9 @@ use crate::{CellId, Event};
 /// Once the replica has been at work for this long, a visitor waits for a slice of time like any job.
 const RUNS_AT_ONCE_FOR: Duration = Duration::from_millis(25);
 
+/// A letter that is being taken, with its visitor if that can run at once.
+pub(crate) struct Guest(Option<Box<Job>>);
+
 impl Dispatch<'_> {
     /// Its loans are on the books.
     pub fn handle_visit(&mut self, from: CellId, visit: Visit) {
@@ -23,25 +28,53 @@ impl Dispatch<'_> {
         self.jobs.visitors.extend(job);
     }
 
-    /// Takes a visitor's one letter, and runs it at once if it can. A letter that is sent again comes without its visitor.
-    pub fn host(&mut self, from: CellId, loans: Loans, cargo: Vec<Cargo>, visit: Option<Box<Visit>>) {
+    /// Begins to take a visitor's one letter. [`Dispatch::serve`] must follow, before any other kind of letter.
+    /// A letter that is sent again comes without its visitor.
+    pub fn host(
+        &mut self,
+        from: CellId,
+        loans: Loans,
+        cargo: Vec<Cargo>,
+        visit: Option<Box<Visit>>,
+    ) -> Guest {
         self.cx.counters.add(Event::LoansWithoutValue, loans.keys.len().saturating_sub(cargo.len()) as u64);
         self.objects.begin_hosting(from, loans, cargo);
-        if let Some(job) = visit.and_then(|visit| self.welcome(from, *visit)) {
-            let has_time = self.cx.stopwatch.at_work_for() < RUNS_AT_ONCE_FOR;
-            self.cx.stopwatch.start();
-            match has_time && !self.objects.draft.is_too_far_ahead() && self.is_ready(&job) {
-                true => self.attempt(job),
-                false => self.jobs.visitors.push_back(job),
-            }
+        let Some(job) = visit.and_then(|visit| self.welcome(from, *visit)) else { return Guest(None) };
+        let has_time = self.cx.stopwatch.at_work_for() < RUNS_AT_ONCE_FOR;
+        if has_time && !self.objects.draft.is_too_far_ahead() && self.is_ready(&job) {
+            return Guest(self.clear_to_run(job));
         }
-        self.end_hosting(false);
+        self.jobs.visitors.push_back(job);
+        Guest(None)
     }
 
-    /// Enters a visitor's letter in the books, if that is still to be done. Nothing may wait or travel before.
-    #[inline]
-    pub fn end_hosting(&mut self, is_done: bool) {
-        let Some(brought) = self.objects.hosted() else { return };
+    /// Runs the visitors in one batch, and enters their letters in the books. Nothing may wait or travel in between.
+    pub fn serve(&mut self, guests: &mut Vec<Guest>) {
+        let work = SmallVec::<[_; 4]>::from_iter(guests.iter().flat_map(|it| it.0.as_deref()).map(Work::Job));
+        let mut outcomes = SmallVec::new().into_iter();
+        if !work.is_empty() {
+            self.cx.stopwatch.start();
+            outcomes = self.run_now(&work).into_iter();
+        }
+        drop(work);
+        let mut unfinished = Vec::new();
+        for Guest(job) in guests.drain(..) {
+            let run = job.map(|job| (job, outcomes.next().flatten()));
+            let is_done = matches!(run, Some((_, Some(Outcome { rest: None, .. }))));
+            self.end_hosting(is_done);
+            unfinished.extend(run.filter(|_| !is_done));
+        }
+        for (job, outcome) in unfinished {
+            match outcome {
+                Some(outcome) => self.conclude(job, outcome),
+                None => self.jobs.visitors.push_back(job),
+            }
+        }
+        self.objects.draft.seal_if_full();
+    }
+
+    fn end_hosting(&mut self, is_done: bool) {
+        let brought = self.objects.hosted().expect("each guest has a letter");
         let mut stay = SmallVec::<[Key; 4]>::from(brought);
         stay.retain(|key| self.objects.borrowed(key).is_some() && !(is_done && self.tending().is_spent(key)));
         self.cx.counters.add(Event::VisitsServedAtOnce, is_done.into());
