@@ -15,6 +15,7 @@ use crate::leader::run::ringer::open_sheet;
 use crate::leader::run::uses::{Row, Written};
 use crate::leader::scheduler::Dispatch;
 use crate::observe::diary::Heading;
+use crate::planted::{self, Bug};
 use crate::state::books::Op;
 use crate::state::session::Session;
 use crate::wire::errand::Need;
@@ -62,9 +63,9 @@ impl Dispatch<'_> {
     fn take_last_writes(&mut self, Lane { uses, results, .. }: &mut Lane) {
         for &at in &results.other_writes {
             let Some(place) = uses.all[at].place() else { continue };
-            if self.objects.snapshot().at(place).marks.written.load(Relaxed)
-                == results.first_number + at as u64
-            {
+            let is_last = self.objects.snapshot().at(place).marks.written.load(Relaxed)
+                == results.first_number + at as u64;
+            if is_last || planted::is(Bug::LastLaneWins) {
                 self.objects.write_at(self.cx.now.time, place, uses.take(at));
             }
         }

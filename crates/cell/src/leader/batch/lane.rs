@@ -36,6 +36,8 @@ pub(super) struct Batch<'a> {
     pub own_kinds: &'a OwnKinds,
     pub itineraries: &'a Itineraries,
     pub stopwatch: &'a Stopwatch,
+    /// See [`Workers::gives_way`](crate::Workers::gives_way).
+    pub give_way: Option<fn()>,
     /// The names of the tasks that nearly always conflict.
     pub contended: Vec<SmolStr>,
     /// There are several lanes. A lane that is alone runs everything in its turn, and leaves the encoding to the leader.
@@ -92,7 +94,7 @@ impl Lane {
         }
 
         let asked = (scene.clock)();
-        let mut order = take_turn(order, batch.stopwatch);
+        let mut order = take_turn(order, batch);
         let (began, stopwatch) = ((scene.clock)(), &batch.stopwatch(share));
         desk.uses
             .all
@@ -118,6 +120,7 @@ impl Lane {
         ((results.first_number, counted), bytes) =
             (order.end_turn(uses, (scene.clock)() - began), order.bytes);
         drop(order);
+        batch.give_way.inspect(|give_way| give_way());
 
         for Item { source, work, run, .. } in &mut items {
             if let Some(run) = run.as_ref().filter(|run| batch.is_parallel && run.outcome.committed > 0) {
@@ -244,11 +247,19 @@ impl Item<'_> {
 }
 
 /// A turn takes less time than a thread does to wake.
-fn take_turn<'m, 'a>(order: &'m Mutex<Order<'a>>, stopwatch: &Stopwatch) -> MutexGuard<'m, Order<'a>> {
+fn take_turn<'m, 'a>(order: &'m Mutex<Order<'a>>, batch: &Batch) -> MutexGuard<'m, Order<'a>> {
+    if let Some(give_way) = batch.give_way {
+        loop {
+            give_way();
+            if let Some(order) = order.try_lock() {
+                return order;
+            }
+        }
+    }
     if let Some(order) = order.try_lock() {
         return order;
     }
-    let patience = stopwatch.started();
+    let patience = batch.stopwatch.started();
     while !patience.is_up() {
         match (!order.is_locked()).then(|| order.try_lock()).flatten() {
             Some(order) => return order,

@@ -44,6 +44,7 @@ use crate::leader::run::order::Order;
 use crate::leader::run::outcome::Outcome;
 use crate::leader::run::scene::Scene;
 use crate::leader::scheduler::{Dispatch, Scheduler};
+use crate::planted::{self, Bug};
 use crate::wire::errand::Errand;
 
 /// A batch keeps commits waiting, and goes into one entry.
@@ -148,9 +149,14 @@ impl Dispatch<'_> {
         let useful = if least > 0.0 { (work / least) as usize } else { usize::MAX };
         let threads = if is_busy { useful.min(batches.threads(self.cx)).max(1) } else { 1 };
         let lanes = if threads > 1 { threads * sizing::LANES_PER_THREAD } else { 1 };
-        let jobs =
-            boarding.chunks(sizing.lane_jobs()).map(|jobs| Share { jobs: jobs.to_vec(), ..Share::default() });
-        let parts = arrivals.shares(sizing.lane_bytes()).take(if takes_arrivals { lanes } else { 0 });
+        let jobs = boarding
+            .chunks(sizing.lane_jobs(self.cx.config.lane_tasks))
+            .map(|jobs| Share { jobs: jobs.to_vec(), ..Share::default() });
+        let parts = arrivals.shares(sizing.lane_bytes(self.cx.config.lane_tasks)).take(if takes_arrivals {
+            lanes
+        } else {
+            0
+        });
         let shares = jobs.chain(parts.map(|parts| Share { parts, ..Share::default() }));
         let shares = shares.take(if threads > 1 { usize::MAX } else { 1 });
         let shares = Vec::from_iter(shares.map(|share| Share { seed: runner.rng.random(), ..share }));
@@ -181,7 +187,9 @@ impl Dispatch<'_> {
         all_lanes.resize_with(all_lanes.len().max(shares.len()), Lane::default);
         let (begun, spent) = self.run_lanes(threads, shares, &mut all_lanes);
         let (ended, lanes) = ((self.cx.work_clock)(), &mut all_lanes[..begun]);
-        lanes.sort_by_key(|lane| lane.results.first_number);
+        if !planted::is(Bug::LastLaneWins) {
+            lanes.sort_by_key(|lane| lane.results.first_number);
+        }
         let sessions = self.install(lanes);
         let mut left = std::mem::take(&mut lanes[0].results.left);
         lanes[1..].iter_mut().for_each(|lane| left.append(&mut lane.results.left));
@@ -240,7 +248,9 @@ impl Dispatch<'_> {
             false_starts: runner.false_starts,
             is_packed: placement.balance.is_packed(),
         };
+        let workers = cx.workers.as_ref().filter(|_| is_parallel);
         let batch = &Batch {
+            give_way: workers.and_then(|it| it.gives_way()),
             scene,
             arrivals: &jobs.arrivals,
             own_kinds: &runner.own_kinds,
@@ -268,7 +278,7 @@ impl Dispatch<'_> {
             }
             all_ns.fetch_add((clock() - began).saturating_sub(waited).as_nanos() as u64, Relaxed);
         };
-        match cx.workers.as_ref().filter(|_| is_parallel) {
+        match workers {
             Some(workers) => workers.run(
                 threads.min(shares.len()),
                 placement.balance.packing.works_alone(objects.here()),

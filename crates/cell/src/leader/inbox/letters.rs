@@ -43,7 +43,12 @@ impl Inbox<'_> {
                     self.0.cx.counters.count(Event::LettersRepeated);
                     self.0.peers.send_receipt(from);
                 }
-                Ordering::Equal | Ordering::Less => {
+                Ordering::Greater if !planted::is(Bug::TakeLettersOutOfOrder) => {
+                    self.0.cx.counters.count(Event::LettersOutOfOrder);
+                    self.0.peers.hint(from, Hint::Gap { lacks: next, rewinds });
+                    break;
+                }
+                _ => {
                     // The sender may be waiting for room.
                     if parcel.cargo_bytes() > SMALL_BYTES {
                         self.0.objects.draft.send_receipt(from);
@@ -65,11 +70,6 @@ impl Inbox<'_> {
                         self.take(from, parcel);
                         self.0.objects.draft.seal_if_full();
                     }
-                }
-                Ordering::Greater => {
-                    self.0.cx.counters.count(Event::LettersOutOfOrder);
-                    self.0.peers.hint(from, Hint::Gap { lacks: next, rewinds });
-                    break;
                 }
             }
         }

@@ -81,7 +81,11 @@ impl<'a> Order<'a> {
             it.place().is_some_and(|place| self.objects.at(place).marks.read.load(Relaxed) >= self.first)
                 && !planted::is(Bug::TrustStaleReads)
         };
-        uses.iter().all(|it| !self.is_written(it))
+        let is_overlooked = |it: &Use| {
+            planted::is(Bug::AbsenceHasNoMark)
+                && it.place().is_some_and(|place| self.objects.at(place).value.is_none())
+        };
+        uses.iter().all(|it| !self.is_written(it) || is_overlooked(it))
             || !self.is_written(&uses[0])
                 && uses.iter().all(|it| !it.writes() || !self.is_written(it) && !is_read(it))
     }
