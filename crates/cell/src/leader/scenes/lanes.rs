@@ -11,8 +11,9 @@ use unzoned_api::host::{
 
 use super::{GATEWAY, lead, mail_of};
 use crate::leader::run::mint::Mint;
-use crate::leader::testing::{Bench, Game, x};
+use crate::leader::testing::{A, Bench, Game, x};
 use crate::request::{Connection, Header, Identity, Outcome, Requests, TaskRef};
+use crate::state::books::Books;
 use crate::state::session::Session;
 use crate::{Event, Workers};
 
@@ -92,8 +93,17 @@ fn bench() -> Bench {
     bench
 }
 
+/// One whose quota and id are both at home in the bench's cell.
+fn account() -> String {
+    let books = Books::new(A, 3);
+    let is_here = |it: &String| {
+        books.is_home(&Key::new(USAGE_KIND, it)) && books.is_home(&key_of_id(it, false, "once"))
+    };
+    (0..).map(|number| number.to_string()).find(is_here).unwrap()
+}
+
 fn usage() -> Key {
-    Key::new(USAGE_KIND, "7")
+    Key::new(USAGE_KIND, &account())
 }
 
 /// Each task has a lane and a session of its own, all of one account. Returns the replies in the order of the turns.
@@ -101,7 +111,7 @@ fn one_batch(bench: &mut Bench, tasks: &[(&str, &str, Option<&str>)]) -> Vec<Str
     let (mut requests, mut outcomes) = (Requests::new(GATEWAY), Vec::new());
     for (connection, &(name, args, id)) in (1..).zip(tasks) {
         let (session, identity) =
-            (&format!("$s/~0.{connection}"), Identity { account: "7".into(), operator: false });
+            (&format!("$s/~0.{connection}"), Identity { account: account().into(), operator: false });
         let stored = Session::new(identity, Connection { gateway: GATEWAY, number: connection }, 0, 1);
         bench.objects.write(bench.cx.now.time, session[..].into(), Some(stored.to_value()));
         let header = Header { connection, ticket: 1, born_us: connection, session, epoch: 1, ack: 0 };
@@ -145,7 +155,7 @@ fn a_timer_that_is_set_in_a_lane_has_its_alarm() {
 #[test]
 fn two_lanes_that_have_the_same_id_commit_it_once() {
     let mut bench = bench();
-    bench.objects.note_absent(bench.cx.now.time, &key_of_id("7", false, "once"));
+    bench.objects.note_absent(bench.cx.now.time, &key_of_id(&account(), false, "once"));
     let replies = one_batch(&mut bench, &[("link", "", Some("once")); 2]);
     assert_eq!(replies[0], replies[1]);
     assert_eq!([Event::TasksCommitted, Event::IdsRepeated].map(|it| bench.cx.counters.get(it)), [1, 1]);
