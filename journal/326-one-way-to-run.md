@@ -43,3 +43,21 @@ Views still have a `Host` of their own, of ten lines, and so has the test kit. V
 
 ## What it costs
 
+**One lane is dearer than the old serial path,** which the design was meant to avoid. `cells --scenario peak --players 3000 --cells 6 --seconds 3` under callgrind, counting the leaders' work and inputs from the start of seeding:
+11.34 billion instructions before, and 12.38 after, or 9% more. It made 110,000 batches for 185,000 runs, so most batches there have one run. Times on the crowded machine, two runs each of `cells --seconds 4`, in µs a task:
+
+| | before | after |
+|---|--:|--:|
+| `--scenario peak --players 8000 --cells 1` | 10.8, 10.8 | 10.6, 12.4 |
+| `--scenario peak --players 8000 --cells 6` | 33.8, 33.8 | 40.4, 41.9 |
+| `--scenario boss --players 5000 --cells 6` | 42.7, 49.4 | 47.6, 50.4 |
+| `--bank hot --rate 200000` | 7.1, 7.3 | 7.0, 7.6 |
+
+That benchmark has one thread, so it shows none of the gain. By the same profile, these would win it back:
+
+| share of the instructions | what | cure |
+|--:|---|---|
+| 4% | Each run spells its arguments afresh and hashes them, for dice that most tasks never throw | Let the host derive the seed when it is first asked for |
+| 27% | Jobs and visitors in batches of one or two, with their handlers | Run all of a beat's ready jobs in one lane |
+| 6%, and 4% more in `get` and `find` | `Objects::tenure`, and looks at the books' claims | One table, with the right in the row |
+| 9% | Taking up a job that lacks an object, after its attempt in vain | Route by the arguments first |
