@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use unzoned_api::host::{
-    Access, Call, Effects, Host, LIST_REPEAT, Logic, Missing, Origin, Rejection, Timer, Value, is_batch,
+    Access, Call, Effects, Host, LIST_REPEAT, Logic, Missing, Origin, Rejection, Repeat, Timer, Value,
     is_builtin,
 };
 use unzoned_api::{Key, code};
@@ -65,22 +65,24 @@ pub(crate) fn run(serving: &mut Serving, task: Assignment) -> Result<Finished, N
     let call = Call { name, args, caller, origin, now_ms: turn.luck.now_ms.unwrap_or(task.now_ms), seed };
     let mark = serving.txn.mark();
     let mut attempt = Attempt::new(&mut serving.txn, &mut serving.go.minted, &touched);
-    let id = task.id.as_ref().or(task.timer.and(Some(anchor)));
+    let mut id = task.id.as_ref().or(task.timer.and(Some(anchor)));
     let sent_as = matches!(origin, Origin::Player | Origin::Operator).then_some((anchor, seq));
     (attempt.id, attempt.sent_as) = (id, sent_as);
 
     let first_reply = task.id.as_ref().map_or(Ok(None), |id| attempt.get(id, Access::Write));
-    let repeated = first_reply.ok().flatten().filter(|_| !planted::is(Bug::ForgetIds));
-    let (call, new_id) = match &repeated {
+    let mut repeated = first_reply.ok().flatten().filter(|_| !planted::is(Bug::ForgetIds));
+    let (call, new_id) = match repeated.as_ref().map(|it| (Repeat::of(name, origin, it.bytes()), it)) {
         None => (call, task.id.as_ref()),
-        // The session is about to hold events, and an erasure must find them.
-        Some(reply) if origin == Origin::Operator && is_batch(reply.bytes()) => {
-            (Call { name: LIST_REPEAT, ..call }, None)
+        Some((Repeat::Listed, _)) => (Call { name: LIST_REPEAT, ..call }, None),
+        Some((Repeat::Afresh, _)) => {
+            (repeated, id, attempt.id) = (None, None, None);
+            (call, None)
         }
-        Some(reply) => {
+        Some((repeat @ (Repeat::Answered | Repeat::Refused(_)), reply)) => {
             serving.txn.deeds.touched.truncate(first);
             serving.txn.count(Event::IdsRepeated);
-            return Ok(Finished { answer: Ok(reply.bytes().clone()), wrote: false });
+            let answer = if let Repeat::Refused(why) = repeat { Err(why) } else { Ok(reply.bytes().clone()) };
+            return Ok(Finished { answer, wrote: false });
         }
     };
     // The handler runs even if the id is missing. Only that shows whether the caller may send the task, and whether
@@ -95,7 +97,7 @@ pub(crate) fn run(serving: &mut Serving, task: Assignment) -> Result<Finished, N
     let lacks_objects = attempt.missed;
     attempt.touched()[before..].iter_mut().for_each(|need| need.sure = !lacks_id);
     let charged =
-        (!lacks_id && !lacks_objects).then(|| charge(&task, new_id.is_some(), result, &mut attempt));
+        (!lacks_id && !lacks_objects).then(|| charge(logic, &task, new_id.is_some(), result, &mut attempt));
     let Some(Ok((result, receipts))) = charged else {
         let (has_paused, mut needs) = (attempt.has_paused, attempt.into_touched());
         note_own(&call, &mut needs);
@@ -218,6 +220,7 @@ fn clear_alarm_of(txn: &mut Txn, key: &Key) {
 
 /// Counts what the task leaves behind against the quotas, which may turn it into a rejection.
 fn charge(
+    logic: &dyn Logic,
     task: &Assignment,
     has_new_id: bool,
     result: Result<Effects, Rejection>,
@@ -229,9 +232,9 @@ fn charge(
     }
     let (mut bill, scene) = (Bill::default(), attempt.txn.scene);
     if let Ok(effects) = &result {
-        bill.add_timers(effects, scene.now.wall_ms(), attempt)?;
+        bill.add_timers(effects, scene.now.wall_ms(), attempt, |it, alarm| it.txn.has_alarm(alarm))?;
         if has_new_id {
-            bill.add_id(task.caller, &effects.reply);
+            bill.add_id(task.caller, &effects.reply, logic.hooks().tracks_accounts());
         }
     }
     let is_used_up = |timer: &&Timer| match &result {
@@ -246,7 +249,7 @@ fn charge(
         Ok(receipts) => Ok((result, receipts)),
         Err(rejection) => {
             attempt.txn.count(Event::TasksOverQuota);
-            charge(task, has_new_id, Err(rejection), attempt)
+            charge(logic, task, has_new_id, Err(rejection), attempt)
         }
     }
 }
