@@ -4,13 +4,10 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-release=92b0118b
-git cat-file -e "$release^{commit}" 2>/dev/null ||
-    { echo "error: this needs commit $release. In a shallow clone, run: git fetch --unshallow" >&2; exit 1; }
-
 old=$(mktemp -d)
 trap 'rm -rf "$old"' EXIT
-git archive "$release:clients/typescript" | tar -x -C "$old"
+# Made by `git archive 92b0118b:clients/typescript`, so that a checkout needs no history.
+tar -xzf clients/typescript/test/fixtures/released.tar.gz -C "$old"
 ln -s "$PWD/clients/typescript/node_modules" "$old/node_modules"
 cd "$old"
 npm run --silent build

@@ -21,9 +21,6 @@ jobs:
       CARGO_PROFILE_DEV_DEBUG: "false"
     steps:
       - uses: actions/checkout@v4
-        with:
-          # The last release's client is taken from the history.
-          fetch-depth: 0
       - run: rustup toolchain install 1.95 --profile minimal --component rustfmt,clippy && rustup default 1.95
       - run: sudo apt-get update && sudo apt-get install --yes mono-devel
       - uses: mamba-org/setup-micromamba@v2
