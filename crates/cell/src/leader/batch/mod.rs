@@ -247,6 +247,7 @@ impl Dispatch<'_> {
             sampling: placement.sampling,
             false_starts: runner.false_starts,
             is_packed: placement.balance.is_packed(),
+            is_stopping: cx.is_stopping,
         };
         let workers = cx.workers.as_ref().filter(|_| is_parallel);
         let batch = &Batch {

@@ -217,9 +217,9 @@ fn step_if_due(serving: &mut Serving, key: &Key, session: &mut Session, now_ms: 
         }
         Presence::Ended { .. } => return leave(serving, key, session, Leaving::Ended),
         // If this leader keeps its place, all nodes may be stopping, and the player has none to resume at.
-        _ if serving.cx.is_stopping => {
+        _ if serving.scene.is_stopping => {
             set_alarm(serving, key, session, now_ms + STAY_WHILE_STOPPING.as_millis() as u64);
-            serving.write(key.clone(), session);
+            serving.write(key, session);
             return Ok(());
         }
         _ => {}
