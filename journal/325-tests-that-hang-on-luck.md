@@ -15,8 +15,8 @@ These ran with 26 such numbers. Those of a slow cell were left out, for their co
 | `grant-old-petition` | 2 | A fork was reported first |
 | `known_bug_an_etcd_that_is_resumed_with_its_memory_and_one_bad_disk_lose_a_commit` | 6 | A player missed its session first |
 
-Each still failed, but in other words. To accept more words would have let a scenario pass its guard without reaching its point. So `first_failure_with` demands that it fail on its own seeds, and then tries up to 99 other timings for the right words.
-That is the old demand but for one thing: the right words need not come from its own seeds. With ten numbers, none of these broke again.
+Each still failed, but in other words. To accept more words would have let a scenario pass its guard without reaching its point. [A patch](325-other-timings.patch) demands that it fail on its own seeds, and then tries up to 99 other timings for the right words.
+With ten numbers, none of these broke again. But that is weaker than the old demand, so it was taken out again. A scenario that a change shifts must be staged more exactly.
 
 Three new tests of [full cells](324-slow-and-full-cells.md) broke too, and there the runtime is at fault:
 

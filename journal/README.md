@@ -145,6 +145,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [175](175-the-scheduler.md) The bottleneck was the scheduler
 - [176](176-splits-that-made-it-worse.md) Splits that made it worse
 - [175](175-a-visit-in-one-letter.md) A visit in one letter
+- [326](326-one-way-to-run.md) One way to run a handler
 - [176](176-logins-wait-for-their-objects.md) Logins wait for their objects
 - [220](220-crowds-queue-apart.md) Crowds queue apart
 - [221](221-storms-that-fed-themselves.md) Storms that fed themselves
@@ -192,6 +193,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [21](21-an-honest-load-generator.md) A load generator that cannot flatter the servers
 - [30](30-fair-peers.md) Giving other systems their best chance
 - [31](31-untidy-traffic-and-the-generators-cost.md) Untidy traffic, and what the generator costs
+- [300](300-quick-builds.md) Quick builds
 - [320](320-instruments-for-a-spread-world.md) Instruments for a spread world: followers, counted time, a ramp and a slow node
 - [321](321-other-games-before-anchors.md) Other games, before anchors
 - [323](323-lanes-in-any-order.md) The simulator runs the node's inbox, and lanes in any order

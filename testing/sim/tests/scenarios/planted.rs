@@ -2,9 +2,8 @@
 //! leave it passing without reaching its point.
 
 use unzoned_cell::planted::{Bug, plant};
-use unzoned_sim::LEFT_TO_SCENARIOS;
+use unzoned_sim::{LEFT_TO_SCENARIOS, trace};
 
-use crate::stage::first_failure_with;
 use crate::{broken_drafts, lanes, restarts, single_rules};
 
 /// The failure must have one of these.
@@ -114,7 +113,7 @@ const GUARDS: &[(Bug, fn(), Words)] = &[
 fn without_its_rule_each_scenario_fails_for_the_right_reason() {
     let amiss = GUARDS.iter().filter_map(|&(bug, scenario, words)| {
         plant(Some(bug));
-        let failure = first_failure_with(words, scenario).unwrap_or_else(|| "it passes".into());
+        let failure = trace::catch(scenario).err().unwrap_or_else(|| "it passes".into());
         plant(None);
         (!words.iter().any(|it| failure.contains(it))).then(|| format!("with {bug}: {failure}\n"))
     });

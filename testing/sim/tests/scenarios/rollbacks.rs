@@ -319,11 +319,7 @@ fn one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit() {
 #[test]
 #[should_panic(expected = "the cell goes on without the only disk that has its last commit")]
 fn known_bug_an_etcd_that_is_resumed_with_its_memory_and_one_bad_disk_lose_a_commit() {
-    // In some timings a player misses its session first.
-    let scenario = || lose_a_disk_and_etcd(Cluster::resume_etcd, Damage::Empty);
-    if let Some(failure) = crate::stage::first_failure_with(&["the cell goes on without"], scenario) {
-        panic!("{failure}");
-    }
+    lose_a_disk_and_etcd(Cluster::resume_etcd, Damage::Empty);
 }
 
 /// One node is dead and off the roll, and another loses power. Returns the one whose process has only crashed, and the dead one.

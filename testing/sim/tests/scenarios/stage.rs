@@ -1,6 +1,5 @@
 //! What scenarios are written with.
 
-use std::cell::Cell;
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
@@ -13,26 +12,6 @@ pub const A: CellId = CellId(0);
 pub const B: CellId = CellId(1);
 pub const C: CellId = CellId(2);
 pub const D: CellId = CellId(3);
-
-/// How many timings a scenario gets to show a bug in given words. The rarest words come in about one of ten.
-const TIMINGS: u64 = 100;
-
-thread_local!(static SEED_OFFSET: Cell<u64> = const { Cell::new(0) });
-
-/// One bug has several symptoms, and the timing decides which comes first. So this plays a scenario on its own seeds,
-/// and then on others, until it fails with one of the `words`. Returns that failure, or else what came of its own seeds.
-pub fn first_failure_with(words: &[&str], scenario: fn()) -> Option<String> {
-    let play = |timing: u64| {
-        SEED_OFFSET.set(1000 * timing);
-        let failure = trace::catch(scenario).err();
-        SEED_OFFSET.set(0);
-        failure
-    };
-    // If its own seeds pass, it does not catch the bug.
-    let own = play(0)?;
-    let mut all = [own.clone()].into_iter().chain((1..TIMINGS).filter_map(play));
-    all.find(|failure| words.iter().any(|it| failure.contains(it))).or(Some(own))
-}
 
 pub struct Stage {
     world: World,
@@ -62,8 +41,7 @@ pub fn play_on(setup: impl Fn(u64) -> Setup, scenario: impl Fn(&mut Stage)) {
 }
 
 impl Stage {
-    pub fn new(mut setup: Setup) -> Stage {
-        setup.seed += SEED_OFFSET.get();
+    pub fn new(setup: Setup) -> Stage {
         std::env::var("RUST_LOG").iter().for_each(|filter| trace::print(filter));
         let mut stage = Stage { world: World::new(setup), cuts: 0 };
         stage.settle();
