@@ -47,3 +47,13 @@ A call's *answer* is taken only when its account's usage, and any list that has 
 
 `dead_cells_hold_up_no_call_of_the_living_in_a_game_that_tracks_no_accounts` is the whole case, on six real nodes, and gave up after 120 s without the fix. Its twin for a game with tracking passed before too.
 The five tests of `crates/api/tests/handlers/calls.rs` check which objects each step asks for, two of them on calls that 92b0118b stored. All five failed without the fix.
+
+### The moment of the deaths
+
+That test at first began its calls at the instant of the kill, where the original case waited 6 s, and demanded that all of them be sent. It passed 10 times on a quiet machine, and then failed once. With five clusters on four cores it failed 5 times of 5.
+In one of those runs, `inspect` showed such a call as `lent to cell 0`, a dead one whose third replica lived on. By reading, a leader that has just lost its majority still asks for loans, here for a step in one of the nodes' own sessions. That was not traced.
+
+**So a call that is lent to a cell around the moment of its death waits for that cell,** like any object. The guarantees promise that others are not held up from 1.5 s after the loss.
+To close that, a call's steps would have to go to its own cell, and never borrow it. That was not built.
+
+The test was replaced. It still makes those calls, and demands that each is sent once the nodes are back. Of 300 more, made when the dead cells have no leaders, all that commit must be sent while the cells are dead. Under the same load it passed 5 times of 5.

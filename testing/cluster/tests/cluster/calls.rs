@@ -105,17 +105,19 @@ async fn a_call_that_is_cancelled_during_a_try_leaves_nothing_of_an_erased_accou
 }
 
 /// Two nodes of six die, so some cells lose their majority. The service fails each call's first try.
+///
+/// Until the deaths are noticed, a call can be lent to such a cell like any object, and must then wait for it.
 async fn every_call_that_commits_beside_dead_cells_is_sent_and_tried_again(is_tracked: bool) {
     let payments = Payments::start(|charge| {
-        Some(
-            if charge.earlier == 0 { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK }
-                .into_response(),
-        )
+        let status = if charge.earlier == 0 { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK };
+        Some(status.into_response())
     });
     let (payments, cluster) = (payments.await, Cluster::new(SHOP));
-    let up = cluster.up_command(&["--nodes", "6", "--cells-per-node", "2", "--", "--placement", "even"]);
-    let up = up.env("SHOP_PAYMENTS", Some(&payments.url)).env("SHOP_UNTRACKED", (!is_tracked).then_some("1"));
-    up.succeeds().await;
+    let start = async |flags: &[&str]| {
+        let up = cluster.up_command(flags).env("SHOP_PAYMENTS", Some(&payments.url));
+        up.env("SHOP_UNTRACKED", (!is_tracked).then_some("1")).succeeds().await
+    };
+    start(&["--nodes", "6", "--cells-per-node", "2", "--", "--placement", "even"]).await;
     let ping_all = async |nodes: &[usize], prefix: &str, count: usize| {
         let ping = async |player: usize| {
             let account = format!("{prefix}{player}");
@@ -126,20 +128,20 @@ async fn every_call_that_commits_beside_dead_cells_is_sent_and_tried_again(is_tr
             timeout(Duration::from_secs(10), play).await.ok()?.ok().map(|()| format!("/v1/ping/{account}"))
         };
         let paths = stream::iter(0..count).map(ping).buffer_unordered(100).filter_map(async |path| path);
-        let mut unanswered: BTreeSet<_> = paths.collect().await;
-        assert!(unanswered.len() >= count / 10, "only {} of {count} calls have committed", unanswered.len());
-        until("a second try of every call", async || {
-            payments
-                .charges()
-                .iter()
-                .filter(|it| it.earlier > 0)
-                .for_each(|it| _ = unanswered.remove(&it.path));
+        let committed: BTreeSet<_> = paths.collect().await;
+        assert!(committed.len() >= count / 10, "only {} of {count} calls have committed", committed.len());
+        committed
+    };
+    let until_tried_again = async |mut unanswered: BTreeSet<String>, when: &str| {
+        until(&format!("a second try of every call from {when}"), async || {
+            let second_tries = payments.charges().into_iter().filter(|it| it.earlier > 0);
+            second_tries.for_each(|it| _ = unanswered.remove(&it.path));
             unanswered.is_empty()
         })
-        .await;
+        .await
     };
     // So the nodes have sessions of their own in the cells that will die.
-    ping_all(&[0, 1, 2, 3, 4, 5], "before", 200).await;
+    until_tried_again(ping_all(&[0, 1, 2, 3, 4, 5], "before", 200).await, "before the deaths").await;
 
     let cells = cluster.status().await["cells"].take();
     let dead_with = |pair: &[usize; 2]| {
@@ -150,7 +152,17 @@ async fn every_call_that_commits_beside_dead_cells_is_sent_and_tried_again(is_tr
     let pairs = (0..6).flat_map(|second| (0..second).map(move |first| [first, second]));
     let pair = pairs.filter(|pair| dead_with(pair) > 0).min_by_key(dead_with).unwrap();
     cluster.crash(&pair, Crash::Kill).await;
-    ping_all(&Vec::from_iter((0..6).filter(|node| !pair.contains(node))), "after", 300).await;
+    let living = Vec::from_iter((0..6).filter(|node| !pair.contains(node)));
+    let meanwhile = ping_all(&living, "meanwhile", 300).await;
+    until("the dead cells to have no leaders", async || {
+        let status = cluster.command(&["status", "--cluster", "DIR", "--json"]).prints().await;
+        let cells = serde_json::from_str::<Value>(&status).unwrap()["cells"].take();
+        cells.as_array().unwrap().iter().filter(|cell| cell["leader"].is_null()).count() == dead_with(&pair)
+    })
+    .await;
+    until_tried_again(ping_all(&living, "after", 300).await, "after the deaths").await;
+    start(&[]).await;
+    until_tried_again(meanwhile, "the moment of the deaths").await;
     let keys = BTreeSet::from_iter(payments.charges().into_iter().map(|it| (it.path, it.idempotency_key)));
     assert_eq!(keys.len(), BTreeMap::from_iter(keys).len(), "a call has two keys");
 }
