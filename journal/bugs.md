@@ -12,11 +12,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [resumed-recording](bugs/resumed-recording.md) | `known_bug_a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `known_bug_a_cell_outlives_a_death_and_a_reboot_at_once`, `known_bug_a_cell_outlives_the_death_of_its_stand_in_in_the_middle_of_their_muster`, `known_bug_a_cell_outlives_a_death_though_the_stand_in_restarts_before_word_of_the_founding`, `known_bug_five_replicas_outlive_two_deaths_though_only_some_join_a_second_muster` |
 | [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `known_bug_a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe` |
-| [old-etcd-condemns-new-disks](bugs/old-etcd-condemns-new-disks.md#what-remains) | `known_bug_a_folder_that_began_with_an_empty_etcd_is_not_marked_when_an_earlier_etcd_is_restored` |
-| [old-etcd-condemns-upgraded-disks](bugs/old-etcd-condemns-upgraded-disks.md#what-remains) | `known_bug_a_folder_is_served_if_it_is_upgraded_on_a_machine_that_it_had_left`, `known_bug_a_folder_that_was_upgraded_with_an_empty_etcd_is_served_when_an_earlier_etcd_is_restored`, `known_bug_an_old_copy_is_marked_by_a_later_etcd_though_the_clock_went_back` |
-| [old-etcd-condemns-after-a-missed-run](bugs/old-etcd-condemns-after-a-missed-run.md#what-remains) | `known_bug_a_folder_whose_last_run_etcd_missed_before_a_reboot_is_served_when_an_earlier_etcd_is_restored` |
+| [old-etcd-condemns-upgraded-disks](bugs/old-etcd-condemns-upgraded-disks.md#what-remains) | `known_bug_a_folder_is_served_if_it_is_upgraded_on_a_machine_that_it_had_left`, `known_bug_a_folder_is_served_if_it_returns_after_its_upgrade_to_a_machine_that_it_had_left` |
 | [upgrade-condemns-disks-without-a-proof](bugs/upgrade-condemns-disks-without-a-proof.md) | `known_bug_a_new_disk_that_never_had_a_proof_is_served_after_the_upgrade` |
-| [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md) | `known_bug_a_new_disk_that_caught_up_without_etcd_is_not_marked_though_its_clock_is_far_behind`, `known_bug_that_return_is_noticed_though_the_new_disk_logged_only_in_another_cell`, `known_bug_that_return_is_noticed_though_32_other_cells_have_logged_since` |
 | [unavailable-rolls-again](bugs/unavailable-rolls-again.md) | `known_bug_the_same_players_win_though_the_prize_is_out_of_reach_for_a_while`, `known_bug_players_cannot_choose_their_rolls_by_giving_up_those_that_wait` |
 | [upgrade-after-two-wrong-folders](bugs/upgrade-after-two-wrong-folders.md) | `known_bug_the_right_folder_is_served_though_its_note_and_etcd_are_of_two_wrong_ones` |
 | [waits-for-a-map](bugs/waits-for-a-map.md#what-is-left) | `known_bug_two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart` |
@@ -33,7 +30,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [left-out-tagged-struct](bugs/left-out-tagged-struct.md#what-is-left) | `known_bug_a_tagged_struct_that_would_be_left_out_gains_a_field_that_takes_no_sample` |
 | [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#what-is-left) | `known_bug_a_copied_f32_that_is_never_serialized_rounds_no_number`, in the Rust client |
 | [split-takes-every-cell](bugs/split-takes-every-cell.md) | `known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six` |
-| [one-slow-cell-holds-all-down](bugs/one-slow-cell-holds-all-down.md) | `known_bug_a_settled_world_of_40_cells_keeps_up_when_one_becomes_slow`, `known_bug_a_world_of_40_cells_keeps_up_from_a_cold_start_though_one_is_slow`, `known_bug_a_world_of_40_cells_with_a_slow_one_commits_no_less_as_an_overload_lasts_and_then_recovers`, `known_bug_a_settled_world_of_400_cells_keeps_up_when_one_becomes_slow`, `known_bug_a_world_of_400_cells_keeps_up_from_a_cold_start_though_one_is_slow`, `known_bug_a_raid_on_a_boss_has_nobody_refused_who_needs_other_objects_of_its_cell` |
+| [one-slow-cell-holds-all-down](bugs/one-slow-cell-holds-all-down.md) | `known_bug_a_settled_world_of_40_cells_keeps_up_when_one_becomes_slow`, `known_bug_a_world_of_40_cells_keeps_up_from_a_cold_start_though_one_is_slow`, `known_bug_a_world_of_40_cells_with_a_slow_one_commits_no_less_as_an_overload_lasts_and_then_recovers`, `known_bug_a_settled_world_of_400_cells_keeps_up_when_one_becomes_slow`, `known_bug_a_world_of_400_cells_keeps_up_from_a_cold_start_though_one_is_slow`, `known_bug_a_raid_on_a_boss_has_nobody_refused_who_needs_other_objects_of_its_cell`, `known_bug_an_auction_goes_on_though_some_who_are_outbid_are_in_a_cell_that_is_full`, `known_bug_a_raider_who_waits_for_an_overloaded_boss_keeps_nobody_from_its_own_objects` |
 | [renewals-fill-a-cell](bugs/renewals-fill-a-cell.md) | `known_bug_tasks_go_before_more_renewals_of_watches_than_a_cell_has_time_for` |
 | [resume-restarts-a-slow-task](bugs/resume-restarts-a-slow-task.md) | `known_bug_a_slow_task_commits_though_no_connection_lasts_as_long_as_it_takes` |
 | [put-off-login-still-times-out](bugs/put-off-login-still-times-out.md) | `known_bug_players_log_in_at_the_nodes_that_can_run_the_hook_though_their_cells_rest` |
@@ -47,6 +44,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 - A node's id that an old map gives out twice [lost no commit](bugs/number-given-twice.md) when that was staged.
 - A node with `--drop-fields` that has just lost etcd [may hear too late](bugs/drop-fields-left-on.md#a-newer-node-without-etcd) of a newer build.
 - A newcomer never caught up in one seed, in which [heartbeats kept passing an append](bugs/overtaken-appends-are-dropped.md#the-simulators-jitter-did-the-same). By reading, a real link keeps their order.
+- With other seeds, one scenario's cell of four replicas waited though three ran, and another's slow replica did not catch up. [Neither was traced](325-tests-that-hang-on-luck.md#all-scenarios).
 - 1,000 real nodes have never run. With mimics on a real etcd, changes of the map [cost no lease](111-suspicions.md#leases-at-1000-nodes).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
 | [changed-key-hides-entries](bugs/changed-key-hides-entries.md#what-is-left) | `known_bug_a_sorted_map_refuses_an_order_that_has_moved_only_one_real_key` |
@@ -69,6 +67,15 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [mend-empties-a-lookalike](bugs/mend-empties-a-lookalike.md) | After `mend`, a repeat of a game's task got an empty batch of events as its reply |
 | [later-backup-hides-messages](bugs/later-backup-hides-messages.md#without-a-trail) | A listener without a trail missed a newer backup's messages, with `missed` 0 |
 | [erasure-misses-untracked-data](bugs/erasure-misses-untracked-data.md) | An erasure ended without the account's ids, timers and events from before tracking |
+| [console-contradicts-itself](bugs/console-contradicts-itself.md) | The console said "healthy" beside a median of 6 s, and "99% within 10 s" of 79% |
+| [orderly-stop-loses-sessions](bugs/orderly-stop-loses-sessions.md) | `cluster down` lost 128 of 300 sessions, and `kill -9` none |
+| [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md#the-cure) | A slow clock hid a return to an old disk, or had a new one marked |
+| [old-etcd-condemns-new-disks](bugs/old-etcd-condemns-new-disks.md#what-remained) | A restored etcd condemned disks that had come while it was wiped |
+| [old-etcd-condemns-after-a-missed-run](bugs/old-etcd-condemns-after-a-missed-run.md#the-second-case) | A restored etcd condemned upgraded disks whose last run it had missed |
+| [old-etcd-condemns-upgraded-disks](bugs/old-etcd-condemns-upgraded-disks.md#the-cure) | An old copy of format 7 passed a later etcd, if the clock had gone back |
+| [lone-node-drops-its-last-write](bugs/lone-node-drops-its-last-write.md) | After a reboot, a lone node served without an answered task whose write was damaged |
+| [newer-field-stays-behind](bugs/newer-field-stays-behind.md) | An older build swapped two objects, and each kept the other's newer field: 1 gem became 1,000 |
+| [players-pass-guessed-handles](bugs/players-pass-guessed-handles.md) | A task took a guessed handle of a timer or a collection from a player |
 
 ## Fixed since 298533c1
 
