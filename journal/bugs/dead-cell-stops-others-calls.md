@@ -50,10 +50,10 @@ The five tests of `crates/api/tests/handlers/calls.rs` check which objects each 
 
 ### The moment of the deaths
 
-That test at first began its calls at the instant of the kill, where the original case waited 6 s, and demanded that all of them be sent. It passed 10 times on a quiet machine, and then failed once. With five clusters on four cores it failed 5 times of 5.
+That test at first began its calls at the instant of the kill, where the original case waited 6 s, and demanded that all of them be sent. Without tracking it passed twice and failed once. In the runs that looked for the cause it passed 4 times of 4, and then failed 5 of 5, with five clusters on four cores.
 In one of those runs, `inspect` showed such a call as `lent to cell 0`, a dead one whose third replica lived on. By reading, a leader that has just lost its majority still asks for loans, here for a step in one of the nodes' own sessions. That was not traced.
 
 **So a call that is lent to a cell around the moment of its death waits for that cell,** like any object. The guarantees promise that others are not held up from 1.5 s after the loss.
 To close that, a call's steps would have to go to its own cell, and never borrow it. That was not built.
 
-The test was replaced. It still makes those calls, and demands that each is sent once the nodes are back. Of 300 more, made when the dead cells have no leaders, all that commit must be sent while the cells are dead. Under the same load it passed 5 times of 5.
+The test was replaced. It still makes those calls, and demands that each is sent once the nodes are back. Of 300 more, made when the dead cells have no leaders, all that commit must be sent while the cells are dead. Under the same load it passed 5 times of 5, and it fails if each step is made to look at the list again.
