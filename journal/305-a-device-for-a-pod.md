@@ -17,3 +17,9 @@ Its version 0.3.0 was built from source, and run with the manifest's arguments a
 With `/dev/zero` named in the counter's place, it allotted both, for reading. Its image was not pulled, and nothing ran on Kubernetes.
 
 The cost is one more image, and that a node's pod is placed only where the plugin runs.
+
+## It is a component, and off by default
+
+At first the nodes' pods always asked for the plugin's resource. The scheduler places such a pod only on a machine that offers it. So if the image could not be pulled, or the kubelet kept its sockets elsewhere,
+no node would have started, and an update would have left one `Pending`. That is by Kubernetes' rules, and was not run. Most machines have no counter, so they took that risk for nothing.
+`test_no_pod_waits_for_a_device_plugin_by_default` failed on those manifests.

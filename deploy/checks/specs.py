@@ -25,11 +25,16 @@ def image():
     return Launch(json.loads(said["ENTRYPOINT"]), env)
 
 
-def manifests():
+def manifests(component: str = "") -> list[dict]:
     """The Kubernetes objects as they are written, which is without their secrets."""
-    folder = DEPLOY / "kubernetes"
+    folder = DEPLOY / "kubernetes" / component
     files = yaml.safe_load((folder / "kustomization.yaml").read_text())["resources"]
     return [found for file in files for found in yaml.safe_load_all((folder / file).read_text())]
+
+
+def patches(component: str) -> list[dict]:
+    text = (DEPLOY / "kubernetes" / component / "kustomization.yaml").read_text()
+    return [yaml.safe_load(it["patch"]) for it in yaml.safe_load(text)["patches"]]
 
 
 def find(objects, kind, name):

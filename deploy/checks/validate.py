@@ -91,11 +91,11 @@ class Alerts(unittest.TestCase):
 class Manifests(unittest.TestCase):
     def test_they_fit_the_schemas_of_kubernetes(self):
         for version in KUBERNETES_VERSIONS:
-            for manifest in specs.manifests():
+            for manifest in specs.manifests() + specs.manifests("vmclock"):
                 kubernetes_validate.validate(manifest, version, strict=True)
 
     def test_every_selector_finds_the_pods_of_a_workload(self):
-        objects = specs.manifests()
+        objects = specs.manifests() + specs.manifests("vmclock")
         pods = [it["spec"]["template"]["metadata"]["labels"] for it in objects if "template" in it["spec"]]
         for manifest in objects:
             selector = manifest["spec"].get("selector") or manifest["spec"]["podSelector"]
@@ -121,14 +121,22 @@ class Manifests(unittest.TestCase):
         [volume] = [it for it in spec["volumes"] if it["name"] == mount["name"]]
         self.assertRegex(volume["hostPath"]["path"], "^/run/")
 
-    def test_a_node_gets_the_generation_counter_and_starts_on_a_machine_without_one(self) -> None:
-        objects = specs.manifests()
-        nodes = specs.find(objects, "StatefulSet", "node")
+    def test_no_pod_waits_for_a_device_plugin_by_default(self) -> None:
+        for workload in (it for it in specs.manifests() if "template" in it["spec"]):
+            for container in workload["spec"]["template"]["spec"]["containers"]:
+                asked = {name for amounts in container["resources"].values() for name in amounts}
+                self.assertLessEqual(asked, {"cpu", "memory"})
+
+    def test_the_component_passes_the_generation_counter_in_and_a_machine_needs_none(self) -> None:
+        nodes = specs.find(specs.manifests(), "StatefulSet", "node")
         [node] = nodes["spec"]["template"]["spec"]["containers"]
-        [plugin] = specs.find(objects, "DaemonSet", "vmclock")["spec"]["template"]["spec"]["containers"]
+        [patch] = specs.patches("vmclock")
+        [patched] = specs.find([patch], "StatefulSet", "node")["spec"]["template"]["spec"]["containers"]
+        self.assertEqual(patched["name"], node["name"])
+        [plugin] = specs.find(specs.manifests("vmclock"), "DaemonSet", "vmclock")["spec"]["template"]["spec"]["containers"]
         flags = dict(word.split("=", 1) for word in plugin["args"])
         device = json.loads(flags["--device"])
-        self.assertEqual(node["resources"]["limits"].get(f"{flags['--domain']}/{device['name']}"), 1)
+        self.assertEqual(patched["resources"]["limits"].get(f"{flags['--domain']}/{device['name']}"), 1)
 
         [group] = device["groups"]
         [sought] = re.findall(r"\[default: (/dev/\w+), if it does\]", " ".join(run(GAME, "node", "--help-all").split()))
@@ -139,7 +147,7 @@ class Manifests(unittest.TestCase):
         self.assertFalse(any(it["securityContext"].get("privileged") for it in [node, plugin]))
 
     def test_no_standing_configuration_lets_a_node_make_a_world(self):
-        for file in [DEPLOY / "Dockerfile", *DEPLOY.glob("kubernetes/*.yaml"), *DEPLOY.glob("systemd/*")]:
+        for file in [DEPLOY / "Dockerfile", *DEPLOY.glob("kubernetes/**/*.yaml"), *DEPLOY.glob("systemd/*")]:
             self.assertIsNone(re.search("initial.nodes", file.read_text(), re.I), file.name)
 
     def test_the_dockerfile_passes_hadolint(self):

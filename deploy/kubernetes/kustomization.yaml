@@ -5,9 +5,11 @@ namespace: unzoned
 resources:
   - etcd.yaml
   - nodes.yaml
-  - vmclock.yaml
   - services.yaml
   - network-policies.yaml
+# Lets a node notice that its machine was resumed from a snapshot. It is off because no node's pod starts without its device
+# plugin (journal/305). Turn it on if the machines have /dev/vmclock0.
+# components: [vmclock]
 images:
   - name: game
     newName: registry.example.com/tidefall

@@ -120,8 +120,7 @@ spec:
           resources:
             # No limit on CPU. A throttled leader stalls its cell, and may lose an election.
             requests: {cpu: "8", memory: 16Gi}
-            # vmclock.yaml offers the last on every machine.
-            limits: {memory: 16Gi, unzoned.local/vmclock: 1}
+            limits: {memory: 16Gi}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
