@@ -123,7 +123,14 @@ async fn restore_to_the_same_term(server: &mut Server) -> u64 {
     server.restore_from_a_snapshot().await;
     let map = server.map().await;
     assert!(map.is_believed_in(server.term().await), "the term gives this restore away");
+    assert!(does_the_log_show_a_restore(server).await);
     map.cells[&CELL].roll.edition
+}
+
+/// The stopwatch has the map doubted in any case, so a doubt does not show that this sign still works.
+async fn does_the_log_show_a_restore(server: &Server) -> bool {
+    let etcd = crate::etcd::Etcd::new(server.new_client(), "/c");
+    crate::etcd::restores::may_be_undoubted(&etcd, &etcd.read_map().await.unwrap().unwrap()).await.unwrap()
 }
 
 /// And for the stopwatch, without which the next planner would doubt the map in any case.
@@ -147,7 +154,8 @@ async fn each_restore_from_a_snapshot_is_noticed_once_though_it_keeps_the_term()
 }
 
 /// The second snapshot is from just after the first restore was noticed. Before any node returns, others take leases.
-async fn restore_twice(leases: usize) {
+/// Returns whether the log's length showed that restore.
+async fn restore_twice(leases: usize) -> bool {
     let mut server = Server::start(1).await;
     store_a_world(&server, 3).await;
     let edition = restore_to_the_same_term(&mut server).await;
@@ -158,17 +166,19 @@ async fn restore_twice(leases: usize) {
     for _ in 0..leases {
         server.client.grant(std::time::Duration::from_secs(600)).await.unwrap();
     }
+    let does_the_log_show_it = does_the_log_show_a_restore(&server).await;
     assert!(Node::join(server.url(), 1).await.wish().doubted, "an old map is believed");
+    does_the_log_show_it
 }
 
 #[tokio::test]
 async fn a_restore_to_just_after_the_last_one_was_noticed_is_noticed_too() {
-    restore_twice(1).await;
+    assert!(restore_twice(1).await);
 }
 
 #[tokio::test]
 async fn a_restore_is_noticed_though_leases_have_made_etcds_log_as_long_as_it_was() {
-    restore_twice(200).await;
+    assert!(!restore_twice(200).await);
 }
 
 async fn restore_behind_a_proxy(status: u16, refusals: usize) -> (Server, Node) {
@@ -185,7 +195,8 @@ async fn restore_behind_a_proxy(status: u16, refusals: usize) -> (Server, Node) 
 
 #[tokio::test]
 async fn a_status_call_that_fails_does_not_count_as_no_restore() {
-    restore_behind_a_proxy(503, 3).await;
+    let (server, _node) = restore_behind_a_proxy(503, 3).await;
+    assert!(!does_the_log_show_a_restore(&server).await, "the planner has not noted the restore");
 }
 
 #[tokio::test]
