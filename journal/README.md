@@ -114,6 +114,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [140](140-a-map-is-believed-for-one-term.md) A map is believed only in the etcd term that wrote it
 - [304](304-a-stopwatch-in-etcd.md) A stopwatch in etcd, which shows any restore
 - [305](305-a-device-for-a-pod.md) Passing the generation counter into a pod
+- [330](330-attempts-on-the-cures-for-old-state.md) Attempts to break the cures for old state
 - [190](190-the-map-as-changes.md) The map is kept in etcd as changes
 - [191](191-planning-in-few-rounds.md) Joins, leads and restarts in a few rounds
 - [235](235-forty-million-objects.md) Forty million objects
