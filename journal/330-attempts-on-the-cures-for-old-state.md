@@ -32,7 +32,7 @@ To start it with `--replicas 1` ends that wait, as the word does. It then grew i
 **[`--moved` and `--copy`](bugs/moved-world-takes-an-old-copy.md),** for `dev` and `cluster up`, on new folders and those of 92b0118b. A link, a relative path and one with `..` need no flag. A renamed folder needs one, even through a link at its old path.
 An old copy was not served with `--moved`, at the first path, or in a copy's own place with `--copy`. The right folder was served afterwards.
 
-**[Outside calls](bugs/dead-cell-stops-others-calls.md).** With 3 of 12 cells dead, none of 854 calls stayed unsent, where 223 had. With 2 dead, none of 266 did, and each had one key and one answer.
+**[Outside calls](bugs/dead-cell-stops-others-calls.md).** With 3 of 12 cells dead, none of 854 calls stayed unsent, where 223 had. With 2 dead, none of 266 did, nor of 189 in a game that tracks accounts, and each had one key and one answer.
 
 **[The order of disks](bugs/slow-clock-misorders-disks.md),** under load from 92b0118b's load tool, in three runs: with SIGTERM, `kill -9` and reboots. Each upgraded folders of 92b0118b, restored that build's etcd, and gave two nodes new disks under a wiped etcd
 before an earlier one was restored. No sound folder was marked. Old copies on all three nodes were marked and not served, and the right folders were served afterwards. Two runs tried that at the upgrade too. No clock was changed.
