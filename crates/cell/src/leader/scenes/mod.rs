@@ -4,6 +4,7 @@ mod cargo;
 mod dice;
 mod gaps;
 mod heirs;
+mod lanes;
 mod lines;
 mod places;
 mod players;
