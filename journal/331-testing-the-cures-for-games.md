@@ -28,12 +28,17 @@ A reordered `(enum, u32)` never gave `None`. On two leaves of format 8, over hal
 
 **Sweeps, on three nodes.** Four ways to take a guard and change nothing stored 40 of 40 new versions and 40 of 40 added fields, through a `kill -9` of all nodes.
 
+**Newer fields, on three nodes.** An older build was refused, as `outdated`, 13 ways to swap, move, overwrite or copy a value that had one: in objects with and without a codec, in maps, a list and a queue, and into an event, a message and a timer.
+It could still read the value, ask whether it exists, and write its neighbours.
+
+**Handles.** A player was `forbidden` each of the five kinds, in an option, a list, and a tagged, an untagged and a flattened part. The next task passed, and so did a timer with all of them.
+
 **Erasure, on three nodes, with one killed meanwhile.** 17 accounts had late, periodic, rejected, cancelled and chained timers, calls that were slow or failing, ids, events and messages.
 With tracking from the start, all erasures ended and `export` had no name, also in a world that 92b0118b had written. Without, the six that had a timer or an id were stuck, and ended after `track-ids`.
 
 ## What was only read
 
-`mend`, the unsure gap, the Rust client's floats and the percentiles: I found no fault in their code, and ran nothing of my own. The generated types and the console's verdicts were not checked.
+`mend`, the unsure gap, the Rust client's floats and the percentiles: I found no fault in their code, and ran nothing of my own. The same goes for the console's verdicts. Of the generated types I read only the bug's page.
 
 ## The tests that these cures changed
 

@@ -36,7 +36,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [put-off-login-still-times-out](bugs/put-off-login-still-times-out.md) | `known_bug_players_log_in_at_the_nodes_that_can_run_the_hook_though_their_cells_rest` |
 | [prefetch-stalls-on-a-shared-link](bugs/prefetch-stalls-on-a-shared-link.md) | [`prefetch-stalls-on-a-shared-link.py`](../testing/open-bugs/cases/prefetch-stalls-on-a-shared-link.py) |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
-| [erasure-misses-untracked-data](bugs/erasure-misses-untracked-data.md#what-is-left) | `known_bug_an_erasure_does_not_end_while_a_message_from_a_build_without_tracking_is_kept` |
+| [erasure-misses-untracked-data](bugs/erasure-misses-untracked-data.md#what-is-left) | `known_bug_an_erasure_does_not_end_while_a_message_from_a_build_without_tracking_is_kept`, `known_bug_an_erasure_does_not_end_while_a_session_from_a_build_without_tracking_is_kept` |
 
 **Suspected, and not reproduced.** The page that is named says more.
 
@@ -65,7 +65,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [socket-address-is-typed-as-text](bugs/socket-address-is-typed-as-text.md#without-the-preludes-derive) | Clients' types called a `SocketAddr` in another crate's struct a string |
 | [csharp-reads-a-skipped-default-as-null](bugs/csharp-reads-a-skipped-default-as-null.md) | C# read a skipped `Some(100)` as null |
 | [useless-advice-for-a-plain-view](bugs/useless-advice-for-a-plain-view.md) | `types` said to derive `JsonSchema` for the types in `bool` |
-| [events-lost-in-a-pipe](bugs/events-lost-in-a-pipe.md) | `events` deleted what it had printed into a pipe, though nobody had read it |
+| [events-lost-in-a-pipe](bugs/events-lost-in-a-pipe.md) | `events` deleted what it had printed into a pipe, though nobody had read it. So it did for a deleted file, and it spoilt the event after a cut line |
 | [mend-empties-a-lookalike](bugs/mend-empties-a-lookalike.md) | After `mend`, a repeat of a game's task got an empty batch of events as its reply |
 | [later-backup-hides-messages](bugs/later-backup-hides-messages.md#without-a-trail) | A listener without a trail missed a newer backup's messages, with `missed` 0 |
 | [erasure-misses-untracked-data](bugs/erasure-misses-untracked-data.md) | An erasure ended without the account's ids, timers and events from before tracking |
