@@ -200,7 +200,7 @@ async fn the_first_event_after_a_line_that_was_cut_short_has_a_line_of_its_own()
     std::fs::write(&file, cut).unwrap();
     for number in 0..2 {
         emit(&world, number, 1).await;
-        read(&world, &mut (number as u64), number.into()).await;
+        read(&world, &mut (number as u64), number).await;
         let script = r#""$0" events sales --cluster "$1" --as op --once --reader warehouse >> "$1/events""#;
         Program::new(["sh", "-c", script, SHOP, world.dir().to_str().unwrap()]).succeeds().await;
     }
