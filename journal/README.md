@@ -114,6 +114,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [140](140-a-map-is-believed-for-one-term.md) A map is believed only in the etcd term that wrote it
 - [304](304-a-stopwatch-in-etcd.md) A stopwatch in etcd, which shows any restore
 - [305](305-a-device-for-a-pod.md) Passing the generation counter into a pod
+- [330](330-attempts-on-the-cures-for-old-state.md) Attempts to break the cures for old state
+- [331](331-testing-the-cures-for-games.md) An independent test of the cures for events, keys, sweeps and erasure
 - [190](190-the-map-as-changes.md) The map is kept in etcd as changes
 - [191](191-planning-in-few-rounds.md) Joins, leads and restarts in a few rounds
 - [235](235-forty-million-objects.md) Forty million objects
@@ -146,6 +148,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [175](175-the-scheduler.md) The bottleneck was the scheduler
 - [176](176-splits-that-made-it-worse.md) Splits that made it worse
 - [175](175-a-visit-in-one-letter.md) A visit in one letter
+- [326](326-one-way-to-run.md) One way to run a handler
 - [176](176-logins-wait-for-their-objects.md) Logins wait for their objects
 - [220](220-crowds-queue-apart.md) Crowds queue apart
 - [221](221-storms-that-fed-themselves.md) Storms that fed themselves
@@ -193,6 +196,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [21](21-an-honest-load-generator.md) A load generator that cannot flatter the servers
 - [30](30-fair-peers.md) Giving other systems their best chance
 - [31](31-untidy-traffic-and-the-generators-cost.md) Untidy traffic, and what the generator costs
+- [300](300-quick-builds.md) Quick builds
 - [320](320-instruments-for-a-spread-world.md) Instruments for a spread world: followers, counted time, a ramp and a slow node
 - [321](321-other-games-before-anchors.md) Other games, before anchors
 - [323](323-lanes-in-any-order.md) The simulator runs the node's inbox, and lanes in any order

@@ -36,7 +36,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [put-off-login-still-times-out](bugs/put-off-login-still-times-out.md) | `known_bug_players_log_in_at_the_nodes_that_can_run_the_hook_though_their_cells_rest` |
 | [prefetch-stalls-on-a-shared-link](bugs/prefetch-stalls-on-a-shared-link.md) | [`prefetch-stalls-on-a-shared-link.py`](../testing/open-bugs/cases/prefetch-stalls-on-a-shared-link.py) |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
-| [erasure-misses-untracked-data](bugs/erasure-misses-untracked-data.md#what-is-left) | `known_bug_an_erasure_does_not_end_while_a_message_from_a_build_without_tracking_is_kept` |
+| [erasure-misses-untracked-data](bugs/erasure-misses-untracked-data.md#what-is-left) | `known_bug_an_erasure_does_not_end_while_a_message_from_a_build_without_tracking_is_kept`, `known_bug_an_erasure_does_not_end_while_a_session_from_a_build_without_tracking_is_kept` |
 
 **Suspected, and not reproduced.** The page that is named says more.
 
@@ -53,6 +53,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 | bug | how it showed |
 |---|---|
+| [raft-counts-other-voters](bugs/raft-counts-other-voters.md) | After a muster with an anchor, Raft had other outgoing voters than the membership |
+| [lone-voter-panics](bugs/lone-voter-panics.md) | A lone voter that was deposed during a slow write stood again, and panicked |
 | [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#in-parts-that-serde-copies) | The Rust client read 1000000031 as 1e9 in a tagged enum |
 | [write-does-not-store-an-upgrade](bugs/write-does-not-store-an-upgrade.md) | A sweep of `tx.write(object)` committed, and left every object in its old version |
 | [second-restore-of-etcd](bugs/second-restore-of-etcd.md) | A restore of etcd went unnoticed if leases had made its log long again |
@@ -63,7 +65,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [socket-address-is-typed-as-text](bugs/socket-address-is-typed-as-text.md#without-the-preludes-derive) | Clients' types called a `SocketAddr` in another crate's struct a string |
 | [csharp-reads-a-skipped-default-as-null](bugs/csharp-reads-a-skipped-default-as-null.md) | C# read a skipped `Some(100)` as null |
 | [useless-advice-for-a-plain-view](bugs/useless-advice-for-a-plain-view.md) | `types` said to derive `JsonSchema` for the types in `bool` |
-| [events-lost-in-a-pipe](bugs/events-lost-in-a-pipe.md) | `events` deleted what it had printed into a pipe, though nobody had read it |
+| [events-lost-in-a-pipe](bugs/events-lost-in-a-pipe.md) | `events` deleted what it had printed into a pipe, though nobody had read it. So it did for a deleted file, and it spoilt the event after a cut line |
 | [mend-empties-a-lookalike](bugs/mend-empties-a-lookalike.md) | After `mend`, a repeat of a game's task got an empty batch of events as its reply |
 | [later-backup-hides-messages](bugs/later-backup-hides-messages.md#without-a-trail) | A listener without a trail missed a newer backup's messages, with `missed` 0 |
 | [erasure-misses-untracked-data](bugs/erasure-misses-untracked-data.md) | An erasure ended without the account's ids, timers and events from before tracking |

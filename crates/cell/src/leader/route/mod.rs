@@ -11,11 +11,12 @@
 //!                stalled ──> deadline: rejected as `unavailable`, as it is at once if it needs a silent cell
 //! ```
 
+mod attempts;
 mod deadlines;
 pub(super) mod itineraries;
 pub(super) mod job;
 mod moves;
 mod remote;
 mod travel;
-mod visitors;
+pub(super) mod visitors;
 pub(super) mod waiting;
