@@ -489,3 +489,22 @@ fn an_etcd_that_is_restored_under_a_marked_folder_is_told_the_later_of_the_two_c
     right.put_back(&copy);
     assert!(shows_a_loss_after_a_reboot(&right, &refused.store.milestone()));
 }
+
+/// A known bug: `journal/bugs/old-majority-excuses-itself.md`.
+#[test]
+#[should_panic(expected = "the loss goes unnoticed")]
+fn known_bug_an_old_folder_that_its_like_have_taken_in_again_is_marked_when_a_witness_returns() {
+    let machine = Machine::new();
+    let (early, copy) = (run_after(&machine, &None, 1), machine.copy());
+    let witnessed = run_after(&machine, &early, 1);
+    machine.put_back(&copy);
+    // All reboot with an etcd as old, and muster. Then this node reboots alone.
+    for is_mustered in [true, false] {
+        drop_proof(machine.memory.path(), &machine.options().identity).unwrap();
+        let node = machine.start();
+        node.store.hear_of(early.as_ref().unwrap()).unwrap();
+        go_on(&node, 1);
+        catch_up(&node, is_mustered);
+    }
+    assert!(shows_a_loss_after_a_reboot(&machine, &witnessed), "the loss goes unnoticed");
+}

@@ -441,3 +441,40 @@ fn a_loss_of_format_8_stays_accepted_or_can_be_before_or_after_the_first_start()
         assert!(!upgrade.is_refused());
     }
 }
+
+/// Only `store/` is of the copy, so the folder's map is later than that of an etcd which has seen more.
+fn is_refused_beside_a_later_map(format: u8, copy: &str) -> bool {
+    let mut upgrade = Upgrade::of_format(format, NONE, "right");
+    upgrade.folder(copy).maps = vec![FIRST_MAP, SECOND_MAP, (3, 7)];
+    upgrade.is_refused()
+}
+
+#[test]
+fn an_old_store_of_format_8_is_marked_though_its_folder_has_a_later_map_than_etcd() {
+    let refused = ["left", "copy", "late-copy", "right"].map(|it| is_refused_beside_a_later_map(8, it));
+    assert_eq!(refused, [true, true, true, false]);
+}
+
+/// A known bug: `journal/bugs/map-misleads-an-upgrade.md`.
+#[test]
+#[should_panic(expected = "an old copy is served")]
+fn known_bug_an_old_store_of_format_7_is_marked_though_its_folder_has_a_later_map_than_etcd() {
+    assert!(is_refused_beside_a_later_map(7, "copy"), "an old copy is served");
+}
+
+/// The same page. A first start was killed when it had saved a map, and not yet opened the store.
+#[test]
+#[should_panic(expected = "a folder that has everything is marked")]
+fn known_bug_a_folder_that_has_lost_its_earlier_map_is_served_when_an_earlier_etcd_is_restored() {
+    let mut upgrade = Upgrade { knows_its_map: false, ..Upgrade::with(NONE, "left") };
+    assert!(!upgrade.refuses("right"), "a folder that has everything is marked");
+}
+
+#[test]
+fn an_etcd_from_before_the_second_disk_still_refuses_its_copies_unless_the_maps_show_that_it_is() {
+    let mut upgrade = Upgrade::with(NONE, NONE);
+    for (copy, note) in [("copy", NONE), ("copy", "copy"), ("late-copy", NONE), ("late-copy", "late-copy")] {
+        upgrade.note(note).etcd("left").etcd.as_mut().unwrap().beside_map = Some(SECOND_MAP);
+        assert!(upgrade.refuses(copy), "{copy}, {note}");
+    }
+}

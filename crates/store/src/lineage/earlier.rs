@@ -110,6 +110,13 @@ impl Inheritance {
     fn has_outlived(&self, map: MapWrite) -> bool {
         self.maps.split_last().is_some_and(|(_, before)| before.contains(&map) || map.0 < self.maps[0].0)
     }
+
+    /// The map lies outside the store, and may be later than it. So it counts for nothing against a log that went further.
+    fn is_later_than(&self, witnessed: &Milestone) -> bool {
+        let mut ends = witnessed.claim8.iter().flat_map(|it| &it.ends);
+        witnessed.beside_map.is_some_and(|map| self.has_outlived(map))
+            && !ends.any(|(cell, end)| self.records.get(cell).is_some_and(|own| *end > own.end))
+    }
 }
 
 fn of_all_cells(write: Write, ends: Vec<(CellId, unzoned_wire::Position)>) -> Option<Earlier> {
@@ -240,7 +247,7 @@ impl History {
         let (of, writes) = (|run| Write { run, number: witnessed.write }, &self.inheritance.writes);
         if !witnessed.is_before_format9() {
             witnessed.claim.clone()
-        } else if witnessed.beside_map.is_some_and(|map| self.inheritance.has_outlived(map)) {
+        } else if self.inheritance.is_later_than(witnessed) {
             None
         } else if let Some(claim) = &witnessed.claim8 {
             Some(claim_of_format8(claim))
