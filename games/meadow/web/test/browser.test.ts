@@ -51,8 +51,8 @@ test("a shepherd in a browser", { timeout: 180_000 }, async (t) => {
       await page.getByText("You are number 1 of 1").waitFor();
       if (process.env.SCREENSHOT) await page.screenshot({ path: process.env.SCREENSHOT });
       let line = "";
-      const read = ["events", "sales", "--reader", "warehouse", "--once", "--as", "clerk", "--", "cat"];
-      while (!line) line = await operate(...read);
+      const read = ["sales", "--reader", "warehouse", "--once", "--as", "clerk", "--", "cat"];
+      while (!line) line = await operate("events", ...read);
       assert.equal(JSON.parse(line).body, 10);
     },
   );

@@ -57,6 +57,6 @@ export async function stage(t: TestContext) {
     await page.getByText(`Welcome, ${name}`).waitFor();
     return page;
   }
-  const operate = (...words: string[]) => meadow(...words, "--cluster", folder);
+  const operate = (command: string, ...words: string[]) => meadow(command, "--cluster", folder, ...words);
   return { nodes, keys, open, operate };
 }
