@@ -34,6 +34,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [renewals-fill-a-cell](bugs/renewals-fill-a-cell.md) | `known_bug_tasks_go_before_more_renewals_of_watches_than_a_cell_has_time_for` |
 | [resume-restarts-a-slow-task](bugs/resume-restarts-a-slow-task.md) | `known_bug_a_slow_task_commits_though_no_connection_lasts_as_long_as_it_takes` |
 | [put-off-login-still-times-out](bugs/put-off-login-still-times-out.md) | `known_bug_players_log_in_at_the_nodes_that_can_run_the_hook_though_their_cells_rest` |
+| [second-founding-leaves-no-record](bugs/second-founding-leaves-no-record.md) | `known_bug_a_folder_lacks_the_tasks_of_a_second_founding_though_its_own_log_is_of_a_later_term` |
+| [snapshot-run-mints-other-names](bugs/snapshot-run-mints-other-names.md) | `known_bug_a_task_that_runs_again_in_its_turn_gets_the_same_minted_names` |
 | [prefetch-stalls-on-a-shared-link](bugs/prefetch-stalls-on-a-shared-link.md) | [`prefetch-stalls-on-a-shared-link.py`](../testing/open-bugs/cases/prefetch-stalls-on-a-shared-link.py) |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
 | [erasure-misses-untracked-data](bugs/erasure-misses-untracked-data.md#what-is-left) | `known_bug_an_erasure_does_not_end_while_a_message_from_a_build_without_tracking_is_kept`, `known_bug_an_erasure_does_not_end_while_a_session_from_a_build_without_tracking_is_kept` |

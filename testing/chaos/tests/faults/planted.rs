@@ -107,9 +107,11 @@ async fn accept_losses(folders: &[std::path::PathBuf], accepted: &mut usize) {
         ticks.tick().await;
         for data in folders {
             for file in std::fs::read_dir(data.join("store")).unwrap().flatten() {
-                let code = file.file_name().to_string_lossy().strip_prefix("lost-writes-").map(String::from);
+                // A dash follows the code if only some cells have lost writes.
+                let name = file.file_name().to_string_lossy().into_owned();
+                let code = name.strip_prefix("lost-writes-").and_then(|mark| mark.split('-').next());
                 *accepted +=
-                    usize::from(code.is_some_and(|code| unzoned_node::accept_loss(data, &code).is_ok()));
+                    usize::from(code.is_some_and(|code| unzoned_node::accept_loss(data, code).is_ok()));
             }
         }
     }

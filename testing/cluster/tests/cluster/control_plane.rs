@@ -253,9 +253,17 @@ async fn a_node_that_has_lost_both_its_maps_keeps_a_cell_that_an_old_map_has_aba
 }
 
 /// etcd goes back to before the cells had leaders, and nodes with empty folders found them again: the same cluster, and
-/// the same births. Then everything stops, and the first node gets its real folder back.
-async fn found_the_cells_twice(cluster: &Cluster) {
-    append(&cluster.client(0, 1).await, "l", 7).await;
+/// the same births. Then everything stops, and the first node gets its real folder back. Each world restarts so often, which
+/// takes its logs to later terms.
+async fn found_the_cells_twice(cluster: &Cluster, [first, second]: [usize; 2]) {
+    let play = async |restarts, entry| {
+        for _ in 0..restarts {
+            cluster.down().await;
+            cluster.up(&[]).await;
+        }
+        append(&cluster.client(0, 1).await, "l", entry).await;
+    };
+    play(first, 7).await;
     cluster.down().await;
     let (data, real) = (cluster.node(0).data, cluster.dir().join("real"));
     fs::rename(&data, &real).unwrap();
@@ -267,7 +275,7 @@ async fn found_the_cells_twice(cluster: &Cluster) {
     etcd.kill().await.unwrap();
 
     cluster.up(&[]).await;
-    append(&cluster.client(0, 1).await, "l", 8).await;
+    play(second, 8).await;
     cluster.down().await;
     fs::remove_dir_all(&data).unwrap();
     fs::rename(real, data).unwrap();
@@ -277,7 +285,7 @@ async fn found_the_cells_twice(cluster: &Cluster) {
 #[tokio::test]
 async fn a_node_stops_and_changes_nothing_if_its_cells_have_been_founded_again_on_empty_disks() {
     let cluster = cluster(&["--nodes", "1"]).await;
-    found_the_cells_twice(&cluster).await;
+    found_the_cells_twice(&cluster, [0, 2]).await;
     let copy = cluster.node(0).data.join("map.copy");
     fs::write(&copy, "noise").unwrap();
     let (_etcd, mut node) = (start_etcd(&cluster).await, cluster.start_by_hand(0));
@@ -301,11 +309,26 @@ async fn a_node_stops_and_changes_nothing_if_its_cells_have_been_founded_again_o
     assert_eq!(entries(&cluster.client(0, 1).await, "l").await, [7]);
 }
 
+/// A known bug: `journal/bugs/second-founding-leaves-no-record.md`.
+#[tokio::test]
+#[should_panic(expected = "the node says nothing of the other folder's task")]
+async fn known_bug_a_folder_lacks_the_tasks_of_a_second_founding_though_its_own_log_is_of_a_later_term() {
+    let cluster = cluster(&["--nodes", "1"]).await;
+    found_the_cells_twice(&cluster, [2, 0]).await;
+    let _etcd = start_etcd(&cluster).await;
+    ask_etcd(&cluster, "kv/deleterange", map_key()).await.unwrap();
+    let _node = cluster.start_by_hand(0);
+    let log = || fs::read_to_string(cluster.log("n1")).unwrap_or_default();
+    let asks = |command: &str| log().contains(command);
+    until("the node to wait for an operator", async || asks("`go-on-alone`") || asks("`accept-loss ")).await;
+    assert!(asks("`accept-loss "), "the node says nothing of the other folder's task");
+}
+
 /// etcd is down, so only the links can tell.
 #[tokio::test]
 async fn a_replica_does_not_follow_the_leader_of_another_cell_of_its_number() {
     let cluster = cluster(&[]).await;
-    found_the_cells_twice(&cluster).await;
+    found_the_cells_twice(&cluster, [0, 0]).await;
     let _nodes = [0, 1, 2].map(|node| cluster.start_by_hand(node));
     let status = async |node| {
         let (admin, url) = (cluster.admin(), cluster.node(node).admin);
