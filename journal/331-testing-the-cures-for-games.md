@@ -9,7 +9,7 @@ Each run was made once, on a loaded machine. The game and its script were not ke
 |---|---|---|
 | `events` | After a full file, the next event joined the cut line: 49 of 50 could be read | [Fixed](bugs/events-lost-in-a-pipe.md#two-more-ways-to-lose-them-in-a-file) |
 | `events` | A file that had been deleted took 10 of 60 events | The same |
-| Keys | Entries still vanished if a part of the key checks its values. Three rollbacks were refused that 92b0118b served | [Its page](bugs/changed-key-hides-entries.md) |
+| Keys | Entries still vanished if a part of the key checks its values. Three rollbacks were refused that 92b0118b served | [Fixed](307-changed-keys.md#what-an-independent-attempt-found), but for one rollback |
 | Erasure | It ends, though a session from before tracking still has the account's name | [Open](bugs/erasure-misses-untracked-data.md#what-is-left) |
 
 ## What held
@@ -20,11 +20,14 @@ Each run was made once, on a loaded machine. The game and its script were not ke
 - a file, with the command killed 57 times;
 - a consumer that slept for 45 s over one batch.
 
-A pipe was refused.
+A pipe was refused. After the two fixes the same held for 7,460 events, and the full and the deleted file lost none.
 
 **Keys, on one node.** Both kinds of map, with 3, 80, 100 and 400 entries, written once by this build and once by 92b0118b.
 Strings, `(Reverse<i64>, Ref)`, a tuple of nine odd types, a `u32` that became a newtype of `u64`, and an appended variant were all found, before and after a release and its rollback.
 A reordered `(enum, u32)` never gave `None`. On two leaves of format 8, over half of its lookups were right and the rest were refused.
+
+The runs were repeated with the mended check, on 112 maps, with a renamed variant and a part that refuses every sample besides. No entry vanished.
+One rollback is [still refused](bugs/changed-key-hides-entries.md#what-is-left): that of a `Map` whose key has no samples, once a newer variant is stored.
 
 **Sweeps, on three nodes.** Four ways to take a guard and change nothing stored 40 of 40 new versions and 40 of 40 added fields, through a `kill -9` of all nodes.
 
