@@ -61,3 +61,16 @@ That benchmark has one thread, so it shows none of the gain. By the same profile
 | 27% | Jobs and visitors in batches of one or two, with their handlers | Run all of a beat's ready jobs in one lane |
 | 6%, and 4% more in `get` and `find` | `Objects::tenure`, and looks at the books' claims | One table, with the right in the row |
 | 9% | Taking up a job that lacks an object, after its attempt in vain | Route by the arguments first |
+
+## On real nodes
+
+`bench/spread.py SCENARIO --warm-up 10 --seconds 15`, on a quiet machine of 32 cores. 92b0118b and 93d7829f ran in turn, three times each, both built with `lto = "off"`. Each figure is the median, before and after.
+
+| scenario | players | committed a second | p50, ms | p99, ms | CPU µs a task |
+|---|--:|--:|--:|--:|--:|
+| `packed` | 20,000 | 100,070, 100,116 | 19.7, 19.5 | 31.7, 30.6 | 86, 87 |
+| `peak` | 10,000 | 50,004, 50,005 | 15.0, 15.1 | 38.3, 38.7 | 183, 183 |
+| `boss` | 10,000 | 74,866, **71,167** | 44.3, 50.5 | overloaded | 158, **172** |
+
+**`boss` is worse in all three pairs,** and the ranges of its throughput and its CPU do not overlap. Both builds are offered 79,000 a second there, and refuse some. One later run fell to 58,430, and it had also waited longest for its host.
+The two commits differ in 450 files, so this does not single out the lanes. But `boss` is mostly visitors, and the 9% is what callgrind found. The audit passed in all 18 runs.
