@@ -21,6 +21,7 @@ fn counter(number: u8) -> Key {
 }
 
 /// A task sets its second counter to one more than its first, and replies with that.
+#[derive(Clone)]
 struct Counters;
 
 impl Logic for Counters {
@@ -71,9 +72,17 @@ fn play_with(counter_bytes: usize, tasks: &[(u64, u64, [u8; 2])]) -> (Vec<u8>, u
 
 /// Runs the tasks on counters that begin with these values, and commits nothing.
 fn run_on(value_of: impl Fn(u8) -> Vec<u8>, tasks: &[(u64, u64, [u8; 2])]) -> Bench {
+    run_with(Counters, value_of, tasks)
+}
+
+fn run_with(
+    game: impl Logic + Workers + Clone + 'static,
+    value_of: impl Fn(u8) -> Vec<u8>,
+    tasks: &[(u64, u64, [u8; 2])],
+) -> Bench {
     let (mut bench, mut requests) = (Bench::new(A), Requests::new(GATEWAY));
     let Bench { cx, objects, .. } = &mut bench;
-    cx.workers = Some(Box::new(Counters));
+    cx.workers = Some(Box::new(game.clone()));
     cx.config.thread_work = Duration::ZERO;
     for &(connection, seq, ref args) in tasks {
         let (session, identity) =
@@ -88,7 +97,7 @@ fn run_on(value_of: impl Fn(u8) -> Vec<u8>, tasks: &[(u64, u64, [u8; 2])]) -> Be
     }
     bench.commit();
     let Bench { cx, objects, peers } = &mut bench;
-    let jobs = &mut Scheduler::new(cx, &objects.draft, Arc::new(Counters), 1);
+    let jobs = &mut Scheduler::new(cx, &objects.draft, Arc::new(game), 1);
     let (placement, broker) = (&mut Default::default(), &mut Default::default());
     let mut dispatch = Dispatch { cx, objects, peers, placement, broker, jobs };
     dispatch.handle_requests(requests);
@@ -173,4 +182,49 @@ fn a_job_may_end_while_it_waits_for_a_batch() {
     dispatch.unpark(id);
     dispatch.work();
     assert!(!dispatch.jobs.has_work(&dispatch.objects.draft));
+}
+
+/// Mints a name before it counts, and notes it with the task's arguments.
+#[derive(Clone, Default)]
+struct Minter(Arc<parking_lot::Mutex<Vec<(Vec<u8>, Key)>>>);
+
+impl Logic for Minter {
+    fn run(&self, call: &Call<'_>, host: &mut dyn Host) -> Result<Effects, Rejection> {
+        self.0.lock().push((call.args.to_vec(), host.mint("room")));
+        Logic::run(&Counters, call, host)
+    }
+
+    fn references(&self, _: &str, _: &[u8]) -> Vec<Key> {
+        Vec::new()
+    }
+
+    fn has_task(&self, _: &str) -> bool {
+        true
+    }
+
+    fn patience(&self) -> Option<Patience> {
+        None
+    }
+}
+
+impl Workers for Minter {
+    fn threads(&self) -> usize {
+        4
+    }
+
+    fn run(&self, _: usize, _: bool, work: &(dyn Fn(&dyn Logic) + Sync)) {
+        work(self)
+    }
+}
+
+/// A known bug: `journal/bugs/snapshot-run-mints-other-names.md`.
+#[test]
+#[should_panic(expected = "the second run has minted another name")]
+fn known_bug_a_task_that_runs_again_in_its_turn_gets_the_same_minted_names() {
+    let minter = Minter::default();
+    run_with(minter.clone(), |_| vec![0], &[(1, 1, [0, 1]), (2, 1, [1, 0])]);
+    let runs = minter.0.lock();
+    let names = Vec::from_iter(runs.iter().filter(|(args, _)| *args == [1, 0]).map(|(_, name)| name));
+    assert_eq!(names.len(), 2, "the task has not been overtaken");
+    assert_eq!(names[0], names[1], "the second run has minted another name");
 }
