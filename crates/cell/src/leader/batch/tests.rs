@@ -184,9 +184,12 @@ fn a_job_may_end_while_it_waits_for_a_batch() {
     assert!(!dispatch.jobs.has_work(&dispatch.objects.draft));
 }
 
-/// Mints a name before it counts, and notes it with the task's arguments.
+/// A task's arguments, and the name that it has minted.
+type Minting = (Vec<u8>, Key);
+
+/// Mints a name before it counts, and notes it.
 #[derive(Clone, Default)]
-struct Minter(Arc<parking_lot::Mutex<Vec<(Vec<u8>, Key)>>>);
+struct Minter(Arc<parking_lot::Mutex<Vec<Minting>>>);
 
 impl Logic for Minter {
     fn run(&self, call: &Call<'_>, host: &mut dyn Host) -> Result<Effects, Rejection> {
