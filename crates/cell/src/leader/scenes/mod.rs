@@ -1,6 +1,7 @@
 //! Tests of a leader's tasks from their arrival to their answers. There is no Raft, and the tests play the disk and the network.
 
 mod cargo;
+mod claims;
 mod dice;
 mod gaps;
 mod heirs;
