@@ -25,7 +25,7 @@ use crate::host::{MAX_OBJECT_BYTES, Origin, Timer};
 use crate::timers::{self, whole_ms};
 use crate::{Key, Object, Ref, Result, Task, TimerHandle, Tx, code, encoding, reject};
 
-pub(crate) const KIND: &str = "@call";
+pub const KIND: &str = "@call";
 pub const DUE: &str = "$call_due";
 pub const CLAIM: &str = "$claim_call";
 pub const REPORT: &str = "$report_call";

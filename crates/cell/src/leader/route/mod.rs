@@ -12,6 +12,7 @@
 //! ```
 
 mod attempts;
+mod calls;
 mod deadlines;
 pub(super) mod itineraries;
 pub(super) mod job;

@@ -135,7 +135,9 @@ impl Dispatch<'_> {
         let Some(errand) = self.merge(job.errand) else { return };
         job.errand = errand;
         let reach = self.placement.reach(now, self.objects, self.peers);
-        job.needs.retain(|need| need.sure || !reach.is_lost(&need.key, need.access));
+        // Most steps of a call need nothing of the caller's, which may be in any cell.
+        let may_guess = job.call().is_none();
+        job.needs.retain(|need| need.sure || may_guess && !reach.is_lost(&need.key, need.access));
         if let Some(lost) = job.needs.iter().find(|need| reach.is_lost(&need.key, need.access)) {
             self.cx.counters.count(Event::NeedsOutOfReach);
             job.turn.story.note_wait(&lost.key);
@@ -152,6 +154,11 @@ impl Dispatch<'_> {
             return self.refuse(&job.errand);
         }
         let Some(mut job) = self.read_remotely(job) else { return };
+        if let Some(call) =
+            job.call().filter(|it| matches!(self.objects.tenure(it), Tenure::Elsewhere { .. }))
+        {
+            return self.send_to_call(call.clone(), job);
+        }
         for need in &mut job.needs {
             match self.objects.tenure(&need.key) {
                 Tenure::Owned => _ = self.objects.load(self.cx, &need.key),
@@ -180,6 +187,7 @@ impl Dispatch<'_> {
         let may_travel_to_hot = job.turn.travels < MAX_TRAVELS_TO_HOT
             && matches!(job.turn.phase, Phase::Gathering { .. })
             && !job.turn.is_reserving()
+            && job.call().is_none()
             && job.errand.anchor().is_some()
             && !self.placement.draws_all(now, self.objects, self.peers, &job.needs);
         let may_travel = may_travel_to_hot && (is_hot || job.turn.travels < MAX_TRAVELS);

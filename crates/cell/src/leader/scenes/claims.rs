@@ -51,10 +51,8 @@ fn is_tried_again(hears_the_claim: bool) -> bool {
     is_tried.load(Ordering::Relaxed)
 }
 
-/// A known bug: `journal/bugs/dead-cell-stops-others-calls.md`.
 #[test]
-#[should_panic(expected = "the call waits for the dead cell")]
-fn known_bug_a_call_is_tried_again_though_the_cell_of_the_session_that_claims_it_dies() {
+fn a_call_is_tried_again_though_the_cell_of_the_session_that_claims_it_dies() {
     assert!(is_tried_again(false), "the timer does not run even without a claim");
     assert!(is_tried_again(true), "the call waits for the dead cell");
 }
