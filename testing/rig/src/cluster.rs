@@ -36,6 +36,7 @@ impl Cluster {
 
     /// The game's binary, with these arguments. `DIR` at the start of one stands for the folder.
     pub fn command(&self, words: &[&str]) -> Program {
+        self.claim_ports();
         let dir = self.dir().display();
         let expand =
             |word: &&str| word.strip_prefix("DIR").map_or(word.to_string(), |rest| format!("{dir}{rest}"));
@@ -49,7 +50,13 @@ impl Cluster {
     /// Starts what is not running, and returns when all nodes serve.
     pub async fn up(&self, flags: &[&str]) {
         self.up_command(flags).succeeds().await;
-        let commands = self.file().nodes.into_iter().map(|node| node.command).chain([self.etcd().command]);
+        self.claim_ports();
+    }
+
+    /// Before anything that may stop a process, however the cluster was started.
+    fn claim_ports(&self) {
+        let Ok(Some(ClusterFile { nodes, etcd, .. })) = ClusterFile::load(self.dir()) else { return };
+        let commands = nodes.into_iter().map(|node| node.command).chain(etcd.map(|etcd| etcd.command));
         let addresses = commands.flatten().filter_map(|word| word.rsplit("://").next()?.parse().ok());
         self.port_claims.lock().unwrap().extend(addresses.flat_map(UdpSocket::bind::<SocketAddr>));
     }
@@ -94,6 +101,7 @@ impl Cluster {
 
     /// Sends a signal, such as `STOP`.
     pub async fn signal(&self, pid: u32, signal: &str) {
+        self.claim_ports();
         let signal = signal.to_owned();
         tokio::task::spawn_blocking(move || daemon::signal(pid, &signal)).await.unwrap();
     }
