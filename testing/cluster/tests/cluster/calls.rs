@@ -105,19 +105,16 @@ async fn a_call_that_is_cancelled_during_a_try_leaves_nothing_of_an_erased_accou
 }
 
 /// Two nodes of six die, so some cells lose their majority. The service fails each call's first try.
-///
-/// Until the deaths are noticed, a call can be lent to such a cell like any object, and must then wait for it.
 async fn every_call_that_commits_beside_dead_cells_is_sent_and_tried_again(is_tracked: bool) {
     let payments = Payments::start(|charge| {
         let status = if charge.earlier == 0 { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK };
         Some(status.into_response())
     });
     let (payments, cluster) = (payments.await, Cluster::new(SHOP));
-    let start = async |flags: &[&str]| {
-        let up = cluster.up_command(flags).env("SHOP_PAYMENTS", Some(&payments.url));
-        up.env("SHOP_UNTRACKED", (!is_tracked).then_some("1")).succeeds().await
-    };
-    start(&["--nodes", "6", "--cells-per-node", "2", "--", "--placement", "even"]).await;
+    let up = cluster.up_command(&["--nodes", "6", "--cells-per-node", "2", "--", "--placement", "even"]);
+    let up = up.env("SHOP_PAYMENTS", Some(&payments.url)).env("SHOP_UNTRACKED", (!is_tracked).then_some("1"));
+    up.succeeds().await;
+    // Returns all that have committed. On a starved machine it takes several rounds, each with new players.
     let ping_all = async |nodes: &[usize], prefix: &str, count: usize| {
         let ping = async |player: usize| {
             let account = format!("{prefix}{player}");
@@ -127,9 +124,14 @@ async fn every_call_that_commits_beside_dead_cells_is_sent_and_tried_again(is_tr
             let play = async { Client::open(options).await?.call::<(), _>("ping", &json!({})).await };
             timeout(Duration::from_secs(10), play).await.ok()?.ok().map(|()| format!("/v1/ping/{account}"))
         };
-        let paths = stream::iter(0..count).map(ping).buffer_unordered(100).filter_map(async |path| path);
-        let committed: BTreeSet<_> = paths.collect().await;
-        assert!(committed.len() >= count / 10, "only {} of {count} calls have committed", committed.len());
+        let (mut players, mut committed) = (0.., BTreeSet::new());
+        until(&format!("a round `{prefix}` in which a tenth of the calls commit"), async || {
+            let round = stream::iter(players.by_ref().take(count)).map(&ping).buffer_unordered(100);
+            let paths: Vec<_> = round.filter_map(async |path| path).collect().await;
+            committed.extend(paths.iter().cloned());
+            paths.len() >= count / 10
+        })
+        .await;
         committed
     };
     let until_tried_again = async |mut unanswered: BTreeSet<String>, when: &str| {
@@ -143,17 +145,22 @@ async fn every_call_that_commits_beside_dead_cells_is_sent_and_tried_again(is_tr
     // So the nodes have sessions of their own in the cells that will die.
     until_tried_again(ping_all(&[0, 1, 2, 3, 4, 5], "before", 200).await, "before the deaths").await;
 
-    let cells = cluster.status().await["cells"].take();
+    let mut cells = Vec::new();
+    until("word of every cell's voters", async || {
+        cells = cluster.status().await["cells"].as_array().unwrap().clone();
+        cells.iter().filter(|cell| cell["voters"].as_array().is_some_and(|it| it.len() == 3)).count() == 12
+    })
+    .await;
     let dead_with = |pair: &[usize; 2]| {
         let has =
             |cell: &Value, node| cell["voters"].as_array().unwrap().contains(&json!(cluster.node(node).name));
-        cells.as_array().unwrap().iter().filter(|cell| pair.iter().all(|&node| has(cell, node))).count()
+        cells.iter().filter(|cell| pair.iter().all(|&node| has(cell, node))).count()
     };
     let pairs = (0..6).flat_map(|second| (0..second).map(move |first| [first, second]));
     let pair = pairs.filter(|pair| dead_with(pair) > 0).min_by_key(dead_with).unwrap();
     cluster.crash(&pair, Crash::Kill).await;
     let living = Vec::from_iter((0..6).filter(|node| !pair.contains(node)));
-    let meanwhile = ping_all(&living, "meanwhile", 300).await;
+    until_tried_again(ping_all(&living, "meanwhile", 300).await, "the moment of the deaths").await;
     until("the dead cells to have no leaders", async || {
         let status = cluster.command(&["status", "--cluster", "DIR", "--json"]).prints().await;
         let cells = serde_json::from_str::<Value>(&status).unwrap()["cells"].take();
@@ -161,8 +168,6 @@ async fn every_call_that_commits_beside_dead_cells_is_sent_and_tried_again(is_tr
     })
     .await;
     until_tried_again(ping_all(&living, "after", 300).await, "after the deaths").await;
-    start(&[]).await;
-    until_tried_again(meanwhile, "the moment of the deaths").await;
     let keys = BTreeSet::from_iter(payments.charges().into_iter().map(|it| (it.path, it.idempotency_key)));
     assert_eq!(keys.len(), BTreeMap::from_iter(keys).len(), "a call has two keys");
 }
