@@ -34,6 +34,9 @@ CLOCKLESS = [
 # Each of these starts a cluster for every core, and so has the machine to itself.
 CROWDS = ["unzoned-e2e cluster", "unzoned-chaos faults", "unzoned-node process", "tidefall-load cluster"]
 
+# Their tests take turns, so each needs many minutes and about one core. They begin first, beside all the others.
+SERIAL = ["unzoned-store failures"]
+
 # What the clusters of a crowd need of the disk, for each core. Most is etcd's.
 CLUSTER_BYTES = 180_000_000
 
@@ -66,10 +69,11 @@ def check_the_rest(runner: Runner) -> None:
 def run_tests(runner: Runner, found: list[Stage], suites: list[Stage], beside: ThreadPoolExecutor, after: list[Stage]) -> None:
     clockless = [it for name in CLOCKLESS for it in found if package(it) == name]
     crowds = [it for it in found if it.name in CROWDS]
-    others = [it for it in found if it not in clockless + crowds]
+    serial = [it for it in found if it.name in SERIAL]
+    others = [it for it in found if it not in clockless + crowds + serial]
     idle = [replace(it, command=WHEN_IDLE + it.command) for it in clockless + after]
     background = beside.submit(runner.run_all, idle, 1 + cores() // 8)
-    runner.run_all(suites + others, max(1, cores() // 8))
+    runner.run_all(serial + suites + others, len(serial) + max(1, cores() // 8))
     runner.run_all(crowds)
     background.result()
 
