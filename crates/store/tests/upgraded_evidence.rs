@@ -173,11 +173,11 @@ fn what_format_7_refused_is_still_refused_and_the_right_folder_is_still_served()
         }
     }));
     // An etcd from before the second disk knows of nothing that its copies lack. It made 298533c1 refuse the right folder too.
-    let unwitnessed = ["copy none", "copy copy", "late-copy none", "late-copy late-copy"];
-    assert_eq!(worse[..4], unwitnessed.map(|it| format!("{it} left refused")));
+    let unwitnessed = ["copy copy", "late-copy late-copy"];
+    assert_eq!(worse[..2], unwitnessed.map(|it| format!("{it} left refused")));
     assert!(verdicts.contains("right none left refused"));
     // It ignored etcd if a folder had been put back. But this milestone is later than the note, and further on than the folder.
-    assert_eq!(worse[4..], ["right tried-empty tried-left served"]);
+    assert_eq!(worse[2..], ["right tried-empty tried-left served"]);
     // So is this one, which shows a real loss.
     assert!(upgrade.note("tried-empty").etcd("moved").refuses("right"));
 }
@@ -455,14 +455,56 @@ fn an_old_store_of_format_8_is_marked_though_its_folder_has_a_later_map_than_etc
     assert_eq!(refused, [true, true, true, false]);
 }
 
-/// A known bug: `journal/bugs/map-misleads-an-upgrade.md`.
 #[test]
-#[should_panic(expected = "an old copy is served")]
-fn known_bug_an_old_store_of_format_7_is_marked_though_its_folder_has_a_later_map_than_etcd() {
-    assert!(is_refused_beside_a_later_map(7, "copy"), "an old copy is served");
+fn an_old_store_of_format_7_is_marked_though_its_folder_has_a_later_map_than_etcd() {
+    let refused = ["copy", "late-copy", "right"].map(|it| is_refused_beside_a_later_map(7, it));
+    assert_eq!(refused, [true, true, false], "an old copy is served");
 }
 
-/// The same page. A first start was killed when it had saved a map, and not yet opened the store.
+#[test]
+fn an_old_store_beside_a_later_map_is_marked_though_etcd_had_no_room_for_the_cell_that_went_on() {
+    let mut upgrade = Upgrade::of_format(8, NONE, "wide");
+    upgrade.folder("wide-copy").maps = vec![FIRST_MAP, SECOND_MAP, (3, 7)];
+    assert!(upgrade.is_refused(), "an old copy is served");
+}
+
+#[test]
+fn an_old_store_beside_a_later_map_is_marked_though_it_lacks_only_whole_cells() {
+    let mut upgrade = Upgrade::of_format(8, NONE, "wide");
+    upgrade.etcd.as_mut().unwrap().claim8.as_mut().unwrap().ends.retain(|(cell, _)| cell.0 > 2);
+    upgrade.folder("right").maps = vec![FIRST_MAP, SECOND_MAP, (3, 7)];
+    assert!(upgrade.is_refused(), "an old copy is served");
+}
+
+#[test]
+fn an_old_store_beside_a_later_map_is_marked_though_it_was_upgraded_with_an_etcd_as_old() {
+    for format in [7, 8] {
+        let mut upgrade = Upgrade::of_format(format, NONE, "copy");
+        upgrade.folder("copy").maps = vec![FIRST_MAP, SECOND_MAP, (3, 7)];
+        assert!(!upgrade.is_refused());
+        assert!(upgrade.etcd("right").is_refused(), "an old copy of format {format} is served");
+    }
+}
+
+#[test]
+fn a_folder_of_format_8_is_served_after_a_reboot_though_an_etcd_from_before_its_disk_has_too_many_cells_to_list()
+ {
+    let mut upgrade = Upgrade::of_format(8, NONE, "left");
+    let ends = &mut upgrade.etcd.as_mut().unwrap().claim8.as_mut().unwrap().ends;
+    *ends = vec![ends[0]; 32];
+    assert!(!upgrade.refuses("right"));
+}
+
+/// Whoever lets the clocks excuse a note of format 7 serves this copy.
+#[test]
+fn an_old_copy_that_was_upgraded_with_an_etcd_as_old_is_marked_by_a_later_note_though_the_clock_went_back() {
+    let mut upgrade = Upgrade::with(NONE, "left");
+    upgrade.etcd.as_mut().unwrap().at_ms += 3_600_000;
+    assert!(!upgrade.refuses("left"));
+    assert!(upgrade.note("right").etcd(NONE).is_refused(), "an old copy is served");
+}
+
+/// A known bug: `journal/bugs/map-misleads-an-upgrade.md`. A first start was killed when it had saved a map, and not yet opened the store.
 #[test]
 #[should_panic(expected = "a folder that has everything is marked")]
 fn known_bug_a_folder_that_has_lost_its_earlier_map_is_served_when_an_earlier_etcd_is_restored() {

@@ -5,6 +5,7 @@
 //! have bounds of format 9.
 //!
 //! Until then, a milestone is passed over only if its etcd's map is older than the one that the folder had before its upgrade.
+//! That map lies outside the store, and may be later than it. So another witness must also have found the store to be sound.
 
 use std::collections::BTreeMap;
 
@@ -33,6 +34,10 @@ pub(super) struct Inheritance {
     pub(super) records: BTreeMap<CellId, Record>,
     /// Those that its map was made from. The last is that map's own.
     maps: Vec<MapWrite>,
+    /// It had all that a note knew, or an etcd that was as late as its map.
+    is_witnessed: bool,
+    /// See [`Remains::settled`].
+    settled: u64,
     verdict: Verdict,
 }
 
@@ -54,6 +59,8 @@ pub(crate) struct Remains {
     pub(crate) last: Write,
     /// The last write with entries of each epoch. The latest is first. Format 7 had none.
     pub(crate) stamps: Option<Vec<Stamp8>>,
+    /// Format 8 took the folder for the successor of all up to this epoch.
+    pub(crate) settled: u64,
     /// Format 8's bounds, and what they were to be once its loss was accepted.
     pub(crate) bounds: (Ends, Ends),
 }
@@ -106,15 +113,18 @@ impl Inheritance {
         }
     }
 
-    /// Whether the folder's map was made from this one. Maps remember only their latest writes.
-    fn has_outlived(&self, map: MapWrite) -> bool {
-        self.maps.split_last().is_some_and(|(_, before)| before.contains(&map) || map.0 < self.maps[0].0)
+    /// Whether the folder's map was made from that of this etcd. Maps remember only their latest writes.
+    pub(super) fn has_outlived(&self, witnessed: &Milestone) -> bool {
+        let both = witnessed.beside_map.zip(self.maps.split_last());
+        both.is_some_and(|(map, (_, before))| before.contains(&map) || map.0 < self.maps[0].0)
     }
 
-    /// The map lies outside the store, and may be later than it. So it counts for nothing against a log that went further.
+    /// The map counts for nothing against a log that went further.
     fn is_later_than(&self, witnessed: &Milestone) -> bool {
         let mut ends = witnessed.claim8.iter().flat_map(|it| &it.ends);
-        witnessed.beside_map.is_some_and(|map| self.has_outlived(map))
+        let was_settled = |it: &Claim8| it.last.epoch.max(it.stray_epoch) <= self.settled;
+        self.has_outlived(witnessed)
+            && (self.is_witnessed || witnessed.claim8.as_ref().is_some_and(was_settled))
             && !ends.any(|(cell, end)| self.records.get(cell).is_some_and(|own| *end > own.end))
     }
 }
@@ -148,7 +158,7 @@ pub(super) fn claim_of_format8(claim: &Claim8) -> Claim {
 impl History {
     /// For a folder of an earlier format, whose logs have these `ends`.
     pub(crate) fn upgrade(remains: Remains, ends: Ends, maps: &[MapWrite], loss: &Loss) -> History {
-        let Remains { id, last, stamps, bounds: (bounds, owed) } = remains;
+        let Remains { id, last, stamps, settled, bounds: (bounds, owed) } = remains;
         let (lost, accepted) = loss.cells_before_format9();
         let verdict = match (lost.or(accepted), &stamps) {
             (None, _) => Verdict::Open,
@@ -168,7 +178,8 @@ impl History {
         let records = ends.iter().map(|(&cell, &end)| (cell, Record { write: writes.first().copied(), end }));
 
         let mut history = History::default();
-        history.inheritance = Inheritance { records: records.collect(), writes, maps: maps.into(), verdict };
+        let (records, maps) = (records.collect(), maps.into());
+        history.inheritance = Inheritance { records, writes, maps, is_witnessed: false, settled, verdict };
         history.identities = ends.into_keys().map(|cell| (cell, Inheritance::IDENTITY)).collect();
         history.bounds = bounds;
         history.given_up = history.cells_of(accepted.unwrap_or(0)).collect();
@@ -190,6 +201,11 @@ impl History {
         self.inheritance.verdict == Verdict::Settled
             || includes(&self.inheritance.writes, *write)
             || !ends.is_empty() && ends.iter().all(|&(cell, end)| self.is_within_bound(cell, end))
+    }
+
+    /// Takes the claim of a witness that is not known to be older than the folder's map.
+    pub(super) fn note_witness(&mut self, claim: &Claim) {
+        self.inheritance.is_witnessed |= !claim.earlier.is_empty() && self.has_all(claim);
     }
 
     /// The cells for which the folder has yet to be marked, and whether all are.

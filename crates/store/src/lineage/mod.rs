@@ -133,6 +133,7 @@ impl Reading {
         for claim in [&self.claim].into_iter().chain(&self.twins) {
             history.judge(claim, loss, |_| true)?;
         }
+        history.note_witness(&self.claim);
         for twin in &self.twins {
             if history.has_all(&self.claim) {
                 history.join(&mut self.claim, twin);
@@ -291,6 +292,9 @@ impl Witness {
         is_loss.then(|| loss.record(true)).transpose()?;
         if let Some(claim) = history.claim_of_milestone(witnessed, self.proved_by_format7.get().copied()) {
             is_loss |= history.judge(&claim, loss, is_here)?;
+            if !history.inheritance.has_outlived(witnessed) {
+                history.note_witness(&claim);
+            }
             history.join(self.for_etcd.lock().get_or_insert_default(), &claim);
         }
         Ok(is_loss)

@@ -52,8 +52,9 @@ fn remains(engine: &Engine, Pairing { id, run, own, .. }: Pairing) -> Result<Rem
     let last = Write { run, number: own.saturating_add(ledger::get(engine, SKIPPED)?.unwrap_or(0)) };
     // Each stamp came with its cells, and the history had more fields after these.
     let latest = ledger::get::<Option<(Stamp8, u64)>>(engine, LATEST_8)?.flatten();
-    let kept = ledger::get::<Option<Vec<(Stamp8, u64)>>>(engine, HISTORY_8)?.flatten();
+    let (kept, settled) =
+        ledger::get::<Option<(Vec<(Stamp8, u64)>, u64)>>(engine, HISTORY_8)?.flatten().unzip();
     let stamps = kept.map(|kept| latest.into_iter().chain(kept).map(|(stamp, _)| stamp).collect());
     let bounds = ledger::get::<Option<(Ends, Ends)>>(engine, BOUNDS_8)?.flatten().unwrap_or_default();
-    Ok(Remains { id, last, stamps, bounds })
+    Ok(Remains { id, last, stamps, settled: settled.unwrap_or(0), bounds })
 }
