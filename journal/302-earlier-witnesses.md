@@ -11,7 +11,7 @@ Each becomes a write without a place: the folder has it, or is marked (`store/sr
 
 1. The witness is of format 8, lists all its ends, and each is within the folder's bounds.
 2. Every cell of the folder has a bound of format 9, which is later than anything of those formats.
-3. The witness is an etcd whose map is one of those that the folder's own was made from, before its upgrade. Equal maps excuse nothing, and nor do any if the witness saw a log go further.
+3. The witness is an etcd whose map is one of those that the folder's own was made from, before its upgrade. Equal maps excuse nothing, and nor do any if the witness saw a log go further, or [before another has found the store sound](bugs/map-misleads-an-upgrade.md#the-cure).
 
 | option | why not |
 |---|---|
@@ -28,7 +28,7 @@ The first four were not built.
 - A note of format 7 has no map. If an upgraded folder returns to a machine that it had left under that format, and that has not rebooted, it is marked and catches up. Format 8 served it if the clocks said so.
   An old copy that meets the right folder's note leaves the same evidence.
 - An etcd from before a disk came no longer refuses that disk's old copies. It knew nothing of what they lack, and refused the right folder too. That was by the earlier disk's number of writes: with an empty etcd, 298533c1 serves the same four copies.
-- The folder's map is in `map.json`, outside `store/`. If only `store/` is put back from a copy before the upgrade, and etcd is restored to a time between the two, that etcd is passed over, unless a milestone of format 8 shows a log that went further. This and the next are [an open bug](bugs/map-misleads-an-upgrade.md).
+- The folder's map is in `map.json`, outside `store/`. If only `store/` is put back from a copy before the upgrade, and etcd is restored to a time between the two, that etcd was passed over. That is [cured](bugs/map-misleads-an-upgrade.md), and the next is open.
 - If the first start is killed after it has saved a map and before it has opened the store, the folder has no earlier map, and believes every etcd.
 
 ## Tests

@@ -1,23 +1,34 @@
-# A folder's map can mislead its upgrade
+# A folder's map could mislead its upgrade
 
-Open for folders of format 7. No release has it.
+No release has it. **The wrong answer is fixed.** One needless wait is left, which 298533c1 and 92b0118b have too.
 
 An upgraded folder [passes over an etcd whose map is older than its own](../302-earlier-witnesses.md). But the map is in `map.json`, outside `store/`, so it need not be of the same time as the log.
 
-| what it takes | what happens | test |
-|---|---|---|
-| Before the upgrade only `store/` is put back from a copy, and the machine reboots. etcd is restored to a time after that copy, and before the folder's map | etcd is passed over, and **the old copy is served.** 298533c1 refuses it | `known_bug_an_old_store_of_format_7_is_marked_though_its_folder_has_a_later_map_than_etcd` |
-| The first start is killed when it has saved a map, and not yet opened the store. An etcd from the time of an earlier disk is restored | A sound folder is marked, as by 298533c1. Nothing is lost | `known_bug_a_folder_that_has_lost_its_earlier_map_is_served_when_an_earlier_etcd_is_restored` |
+## How it showed
 
-Both tests give a real store the maps that a node would give it. Commits are lost only if the first happens to most of a cell's disks.
+Before the upgrade only `store/` was put back from a copy, and the machine rebooted. etcd was restored to a time after that copy, and before the folder's map. It was passed over, and **the old copy was served,** which 298533c1 and 92b0118b refuse.
 
-## The fix for format 8
+## The first fix
 
-Its milestones say where the logs ended. One that is further on than the folder, in a cell that the folder has, is now believed whatever the maps say.
-`an_old_store_of_format_8_is_marked_though_its_folder_has_a_later_map_than_etcd` failed before: all three old copies were served, which 92b0118b refuses.
+A milestone of format 8 says where the logs ended. One that is further on than the folder, in a cell that the folder has, is believed whatever the maps say.
+That left format 7, whose milestones have no ends, and a milestone that was further on only in cells which the copy lacks, or which were not among its 32.
+
+## The cure
+
+The map now counts only once the store has been found sound: by a note, or by an etcd that was no older than the map. An old store meets neither. If format 8 had already taken the folder for the successor of that milestone's, that will do too.
+Without that, a node with over 31 cells that had rebooted would be marked where 92b0118b serves it.
+
+To drop the maps altogether would be simpler. But then every etcd from before a disk's replacement marks it, which is [the bug that they cured](old-etcd-condemns-upgraded-disks.md).
+
+It costs this: a folder of format 7 whose first witness after the upgrade is an etcd from before its disk is marked again, as by both earlier releases.
+
+## Tests
+
+`an_old_store_of_format_7_is_marked_though_its_folder_has_a_later_map_than_etcd` was an expected failure. The three tests `an_old_store_beside_a_later_map_is_marked_…` failed too.
+`what_format_7_refused_is_still_refused…` listed four cases that had gone from refused to served, and now lists two. All give a real store the maps that a node would give it.
 
 ## What is left
 
-A milestone of format 7 has only a number of writes, and each disk counted from 0. So an old store beside a later map looks like a new disk beside an earlier etcd.
-To believe etcd there is the second row, for every such folder: [the bug that the maps cured](old-etcd-condemns-upgraded-disks.md).
-A milestone of format 8 is still passed over if it is further on only in cells that the copy does not have, or that were not among its 32.
+The first start is killed when it has saved a map, and not yet opened the store. An etcd from the time of an earlier disk is then restored. A sound folder of format 7 is marked, and nothing is lost: `known_bug_a_folder_that_has_lost_its_earlier_map_is_served_when_an_earlier_etcd_is_restored`.
+
+An old store still passes for sound on a machine that the node left when that copy was made, since the note there is as old. [The guarantees](../../docs/guarantees.md#what-keeps-working) list such a return as not survived.

@@ -32,6 +32,14 @@ That ends when a running group has taken in each of its replicas anew, as after 
 
 `known_bug_a_folder_is_served_if_it_is_upgraded_on_a_machine_that_it_had_left` shows it. So does `known_bug_a_folder_is_served_if_it_returns_after_its_upgrade_to_a_machine_that_it_had_left`, whose folder the clocks had excused.
 
+### An attempt to cure that
+
+The first of the two was open in 92b0118b as well. The second it served, because the note's time was before that of the folder's own milestone. [This patch](old-etcd-condemns-upgraded-disks.patch) puts that rule back, in 12 lines.
+It serves the sound folder. It also serves an old copy whose successor's clock was behind: `an_old_copy_that_was_upgraded_with_an_etcd_as_old_is_marked_by_a_later_note_though_the_clock_went_back` fails with it. So it was not kept: a wait loses nothing, and that does.
+
+No rule without a clock can do it. Both cases are a folder that etcd knew at its upgrade, and a note with an unknown run, an unknown lineage and fewer writes.
+The log's memberships could show that a running group had replaced the note's lineage, but they go with each truncation. Maps keep only a node's present lineage.
+
 ## Tests
 
 `a_folder_that_etcd_knew_at_the_upgrade_is_not_marked_by_an_earlier_etcd` failed before the first fix. `an_old_copy_that_was_upgraded_with_an_etcd_as_old_is_marked_by_a_later_etcd_or_note` guards the other side. The script that showed it passes.
