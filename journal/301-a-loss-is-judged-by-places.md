@@ -28,7 +28,7 @@ A milestone still has a time. It can end a proof, which costs a catch-up, and ne
 | Once for each identity, unless a muster gave it the vote. And the first time that a folder has the cell | **Built.** See below |
 
 The first three were rejected by reasoning. A replica already stored whether a muster had seated it, as its floor, so this needed no new state there, and a kill at any moment loses nothing.
-What is left: once an old majority has served, each of its nodes that later reboots by itself is taken in by a running group, and is excused. The loss has been served by then. Format 8 still raised a late alarm there, if the clocks were right. That is [an open bug](bugs/old-majority-excuses-itself.md).
+What is left: once an old majority has served, each of its nodes that later reboots by itself is taken in by a running group, and is excused. The loss has been served by then. Format 8 still raised a late alarm there, if the clocks were right. That has since been [cured](bugs/old-majority-excuses-itself.md#fix).
 The other way round, an old copy that a muster has mended is marked by a witness that returns, and catches up again.
 
 **A follower's end moves back** when its tail is replaced. So the name is tested first, and the place only if that fails.

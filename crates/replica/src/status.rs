@@ -154,8 +154,8 @@ impl Replication {
         self.group.id.0
     }
 
-    pub fn is_mustered(&self) -> bool {
-        self.group.floor().index > 0
+    pub fn founded_in(&self) -> u64 {
+        self.group.membership().founded_in
     }
 
     pub fn has_data(&self) -> bool {

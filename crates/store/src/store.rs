@@ -192,17 +192,26 @@ impl Store {
         self.engines.synced.witness.note_checked();
     }
 
-    /// From now on, what the node has logged of these cells in other folders is not held against this one. It may wait for
-    /// the disk.
+    /// From now on, what the node has logged of these cells in other folders is not held against this one, unless their groups
+    /// may be of old disks. It may wait for the disk.
     pub fn note_caught_up(&self, replicas: &[CaughtUp]) -> Result<(), Fault> {
-        if !self.engines.log.with_history(|history| replicas.iter().any(|it| history.is_news(it))) {
+        let (witness, log) = (&self.engines.synced.witness, &self.engines.log);
+        if !log.with_history(|history| replicas.iter().any(|it| history.is_news(it, witness.run()))) {
             return Ok(());
         }
+        let loss = self.engines.loss.lock();
         self.alarm.guard(|| {
             let ends = self.engines.ends()?;
-            self.engines.log.amend(|history| {
-                let with_ends = replicas.iter().filter_map(|it| Some((*it, *ends.get(&it.cell)?)));
-                with_ends.for_each(|(replica, end)| history.note_caught_up(replica, end));
+            log.amend(|history| {
+                for &replica in replicas {
+                    // Without etcd it cannot know whether it lacks writes.
+                    let needs_mending = loss.is_lost(replica.cell) || !witness.is_checked();
+                    if let Some(&end) = ends.get(&replica.cell)
+                        && history.is_news(&replica, witness.run())
+                    {
+                        history.note_caught_up(replica, witness.run(), end, needs_mending);
+                    }
+                }
                 Ok(())
             })
         })

@@ -229,9 +229,7 @@ impl World {
         log.push(*term);
         self.log(node, at, self.cells[at].log.len(), 0);
         let identity = self.random.random();
-        node.store
-            .note_caught_up(&[CaughtUp { cell: CellId(CELLS[at]), identity, is_mustered: false }])
-            .unwrap();
+        node.store.note_caught_up(&[CaughtUp { cell: CellId(CELLS[at]), identity, founded_in: 1 }]).unwrap();
         self.folder.cells[at].settled = self.cells[at].writes;
     }
 

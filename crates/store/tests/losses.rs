@@ -490,21 +490,75 @@ fn an_etcd_that_is_restored_under_a_marked_folder_is_told_the_later_of_the_two_c
     assert!(shows_a_loss_after_a_reboot(&right, &refused.store.milestone()));
 }
 
-/// A known bug: `journal/bugs/old-majority-excuses-itself.md`.
-#[test]
-#[should_panic(expected = "the loss goes unnoticed")]
-fn known_bug_an_old_folder_that_its_like_have_taken_in_again_is_marked_when_a_witness_returns() {
-    let machine = Machine::new();
-    let (early, copy) = (run_after(&machine, &None, 1), machine.copy());
-    let witnessed = run_after(&machine, &early, 1);
+/// Puts back a copy that lacks an entry. Returns an etcd that is as old, and one that knows of that entry.
+fn go_back(machine: &Machine) -> [Option<Milestone>; 2] {
+    let (early, copy) = (run_after(machine, &None, 1), machine.copy());
+    let witnessed = run_after(machine, &early, 1);
     machine.put_back(&copy);
+    [early, witnessed]
+}
+
+fn reboot(machine: &Machine) {
+    drop_proof(machine.memory.path(), &machine.options().identity).unwrap();
+}
+
+#[test]
+fn an_old_folder_that_its_like_have_taken_in_again_is_marked_when_a_witness_returns() {
+    let machine = Machine::new();
+    let [early, witnessed] = go_back(&machine);
     // All reboot with an etcd as old, and muster. Then this node reboots alone.
-    for is_mustered in [true, false] {
-        drop_proof(machine.memory.path(), &machine.options().identity).unwrap();
+    for is_mustered in [true, false, false] {
+        reboot(&machine);
         let node = machine.start();
         node.store.hear_of(early.as_ref().unwrap()).unwrap();
         go_on(&node, 1);
         catch_up(&node, is_mustered);
     }
     assert!(shows_a_loss_after_a_reboot(&machine, &witnessed), "the loss goes unnoticed");
+}
+
+/// Another node holds a muster.
+fn muster_elsewhere() {
+    let other = Machine::new();
+    let node = other.start();
+    go_on(&node, 1);
+    catch_up(&node, true);
+}
+
+#[test]
+fn an_old_folder_that_joins_its_like_after_their_muster_is_marked_when_a_witness_returns() {
+    let machine = Machine::new();
+    let [early, witnessed] = go_back(&machine);
+    muster_elsewhere();
+    reboot(&machine);
+    run_after(&machine, &early, 1);
+    assert!(shows_a_loss_after_a_reboot(&machine, &witnessed), "the loss goes unnoticed");
+}
+
+#[test]
+fn a_folder_that_its_old_machine_has_proved_is_marked_by_a_later_witness_though_it_has_since_rebooted_alone()
+{
+    let (old, new) = (Machine::new(), Machine::new());
+    let early = run_after(&old, &None, 1);
+    let witnessed = run_after(&new, &early, 1);
+    run_after(&old, &early, 1);
+    reboot(&old);
+    run_after(&old, &early, 1);
+    assert!(shows_a_loss_after_a_reboot(&old, &witnessed), "the loss goes unnoticed");
+}
+
+#[test]
+fn an_old_folder_that_was_marked_or_could_not_ask_etcd_is_mended_by_a_group_that_has_had_a_muster() {
+    for hears_etcd in [true, false] {
+        let machine = Machine::new();
+        let [_, witnessed] = go_back(&machine);
+        muster_elsewhere();
+        reboot(&machine);
+        let node = Node::with(Options { awaits_check: !hears_etcd, ..machine.options() }).unwrap();
+        witnessed.iter().filter(|_| hears_etcd).for_each(|it| node.store.hear_of(it).unwrap());
+        go_on(&node, 1);
+        catch_up(&node, false);
+        drop(node);
+        assert!(!shows_a_loss_after_a_reboot(&machine, &witnessed), "hears etcd: {hears_etcd}");
+    }
 }

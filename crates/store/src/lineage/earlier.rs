@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use unzoned_wire::CellId;
 use unzoned_wire::disk::{Claim, Claim8, Earlier, MapWrite, Milestone, Record, Stamp8, Write};
 
-use super::history::{Ends, History, includes};
+use super::history::{Ends, History, Seat, includes};
 use super::loss::Loss;
 use super::note::Note;
 
@@ -75,9 +75,6 @@ pub(super) struct Before {
 }
 
 impl Inheritance {
-    /// Stands for whichever a replica had at the upgrade.
-    pub(super) const IDENTITY: u64 = 0;
-
     fn is_lacking(&self) -> bool {
         matches!(self.verdict, Verdict::Lacks(_) | Verdict::MarkedByFormat7)
     }
@@ -180,7 +177,7 @@ impl History {
         let mut history = History::default();
         let (records, maps) = (records.collect(), maps.into());
         history.inheritance = Inheritance { records, writes, maps, is_witnessed: false, settled, verdict };
-        history.identities = ends.into_keys().map(|cell| (cell, Inheritance::IDENTITY)).collect();
+        history.seats = ends.into_keys().map(|cell| (cell, Seat::default())).collect();
         history.bounds = bounds;
         history.given_up = history.cells_of(accepted.unwrap_or(0)).collect();
         history.owed = match lost.or(accepted) {
@@ -192,7 +189,7 @@ impl History {
 
     /// None for all cells, which the mark itself can say.
     fn cells_of(&self, bits: u64) -> impl Iterator<Item = CellId> {
-        let known = self.identities.keys().chain(self.last.keys()).copied();
+        let known = self.seats.keys().chain(self.last.keys()).copied();
         let has_bit = move |cell: &CellId| bits != ALL_CELLS && bits >> (cell.0 % u64::BITS) & 1 != 0;
         (0..u64::BITS).map(CellId).chain(known).filter(has_bit)
     }

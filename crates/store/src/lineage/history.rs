@@ -26,6 +26,8 @@ use super::loss::Loss;
 const RUNS_KEPT: usize = 1024;
 /// So many erased cells keep their records, against an old copy that still has them.
 const ERASED_KEPT: usize = 16;
+/// That of the muster which founds a cell. No disk has a past by then.
+const FIRST_TERM: u64 = 1;
 
 pub(crate) type Ends = BTreeMap<CellId, Position>;
 
@@ -35,8 +37,18 @@ pub struct CaughtUp {
     pub cell: CellId,
     /// Its name in Raft, which is never 0.
     pub identity: u64,
-    /// It got its vote from a muster, and not from a group that was running.
-    pub is_mustered: bool,
+    /// The term of its group's last muster.
+    pub founded_in: u64,
+}
+
+/// How a replica was last counted here.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Seat {
+    /// `None` for whichever it had at the upgrade.
+    identity: Option<u64>,
+    run: u64,
+    /// Since its bound last moved, it has been counted on its note's word alone.
+    has_kept_its_vote: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,8 +59,7 @@ pub(crate) struct History {
     /// The latest is first.
     erased: Vec<CellId>,
     pub(super) bounds: Ends,
-    /// Under which each cell has last caught up here.
-    pub(super) identities: BTreeMap<CellId, u64>,
+    pub(super) seats: BTreeMap<CellId, Seat>,
     /// The cells that are known to lack entries, and up to where.
     pub(super) owed: Ends,
     /// Those whose entries an operator has given up, until they have caught up.
@@ -86,7 +97,7 @@ impl History {
     }
 
     pub(crate) fn note_erased(&mut self, cell: CellId, is_here: impl Fn(&CellId) -> bool) {
-        self.identities.remove(&cell);
+        self.seats.remove(&cell);
         self.inheritance.records.remove(&cell);
         self.erased.retain(|it| *it != cell && !is_here(it));
         self.erased.insert(0, cell);
@@ -95,16 +106,27 @@ impl History {
         }
     }
 
-    pub(crate) fn is_news(&self, replica: &CaughtUp) -> bool {
-        self.identities.get(&replica.cell) != Some(&replica.identity)
+    pub(crate) fn is_news(&self, replica: &CaughtUp, run: u64) -> bool {
+        self.seats.get(&replica.cell).is_none_or(|it| (it.identity, it.run) != (Some(replica.identity), run))
     }
 
-    /// Old disks can catch up with each other, and pass in a later term what they lack. So a replica moves its bound only if
-    /// it began with nothing, or a running group has taken it in anew.
-    pub(crate) fn note_caught_up(&mut self, replica: CaughtUp, end: Position) {
-        let CaughtUp { cell, identity, is_mustered } = replica;
-        let former = self.identities.insert(cell, identity);
-        if former.is_none_or(|it| !is_mustered && ![identity, Inheritance::IDENTITY].contains(&it)) {
+    /// Old disks can go on with each other, and pass in a later term what they lack. They begin that by a muster, or with notes
+    /// that are as old. So a group that takes a replica in anew moves its bound only if neither has happened since it last moved.
+    ///
+    /// Any group will do for a replica that began with nothing, or that `needs_mending`.
+    pub(crate) fn note_caught_up(&mut self, replica: CaughtUp, run: u64, end: Position, needs_mending: bool) {
+        let CaughtUp { cell, identity, founded_in } = replica;
+        let former = self.seats.get(&cell);
+        let has_kept_its_vote =
+            former.is_some_and(|it| it.has_kept_its_vote || it.identity == Some(identity));
+        let is_same_group = founded_in <= self.bounds.get(&cell).map_or(FIRST_TERM, |it| it.term);
+        let moves = former.is_none_or(|former| {
+            let is_anew = former.identity.is_some_and(|it| it != identity);
+            is_anew && (needs_mending || is_same_group && !has_kept_its_vote)
+        });
+        let seat = Seat { identity: Some(identity), run, has_kept_its_vote: has_kept_its_vote && !moves };
+        self.seats.insert(cell, seat);
+        if moves {
             raise(&mut self.bounds, cell, end);
             self.inheritance.records.remove(&cell);
         }

@@ -212,6 +212,10 @@ impl Witness {
         self.is_checked.store(true, Ordering::Release);
     }
 
+    pub(crate) fn is_checked(&self) -> bool {
+        self.is_checked.load(Ordering::Acquire)
+    }
+
     /// Judges what the engines were found to hold, and takes over the note. Call it before the run's first
     /// write to an existing store, which the old note would take for a stranger's.
     pub(crate) fn begin(
@@ -266,7 +270,7 @@ impl Witness {
     }
 
     pub(crate) fn milestone(&self) -> Option<Milestone> {
-        let is_checked = self.is_checked.load(Ordering::Acquire);
+        let is_checked = self.is_checked();
         self.has_testified.fetch_or(is_checked, Ordering::AcqRel);
         let kept = self.kept.lock();
         let (_, note, noted) = kept.as_ref().filter(|_| is_checked)?;

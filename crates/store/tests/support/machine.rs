@@ -1,9 +1,9 @@
 //! A machine with a disk, and a memory for the store's note.
 
+use std::cell::Cell;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use tempfile::{TempDir, tempdir, tempdir_in};
 use unzoned_store::{CaughtUp, DEFAULT_PROOF_DIR, Doubt, Options};
@@ -91,16 +91,25 @@ pub fn write_log(node: &Node) {
     node.replica(1).unwrap().ask(append(1..=3, 1)).unwrap();
 }
 
+thread_local! {
+    /// The test's latest term, and that of its last muster.
+    static TERM: Cell<u64> = const { Cell::new(10) };
+    static FOUNDED_IN: Cell<u64> = const { Cell::new(1) };
+}
+
 /// Logs entries that come after all that any folder has.
 pub fn go_on(node: &Node, cell: u32) {
-    static TERM: AtomicU64 = AtomicU64::new(10);
-    node.replica(cell).unwrap().ask(append(1..=3, TERM.fetch_add(1, Ordering::Relaxed))).unwrap();
+    TERM.set(TERM.get() + 1);
+    node.replica(cell).unwrap().ask(append(1..=3, TERM.get())).unwrap();
 }
 
 /// What a node does when all its replicas are counted, each with an identity that lasts as long as the lineage.
 pub fn catch_up(node: &Node, is_mustered: bool) {
-    let identity = node.store.lineage();
-    let replicas = node.store.cells().into_iter().map(|cell| CaughtUp { cell, identity, is_mustered });
+    if is_mustered {
+        FOUNDED_IN.set(TERM.get());
+    }
+    let (identity, founded_in) = (node.store.lineage(), FOUNDED_IN.get());
+    let replicas = node.store.cells().into_iter().map(|cell| CaughtUp { cell, identity, founded_in });
     node.store.note_caught_up(&Vec::from_iter(replicas)).unwrap();
     if node.store.has_loss_to_review() {
         node.store.review_loss(Some(identity)).unwrap();

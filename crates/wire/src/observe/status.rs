@@ -65,9 +65,9 @@ pub struct Status {
     /// Its name in Raft.
     #[serde(skip)]
     pub identity: u64,
-    /// It has its vote from a muster of disks with data, and not from a group that was running.
+    /// The term of its group's last muster.
     #[serde(skip)]
-    pub is_mustered: bool,
+    pub founded_in: u64,
     /// Whether it has run, in touch with etcd, ever since a leader last counted it as caught up.
     #[serde(skip)]
     pub vouches_for_etcd: bool,

@@ -4,6 +4,7 @@
 use std::net::TcpListener;
 use std::path::Path;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 use unzoned_e2e::{Cluster, Crash, Program, Running, until};
 
@@ -180,6 +181,54 @@ async fn a_node_that_is_given_a_forgotten_nodes_id_does_not_answer_for_its_disk(
     cluster.until_logged("second", "registered in etcd").await;
     let _old = [0, 1, 2].map(|node| cluster.start_by_hand(node));
     await_a_wait_for(&cluster, "the node with id 4 has none of this cell").await;
+}
+
+#[tokio::test]
+async fn old_copies_that_have_served_and_rebooted_one_by_one_are_all_marked_by_a_later_etcd() {
+    let cluster = cluster(&[]).await;
+    cluster.down().await;
+    let etcd = cluster.etcd().data;
+    let folders = Vec::from_iter((0..3).map(|node| cluster.node(node).data).chain([etcd.clone()]));
+    for folder in &folders {
+        copy(folder, &folder.with_extension("old")).await;
+    }
+    let later = async |node| {
+        let key = BASE64_STANDARD.decode(map_key()["key"].as_str().unwrap()).unwrap();
+        let key = String::from_utf8(key).unwrap().replace("/map", &format!("/disk/n{}", node + 1));
+        let found = ask_etcd(&cluster, "kv/range", json!({"key": BASE64_STANDARD.encode(key)})).await?;
+        let milestone = BASE64_STANDARD.decode(found["kvs"][0]["value"].as_str()?).unwrap();
+        Some(serde_json::from_slice::<Value>(&milestone).unwrap()["records"].take())
+    };
+    cluster.up(&[]).await;
+    for node in 0..3 {
+        let before = later(node).await;
+        until("etcd to hear of a later entry", async || {
+            append(&cluster.client(0, 1).await, "l", 1).await;
+            later(node).await.is_some_and(|it| Some(it) != before)
+        })
+        .await;
+    }
+    cluster.crash(&[0, 1, 2], Crash::PowerCut).await;
+    cluster.kill_etcd().await;
+    for folder in &folders {
+        std::fs::rename(folder, folder.with_extension("later")).unwrap();
+        std::fs::rename(folder.with_extension("old"), folder).unwrap();
+    }
+    cluster.up(&[]).await;
+    for node in 0..3 {
+        cluster.crash(&[node], Crash::PowerCut).await;
+        cluster.up(&[]).await;
+    }
+    cluster.down().await;
+    std::fs::remove_dir_all(&etcd).unwrap();
+    std::fs::rename(etcd.with_extension("later"), etcd).unwrap();
+    let _etcd = start_etcd(&cluster).await;
+    for node in 0..3 {
+        // Alone, so that no other can mend it first.
+        let mut running = cluster.start_by_hand(node);
+        cluster.until_logged(&format!("n{}", node + 1), "`accept-loss ").await;
+        running.kill().await.unwrap();
+    }
 }
 
 /// Leaves all stopped, with the first node's folder and etcd's as they were before the world grew.
