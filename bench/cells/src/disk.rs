@@ -31,7 +31,7 @@ impl Disk {
                 }
                 Some(DiskReply::Checkpointed(job.checkpoint()))
             }
-            DiskRequest::Warm { .. } => Some(DiskReply::Warmed),
+            DiskRequest::Warm { .. } => Some(DiskReply::Warmed(Vec::new())),
             DiskRequest::Truncate { .. } | DiskRequest::Free(_) => None,
             other => {
                 unreachable!("a replica that never fails, and whose slots stay, has asked for {other:?}")

@@ -18,13 +18,13 @@ pub use observe::{finding, page};
 pub use replica::{Output, Replica};
 pub use state::flatten;
 pub use state::format::check_readable;
-pub use state::overlay::Filing;
+pub use state::overlay::{Filing, Room};
 use unzoned_replica as replication;
 use unzoned_wire::encoding;
 pub use unzoned_wire::{
     CellId, Census, Counters, Counts, Era, Estate, Event, FORMAT, GatewayId, Latencies, Layout, Move, NodeId,
-    Now, OLDEST_FORMAT, Objection, Origin, Path, Petition, Position, Postmark, Role, Roll, Room, Routes, Run,
-    SlotMap, Stage, Status, Stuck, Time, Uptime, Warm, Wish, disk, feed, planted, query, request,
+    Now, OLDEST_FORMAT, Objection, Origin, Path, Petition, Position, Postmark, Role, Roll, Routes, Run,
+    SlotMap, Stage, Status, Stuck, Time, Uptime, Wish, disk, feed, planted, query, request,
 };
 pub use wire::packet;
 pub use workers::Workers;

@@ -494,7 +494,6 @@ impl NodeConfig {
             generation: unzoned_control::generation::current().unwrap_or(0),
             // Half as much again, so that a busy cell's entries are truncated before their file is wanted.
             log_bytes: (logs as u64 / 2 * 3).clamp(16 << 20, 16 << 30),
-            warm_bytes: self.budget().warm_objects(),
             readers: self.cores().clamp(3, 8),
             writers: (self.cores() / 3).clamp(1, 3),
             sync_delay: self.sync_delay(),

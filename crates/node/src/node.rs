@@ -258,6 +258,7 @@ async fn serve(
     spawn("preserved".into(), &fatal, move || crate::preserved::watch(&data))?;
     let store_dir = config.store_dir();
     let shared = replicas::Shared {
+        warm_room: unzoned_cell::Room::new(config.budget().warm_objects() as usize),
         config,
         control: control.clone(),
         logic,

@@ -5,22 +5,17 @@ use std::sync::Arc;
 
 use crossbeam_channel::{Receiver, Sender, bounded};
 use parking_lot::RwLock;
+use unzoned_wire::CellId;
 use unzoned_wire::disk::{DiskReply, DiskRequest};
-use unzoned_wire::{CellId, Warm};
 
 use crate::workers::Queues;
 
 /// One replica's way to the disk. Once it is dropped no more replies come, but its writes are finished.
 pub struct Disk {
     port: Arc<Port>,
-    warm: Warm,
 }
 
 impl Disk {
-    pub fn warm(&self) -> Warm {
-        self.warm.clone()
-    }
-
     /// Never waits for the disk. Does nothing once the cell has been recovered again or erased, or the
     /// store has been dropped.
     pub fn submit(&self, request: DiskRequest) {
@@ -42,7 +37,6 @@ impl Disk {
 impl Drop for Disk {
     fn drop(&mut self) {
         self.port.close();
-        self.warm.clear();
     }
 }
 
@@ -94,13 +88,12 @@ impl Tenant {
     pub(crate) fn admit(
         cell: CellId,
         queues: Queues,
-        warm: Warm,
         reply: impl Fn(DiskReply) + Send + Sync + 'static,
     ) -> (Tenant, Disk) {
         let (busy, idle) = bounded(0);
         let port =
             Arc::new(Port { cell, open: RwLock::new(Some(Open { queues, reply: Box::new(reply), busy })) });
-        (Tenant { port: port.clone(), idle }, Disk { port, warm })
+        (Tenant { port: port.clone(), idle }, Disk { port })
     }
 
     /// Stops requests and replies, and waits until those already submitted have been served.

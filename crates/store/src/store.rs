@@ -53,8 +53,6 @@ pub struct Options {
     /// How far the log grows before its oldest files are deleted. Entries that are still needed by then are
     /// written a second time, so it should exceed the log that the cells keep.
     pub log_bytes: u64,
-    /// The memory for objects that followers keep [warm](unzoned_wire::Warm).
-    pub warm_bytes: u64,
     /// How many threads load objects.
     pub readers: usize,
     /// How many cells can write a checkpoint at once.
@@ -80,7 +78,6 @@ impl Options {
             scrubs_at_once: false,
             is_only_copy: false,
             log_bytes: 1 << 30,
-            warm_bytes: 256 << 20,
             readers: 3,
             writers: 2,
             sync_delay: None,
@@ -300,8 +297,7 @@ impl Store {
             let (state, entries) = self.engines.log.read_recent(cell, needed, EARLIER_LOG_BYTES)?;
             Ok(Recovered { lineage: self.lineage(), checkpoint, state, entries })
         })?;
-        let (tenant, disk) =
-            Tenant::admit(cell, self.queues.clone(), self.engines.objects.renew_warm(cell), reply);
+        let (tenant, disk) = Tenant::admit(cell, self.queues.clone(), reply);
         tenants.insert(cell, tenant);
         Ok((disk, recovered))
     }

@@ -45,7 +45,7 @@ enum Read {
 
 struct Warming {
     keys: Vec<Key>,
-    ends_lap: bool,
+    max_bytes: usize,
 }
 
 enum Write {
@@ -82,7 +82,9 @@ impl Queues {
                 send(&self.scans, caller, Read::Log { indexes, max_bytes })
             }
             DiskRequest::Load { ticket, key } => send(&self.loads, caller, Read::Load { ticket, key }),
-            DiskRequest::Warm { keys, ends_lap } => send(&self.warmings, caller, Warming { keys, ends_lap }),
+            DiskRequest::Warm { keys, max_bytes } => {
+                send(&self.warmings, caller, Warming { keys, max_bytes })
+            }
             DiskRequest::Scan { ticket, after, max_bytes } => {
                 send(&self.scans, caller, Read::Scan { ticket, after, max_bytes });
             }
@@ -286,9 +288,12 @@ impl Worker {
     }
 
     fn warm(&self, warmings: &Receiver<(Caller, Warming)>) -> Result<(), Fault> {
-        for (caller, Warming { keys, ends_lap }) in warmings {
-            let took = self.alarm.guard(|| self.engines.objects.warm(caller.cell(), &keys, ends_lap))?;
-            self.reply(caller, DiskReply::Warmed)?;
+        for (caller, Warming { keys, max_bytes }) in warmings {
+            let began = Instant::now();
+            let objects =
+                self.alarm.guard(|| self.engines.objects.load_many(caller.cell(), &keys, max_bytes))?;
+            let took = began.elapsed();
+            self.reply(caller, DiskReply::Warmed(objects))?;
             thread::sleep((WARMING_RESTS * took).min(LONGEST_REST));
         }
         Ok(())

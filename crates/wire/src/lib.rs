@@ -30,4 +30,3 @@ pub use roll::{Objection, Petition, Roll};
 pub use slots::{Run, SlotMap};
 pub use storage::disk;
 pub use storage::format::{FORMAT, OLDEST_FORMAT};
-pub use storage::warm::{Room, Warm};

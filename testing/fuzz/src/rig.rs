@@ -208,7 +208,7 @@ impl Disk {
                 (self.objects, *checkpoint) = (std::mem::take(&mut self.staged), Some(installed));
                 DiskReply::Installed
             }
-            DiskRequest::Warm { .. } => DiskReply::Warmed,
+            DiskRequest::Warm { .. } => DiskReply::Warmed(Vec::new()),
             DiskRequest::Preserve { .. } => DiskReply::Preserved,
         })
     }

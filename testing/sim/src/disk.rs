@@ -9,10 +9,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use unzoned_api::Key;
+use unzoned_cell::CellId;
 use unzoned_cell::disk::{
     Append, Changes, Checkpoint, Damaged, Delta, DiskReply, DiskRequest, Entry, Patched, Recovered, Stored,
 };
-use unzoned_cell::{CellId, Room, Warm};
 use unzoned_control::ClusterMap;
 
 use crate::dice::Dice;
@@ -46,7 +46,6 @@ pub struct Volume {
     storing: bool,
     /// Objects as the real store would have them: an old version and one delta.
     patched: BTreeMap<Key, (Bytes, Patched)>,
-    warm: Warm,
 }
 
 #[derive(Clone, Default)]
@@ -165,12 +164,6 @@ impl Volume {
         Recovered { lineage, checkpoint: self.checkpoint.clone(), state, entries }
     }
 
-    /// For a replica that is starting.
-    pub fn renew_warm(&mut self, bytes: usize) -> Warm {
-        self.warm = Warm::new(Room::new(bytes));
-        self.warm.clone()
-    }
-
     /// Ends what a stopped replica has left under way, as the real store does before the next one starts. That store
     /// finishes a checkpoint too. Here it stays half merged, as after a crash.
     pub fn vacate(&mut self) {
@@ -229,15 +222,9 @@ impl Volume {
                 });
                 DiskReply::LogRead { first: indexes.start, entries: entries.cloned().collect() }
             }
-            DiskRequest::Warm { keys, ends_lap } => {
-                for key in keys.iter().filter(|key| !self.warm.renew(key)) {
-                    self.warm.keep(key, self.objects.get(key).cloned(), None);
-                }
-                if ends_lap {
-                    self.warm.end_lap();
-                }
-                DiskReply::Warmed
-            }
+            DiskRequest::Warm { keys, .. } => DiskReply::Warmed(
+                keys.into_iter().map(|key| (key.clone(), self.objects.get(&key).cloned())).collect(),
+            ),
             DiskRequest::Scan { ticket, after, max_bytes } => {
                 DiskReply::Scanned { ticket, objects: self.scan(after, max_bytes) }
             }
@@ -283,7 +270,6 @@ impl Volume {
             DiskRequest::Install(checkpoint) => {
                 self.last_checkpoint_begun = checkpoint.index;
                 self.objects = std::mem::take(&mut self.staged);
-                self.warm.clear();
                 (self.checkpoint, self.storing) = (Some(checkpoint), false);
                 DiskReply::Installed
             }
@@ -348,7 +334,6 @@ impl Volume {
     }
 
     fn put(&mut self, key: &Key, stored: Option<Stored>) {
-        self.warm.note_replaced(key, stored.as_ref());
         match stored {
             Some(stored) => self.objects.insert(key.clone(), stored),
             None => self.objects.remove(key),

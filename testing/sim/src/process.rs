@@ -524,7 +524,6 @@ impl Process {
         let volume = around.machine.disk.volumes.entry(cell).or_default();
         volume.vacate();
         let disk = volume.recovered(around.machine.lineage);
-        let warm = volume.renew_warm(around.setup.cell.cache_bytes);
         let (node, run) = (around.machine.id, around.env.dice.seed());
         let logic = crate::permits::in_process(around.logic.clone(), node, around.machine.life);
         let mut config = around.setup.cell.clone();
@@ -536,7 +535,7 @@ impl Process {
                 if around.setup.has_workers && !run.is_multiple_of(5) {
                     replica.set_workers(Box::new(Interleaved::new(logic, run, around.setup.costs.is_some())));
                 }
-                replica.set_warm(warm);
+                replica.set_warm_room(unzoned_cell::Room::new(around.setup.cell.cache_bytes));
                 if run.is_multiple_of(2) {
                     replica.set_stopwatch(crate::clock::hasty);
                 }

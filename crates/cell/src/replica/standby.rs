@@ -1,4 +1,4 @@
-//! Keeps a follower ready to lead. It asks its leader which objects are in use, and has the store keep those [warm](crate::Warm).
+//! Keeps a follower ready to lead. It asks its leader which objects are in use, and has the overlay keep those warm.
 //!
 //! ```text
 //!   ask for some keys ──> the store reads those that it lacks ──> ask for the next ... the lap ends ──> rest
@@ -10,6 +10,7 @@ use unzoned_api::Key;
 
 use crate::Time;
 use crate::disk::DiskRequest;
+use crate::state::overlay::Overlay;
 
 /// How many places of the leader's cache one question covers.
 pub(super) const KEYS_AT_A_TIME: usize = 1024;
@@ -27,7 +28,12 @@ pub(super) struct Standby {
     /// It has done a whole lap since it last led, or had its objects replaced.
     is_warm: bool,
     is_leading: bool,
+    /// The store may still have the objects that a snapshot replaces.
+    awaits_install: bool,
 }
+
+/// The time, and the last entry that has been applied.
+type Progress = (Time, u64);
 
 #[derive(Debug)]
 enum Step {
@@ -63,8 +69,17 @@ impl Standby {
         }
     }
 
+    pub fn handle_snapshot(&mut self) {
+        self.awaits_install = true;
+        self.start_over();
+    }
+
+    pub fn handle_installed(&mut self) {
+        self.awaits_install = false;
+    }
+
     /// What was kept is gone, so a lap begins at once.
-    pub fn start_over(&mut self) {
+    fn start_over(&mut self) {
         self.is_warm = false;
         self.step = match self.step {
             Step::Reading { .. } => Step::Reading { next: Some(0) },
@@ -81,22 +96,40 @@ impl Standby {
                 (0, since + if applied == then { IDLE_REST } else { REST })
             }
         };
-        (now >= at).then(|| {
+        (now >= at && !self.awaits_install).then(|| {
             self.step = Step::Asking { from, at: now + ASK_AGAIN_AFTER };
             from
         })
     }
 
-    pub fn handle_keys(&mut self, asked: usize, keys: Vec<Key>, next: Option<usize>) -> Option<DiskRequest> {
-        matches!(self.step, Step::Asking { from, .. } if from == asked).then(|| {
-            self.step = Step::Reading { next };
-            DiskRequest::Warm { keys, ends_lap: next.is_none() }
-        })
+    /// The leader has these keys at the place that was `asked` about, and more at the `next`.
+    pub fn handle_keys(
+        &mut self,
+        progress: Progress,
+        overlay: &mut Overlay,
+        (asked, next): (usize, Option<usize>),
+        keys: Vec<Key>,
+    ) -> Option<DiskRequest> {
+        let is_awaited = matches!(self.step, Step::Asking { from, .. } if from == asked);
+        if !is_awaited || self.is_leading || self.awaits_install {
+            return None;
+        }
+        self.step = Step::Reading { next };
+        let read = overlay.name_warm(keys);
+        if read.is_none() {
+            self.handle_warmed(progress, overlay);
+        }
+        read
     }
 
-    pub fn handle_warmed(&mut self, now: Time, applied: u64) {
+    pub fn handle_warmed(&mut self, (now, applied): Progress, overlay: &mut Overlay) {
         let Step::Reading { next } = self.step else { return };
-        self.is_warm |= next.is_none();
+        if next.is_none() {
+            let objects = overlay.end_lap();
+            if !std::mem::replace(&mut self.is_warm, true) {
+                tracing::debug!(objects, "ready to lead");
+            }
+        }
         self.step = match next {
             Some(from) => Step::Asking { from, at: now + PAUSE },
             None => Step::Resting { since: now, applied },
@@ -110,14 +143,21 @@ mod tests {
 
     #[test]
     fn a_lap_counts_only_if_nothing_has_replaced_the_objects_since_it_began() {
-        let (mut standby, later) = (Standby::default(), Time(0) + REST);
-        assert!(standby.handle_keys(0, Vec::new(), None).is_some());
-        assert!(standby.handle_keys(0, Vec::new(), None).is_none(), "the store is asked one thing at a time");
-        standby.start_over();
-        standby.handle_warmed(Time(0), 7);
-        assert_eq!((standby.is_warm(), standby.poll_question(later, 7)), (false, Some(0)));
-        standby.handle_keys(0, Vec::new(), None);
-        standby.handle_warmed(later, 7);
+        let (mut standby, overlay, later) = (Standby::default(), &mut Overlay::default(), Time(0) + REST);
+        overlay.set_room(crate::Room::new(1000));
+        let mut answer = |standby: &mut Standby| {
+            standby.handle_keys((Time(0), 7), overlay, (0, None), vec!["x".into()]).is_some()
+        };
+        assert!(answer(&mut standby));
+        assert!(!answer(&mut standby), "the store is asked one thing at a time");
+        standby.handle_snapshot();
+        standby.handle_warmed((Time(0), 7), &mut Overlay::default());
+        assert_eq!((standby.is_warm(), standby.poll_question(later, 7)), (false, None));
+        assert!(!answer(&mut standby), "the store may still have the old objects");
+        standby.handle_installed();
+        assert_eq!(standby.poll_question(later, 7), Some(0));
+        assert!(answer(&mut standby));
+        standby.handle_warmed((later, 7), overlay);
         assert!(standby.is_warm());
         assert_eq!([7, 8].map(|applied| standby.poll_question(later + REST, applied)), [None, Some(0)]);
     }

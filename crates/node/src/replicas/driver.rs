@@ -101,7 +101,7 @@ impl Driver {
             Stage::new(format!("send-{}", self.cell), move |mut it| router.send(&mut it, Sender::Replica));
         let filing = Stage::new(format!("file-{}", self.cell), |filing: Filing| filing.run());
         let freeing = Stage::new(format!("free-{}", self.cell), drop);
-        replica.set_warm(disk.warm());
+        replica.set_warm_room(self.shared.warm_room.clone());
         replica.set_stopwatch(clock::time);
         replica.set_work_clock(clock::time);
         let mut post_at = clock::time();

@@ -5,7 +5,6 @@
 use std::collections::BTreeSet;
 
 use unzoned_api::Key;
-use unzoned_wire::Warm;
 use unzoned_wire::disk::{Changes, Delta, Patched, Stored};
 
 use super::files::{Kind, Reader, Span, Writer};
@@ -27,7 +26,6 @@ pub(super) struct Draft {
     bulks: Writer<Key>,
     last: Vec<u8>,
     buffer: Vec<u8>,
-    warm: Warm,
 }
 
 /// An object's head in the shelf that the draft began from.
@@ -53,14 +51,8 @@ impl Draft {
             bulks: Writer::new(&shelf.files, Kind::Bulks),
             last: Vec::new(),
             buffer: Vec::new(),
-            warm: Warm::default(),
             shelf,
         }
-    }
-
-    /// For a draft of the shelf that is in use, whose warm objects must follow each change.
-    pub(super) fn telling(self, warm: &Warm) -> Draft {
-        Draft { warm: warm.clone(), ..self }
     }
 
     /// Adds an object. One that is out of order costs another run.
@@ -79,14 +71,10 @@ impl Draft {
         if let Some(Head::Split { bulk, ref patched }) = head
             && let Some(patched) = changes.merge_patched(patched).map_err(misfit(key))?
         {
-            self.warm.note_patched(key, &patched);
             return self.replace(old, Some(Head::Split { bulk, patched }));
         }
         let base = head.filter(|_| changes.needs_base()).map(|head| head.assemble(key, &mut self.old_bulks));
         let merged = changes.merge(base.transpose()?).map_err(misfit(key))?;
-        if merged.is_none() {
-            self.warm.note_replaced(key, None);
-        }
         let head = merged.map(|stored| self.store(key, stored)).transpose()?;
         self.replace(old, head)
     }
@@ -127,7 +115,6 @@ impl Draft {
     }
 
     fn store(&mut self, key: &Key, stored: Stored) -> Result<Head> {
-        self.warm.note_replaced(key, Some(&stored));
         if stored.bytes.len() < BULKY_BYTES {
             return Ok(Head::Whole(stored));
         }

@@ -6,8 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
-use unzoned_wire::Warm;
-use unzoned_wire::disk::{Checkpoint, Patched, Stored};
+use unzoned_wire::disk::{Checkpoint, Stored};
 
 use super::files::{DataFile, Files, Kind, Listed, Reader, Writer};
 use super::head::{Head, key_of, slot_start, sortable};
@@ -109,26 +108,22 @@ impl Shelf {
     }
 
     pub(super) fn load(&self, key: &Key) -> Result<Option<Stored>> {
-        let head = self.heads().find(&sortable(key))?;
-        head.map(|head| Head::decode(key, &head)?.assemble(key, &mut self.bulks())).transpose()
+        Ok(self.load_many(&[key], 0)?.pop().and_then(|(_, stored)| stored))
     }
 
-    /// Reads these objects into `warm`, until one finds no room. Keys must rise.
-    pub(super) fn warm(&self, keys: &[&Key], warm: &Warm) -> Result<()> {
-        let (mut heads, mut bulks) = (self.heads(), self.bulks());
-        for key in keys {
-            let fits = match heads.find(&sortable(key))?.map(|head| Head::decode(key, &head)).transpose()? {
-                None => warm.keep(key, None, None),
-                Some(Head::Whole(stored)) => warm.keep(key, Some(stored), None),
-                Some(Head::Split { bulk, patched: Patched { stamp, delta } }) => {
-                    warm.keep(key, Some(Stored { stamp, bytes: bulks.read(bulk)? }), Some(delta))
-                }
-            };
-            if !fits {
+    /// Until they exceed `max_bytes`. Keys must rise.
+    pub(super) fn load_many(&self, keys: &[&Key], max_bytes: usize) -> Result<Vec<(Key, Option<Stored>)>> {
+        let (mut heads, mut bulks, mut objects, mut bytes) = (self.heads(), self.bulks(), Vec::new(), 0);
+        for &key in keys {
+            let head = heads.find(&sortable(key))?;
+            let stored = head.map(|head| Head::decode(key, &head)?.assemble(key, &mut bulks)).transpose()?;
+            bytes += key.as_str().len() + stored.as_ref().map_or(0, |it| it.bytes.len());
+            objects.push((key.clone(), stored));
+            if bytes > max_bytes {
                 break;
             }
         }
-        Ok(())
+        Ok(objects)
     }
 
     /// See [`DiskRequest::Scan`](unzoned_wire::disk::DiskRequest::Scan).

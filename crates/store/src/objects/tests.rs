@@ -129,27 +129,19 @@ fn no_order_of_checkpoints_upkeep_and_restarts_changes_an_object_or_miscounts_a_
 }
 
 #[test]
-fn a_warm_object_is_what_a_load_gives_after_any_checkpoints_upkeep_and_snapshots() {
+fn objects_that_are_loaded_together_are_what_was_written_and_stop_at_their_limit() {
     let (bench, mut random) = (Bench::new(), StdRng::seed_from_u64(3));
-    let (objects, mut found) = (&bench.objects, 0);
-    let warm = objects.renew_warm(CELL);
-    for _ in 0..400 {
-        let keys = Vec::from_iter((0..40).map(|_| key(random.random_range(..200))));
-        match random.random_range(0..40) {
-            0 => {
-                objects.install(CELL, &Checkpoint { index: 1, term: 1, books: "books".into() }).unwrap();
-                bench.expected.lock().clear();
-            }
-            1..10 => _ = objects.keep_up(|| true).unwrap(),
-            10..20 => _ = objects.warm(CELL, &keys, false).unwrap(),
-            _ => write_at_random(&bench, &mut random),
-        }
-        for (key, stored) in keys[..5].iter().filter_map(|key| Some((key, warm.take(key)?))) {
-            assert_eq!(stored, objects.load(CELL, key).unwrap());
-            found += 1;
-        }
+    let (objects, keys) = (&bench.objects, Vec::from_iter((0..200).map(key)));
+    for _ in 0..40 {
+        write_at_random(&bench, &mut random);
+        objects.keep_up(|| true).unwrap();
+        let loaded = objects.load_many(CELL, &keys, usize::MAX).unwrap();
+        assert_eq!(loaded.len(), keys.len());
+        loaded.iter().for_each(|(key, stored)| {
+            assert_eq!(stored.as_ref().map(|it| &it.bytes), bench.expected.lock().get(key))
+        });
     }
-    assert!(found > 500, "only {found} were warm");
+    assert_eq!(objects.load_many(CELL, &keys, 0).unwrap().len(), 1);
 }
 
 #[test]

@@ -7,7 +7,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use unzoned_api::Key;
-use unzoned_wire::Warm;
 
 use super::draft::{Draft, in_order};
 use super::run::{Heads, Run, RunWriter};
@@ -94,12 +93,12 @@ pub(super) fn segments_due(shelf: &Shelf) -> BTreeSet<u64> {
 }
 
 /// The shelf without these segments.
-pub(super) fn collect(shelf: &Shelf, segments: &BTreeSet<u64>, warm: &Warm) -> Result<Shelf> {
+pub(super) fn collect(shelf: &Shelf, segments: &BTreeSet<u64>) -> Result<Shelf> {
     let mut keys: Vec<Key> = Vec::new();
     for id in segments {
         keys.extend(shelf.segments[id].file.notes(&shelf.files)?);
     }
-    let mut draft = Draft::new(shelf.clone()).telling(warm);
+    let mut draft = Draft::new(shelf.clone());
     in_order(keys.iter()).into_iter().try_for_each(|key| draft.move_out(key, segments))?;
     let next = draft.finish()?;
     assert!(segments.iter().all(|id| !next.segments.contains_key(id)), "live bytes are counted exactly");

@@ -26,8 +26,8 @@ pub enum DiskRequest {
     ReadLog { indexes: Range<u64>, max_bytes: usize },
     /// Answered by `Loaded`.
     Load { ticket: u64, key: Key },
-    /// Have these objects in the cell's [`Warm`](crate::Warm), as far as there is room. Answered by `Warmed`.
-    Warm { keys: Vec<Key>, ends_lap: bool },
+    /// Read these objects, until they exceed `max_bytes`. No task waits for them. Answered by `Warmed`.
+    Warm { keys: Vec<Key>, max_bytes: usize },
     /// Merge each object's changes into the store, in as many steps as suits it. Once all of them are
     /// durable, replace the checkpoint and sync. Answered by `Checkpointed`.
     Checkpoint(CheckpointJob),
@@ -93,7 +93,8 @@ pub enum DiskReply {
         slots: Range<u32>,
         keys: Vec<Key>,
     },
-    Warmed,
+    /// In any order.
+    Warmed(Vec<(Key, Option<Stored>)>),
     Staged,
     Installed,
     Preserved,

@@ -1,5 +1,5 @@
 //! What a cell and its store both know. Each file uses only those before it in this order: `format`, `records`, [`delta`],
-//! [`changes`], [`layer`], `job`, `milestone`, [`disk`], `warm`.
+//! [`changes`], [`layer`], `job`, `milestone`, [`disk`].
 
 pub mod changes;
 pub mod delta;
@@ -9,4 +9,3 @@ mod job;
 pub mod layer;
 mod milestone;
 mod records;
-pub(crate) mod warm;

@@ -62,8 +62,6 @@ pub(crate) struct Batches {
     pub boarding: Vec<JobId>,
     lanes: Vec<Lane>,
     sizing: Sizing,
-    /// How many objects had been found warm when the last batch was planned.
-    found_warm: u64,
 }
 
 /// What a batch has left to do.
@@ -115,7 +113,6 @@ impl Dispatch<'_> {
         if shares.is_empty() {
             return 0;
         }
-        self.take_the_warm(&shares);
         let Remains { begun, mut left, sessions } = self.run_shares(threads, &shares);
         self.jobs.batches.boarding.splice(..0, shares.drain(begun..).flat_map(|share| share.jobs));
         left.sort_unstable_by_key(|(source, _)| *source);
@@ -162,23 +159,6 @@ impl Dispatch<'_> {
         let shares = Vec::from_iter(shares.map(|share| Share { seed: runner.rng.random(), ..share }));
         batches.boarding.drain(..shares.iter().map(|share| share.jobs.len()).sum::<usize>());
         (threads, shares)
-    }
-
-    /// A new leader's objects are in the standby, where no lane can have them. While it keeps finding some, it looks first.
-    fn take_the_warm(&mut self, shares: &[Share]) {
-        let found = self.cx.counters.get(Event::ObjectsFoundWarm);
-        if std::mem::replace(&mut self.jobs.batches.found_warm, found) != found {
-            let Scheduler { arrivals, runner, .. } = &*self.jobs;
-            for share in shares {
-                arrivals.take_the_warm(
-                    &share.parts,
-                    self.cx,
-                    self.objects,
-                    &*runner.logic,
-                    &runner.own_kinds,
-                );
-            }
-        }
     }
 
     fn run_shares(&mut self, threads: usize, shares: &[Share]) -> Remains {

@@ -6,10 +6,8 @@ use std::ops::Range;
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 use unzoned_api::Key;
-use unzoned_api::host::{Logic, SaltedMap, Value};
+use unzoned_api::host::{SaltedMap, Value};
 
-use crate::leader::Context;
-use crate::leader::objects::Objects;
 use crate::request::{Request, RequestRef, Requests};
 use crate::state::session::Session;
 use crate::wire::errand::Need;
@@ -176,30 +174,6 @@ impl Arrivals {
     /// That is to become a job, though it is about to be skipped.
     pub fn leave(&mut self, arrival: Arrival) {
         self.left.extend(Some(self.get(arrival, 0)).filter(|(_, request)| request.is_job()));
-    }
-
-    /// Brings what the requests in these stretches will probably use from the standby into the cache.
-    pub fn take_the_warm(
-        &self,
-        parts: &[(usize, Range<usize>)],
-        cx: &mut Context,
-        objects: &mut Objects,
-        logic: &dyn Logic,
-        own: &OwnKinds,
-    ) {
-        let mut keys = Vec::new();
-        for (_, request) in parts.iter().flat_map(|(nth, bytes)| self.read(*nth, bytes.clone())) {
-            let RequestRef::Tasks(header, tasks) = request else { continue };
-            let session = Key::from(header.session);
-            objects.take_if_warm(cx, &session);
-            tasks.clone().for_each(|task| _ = logic.peek_references(task.name, task.args, &mut keys));
-            own.add_keys(
-                tasks.map(|task| task.name),
-                || objects.cached(&session)?.value()?.as_ref(),
-                &mut keys,
-            );
-            keys.drain(..).for_each(|key| objects.take_if_warm(cx, &key));
-        }
     }
 
     pub fn skip_to(&mut self, nth: usize, at: usize) {

@@ -1,4 +1,4 @@
-//! Files committed changes in the newest layer, on any thread.
+//! Files committed changes in the newest layer, and applies them to the [`Warm`] objects, on any thread.
 //!
 //! That takes an eighth of a busy leader's time, and nobody waits for it: the leader keeps an object in its cache until its
 //! changes are filed. So the replica only queues them, and hands its driver a [`Filing`]. Whenever it needs the layer
@@ -12,11 +12,15 @@ use parking_lot::{Mutex, MutexGuard};
 use unzoned_api::Key;
 use unzoned_wire::storage::layer::Layer;
 
-use super::Change;
+use super::warm::Warm;
+use super::{Change, ChangeRef, Changes};
+use crate::disk::Stored;
 use crate::state::books::Op;
 
 /// How much is filed before a reader of the layer gets its turn.
 pub(crate) const STEP_BYTES: usize = 4 << 10;
+/// An object is put together in about the time that it takes to file so much.
+const BASE_BYTES: usize = 512;
 
 /// Work that a replica would like done on another thread than its own.
 #[derive(Clone, Debug, Default)]
@@ -26,6 +30,7 @@ pub struct Filing(Arc<Shared>);
 struct Shared {
     /// Whoever takes from the queue holds this, so changes are filed in order.
     layer: Mutex<Layer>,
+    warm: Mutex<Warm>,
     queue: Mutex<Queue>,
 }
 
@@ -45,6 +50,8 @@ pub(crate) enum Unfiled {
     /// A part of an entry that has been checked to hold only [`Op::Write`]s.
     Writes(Bytes),
     One(Key, Change),
+    /// An object that is to be kept warm, as the store had it, and the layers that have been frozen since it might have been read.
+    Base(Key, Option<Stored>, Arc<[Arc<Layer>]>),
 }
 
 impl Unfiled {
@@ -52,6 +59,7 @@ impl Unfiled {
         match self {
             Unfiled::Writes(ops) => ops.len(),
             Unfiled::One(_, change) => size_of::<Key>() + change.len(),
+            Unfiled::Base(..) => BASE_BYTES,
         }
     }
 }
@@ -65,18 +73,29 @@ impl Filing {
     /// Files a little. Returns whether there is more.
     pub fn step(&self) -> bool {
         let mut layer = self.layer();
-        let taken = self.0.queue.lock().take();
+        let (taken, mut warm) = (self.0.queue.lock().take(), self.warm());
         for (index, unfiled) in taken {
+            let mut file = |key: Key, change: ChangeRef| {
+                warm.follow(&key, index, change);
+                layer.push(key, index, change);
+            };
             match unfiled {
-                Unfiled::One(key, change) => layer.push(key, index, (&change).into()),
+                Unfiled::One(key, change) => file(key, (&change).into()),
                 Unfiled::Writes(ops) => {
                     let mut ops = &ops[..];
                     while let Some((key, change)) = Op::decode_write(&mut ops) {
-                        layer.push(str::from_utf8(key).expect("it has been checked").into(), index, change);
+                        file(str::from_utf8(key).expect("it has been checked").into(), change);
                     }
+                }
+                Unfiled::Base(key, base, frozen) => {
+                    layer.link();
+                    let mut changes = Changes::default();
+                    frozen.iter().map(|it| &**it).chain([&*layer]).for_each(|it| it.read(&key, &mut changes));
+                    warm.keep(key, base, &changes);
                 }
             }
         }
+        MutexGuard::unlock_fair(warm);
         layer.link();
         let mut queue = self.0.queue.lock();
         (queue.taken_from, queue.layer_bytes) = (None, layer.bytes());
@@ -105,6 +124,10 @@ impl Filing {
 
     pub(super) fn note_size(&self, layer: &Layer) {
         self.0.queue.lock().layer_bytes = layer.bytes();
+    }
+
+    pub(super) fn warm(&self) -> MutexGuard<'_, Warm> {
+        self.0.warm.lock()
     }
 
     pub(super) fn layer(&self) -> MutexGuard<'_, Layer> {

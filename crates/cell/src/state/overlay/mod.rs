@@ -1,9 +1,11 @@
 //! The committed changes that the store does not hold yet.
 //!
-//! A replica does not apply a delta when it commits. It files it under its key, and the checkpoint merges
-//! it into the store later, on another thread. So no task makes a follower read an object.
+//! A replica does not apply a delta to the store when it commits. It files it under its key, and the checkpoint merges
+//! it into the store later, on another thread. So no task makes a follower read an object. Those that are in use it
+//! has in memory, and keeps up to date: see [`warm`].
 
 mod filing;
+mod warm;
 
 use std::sync::Arc;
 
@@ -14,18 +16,24 @@ use unzoned_wire::storage::layer::Layer;
 
 pub use self::filing::Filing;
 pub(crate) use self::filing::{STEP_BYTES, Unfiled};
-use crate::disk::{CheckpointJob, Encode, Garbage};
+pub use self::warm::Room;
+use self::warm::Warm;
+use crate::disk::{CheckpointJob, DiskRequest, Encode, Garbage, Stored};
 use crate::planted::{self, Bug};
 use crate::state::books::Books;
 
 /// With this much waiting to be filed by another thread, the replica does it itself.
 const MAX_UNFILED_BYTES: usize = 8 << 20;
+/// The most that one read for warm objects may bring.
+const MAX_WARMING_BYTES: usize = 64 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct Overlay {
     /// What the checkpoint in progress is writing.
     frozen: Option<Arc<Layer>>,
     recent: Filing,
+    /// While the store reads objects that are to be kept warm: the layers that its answer may lack, beside the recent one.
+    unread: Option<Vec<Arc<Layer>>>,
 }
 
 impl Overlay {
@@ -88,6 +96,7 @@ impl Overlay {
         let fresh = recent.successor();
         let objects = Arc::new(std::mem::replace(&mut *recent, fresh));
         self.recent.note_size(&recent);
+        self.unread.iter_mut().for_each(|layers| layers.push(objects.clone()));
         self.frozen = Some(objects.clone());
         CheckpointJob::new(index, term, digest, Box::new(books), objects)
     }
@@ -95,6 +104,57 @@ impl Overlay {
     /// The checkpoint is in the store.
     pub fn thaw(&mut self) -> Garbage {
         Garbage::new(self.frozen.take())
+    }
+
+    /// A snapshot replaces everything.
+    pub fn clear(&mut self) -> Garbage {
+        let old = std::mem::take(self);
+        self.set_room(old.recent.warm().room().clone());
+        Garbage::new(old)
+    }
+
+    pub fn set_room(&mut self, room: Room) {
+        *self.recent.warm() = Warm::new(room);
+    }
+
+    /// The leader uses these objects. Returns a read of those that are not kept yet. Only one may be under way.
+    pub fn name_warm(&mut self, mut keys: Vec<Key>) -> Option<DiskRequest> {
+        let mut warm = self.recent.warm();
+        keys.retain(|key| !warm.renew(key));
+        let max_bytes = warm.room().left().min(MAX_WARMING_BYTES);
+        (!keys.is_empty() && max_bytes > 0).then(|| {
+            self.unread = Some(Vec::from_iter(self.frozen.clone()));
+            DiskRequest::Warm { keys, max_bytes }
+        })
+    }
+
+    /// Takes the answer to that read. All up to the entry `pushed` has been pushed.
+    pub fn handle_warmed(
+        &mut self,
+        objects: Vec<(Key, Option<Stored>)>,
+        pushed: u64,
+        apart_bytes: usize,
+    ) -> Option<Filing> {
+        let frozen: Arc<[_]> = self.unread.take()?.into();
+        let bases =
+            objects.into_iter().map(|(key, base)| (pushed + 1, Unfiled::Base(key, base, frozen.clone())));
+        self.push(&mut bases.collect(), apart_bytes)
+    }
+
+    /// Returns how many objects are still kept.
+    pub fn end_lap(&mut self) -> usize {
+        let mut warm = self.recent.warm();
+        warm.end_lap();
+        warm.len()
+    }
+
+    /// The warm objects' bytes, with all that has been pushed. They are kept no longer.
+    pub fn take_warm(&mut self) -> impl ExactSizeIterator<Item = (Key, Option<Bytes>)> + use<> {
+        self.file_all();
+        self.unread = None;
+        let mut warm = self.recent.warm();
+        let empty = Warm::new(warm.room().clone());
+        std::mem::replace(&mut *warm, empty).into_objects()
     }
 }
 
@@ -116,6 +176,39 @@ mod tests {
         overlay.freeze(1, 1, 0, Books::default());
         overlay.file(key.clone(), 2, Change::Patch(Delta::between(b"a", b"ab")));
         assert_eq!(overlay.changes(&key).merge(None).unwrap().unwrap().bytes, "ab");
+    }
+
+    #[test]
+    fn a_warm_object_misses_no_change_though_checkpoints_pass_while_the_store_reads_it() {
+        let (mut overlay, key) = (Overlay::default(), Key::from("x"));
+        overlay.set_room(Room::new(1000));
+        let grow = |overlay: &mut Overlay, to: usize| {
+            let delta = Delta::between(&b"abcde"[..to - 1], &b"abcde"[..to]);
+            overlay.file(key.clone(), to as u64, Change::Patch(delta));
+        };
+        grow(&mut overlay, 2);
+        overlay.freeze(2, 1, 0, Books::default());
+        assert!(overlay.name_warm(vec![key.clone()]).is_some());
+        grow(&mut overlay, 3);
+        overlay.thaw();
+        overlay.freeze(3, 1, 0, Books::default());
+        overlay.thaw();
+        grow(&mut overlay, 4);
+        overlay.handle_warmed(vec![(key.clone(), Some(Stored { stamp: 1, bytes: "a".into() }))], 4, 0);
+        grow(&mut overlay, 5);
+        assert!(overlay.name_warm(vec![key.clone()]).is_none());
+        assert_eq!(Vec::from_iter(overlay.take_warm()), [(key, Some("abcde".into()))]);
+    }
+
+    #[test]
+    fn what_the_store_has_read_before_a_snapshot_is_not_kept() {
+        let mut overlay = Overlay::default();
+        overlay.set_room(Room::new(1000));
+        assert!(overlay.name_warm(vec!["x".into()]).is_some());
+        overlay.clear();
+        overlay.handle_warmed(vec![("x".into(), None)], 0, 0);
+        assert_eq!(overlay.take_warm().len(), 0);
+        assert!(overlay.name_warm(vec!["x".into()]).is_some(), "it still has its room");
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! of the new version lines up with the old one, give or take a shift, so there is no need to index the
 //! old version as general delta compressors do: compare, and search only where the two part ways.
 
+mod in_place;
 mod plan;
 
 use bytes::Bytes;
@@ -11,6 +12,7 @@ use memchr::memmem;
 use serde::{Deserialize, Serialize};
 use unzoned_api::host::{Changes, Stretch};
 
+pub use self::in_place::patch;
 pub use self::plan::Plan;
 use crate::encoding::append;
 use crate::storage::records::Damaged;
@@ -27,7 +29,7 @@ const MAX_RESULT: usize = 64 << 20;
 pub struct Delta(Bytes);
 
 /// Some new bytes, and then a stretch of the old version.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Piece<'a> {
     #[serde(with = "serde_bytes")]
     fresh: &'a [u8],
@@ -96,14 +98,7 @@ impl Delta {
     }
 
     pub fn apply(&self, old: &[u8]) -> Result<Vec<u8>, Damaged> {
-        let mut new = Vec::with_capacity(old.len() + self.len());
-        let mut rest = self.as_bytes();
-        while !rest.is_empty() {
-            let Piece { fresh, from, len } = Piece::take(&mut rest, new.len())?;
-            new.extend_from_slice(fresh);
-            new.extend_from_slice(old.get(from..from + len).ok_or_else(misfit)?);
-        }
-        Ok(new)
+        apply(self.as_bytes(), old)
     }
 
     #[expect(clippy::len_without_is_empty, reason = "it is a size, and this is no container")]
@@ -114,6 +109,16 @@ impl Delta {
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }
+}
+
+fn apply(mut delta: &[u8], old: &[u8]) -> Result<Vec<u8>, Damaged> {
+    let mut new = Vec::with_capacity(old.len() + delta.len());
+    while !delta.is_empty() {
+        let Piece { fresh, from, len } = Piece::take(&mut delta, new.len())?;
+        new.extend_from_slice(fresh);
+        new.extend_from_slice(old.get(from..from + len).ok_or_else(misfit)?);
+    }
+    Ok(new)
 }
 
 /// Finds where `rest` matches `old` again, near `expected`: the place in `old`, and how much of `rest`
@@ -159,6 +164,9 @@ mod tests {
     fn check(old: &[u8], new: &[u8]) -> usize {
         let delta = Delta::between(old, new);
         assert_eq!(delta.apply(old).unwrap(), new);
+        let mut patched = old.to_vec();
+        patch(&mut patched, delta.as_bytes()).unwrap();
+        assert_eq!(patched, new);
         delta.len()
     }
 
@@ -186,6 +194,24 @@ mod tests {
         for _ in 0..5000 {
             let versions = versions(&mut rng, 1);
             check(&versions[0], &versions[1]);
+        }
+    }
+
+    #[test]
+    fn any_pieces_do_the_same_in_place_as_to_a_copy_and_those_that_do_not_fit_change_nothing() {
+        let mut rng = SmallRng::seed_from_u64(3);
+        let old = Vec::from_iter(0..=255u8);
+        for round in 0..5000 {
+            let (mut encoded, mut from) = (Vec::new(), 0);
+            for _ in 0..rng.random_range(0..if round % 9 == 0 { 40 } else { 8 }) {
+                from = if rng.random_bool(0.05) { 0 } else { from + rng.random_range(0..20) };
+                let len = rng.random_range(0..if round % 9 == 0 { 5 } else { 60 });
+                append(&mut encoded, &Piece { fresh: &old[..rng.random_range(0..30)], from, len });
+                from += len;
+            }
+            let (mut patched, copy) = (old.clone(), apply(&encoded, &old).ok());
+            assert_eq!(patch(&mut patched, &encoded).is_ok(), copy.is_some());
+            assert_eq!(&patched, copy.as_ref().unwrap_or(&old));
         }
     }
 
