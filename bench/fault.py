@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Usage: fault.py kill|pause|cut|stutter|slow|sync AT_S FOR_S [KEY]
+"""Usage: fault.py kill|pause|stop|cut|stutter|slow|sync AT_S FOR_S [KEY]
 
 Does the harm for failover.sh, to the cluster in the folder WORLD, and says what it did in the file FAULT.
 It hits the node that owns KEY, or else the one that commits the most.
-`stutter` pauses it for 20 to 80 ms, three times a second. `sync` holds up every node's syncs: see storms.sh.
+`stop` is SIGTERM. `stutter` pauses it for 20 to 80 ms, three times a second. `sync` holds up every node's syncs: see storms.sh.
 `slow` lets it run for only SHARE (0.5) of every 4 ms, as on a host that steals its time, and prints the share that it really had.
 """
 
@@ -89,6 +89,24 @@ def slow(pid: int, for_s: float) -> None:
     print(f"the slow node ran for {ran_s / (ran_s + stopped_s):.0%} of the time", flush=True)
 
 
+def has_ended(pid: int) -> bool:
+    try:
+        return not Path(f"/proc/{pid}/cmdline").read_bytes()
+    except OSError:
+        return True
+
+
+def restart(index: int) -> None:
+    """The new pid goes into cluster.json, for the next fault."""
+    cluster = json.loads((WORLD / "cluster.json").read_text())
+    node = cluster["nodes"][index]
+    while not has_ended(node["pid"]):
+        time.sleep(0.05)
+    with open(WORLD / f"{node['name']}.log", "a") as log:
+        node["pid"] = subprocess.Popen(node["command"], stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True).pid
+    (WORLD / "cluster.json").write_text(json.dumps(cluster))
+
+
 def port(node, flag):
     return node["command"][node["command"].index(flag) + 1].rsplit(":", 1)[1]
 
@@ -117,7 +135,7 @@ def main(kind, at_s, for_s, key=None):
     await_start()
     time.sleep(max(0, float(at_s) - 0.5))
     index = owner(key) if key else busiest()
-    node = NODES[index]
+    node = json.loads((WORLD / "cluster.json").read_text())["nodes"][index]
     if kind == "cut":
         # The rules are loaded asleep, so that waking them is quick.
         asleep = rules_to_cut(node).replace("{", "{ flags dormant;", 1)
@@ -136,7 +154,7 @@ def main(kind, at_s, for_s, key=None):
     elif kind == "slow":
         slow(node["pid"], float(for_s))
     else:
-        os.kill(node["pid"], signal.SIGKILL if kind == "kill" else signal.SIGSTOP)
+        os.kill(node["pid"], {"kill": signal.SIGKILL, "stop": signal.SIGTERM, "pause": signal.SIGSTOP}[kind])
     time.sleep(0 if kind in ("stutter", "slow") else float(for_s))
 
     fault["back_unix_us"] = now_us()
@@ -146,9 +164,8 @@ def main(kind, at_s, for_s, key=None):
         os.kill(node["pid"], signal.SIGCONT)
     elif kind == "sync":
         Path(os.environ["HANG_WHILE"]).unlink()
-    elif kind == "kill":
-        with open(WORLD / f"{node['name']}.log", "a") as log:
-            subprocess.Popen(node["command"], stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+    elif kind in ("kill", "stop"):
+        restart(index)
     Path(os.environ["FAULT"]).write_text(json.dumps({**fault, "census": [json.loads(it) for it in answers]}))
 
 

@@ -165,9 +165,9 @@ pub struct Judging {
     /// Which check to do [default: full, up to 20 million tasks]
     #[arg(long, value_name = "DEPTH")]
     pub check: Option<Depth>,
-    /// Report the recovery from the fault that bench/fault.py will have described in this file
+    /// Report the recovery from the fault that bench/fault.py will have described in this file. Give it once for each fault, in order
     #[arg(long, value_name = "FILE")]
-    pub fault: Option<PathBuf>,
+    pub fault: Vec<PathBuf>,
 }
 
 #[derive(Debug, Args)]

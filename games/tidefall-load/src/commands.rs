@@ -208,8 +208,8 @@ fn prepare(world: &World, options: &Run) -> Result<(Script, bool)> {
 }
 
 fn conclude(world: &World, run: Part, judging: &Judging, machine_tolerance_us: u64) -> Result<bool> {
-    let fault = judging.fault.as_deref().map(Fault::read).transpose()?;
-    publish(&judge(world, run, fault, judging.check, machine_tolerance_us)?, judging.report.as_deref())
+    let faults = Result::<Vec<_>>::from_iter(judging.fault.iter().map(|path| Fault::read(path)))?;
+    publish(&judge(world, run, &faults, judging.check, machine_tolerance_us)?, judging.report.as_deref())
 }
 
 fn publish(report: &Report, path: Option<&Path>) -> Result<bool> {

@@ -28,7 +28,7 @@ const MAX_REREADS: usize = 5;
 pub fn judge(
     world: &World,
     run: Part,
-    fault: Option<Fault>,
+    faults: &[Fault],
     depth: Option<Depth>,
     machine_tolerance_us: u64,
 ) -> Result<Report> {
@@ -40,8 +40,9 @@ pub fn judge(
         _ => Clock::ERROR_US + machine_tolerance_us,
     };
     let timing = Timing::of(&played.history, script.timed_us());
-    let recovery =
-        fault.map(|it| Recovery::of(&it, &played, script.size(), start_unix_us, script.timed_us(), &nodes));
+    let mut recoveries =
+        Recovery::of_each(faults, &played, script.size(), start_unix_us, script.timed_us(), &nodes)
+            .into_iter();
     let depth = depth.unwrap_or(Depth::for_tasks(played.history.len()));
     let to_watchers = Reach::of(&played.history, &played.pushes, script.timed_us());
     let generator_cpu_us_per_task = Some(played.cpu_us as f64 / played.history.len().max(1) as f64);
@@ -56,7 +57,8 @@ pub fn judge(
         timing,
         resumes: played.resumes,
         generator_cpu_us_per_task,
-        recovery,
+        recovery: recoveries.next(),
+        later_recoveries: recoveries.collect(),
         to_watchers,
         fleet: None,
         nodes,

@@ -100,6 +100,7 @@ pub fn combine(summaries: Vec<Summary>, start_unix_us: Option<u64>) -> Result<Re
         resumes: run.resumes,
         generator_cpu_us_per_task: None,
         recovery: run.passage.map(|passage| passage.finish(&run.nodes)),
+        later_recoveries: Vec::new(),
         to_watchers: None,
         fleet: Some(fleet),
         nodes: run.nodes,

@@ -47,6 +47,9 @@ pub struct Report {
     /// Of the processes that played, from the start to the last answer. Not in a report from summaries.
     pub generator_cpu_us_per_task: Option<f64>,
     pub recovery: Option<Recovery>,
+    /// If there were several faults.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub later_recoveries: Vec<Recovery>,
     /// Only if players watched.
     pub to_watchers: Option<Reach>,
     /// Only if it was combined from summaries.

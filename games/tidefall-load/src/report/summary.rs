@@ -52,7 +52,7 @@ impl Display for Report {
         let within = if timing.within_tick { "yes" } else { "NO" };
         line(f, "within the tick", format_args!("{within}: p99 is {} ms in the worst 10 s", ms(worst_ms)))?;
         self.to_watchers.iter().try_for_each(|reach| reach.fmt(f))?;
-        self.recovery.iter().try_for_each(|recovery| recovery.fmt(f))?;
+        self.recovery.iter().chain(&self.later_recoveries).try_for_each(|recovery| recovery.fmt(f))?;
         self.fleet.iter().try_for_each(|fleet| fleet.fmt(f))?;
         write!(f, "{}", self.verdict)
     }

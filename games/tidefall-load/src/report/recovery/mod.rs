@@ -70,7 +70,25 @@ pub struct Moment {
 }
 
 impl Recovery {
-    pub fn of(
+    /// Each is judged from the end of the fault before it to the start of the next.
+    pub fn of_each(
+        faults: &[Fault],
+        played: &Played,
+        size: Size,
+        start_unix_us: u64,
+        timed_us: Range<u64>,
+        nodes: &[NodeLoad],
+    ) -> Vec<Recovery> {
+        let in_run = |unix_us: u64| unix_us.saturating_sub(start_unix_us);
+        let starts = [timed_us.start].into_iter().chain(faults.iter().map(|it| in_run(it.back_unix_us)));
+        let ends = faults.iter().skip(1).map(|it| in_run(it.census_unix_us)).chain([timed_us.end]);
+        let spans = faults.iter().zip(starts.zip(ends));
+        spans
+            .map(|(fault, (start, end))| Recovery::of(fault, played, size, start_unix_us, start..end, nodes))
+            .collect()
+    }
+
+    fn of(
         fault: &Fault,
         played: &Played,
         size: Size,

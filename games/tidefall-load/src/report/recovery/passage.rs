@@ -45,6 +45,7 @@ impl Passage {
             let is_affected = victims.contains(&record.player);
             timeline.add(&record, is_affected);
             match record.due_us {
+                due_us if due_us >= timed_us.end => {}
                 due_us if due_us >= back_us => after_return.add(&record),
                 due_us if due_us < timed_us.start || due_us >= at_us + WINDOW_US => {}
                 // What the fault caught in flight belongs to it.
