@@ -116,7 +116,7 @@ fn run(options: Run) -> Result<bool> {
     // One machine among many is taken to have no servers on it.
     let most_threads = if options.summary.is_some() { (cores - 1).max(1) } else { cores.div_ceil(2) };
     // After a fault, the same threads must also connect a node's players anew.
-    let headroom = if judging.fault.is_some() || options.summary.is_some() { 2.0 } else { 1.0 };
+    let headroom = if !judging.fault.is_empty() || options.summary.is_some() { 2.0 } else { 1.0 };
     let needed = script.threads(headroom / f64::from(share.of));
     let threads = options.threads.unwrap_or(needed.min(most_threads as u32));
     let job = Job {
