@@ -13,7 +13,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [death-and-reboot](bugs/death-and-reboot.md) | `known_bug_a_cell_outlives_a_death_and_a_reboot_at_once`, `known_bug_a_cell_outlives_the_death_of_its_stand_in_in_the_middle_of_their_muster`, `known_bug_a_cell_outlives_a_death_though_the_stand_in_restarts_before_word_of_the_founding`, `known_bug_five_replicas_outlive_two_deaths_though_only_some_join_a_second_muster` |
 | [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `known_bug_a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe` |
 | [old-etcd-condemns-upgraded-disks](bugs/old-etcd-condemns-upgraded-disks.md#what-remains) | `known_bug_a_folder_is_served_if_it_is_upgraded_on_a_machine_that_it_had_left`, `known_bug_a_folder_is_served_if_it_returns_after_its_upgrade_to_a_machine_that_it_had_left` |
-| [old-majority-excuses-itself](bugs/old-majority-excuses-itself.md) | `known_bug_an_old_folder_that_its_like_have_taken_in_again_is_marked_when_a_witness_returns` |
 | [map-misleads-an-upgrade](bugs/map-misleads-an-upgrade.md#what-is-left) | `known_bug_a_folder_that_has_lost_its_earlier_map_is_served_when_an_earlier_etcd_is_restored` |
 | [upgrade-condemns-disks-without-a-proof](bugs/upgrade-condemns-disks-without-a-proof.md) | `known_bug_a_new_disk_that_never_had_a_proof_is_served_after_the_upgrade` |
 | [unavailable-rolls-again](bugs/unavailable-rolls-again.md) | `known_bug_the_same_players_win_though_the_prize_is_out_of_reach_for_a_while`, `known_bug_players_cannot_choose_their_rolls_by_giving_up_those_that_wait` |
@@ -59,6 +58,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | bug | how it showed |
 |---|---|
 | [map-misleads-an-upgrade](bugs/map-misleads-an-upgrade.md) | An old `store/` beside a later map was served at an upgrade, though etcd knew of later writes |
+| [old-majority-excuses-itself](bugs/old-majority-excuses-itself.md) | Old copies that had served, and then rebooted one by one, were not marked by a later etcd |
 | [raft-counts-other-voters](bugs/raft-counts-other-voters.md) | After a muster with an anchor, Raft had other outgoing voters than the membership |
 | [lone-voter-panics](bugs/lone-voter-panics.md) | A lone voter that was deposed during a slow write stood again, and panicked |
 | [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#in-parts-that-serde-copies) | The Rust client read 1000000031 as 1e9 in a tagged enum |
