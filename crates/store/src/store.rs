@@ -53,8 +53,6 @@ pub struct Options {
     /// How far the log grows before its oldest files are deleted. Entries that are still needed by then are
     /// written a second time, so it should exceed the log that the cells keep.
     pub log_bytes: u64,
-    /// The memory for objects that followers keep [warm](unzoned_wire::Warm).
-    pub warm_bytes: u64,
     /// How many threads load objects.
     pub readers: usize,
     /// How many cells can write a checkpoint at once.
@@ -80,7 +78,6 @@ impl Options {
             scrubs_at_once: false,
             is_only_copy: false,
             log_bytes: 1 << 30,
-            warm_bytes: 256 << 20,
             readers: 3,
             writers: 2,
             sync_delay: None,
@@ -192,17 +189,26 @@ impl Store {
         self.engines.synced.witness.note_checked();
     }
 
-    /// From now on, what the node has logged of these cells in other folders is not held against this one. It may wait for
-    /// the disk.
+    /// From now on, what the node has logged of these cells in other folders is not held against this one, unless their groups
+    /// may be of old disks. It may wait for the disk.
     pub fn note_caught_up(&self, replicas: &[CaughtUp]) -> Result<(), Fault> {
-        if !self.engines.log.with_history(|history| replicas.iter().any(|it| history.is_news(it))) {
+        let (witness, log) = (&self.engines.synced.witness, &self.engines.log);
+        if !log.with_history(|history| replicas.iter().any(|it| history.is_news(it, witness.run()))) {
             return Ok(());
         }
+        let loss = self.engines.loss.lock();
         self.alarm.guard(|| {
             let ends = self.engines.ends()?;
-            self.engines.log.amend(|history| {
-                let with_ends = replicas.iter().filter_map(|it| Some((*it, *ends.get(&it.cell)?)));
-                with_ends.for_each(|(replica, end)| history.note_caught_up(replica, end));
+            log.amend(|history| {
+                for &replica in replicas {
+                    // Without etcd it cannot know whether it lacks writes.
+                    let needs_mending = loss.is_lost(replica.cell) || !witness.is_checked();
+                    if let Some(&end) = ends.get(&replica.cell)
+                        && history.is_news(&replica, witness.run())
+                    {
+                        history.note_caught_up(replica, witness.run(), end, needs_mending);
+                    }
+                }
                 Ok(())
             })
         })
@@ -300,8 +306,7 @@ impl Store {
             let (state, entries) = self.engines.log.read_recent(cell, needed, EARLIER_LOG_BYTES)?;
             Ok(Recovered { lineage: self.lineage(), checkpoint, state, entries })
         })?;
-        let (tenant, disk) =
-            Tenant::admit(cell, self.queues.clone(), self.engines.objects.renew_warm(cell), reply);
+        let (tenant, disk) = Tenant::admit(cell, self.queues.clone(), reply);
         tenants.insert(cell, tenant);
         Ok((disk, recovered))
     }

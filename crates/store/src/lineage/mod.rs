@@ -133,6 +133,7 @@ impl Reading {
         for claim in [&self.claim].into_iter().chain(&self.twins) {
             history.judge(claim, loss, |_| true)?;
         }
+        history.note_witness(&self.claim);
         for twin in &self.twins {
             if history.has_all(&self.claim) {
                 history.join(&mut self.claim, twin);
@@ -211,6 +212,10 @@ impl Witness {
         self.is_checked.store(true, Ordering::Release);
     }
 
+    pub(crate) fn is_checked(&self) -> bool {
+        self.is_checked.load(Ordering::Acquire)
+    }
+
     /// Judges what the engines were found to hold, and takes over the note. Call it before the run's first
     /// write to an existing store, which the old note would take for a stranger's.
     pub(crate) fn begin(
@@ -265,7 +270,7 @@ impl Witness {
     }
 
     pub(crate) fn milestone(&self) -> Option<Milestone> {
-        let is_checked = self.is_checked.load(Ordering::Acquire);
+        let is_checked = self.is_checked();
         self.has_testified.fetch_or(is_checked, Ordering::AcqRel);
         let kept = self.kept.lock();
         let (_, note, noted) = kept.as_ref().filter(|_| is_checked)?;
@@ -291,6 +296,9 @@ impl Witness {
         is_loss.then(|| loss.record(true)).transpose()?;
         if let Some(claim) = history.claim_of_milestone(witnessed, self.proved_by_format7.get().copied()) {
             is_loss |= history.judge(&claim, loss, is_here)?;
+            if !history.inheritance.has_outlived(witnessed) {
+                history.note_witness(&claim);
+            }
             history.join(self.for_etcd.lock().get_or_insert_default(), &claim);
         }
         Ok(is_loss)
