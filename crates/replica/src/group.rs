@@ -415,6 +415,20 @@ impl Group {
             && message.term == self.term()
     }
 
+    /// `raft` 0.7 sends no entries until its latest offer is acknowledged, though the log follows on from an earlier one.
+    fn end_needless_snapshot(&mut self, message: &eraftpb::Message) {
+        let reaches_the_log = message.get_msg_type() == MessageType::MsgAppendResponse
+            && !message.reject
+            && message.term == self.term()
+            && message.index >= self.log().base().index;
+        if let Some(progress) = self.raft.raft.mut_prs().get_mut(message.from).filter(|_| reaches_the_log)
+            && progress.state == ProgressState::Snapshot
+            && message.index > progress.matched
+        {
+            progress.pending_snapshot = progress.pending_snapshot.min(message.index);
+        }
+    }
+
     pub fn step(&mut self, now: Time, mut message: eraftpb::Message, annex: &Annex) {
         use MessageType::*;
         let kind = message.get_msg_type();
@@ -446,6 +460,7 @@ impl Group {
         if self.is_stale_rejection(&message) {
             return;
         }
+        self.end_needless_snapshot(&message);
         // Raft would commit whatever this log has there. If the leader has dropped that entry, nothing shows that it is the same.
         if kind == MsgHeartbeat && annex.marks.iter().all(|it| it.at.index != message.commit) {
             message.commit = 0;
@@ -524,7 +539,7 @@ impl Group {
 
     /// Whether a snapshot is on its way to disk. Raft cannot stand for election meanwhile: it would look
     /// for the entries that the snapshot has replaced.
-    fn is_installing(&self) -> bool {
+    pub fn is_installing(&self) -> bool {
         let log = &self.raft.raft.raft_log;
         log.applied + 1 < log.first_index()
     }

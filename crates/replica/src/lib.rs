@@ -324,9 +324,8 @@ impl Replication {
         }
         self.group.is_founded_for_good = setting.world_opened;
         let leader = self.leader_heard(setting);
-        let still_stands = |offer: &eraftpb::Message| {
-            leader == Some(ReplicaId(offer.from).node()) && self.group.needs(offer)
-        };
+        self.download.abandon_unless(|offer| self.group.needs(offer));
+        let still_stands = |offer: &eraftpb::Message| leader == Some(ReplicaId(offer.from).node());
         if let Some(pull) = self.download.poll_pull(now, config.election_timeout, still_stands) {
             self.defence().show_log_before_it_is_replaced(setting);
             self.group.outbox.push(pull);
@@ -387,6 +386,9 @@ impl Replication {
         }
         if !self.group.is_in_office() {
             self.steward.rest(self.group.leader());
+            // Or the leader would give the snapshot up for lost, and let go of the log that follows it.
+            let installs = self.group.is_installing().then_some(Message::Staging);
+            self.group.outbox.extend(self.group.leader().zip(installs));
             if setting.stopping {
                 self.group.pass_on_unused_lead(now);
             }

@@ -88,6 +88,10 @@ impl Download {
         self.pull = None;
     }
 
+    pub fn abandon_unless(&mut self, is_needed: impl Fn(&eraftpb::Message) -> bool) {
+        self.pull.take_if(|pull| !is_needed(&pull.offer));
+    }
+
     /// The request for the next chunk, if one is due. While our own disk or rate limit is the slow part, the sender
     /// is told so, or it would offer a newer snapshot, and a slow receiver would start over for ever.
     ///

@@ -117,3 +117,26 @@ fn raft_counts_the_voters_of_a_muster_whatever_it_counted_before() {
         );
     }
 }
+
+#[test]
+fn a_replica_that_has_installed_an_earlier_offer_gets_the_log_from_there() {
+    let (learner, voters) = (ReplicaId(2), vec![ReplicaId(1)]);
+    let mut group =
+        group_of(voters[0], Membership { voters, learners: vec![learner], ..Membership::default() });
+    group.raft.campaign().unwrap();
+    (0..20).for_each(|_| _ = group.propose(vec![0]));
+    settle(&mut group);
+    let term = group.term();
+    let checkpoint = |index| Some(Checkpoint { index, term, books: Default::default() });
+    group.log_mut().checkpoint = checkpoint(5);
+    group.log_mut().truncate(5, 0, &mut Vec::new());
+    from_learner(&mut group, MessageType::MsgHeartbeatResponse, term);
+    group.log_mut().checkpoint = checkpoint(15);
+    group.snapshot_failed(learner);
+    from_learner(&mut group, MessageType::MsgHeartbeatResponse, term);
+    assert_eq!(group.progress(learner).unwrap().snapshot, Some(15));
+    let (msg_type, from, to) = (MessageType::MsgAppendResponse, learner.0, group.id.0);
+    let answer = eraftpb::Message { msg_type, from, to, term, index: 5, ..Default::default() };
+    group.step(Time(0), answer, &Annex::default());
+    assert_eq!(group.progress(learner).map(|it| (it.matched, it.snapshot)), Some((5, None)));
+}

@@ -189,3 +189,25 @@ fn a_replica_catches_up_though_its_first_pull_comes_after_many_checkpoints() {
         });
     }
 }
+
+#[test]
+fn a_snapshot_that_takes_seconds_to_install_is_followed_by_the_log_and_not_by_another() {
+    play_with(Config { snapshot_bytes_per_s: 20_000, ..cramped() }, 3, 3, |stage| {
+        let (player, list, node) = fill(stage);
+        stage.apply(Fault::Damage(node, Damage::Empty));
+        stage.apply(Fault::Start(node));
+        let count = |world: &World, event| world.cluster.count(node, A, event);
+        stage.until("the snapshot to be pulled", |world| count(world, Event::SnapshotsInstalled) > 0);
+        stage.apply(Fault::DiskHang(node, Hang::Log, 8 * SECOND));
+        let checkpoints = stage.coverage().times("checkpoints");
+        for _ in 0..100 {
+            stage.commit(player, &[&list], &[]);
+            stage.run_for(35 * MS);
+        }
+        assert!(stage.coverage().times("checkpoints") >= checkpoints + 4, "the log has not moved on");
+        assert!(!is_counted(stage, node), "the install has not hung");
+        stage.until("it to catch up", |world| is_counted(world, node));
+        assert_eq!(count(stage, Event::SnapshotsStarted), 1);
+        assert_eq!(stage.coverage().times("replicas_preserved"), 0, "it has kept a copy of a snapshot");
+    });
+}
