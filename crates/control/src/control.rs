@@ -61,6 +61,8 @@ pub struct Control {
     expulsion: watch::Receiver<Option<Arc<ControlError>>>,
     contact: watch::Receiver<Option<u64>>,
     milestones: Arc<Milestones>,
+    /// See [`Report::process`].
+    process: u64,
     _task: Arc<JoinSet<()>>,
 }
 
@@ -102,7 +104,8 @@ impl Control {
             }
         });
         let (id, maps) = admission.await.expect("the control plane's task does not panic")?;
-        Ok(Control { id, maps, reports, orders, expulsion, contact, milestones, _task: Arc::new(task) })
+        let (process, _task) = (rand::random(), Arc::new(task));
+        Ok(Control { id, maps, reports, orders, expulsion, contact, milestones, process, _task })
     }
 
     pub fn id(&self) -> NodeId {
@@ -134,6 +137,7 @@ impl Control {
     /// Says how this node's cells are doing. Never blocks, works from any thread, and costs nothing if
     /// the report is the same as the last, so call it several times a second.
     pub fn report(&self, report: Report) {
+        let report = Report { process: Some(self.process), ..report };
         self.reports.send_if_modified(|last| std::mem::replace(last, report) != *last);
     }
 

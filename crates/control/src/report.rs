@@ -18,6 +18,9 @@ pub struct Report {
     /// It has reached no other node of the world for some seconds, or since it joined.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_cut_off: bool,
+    /// Another at each start of the node, and the same after a hiccup of etcd.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub process: Option<u64>,
     /// That of its disk, under which all the rest holds.
     #[serde(default)]
     pub lineage: Option<u64>,

@@ -898,6 +898,18 @@ fn a_node_that_lives_for_seven_seconds_at_a_time_is_replaced_however_soon_it_is_
     }
 }
 
+#[test]
+fn a_node_that_is_killed_soon_after_every_start_is_replaced_though_its_disk_is_sound() {
+    for (reported_s, missing_s) in [(6, 7), (12, 1), (7, 0)] {
+        let life = |life| {
+            let report = running(7).map(|it| Report { process: Some(life), ..it });
+            [vec![report; reported_s], vec![None; missing_s]].concat()
+        };
+        let map = after_reports_of_n3((0..20).flat_map(life));
+        assert!(map.cells.values().all(|wish| !wish.seats.contains(&NodeId(3))), "{reported_s} s");
+    }
+}
+
 /// It says that it is starting whenever it takes a new lease.
 #[test]
 fn a_node_that_keeps_losing_touch_with_etcd_for_a_moment_is_not_away() {

@@ -277,7 +277,11 @@ impl Cluster {
             let node = &self.nodes[usize::from(id.0) - 1];
             let (now, life) = (self.env.now, node.machine.life);
             let (report, traffic) = (
-                Report { is_cut_off, ..Report::under(node.machine.lineage, &statuses) },
+                Report {
+                    is_cut_off,
+                    process: Some(life.into()),
+                    ..Report::under(node.machine.lineage, &statuses)
+                },
                 &mut self.network.traffic,
             );
             if is_measured && self.etcd.reports.get(&id) != Some(&report) {

@@ -1,8 +1,8 @@
 //! Nodes that a supervisor starts again and again, and that never stay up, as on a disk that is full.
 //!
 //! A node takes its lease before it opens its store, and each start takes another. So a lease alone is no sign of life.
-//! A node is *unsteady* from when it is missing or starting, until it is back with the lineage that it had, or has run
-//! for a while under a new one. A fault of the disk ends the lineage, and a hiccup of etcd does not.
+//! A node is *unsteady* from when it is missing or starting, until the same process is back, as after a hiccup of etcd, or
+//! a new one has run for a while. A fault of the disk that ends the lineage counts as a new process.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -25,6 +25,7 @@ pub(super) struct Relapses(BTreeMap<NodeId, Course>);
 struct Course {
     /// The last that it has reported.
     lineage: Option<u64>,
+    process: Option<u64>,
     unsteady_since: Option<Time>,
     running_since: Option<Time>,
     /// Its last life ended while it was unsteady.
@@ -34,8 +35,9 @@ struct Course {
 impl Course {
     /// A quick one may fall between two plans.
     fn has_missed_a_start(&self, report: &Report) -> bool {
+        let differs = |last: Option<u64>, new| last.zip(new).is_some_and(|(last, new)| last != new);
         self.running_since.is_some()
-            && self.lineage.zip(report.lineage).is_some_and(|(last, new)| last != new)
+            && (differs(self.lineage, report.lineage) || differs(self.process, report.process))
     }
 }
 
@@ -48,11 +50,15 @@ impl Relapses {
         for member in map.nodes.iter().filter(|_| map.opened) {
             let (course, report) = (self.0.entry(member.id).or_default(), health.get(&member.id));
             if let Some(report) = report.filter(|it| !it.is_starting && !course.has_missed_a_start(it)) {
-                let is_as_before = course.running_since.is_none() && course.lineage == report.lineage;
-                if now - *course.running_since.get_or_insert(now) >= STEADY_AFTER || is_as_before {
+                let is_as_before = course.running_since.is_none()
+                    && (course.lineage, course.process) == (report.lineage, report.process);
+                // A newcomer's first start ends no earlier life.
+                let is_first = course.process.is_none() && report.process.is_some() && member.away_ms == 0;
+                if now - *course.running_since.get_or_insert(now) >= STEADY_AFTER || is_as_before || is_first
+                {
                     course.unsteady_since = None;
                 }
-                course.lineage = report.lineage.or(course.lineage);
+                (course.lineage, course.process) = (report.lineage.or(course.lineage), report.process);
                 // Or each short life would call its replacement off.
                 let has_relapsed = member.lost && course.was_cut_short && course.unsteady_since.is_some();
                 if has_relapsed && can_be_spared(map, health, member.id) {
