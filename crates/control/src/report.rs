@@ -24,6 +24,8 @@ pub struct Report {
     /// That of its disk, under which all the rest holds.
     #[serde(default)]
     pub lineage: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub space: Option<Space>,
     pub led: Vec<LedCell>,
     /// The cells in which this node's replica has caught up, and votes.
     pub voting: Vec<CellId>,
@@ -37,6 +39,15 @@ pub struct Report {
     pub petitions: Vec<(CellId, Petition)>,
     #[serde(default)]
     pub objections: Vec<(CellId, Objection)>,
+}
+
+/// A node's disk, in figures so coarse that they seldom change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Space {
+    /// What is free, beyond the node's reserve. With none, it builds no replica.
+    pub room_bytes: u64,
+    /// What each replica takes.
+    pub cells: BTreeMap<CellId, u64>,
 }
 
 /// A cell, as its leader sees it.
@@ -58,6 +69,10 @@ pub struct LedCell {
 impl Report {
     pub(crate) fn starting() -> Report {
         Report { is_starting: true, ..Report::default() }
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.space.as_ref().is_some_and(|space| space.room_bytes == 0)
     }
 
     /// The report of a node whose disk has this lineage. A replica takes a moment to hear of a new one.

@@ -4,12 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use unzoned_api::SLOTS;
-use unzoned_control::{ClusterId, ClusterMap, DrainError, Health, LedCell, Planner, Policy, Profile, Report};
+use unzoned_control::{
+    ClusterId, ClusterMap, DrainError, Health, LedCell, Planner, Policy, Profile, Report, Space,
+};
 use unzoned_wire::{CellId, Estate, Move, NodeId, Roll, Run, SlotMap, Stage, Time};
 
 /// Long enough for the planner to give up on a node, and to act.
 const AGES_S: u64 = 200;
 const SPARE: u16 = 0;
+const CELL_BYTES: u64 = 100;
 
 struct World {
     planner: Planner,
@@ -20,14 +23,16 @@ struct World {
     voters: BTreeMap<CellId, Vec<NodeId>>,
     /// Who really holds each slot. Likewise.
     homes: SlotMap,
+    /// The room on the disks that tell of it. Each replica there takes [`CELL_BYTES`].
+    room: BTreeMap<NodeId, u64>,
 }
 
 impl World {
     /// One node for each letter, which is its zone.
     fn registered(zones: &str, policy: Policy) -> World {
         let (planner, map) = (Planner::new(policy), ClusterMap::new(ClusterId(1)));
-        let (live, voters, homes) = Default::default();
-        let mut world = World { planner, map, now: Time(0), live, voters, homes };
+        let (live, voters, homes, room) = Default::default();
+        let mut world = World { planner, map, now: Time(0), live, voters, homes, room };
         zones.chars().for_each(|zone| world.join(zone, 4));
         world
     }
@@ -91,6 +96,10 @@ impl World {
                     estate,
                 });
             }
+        }
+        for (id, report) in &mut health {
+            let cells = report.voting.iter().map(|&cell| (cell, CELL_BYTES)).collect();
+            report.space = self.room.get(id).map(|&room_bytes| Space { room_bytes, cells });
         }
         health
     }
@@ -303,6 +312,66 @@ fn a_spare_takes_over_all_the_work_of_a_node_that_stays_away() {
     world.heal();
     assert_eq!(world.cells_of(NodeId(2)).count(), 0);
     assert_eq!(world.cells_of(NodeId(4)).filter(|cell| cell[0] == NodeId(4)).count(), 4);
+}
+
+/// Five nodes with ample disks, but for the first.
+fn with_room_on_n1(room_bytes: u64) -> World {
+    let mut world = World::opened("aaaaa", 3);
+    world.room = (2..=5).map(|id| (NodeId(id), 1 << 30)).chain([(NodeId(1), room_bytes)]).collect();
+    world
+}
+
+#[test]
+fn a_node_is_given_no_replica_for_which_it_lacks_room_after_a_death_or_a_drain() {
+    for is_drained in [false, true] {
+        let mut world = with_room_on_n1(CELL_BYTES);
+        let held = |world: &World| {
+            let cells = world.map.cells.iter().filter(|(_, wish)| wish.seats.contains(&NodeId(1)));
+            BTreeSet::from_iter(cells.map(|(&cell, _)| cell))
+        };
+        let before = held(&world);
+        if is_drained {
+            world.drain([5]).unwrap()
+        } else {
+            world.lose(&[5])
+        }
+        while world.pass(AGES_S) > 0 {
+            assert!(held(&world).is_subset(&before));
+            world.catch_up();
+        }
+        assert_eq!(world.cells_of(NodeId(5)).count(), 0);
+    }
+}
+
+#[test]
+fn rebuilds_that_run_at_once_share_a_nodes_room() {
+    let mut world = with_room_on_n1(2 * CELL_BYTES);
+    world.lose(&[5]);
+    world.pass(AGES_S);
+    assert_eq!(world.rebuilds().iter().filter(|&&(.., to)| to == NodeId(1)).count(), 1);
+}
+
+#[test]
+fn a_rebuild_goes_to_another_node_when_its_own_runs_out_of_room() {
+    let mut world = with_room_on_n1(1 << 30);
+    world.join('a', SPARE);
+    world.lose(&[5]);
+    world.pass(AGES_S);
+    assert!(world.rebuilds().iter().any(|&(.., to)| to == NodeId(6)));
+    world.room.insert(NodeId(6), 0);
+    world.pass(AGES_S);
+    assert_eq!(world.cells_of(NodeId(6)).count(), 0);
+}
+
+#[test]
+fn a_node_that_joins_without_room_gets_its_share_only_once_it_has_some() {
+    let mut world = with_room_on_n1(1 << 30);
+    world.join('a', 4);
+    for (room_bytes, has_cells) in [(CELL_BYTES / 2, false), (1 << 30, true)] {
+        world.room.insert(NodeId(6), room_bytes);
+        world.reshape();
+        assert_eq!(world.cells_of(NodeId(6)).count() > 0, has_cells);
+    }
 }
 
 #[test]

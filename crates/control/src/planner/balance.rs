@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use unzoned_wire::Stage;
 
-use super::Survey;
+use super::{Room, Survey};
 use crate::placement::{Burdens, zone_mates};
 use crate::{ClusterMap, Member};
 
@@ -17,7 +17,7 @@ pub(super) fn move_replicas(survey: &Survey, next: &mut ClusterMap) {
     // While cells come and go, it is too early to say who has too much.
     let is_steady =
         map.cells.values().all(|wish| wish.stage == Stage::Open) && map.cells.len() == map.wanted_cells();
-    let mut burdens = Burdens::of(map);
+    let (mut burdens, room) = (Burdens::of(map), Room::of(survey));
     // Usually there are none, and the cells need not each look through all the nodes.
     let short_of_share = |burdens: &Burdens| -> Vec<&Member> {
         takers.iter().copied().filter(|it| burdens.held(it.id) < it.share() * map.replicas).collect()
@@ -56,7 +56,7 @@ pub(super) fn move_replicas(survey: &Survey, next: &mut ClusterMap) {
         };
         let others: Vec<&Member> =
             candidates.iter().copied().filter(|it| it.id != leaving.id).filter(is_better).collect();
-        let Some(newcomer) = burdens.newcomer(&staying, &others) else { continue };
+        let Some(newcomer) = burdens.newcomer(&staying, &room.among(&others, *cell)) else { continue };
         if taking.insert(newcomer.id) {
             super::reseat(next, survey, *cell, seat, newcomer.id);
             burdens.shift(leaving.id, newcomer.id);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use unzoned_wire::{CellId, NodeId, Stage, Wish};
 
-use super::Survey;
+use super::{Room, Survey};
 use crate::ClusterMap;
 use crate::placement::Burdens;
 
@@ -50,11 +50,15 @@ pub(super) fn bear(survey: &Survey, next: &mut ClusterMap) {
     let takers = survey.sharers();
     let births = next.wanted_cells().min(2 * open).saturating_sub(open + young);
     // A forgotten cell's number must not be given out again.
-    if births == 0 || takers.len() < next.replicas || survey.has_forgotten_a_cell() {
+    if births == 0 || survey.has_forgotten_a_cell() {
         return;
     }
-    let mut burdens = Burdens::of(next);
+    let (mut burdens, mut room) = (Burdens::of(next), Room::of(survey));
     for _ in 0..births {
+        let takers = room.among(&takers, CellId(next.births));
+        if takers.len() < next.replicas {
+            return;
+        }
         let wanting = takers.iter().filter(|member| burdens.led(member.id) < member.share());
         let Some(&leader) = wanting.min_by_key(|member| 1000 * burdens.led(member.id) / member.share())
         else {
@@ -66,6 +70,7 @@ pub(super) fn bear(survey: &Survey, next: &mut ClusterMap) {
         }
         let seats: Vec<NodeId> = seated.iter().map(|member| member.id).collect();
         burdens.add(&seats);
+        seats.iter().for_each(|&id| room.give(id, CellId(next.births)));
         next.cells.insert(CellId(next.births), Wish::new(seats, Stage::Founding));
         next.births = next.births.saturating_add(1);
     }

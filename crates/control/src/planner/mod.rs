@@ -19,6 +19,7 @@ mod rebuilds;
 mod relapses;
 mod replicas;
 mod rolls;
+mod room;
 mod slots;
 mod survey;
 
@@ -28,10 +29,11 @@ use std::time::Duration;
 use unzoned_wire::{CellId, Era, Layout, NodeId, Stage, Time, Wish};
 
 use self::relapses::Relapses;
+use self::room::Room;
 use self::survey::Survey;
 use crate::map::MAX_CELLS;
 use crate::placement;
-use crate::{ClusterMap, Health};
+use crate::{ClusterMap, Health, Report};
 
 /// A planner that was not called for this long was paused or cut off, and cannot say who else was.
 const LONGEST_BLINK: Duration = Duration::from_secs(5);
@@ -229,7 +231,8 @@ impl Planner {
             wish.stage == Stage::Founding && wish.seats.iter().any(|id| lost.contains(id))
         });
         next.ancestry.abandoned.extend(abandoned.map(|(cell, _)| cell));
-        if !lost.is_empty() && next.cells == survey.map.cells {
+        let is_any_full = survey.health.values().any(Report::is_full);
+        if (!lost.is_empty() || is_any_full) && next.cells == survey.map.cells {
             rebuilds::start(survey, &lost, self.policy.rebuilds_per_node, next);
         }
     }

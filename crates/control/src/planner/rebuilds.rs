@@ -1,4 +1,4 @@
-//! Gives the replicas of lost nodes to other nodes.
+//! Gives the replicas of lost nodes to other nodes, and those that a node has no room to finish.
 //!
 //! A rebuild loads two machines: the cell's leader, which sends, and the newcomer. So the limit is on what each node
 //! does at once, and a larger cluster rebuilds more at a time.
@@ -7,17 +7,20 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use unzoned_wire::NodeId;
 
-use super::Survey;
+use super::{Room, Survey};
 use crate::placement::{Burdens, zone_mates};
-use crate::{ClusterMap, LedCell, Member};
+use crate::{ClusterMap, LedCell, Member, Report};
 
 /// Starts every rebuild that there is room for: one to a cell, and first in the cells with the fewest live voters.
 pub(super) fn start(survey: &Survey, lost: &BTreeSet<NodeId>, per_node: usize, next: &mut ClusterMap) {
     let Survey { map, health, .. } = *survey;
     let (mut sending, mut taking) = (Counts::default(), Counts::default());
     let mut needy: Vec<(usize, NodeId, &LedCell)> = Vec::new();
+    let has_given_up =
+        |id: &NodeId, led: &LedCell| !led.voters.contains(id) && health.get(id).is_some_and(Report::is_full);
     for (leader, led) in survey.leaders() {
-        let is_joining = |id: &&NodeId| health.contains_key(id) && !led.voters.contains(id);
+        let is_joining =
+            |id: &&NodeId| health.contains_key(id) && !led.voters.contains(id) && !has_given_up(id, led);
         let joining: Vec<&NodeId> = survey.seats(led.cell).iter().filter(is_joining).collect();
         for &&id in &joining {
             sending.add(leader);
@@ -31,14 +34,15 @@ pub(super) fn start(survey: &Survey, lost: &BTreeSet<NodeId>, per_node: usize, n
     }
     needy.sort_by_key(|&(live, _, led)| (live, led.cell));
 
-    let (takers, mut burdens) = (survey.takers(), Burdens::of(map));
+    let (takers, mut burdens, mut room) = (survey.takers(), Burdens::of(map), Room::of(survey));
     let has_spare_for_each = takers.iter().filter(|member| member.share() == 0).count() >= lost.len();
     for (_, leader, led) in needy {
         let seats = survey.seats(led.cell);
-        let seat = seats.iter().position(|id| lost.contains(id));
+        let seat = seats.iter().position(|id| lost.contains(id) || has_given_up(id, led));
         let Some(seat) = seat.filter(|_| sending.of(leader) < per_node) else { continue };
         let staying: Vec<&Member> =
             seats.iter().filter(|&&id| id != seats[seat]).filter_map(|&id| map.member(id)).collect();
+        let takers = room.among(&takers, led.cell);
         let Some(best) = burdens.newcomer(&staying, &takers) else { continue };
         // If the best is busy another will do, unless that would crowd a zone, or take a spare's job from it.
         let will_do = |other: &&Member| {
@@ -50,6 +54,7 @@ pub(super) fn start(survey: &Survey, lost: &BTreeSet<NodeId>, per_node: usize, n
         let Some(newcomer) = burdens.newcomer(&staying, &free) else { continue };
         super::reseat(next, survey, led.cell, seat, newcomer.id);
         burdens.shift(seats[seat], newcomer.id);
+        room.give(newcomer.id, led.cell);
         sending.add(leader);
         taking.add(newcomer.id);
     }

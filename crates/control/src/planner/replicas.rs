@@ -6,7 +6,7 @@
 
 use unzoned_wire::{CellId, Stage, Wish};
 
-use super::Survey;
+use super::{Room, Survey};
 use crate::placement::Burdens;
 use crate::{ClusterMap, Member};
 
@@ -24,10 +24,11 @@ pub(super) fn grow(survey: &Survey, next: &mut ClusterMap) {
     if short.is_empty() {
         return;
     }
-    let (mut burdens, mut taking) = (Burdens::of(map), survey.taking());
-    for (_, wish) in short.into_iter().filter(|(cell, wish)| is_settled(survey, **cell, wish)) {
+    let (mut burdens, mut taking, room) = (Burdens::of(map), survey.taking(), Room::of(survey));
+    for (&cell, wish) in short.into_iter().filter(|(cell, wish)| is_settled(survey, **cell, wish)) {
         let seated: Vec<&Member> = wish.seats.iter().filter_map(|&id| map.member(id)).collect();
-        if let Some(newcomer) = burdens.newcomer(&seated, &sharers).filter(|it| taking.insert(it.id)) {
+        let roomy = room.among(&sharers, cell);
+        if let Some(newcomer) = burdens.newcomer(&seated, &roomy).filter(|it| taking.insert(it.id)) {
             wish.seats.push(newcomer.id);
             burdens.give(newcomer.id);
         }
