@@ -58,6 +58,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 | bug | how it showed |
 |---|---|
+| [snapshot-again-and-again](bugs/snapshot-again-and-again.md) | A replica whose install took over 1.2 s pulled one snapshot after another, and never caught up |
+| [crash-loop-is-never-replaced](bugs/crash-loop-is-never-replaced.md) | A node that was killed soon after every start kept its seats for good |
 | [map-misleads-an-upgrade](bugs/map-misleads-an-upgrade.md) | An old `store/` beside a later map was served at an upgrade, though etcd knew of later writes |
 | [raft-counts-other-voters](bugs/raft-counts-other-voters.md) | After a muster with an anchor, Raft had other outgoing voters than the membership |
 | [lone-voter-panics](bugs/lone-voter-panics.md) | A lone voter that was deposed during a slow write stood again, and panicked |
