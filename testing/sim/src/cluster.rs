@@ -136,6 +136,10 @@ impl Cluster {
         self.node(node).machine.disk.volumes.get(&cell).is_some_and(|it| !it.is_blank())
     }
 
+    pub fn disk(&self, node: NodeId) -> &crate::disk::Disk {
+        &self.node(node).machine.disk
+    }
+
     pub fn is_registered(&self, node: NodeId) -> bool {
         self.etcd.reports.contains_key(&node)
     }

@@ -10,11 +10,15 @@ use unzoned_api::Key;
 use crate::Time;
 use crate::disk::{Damaged, DiskRequest, Entry, Garbage};
 use crate::state::books::{Books, Effect, Op};
-use crate::state::overlay::{STEP_BYTES, Unfiled};
+use crate::state::overlay::{Change, ChangeRef, STEP_BYTES, Unfiled};
 
 /// Little enough that a leader's next beat is not held up for long.
 const BATCH_BYTES: usize = 96 << 10;
 const MAX_DELAY: Duration = Duration::from_millis(20);
+/// A deletion logs a few bytes, and gives its object's space back only in a checkpoint. So it waits no longer than this for
+/// one. Many share the wait, down to the least.
+const LONGEST_WAIT: Duration = Duration::from_secs(600);
+const LEAST_WAIT: Duration = Duration::from_secs(20);
 
 #[derive(Debug, Default)]
 pub(crate) struct Replay {
@@ -22,6 +26,8 @@ pub(crate) struct Replay {
     bytes: usize,
     entered_at: Time,
     changes: Vec<(u64, Unfiled)>,
+    /// Since a checkpoint last began: how many objects were deleted or given away, and when the first was.
+    deletions: (u32, Time),
 }
 
 impl Replay {
@@ -32,6 +38,15 @@ impl Replay {
 
     pub fn is_due(&self, now: Time) -> bool {
         self.bytes >= BATCH_BYTES || !self.entries.is_empty() && now - self.entered_at >= MAX_DELAY
+    }
+
+    pub fn has_space_to_free(&self, now: Time) -> bool {
+        let (count, since) = self.deletions;
+        count > 0 && now - since >= (LONGEST_WAIT / count).max(LEAST_WAIT) && std::env::var("OLD").is_err()
+    }
+
+    pub fn note_checkpoint(&mut self) {
+        self.deletions.0 = 0;
     }
 
     /// The last index up to which all is entered, if Raft has handed over all up to `applied`.
@@ -47,13 +62,16 @@ impl Replay {
         disk: &mut Vec<DiskRequest>,
     ) -> Result<&mut Vec<(u64, Unfiled)>, Damaged> {
         (self.bytes, self.entered_at) = (0, now);
+        let (deleted, since) = &mut self.deletions;
+        *since = if *deleted == 0 { now } else { *since };
         for Entry { index, data, .. } in self.entries.drain(..) {
             let mut ops = Op::in_entry(&data)?;
             while !ops.is_empty() {
                 let start = ops;
                 while start.len() - ops.len() < STEP_BYTES
-                    && let Some((key, _)) = Op::decode_write(&mut ops)
+                    && let Some((key, change)) = Op::decode_write(&mut ops)
                 {
+                    *deleted += u32::from(matches!(change, ChangeRef::Delete));
                     if cfg!(debug_assertions) {
                         books.check_write(&Key::from(&*String::from_utf8_lossy(key)));
                     }
@@ -64,7 +82,10 @@ impl Replay {
                     continue;
                 }
                 books.replay(Op::decode(&mut ops)?, &mut |effect| match effect {
-                    Effect::Changed(key, change) => self.changes.push((index, Unfiled::One(key, change))),
+                    Effect::Changed(key, change) => {
+                        *deleted += u32::from(matches!(change, Change::Delete));
+                        self.changes.push((index, Unfiled::One(key, change)));
+                    }
                     Effect::Discarded(titles) => disk.push(DiskRequest::Free(Garbage::new(titles))),
                     _ => {}
                 });

@@ -214,3 +214,25 @@ fn a_leader_whose_heartbeats_are_answered_and_whose_entries_do_not_commit_report
         stage.until("the trouble to pass", |world| trouble(world).is_none());
     });
 }
+
+#[test]
+fn a_quiet_cell_frees_the_space_of_what_it_has_given_to_new_cells() {
+    let setup = |seed| {
+        let mut setup = Setup { nodes: 4, ..Setup::quiet(seed, 1, 1) };
+        setup.cell.checkpoint_bytes = 400_000;
+        setup
+    };
+    play_on(setup, |stage| {
+        let stored = |world: &World| {
+            let volume = &world.cluster.disk(NodeId(1)).volumes[&A];
+            volume.keys().filter(|key| key.as_str().contains("kept-")).count()
+        };
+        let (player, other) = (stage.player_in(A), stage.list_in(A, &"x".repeat(100)));
+        (0..100).for_each(|n| stage.commit(player, &[], &[&format!("kept-{n}")]));
+        while stored(stage) < 100 {
+            stage.commit(player, &[], &[&other]);
+        }
+        (2..=4).for_each(|id| stage.apply(Fault::Start(NodeId(id))));
+        stage.until("the space to be freed", |world| stored(world) < 50);
+    });
+}
