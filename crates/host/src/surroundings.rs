@@ -11,6 +11,7 @@ pub struct Surroundings {
     pub etcd_contact: Option<u64>,
     pub is_stopping: bool,
     pub is_stalled: bool,
+    pub is_disk_full: bool,
     pub hiccups: Option<usize>,
 }
 
@@ -23,6 +24,7 @@ impl Surroundings {
         replica.set_accepted_loss(self.has_accepted_loss);
         replica.set_etcd_contact(self.etcd_contact);
         replica.set_stalled(self.is_stalled);
+        replica.set_disk_full(self.is_disk_full);
         replica.set_hiccups(self.hiccups);
         if self.is_stopping {
             replica.set_stopping();

@@ -160,6 +160,10 @@ async fn serve(
 
     crate::preserved::join_copies(&config)?;
     let contents = Contents::of(&config)?;
+    // The map is saved before the store is opened, and clears up after itself.
+    if contents.owner().is_some() && crate::space::room_bytes(&config.data) == Some(0) {
+        Store::make_room(&config.store_dir());
+    }
     let credentials = security::credentials::follow(&config, certificate.clone())?;
     let settings = Settings { credentials, ..control_settings(&config, profile.clone(), contents.owner()) };
     let earlier_maps = crate::loss::earlier_maps(&config);
@@ -254,6 +258,8 @@ async fn serve(
     spawn("losses".into(), &fatal, move || crate::loss::watch(&watched, &reviewed))?;
     let (watched, map) = (admin.clone(), control.clone());
     spawn("comparison".into(), &fatal, move || crate::comparison::watch(&watched, &map))?;
+    let (data, board, watched) = (config.data.clone(), router.board.clone(), store.clone());
+    spawn("space".into(), &fatal, move || crate::space::watch(&data, &board, &watched))?;
     let data = config.data.clone();
     spawn("preserved".into(), &fatal, move || crate::preserved::watch(&data))?;
     let store_dir = config.store_dir();

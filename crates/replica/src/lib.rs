@@ -87,6 +87,11 @@ pub struct Replication {
     checkpointing: bool,
     /// Spilled entries have been asked of the disk.
     is_reading_log: bool,
+    /// Its disk had nothing of the cell when it started.
+    is_newcomer: bool,
+    /// The disk is down to its reserve. A replica that is being built, or needs a snapshot, then waits for room.
+    is_disk_full: bool,
+    waits_for_room: bool,
     restart: Restart,
 }
 
@@ -102,6 +107,9 @@ impl Replication {
         // What was read back may never have been synced. This makes sure of it before we vouch for it.
         group.save_state();
         Ok(Replication {
+            is_newcomer: group.last_index() == 0,
+            is_disk_full: false,
+            waits_for_room: false,
             group,
             steward: Steward::default(),
             standing: Standing::default(),
@@ -190,7 +198,17 @@ impl Replication {
         if let Some(condition) = annex.condition {
             self.steward.note_condition(ReplicaId(message.from), condition);
         }
-        if message.get_msg_type() != MessageType::MsgSnapshot || !self.group.needs(&message) {
+        let is_snapshot = message.get_msg_type() == MessageType::MsgSnapshot && self.group.needs(&message);
+        let is_being_built = || {
+            self.is_newcomer
+                && !self.group.has_caught_up()
+                && !self.group.membership().voters.contains(&self.group.id)
+        };
+        if self.is_disk_full && (is_snapshot || !message.entries.is_empty() && is_being_built()) {
+            self.waits_for_room = true;
+            return;
+        }
+        if !is_snapshot {
             return self.group.step(now, message, annex);
         }
         if self.defence().keeps_its_branch(setting, ReplicaId(message.from).node()) {
@@ -274,6 +292,11 @@ impl Replication {
         self.group.has_accepted_loss = has_accepted_loss;
     }
 
+    pub fn set_disk_full(&mut self, is_disk_full: bool) {
+        self.is_disk_full = is_disk_full && std::env::var("OLD").is_err();
+        self.waits_for_room &= is_disk_full;
+    }
+
     /// Returns whether that is news.
     pub fn set_etcd_contact(&mut self, contact: Option<u64>) -> bool {
         self.group.vigil.set_contact(contact)
@@ -324,7 +347,10 @@ impl Replication {
         }
         self.group.is_founded_for_good = setting.world_opened;
         let leader = self.leader_heard(setting);
-        self.download.abandon_unless(|offer| self.group.needs(offer));
+        self.download.abandon_unless(|offer| self.group.needs(offer) && !self.is_disk_full);
+        if self.is_store_free() {
+            self.disk.extend(self.download.poll_clearing());
+        }
         let still_stands = |offer: &eraftpb::Message| leader == Some(ReplicaId(offer.from).node());
         if let Some(pull) = self.download.poll_pull(now, config.election_timeout, still_stands) {
             self.defence().show_log_before_it_is_replaced(setting);

@@ -30,6 +30,8 @@ pub(crate) struct Download {
     pull: Option<Pull>,
     /// The disk is staging a chunk, perhaps of a pull that has been given up.
     staging: bool,
+    /// The disk has staged objects that no install has taken.
+    has_staged: bool,
 }
 
 #[derive(Debug, Default)]
@@ -92,6 +94,14 @@ impl Download {
         self.pull.take_if(|pull| !is_needed(&pull.offer));
     }
 
+    /// Frees the space that a pull has taken, once it has been given up. The store must be free.
+    pub fn poll_clearing(&mut self) -> Option<DiskRequest> {
+        (!self.is_active() && std::mem::take(&mut self.has_staged)).then(|| {
+            self.staging = true;
+            DiskRequest::Stage { first: true, objects: Vec::new() }
+        })
+    }
+
     /// The request for the next chunk, if one is due. While our own disk or rate limit is the slow part, the sender
     /// is told so, or it would offer a newer snapshot, and a slow receiver would start over for ever.
     ///
@@ -145,7 +155,7 @@ impl Download {
         pull.after = objects.last().map(|(key, _)| key.clone());
         pull.reflects = pull.reflects.max(reflects);
         pull.complete = objects.is_empty();
-        self.staging = true;
+        (self.staging, self.has_staged) = (true, true);
         Some(DiskRequest::Stage { first, objects })
     }
 
@@ -156,7 +166,9 @@ impl Download {
             pull.progress_at = pull.progress_at.max(now);
             pull.ask_at = pull.ask_at.min(pull.progress_at);
         }
-        self.pull.take_if(|pull| pull.complete).map(Pull::into_offer)
+        let whole = self.pull.take_if(|pull| pull.complete);
+        self.has_staged &= whole.is_none();
+        whole.map(Pull::into_offer)
     }
 
     pub fn wake_at(&self) -> Option<Time> {

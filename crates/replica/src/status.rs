@@ -171,7 +171,8 @@ impl Replication {
     }
 
     pub fn trouble(&self) -> Option<String> {
-        self.restart.trouble()
+        let full = || "its disk is nearly full, so it does not catch up: make room on it".into();
+        self.restart.trouble().or_else(|| self.waits_for_room.then(full))
     }
 
     /// Whether nothing would be lost with this replica's data, or an operator has given it up.

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -15,9 +15,10 @@ use unzoned_wire::{CellId, Latencies};
 use crate::alarm::Alarm;
 use crate::disk::Tenant;
 use crate::engines::Engines;
-use crate::error::Trouble;
+use crate::error::{Trouble, contain};
 use crate::folder::Folder;
 use crate::lineage::{CaughtUp, History, Loss};
+use crate::objects::Objects;
 use crate::workers::{self, Queues, Thread};
 use crate::{DEFAULT_PROOF_DIR, Disk, Doubt, Fault, Identity, OpenError, PRESERVED, Snapshot, preserved};
 
@@ -279,6 +280,17 @@ impl Store {
     /// The cells that have data here, in order.
     pub fn cells(&self) -> Vec<CellId> {
         self.engines.cells()
+    }
+
+    /// The space that the cell's objects take. Never waits for the disk.
+    pub fn object_bytes(&self, cell: CellId) -> u64 {
+        self.engines.objects.bytes(cell)
+    }
+
+    /// Deletes what the last process left half written in `dir`, such as a snapshot, for a start that would otherwise have no
+    /// room for its first write. The store must not be open. If anything is amiss, that is left for [`Store::open`] to find.
+    pub fn make_room(dir: &Path) {
+        let _ = contain(|| Objects::delete_strays(&dir.join("data/objects")));
     }
 
     /// The cell's objects and checkpoint as they are now. It costs nothing to take.

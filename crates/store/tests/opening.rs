@@ -94,3 +94,23 @@ fn only_its_owner_can_enter_the_folder_whoever_made_it() {
         assert_eq!(fs::metadata(dir).unwrap().permissions().mode() & 0o777, 0o700);
     }
 }
+
+#[test]
+fn room_is_made_in_a_closed_store_by_deleting_only_what_its_manifest_does_not_name() {
+    let dir = tempdir().unwrap();
+    let node = Node::open(dir.path());
+    let replica = node.replica(1).unwrap();
+    replica.ask(append(1..=3, 1)).unwrap();
+    replica.ask(support::checkpoint(3, &["a", "b"], &[7; 10_000])).unwrap();
+    drop((replica, node));
+    let (before, stray) = (Image::of(dir.path()), dir.path().join("data/objects/half-a-snapshot"));
+    fs::write(&stray, [0; 100]).unwrap();
+    unzoned_store::Store::make_room(dir.path());
+    assert!(Image::of(dir.path()) == before);
+
+    fs::write(&stray, [0; 100]).unwrap();
+    fs::write(dir.path().join("data/objects/manifest"), "damaged").unwrap();
+    let damaged = Image::of(dir.path());
+    unzoned_store::Store::make_room(dir.path());
+    assert!(Image::of(dir.path()) == damaged);
+}

@@ -372,6 +372,7 @@ impl Cluster {
             Fault::Heal(id) => self.network.heal(&mut self.env, id),
             Fault::Weather(weather) => self.network.weather = weather,
             Fault::DiskLatency(id, latency) => self.node_mut(id).machine.latency = latency,
+            Fault::DiskFull(id, is_full) => self.node_mut(id).machine.is_disk_full = is_full,
             Fault::DiskHang(id, part, lasts) => self.node_mut(id).machine.hang = Some((part, now + lasts)),
             Fault::Load(id, lag, congested) => {
                 let machine = &mut self.node_mut(id).machine;

@@ -134,6 +134,11 @@ impl Volume {
         self.objects.keys()
     }
 
+    /// How many objects of a snapshot wait to be installed.
+    pub fn staged_objects(&self) -> usize {
+        self.staged.len()
+    }
+
     /// Those that are synced.
     pub fn entries(&self) -> &[Entry] {
         &self.log.entries

@@ -34,6 +34,8 @@ pub enum Fault {
     Heal(CutId),
     Weather(Weather),
     DiskLatency(NodeId, Latency),
+    /// Whether the disk is down to its reserve.
+    DiskFull(NodeId, bool),
     /// One part of the disk does nothing for this long.
     DiskHang(NodeId, Hang, Micros),
     /// The longest that inputs wait, and whether the node tells its replicas that it is congested.

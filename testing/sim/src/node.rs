@@ -57,6 +57,7 @@ impl Node {
             lag: USUAL_LAG,
             costs: None,
             congested: false,
+            is_disk_full: false,
             corrupted: false,
             has_gone_back: false,
             etcd_contact: None,

@@ -74,6 +74,8 @@ pub struct Machine {
     /// If they are not the setup's.
     pub costs: Option<Costs>,
     pub congested: bool,
+    /// Its disk is down to its reserve.
+    pub is_disk_full: bool,
     /// A fault has made the disk contradict itself, so a replica may rightly call it damaged.
     pub corrupted: bool,
     /// With its memory, so that its lineage may prove too much.
@@ -257,6 +259,7 @@ impl Around<'_> {
             etcd_contact,
             is_stopping,
             is_stalled: false,
+            is_disk_full: self.machine.is_disk_full,
             hiccups,
         }
     }

@@ -58,11 +58,10 @@ impl Digest {
 impl Vitals {
     pub fn of(admin: &Admin) -> Vitals {
         let config = &admin.observer.config;
-        let disk = rustix::fs::statvfs(&config.data).ok();
         Vitals {
             cores: config.cores(),
             etcd_reachable: admin.joined.get().is_some_and(|(control, _)| control.is_in_touch()),
-            disk_bytes: disk.map(|disk| (disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize)),
+            disk_bytes: crate::space::free_and_size(&config.data),
         }
     }
 }

@@ -217,6 +217,7 @@ impl Driver {
             etcd_contact: control.contact(),
             is_stopping: router.board.stopping.load(Relaxed),
             is_stalled: router.board.stalls.any(),
+            is_disk_full: router.board.is_disk_full(),
             hiccups: router.board.hiccups.lock().count(),
         }
     }

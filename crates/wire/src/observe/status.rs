@@ -75,6 +75,9 @@ pub struct Status {
     #[serde(skip)]
     pub new_holder: Option<u64>,
     pub applied: u64,
+    /// The log since its last checkpoint.
+    #[serde(skip)]
+    pub unmerged_bytes: usize,
     /// Whether the cell knows that the world's first handler has run. Until then it opens no sessions.
     pub begun: bool,
     /// It leads a cell that has gone on over an accepted loss, and is held until its node has compared it with the others.

@@ -211,3 +211,40 @@ fn a_snapshot_that_takes_seconds_to_install_is_followed_by_the_log_and_not_by_an
         assert_eq!(stage.coverage().times("replicas_preserved"), 0, "it has kept a copy of a snapshot");
     });
 }
+
+#[test]
+fn a_replica_whose_disk_is_nearly_full_gives_up_its_snapshot_frees_the_space_and_waits_for_room() {
+    play_with(cramped(), 3, 3, |stage| {
+        let (player, list, node) = fill(stage);
+        stage.apply(Fault::Damage(node, Damage::Empty));
+        stage.apply(Fault::Start(node));
+        let staged =
+            |world: &World| world.cluster.disk(node).volumes.get(&A).map_or(0, |it| it.staged_objects());
+        stage.until("a part of the snapshot", |world| staged(world) > 0);
+        stage.apply(Fault::DiskFull(node, true));
+        stage.run_for(5 * SECOND);
+        stage.commit(player, &[], &[&list]);
+        assert_eq!(staged(stage), 0);
+        let (_, status) = stage.cluster.statuses().find(|(on, it)| *on == node && it.cell == A).unwrap();
+        assert!(status.trouble.is_some_and(|it| it.contains("nearly full")));
+        stage.apply(Fault::DiskFull(node, false));
+        stage.until("it to catch up", |world| is_counted(world, node));
+    });
+}
+
+#[test]
+fn a_nearly_full_disk_takes_the_log_of_a_voter_and_not_that_of_a_new_replica() {
+    for (is_new, is_fed) in [(false, true), (true, false)] {
+        play_with(Config::default(), 3, 3, |stage| {
+            let (player, node) = (stage.player_in(A), stage.others(stage.leader(A))[0]);
+            stage.apply(if is_new { Fault::Damage(node, Damage::Empty) } else { Fault::PowerCut(node) });
+            stage.apply(Fault::DiskFull(node, true));
+            stage.apply(Fault::Start(node));
+            stage.commit(player, &[], &[&stage.list_in(A, "x")]);
+            stage.run_for(10 * SECOND);
+            assert_eq!(is_counted(stage, node), is_fed);
+            stage.apply(Fault::DiskFull(node, false));
+            stage.until("it to catch up", |world| is_counted(world, node));
+        });
+    }
+}
