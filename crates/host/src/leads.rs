@@ -5,7 +5,7 @@
 use unzoned_cell::{Role, Status};
 
 /// From here on players would notice a handover.
-const BUSY_PERCENT: u64 = 25;
+pub(crate) const BUSY_PERCENT: u64 = 25;
 
 /// `here` has all of the node's replicas.
 pub fn keeps_its_lead<'a>(own: &Status, mut here: impl Iterator<Item = &'a Status>) -> bool {
@@ -14,10 +14,10 @@ pub fn keeps_its_lead<'a>(own: &Status, mut here: impl Iterator<Item = &'a Statu
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
 
-    fn status(cell: u32, role: &str, busy_percent: u64, rests: bool) -> Status {
+    pub fn status(cell: u32, role: &str, busy_percent: u64, rests: bool) -> Status {
         let status = serde_json::json!({
             "cell": cell, "role": role, "busy_percent": busy_percent, "rests": rests, "term": 1, "voters": [], "applied": 1,
             "begun": true, "is_handing_over": false, "tasks_per_s": 0, "waiting": 0, "cached_bytes": 0,

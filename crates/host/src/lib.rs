@@ -3,16 +3,16 @@
 //!
 //! There are no sockets, files, threads or clocks here, so the simulator runs the same rules as a real node.
 
+mod checkup;
 mod fate;
-mod hiccups;
 mod inbox;
 mod leads;
 mod reach;
 mod roster;
 mod surroundings;
 
+pub use checkup::{Checkup, Findings};
 pub use fate::{Ending, Fate, OnlyCopyDamaged, has_only_copy};
-pub use hiccups::Hiccups;
 pub use inbox::{Inbox, Lane};
 pub use leads::keeps_its_lead;
 pub use reach::Reach;

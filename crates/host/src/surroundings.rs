@@ -1,6 +1,6 @@
 //! What a replica is told of the node that it runs on.
 
-use unzoned_cell::Replica;
+use unzoned_cell::{Fitness, Replica};
 
 /// Read the fields in this order, so that no lineage is taken up without the loss that ended the last.
 #[derive(Clone, Copy, Debug)]
@@ -12,7 +12,7 @@ pub struct Surroundings {
     pub is_stopping: bool,
     pub is_stalled: bool,
     pub is_disk_full: bool,
-    pub hiccups: Option<usize>,
+    pub fitness: Option<Fitness>,
 }
 
 impl Surroundings {
@@ -25,7 +25,7 @@ impl Surroundings {
         replica.set_etcd_contact(self.etcd_contact);
         replica.set_stalled(self.is_stalled);
         replica.set_disk_full(self.is_disk_full);
-        replica.set_hiccups(self.hiccups);
+        replica.set_fitness(self.fitness);
         if self.is_stopping {
             replica.set_stopping();
         }

@@ -22,7 +22,7 @@ pub struct Board {
     pub stopping: AtomicBool,
     pub stalls: Stalls,
     pub space: Mutex<Option<unzoned_control::Space>>,
-    pub hiccups: Mutex<unzoned_host::Hiccups>,
+    pub checkup: Mutex<unzoned_host::Checkup>,
     pub reach: Mutex<unzoned_host::Reach>,
     /// How many cells the node leads.
     pub leaders: AtomicUsize,

@@ -42,8 +42,8 @@ use unzoned_api::Key;
 use unzoned_wire::disk::{self, Checkpoint, Damaged, DiskRequest, Recovered, Stored};
 use unzoned_wire::query::{self, Decree};
 use unzoned_wire::{
-    Counters, Era, Event, NodeId, Objection, Origin, Petition, Position, Role, Roll, Time, Uptime, Wish,
-    planted, position,
+    Counters, Era, Event, Fitness, LostTime, NodeId, Objection, Origin, Petition, Position, Role, Roll, Time,
+    Uptime, Wish, planted, position,
 };
 
 pub use self::config::Config;
@@ -82,7 +82,8 @@ pub struct Replication {
     disk: Vec<DiskRequest>,
     next_tick: Time,
     quiescence: Quiescence,
-    leaders_hiccups: Option<usize>,
+    /// What the last heartbeat said of its sender's node.
+    leaders_loss: Option<(NodeId, LostTime)>,
     /// The store is writing a checkpoint, and cannot take a snapshot meanwhile.
     checkpointing: bool,
     /// Spilled entries have been asked of the disk.
@@ -119,7 +120,7 @@ impl Replication {
             disk: Vec::new(),
             next_tick: Time(0),
             quiescence: Quiescence::default(),
-            leaders_hiccups: None,
+            leaders_loss: None,
             checkpointing: false,
             is_reading_log: false,
             restart: Restart::default(),
@@ -160,7 +161,6 @@ impl Replication {
             }
             Message::Staging => self.supply.handle_staging(setting.now, from),
             Message::Stopping => self.steward.note_stopping(setting.now, from),
-            Message::Lagging => self.steward.note_lagging(setting.now, from),
             Message::Chunk { ticket, objects, reflects, is_urgent } => {
                 self.disk.extend(self.download.handle_chunk(
                     setting.now,
@@ -188,7 +188,8 @@ impl Replication {
             self.standing.note(now, setting.config.election_timeout, self.group.id, counted);
         }
         if message.get_msg_type() == MessageType::MsgHeartbeat && message.term >= self.group.term() {
-            self.leaders_hiccups = annex.condition.and_then(|it| it.hiccups);
+            self.leaders_loss =
+                annex.condition.and_then(|it| Some((ReplicaId(message.from).node(), it.fitness?.lost)));
             self.group.step(now, message, annex);
             if annex.is_quiescent && self.group.leader_heard_at == Some(now) {
                 self.group.leader_heard_at = Some(now + quiescence::interval(setting.config));
@@ -342,7 +343,7 @@ impl Replication {
     /// Runs timeouts, and returns what the leader should see to.
     pub fn tick(&mut self, setting: &Setting) -> Option<Chore> {
         let Setting { now, wish, config, .. } = *setting;
-        if setting.stopping || setting.lagging || self.is_quiescent() && !self.group.is_in_office() {
+        if setting.stopping || self.is_quiescent() && !self.group.is_in_office() {
             self.rouse(now);
         }
         self.group.is_founded_for_good = setting.world_opened;
@@ -419,7 +420,6 @@ impl Replication {
                 self.group.pass_on_unused_lead(now);
             }
             let plea = setting.stopping.then_some(Message::Stopping);
-            let plea = plea.or(setting.lagging.then_some(Message::Lagging));
             self.group.outbox.extend(self.group.leader().zip(plea));
             return None;
         }
@@ -502,14 +502,14 @@ impl Replication {
 
     fn tell_standing(
         &self,
-        &Setting { now, wish, config, is_warm, hiccups, .. }: &Setting,
+        &Setting { now, wish, config, is_warm, fitness, .. }: &Setting,
         message: &mut Message,
     ) {
         let is_heartbeat = message.is_heartbeat();
         let (Message::Raft(message, annex), true) = (message, is_heartbeat) else { return };
         let sync_ms = self.group.writer.times.usual().as_millis().try_into().unwrap_or(u16::MAX);
         annex.condition =
-            Some(Condition { is_settled: !self.group.vigil.awaits_a_leader(), is_warm, hiccups, sync_ms });
+            Some(Condition { is_settled: !self.group.vigil.awaits_a_leader(), is_warm, fitness, sync_ms });
         if message.get_msg_type() == MessageType::MsgHeartbeat && self.group.is_in_office() {
             let survey = Survey { now, group: &self.group, wish, election_timeout: config.election_timeout };
             annex.is_quiescent = self.is_quiescent();

@@ -18,7 +18,7 @@ use super::membership::ReplicaId;
 use super::position::Mark;
 use super::position::Position;
 use crate::disk::Stored;
-use crate::{Era, NodeId, Uptime};
+use crate::{Era, Fitness, NodeId, Uptime};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -80,8 +80,6 @@ pub enum Message {
     Succeeded(Era),
     /// The receiver is to see whether its log has forked from the sender's.
     Compare(Sample),
-    /// The sender's disk is often behind, so it is handed the lead only by a leader that must go.
-    Lagging,
     /// The sender is of this earlier era, and asks whether it was given up. Its log ends there, unless it has forked.
     Contest(Era, Option<Uptime>, Option<Position>),
     /// It was. The sample may show that the cell has its whole log.
@@ -126,8 +124,8 @@ pub struct Condition {
     pub is_settled: bool,
     /// It has the objects that are in use in memory, as far as there is room.
     pub is_warm: bool,
-    /// See `Replica::set_hiccups`.
-    pub hiccups: Option<usize>,
+    /// Its node's.
+    pub fitness: Option<Fitness>,
     /// How long a write to its log usually takes.
     pub sync_ms: u16,
 }

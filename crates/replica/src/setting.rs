@@ -1,6 +1,6 @@
 //! What replication is told with each call.
 
-use crate::{Config, Era, Time, Wish};
+use crate::{Config, Era, Fitness, Time, Wish};
 
 /// The circumstances of one call.
 #[derive(Clone, Copy)]
@@ -16,13 +16,12 @@ pub struct Setting<'a> {
     pub world_opened: bool,
     /// The node is about to stop.
     pub stopping: bool,
-    /// Its disk is often behind.
-    pub lagging: bool,
     /// It is too busy to hand over for the layout's sake alone.
     pub keeps_lead: bool,
     /// See `Condition::is_warm`.
     pub is_warm: bool,
-    pub hiccups: Option<usize>,
+    /// This node's. `None` until it is known.
+    pub fitness: Option<Fitness>,
     /// The latest era that the cell is known to have been released in.
     pub released: Era,
 }

@@ -6,9 +6,8 @@ use super::position::Position;
 use super::quiescence::Phase;
 use super::restart::is_leaderless;
 use super::setting::Setting;
-use super::steward::is_much_less_steady;
 use crate::query::Looks;
-use crate::{Era, NodeId, Objection, Petition, Role, Roll, Time, Wish};
+use crate::{Era, LostTime, NodeId, Objection, Petition, Role, Roll, Time, Wish};
 
 impl Replication {
     /// The term in which this replica leads and may propose, if it does.
@@ -27,9 +26,10 @@ impl Replication {
         self.quiescence.phase != Phase::Awake
     }
 
-    /// Whether this follower's machine stalls so much more than its leader's that it would give up a lead.
-    pub fn is_unsteady(&self, setting: &Setting) -> bool {
-        !self.group.is_leader() && is_much_less_steady(setting.hiccups, self.leaders_hiccups)
+    /// See [`Status::fellows`](unzoned_wire::Status::fellows).
+    pub fn fellows(&self, setting: &Setting) -> Vec<(NodeId, LostTime)> {
+        let leader = self.leaders_loss.filter(|&(node, _)| self.leader_heard(setting) == Some(node));
+        self.steward.losses(setting, &self.group).chain(leader).collect()
     }
 
     pub fn term(&self) -> u64 {

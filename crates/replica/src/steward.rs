@@ -10,7 +10,7 @@ use super::membership::{Health, Membership, ReplicaId};
 use super::message::Condition;
 use super::rounds::Rounds;
 use super::setting::Setting;
-use crate::{NodeId, Time, Wish};
+use crate::{Fitness, LostTime, NodeId, Time, Wish};
 
 /// A replica this many entries behind the commit counts as caught up.
 const NEARLY: u64 = 64;
@@ -32,19 +32,6 @@ const QUICK_SYNCS: u32 = 3;
 const UNUSED_AFTER: u32 = 10;
 /// The wait before a handover doubles each time that it has failed, up to so many times.
 const MAX_DOUBLINGS: u32 = 4;
-/// A leader goes if it has had this many hiccups more than four times a follower's. So machines that are all noisy keep
-/// their leads, and if the load itself causes the hiccups, the lead does not go round and round.
-const HICCUPS_TO_GO: usize = 6;
-/// Likewise, a follower is not handed the lead.
-const HICCUPS_TO_BAR: usize = 3;
-
-fn exceeds(more: Option<usize>, fewer: Option<usize>, margin: usize) -> bool {
-    more.zip(fewer).is_some_and(|(more, fewer)| more >= fewer.saturating_mul(4).saturating_add(margin))
-}
-
-pub(super) fn is_much_less_steady(hiccups: Option<usize>, others: Option<usize>) -> bool {
-    exceeds(hiccups, others, HICCUPS_TO_GO)
-}
 
 /// All but `tried` is made afresh for each term of office.
 #[derive(Debug, Default)]
@@ -53,8 +40,6 @@ pub(super) struct Steward {
     successor: Option<(ReplicaId, Time)>,
     /// When each node last said that it is about to stop.
     stopping: BTreeMap<NodeId, Time>,
-    /// And that its disk is often behind.
-    lagging: BTreeMap<NodeId, Time>,
     /// What each last said of itself.
     conditions: BTreeMap<ReplicaId, Condition>,
     rounds: BTreeMap<ReplicaId, Rounds>,
@@ -167,8 +152,12 @@ impl Steward {
         self.stopping.insert(node, now);
     }
 
-    pub fn note_lagging(&mut self, now: Time, node: NodeId) {
-        self.lagging.insert(node, now);
+    /// Of the followers that are there.
+    pub fn losses(&self, setting: &Setting, group: &Group) -> impl Iterator<Item = (NodeId, LostTime)> {
+        let is_there =
+            |id| group.silent_for(setting.now, id) <= ABSENT_AFTER * setting.config.election_timeout;
+        let there = self.conditions.iter().filter(move |&(&id, _)| is_there(id));
+        there.filter_map(|(id, it)| Some((id.node(), it.fitness?.lost)))
     }
 
     /// Whether every member has the whole log, knows that it has committed, and waits for nothing else from its leader.
@@ -188,22 +177,19 @@ impl Steward {
     }
 
     /// The replica that the layout would rather see leading, once it has been fit for a while. If our own node is
-    /// `stopping`, any that is fit will do. Otherwise it must be warm, and not much less steady than ours. If ours is
-    /// `lagging`, or much less steady than another, it need not be the layout's first choice.
+    /// `stopping`, any that is fit will do. Otherwise it must be warm, and not shunned. If ours is shunned, any
+    /// will do that does clearly better and is not crowded.
     ///
     /// A new leader would begin a snapshot again. So one that `is_uploading` goes only if it must.
     pub fn successor(&mut self, survey: &Survey, setting: &Setting, is_uploading: bool) -> Option<ReplicaId> {
-        let Setting { turn, stopping, lagging, hiccups, .. } = *setting;
+        let Setting { turn, stopping, fitness, .. } = *setting;
         let Survey { now, group, wish: Wish { seats: wished, .. }, election_timeout } = *survey;
         self.stopping.retain(|_, at| now - *at < STEADY_FOR * election_timeout);
         // A leader that must go cannot wait for a better disk.
         let may_stay = !stopping && wished.contains(&group.id.node());
-        self.lagging.retain(|_, at| may_stay && now - *at < STEADY_FOR * election_timeout);
         let fit_on = |&node: &NodeId| {
             let voter = group.membership().voters.iter().rfind(|id| id.node() == node).copied();
-            let is_staying = |&id: &ReplicaId| {
-                id != group.id && !self.stopping.contains_key(&node) && !self.lagging.contains_key(&node)
-            };
+            let is_staying = |&id: &ReplicaId| id != group.id && !self.stopping.contains_key(&node);
             let is_near = |&id: &ReplicaId| {
                 group.progress(id).is_some_and(|it| it.matched + NEARLY >= group.committed())
             };
@@ -214,15 +200,18 @@ impl Steward {
             })
         };
         let condition = |id| self.conditions.get(&id).copied().unwrap_or_default();
-        let is_urgent = |id| stopping || lagging || is_much_less_steady(hiccups, condition(id).hiccups);
+        let is_shunned = |id| condition(id).fitness.is_some_and(|it| it.is_shunned);
+        let is_relief = |(own, its): (Fitness, Fitness)| {
+            own.is_shunned && own.lost.is_clearly_more_than(its.lost) && !its.is_crowded
+        };
+        let is_urgent = |id| stopping || fitness.zip(condition(id).fitness).is_some_and(is_relief);
         let is_unused = now - group.writer.times.last_began_at >= UNUSED_AFTER * election_timeout;
         let is_quick = |id| is_unused || QUICK_SYNCS * self.sync_time(group, id) <= election_timeout;
         let is_smooth = |id| is_quick(id) && group.membership().is_quorum(is_quick);
         let is_better = |&id: &ReplicaId| {
             let is_first_choice = wished[0] == id.node() && !is_uploading && !setting.keeps_lead;
-            let is_barred = exceeds(condition(id).hiccups, hiccups, HICCUPS_TO_BAR);
             (stopping || condition(id).is_warm)
-                && (!may_stay || is_urgent(id) || is_first_choice && !is_barred && is_smooth(id))
+                && (!may_stay || is_urgent(id) || is_first_choice && !is_shunned(id) && is_smooth(id))
         };
         let best = wished.iter().filter_map(fit_on).find(is_better);
         let failures = self.tried.filter(|&(id, _)| Some(id) == best).map_or(0, |(_, times)| times);

@@ -21,6 +21,7 @@ pub use messages::postmark::Postmark;
 pub use messages::routes::{LeaderNews, Routes};
 pub use messages::{ToCell, feed, query, request};
 pub use observe::census::Census;
+pub use observe::fitness::{Ailment, Fitness, LostTime};
 pub use observe::latencies::Latencies;
 pub use observe::stats::{Counters, Counts, Event};
 pub use observe::status::{Estate, Role, Status};

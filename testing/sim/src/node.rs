@@ -1,5 +1,7 @@
 //! A node: a machine, and the process on it, which may be running, paused or dead.
 
+use std::time::Duration;
+
 use tracing::debug;
 use unzoned_cell::packet::{Body, Packet};
 use unzoned_cell::{CellId, NodeId, Role, Status, Time};
@@ -164,7 +166,10 @@ impl Vitals {
     pub fn resume(&mut self, around: &mut Around<'_>) {
         let Some(mut backlog) = self.backlog.take() else { return };
         debug!("{} inputs came during the pause", backlog.len());
-        self.process.iter_mut().for_each(|it| it.hiccups.note_wake(around.now().time, self.paused_at));
+        let (now, nap) = (around.now().time, Duration::from_millis(25));
+        self.process
+            .iter_mut()
+            .for_each(|it| it.checkup.note_wake(now, nap, now - self.paused_at, Duration::ZERO));
         // Threads wake in any order. At worst the replicas hear from players before they hear of an election.
         if around.env.dice.chance(0.5) {
             let (sooner, later): (Vec<_>, Vec<_>) =

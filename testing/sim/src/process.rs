@@ -12,7 +12,7 @@ use unzoned_cell::query::{Query, Reply};
 use unzoned_cell::{CellId, Event, GatewayId, Layout, NodeId, Now, Output, Replica, Role, Status, Time};
 use unzoned_control::ClusterMap;
 use unzoned_gateway::{ConnectionId, DevTokens, Gateway, ToClient};
-use unzoned_host::{Ending, Fate, Hiccups, Inbox, Lane, Roster, Surroundings};
+use unzoned_host::{Checkup, Ending, Fate, Inbox, Lane, Roster, Surroundings};
 use unzoned_recording::Spool;
 
 use crate::clock::Clock;
@@ -111,7 +111,7 @@ pub struct Process {
     pub stopping: bool,
     /// The lineage, the contact with etcd and `stopping`, when the replicas were last woken for them.
     told: Option<(u64, Option<Micros>, bool)>,
-    pub hiccups: Hiccups,
+    pub checkup: Checkup,
     pub reach: unzoned_host::Reach,
     replicas: BTreeMap<CellId, Hosted>,
     /// `None` until the node has a map, as is the gateway.
@@ -250,7 +250,7 @@ impl Around<'_> {
         coarsen(self.machine.clock.read(self.env.now), self.setup.strains.cell_grain)
     }
 
-    fn surroundings(&self, is_stopping: bool, hiccups: Option<usize>) -> Surroundings {
+    fn surroundings(&self, is_stopping: bool, fitness: Option<unzoned_cell::Fitness>) -> Surroundings {
         let Machine { lineage, etcd_contact, .. } = *self.machine;
         Surroundings {
             lineage,
@@ -260,7 +260,7 @@ impl Around<'_> {
             is_stopping,
             is_stalled: false,
             is_disk_full: self.machine.is_disk_full,
-            hiccups,
+            fitness,
         }
     }
 
@@ -410,9 +410,12 @@ impl Process {
 
     /// Stops the replicas that their cells have dismissed, starts those that are wanted, and shares out memory.
     pub fn tidy(&mut self, around: &mut Around<'_>) {
-        self.hiccups.note_wake(around.now().time, around.now().time);
-        let dismissed: Vec<_> = self.statuses().filter(|status| status.role == Role::Dismissed).collect();
-        for status in dismissed {
+        let statuses = Vec::from_iter(self.statuses());
+        if let Some((_, layout)) = &self.roster {
+            // A probe is no packet here, so links are not judged.
+            self.checkup.look(around.now().time, around.machine.id, layout, &Vec::from_iter(&statuses));
+        }
+        for status in statuses.into_iter().filter(|status| status.role == Role::Dismissed) {
             debug!("the replica of cell {} is dismissed", status.cell);
             around.env.coverage.count("sim_replicas_dismissed");
             self.end_replica(around, status.cell, Ok(status));
@@ -580,7 +583,7 @@ impl Process {
         let node = around.machine.id;
         let handovers = |hosted: &Hosted| hosted.replica.counters().get(Event::LeadershipsHandedOver);
         let (before, surroundings) =
-            (handovers(hosted), around.surroundings(self.stopping, self.hiccups.count()));
+            (handovers(hosted), around.surroundings(self.stopping, self.checkup.findings().fitness));
         let Some((next, mut output)) = hosted.work(around, cell, surroundings) else { return };
         let unexplained = hosted.replica.counters().get(Event::MailUnexplained);
         assert_eq!(unexplained, 0, "a leader in office got mail that its books cannot explain");

@@ -236,6 +236,7 @@ fn node_row(member: &Member, word: Result<&Digest, &str>, is_led: impl Fn(CellId
     };
     let troubles = [
         status.waiting_given(is_led).filter(|_| !member.draining).map(|what| format!("waiting for {what}")),
+        status.shunned_for.map(|ailment| format!("it {}", ailment.remark())),
         (!vitals.etcd_reachable).then(|| "cannot reach etcd".into()),
         vitals
             .disk_bytes

@@ -7,8 +7,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use unzoned_cell::NodeId;
 use unzoned_cell::packet::Packet;
+use unzoned_cell::{NodeId, Time};
 
 use super::delay::DelayLine;
 use super::frame::{self, Kind};
@@ -83,6 +83,7 @@ impl Arrival {
             Arrival::Probe(sent_us) => router.links.send_frame(from, &frame::of(Kind::Echo, &sent_us)),
             Arrival::Echo(sent_us) => {
                 router.board.reach.lock().note_echo(from);
+                router.board.checkup.lock().note_echo(clock::time(), from, Time(sent_us));
                 // One from the future answers a process that had this node's name before.
                 if let Some(took_us) = clock::time().0.checked_sub(sent_us) {
                     router.board.round_trips.lock().record(Duration::from_micros(took_us));

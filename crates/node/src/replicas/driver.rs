@@ -218,7 +218,7 @@ impl Driver {
             is_stopping: router.board.stopping.load(Relaxed),
             is_stalled: router.board.stalls.any(),
             is_disk_full: router.board.is_disk_full(),
-            hiccups: router.board.hiccups.lock().count(),
+            fitness: router.board.checkup.lock().findings().fitness,
         }
     }
 

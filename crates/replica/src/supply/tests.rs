@@ -61,10 +61,9 @@ fn keep_for_a_slow_replica(count: u64, bytes: usize, has_pulled_in_vain: bool) -
         turn: 0,
         world_opened: true,
         stopping: false,
-        lagging: false,
         keeps_lead: false,
         is_warm: true,
-        hiccups: None,
+        fitness: None,
         released: Default::default(),
     };
     let (mut log, mut supply, mut disk) = (Log::default(), Supply::default(), Vec::new());

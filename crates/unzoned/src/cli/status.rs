@@ -228,6 +228,7 @@ fn tables(nodes: &[Node], cells: &[Cell]) -> String {
     let is_led = |cell| cells.iter().any(|it| it.cell == cell && it.is_led);
     for node in nodes.iter().filter_map(Node::status) {
         text.extend(node.waiting_given(is_led).map(|what| format!("\n{} is waiting for {what}.", node.name)));
+        text.extend(node.shunned_for.map(|ailment| format!("\n{} {}.", node.name, ailment.remark())));
     }
     let wanted = wanted_replicas(nodes);
     if cells.iter().any(|cell| (1..wanted).contains(&cell.voters.len())) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 
-use crate::{CellId, Census, NodeId, Objection, Petition, Roll, Run, Time};
+use crate::{CellId, Census, LostTime, NodeId, Objection, Petition, Roll, Run, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -85,9 +85,12 @@ pub struct Status {
     pub awaits_comparison: bool,
     /// It leads, and is about to pass that on.
     pub is_handing_over: bool,
-    /// Its machine keeps stalling, and its leader's does not.
+    /// Its disk is often too far behind for it to take on tasks.
     #[serde(skip)]
-    pub is_unsteady: bool,
+    pub is_often_ahead_of_disk: bool,
+    /// What the nodes that it hears from say of themselves.
+    #[serde(skip)]
+    pub fellows: Vec<(NodeId, LostTime)>,
     /// From a leader that is at work.
     pub estate: Option<Estate>,
     /// Why the replica cannot go on by itself, if an operator should know.

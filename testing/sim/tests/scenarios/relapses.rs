@@ -1,11 +1,11 @@
-//! Nodes that restart again before the planner has come to trust them.
+//! Nodes that fail again and again: they restart before the planner has come to trust them, or limp whenever they lead.
 
 use std::time::Duration;
 
-use unzoned_cell::NodeId;
-use unzoned_sim::{Fault, SECOND, Setup};
+use unzoned_cell::{Event, NodeId};
+use unzoned_sim::{Fault, MS, SECOND, Setup};
 
-use crate::stage::{C, Stage, play_on};
+use crate::stage::{A, C, Stage, play, play_on};
 
 fn reboot(stage: &mut Stage, nodes: &[NodeId]) {
     nodes.iter().for_each(|&node| stage.apply(Fault::PowerCut(node)));
@@ -30,4 +30,63 @@ fn a_cell_is_soon_founded_again_though_its_nodes_are_taken_to_be_in_a_crash_loop
             assert!(stage.cluster.leader(C).is_some(), "the planner does not hear the cell's muster");
         });
     }
+}
+
+fn leads(stage: &Stage, node: NodeId) -> bool {
+    stage.cluster.leader(A).is_some_and(|(leader, _)| leader == node)
+}
+
+/// The node runs for 3 ms of every 10.
+fn limp(stage: &mut Stage, node: NodeId, times: u64) {
+    for _ in 0..times {
+        stage.apply(Fault::Pause(node));
+        stage.run_for(7 * MS);
+        stage.apply(Fault::Resume(node));
+        stage.run_for(3 * MS);
+    }
+}
+
+#[test]
+fn a_leader_at_a_third_of_its_speed_hands_over_within_two_seconds() {
+    play(3, 3, |stage| {
+        stage.run_for(12 * SECOND);
+        let node = stage.leader(A);
+        limp(stage, node, 200);
+        assert_ne!(stage.leader(A), node);
+    });
+}
+
+#[test]
+fn the_lead_does_not_go_round_if_whoever_has_it_limps() {
+    play(3, 3, |stage| {
+        stage.run_for(12 * SECOND);
+        let (mut leader, mut moves) = (stage.leader(A), 0);
+        for _ in 0..300 {
+            limp(stage, leader, 10);
+            let next = stage.cluster.leader(A).map_or(leader, |(node, _)| node);
+            moves += u32::from(std::mem::replace(&mut leader, next) != next);
+        }
+        assert!((1..=2).contains(&moves), "it has moved {moves} times");
+    });
+}
+
+/// As with a wrong MTU, where its first large entry blocks its links.
+#[test]
+fn a_node_that_is_cut_off_whenever_it_leads_is_soon_left_without_a_lead_and_later_tried_again() {
+    play(3, 3, |stage| {
+        stage.run_for(12 * SECOND);
+        let (node, end) = (stage.leader(A), stage.now() + 50 * SECOND);
+        let before = stage.cluster.count(node, A, Event::LeadersStarted);
+        while stage.now() < end {
+            stage.run_for(300 * MS);
+            if leads(stage, node) {
+                stage.run_for(200 * MS);
+                let cut = stage.isolate(node);
+                stage.run_for(SECOND);
+                stage.apply(Fault::Heal(cut));
+            }
+        }
+        assert_eq!(stage.cluster.count(node, A, Event::LeadersStarted), before + 1);
+        stage.until("the lead to go back", |world| world.cluster.leader(A).is_some_and(|it| it.0 == node));
+    });
 }

@@ -1,0 +1,73 @@
+//! How much of the time a node's links stall, by probes that queue with its other packets.
+//!
+//! A link has two ends, and either may be at fault. So a node is judged by its best link.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use unzoned_cell::{NodeId, Time};
+
+use super::meter::{Meter, Reading};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+/// Enough that one of them is sound, and few enough for a cluster of any size.
+const PROBED: usize = 3;
+/// An echo is late if it takes this much longer than the link's quickest. So distance is no ailment.
+const LATE: Duration = Duration::from_millis(20);
+/// One stall counts for no more, however long it is. A cut that has healed says nothing of the future.
+const LONGEST_STALL: Duration = Duration::from_millis(250);
+/// A link that has been silent for so long says nothing of this end.
+const SILENT_AFTER: Duration = Duration::from_secs(2);
+const REMEMBERED_PROBES: usize = 64;
+
+#[derive(Debug, Default)]
+pub(super) struct Links {
+    probed: BTreeMap<NodeId, Link>,
+    probes_at: Time,
+}
+
+#[derive(Debug, Default)]
+struct Link {
+    /// When each probe that is unanswered was sent.
+    unanswered: VecDeque<Time>,
+    quickest: Option<Duration>,
+    answered_at: Time,
+    meter: Meter,
+}
+
+impl Links {
+    pub fn is_due(&self, now: Time) -> bool {
+        now >= self.probes_at
+    }
+
+    /// Returns those of the `fellows` that are to be probed.
+    pub fn probe(&mut self, now: Time, fellows: &[NodeId]) -> Vec<NodeId> {
+        self.probes_at = now + PROBE_INTERVAL;
+        let chosen = &fellows[..fellows.len().min(PROBED)];
+        self.probed.retain(|node, _| chosen.contains(node));
+        for &node in chosen {
+            let unanswered = &mut self.probed.entry(node).or_default().unanswered;
+            unanswered.truncate(REMEMBERED_PROBES);
+            unanswered.push_back(now);
+        }
+        chosen.to_vec()
+    }
+
+    pub fn note_echo(&mut self, now: Time, from: NodeId, sent_at: Time, is_excused: bool) {
+        let Some(link) = self.probed.get_mut(&from) else { return };
+        // Any earlier one was lost with its connection.
+        let Some(&oldest) = link.unanswered.front().filter(|&&at| at <= sent_at) else { return };
+        link.unanswered.retain(|&at| at > sent_at);
+        let quickest = *link.quickest.insert(link.quickest.unwrap_or(Duration::MAX).min(now - sent_at));
+        let gap = now - std::mem::replace(&mut link.answered_at, now);
+        if now - oldest > quickest + LATE && !is_excused {
+            link.meter.add(now, gap.min(now - oldest + PROBE_INTERVAL).min(LONGEST_STALL));
+        }
+    }
+
+    pub fn read(&self, now: Time) -> Reading {
+        let is_owed = |link: &Link| link.unanswered.front().is_some_and(|&at| now - at > SILENT_AFTER);
+        let live = self.probed.values().filter(|link| link.quickest.is_some() && !is_owed(link));
+        live.map(|link| link.meter.read(now)).min().unwrap_or_default()
+    }
+}

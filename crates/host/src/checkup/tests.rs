@@ -1,0 +1,149 @@
+use super::*;
+
+const NAP: Duration = Duration::from_millis(25);
+const ZERO: Duration = Duration::ZERO;
+
+/// The first of three nodes, whose cell is in use.
+struct Patient {
+    checkup: Checkup,
+    now: Time,
+    status: Status,
+    /// Each with when it is due, its sender, and when its probe was sent.
+    echoes: Vec<(Time, NodeId, Time)>,
+}
+
+fn ms(ms: u64) -> Duration {
+    Duration::from_millis(ms)
+}
+
+impl Patient {
+    fn beside(fellows: [u16; 2]) -> Patient {
+        let mut status = crate::leads::tests::status(0, "leader", 30, false);
+        status.voters = [1, 2, 3].map(NodeId).into();
+        status.fellows = vec![(NodeId(2), LostTime(fellows[0])), (NodeId(3), LostTime(fellows[1]))];
+        let mut patient = Patient { checkup: Checkup::default(), now: Time(0), status, echoes: Vec::new() };
+        patient.rest(11);
+        patient
+    }
+
+    /// For `seconds`, or until it is shunned or ceases to be. Returns how many have passed. `wake` gives how late a
+    /// wake-up is and how long it has queued, and `echo` how long a probe takes.
+    fn live(
+        &mut self,
+        seconds: u64,
+        wake: impl Fn(Time) -> (Duration, Duration),
+        echo: impl Fn(Time, NodeId) -> Duration,
+    ) -> f64 {
+        let (began, before, layout) = (self.now, self.shunned_for(), Layout::founded(vec![], vec![], true));
+        while self.now - began < Duration::from_secs(seconds) && self.shunned_for() == before {
+            let (late, queued) = wake(self.now);
+            self.now = self.now + NAP + late;
+            self.checkup.note_wake(self.now, NAP, late, queued);
+            for (due, from, sent_at) in self.echoes.extract_if(.., |it| it.0 <= self.now) {
+                self.checkup.note_echo(due, from, sent_at);
+            }
+            self.status.applied += 1;
+            let probed = self.checkup.look(self.now, NodeId(1), &layout, &[&self.status]);
+            self.echoes.extend(probed.into_iter().map(|to| (self.now + echo(self.now, to), to, self.now)));
+        }
+        (self.now - began).as_secs_f64()
+    }
+
+    fn rest(&mut self, seconds: u64) -> f64 {
+        self.live(seconds, |_| (ZERO, ZERO), |_, _| ms(2))
+    }
+
+    fn freeze_often(&mut self, seconds: u64) -> f64 {
+        self.live(seconds, |_| (ms(5), ZERO), |_, _| ms(2))
+    }
+
+    fn shunned_for(&self) -> Option<Ailment> {
+        self.checkup.findings().shunned_for
+    }
+
+    fn lead(&mut self, seconds: u64, hands_over: bool) {
+        (self.status.role, self.status.is_handing_over) = (Role::Leader, hands_over);
+        self.rest(seconds);
+        (self.status.role, self.status.is_handing_over) = (Role::Follower, false);
+        self.rest(2);
+    }
+}
+
+/// A link that stands still for the first 200 ms of every second.
+fn stalling(sent_at: Time) -> Duration {
+    ms(2 + 200u64.saturating_sub(sent_at.0 / 1000 % 1000))
+}
+
+#[test]
+fn a_process_that_runs_for_a_third_of_every_ten_milliseconds_is_shunned_within_a_second() {
+    let mut patient = Patient::beside([0, 0]);
+    assert!(patient.freeze_often(60) < 1.0);
+    assert_eq!(patient.shunned_for(), Some(Ailment::Processor));
+}
+
+#[test]
+fn a_node_is_not_shunned_beside_fellows_that_are_about_as_bad() {
+    let mut patient = Patient::beside([300, 900]);
+    patient.freeze_often(60);
+    assert_eq!(patient.shunned_for(), None);
+}
+
+#[test]
+fn short_waits_for_a_core_and_one_long_pause_are_no_ailment() {
+    let mut patient = Patient::beside([0, 0]);
+    patient.live(60, |_| (ms(5), ms(5)), |_, _| ms(2));
+    patient.live(1, |_| (ms(20_000), ZERO), |_, _| ms(2));
+    patient.rest(1);
+    assert_eq!(patient.shunned_for(), None);
+}
+
+#[test]
+fn a_node_all_of_whose_links_stall_is_shunned_within_five_seconds() {
+    let mut patient = Patient::beside([0, 0]);
+    assert!(patient.live(60, |_| (ZERO, ZERO), |at, _| stalling(at)) < 5.0);
+    assert_eq!(patient.shunned_for(), Some(Ailment::Links));
+}
+
+#[test]
+fn a_node_is_not_blamed_for_one_bad_link_for_one_long_cut_or_for_its_own_overload() {
+    let mut patient = Patient::beside([0, 0]);
+    patient.live(60, |_| (ZERO, ZERO), |at, to| if to == NodeId(2) { stalling(at) } else { ms(2) });
+    let heals_at = patient.now + ms(20_000);
+    patient.live(60, |_| (ZERO, ZERO), |at, _| heals_at - at + ms(2));
+    patient.status.busy_percent = 99;
+    patient.live(60, |_| (ZERO, ZERO), |at, _| stalling(at));
+    assert_eq!(patient.shunned_for(), None);
+}
+
+#[test]
+fn a_node_that_is_well_as_a_follower_tells_the_worst_that_it_has_seen_for_longer_at_each_relapse() {
+    let mut patient = Patient::beside([0, 0]);
+    for shunned_s in [30.0, 60.0, 120.0] {
+        patient.freeze_often(60);
+        patient.rest(25);
+        assert!(patient.checkup.findings().fitness.is_some_and(|it| it.lost > LostTime(300)));
+        assert!((shunned_s..shunned_s + 2.0).contains(&(25.0 + patient.rest(1000))));
+        patient.rest(60);
+    }
+}
+
+#[test]
+fn a_node_that_loses_a_lead_twice_running_is_shunned_and_after_that_once_is_enough() {
+    let mut patient = Patient::beside([0, 0]);
+    patient.lead(1, false);
+    patient.lead(1, true);
+    patient.lead(10, false);
+    assert_eq!(patient.shunned_for(), None);
+    for shunned_s in [59.0, 89.0] {
+        patient.lead(1, false);
+        assert_eq!(patient.shunned_for(), Some(Ailment::Elections));
+        assert!(patient.rest(1000) > shunned_s);
+    }
+}
+
+#[test]
+fn an_idle_node_probes_nobody() {
+    let (mut patient, layout) = (Patient::beside([0, 0]), Layout::founded(vec![], vec![], true));
+    let mut look = |after| patient.checkup.look(patient.now + after, NodeId(1), &layout, &[&patient.status]);
+    assert_eq!((look(ms(100)).len(), look(ms(4000)).len()), (2, 0));
+}
