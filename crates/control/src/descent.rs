@@ -5,6 +5,7 @@
 //! when a cell was being founded, and have that founded again on empty disks. So the map notes which founding has lived.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 use unzoned_wire::{CellId, Era, Stage};
@@ -53,6 +54,10 @@ pub struct Birth {
 }
 
 impl Birth {
+    pub fn founding(self) -> Option<NonZeroU32> {
+        self.founding.and_then(NonZeroU32::new)
+    }
+
     /// Whether the two cannot be of one cell.
     pub fn excludes(self, other: Birth) -> bool {
         self.mark != other.mark

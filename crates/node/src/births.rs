@@ -95,6 +95,7 @@ impl Label {
     pub fn attach(&mut self, births: &Births, request: &mut DiskRequest) {
         let DiskRequest::Append(append) = request else { return };
         let birth = births.of(self.cell);
+        append.founding = birth.and_then(Birth::founding);
         if append.state.is_some() || birth != self.written {
             (self.written, self.state) = (birth, append.state.take().or(self.state.take()));
             let label = postcard::to_stdvec(&birth).expect("it is plain data");

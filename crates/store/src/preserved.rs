@@ -136,5 +136,5 @@ fn copy(engines: &Engines, options: &Options, cell: CellId, to: &Path) -> Result
             bytes = 0;
         }
     }
-    write(DiskRequest::Append(Append { reset: false, entries: piece, state }))
+    write(DiskRequest::Append(Append { entries: piece, state, ..Append::default() }))
 }

@@ -3,12 +3,14 @@
 
 mod support;
 
+use std::num::NonZeroU32;
+
 use support::image::Image;
 use support::machine::{Machine, catch_up, go_on, lineage, write_log};
 use support::{Node, append, format7};
 use unzoned_store::{Doubt, Identity, Options, accept_loss, drop_proof};
 use unzoned_wire::CellId;
-use unzoned_wire::disk::Milestone;
+use unzoned_wire::disk::{DiskRequest, Milestone};
 
 #[test]
 fn a_loss_is_remembered_through_restarts_until_the_replicas_have_caught_up_under_the_present_lineage() {
@@ -561,4 +563,45 @@ fn an_old_folder_that_was_marked_or_could_not_ask_etcd_is_mended_by_a_group_that
         drop(node);
         assert!(!shows_a_loss_after_a_reboot(&machine, &witnessed), "hears etcd: {hears_etcd}");
     }
+}
+
+/// Catches up in that founding of cell 1, whose log ends in `term`. Returns what etcd then has.
+fn run_in(founding: u32, term: u64, machine: &Machine, witnessed: &Option<Milestone>) -> Option<Milestone> {
+    let node = machine.start();
+    witnessed.iter().for_each(|it| node.store.hear_of(it).unwrap());
+    let log = |index, founding| {
+        let DiskRequest::Append(mut append) = append(index..=index, term) else { unreachable!() };
+        append.founding = founding;
+        node.replica(1).unwrap().ask(DiskRequest::Append(append)).unwrap();
+    };
+    // A map names the founding only when the cell has had a leader.
+    log(1, None);
+    catch_up(&node, false);
+    log(2, NonZeroU32::new(founding));
+    node.store.milestone()
+}
+
+#[test]
+fn a_folder_lacks_the_entries_of_another_founding_wherever_the_two_logs_end_until_that_is_accepted() {
+    for (terms, knows_the_first) in [([9, 1], true), ([9, 1], false), ([1, 9], true), ([1, 1], false)] {
+        let (first, second) = (Machine::new(), Machine::new());
+        let of_first = run_in(7, terms[0], &first, &None);
+        let of_second = run_in(8, terms[1], &second, &of_first.filter(|_| knows_the_first));
+        assert!(!shows_a_loss_after_a_reboot(&second, &of_second));
+        assert!(shows_a_loss_after_a_reboot(&first, &of_second), "{terms:?}, {knows_the_first}");
+        let code = first.start().store.loss_code().unwrap();
+        assert!(accept_loss(first.disk.path(), &code).unwrap());
+        assert!(!shows_a_loss_after_a_reboot(&first, &of_second));
+        let of_first = run_in(7, terms[0] + 1, &first, &of_second);
+        assert!(shows_a_loss_after_a_reboot(&second, &of_first));
+    }
+}
+
+#[test]
+fn a_new_disk_of_the_same_founding_takes_over_the_record_of_the_old_one() {
+    let (old, new) = (Machine::new(), Machine::new());
+    let of_old = run_in(7, 1, &old, &None);
+    let of_new = run_in(7, 2, &new, &None);
+    assert_eq!(of_new.as_ref().unwrap().claim.as_ref().unwrap().cells.len(), 1);
+    assert!(!shows_a_loss_after_a_reboot(&new, &of_old) && shows_a_loss_after_a_reboot(&old, &of_new));
 }

@@ -178,11 +178,12 @@ impl History {
         let (records, maps) = (records.collect(), maps.into());
         history.inheritance = Inheritance { records, writes, maps, is_witnessed: false, settled, verdict };
         history.seats = ends.into_keys().map(|cell| (cell, Seat::default())).collect();
-        history.bounds = bounds;
+        let by_log = |ends: Ends| ends.into_iter().map(|(cell, end)| (cell.into(), end)).collect();
+        history.bounds = by_log(bounds);
         history.given_up = history.cells_of(accepted.unwrap_or(0)).collect();
         history.owed = match lost.or(accepted) {
-            Some(ALL_CELLS) => owed,
-            _ => history.cells_of(lost.unwrap_or(0)).map(|cell| (cell, Default::default())).collect(),
+            Some(ALL_CELLS) => by_log(owed),
+            _ => history.cells_of(lost.unwrap_or(0)).map(|cell| (cell.into(), Default::default())).collect(),
         };
         history
     }
@@ -197,7 +198,7 @@ impl History {
     pub(super) fn has_earlier(&self, Earlier { write, ends, .. }: &Earlier) -> bool {
         self.inheritance.verdict == Verdict::Settled
             || includes(&self.inheritance.writes, *write)
-            || !ends.is_empty() && ends.iter().all(|&(cell, end)| self.is_within_bound(cell, end))
+            || !ends.is_empty() && ends.iter().all(|&(cell, end)| self.is_within_bound(cell.into(), end))
     }
 
     /// Takes the claim of a witness that is not known to be older than the folder's map.
@@ -211,7 +212,7 @@ impl History {
         lacking.iter().for_each(|it| self.inheritance.note_lack(it.write));
         let bits = lacking.iter().fold(0, |bits, it| bits | it.cells);
         let news = Vec::from_iter(self.cells_of(bits).filter(|&cell| !loss.is_lost(cell)));
-        news.iter().for_each(|&cell| _ = self.owed.entry(cell).or_default());
+        news.iter().for_each(|&cell| _ = self.owed.entry(cell.into()).or_default());
         (news, bits == ALL_CELLS && !loss.is_of_all())
     }
 
@@ -219,7 +220,7 @@ impl History {
         let Inheritance { records, verdict, .. } = &self.inheritance;
         match (self.inheritance.is_lacking(), self.last.is_empty() && *verdict != Verdict::Settled) {
             // It told the note of them before etcd showed that it is the wrong folder.
-            (true, true) => claim.cells.retain(|cell, it| records.get(cell) != Some(it)),
+            (true, true) => claim.cells.retain(|log, it| records.get(&log.cell) != Some(it)),
             (false, false) => claim.earlier.retain(|it| !self.has_earlier(it)),
             _ => {}
         }

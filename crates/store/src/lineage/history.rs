@@ -10,13 +10,16 @@
 //! A folder *has* a record if it has been through that write. One that has caught up in the place of another cannot name that
 //! one's writes, so it also has all up to its *bound*: the place at which its log ended then. Neither test will do alone,
 //! since a log's end moves back when its tail is replaced.
+//!
+//! A cell that has been founded twice has two logs, each with a record and a bound of its own.
 
 use std::cmp::max_by_key;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
-use unzoned_wire::disk::{Claim, Record, Write};
+use unzoned_wire::disk::{Claim, LogId, Record, Write};
 use unzoned_wire::{CellId, Position};
 
 use super::earlier::Inheritance;
@@ -58,10 +61,12 @@ pub(crate) struct History {
     pub(super) last: BTreeMap<CellId, Record>,
     /// The latest is first.
     erased: Vec<CellId>,
-    pub(super) bounds: Ends,
+    /// Of the cells in `last`, where they are known.
+    foundings: BTreeMap<CellId, NonZeroU32>,
+    pub(super) bounds: BTreeMap<LogId, Position>,
     pub(super) seats: BTreeMap<CellId, Seat>,
-    /// The cells that are known to lack entries, and up to where.
-    pub(super) owed: Ends,
+    /// The logs of which it is known to lack entries, and up to where.
+    pub(super) owed: BTreeMap<LogId, Position>,
     /// Those whose entries an operator has given up, until they have caught up.
     pub(super) given_up: BTreeSet<CellId>,
     pub(super) inheritance: Inheritance,
@@ -71,12 +76,34 @@ pub(super) fn includes(writes: &[Write], write: Write) -> bool {
     writes.iter().any(|it| it.run == write.run && it.number >= write.number)
 }
 
-fn raise(ends: &mut Ends, cell: CellId, to: Position) {
-    let end = ends.entry(cell).or_default();
+fn raise(ends: &mut BTreeMap<LogId, Position>, log: LogId, to: Position) {
+    let end = ends.entry(log).or_default();
     *end = to.max(*end);
 }
 
 impl History {
+    fn log_of(&self, cell: CellId) -> LogId {
+        LogId { cell, founding: self.foundings.get(&cell).copied() }
+    }
+
+    /// A record that names no founding is taken for one of this folder's log.
+    fn resolve(&self, log: LogId) -> LogId {
+        if log.founding.is_none() { self.log_of(log.cell) } else { log }
+    }
+
+    fn own_end(&self, log: LogId) -> Option<Position> {
+        self.last.get(&log.cell).filter(|_| self.resolve(log) == self.log_of(log.cell)).map(|it| it.end)
+    }
+
+    /// Returns whether that is news.
+    pub(crate) fn note_founding(&mut self, cell: CellId, founding: Option<NonZeroU32>) -> bool {
+        let is_news = founding.is_some_and(|it| self.foundings.insert(cell, it) != Some(it));
+        if is_news && let Some(bound) = self.bounds.remove(&cell.into()) {
+            raise(&mut self.bounds, LogId { cell, founding }, bound);
+        }
+        is_news
+    }
+
     /// Returns whether they are the first of their run.
     pub(crate) fn note_entries(&mut self, cell: CellId, write: Write, end: Position) -> bool {
         let is_first = self.runs.first().is_none_or(|latest| latest.run != write.run);
@@ -103,6 +130,7 @@ impl History {
         self.erased.insert(0, cell);
         for cell in self.erased.drain(ERASED_KEPT.min(self.erased.len())..) {
             self.last.remove(&cell);
+            self.foundings.remove(&cell);
         }
     }
 
@@ -116,10 +144,10 @@ impl History {
     /// Any group will do for a replica that began with nothing, or that `needs_mending`.
     pub(crate) fn note_caught_up(&mut self, replica: CaughtUp, run: u64, end: Position, needs_mending: bool) {
         let CaughtUp { cell, identity, founded_in } = replica;
-        let former = self.seats.get(&cell);
+        let (former, log) = (self.seats.get(&cell), self.log_of(cell));
         let has_kept_its_vote =
             former.is_some_and(|it| it.has_kept_its_vote || it.identity == Some(identity));
-        let is_same_group = founded_in <= self.bounds.get(&cell).map_or(FIRST_TERM, |it| it.term);
+        let is_same_group = founded_in <= self.bounds.get(&log).map_or(FIRST_TERM, |it| it.term);
         let moves = former.is_none_or(|former| {
             let is_anew = former.identity.is_some_and(|it| it != identity);
             is_anew && (needs_mending || is_same_group && !has_kept_its_vote)
@@ -127,7 +155,7 @@ impl History {
         let seat = Seat { identity: Some(identity), run, has_kept_its_vote: has_kept_its_vote && !moves };
         self.seats.insert(cell, seat);
         if moves {
-            raise(&mut self.bounds, cell, end);
+            raise(&mut self.bounds, log, end);
             self.inheritance.records.remove(&cell);
         }
     }
@@ -137,16 +165,18 @@ impl History {
         self.last.get(&cell) == Some(record) || record.write.is_some_and(is_named)
     }
 
-    pub(super) fn is_within_bound(&self, cell: CellId, end: Position) -> bool {
-        self.bounds.get(&cell).is_some_and(|&bound| end <= bound)
+    pub(super) fn is_within_bound(&self, log: LogId, end: Position) -> bool {
+        [self.resolve(log), log.cell.into()]
+            .iter()
+            .any(|it| self.bounds.get(it).is_some_and(|&bound| end <= bound))
     }
 
-    fn has(&self, cell: CellId, record: &Record) -> bool {
-        self.has_write(cell, record) || self.is_within_bound(cell, record.end)
+    fn has(&self, log: LogId, record: &Record) -> bool {
+        self.has_write(log.cell, record) || self.is_within_bound(log, record.end)
     }
 
     pub(super) fn has_all(&self, claim: &Claim) -> bool {
-        claim.cells.iter().all(|(&cell, it)| self.has(cell, it))
+        claim.cells.iter().all(|(&log, it)| self.has(log, it))
             && claim.earlier.iter().all(|it| self.has_earlier(it))
     }
 
@@ -158,14 +188,14 @@ impl History {
         is_here: impl Fn(&CellId) -> bool,
     ) -> io::Result<bool> {
         let (mut news, is_of_all) = self.judge_earlier(claim, loss);
-        for (&cell, record) in &claim.cells {
-            if self.has(cell, record) {
+        for (&log, record) in &claim.cells {
+            if self.has(log, record) {
                 continue;
             }
             // Its own entries may have raised the record.
-            let known = self.owed.get(&cell).copied().max(self.last.get(&cell).map(|it| it.end));
-            news.extend((!loss.is_lost(cell) || Some(record.end) > known).then_some(cell));
-            raise(&mut self.owed, cell, record.end);
+            let known = self.owed.get(&log).copied().max(self.own_end(log));
+            news.extend((!loss.is_lost(log.cell) || Some(record.end) > known).then_some(log.cell));
+            raise(&mut self.owed, log, record.end);
         }
         // The mark is stored before the history, or an earlier `accept-loss` would cover this loss after a crash.
         if is_of_all || !news.is_empty() {
@@ -180,8 +210,9 @@ impl History {
         self.tell_earlier(claim);
         let inherited = self.inheritance.records_to_tell().filter(|(cell, _)| !self.last.contains_key(cell));
         for (&cell, &own) in self.last.iter().chain(inherited) {
-            let record = claim.cells.entry(cell).or_insert(own);
-            if self.has_write(cell, record) || own.end >= record.end && self.has(cell, record) {
+            let log = self.log_of(cell);
+            let record = claim.cells.entry(log).or_insert(own);
+            if self.has_write(cell, record) || own.end >= record.end && self.has(log, record) {
                 *record = own;
             } else if own.end > record.end {
                 *record = Record { write: None, end: own.end };
@@ -189,17 +220,19 @@ impl History {
         }
         let is_own =
             |cell: &CellId| self.last.contains_key(cell) || self.inheritance.records.contains_key(cell);
-        let has_left = |cell: &CellId| !is_own(cell) && !self.given_up.contains(cell);
-        claim.cells.retain(|cell, record| !has_left(cell) || !self.has(*cell, record));
+        let is_kept = |log: &LogId| {
+            is_own(&log.cell) && *log == self.log_of(log.cell) || self.given_up.contains(&log.cell)
+        };
+        claim.cells.retain(|log, record| is_kept(log) || !self.has(*log, record));
     }
 
     /// One claim for two, as when etcd is restored under a running node. Both must have been judged.
     pub(crate) fn join(&self, claim: &mut Claim, other: &Claim) {
-        for (&cell, &theirs) in &other.cells {
-            let ours = claim.cells.entry(cell).or_insert(theirs);
+        for (&log, &theirs) in &other.cells {
+            let ours = claim.cells.entry(log).or_insert(theirs);
             *ours = match (ours.write, theirs.write) {
                 (Some(a), Some(b)) if a.run == b.run => max_by_key(*ours, theirs, |it| it.write),
-                _ => max_by_key(*ours, theirs, |it| (!self.has(cell, it), it.end, it.write)),
+                _ => max_by_key(*ours, theirs, |it| (!self.has(log, it), it.end, it.write)),
             };
         }
         let more = Vec::from_iter(other.earlier.iter().filter(|it| !claim.earlier.contains(it)).cloned());
@@ -210,9 +243,10 @@ impl History {
     /// An operator has given up what the folder is known to lack.
     pub(crate) fn accept_loss(&mut self) {
         self.inheritance.accept_loss();
-        for (cell, owed) in std::mem::take(&mut self.owed) {
-            raise(&mut self.bounds, cell, self.last.get(&cell).map_or(owed, |it| it.end.max(owed)));
-            self.given_up.insert(cell);
+        for (log, owed) in std::mem::take(&mut self.owed) {
+            let (log, bound) = (self.resolve(log), owed.max(self.own_end(log).unwrap_or_default()));
+            raise(&mut self.bounds, log, bound);
+            self.given_up.insert(log.cell);
         }
     }
 

@@ -50,7 +50,8 @@ impl Loss {
     }
 
     pub(crate) fn follow(&mut self, history: &History) {
-        (self.owed, self.given_up) = (history.owed.keys().copied().collect(), history.given_up.clone());
+        (self.owed, self.given_up) =
+            (history.owed.keys().map(|log| log.cell).collect(), history.given_up.clone());
     }
 
     pub(crate) fn code(&self) -> Option<&str> {

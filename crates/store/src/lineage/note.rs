@@ -171,7 +171,7 @@ pub(super) mod tests {
         };
         let open = || NoteFile::new(path.reopen().unwrap(), &fs::read(&path).unwrap());
         for (round, count) in (0..).zip([3, 0, 5000, 5000, 5001, 1, 4000, 40, 40, 5000]) {
-            let cells = (0..count).map(|cell| (CellId(cell), [u64::MAX - round; 4].into())).collect();
+            let cells = (0..count).map(|cell| (CellId(cell).into(), [u64::MAX - round; 4].into())).collect();
             let (claim, last) = (Claim { cells, ..Claim::default() }, read());
             open().write_claim(&claim).unwrap();
             assert_eq!(read(), last);

@@ -125,7 +125,7 @@ impl Ledger {
         old: Option<Outline>,
         append: &Append,
     ) -> Result<Outline> {
-        let Append { reset, entries, state } = append;
+        let Append { reset, entries, state, .. } = append;
         let mut outline = match old {
             Some(old) if !reset && entries.first().is_none_or(|entry| old.joins(entry.index)) => old,
             old => self.new_region(batch, cell, old)?,

@@ -189,6 +189,7 @@ impl Log {
             if let Change::Append(append) = change
                 && let Some(end) = append.entries.last().map(Position::of)
             {
+                saves_history |= history.note_founding(cell, append.founding);
                 saves_history |= history.note_entries(cell, write, end);
                 history::put_last(&mut batch, cell, write, end)?;
             } else if matches!(change, Change::Erase) {

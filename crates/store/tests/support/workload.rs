@@ -117,7 +117,7 @@ impl Workload {
         log.extend(entries.clone());
         let state = self.random.random_ratio(1, 4).then(|| Bytes::from(format!("state {}", self.now())));
         contents.state = state.clone().or(contents.state.take());
-        DiskRequest::Append(Append { reset, entries, state })
+        DiskRequest::Append(Append { reset, entries, state, founding: None })
     }
 
     fn changes(&mut self) -> BTreeMap<Key, Option<Bytes>> {

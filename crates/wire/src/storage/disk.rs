@@ -4,6 +4,7 @@
 //! `Truncate` keep their order. A replica has at most one `Append` outstanding, and at most one of
 //! `Checkpoint`, `Stage`, `Install` and `Preserve`. There is no error reply: a node whose disk fails stops.
 
+use std::num::NonZeroU32;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use unzoned_api::Key;
 pub use super::changes::{Changes, Patched};
 pub use super::delta::Delta;
 pub use super::job::{CheckpointJob, Encode};
-pub use super::milestone::{Claim, Claim8, Earlier, MapWrite, Milestone, Record, Stamp8, Write};
+pub use super::milestone::{Claim, Claim8, Earlier, LogId, MapWrite, Milestone, Record, Stamp8, Write};
 pub use super::records::{Checkpoint, Damaged, Stored};
 
 #[derive(Debug)]
@@ -108,6 +109,8 @@ pub struct Append {
     pub entries: Vec<Entry>,
     /// Replaces the last state.
     pub state: Option<Bytes>,
+    /// Tells this cell from others that have been founded under its number. The node adds it, once its map has it.
+    pub founding: Option<NonZeroU32>,
 }
 
 /// What a disk held when its replica started. The default is an empty disk.

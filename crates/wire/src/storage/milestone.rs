@@ -1,6 +1,7 @@
 //! What a witness keeps of a node's disk, so that a folder which lacks entries can be told from one that has them.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
@@ -39,9 +40,37 @@ pub type MapWrite = (u64, u32);
 /// What a node's folder must have, if it is to have lost no entry.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
-    pub cells: BTreeMap<CellId, Record>,
+    pub cells: BTreeMap<LogId, Record>,
     /// What the witness had before format 9, until a folder that has it goes on.
     pub earlier: Vec<Earlier>,
+}
+
+/// Names a cell's log. An etcd that goes back can have a cell founded again, and places in the two logs are in no order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "u64", into = "u64")]
+pub struct LogId {
+    pub cell: CellId,
+    /// See [`Append::founding`](super::disk::Append::founding).
+    pub founding: Option<NonZeroU32>,
+}
+
+impl From<CellId> for LogId {
+    fn from(cell: CellId) -> LogId {
+        LogId { cell, founding: None }
+    }
+}
+
+/// A key in JSON must be a number or a text.
+impl From<LogId> for u64 {
+    fn from(LogId { cell, founding }: LogId) -> u64 {
+        u64::from(founding.map_or(0, NonZeroU32::get)) << 32 | u64::from(cell.0)
+    }
+}
+
+impl From<u64> for LogId {
+    fn from(both: u64) -> LogId {
+        LogId { cell: CellId(both as u32), founding: NonZeroU32::new((both >> 32) as u32) }
+    }
 }
 
 /// Names one write to a node's log, and with it all that the folder had before.

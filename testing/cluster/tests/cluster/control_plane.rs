@@ -309,10 +309,8 @@ async fn a_node_stops_and_changes_nothing_if_its_cells_have_been_founded_again_o
     assert_eq!(entries(&cluster.client(0, 1).await, "l").await, [7]);
 }
 
-/// A known bug: `journal/bugs/second-founding-leaves-no-record.md`.
 #[tokio::test]
-#[should_panic(expected = "the node says nothing of the other folder's task")]
-async fn known_bug_a_folder_lacks_the_tasks_of_a_second_founding_though_its_own_log_is_of_a_later_term() {
+async fn a_folder_lacks_the_tasks_of_a_second_founding_though_its_own_log_is_of_a_later_term() {
     let cluster = cluster(&["--nodes", "1"]).await;
     found_the_cells_twice(&cluster, [2, 0]).await;
     let _etcd = start_etcd(&cluster).await;

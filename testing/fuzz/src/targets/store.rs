@@ -84,7 +84,11 @@ static FOLDER: LazyLock<Folder> = LazyLock::new(|| {
         let store = Store::open(options(dir.path()), |fault| panic!("{fault}")).unwrap();
         let (disk, _) = store.recover(CELL, move |reply| drop(replies.send(reply))).unwrap();
         let entries = vec![Entry { index, term: 1, data: contents(index), ..Entry::default() }];
-        disk.submit(DiskRequest::Append(Append { reset: false, entries, state: Some(contents(index)) }));
+        disk.submit(DiskRequest::Append(Append {
+            entries,
+            state: Some(contents(index)),
+            ..Append::default()
+        }));
         replied.recv().unwrap();
         let objects = vec![(name(index), Some(contents(index)))];
         disk.submit(DiskRequest::Checkpoint(CheckpointJob::for_tests(index, 1, objects)));
