@@ -23,6 +23,7 @@ use crate::leader::gate::admission::Admission;
 use crate::leader::gate::arrivals::{Arrivals, OwnKinds};
 use crate::leader::gate::crowds::{Crowds, Departures, HotSpots};
 use crate::leader::route::job::Job;
+use crate::leader::route::visitors::Visitor;
 use crate::leader::route::waiting::Waiting;
 use crate::leader::run::mint::Mint;
 use crate::leader::run::ringer::Ringer;
@@ -48,8 +49,7 @@ pub(crate) struct Scheduler {
     pub itineraries: Itineraries,
     /// Jobs that have not come straight from a gateway and have yet to be tried, or are back for another turn.
     pub fresh: VecDeque<Box<Job>>,
-    /// Have just come, with their loans. Most run at once, and never need to pin them.
-    pub visitors: VecDeque<Box<Job>>,
+    pub visitors: VecDeque<Visitor>,
     /// Other cells' tasks that only read.
     pub reads: VecDeque<Read>,
     pub admission: Admission,
@@ -118,7 +118,7 @@ impl Scheduler {
         let is_ready = !self.fresh.is_empty()
             || self.arrivals.since().is_some_and(|since| since <= self.arrivals_due)
             || !self.reads.is_empty()
-            || !self.batches.boarding.is_empty()
+            || !self.visitors.is_empty()
             || !self.crowds.is_empty()
             || self.departures.has_due()
             || self.admission.len() > 0 && self.admission.is_open(&self.waiting)
@@ -194,7 +194,7 @@ impl Dispatch<'_> {
                     true => self.refuse(&job.errand),
                     false => self.review(job),
                 }
-            } else if let Some(job) = self.jobs.visitors.pop_front() {
+            } else if let Some(job) = self.next_visitor() {
                 self.review(job);
             } else if let Some(read) = self.jobs.reads.pop_front() {
                 self.serve_read(read);
@@ -212,22 +212,15 @@ impl Dispatch<'_> {
                 }
             } else if let Some(job) = self.jobs.fresh.pop_front() {
                 self.start(job);
-            } else if !self.jobs.batches.boarding.is_empty() {
-                done += self.run_batch(false).saturating_sub(1);
             } else {
                 break;
             }
             self.objects.draft.seal_if_full();
             done += 1;
         }
+        self.finish_boarding();
         self.jobs.full_slices =
             if self.cx.stopwatch.is_up() { self.jobs.full_slices.saturating_add(1) } else { 0 };
-        // Or the broker would send their loans back.
-        for job in std::mem::take(&mut self.jobs.visitors) {
-            if let Some(errand) = self.merge(job.errand) {
-                self.park_awake(Box::new(Job { errand, ..*job }));
-            }
-        }
         if self
             .jobs
             .standby

@@ -12,11 +12,11 @@ use smol_str::SmolStr;
 use unzoned_api::Key;
 use unzoned_api::host::{Access, Logic};
 
+use super::Passenger;
 use super::results::{Results, Run, Source};
 use crate::leader::gate::arrivals::{Arrivals, OwnKinds};
 use crate::leader::rights::Demands;
 use crate::leader::route::itineraries::Itineraries;
-use crate::leader::route::waiting::JobId;
 use crate::leader::run::deeds::Deeds;
 use crate::leader::run::order::Order;
 use crate::leader::run::scene::Scene;
@@ -47,8 +47,9 @@ pub(super) struct Batch<'a> {
 /// A lane's work.
 #[derive(Default)]
 pub(super) struct Share<'a> {
-    pub in_hand: &'a [Work<'a>],
-    pub jobs: Vec<JobId>,
+    pub passengers: &'a [Passenger],
+    /// The place of the first among the batch's.
+    pub first: usize,
     /// Stretches of the buffers that have arrived, each with its buffer's number.
     pub parts: SmallVec<[(usize, Range<usize>); 4]>,
     pub seed: u64,
@@ -133,35 +134,33 @@ impl Lane {
     }
 
     /// Finds the work, and starts to bring its objects into the processor's cache.
-    fn prepare<'a>(
-        &mut self,
-        batch: &'a Batch,
-        logic: &dyn Logic,
-        share: &'a Share,
-    ) -> SmallVec<[Item<'a>; 1]> {
+    fn prepare<'a>(&mut self, batch: &'a Batch, logic: &dyn Logic, share: &'a Share) -> Vec<Item<'a>> {
         let Scene { objects, waiting, .. } = batch.scene;
         let mut items =
-            SmallVec::with_capacity(if share.in_hand.is_empty() { 32 } else { share.in_hand.len() });
+            Vec::with_capacity(share.passengers.len() + if share.parts.is_empty() { 0 } else { 32 });
         let mut add = |source, work: Work<'a>| {
-            let is_contended =
-                || work.task_name().is_some_and(|name| batch.contended.iter().any(|it| it == name));
+            // A job's first run decodes its loans, which no other lane should have to wait for.
+            let is_contended = || {
+                matches!(work, Work::Arrival { .. })
+                    && work.task_name().is_some_and(|name| batch.contended.iter().any(|it| it == name))
+            };
             items.push(Item { source, waits_for_turn: !batch.is_parallel || is_contended(), work, run: None })
         };
-        if !share.in_hand.is_empty() {
-            share.in_hand.iter().for_each(|work| add(Source::InHand, work.clone()));
-            return items;
+        for (nth, passenger) in (share.first..).zip(share.passengers) {
+            match passenger {
+                Passenger::Job(job) => {
+                    self.keys.extend(job.needs.iter().map(|need| need.key.clone()));
+                    self.keys.extend(job.errand.anchor().filter(|_| job.needs.is_empty()).cloned());
+                    add(Source::Passenger(nth), Work::Job(job));
+                }
+                Passenger::Read(read) => {
+                    self.keys.push(read.key.clone());
+                    add(Source::Passenger(nth), Work::Read(read));
+                }
+            }
         }
         // A cell that could mint no keys runs nothing.
         let has_slots = objects.draft().books().slots() > 0;
-        for (&id, job) in share.jobs.iter().filter_map(|id| Some((id, waiting.job(*id)?))) {
-            if !has_slots {
-                self.results.leave(Source::Job(id));
-                continue;
-            }
-            self.keys
-                .extend(job.needs.iter().map(|need| need.key.clone()).chain(job.errand.anchor().cloned()));
-            add(Source::Job(id), Work::Job(job));
-        }
         for (arrival, request) in
             share.parts.iter().flat_map(|(nth, bytes)| batch.arrivals.read(*nth, bytes.clone()))
         {
@@ -196,10 +195,11 @@ impl Lane {
                     batch.own_kinds.add_keys(names, stored(session), &mut self.keys)
                 }
                 Work::Job(job)
-                    if let Errand::Request(Request {
-                        work: request::Work::Tasks { session, tasks, .. },
-                        ..
-                    }) = &job.errand =>
+                    if job.needs.is_empty()
+                        && let Errand::Request(Request {
+                            work: request::Work::Tasks { session, tasks, .. },
+                            ..
+                        }) = &job.errand =>
                 {
                     let names = tasks.iter().take(TASKS_AHEAD).map(|task| &*task.name);
                     batch.own_kinds.add_keys(names, stored(session), &mut self.keys)
@@ -222,7 +222,11 @@ impl Lane {
 impl Batch<'_> {
     /// For one step of a lane. To leave work that has been prepared costs more than to go on for a while.
     fn stopwatch(&self, share: &Share) -> Stopwatch {
-        if share.in_hand.len() == 1 { self.stopwatch.clone() } else { self.stopwatch.started_long() }
+        if share.passengers.len() == 1 && share.parts.is_empty() {
+            self.stopwatch.clone()
+        } else {
+            self.stopwatch.started_long()
+        }
     }
 }
 

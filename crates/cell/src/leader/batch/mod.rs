@@ -28,7 +28,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::Rng;
-use smallvec::SmallVec;
 use unzoned_api::host::Logic;
 
 use self::lane::{Batch, Lane, Share};
@@ -37,15 +36,13 @@ use self::sizing::{Sizing, Spent, Tally};
 use crate::Event;
 use crate::leader::Context;
 use crate::leader::commit::PERIOD;
-use crate::leader::route::job::Turn;
-use crate::leader::route::waiting::JobId;
-use crate::leader::run::Work;
+use crate::leader::route::job::{Job, Turn};
 use crate::leader::run::order::Order;
 use crate::leader::run::outcome::Outcome;
 use crate::leader::run::scene::Scene;
 use crate::leader::scheduler::{Dispatch, Scheduler};
 use crate::planted::{self, Bug};
-use crate::wire::errand::Errand;
+use crate::wire::mail::Read;
 
 /// A batch keeps commits waiting, and goes into one entry.
 const BEGINS_LANES_FOR: Duration = Duration::from_millis(3);
@@ -58,12 +55,19 @@ const EFFICIENCY: f32 = 0.6;
 
 #[derive(Default)]
 pub(crate) struct Batches {
-    /// The parked jobs that are ready, and wait for the next batch.
-    pub boarding: Vec<JobId>,
+    /// They pin nothing, so they run or are parked before the broker's next turn.
+    boarding: Vec<Passenger>,
     lanes: Vec<Lane>,
     sizing: Sizing,
     /// How many objects had been found warm when the last batch was planned.
     found_warm: u64,
+}
+
+/// Work that is ready, and is not a request in a gateway's buffer.
+#[expect(clippy::large_enum_variant, reason = "they are few, and boarding allocates nothing")]
+pub(crate) enum Passenger {
+    Job(Box<Job>),
+    Read(Read),
 }
 
 /// What a batch has left to do.
@@ -93,74 +97,91 @@ impl Batches {
 }
 
 impl Dispatch<'_> {
-    /// Runs these now, in one lane. Returns the outcome of each, unless the lane had no room for it. It has for the first.
-    pub fn run_now(&mut self, in_hand: &[Work]) -> SmallVec<[Option<Outcome>; 4]> {
-        let share = Share { in_hand, seed: self.jobs.runner.rng.random(), ..Share::default() };
-        let Remains { mut left, sessions, .. } = self.run_shares(1, &[share]);
-        sessions.iter().for_each(|session| self.jobs.waiting.wake_behind(self.cx.now.time, session));
-        let outcomes = left.drain(..).map(|(_, outcome)| outcome).collect();
-        self.jobs.batches.lanes[0].results.left = left;
-        outcomes
+    /// Has it run in the next batch, which is now if that has enough to do.
+    pub fn board(&mut self, passenger: Passenger) {
+        self.jobs.batches.boarding.push(passenger);
+        let (batches, lane_tasks) = (&self.jobs.batches, self.cx.config.lane_tasks);
+        let lanes = sizing::lanes_for(batches.threads(self.cx));
+        if batches.boarding.len() >= lanes * batches.sizing.lane_jobs(lane_tasks) {
+            self.run_batch(false);
+        }
     }
 
-    pub fn run_alone(&mut self, work: Work) -> Outcome {
-        self.run_now(&[work]).pop().flatten().expect("a batch's first piece of work always runs")
+    pub fn run_alone(&mut self, passenger: Passenger) {
+        let others = std::mem::replace(&mut self.jobs.batches.boarding, vec![passenger]);
+        self.run_batch(false);
+        self.jobs.batches.boarding = others;
     }
 
-    /// Runs the jobs that are boarding, and then the requests that have arrived, as far as one batch goes.
+    /// Leaves nobody boarding.
+    pub fn finish_boarding(&mut self) {
+        if !self.objects.draft.is_too_far_ahead() {
+            self.run_batch(false);
+        }
+        std::mem::take(&mut self.jobs.batches.boarding).into_iter().for_each(|it| self.disembark(it, None));
+    }
+
+    /// Runs those that are boarding, and then the requests that have arrived, as far as one batch goes.
     /// Returns how many tasks have finished.
     pub fn run_batch(&mut self, takes_arrivals: bool) -> usize {
+        if !takes_arrivals && self.jobs.batches.boarding.is_empty() {
+            return 0;
+        }
         let before = self.cx.counters.get(Event::TasksCommitted);
-        let (threads, mut shares) = self.plan_batch(takes_arrivals);
+        let mut passengers = std::mem::take(&mut self.jobs.batches.boarding);
+        let (threads, mut shares) = self.plan_batch(&passengers, takes_arrivals);
         if shares.is_empty() {
             return 0;
         }
         self.take_the_warm(&shares);
         let Remains { begun, mut left, sessions } = self.run_shares(threads, &shares);
-        self.jobs.batches.boarding.splice(..0, shares.drain(begun..).flat_map(|share| share.jobs));
+        shares.truncate(begun);
+        let end = shares.iter().flat_map(|share| &share.parts).next_back().cloned();
+        drop(shares);
         left.sort_unstable_by_key(|(source, _)| *source);
-        for (source, outcome) in left.drain(..) {
-            match source {
-                Source::Job(id) => self.conclude_parked(id, outcome),
-                Source::Arrival(arrival) => self.conclude_arrival(arrival, outcome),
-                Source::InHand => unreachable!("no share has any"),
-            }
+        let mut outcomes = left.drain(..).peekable();
+        for (nth, passenger) in passengers.drain(..).enumerate() {
+            let outcome = outcomes.next_if(|(source, _)| *source == Source::Passenger(nth));
+            self.disembark(passenger, outcome.and_then(|(_, outcome)| outcome));
         }
-        self.jobs.batches.lanes[0].results.left = left;
+        for (source, outcome) in outcomes {
+            let Source::Arrival(arrival) = source else { unreachable!("passengers are sorted first") };
+            self.conclude_arrival(arrival, outcome);
+        }
+        (self.jobs.batches.lanes[0].results.left, self.jobs.batches.boarding) = (left, passengers);
         // Only now, since a job may have had its turn before its predecessor.
         sessions.iter().for_each(|session| self.jobs.waiting.wake_behind(self.cx.now.time, session));
-        if let Some((buffer, last)) = shares.iter().flat_map(|share| &share.parts).next_back() {
-            self.jobs.arrivals.skip_to(*buffer, last.end);
-        }
+        end.into_iter().for_each(|(buffer, last)| self.jobs.arrivals.skip_to(buffer, last.end));
+        self.objects.draft.seal_if_full();
         (self.cx.counters.get(Event::TasksCommitted) - before) as usize
     }
 
-    fn plan_batch(&mut self, takes_arrivals: bool) -> (usize, Vec<Share<'static>>) {
-        let (Scheduler { batches, arrivals, runner, waiting, .. }, least) =
-            (&mut *self.jobs, self.cx.config.thread_work.as_secs_f32());
-        // They are parked, so they may have been woken again, or given up.
-        batches.boarding.retain(|&id| waiting.job(id).is_some());
-        let Batches { sizing, boarding, .. } = &*batches;
+    fn plan_batch<'p>(
+        &mut self,
+        passengers: &'p [Passenger],
+        takes_arrivals: bool,
+    ) -> (usize, Vec<Share<'p>>) {
+        let Scheduler { batches, arrivals, runner, .. } = &mut *self.jobs;
+        let (sizing, config) = (&batches.sizing, &self.cx.config);
         let work = sizing.work_in(if takes_arrivals { arrivals.bytes() } else { 0 })
-            + sizing.work_of(boarding.len() as f32);
+            + sizing.work_of(passengers.len() as f32);
         // Other threads cost more than they save a leader that has time, and no backlog.
         let is_busy = work >= PERIOD.as_secs_f32()
             || batches.is_worth_waiting_for(self.cx, self.placement.tasks_per_s());
+        let least = config.thread_work.as_secs_f32();
         let useful = if least > 0.0 { (work / least) as usize } else { usize::MAX };
         let threads = if is_busy { useful.min(batches.threads(self.cx)).max(1) } else { 1 };
-        let lanes = if threads > 1 { threads * sizing::LANES_PER_THREAD } else { 1 };
-        let jobs = boarding
-            .chunks(sizing.lane_jobs(self.cx.config.lane_tasks))
-            .map(|jobs| Share { jobs: jobs.to_vec(), ..Share::default() });
-        let parts = arrivals.shares(sizing.lane_bytes(self.cx.config.lane_tasks)).take(if takes_arrivals {
-            lanes
-        } else {
-            0
-        });
-        let shares = jobs.chain(parts.map(|parts| Share { parts, ..Share::default() }));
-        let shares = shares.take(if threads > 1 { usize::MAX } else { 1 });
-        let shares = Vec::from_iter(shares.map(|share| Share { seed: runner.rng.random(), ..share }));
-        batches.boarding.drain(..shares.iter().map(|share| share.jobs.len()).sum::<usize>());
+        let per_lane = if threads > 1 { sizing.lane_jobs(config.lane_tasks) } else { usize::MAX };
+        let share = |(nth, passengers)| Share { passengers, first: nth * per_lane, ..Share::default() };
+        let mut shares = Vec::from_iter(passengers.chunks(per_lane).enumerate().map(share));
+        let lanes = if takes_arrivals { sizing::lanes_for(threads) } else { 0 };
+        for parts in arrivals.shares(sizing.lane_bytes(config.lane_tasks)).take(lanes) {
+            match shares.first_mut().filter(|_| threads == 1) {
+                Some(only) => only.parts = parts,
+                None => shares.push(Share { parts, ..Share::default() }),
+            }
+        }
+        shares.iter_mut().for_each(|share| share.seed = runner.rng.random());
         (threads, shares)
     }
 
@@ -212,13 +233,7 @@ impl Dispatch<'_> {
             let took = (ended - began + installing).saturating_sub(in_vain);
             batches.sizing.note_lane(tally, bytes, took);
             // With more of them, a cell would run its tasks in parallel.
-            let is_request =
-                |work: &Work| matches!(work, Work::Job(job) if matches!(job.errand, Errand::Request(_)));
-            took / if shares[0].in_hand.iter().all(is_request) {
-                batches.threads(cx).div_ceil(2) as u32
-            } else {
-                1
-            }
+            took / batches.threads(cx).div_ceil(2) as u32
         };
         placement.balance.meter.work.add(work.as_secs_f32());
         cx.counters.add(Event::TasksCommitted, tally.committed as u64);

@@ -11,7 +11,6 @@ use super::sizing::Tally;
 use crate::leader::commit::{Logged, Write};
 use crate::leader::gate::arrivals::Arrival;
 use crate::leader::objects::{Place, Placed, Snapshot};
-use crate::leader::route::waiting::JobId;
 use crate::leader::run::deeds::{Deed, Deeds};
 use crate::leader::run::outcome::Outcome;
 use crate::leader::run::uses::{Uses, Written};
@@ -23,8 +22,7 @@ const STRETCH_BYTES: usize = 256 << 10;
 /// Where a piece of work is from.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Source {
-    InHand,
-    Job(JobId),
+    Passenger(usize),
     Arrival(Arrival),
 }
 

@@ -6,7 +6,7 @@ use smol_str::SmolStr;
 
 /// The threads should finish together.
 const LANE_TIME: Duration = Duration::from_micros(150);
-pub(super) const LANES_PER_THREAD: usize = 8;
+const LANES_PER_THREAD: usize = 8;
 /// A batch has failed if a smaller share than this of its tasks get anywhere, or if one thread alone would have been as quick.
 const WORTHWHILE: f32 = 0.3;
 /// After that, only one task in so many is tried in a batch.
@@ -76,6 +76,10 @@ impl Default for Sizing {
             paused_until: 0,
         }
     }
+}
+
+pub(super) fn lanes_for(threads: usize) -> usize {
+    if threads > 1 { threads * LANES_PER_THREAD } else { 1 }
 }
 
 fn follow(mean: &mut f32, sum: f32, tasks: usize) {
@@ -154,7 +158,7 @@ impl Sizing {
 
     /// They have loans to decode.
     pub(super) fn lane_jobs(&self, most_tasks: usize) -> usize {
-        (self.lane_tasks(most_tasks) as usize / 3).max(1)
+        (self.lane_tasks(most_tasks) as usize / 2).max(1)
     }
 
     pub(super) fn lane_bytes(&self, most_tasks: usize) -> usize {

@@ -4,14 +4,12 @@ use std::time::Duration;
 use unzoned_api::Key;
 use unzoned_api::host::{Access, Call, Effects, Host, Logic, Patience, Rejection, Value};
 
-use crate::leader::route::job::Job;
 use crate::leader::scheduler::Dispatch;
 use crate::leader::scheduler::Scheduler;
 use crate::leader::testing::{A, Bench};
 use crate::packet::Body;
 use crate::request::{Connection, Header, Identity, Outcome, Requests, TaskRef};
 use crate::state::session::Session;
-use crate::wire::errand::{Age, Errand};
 use crate::{Event, GatewayId, NodeId, Workers};
 
 const GATEWAY: GatewayId = GatewayId { node: NodeId(1), shard: 0 };
@@ -168,20 +166,6 @@ fn a_sessions_requests_in_one_batch_run_once_each_and_in_order() {
         play(&[(1, 2, [0, 0]), (1, 1, [0, 0]), (1, 1, [0, 0]), (1, 3, [0, 0])]),
         (vec![1, 1, 2, 3], 3)
     );
-}
-
-/// See journal/bugs/boarded-job-is-gone.md.
-#[test]
-fn a_job_may_end_while_it_waits_for_a_batch() {
-    let Bench { cx, objects, peers } = &mut Bench::new(A);
-    let jobs = &mut Scheduler::new(cx, &objects.draft, Arc::new(Counters), 1);
-    let id = jobs.waiting.park(Box::new(Job::new(cx.now.time, Errand::Begin, Age::OLDEST)));
-    jobs.batches.boarding.push(id);
-    let (placement, broker) = (&mut Default::default(), &mut Default::default());
-    let mut dispatch = Dispatch { cx, objects, peers, placement, broker, jobs };
-    dispatch.unpark(id);
-    dispatch.work();
-    assert!(!dispatch.jobs.has_work(&dispatch.objects.draft));
 }
 
 /// A task's arguments, and the name that it has minted.

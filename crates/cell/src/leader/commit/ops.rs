@@ -4,8 +4,8 @@
 //! later ones are *held*, and logged as one. So a hot object is compared and encoded twice for each entry, however many
 //! tasks write it.
 //!
-//! **No op overtakes a held write,** except those that concern no object that could have one: an alarm's, and a visitor's
-//! letter. So a loan, a return or a backup's cut comes after all that ran before it,
+//! **No op overtakes a held write,** except an alarm's, which concerns no object that could have one.
+//! So a loan, a return or a backup's cut comes after all that ran before it,
 //! and the log means what it would if each write were an op.
 
 use unzoned_api::Key;
@@ -123,7 +123,7 @@ impl Ops {
 
 pub(super) fn may_overtake_writes(op: &Op) -> bool {
     match op {
-        Op::SetAlarm { .. } | Op::ClearAlarm(_) | Op::Host { .. } => true,
+        Op::SetAlarm { .. } | Op::ClearAlarm(_) => true,
         Op::Note(Note::Cut(_)) => planted::is(Bug::CutBeforeWrites),
         _ => false,
     }

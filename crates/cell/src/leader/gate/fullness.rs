@@ -35,6 +35,7 @@ impl Scheduler {
             .front()
             .map(|job| job.turn.since)
             .into_iter()
+            .chain(self.visitors.front().map(|it| it.job.turn.since))
             .chain(self.waiting.woken_since())
             .chain(self.arrivals.since());
         cx.inbox_delay + (cx.now.time - ready_since.min().unwrap_or(cx.now.time))

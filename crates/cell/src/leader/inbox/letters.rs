@@ -2,40 +2,30 @@
 
 use crate::leader::commit::{Released, SMALL_BYTES};
 use crate::leader::inbox::Inbox;
-use crate::leader::objects::heat;
+use crate::leader::objects::{Luggage, heat};
 use crate::leader::rights::Demands;
 use crate::leader::scheduler::Dispatch;
 use crate::planted::{self, Bug};
 use crate::state::books::{Letter, Op, Returned, Ring};
-use crate::wire::mail::{Hint, Location, Parcel, Visit};
+use crate::wire::mail::{Hint, Location, Parcel};
 use crate::{CellId, Event};
 use std::cmp::Ordering;
-use std::collections::VecDeque;
 use unzoned_api::Key;
 
-/// Visitors whose letters follow each other run in one batch, up to this many.
-const GUESTS_AT_A_TIME: usize = 24;
-
 impl Inbox<'_> {
-    /// The visitors whose letters these are run as they are taken. False if the rest of the mail must be dropped.
+    /// False if the rest of the mail must be dropped.
     pub fn take_letters(
         &mut self,
         from: CellId,
         rewinds: u32,
         parcels: Vec<Parcel>,
-        visits: &mut VecDeque<Box<Visit>>,
+        luggage: &mut Vec<Luggage>,
     ) -> bool {
-        let (now, mut guests) = (self.0.cx.now.time, Vec::new());
+        let now = self.0.cx.now.time;
         for parcel in parcels {
-            if !guests.is_empty()
-                && (guests.len() == GUESTS_AT_A_TIME || !self.joins_the_guests(from, &parcel))
-            {
-                self.0.serve(&mut guests);
-            }
-            let next = self.0.objects.next_letter(from);
+            let next = self.0.objects.draft.books().taken_from(from).next();
             match parcel.number.cmp(&next) {
                 Ordering::Equal if !self.expects(from, &parcel.letter) => {
-                    self.0.serve(&mut guests);
                     self.puzzle(format!("cell {from} sent {:?}", parcel.letter));
                     return false;
                 }
@@ -54,39 +44,20 @@ impl Inbox<'_> {
                         self.0.objects.draft.send_receipt(from);
                     }
                     if let Letter::Loans(loans) = parcel.letter {
-                        let has_values = loans.keys.len() == parcel.cargo.len();
-                        let visit = visits.iter().position(|visit| visit.loans == Some(parcel.number));
-                        guests.push(self.0.host(
-                            from,
-                            loans,
-                            parcel.cargo,
-                            visit.and_then(|at| visits.remove(at)),
-                        ));
-                        // Nothing would show that a later letter names the same objects.
-                        if !has_values {
-                            self.0.serve(&mut guests);
-                        }
+                        loans.keys.iter().for_each(|key| self.0.jobs.waiting.wake_all(now, key));
+                        luggage.extend(self.0.objects.take_luggage(self.0.cx, from, loans, parcel.cargo));
                     } else {
                         self.take(from, parcel);
-                        self.0.objects.draft.seal_if_full();
                     }
+                    self.0.objects.draft.seal_if_full();
                 }
             }
         }
-        self.0.serve(&mut guests);
         let books = self.0.objects.draft.books();
         let early =
             Released::forged(Bug::ReceiptBeforeCommit, |it| it.taken.push((from, books.taken_from(from))));
         early.into_iter().for_each(|early| self.0.peers.release(now, early));
         true
-    }
-
-    /// Whether it is the next letter, and a visitor's. The books do not know yet what the earlier ones have brought.
-    fn joins_the_guests(&self, from: CellId, Parcel { number, letter, .. }: &Parcel) -> bool {
-        let objects = &self.0.objects;
-        matches!(letter, Letter::Loans(_))
-            && *number == objects.next_letter(from)
-            && letter.keys().all(|key| objects.borrowed(key).is_none())
     }
 
     fn expects(&self, from: CellId, letter: &Letter) -> bool {

@@ -2,8 +2,7 @@
 
 mod letters;
 
-use std::collections::VecDeque;
-
+use super::objects::Luggage;
 use super::scheduler::Dispatch;
 use crate::CellId;
 use crate::state::books::Tenure;
@@ -18,20 +17,24 @@ impl Inbox<'_> {
         if !self.heed_header(&mail) {
             return;
         }
-        let (mut visits, mut unnumbered) = (VecDeque::new(), Vec::new());
-        for message in mail.unnumbered {
-            match message {
-                Unnumbered::Visit(visit) if visit.loans.is_some() => visits.push_back(visit),
-                other => unnumbered.push(other),
-            }
+        let mut luggage = Vec::new();
+        if self.take_letters(from, mail.rewinds, mail.parcels, &mut luggage) {
+            self.handle_unnumbered(from, mail.unnumbered, &mut luggage);
         }
-        if !self.take_letters(from, mail.rewinds, mail.parcels, &mut visits) {
-            return;
-        }
-        for message in visits.into_iter().map(Unnumbered::Visit).chain(unnumbered) {
+        // A letter that is sent again comes without its visitor.
+        self.0.broker.luggage.append(&mut luggage);
+    }
+
+    fn handle_unnumbered(&mut self, from: CellId, all: Vec<Unnumbered>, luggage: &mut Vec<Luggage>) {
+        // Visitors come in the order of their letters.
+        luggage.reverse();
+        for message in all {
             match message {
                 Unnumbered::Hint(hint) => self.handle_hint(from, hint),
-                Unnumbered::Visit(visit) => self.0.handle_visit(from, *visit),
+                Unnumbered::Visit(visit) => {
+                    let at = visit.loans.and_then(|loan| luggage.iter().rposition(|it| it.loan == loan));
+                    self.0.handle_visit(from, *visit, at.map(|at| luggage.remove(at)))
+                }
                 Unnumbered::ReadAnswer(ticket, answer) => self.0.handle_read_answer(ticket, Some(answer)),
                 Unnumbered::AlarmDone(alarm) => self.0.objects.draft.clear_alarm(alarm),
             }

@@ -20,7 +20,7 @@ pub(crate) use self::tending::Tending;
 pub(crate) use self::upkeep::Upkeep;
 use super::Context;
 use super::commit::SMALL_BYTES;
-use super::objects::Objects;
+use super::objects::{Luggage, Objects};
 use super::peers::Peers;
 use super::placement::{MARGIN, Placement};
 use crate::state::books::{CopyState, Tenure};
@@ -64,6 +64,8 @@ pub(crate) struct Broker {
     /// Our own wants and recalls that are under way.
     asked: SaltedMap<Key, Asked>,
     untended: Vec<Key>,
+    /// That of visitors which have run, or will not.
+    pub luggage: Vec<Luggage>,
     /// Placement counts tasks, and so takes this object for a small part of the load. But it is most of it, and to give it away
     /// would only pass a storm from cell to cell.
     pub immovable: Option<Key>,

@@ -43,6 +43,7 @@ pub(crate) struct Tending<'a, D> {
 impl<D: Demands> Tending<'_, D> {
     /// Tends every key about which something may have changed, as far as there is time. Call it only between tasks.
     pub fn tend_all(&mut self) {
+        self.send_luggage_back();
         let (now, broker) = (self.cx.now.time, &mut *self.broker);
         while broker.wake_at().is_some_and(|at| at <= now) {
             broker.untended.extend(broker.later.pop().map(|Reverse((_, key))| key));
@@ -259,6 +260,9 @@ impl<D: Demands> Tending<'_, D> {
     fn end_loan(&mut self, key: Key, demand: Option<Demand>, keepable: bool) {
         let keepable = keepable && self.objects.draft.may_keep();
         let loan = self.objects.borrowed(&key).expect("a loan without its value is returned at once");
+        if loan.is_luggage {
+            return;
+        }
         // Load is no reason to refuse: tasks that need two objects together run one at a time wherever they are.
         let works = |cell| self.placement.balance.packing.works(cell);
         if keepable
@@ -280,9 +284,23 @@ impl<D: Demands> Tending<'_, D> {
         }
     }
 
+    fn send_luggage_back(&mut self) {
+        for luggage in std::mem::take(&mut self.broker.luggage) {
+            let mut keys = self.objects.unpack(luggage);
+            for key in Vec::from_iter(keys.extract_if(.., |key| !self.is_spent(key))) {
+                self.broker.handle_letter(key);
+            }
+            if !keys.is_empty() {
+                self.cx.counters.count(Event::VisitsServedAtOnce);
+                self.objects.give_back_together(keys);
+                self.objects.draft.seal_if_full();
+            }
+        }
+    }
+
     /// Whether nothing here has any more use for what a visitor has brought.
-    pub fn is_spent(&mut self, key: &Key) -> bool {
-        let Some(loan) = self.objects.borrowed(key) else { return true };
+    fn is_spent(&mut self, key: &Key) -> bool {
+        let loan = self.objects.borrowed(key).expect("it has only just been unpacked");
         loan.uses < USES_TO_KEEP
             && !self.demands.is_pinned(key)
             && self.placement.holds(self.cx.now.time, key).is_none()

@@ -3,11 +3,10 @@
 use unzoned_api::host::{Access, Call, Origin};
 
 use super::job::{Job, Phase, Remote, Turn};
-use super::waiting::JobId;
 use crate::Event;
+use crate::leader::batch::Passenger;
 use crate::leader::gate::arrivals::Arrival;
 use crate::leader::placement::is_own;
-use crate::leader::run::Work;
 use crate::leader::run::outcome::{Go, Halt, Lack, Outcome, Rest};
 use crate::leader::scheduler::Dispatch;
 use crate::request::{self, Request};
@@ -15,42 +14,35 @@ use crate::wire::errand::{Errand, Need, Needs};
 use crate::wire::path::Step;
 
 impl Dispatch<'_> {
-    /// Has the job run: in the next batch if the cell is busy enough for several threads, and otherwise now.
-    pub fn attempt(&mut self, job: Box<Job>) {
-        let Some(mut job) = self.clear_to_run(job) else { return };
-        // A job that is parked would be held up by its own reservation.
-        if !job.turn.is_reserving()
-            && self.jobs.batches.is_worth_waiting_for(self.cx, self.placement.tasks_per_s())
-        {
-            let Some(errand) = self.merge(job.errand) else { return };
-            job.errand = errand;
-            return self.jobs.batches.boarding.push(self.jobs.waiting.park(job));
-        }
-        let outcome = self.run_alone(Work::Job(&job));
-        self.conclude(job, outcome);
-    }
-
-    /// Hands the job back, unless it has been refused.
-    pub(super) fn clear_to_run(&mut self, mut job: Box<Job>) -> Option<Box<Job>> {
+    /// Has the job run in the next batch, unless it is refused.
+    pub fn attempt(&mut self, mut job: Box<Job>) {
         let holds_up_others = self.jobs.holds_up_others(self.cx, &job);
         self.cx.counters.add(Event::CrowdsRefused, holds_up_others.into());
         // Without a slot it could mint no keys.
         if holds_up_others || self.objects.draft.books().slots() == 0 {
-            self.refuse(&job.errand);
-            return None;
+            return self.refuse(&job.errand);
         }
         job.path.enter(self.cx.now.time, Step::Queued);
-        Some(job)
+        // Its reservation has gone with its pins, so nobody may run before it.
+        if job.turn.is_reserving() {
+            self.run_alone(Passenger::Job(job))
+        } else {
+            self.board(Passenger::Job(job))
+        }
     }
 
     /// With no outcome, the batch had no room for it.
-    pub fn conclude_parked(&mut self, id: JobId, outcome: Option<Outcome>) {
-        match outcome {
-            Some(outcome) => {
-                let job = self.unpark(id);
-                self.conclude(job, outcome)
+    pub fn disembark(&mut self, passenger: Passenger, outcome: Option<Outcome>) {
+        match (passenger, outcome) {
+            (Passenger::Job(job), Some(outcome)) => self.conclude(job, outcome),
+            (Passenger::Job(mut job), None) => {
+                let Some(errand) = self.merge(job.errand) else { return };
+                job.errand = errand;
+                self.park_awake(job)
             }
-            None => self.jobs.waiting.wake(self.cx.now.time, id),
+            (Passenger::Read(_), Some(Outcome { rest: None, .. })) => {}
+            (Passenger::Read(read), Some(_)) => self.decline(read),
+            (Passenger::Read(read), None) => self.jobs.reads.push_back(read),
         }
     }
 
@@ -67,7 +59,7 @@ impl Dispatch<'_> {
         }
     }
 
-    pub(super) fn conclude(&mut self, mut job: Box<Job>, Outcome { done, rest, .. }: Outcome) {
+    fn conclude(&mut self, mut job: Box<Job>, Outcome { done, rest, .. }: Outcome) {
         let Some(rest) = rest else { return };
         let (now, Rest { halt, go, path }) = (self.cx.now.time, *rest);
         if let Errand::Request(Request { work: request::Work::Tasks { tasks, .. }, .. }) = &mut job.errand {

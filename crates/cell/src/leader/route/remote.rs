@@ -14,7 +14,7 @@ use rand::Rng;
 use unzoned_api::host::{Access, Origin};
 
 use super::job::{Job, Phase, Remote};
-use crate::leader::run::Work;
+use crate::leader::batch::Passenger;
 use crate::leader::run::dice::Throw;
 use crate::leader::scheduler::Dispatch;
 use crate::request::{Answer, Identity};
@@ -97,12 +97,10 @@ impl Dispatch<'_> {
     pub fn serve_read(&mut self, read: Read) {
         // What is read this often should be copied instead.
         let is_popular = self.objects.cached(&read.key).is_some_and(|entry| entry.heat.is_read_mostly());
-        if is_popular || self.run_alone(Work::Read(&read)).rest.is_some() {
-            self.decline(read);
-        }
+        if is_popular { self.decline(read) } else { self.board(Passenger::Read(read)) }
     }
 
-    fn decline(&mut self, Read { by, ticket, key, .. }: Read) {
+    pub fn decline(&mut self, Read { by, ticket, key, .. }: Read) {
         if by == self.objects.here() {
             return self.handle_read_answer(ticket, None);
         }

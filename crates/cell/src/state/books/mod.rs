@@ -334,12 +334,10 @@ impl Books {
                 claim.set_holder(from, CopyState::Revoked(letter));
             }
             Op::Return { key, uses } => {
-                let Some(Loan::In { from, id, changes, .. }) = self.edit(&key, |claim| claim.loan.take())
-                else {
-                    panic!("returning {key}, which is not borrowed");
-                };
-                post(&mut self.channels, from, Letter::Return { key, loan: id, changes, uses }, effects);
+                let (to, loan, changes) = self.end_borrowing(&key);
+                post(&mut self.channels, to, Letter::Return { key, loan, changes, uses }, effects);
             }
+            Op::ReturnTogether(keys) => self.return_together(keys, effects),
             Op::Keep { key, value, home } => self.keep(key, value, home, effects),
             Op::Take { from, letter } => _ = self.take(from, letter, effects),
             Op::Acknowledged { by, through } => self.acknowledged(by, through, effects),
@@ -380,6 +378,31 @@ impl Books {
         let claim = self.claims.entry(key.clone()).or_default();
         claim.loan = Some(Loan::Out { to, id, stamp, owes_news: false });
         claim.unsettled == 0 || planted::is(Bug::KeepUnsettled)
+    }
+
+    fn end_borrowing(&mut self, key: &Key) -> (CellId, LoanId, Vec<Change>) {
+        match self.edit(key, |claim| claim.loan.take()) {
+            Some(Loan::In { from, id, changes, .. }) => (from, id, changes),
+            _ => panic!("returning {key}, which is not borrowed"),
+        }
+    }
+
+    fn return_together(&mut self, keys: Vec<(Key, u32)>, effects: &mut impl FnMut(Effect<'_>)) {
+        let (mut all, mut first) = (Vec::with_capacity(keys.len()), None);
+        for (key, uses) in keys {
+            let (to, loan, mut changes) = self.end_borrowing(&key);
+            assert!(*first.get_or_insert((to, loan)) == (to, loan), "{key} has come in another letter");
+            if changes.len() > 1 {
+                post(&mut self.channels, to, Letter::Return { key, loan, changes, uses }, effects);
+            } else {
+                let change =
+                    changes.pop().filter(|_| !planted::is(Bug::ForgetVisitorsWrites) || key.is_internal());
+                all.push(Returned { key, change, uses });
+            }
+        }
+        if let Some((to, loan)) = first.filter(|_| !all.is_empty()) {
+            post(&mut self.channels, to, Letter::Returns { loan, all }, effects);
+        }
     }
 
     fn keep(&mut self, key: Key, value: Option<Bytes>, home: CellId, effects: &mut impl FnMut(Effect<'_>)) {

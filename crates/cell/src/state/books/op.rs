@@ -119,13 +119,15 @@ pub(crate) enum Op {
         keys: Vec<Key>,
         to: CellId,
     },
-    /// Takes in the next letter from a cell, which is [`Letter::Loans`]. For those that are `returned` it is also an
+    /// Only in logs of format 8 and before. Takes in the next letter from a cell, which is [`Letter::Loans`]. For those that are `returned` it is also an
     /// [`Op::WriteBorrowed`] and an [`Op::Return`], and they go back in one letter.
     Host {
         from: CellId,
         staying: Loans,
         returned: Vec<Returned>,
     },
+    /// A [`Op::Return`] of each, with its uses. They have come in one letter, and go back in one, but for any with several changes.
+    ReturnTogether(Vec<(Key, u32)>),
 }
 
 /// A message that grants, ends or gives back a right. Letters are taken exactly once, in order.

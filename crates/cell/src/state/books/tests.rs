@@ -94,15 +94,37 @@ fn a_visit_in_one_letter_does_what_its_single_loans_would_whichever_of_them_stay
         let returned = go.iter().map(|key| Returned { key: key.clone(), change: Some(change(key)), uses: 1 });
         together.apply(B, Op::Host { from: A, staying, returned: returned.collect() });
 
-        let [single, together] = [single, together].map(|mut world| {
+        let mut since_format_9 = World::new();
+        since_format_9.apply(A, Op::LendTogether { keys: keys.to_vec(), to: B });
+        since_format_9.deliver(A, B);
+        for key in go {
+            since_format_9.apply(B, Op::WriteBorrowed { key: key.clone(), change: change(key) });
+        }
+        since_format_9.apply(B, Op::ReturnTogether(go.iter().map(|key| (key.clone(), 1)).collect()));
+
+        let [single, together, since_format_9] = [single, together, since_format_9].map(|mut world| {
             stay.iter()
                 .for_each(|key| drop(world.apply(B, Op::Keep { key: key.clone(), value: None, home: A })));
             let changes = world.deliver(B, A);
             (changes, world.books.map(|books| keys.clone().map(|key| books.tenure(&key))))
         });
-        assert_eq!(together, single);
+        assert_eq!([&together, &since_format_9], [&single; 2]);
         assert_eq!(together.0.len(), keys.len());
     }
+}
+
+#[test]
+fn luggage_that_has_been_changed_twice_goes_back_with_both_changes() {
+    let (mut world, keys) = (World::new(), ["x/~0.1", "x/~0.2"].map(Key::from));
+    let changes = [Change::Put("a".into()), Change::Patch(crate::disk::Delta::between(b"a", b"ab"))];
+    world.apply(A, Op::LendTogether { keys: keys.to_vec(), to: B });
+    world.deliver(A, B);
+    for change in changes.clone() {
+        world.apply(B, Op::WriteBorrowed { key: keys[1].clone(), change });
+    }
+    world.apply(B, Op::ReturnTogether(keys.map(|key| (key, 1)).into()));
+    assert_eq!(world.deliver(B, A), changes);
+    assert!(world.books.iter().all(|books| books.keys_on_record() == 0));
 }
 
 #[test]

@@ -214,7 +214,7 @@ fn a_storm_of_visitors_has_no_bystander_refused() {
             let errand = Errand::Request(requests.owned().next().unwrap());
             let ((minted, path, retries, loans), drawn_by) = (Default::default(), (HOT.into(), 100.0));
             let visit = Visit { errand, born_us, needs, travels: 1, minted, path, retries, drawn_by, loans };
-            stage.with(|dispatch| dispatch.handle_visit(B, visit));
+            stage.with(|dispatch| dispatch.handle_visit(B, visit, None));
         }
         stage.send(1500 + ms, 1, "hit", &format!("counter/~0.{}", 1500 + ms));
         while CLOCK.get() - began <= Duration::from_millis(ms) {
