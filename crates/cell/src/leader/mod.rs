@@ -39,6 +39,7 @@ mod stopwatch;
 mod testing;
 mod watch;
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -85,6 +86,8 @@ pub(crate) struct Leader {
     upkeep: Upkeep,
     jobs: Scheduler,
     unread: Unread,
+    /// Those of this turn. They are read together.
+    mails: VecDeque<Mail>,
     publisher: Publisher,
     mover: Mover,
     inspector: Inspector,
@@ -116,6 +119,7 @@ impl Leader {
             upkeep: Upkeep::new(now),
             jobs,
             unread: Unread::default(),
+            mails: VecDeque::new(),
             publisher: Publisher::new(logic, seed),
             mover: Mover::new(now, seed),
             inspector: Inspector::default(),
@@ -157,6 +161,15 @@ impl Leader {
             Input::Mail(_, mut mail) => {
                 let is_job = |it: &_| matches!(it, Unnumbered::Visit(_) | Unnumbered::Hint(Hint::Forward(_)));
                 mail.unnumbered.retain(|it| is_first || !is_job(it));
+                self.mails.push_back(mail);
+            }
+        }
+    }
+
+    fn receive(&mut self, cx: &mut Context) {
+        while !self.mails.is_empty() {
+            for _ in 0..inbox::prefetch(&self.objects, self.mails.iter()) {
+                let mail = self.mails.pop_front().expect("it has just been counted");
                 if self.unread.is_empty() && cx.stopwatch.at_work_for() < READS_MAIL_FOR {
                     self.read(cx, mail);
                 } else {
@@ -237,6 +250,7 @@ impl Leader {
     }
 
     pub fn work(&mut self, cx: &mut Context) {
+        self.receive(cx);
         self.placement.note_commit_time(self.objects.draft.stuck_for(cx.now.time));
         let sweeps = cx.now.time >= self.next_sweep;
         if sweeps {

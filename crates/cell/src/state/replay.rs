@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use unzoned_api::Key;
 
 use crate::Time;
@@ -14,6 +15,8 @@ use crate::state::overlay::{STEP_BYTES, Unfiled};
 
 /// Little enough that a leader's next beat is not held up for long.
 const BATCH_BYTES: usize = 96 << 10;
+/// So many are decoded before any is entered, so that their waits for the books' records overlap.
+const STEPS_AT_A_TIME: usize = 96;
 const MAX_DELAY: Duration = Duration::from_millis(20);
 
 #[derive(Debug, Default)]
@@ -21,7 +24,16 @@ pub(crate) struct Replay {
     entries: Vec<Entry>,
     bytes: usize,
     entered_at: Time,
+    /// Each with the index of its entry.
+    steps: Vec<(u64, Step)>,
     changes: Vec<(u64, Unfiled)>,
+}
+
+#[derive(Debug)]
+enum Step {
+    /// A run of [`Op::Write`]s, which change nothing in the books.
+    Writes(Bytes),
+    Op(Op),
 }
 
 impl Replay {
@@ -47,29 +59,49 @@ impl Replay {
         disk: &mut Vec<DiskRequest>,
     ) -> Result<&mut Vec<(u64, Unfiled)>, Damaged> {
         (self.bytes, self.entered_at) = (0, now);
-        for Entry { index, data, .. } in self.entries.drain(..) {
+        for Entry { index, data, .. } in std::mem::take(&mut self.entries) {
             let mut ops = Op::in_entry(&data)?;
             while !ops.is_empty() {
-                let start = ops;
-                while start.len() - ops.len() < STEP_BYTES
-                    && let Some((key, _)) = Op::decode_write(&mut ops)
-                {
-                    if cfg!(debug_assertions) {
+                self.steps.push((index, Step::decode(&data, &mut ops)?));
+                if self.steps.len() == STEPS_AT_A_TIME {
+                    self.take_steps(books, disk);
+                }
+            }
+        }
+        self.take_steps(books, disk);
+        Ok(&mut self.changes)
+    }
+
+    fn take_steps(&mut self, books: &mut Books, disk: &mut Vec<DiskRequest>) {
+        let ops = self.steps.iter().filter_map(|(_, it)| if let Step::Op(op) = it { Some(op) } else { None });
+        books.prefetch(ops.filter_map(Op::moved_key));
+        for (index, step) in self.steps.drain(..) {
+            match step {
+                Step::Writes(writes) => {
+                    let mut rest = if cfg!(debug_assertions) { &writes[..] } else { &[] };
+                    while let Some((key, _)) = Op::decode_write(&mut rest) {
                         books.check_write(&Key::from(&*String::from_utf8_lossy(key)));
                     }
+                    self.changes.push((index, Unfiled::Writes(writes)))
                 }
-                if ops.len() < start.len() {
-                    self.changes
-                        .push((index, Unfiled::Writes(data.slice_ref(&start[..start.len() - ops.len()]))));
-                    continue;
-                }
-                books.replay(Op::decode(&mut ops)?, &mut |effect| match effect {
+                Step::Op(op) => books.replay(op, &mut |effect| match effect {
                     Effect::Changed(key, change) => self.changes.push((index, Unfiled::One(key, change))),
                     Effect::Discarded(titles) => disk.push(DiskRequest::Free(Garbage::new(titles))),
                     _ => {}
-                });
+                }),
             }
         }
-        Ok(&mut self.changes)
+    }
+}
+
+impl Step {
+    /// Takes it off `ops`, which are a part of `entry`.
+    fn decode(entry: &Bytes, ops: &mut &[u8]) -> Result<Step, Damaged> {
+        let start = *ops;
+        while start.len() - ops.len() < STEP_BYTES && Op::decode_write(ops).is_some() {}
+        match start.len() - ops.len() {
+            0 => Op::decode(ops).map(Step::Op),
+            length => Ok(Step::Writes(entry.slice_ref(&start[..length]))),
+        }
     }
 }

@@ -2,7 +2,10 @@
 
 mod letters;
 
-use super::objects::Luggage;
+use smallvec::SmallVec;
+use unzoned_api::Key;
+
+use super::objects::{Luggage, Objects};
 use super::scheduler::Dispatch;
 use crate::CellId;
 use crate::state::books::Tenure;
@@ -10,6 +13,30 @@ use crate::wire::mail::{Hint, Mail, Unnumbered};
 
 /// Mail concerns every room that the scheduler works with.
 pub(super) struct Inbox<'a>(pub Dispatch<'a>);
+
+/// So many keys' records stay in the processor's cache until they are used.
+const KEYS_AHEAD: usize = 128;
+
+/// Starts to bring what these mails are about into the processor's cache. Returns how many of them that covers.
+pub(super) fn prefetch<'m>(objects: &Objects, mails: impl Iterator<Item = &'m Mail>) -> usize {
+    let (mut keys, mut covered) = (SmallVec::<[Key; KEYS_AHEAD]>::new(), 0);
+    for mail in mails {
+        let asked = mail.unnumbered.iter().filter_map(|message| match message {
+            Unnumbered::Hint(Hint::Want(want)) => Some(&want.key),
+            Unnumbered::Hint(Hint::Read(read)) => Some(&read.key),
+            Unnumbered::Visit(visit) => Some(&visit.drawn_by.0),
+            _ => None,
+        });
+        let all = mail.parcels.iter().flat_map(|parcel| parcel.letter.keys()).chain(asked);
+        keys.extend(all.take(KEYS_AHEAD - keys.len()).cloned());
+        covered += 1;
+        if keys.len() == KEYS_AHEAD {
+            break;
+        }
+    }
+    objects.prefetch(&keys);
+    covered
+}
 
 impl Inbox<'_> {
     pub fn handle_mail(&mut self, mail: Mail) {

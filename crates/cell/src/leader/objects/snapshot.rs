@@ -3,6 +3,7 @@
 use std::sync::atomic::AtomicU64;
 
 use indexmap::IndexMap;
+use smallvec::SmallVec;
 use unzoned_api::Key;
 use unzoned_api::host::{Access, Salted, Value, prefetch};
 
@@ -85,7 +86,12 @@ impl<'a> Snapshot<'a> {
     }
 
     pub fn prefetch(&self, keys: &[Key]) {
-        cache::prefetch_values(&table::prefetch_entries(self.entries, keys, |_, _| {}));
+        let mut lacking = SmallVec::<[&Key; 32]>::new();
+        let found = |key, position: Option<usize>| lacking.extend(position.is_none().then_some(key));
+        let entries = table::prefetch_entries(self.entries, keys, found);
+        // The leader will ask where these are.
+        self.draft.books().prefetch(lacking.into_iter().filter(|key| !self.loans.contains_key(*key)));
+        cache::prefetch_values(&entries);
     }
 
     #[inline]

@@ -53,7 +53,7 @@ impl<V> Table<V> {
 
     /// See [`prefetch_entries`].
     pub fn prefetch(&self, keys: &[Key]) -> SmallVec<[&V; 128]> {
-        prefetch_entries(&self.map, keys, |key, position| _ = self.remember(key, position))
+        prefetch_entries(&self.map, keys, |key, position| _ = position.map(|it| self.remember(key, it)))
     }
 
     #[inline]
@@ -83,10 +83,10 @@ impl<V> Table<V> {
 
 /// Starts to bring these keys' entries into the processor's cache, and returns them, or now and then another's. Each
 /// step is taken for all keys before the next, so that their waits overlap.
-pub(super) fn prefetch_entries<'a, V>(
+pub(super) fn prefetch_entries<'a, 'k, V>(
     map: &'a IndexMap<Key, V, Salted>,
-    keys: &[Key],
-    found: impl Fn(&Key, usize),
+    keys: &'k [Key],
+    mut found: impl FnMut(&'k Key, Option<usize>),
 ) -> SmallVec<[&'a V; 128]> {
     let mut positions = SmallVec::<[Option<usize>; 128]>::from_elem(None, keys.len());
     for (position, key) in positions.iter_mut().zip(keys) {
@@ -94,10 +94,8 @@ pub(super) fn prefetch_entries<'a, V>(
     }
     let mut entries = SmallVec::new();
     for (key, &position) in keys.iter().zip(&positions) {
-        let Some((position, (stored, entry))) = position.and_then(|it| Some((it, map.get_index(it)?))) else {
-            continue;
-        };
         found(key, position);
+        let Some((stored, entry)) = position.and_then(|it| map.get_index(it)) else { continue };
         prefetch(stored);
         prefetch(entry);
         entries.push(entry);

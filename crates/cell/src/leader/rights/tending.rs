@@ -57,6 +57,11 @@ impl<D: Demands> Tending<'_, D> {
         }
         let chore = self.cx.stopwatch.started();
         for tended in 1.. {
+            if tended % KEYS_BETWEEN_CLOCK_READINGS == 1 {
+                let untended = &self.broker.untended;
+                self.objects
+                    .prefetch(&untended[untended.len().saturating_sub(KEYS_BETWEEN_CLOCK_READINGS)..]);
+            }
             let Some(key) = self.broker.untended.pop() else { break };
             self.tend(key);
             self.objects.draft.seal_if_full();

@@ -164,10 +164,6 @@ impl Waiting {
         job
     }
 
-    pub fn job(&self, id: JobId) -> Option<&Job> {
-        self.jobs.get(&id).map(|parked| &*parked.job)
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = (JobId, &Job)> {
         self.jobs.iter().map(|(&id, parked)| (id, &*parked.job))
     }

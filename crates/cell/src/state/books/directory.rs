@@ -8,6 +8,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 
+use super::table::Lookup;
 use super::{Stamp, Table};
 use crate::CellId;
 
@@ -28,6 +29,11 @@ struct Page {
 impl Directory {
     pub fn get(&self, key: &Key) -> Option<Title> {
         self.0.get(&key.slot().0)?.titles.get(key).copied()
+    }
+
+    #[inline]
+    pub(super) fn begin_lookup(&self, key: &Key) -> Option<Lookup<'_, Title>> {
+        self.0.get(&key.slot().0)?.titles.begin_lookup(key)
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &Key> {

@@ -10,6 +10,7 @@ mod homes;
 mod notes;
 mod op;
 mod reports;
+mod shard;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -21,6 +22,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use unzoned_api::Key;
 use unzoned_api::host::{Access, Salted};
 
@@ -31,7 +33,7 @@ pub(crate) use self::directory::{Directory, Title};
 pub(crate) use self::homes::{Departure, Handover, Stamp, Titles};
 pub(crate) use self::notes::{Note, Notes};
 pub(crate) use self::op::{Alarm, Letter, LetterNo, LoanId, Loans, Op, Returned, Ring};
-use self::table::Table;
+use self::table::{Lookup, Table};
 use crate::disk::Damaged;
 use crate::planted::{self, Bug};
 use crate::state::format::{self, FORMAT};
@@ -104,12 +106,26 @@ impl Books {
     }
 
     pub fn tenure(&self, key: &Key) -> Tenure {
-        self.tenure_by_loan(key).unwrap_or_else(|| match self.directory.get(key) {
-            _ if self.guests.contains(key) => Tenure::Owned,
-            Some((owner, _)) => Tenure::Elsewhere { owner: Some(owner) },
-            None if self.is_home(key) => Tenure::Owned,
-            None => Tenure::Elsewhere { owner: None },
-        })
+        match self.tenure_by_loan(key) {
+            Some(tenure) => tenure,
+            None if self.guests.contains(key) => Tenure::Owned,
+            None if !self.is_home(key) => Tenure::Elsewhere { owner: None },
+            None => {
+                self.directory.get(key).map_or(Tenure::Owned, |it| Tenure::Elsewhere { owner: Some(it.0) })
+            }
+        }
+    }
+
+    /// Starts to bring these keys' records into the processor's cache. Each step is taken for all before the next, so that
+    /// their waits overlap.
+    pub fn prefetch<'k>(&self, keys: impl IntoIterator<Item = &'k Key>) {
+        let (mut guests, mut titles) = (SmallVec::<[_; 32]>::new(), SmallVec::<[_; 32]>::new());
+        for key in keys {
+            guests.extend(self.guests.begin_lookup(key));
+            titles.extend(self.is_home(key).then(|| self.directory.begin_lookup(key)).flatten());
+        }
+        guests.into_iter().for_each(Lookup::prefetch_record);
+        titles.into_iter().for_each(Lookup::prefetch_record);
     }
 
     /// Whether the tenure is [`Tenure::Elsewhere`].

@@ -299,6 +299,15 @@ impl Alarm {
 }
 
 impl Op {
+    /// The object whose owner it changes on the record.
+    pub fn moved_key(&self) -> Option<&Key> {
+        match self {
+            Op::Keep { key, .. }
+            | Op::Take { letter: Letter::Kept { key, .. } | Letter::Moved { key, .. }, .. } => Some(key),
+            _ => None,
+        }
+    }
+
     pub fn encode(&self, entry: &mut Vec<u8>) {
         append(entry, self);
     }

@@ -4,53 +4,40 @@
 //! each checkpoint and each new leader, which can outlast an election timeout. This one is in pieces, and grows by one
 //! piece at a time. Its clones share each piece until they change it.
 
-use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use hashbrown::HashTable;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 use unzoned_api::Key;
-use unzoned_api::host::Salted;
+use unzoned_api::host::prefetch;
+
+use super::shard::{Hash, Place, Shard};
 
 /// One entry of the log may change thousands of records, and each may cause its piece to be copied.
 const RECORDS_PER_PIECE: usize = 128;
 /// On average. A shard is plain numbers, which are quick to copy.
 const PLACES_PER_SHARD: usize = 384;
 
+type Piece<V> = Arc<[(Key, V)]>;
+
+/// Most tables are one slot's, and have one piece and one shard.
 #[derive(Clone, Debug)]
 pub(super) struct Table<V> {
-    /// In order. All but the last are full, and none is empty.
-    pieces: Vec<Arc<Vec<(Key, V)>>>,
+    /// In order. All but the last are full. That is not empty, and may end in blanks.
+    pieces: SmallVec<[Piece<V>; 1]>,
     /// The index, by linear hashing: each new shard takes half of what one older shard had.
-    shards: Vec<Arc<HashTable<Place>>>,
+    shards: SmallVec<[Shard; 1]>,
     len: usize,
 }
 
-#[derive(Clone, Copy, Debug)]
-struct Place {
-    hash: Hash,
-    position: u32,
-}
+/// A lookup that is under way. Each step asks for the memory that the next will read.
+pub(super) struct Lookup<'a, V>(&'a Table<V>, &'a Shard, Hash);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Hash(u32);
-
-impl Hash {
-    fn of(key: &Key) -> Hash {
-        // The keys of a slot have the same low bits.
-        let wide = Salted.hash_one(key);
-        Hash((wide ^ wide >> 32) as u32)
-    }
-
-    fn shard(self, shards: usize) -> usize {
-        let all = shards.next_power_of_two();
-        let shard = self.0 as usize & (all - 1);
-        if shard < shards { shard } else { shard - all / 2 }
-    }
-
-    /// Unlike the hash itself, this differs in its low bits within a shard.
-    fn mixed(self) -> u64 {
-        Salted.hash_one(self.0)
+impl<V> Lookup<'_, V> {
+    #[inline]
+    pub fn prefetch_record(self) {
+        let Lookup(table, shard, hash) = self;
+        shard.positions(hash).take(1).for_each(|position| prefetch(table.at(position)));
     }
 }
 
@@ -83,20 +70,29 @@ impl<V> Table<V> {
         self.iter_from(0).map(|(key, _)| key)
     }
 
+    #[inline]
+    pub fn begin_lookup(&self, key: &Key) -> Option<Lookup<'_, V>> {
+        let hash = Hash::of(key);
+        let shard = self.shards.get(hash.shard(self.shards.len()))?;
+        shard.prefetch(hash);
+        Some(Lookup(self, shard, hash))
+    }
+
+    #[inline]
     fn position(&self, key: &Key) -> Option<usize> {
         let hash = Hash::of(key);
-        let is_it = |place: &Place| place.hash == hash && self.at(place.position as usize).0 == *key;
-        Some(self.shards.get(hash.shard(self.shards.len()))?.find(hash.mixed(), is_it)?.position as usize)
+        self.shards.get(hash.shard(self.shards.len()))?.positions(hash).find(|&it| self.at(it).0 == *key)
     }
 
     /// The most records that one step could move or copy.
     #[cfg(test)]
     pub fn largest_part(&self) -> usize {
-        self.pieces.iter().map(|it| it.len()).chain(self.shards.iter().map(|it| it.len())).max().unwrap_or(0)
+        let shards = self.shards.iter().map(|it| it.iter().count());
+        self.pieces.iter().map(|it| it.len()).chain(shards).max().unwrap_or(0)
     }
 }
 
-impl<V: Clone> Table<V> {
+impl<V: Clone + Default> Table<V> {
     /// Returns its position. A new key goes last.
     pub fn insert(&mut self, key: Key, value: V) -> usize {
         if let Some(position) = self.position(&key) {
@@ -106,12 +102,10 @@ impl<V: Clone> Table<V> {
         if self.len == self.shards.len() * PLACES_PER_SHARD {
             self.add_shard();
         }
-        if self.len == self.pieces.len() * RECORDS_PER_PIECE {
-            self.pieces.push(Arc::default());
-        }
+        self.make_room();
         let (hash, position) = (Hash::of(&key), u32::try_from(self.len).expect("no memory holds so many"));
-        self.shard_mut(hash).insert_unique(hash.mixed(), Place { hash, position }, |it| it.hash.mixed());
-        Arc::make_mut(&mut self.pieces[self.len / RECORDS_PER_PIECE]).push((key, value));
+        self.shard_mut(hash).insert(Place { hash, position });
+        *self.at_mut(self.len) = (key, value);
         self.len += 1;
         self.len - 1
     }
@@ -119,16 +113,21 @@ impl<V: Clone> Table<V> {
     /// The last record takes its position.
     pub fn swap_remove(&mut self, key: &Key) {
         let Some(position) = self.position(key) else { return };
-        self.swap(position, self.len - 1);
-        self.place(self.len - 1).remove();
+        let (gone, last) = (self.place(position), self.place(self.len - 1));
+        self.shard_mut(gone.hash).remove(gone);
         self.len -= 1;
-        Arc::make_mut(&mut self.pieces[self.len / RECORDS_PER_PIECE]).pop();
-        self.pieces.pop_if(|piece| piece.is_empty());
+        let record = std::mem::replace(self.at_mut(self.len), blank());
+        if position < self.len {
+            self.shard_mut(last.hash).repoint(last, position);
+            *self.at_mut(position) = record;
+        }
+        self.pieces.truncate(self.len.div_ceil(RECORDS_PER_PIECE));
     }
 
     pub fn swap(&mut self, a: usize, b: usize) {
-        self.place(a).get_mut().position = b as u32;
-        self.place(b).get_mut().position = a as u32;
+        for (place, position) in [(self.place(a), b), (self.place(b), a)] {
+            self.shard_mut(place.hash).repoint(place, position);
+        }
         let first = self.at(a).clone();
         *self.at_mut(a) = std::mem::replace(self.at_mut(b), first);
     }
@@ -137,34 +136,48 @@ impl<V: Clone> Table<V> {
         &mut Arc::make_mut(&mut self.pieces[position / RECORDS_PER_PIECE])[position % RECORDS_PER_PIECE]
     }
 
-    fn shard_mut(&mut self, hash: Hash) -> &mut HashTable<Place> {
+    fn shard_mut(&mut self, hash: Hash) -> &mut Shard {
         let shard = hash.shard(self.shards.len());
-        Arc::make_mut(&mut self.shards[shard])
+        &mut self.shards[shard]
     }
 
-    fn place(&mut self, position: usize) -> hashbrown::hash_table::OccupiedEntry<'_, Place> {
-        let hash = Hash::of(&self.at(position).0);
-        let is_it = |place: &Place| place.hash == hash && place.position as usize == position;
-        self.shard_mut(hash).find_entry(hash.mixed(), is_it).expect("each record is in the index")
+    fn place(&self, position: usize) -> Place {
+        Place { hash: Hash::of(&self.at(position).0), position: position as u32 }
+    }
+
+    /// A piece doubles until it has its full size.
+    fn make_room(&mut self) {
+        let used = self.len % RECORDS_PER_PIECE;
+        if used == 0 {
+            self.pieces.push(Arc::new([blank()]));
+        } else if let Some(piece) = self.pieces.last_mut().filter(|piece| piece.len() == used) {
+            *piece = piece.iter().cloned().chain(std::iter::repeat_n(blank(), used)).collect();
+        }
     }
 
     fn add_shard(&mut self) {
-        let (new, mut places) = (self.shards.len(), HashTable::new());
-        if new > 0 {
-            let old = Arc::make_mut(&mut self.shards[Hash(new as u32).shard(new)]);
-            // With room for all that it will get. Or else the shards would all double at about the same time.
-            places = HashTable::with_capacity(2 * PLACES_PER_SHARD);
-            for place in old.extract_if(|place| place.hash.shard(new + 1) == new) {
-                places.insert_unique(place.hash.mixed(), place, |it| it.hash.mixed());
-            }
+        let new = self.shards.len();
+        if new == 0 {
+            return self.shards.push(Shard::of(std::iter::empty(), 1));
         }
-        self.shards.push(Arc::new(places));
+        let old = &mut self.shards[Hash(new as u32).shard(new)];
+        // With room for all that they will get. Or else the shards would all double at about the same time.
+        let half = |is_new| {
+            Shard::of(old.iter().filter(|it| (it.hash.shard(new + 1) == new) == is_new), 2 * PLACES_PER_SHARD)
+        };
+        let [staying, leaving] = [false, true].map(half);
+        *old = staying;
+        self.shards.push(leaving);
     }
+}
+
+fn blank<V: Default>() -> (Key, V) {
+    (Key::from(""), V::default())
 }
 
 impl<V> Default for Table<V> {
     fn default() -> Table<V> {
-        Table { pieces: Vec::new(), shards: Vec::new(), len: 0 }
+        Table { pieces: SmallVec::new(), shards: SmallVec::new(), len: 0 }
     }
 }
 
@@ -183,7 +196,7 @@ impl<V: Serialize> Serialize for Table<V> {
     }
 }
 
-impl<'de, V: Clone + Deserialize<'de>> Deserialize<'de> for Table<V> {
+impl<'de, V: Clone + Default + Deserialize<'de>> Deserialize<'de> for Table<V> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Table<V>, D::Error> {
         let mut table = Table::default();
         Vec::deserialize(deserializer)?.into_iter().for_each(|(key, value)| _ = table.insert(key, value));
@@ -255,6 +268,6 @@ mod tests {
         let clone = table.clone();
         table.swap_remove(&key(7));
         assert!(clone.pieces.iter().filter(|it| Arc::strong_count(it) == 1).count() <= 2);
-        assert!(clone.shards.iter().filter(|it| Arc::strong_count(it) == 1).count() <= 2);
+        assert!(clone.shards.iter().filter(|it| !it.is_shared()).count() <= 2);
     }
 }
