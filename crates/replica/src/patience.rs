@@ -40,6 +40,7 @@ pub fn for_election(election_timeout: Duration, own_sync: Duration, failures: u3
 }
 
 /// The least that a successor is given. It syncs the last entries and then its vote, and each may wait for an earlier write.
+/// Those four are given half as long again, since one sync in four is slower than the usual.
 pub fn for_handover(election_timeout: Duration, its_sync: Duration) -> Duration {
-    (4 * its_sync).min(LONGEST_EXTRA * election_timeout)
+    (6 * its_sync).min(LONGEST_EXTRA * election_timeout)
 }

@@ -80,6 +80,10 @@ struct Remains {
 }
 
 impl Batches {
+    pub fn boarders(&self) -> usize {
+        self.boarding.len()
+    }
+
     /// How many threads could be used now.
     pub fn threads(&self, cx: &Context) -> usize {
         let most = cx.workers.as_ref().map_or(1, |workers| workers.threads());

@@ -91,6 +91,7 @@ impl Scheduler {
 
     pub fn active(&self) -> usize {
         self.fresh.len() + self.visitors.len() + self.reads.len() + self.admission.len() + self.waiting.len()
+            + self.batches.boarders()
             - self.waiting.stalled()
             - self.waiting.behind()
             - self.waiting.own_in_line()
