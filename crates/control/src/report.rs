@@ -18,9 +18,14 @@ pub struct Report {
     /// It has reached no other node of the world for some seconds, or since it joined.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_cut_off: bool,
+    /// Another at each start of the node, and the same after a hiccup of etcd.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub process: Option<u64>,
     /// That of its disk, under which all the rest holds.
     #[serde(default)]
     pub lineage: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub space: Option<Space>,
     pub led: Vec<LedCell>,
     /// The cells in which this node's replica has caught up, and votes.
     pub voting: Vec<CellId>,
@@ -34,6 +39,15 @@ pub struct Report {
     pub petitions: Vec<(CellId, Petition)>,
     #[serde(default)]
     pub objections: Vec<(CellId, Objection)>,
+}
+
+/// A node's disk, in figures so coarse that they seldom change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Space {
+    /// What is free, beyond the node's reserve. With none, it builds no replica.
+    pub room_bytes: u64,
+    /// What each replica takes.
+    pub cells: BTreeMap<CellId, u64>,
 }
 
 /// A cell, as its leader sees it.
@@ -55,6 +69,10 @@ pub struct LedCell {
 impl Report {
     pub(crate) fn starting() -> Report {
         Report { is_starting: true, ..Report::default() }
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.space.as_ref().is_some_and(|space| space.room_bytes == 0)
     }
 
     /// The report of a node whose disk has this lineage. A replica takes a moment to hear of a new one.

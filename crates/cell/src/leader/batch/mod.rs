@@ -59,8 +59,6 @@ pub(crate) struct Batches {
     boarding: Vec<Passenger>,
     lanes: Vec<Lane>,
     sizing: Sizing,
-    /// How many objects had been found warm when the last batch was planned.
-    found_warm: u64,
 }
 
 /// Work that is ready, and is not a request in a gateway's buffer.
@@ -137,7 +135,6 @@ impl Dispatch<'_> {
         if shares.is_empty() {
             return 0;
         }
-        self.take_the_warm(&shares);
         let Remains { begun, mut left, sessions } = self.run_shares(threads, &shares);
         shares.truncate(begun);
         let end = shares.iter().flat_map(|share| &share.parts).next_back().cloned();
@@ -187,23 +184,6 @@ impl Dispatch<'_> {
         }
         shares.iter_mut().for_each(|share| share.seed = runner.rng.random());
         (threads, shares)
-    }
-
-    /// A new leader's objects are in the standby, where no lane can have them. While it keeps finding some, it looks first.
-    fn take_the_warm(&mut self, shares: &[Share]) {
-        let found = self.cx.counters.get(Event::ObjectsFoundWarm);
-        if std::mem::replace(&mut self.jobs.batches.found_warm, found) != found {
-            let Scheduler { arrivals, runner, .. } = &*self.jobs;
-            for share in shares {
-                arrivals.take_the_warm(
-                    &share.parts,
-                    self.cx,
-                    self.objects,
-                    &*runner.logic,
-                    &runner.own_kinds,
-                );
-            }
-        }
     }
 
     fn run_shares(&mut self, threads: usize, shares: &[Share]) -> Remains {
