@@ -90,7 +90,11 @@ impl Scheduler {
     }
 
     pub fn active(&self) -> usize {
-        self.fresh.len() + self.visitors.len() + self.reads.len() + self.admission.len() + self.waiting.len()
+        self.fresh.len()
+            + self.visitors.len()
+            + self.reads.len()
+            + self.admission.len()
+            + self.waiting.len()
             + self.batches.boarders()
             - self.waiting.stalled()
             - self.waiting.behind()
