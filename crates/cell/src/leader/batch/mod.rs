@@ -62,7 +62,6 @@ pub(crate) struct Batches {
 }
 
 /// Work that is ready, and is not a request in a gateway's buffer.
-#[expect(clippy::large_enum_variant, reason = "they are few, and boarding allocates nothing")]
 pub(crate) enum Passenger {
     Job(Box<Job>),
     Read(Read),
