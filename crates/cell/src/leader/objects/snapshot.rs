@@ -3,7 +3,6 @@
 use std::sync::atomic::AtomicU64;
 
 use indexmap::IndexMap;
-use smallvec::SmallVec;
 use unzoned_api::Key;
 use unzoned_api::host::{Access, Salted, Value, prefetch};
 
@@ -56,12 +55,12 @@ impl<'a> Snapshot<'a> {
     /// An object that the cell owns or has borrowed, if a task may use it so.
     #[inline]
     pub fn find(&self, key: &Key, access: Access) -> Option<(Place, &'a Option<Value>)> {
-        if let Some((nth, _, loan)) = self.loans.get_full(key) {
-            return Some((Place(self.entries.len() + nth), &loan.value));
+        if let Some((position, _, entry)) = self.entries.get_full(key) {
+            return entry
+                .allows(self.draft.books(), key, access)
+                .then_some((Place(position), entry.value()?));
         }
-        let (position, _, entry) =
-            self.entries.get_full(key).filter(|_| self.draft.books().allows(key, access))?;
-        Some((Place(position), entry.value()?))
+        self.loans.get_full(key).map(|(nth, _, loan)| (Place(self.entries.len() + nth), &loan.value))
     }
 
     pub fn copy(&self, key: &Key, access: Access) -> Option<&'a Option<Value>> {
@@ -86,12 +85,10 @@ impl<'a> Snapshot<'a> {
     }
 
     pub fn prefetch(&self, keys: &[Key]) {
-        let mut lacking = SmallVec::<[&Key; 32]>::new();
-        let found = |key, position: Option<usize>| lacking.extend(position.is_none().then_some(key));
-        let entries = table::prefetch_entries(self.entries, keys, found);
-        // The leader will ask where these are.
-        self.draft.books().prefetch(lacking.into_iter().filter(|key| !self.loans.contains_key(*key)));
-        cache::prefetch_values(&entries);
+        let books = self.draft.books();
+        table::prefetch_entries(self.entries, keys, |keys, found| {
+            cache::prefetch_further(books, keys, found)
+        });
     }
 
     #[inline]

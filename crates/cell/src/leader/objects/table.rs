@@ -9,11 +9,12 @@ use std::ops::{Deref, DerefMut};
 
 use indexmap::IndexMap;
 use indexmap::map::RawEntryApiV1;
-use smallvec::SmallVec;
 use unzoned_api::Key;
 use unzoned_api::host::{Salted, prefetch};
 
 const RECENT: usize = 2048;
+/// The processor waits for no more than this many places at once.
+const AT_ONCE: usize = 32;
 
 #[derive(Debug)]
 pub(super) struct Table<V> {
@@ -52,8 +53,13 @@ impl<V> Table<V> {
     }
 
     /// See [`prefetch_entries`].
-    pub fn prefetch(&self, keys: &[Key]) -> SmallVec<[&V; 128]> {
-        prefetch_entries(&self.map, keys, |key, position| _ = position.map(|it| self.remember(key, it)))
+    pub fn prefetch(&self, keys: &[Key], mut then: impl FnMut(&[Key], &[Found<V>])) {
+        prefetch_entries(&self.map, keys, |keys, found| {
+            keys.iter()
+                .zip(found)
+                .for_each(|(key, it)| _ = it.map(|(position, _)| self.remember(key, position)));
+            then(keys, found)
+        })
     }
 
     #[inline]
@@ -81,26 +87,31 @@ impl<V> Table<V> {
     }
 }
 
-/// Starts to bring these keys' entries into the processor's cache, and returns them, or now and then another's. Each
-/// step is taken for all keys before the next, so that their waits overlap.
-pub(super) fn prefetch_entries<'a, 'k, V>(
-    map: &'a IndexMap<Key, V, Salted>,
-    keys: &'k [Key],
-    mut found: impl FnMut(&'k Key, Option<usize>),
-) -> SmallVec<[&'a V; 128]> {
-    let mut positions = SmallVec::<[Option<usize>; 128]>::from_elem(None, keys.len());
-    for (position, key) in positions.iter_mut().zip(keys) {
-        *position = map.raw_entry_v1().index_from_hash(Salted.hash_one(key), |_| true);
+/// A key's entry and its position, or now and then another's.
+pub(super) type Found<'a, V> = Option<(usize, &'a V)>;
+
+/// Starts to bring these keys' entries into the processor's cache, and `then` shows them, some at a time. Each
+/// step is taken for many keys before the next, so that their waits overlap.
+#[inline]
+pub(super) fn prefetch_entries<V>(
+    map: &IndexMap<Key, V, Salted>,
+    keys: &[Key],
+    mut then: impl FnMut(&[Key], &[Found<V>]),
+) {
+    for keys in keys.chunks(AT_ONCE) {
+        let mut found = [None; AT_ONCE];
+        for (found, key) in found.iter_mut().zip(keys) {
+            let position = map.raw_entry_v1().index_from_hash(Salted.hash_one(key), |_| true);
+            let Some((position, (stored, entry))) = position.and_then(|it| Some((it, map.get_index(it)?)))
+            else {
+                continue;
+            };
+            prefetch(stored);
+            prefetch(entry);
+            *found = Some((position, entry));
+        }
+        then(keys, &found[..keys.len()]);
     }
-    let mut entries = SmallVec::new();
-    for (key, &position) in keys.iter().zip(&positions) {
-        found(key, position);
-        let Some((stored, entry)) = position.and_then(|it| map.get_index(it)) else { continue };
-        prefetch(stored);
-        prefetch(entry);
-        entries.push(entry);
-    }
-    entries
 }
 
 /// Whatever is done to the map, no guess can mislead.
@@ -127,7 +138,7 @@ mod tests {
         let (mut table, keys) =
             (Table::default(), Vec::from_iter((0..5000).map(|n| Key::new("x", &n.to_string()))));
         table.extend(keys.iter().cloned().zip(0..));
-        assert_eq!(table.prefetch(&keys).len(), keys.len());
+        table.prefetch(&keys, |_, found| assert!(found.iter().all(Option::is_some)));
         keys.iter().step_by(2).for_each(|key| _ = table.swap_remove(key));
         for (n, key) in keys.iter().enumerate().rev() {
             assert_eq!(table.get(key), (n % 2 == 1).then_some(&n));

@@ -49,19 +49,17 @@ impl<D: Demands> Tending<'_, D> {
             broker.untended.extend(broker.later.pop().map(|Reverse((_, key))| key));
         }
         broker.untended.extend(self.placement.take_released());
+        let first_gift = broker.untended.len();
         for (key, to) in self.placement.take_gifts() {
             let is_retiring = self.cx.layout.stage(self.objects.here()) >= Some(Stage::Retiring);
             if is_retiring || broker.immovable.as_ref() != Some(&key) {
                 broker.give(now, key, to, is_retiring);
             }
         }
+        // Few of a household's objects have been used just now.
+        self.objects.prefetch(&broker.untended[first_gift..]);
         let chore = self.cx.stopwatch.started();
         for tended in 1.. {
-            if tended % KEYS_BETWEEN_CLOCK_READINGS == 1 {
-                let untended = &self.broker.untended;
-                self.objects
-                    .prefetch(&untended[untended.len().saturating_sub(KEYS_BETWEEN_CLOCK_READINGS)..]);
-            }
             let Some(key) = self.broker.untended.pop() else { break };
             self.tend(key);
             self.objects.draft.seal_if_full();
@@ -130,13 +128,16 @@ impl<D: Demands> Tending<'_, D> {
     }
 
     fn tend(&mut self, key: Key) {
+        let demand = self.demands.demand(&key);
+        if demand.is_none() && !self.broker.is_wanted(&key) && self.objects.borrowed(&key).is_none() {
+            return;
+        }
         if let Some(until) = self.placement.holds(self.cx.now.time, &key)
             && self.objects.get(&key, Access::Write).is_some()
         {
             self.cx.counters.count(Event::LoansLingered);
             return self.broker.later.push(Reverse((until, key)));
         }
-        let demand = self.demands.demand(&key);
         match self.objects.tenure(&key) {
             Tenure::Owned => self.serve(key, demand),
             Tenure::Lent { to, loan } => self.recall(key, demand, (to, loan)),

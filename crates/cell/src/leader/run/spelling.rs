@@ -15,12 +15,16 @@ const EMPTY_MAP: u8 = 0x80;
 /// MessagePack with sorted keys, the shortest integers and lengths, and floats of 64 bits. `None` if no task could take them.
 pub(crate) fn standard(args: &[u8]) -> Option<Vec<u8>> {
     let mut rest = if matches!(args, [] | [NIL]) { &[EMPTY_MAP] } else { args };
-    let mut spelt = Vec::with_capacity(rest.len());
+    let mut spelt = Vec::with_capacity(2 * rest.len());
     respell(&mut rest, &mut spelt, MAX_LEVELS).map(|()| spelt)
 }
 
 /// Moves one value from `rest` to `spelt`.
 fn respell(rest: &mut &[u8], spelt: &mut Vec<u8>, levels: usize) -> Option<()> {
+    if let Some(length) = standard_length(rest) {
+        spelt.extend_from_slice(rest.split_off(..length)?);
+        return Some(());
+    }
     match Marker::from_u8(*rest.first()?) {
         Marker::FixArray(_) | Marker::Array16 | Marker::Array32 => {
             let length = decode::read_array_len(rest).ok()?;
@@ -38,6 +42,21 @@ fn respell(rest: &mut &[u8], spelt: &mut Vec<u8>, levels: usize) -> Option<()> {
     }
 }
 
+/// That of the first value, if it is a common one that needs no respelling.
+#[inline]
+fn standard_length(rest: &[u8]) -> Option<usize> {
+    match *rest {
+        [0..0x80 | 0xe0..=0xff | NIL | 0xc2 | 0xc3, ..] => Some(1),
+        [0xcc, 0x80..=0xff, ..] => Some(2),
+        [0xcd, 1..=0xff, ..] => Some(3),
+        [0xce, high, next, ..] if high > 0 || next > 0 => Some(5),
+        [marker @ 0xa0..0xc0, ref text @ ..] => {
+            text.get(..usize::from(marker & 0x1f)).filter(|it| it.is_ascii()).map(|it| 1 + it.len())
+        }
+        _ => None,
+    }
+}
+
 fn respell_map(rest: &mut &[u8], spelt: &mut Vec<u8>, levels: usize) -> Option<()> {
     let length = decode::read_map_len(rest).ok()?;
     encode::write_map_len(spelt, length).ok()?;
@@ -50,10 +69,30 @@ fn respell_map(rest: &mut &[u8], spelt: &mut Vec<u8>, levels: usize) -> Option<(
         respell(rest, spelt, levels)?;
         entries.push((key, spelt.len()));
     }
+    if entries.is_sorted_by_key(|(key, _)| &spelt[key.clone()]) {
+        return Some(());
+    }
     // The sort is stable, since the order of two equal keys decides which of them counts.
     entries.sort_by_key(|(key, _)| &spelt[key.clone()]);
     let unsorted = start..spelt.len();
     entries.into_iter().for_each(|(key, end)| spelt.extend_from_within(key.start..end));
     spelt.drain(unsorted);
     Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_is_taken_as_it_stands_is_what_would_have_been_written() {
+        let starts = (0..=u16::MAX).flat_map(|start| [0, 1].map(|next| (start.to_be_bytes(), next)));
+        for bytes in starts.map(|(start, next)| [&start[..], &[next; 40]].concat()) {
+            let Some(length) = standard_length(&bytes) else { continue };
+            let mut spelt = Vec::new();
+            let value = rmpv::decode::read_value_ref(&mut &bytes[..]).unwrap();
+            rmpv::encode::write_value_ref(&mut spelt, &value).unwrap();
+            assert_eq!(spelt, bytes[..length]);
+        }
+    }
 }

@@ -22,7 +22,6 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use unzoned_api::Key;
 use unzoned_api::host::{Access, Salted};
 
@@ -119,13 +118,19 @@ impl Books {
     /// Starts to bring these keys' records into the processor's cache. Each step is taken for all before the next, so that
     /// their waits overlap.
     pub fn prefetch<'k>(&self, keys: impl IntoIterator<Item = &'k Key>) {
-        let (mut guests, mut titles) = (SmallVec::<[_; 32]>::new(), SmallVec::<[_; 32]>::new());
-        for key in keys {
-            guests.extend(self.guests.begin_lookup(key));
-            titles.extend(self.is_home(key).then(|| self.directory.begin_lookup(key)).flatten());
+        const AT_ONCE: usize = 16;
+        let mut keys = keys.into_iter().peekable();
+        while keys.peek().is_some() {
+            let mut lookups = [(None, None); AT_ONCE];
+            for (lookup, key) in lookups.iter_mut().zip(&mut keys) {
+                let title = self.is_home(key).then(|| self.directory.begin_lookup(key)).flatten();
+                *lookup = (self.guests.begin_lookup(key), title);
+            }
+            for (guest, title) in lookups {
+                guest.into_iter().for_each(Lookup::prefetch_record);
+                title.into_iter().for_each(Lookup::prefetch_record);
+            }
         }
-        guests.into_iter().for_each(Lookup::prefetch_record);
-        titles.into_iter().for_each(Lookup::prefetch_record);
     }
 
     /// Whether the tenure is [`Tenure::Elsewhere`].
@@ -264,6 +269,11 @@ impl Books {
         // The leader found the object in its cache, which is as good as a title and spares a lookup.
         let is_ours = !cfg!(debug_assertions) || self.tenure(key) == Tenure::Owned;
         assert!(is_ours && self.allows(key, Access::Write), "writing {key} without the sole right to it");
+    }
+
+    /// Whether one of our objects is neither lent nor copied.
+    pub fn is_sole(&self, key: &Key) -> bool {
+        self.claims.get(key).is_none_or(|claim| claim.loan.is_none() && claim.holders.is_empty())
     }
 
     /// Whether loans and copies leave one of our objects free for this use.

@@ -31,6 +31,7 @@ pub(super) struct Table<V> {
 }
 
 /// A lookup that is under way. Each step asks for the memory that the next will read.
+#[derive(Clone, Copy)]
 pub(super) struct Lookup<'a, V>(&'a Table<V>, &'a Shard, Hash);
 
 impl<V> Lookup<'_, V> {
