@@ -46,10 +46,8 @@ use std::time::Duration;
 use unzoned_api::Key;
 use unzoned_api::host::Logic;
 
-use self::commit::{Draft, GroupCommit, MAX_UNCOMMITTED_BYTES};
+use self::commit::{Draft, GroupCommit};
 pub(crate) use self::context::Context;
-use self::gate::MAX_DELAY;
-use self::gate::unread::{READS_MAIL_FOR, Unread};
 use self::inbox::Inbox;
 use self::objects::Objects;
 use self::operate::{Inspector, orders};
@@ -67,7 +65,7 @@ use crate::query::{Order, Reply};
 use crate::request::Work;
 use crate::state::books::Books;
 use crate::wire::errand::Errand;
-use crate::wire::mail::{Dateline, Hint, Mail, Unnumbered};
+use crate::wire::mail::{Dateline, Hint, Load, Unnumbered};
 use crate::{CellId, Event, NodeId, Now, Time};
 
 /// How often timeouts are looked for, and ops that nobody waits for are committed.
@@ -84,7 +82,6 @@ pub(crate) struct Leader {
     broker: Broker,
     upkeep: Upkeep,
     jobs: Scheduler,
-    unread: Unread,
     publisher: Publisher,
     mover: Mover,
     inspector: Inspector,
@@ -115,7 +112,6 @@ impl Leader {
             broker: Broker::default(),
             upkeep: Upkeep::new(now),
             jobs,
-            unread: Unread::default(),
             publisher: Publisher::new(logic, seed),
             mover: Mover::new(now, seed),
             inspector: Inspector::default(),
@@ -157,20 +153,8 @@ impl Leader {
             Input::Mail(_, mut mail) => {
                 let is_job = |it: &_| matches!(it, Unnumbered::Visit(_) | Unnumbered::Hint(Hint::Forward(_)));
                 mail.unnumbered.retain(|it| is_first || !is_job(it));
-                if self.unread.is_empty() && cx.stopwatch.at_work_for() < READS_MAIL_FOR {
-                    self.read(cx, mail);
-                } else {
-                    self.unread.push(cx.now.time, mail);
-                }
+                self.dispatch(cx).receive(mail);
             }
-        }
-    }
-
-    fn read(&mut self, cx: &mut Context, mail: Mail) {
-        // A leader that cannot commit must not run ahead without end. Letters are resent.
-        if self.objects.draft.uncommitted_bytes() <= 4 * MAX_UNCOMMITTED_BYTES {
-            (cx.mail_toll)(mail.parcels.len(), mail.unnumbered.len());
-            Inbox(self.dispatch(cx)).handle_mail(mail);
         }
     }
 
@@ -263,12 +247,7 @@ impl Leader {
             self.dispatch(cx).ring(sweeps);
         }
         self.mover.work(cx, &mut self.objects, &self.peers, &mut self.placement);
-        let slice = cx.stopwatch.started();
-        while !self.unread.is_empty() && !slice.is_long_up() {
-            self.unread.pop().into_iter().for_each(|mail| self.read(cx, mail));
-        }
-        let lag = self.unread.lag(cx.now.time, cx.inbox_delay);
-        self.peers.lags.note(cx.now.time, self.objects.here(), lag);
+        self.dispatch(cx).read_asks();
         self.dispatch(cx).work();
         let began = (cx.work_clock)();
         self.publisher.work(cx, &mut self.objects, &mut self.peers, &self.placement);
@@ -316,17 +295,20 @@ impl Leader {
         let draft = &self.objects.draft;
         let notes = draft.books().notes();
         let dateline = Dateline { cut: notes.cut, committed, last_era: notes.last_era() };
-        let unread_for = self.unread.delay(cx.now.time);
-        let congested = self.jobs.is_congested(cx, draft) || self.jobs.is_overrun() || unread_for > MAX_DELAY;
-        let delay = self.jobs.delay(cx).max(cx.inbox_delay + unread_for);
-        self.peers.send(cx, self.placement.balance.load(delay, congested, stuck), dateline);
+        let mail_lag = self.jobs.unread.lag(cx.now.time, cx.inbox_delay);
+        let load = self.placement.balance.load(
+            self.jobs.delay(cx).max(mail_lag),
+            self.jobs.is_congested(cx, draft),
+            stuck,
+        );
+        self.peers.send(cx, Load { mail_lag, credits: self.jobs.unread.credits(), ..load }, dateline);
     }
 
     /// One that `is_quiescent` sweeps only when it is polled anyway.
     pub fn wake_at(&self, cx: &Context, is_quiescent: bool) -> Time {
         let draft = &self.objects.draft;
         let alarm = self.jobs.next_alarm(cx, draft).filter(|_| !orders::awaits_restore(cx, draft));
-        let jobs = (self.jobs.has_work(draft) || !self.unread.is_empty() || self.broker.is_behind())
+        let jobs = (self.jobs.has_work(draft) || !self.jobs.unread.is_empty() || self.broker.is_behind())
             .then_some(cx.now.time);
         let loans = self.broker.wake_at().map(|at| at.max(self.listens_from(cx.now)));
         let pass = self.publisher.wake_at(&self.objects).map(|at| at.max(self.listens_from(cx.now)));

@@ -19,9 +19,10 @@ use super::Context;
 use super::commit::Draft;
 use crate::Time;
 use crate::leader::batch::Batches;
-use crate::leader::gate::admission::Admission;
 use crate::leader::gate::arrivals::{Arrivals, OwnKinds};
-use crate::leader::gate::crowds::{Crowds, Departures, HotSpots};
+use crate::leader::gate::crowds::{Crowds, HotSpots};
+use crate::leader::gate::departures::Departures;
+use crate::leader::gate::unread::Unread;
 use crate::leader::route::job::Job;
 use crate::leader::route::waiting::Waiting;
 use crate::leader::run::mint::Mint;
@@ -52,7 +53,7 @@ pub(crate) struct Scheduler {
     pub visitors: VecDeque<Box<Job>>,
     /// Other cells' tasks that only read.
     pub reads: VecDeque<Read>,
-    pub admission: Admission,
+    pub unread: Unread,
     pub standby: Standby,
     /// How many slices in a row have run out.
     pub full_slices: u8,
@@ -90,7 +91,7 @@ impl Scheduler {
             ringer: Ringer::new(draft),
             arrivals: Arrivals::default(),
             crowds: Crowds::default(),
-            departures: Departures::new(&cx.config),
+            departures: Departures::default(),
             arrivals_due: Time(u64::MAX),
             next_batch: Time(0),
             batches: Batches::default(),
@@ -99,7 +100,7 @@ impl Scheduler {
             fresh: VecDeque::new(),
             visitors: VecDeque::new(),
             reads: VecDeque::new(),
-            admission: Admission::new(&cx.config),
+            unread: Unread::new(&cx.config),
             standby: Default::default(),
             full_slices: 0,
         }
@@ -120,8 +121,7 @@ impl Scheduler {
             || !self.reads.is_empty()
             || !self.batches.boarding.is_empty()
             || !self.crowds.is_empty()
-            || self.departures.has_due()
-            || self.admission.len() > 0 && self.admission.is_open(&self.waiting)
+            || self.departures.has_due
             || self.waiting.woken_since().is_some();
         is_ready && !draft.is_too_far_ahead()
     }
@@ -186,8 +186,6 @@ impl Dispatch<'_> {
                 || done > 0 && stopwatch.is_up() && (self.jobs.visitors.is_empty() || stopwatch.is_long_up())
             {
                 break;
-            } else if let Some(job) = self.jobs.departures.pop() {
-                self.wait(job);
             } else if let Some((since, id)) = self.jobs.waiting.poll_woken() {
                 let job = self.unpark(id);
                 match self.jobs.is_stale(now, &job, since) {
@@ -198,11 +196,7 @@ impl Dispatch<'_> {
                 self.review(job);
             } else if let Some(read) = self.jobs.reads.pop_front() {
                 self.serve_read(read);
-            } else if self.jobs.admission.is_open(&self.jobs.waiting)
-                && let Some(mut job) = self.jobs.admission.pop()
-            {
-                job.turn.start_over(now);
-                self.start(job);
+            } else if self.depart() {
             } else if self.jobs.is_an_arrival_next() {
                 match self.jobs.arrivals.pop_left() {
                     Some((since, request)) => {
@@ -222,6 +216,7 @@ impl Dispatch<'_> {
         }
         self.jobs.full_slices =
             if self.cx.stopwatch.is_up() { self.jobs.full_slices.saturating_add(1) } else { 0 };
+        self.jobs.departures.has_due = self.jobs.departures.next_cell(self.peers).is_some();
         // Or the broker would send their loans back.
         for job in std::mem::take(&mut self.jobs.visitors) {
             if let Some(errand) = self.merge(job.errand) {

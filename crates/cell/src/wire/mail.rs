@@ -23,9 +23,22 @@ pub(crate) struct Mail {
     pub taken: LetterNo,
     /// How often the sender has gone back to fill a gap.
     pub rewinds: u32,
+    pub asks: Asks,
+    /// It has waited to be read, so what it says of its sender is old.
+    #[serde(skip)]
+    pub was_held: bool,
     /// Taken first, so that a task arrives after the loans that it brings.
     pub parcels: Vec<Parcel>,
     pub unnumbered: Vec<Unnumbered>,
+}
+
+/// How many [asks](Unnumbered::is_ask) have passed between two leaders.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Asks {
+    /// By this mail's sender, with those in it.
+    pub sent: u64,
+    /// Of the receiver's, by its own count. `None` if no mail of its has come.
+    pub read: Option<u64>,
 }
 
 /// What each mail says of its sender's log.
@@ -45,8 +58,10 @@ pub(crate) struct Load {
     pub tasks_per_s: u32,
     /// How long work waits for its thread.
     pub delay: Duration,
-    /// How long mail waits to be read, if a queue of it is standing. Otherwise zero.
+    /// How long asks wait to be read.
     pub mail_lag: Duration,
+    /// How many asks each other cell may have on their way to it.
+    pub credits: u32,
     /// It is refusing new work.
     pub congested: bool,
     /// It has a leader, but cannot commit, as when a follower that it needs has a disk that hangs.
@@ -180,8 +195,7 @@ pub(crate) enum Hint {
     Report(Report),
     Read(Box<Read>),
     ReadDeclined(ReadTicket),
-    /// Answers the want of a task of this age: too much is waiting to be sent to its cell before the object could be,
-    /// or the next cell on the way has too much mail.
+    /// Answers the want of a task of this age: too much is waiting to be sent to its cell before the object could be.
     Crowded {
         key: Key,
         age: Age,
@@ -240,6 +254,10 @@ pub(crate) struct Visit {
 }
 
 impl Mail {
+    pub fn count_asks(&self) -> u64 {
+        self.unnumbered.iter().filter(|it| it.is_ask()).count() as u64
+    }
+
     /// Only who sent it, and whether it asks for an answer. Even the receipt is left out: the requests that it overtook
     /// would be taken to mean that their copies had been lost.
     pub fn sign_of_life(&self) -> Mail {
@@ -268,6 +286,11 @@ impl Parcel {
 }
 
 impl Unnumbered {
+    /// Whether it is new work for its receiver, and so takes a credit.
+    pub fn is_ask(&self) -> bool {
+        matches!(self, Unnumbered::Visit(_) | Unnumbered::Hint(Hint::Want(_) | Hint::Read(_)))
+    }
+
     pub fn size(&self) -> usize {
         match self {
             Unnumbered::Visit(visit) => visit.errand.size() + 64 * (visit.needs.len() + visit.minted.len()),

@@ -48,9 +48,9 @@ impl Scheduler {
             || cx.is_ahead_of_disk
     }
 
-    /// Whether so many visitors wait here that more would only tie up their objects.
-    pub fn is_overrun(&self) -> bool {
-        self.admission.is_overrun(&self.waiting)
+    /// Whether other cells should send as little as they can, though the thread has time.
+    pub fn is_out_of_room(&self, cx: &Context, draft: &Draft) -> bool {
+        self.active() >= cx.config.max_waiting || draft.is_too_far_ahead() || cx.is_ahead_of_disk
     }
 
     /// Whether the cell can take on work of its own, even if it refuses that of players.
@@ -60,7 +60,7 @@ impl Scheduler {
 
     /// Whether more work of the cell's own would keep no player waiting.
     pub fn has_time_to_spare(&self, cx: &Context, draft: &Draft) -> bool {
-        self.admission.len() == 0 && !self.is_congested(cx, draft)
+        self.waiting.aside() < cx.config.max_waiting && !self.is_congested(cx, draft)
     }
 
     pub fn has_queue(&self) -> bool {
@@ -89,9 +89,10 @@ impl Scheduler {
     }
 
     pub fn active(&self) -> usize {
-        self.fresh.len() + self.visitors.len() + self.reads.len() + self.admission.len() + self.waiting.len()
+        self.fresh.len() + self.visitors.len() + self.reads.len() + self.waiting.len()
             - self.waiting.stalled()
             - self.waiting.behind()
+            - self.waiting.aside()
             - self.waiting.own_in_line()
     }
 }

@@ -73,14 +73,13 @@ impl Dispatch<'_> {
 
     pub fn attend_to_crowds(&mut self) {
         let now = self.cx.now.time;
-        let Scheduler { crowds, departures, arrivals, arrivals_due, runner, .. } = self.jobs;
+        let Scheduler { crowds, arrivals, arrivals_due, runner, .. } = self.jobs;
         let has_turn = crowds.attend(self.cx, arrivals, &mut runner.hot_spots, &*runner.logic);
         self.cx.counters.add(Event::CrowdTurns, has_turn.into());
         // There is work enough for a batch without waiting for the period.
         if has_turn || !crowds.is_empty() {
             *arrivals_due = now.max(*arrivals_due);
         }
-        departures.attend(self.objects, self.peers);
     }
 
     /// Takes on an errand that starts here, or one that is looking for its anchor.

@@ -1,8 +1,8 @@
 //! What a cell takes on, in which order, and what it refuses.
 
-pub(super) mod admission;
 pub(super) mod arrivals;
 pub(super) mod crowds;
+pub(super) mod departures;
 mod fullness;
 mod header;
 mod intake;
@@ -12,6 +12,8 @@ pub(super) mod unread;
 
 use std::time::Duration;
 
+/// How long a crowd may keep everybody else waiting for a cell's thread.
+const TURN: Duration = Duration::from_millis(5);
 /// A cell whose next job has been ready for this long admits no more.
 pub(crate) const MAX_DELAY: Duration = Duration::from_millis(150);
 /// A request that has been ready for this long is refused after all. It came in a burst, before the queue

@@ -1,11 +1,14 @@
 //! The leader's dealings with other nodes: it packs mail, resends letters, and knows who is answering.
 
+mod credits;
 mod lags;
 mod resending;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use self::credits::Account;
+pub(crate) use self::credits::{LEAST_CREDITS, PATIENCE};
 use self::lags::Lags;
 use super::Context;
 use super::commit::{Draft, Released, Replies};
@@ -16,11 +19,9 @@ use crate::state::books::LetterNo;
 use crate::wire::mail::{Dateline, Hint, Load, Mail, Parcel, Unnumbered};
 use crate::{CellId, Event, GatewayId, Layout, NodeId, Routes, Stage, Time, Wish};
 
-const FIRST_RESEND: Duration = Duration::from_millis(150);
 const LAST_RESEND: Duration = Duration::from_millis(1200);
-/// A cell that owes us an acknowledgement is quiet once it has said nothing for this long...
-const QUIET_AFTER: Duration = Duration::from_millis(200);
-/// ...or has talked of other things for this long.
+/// A cell that owes us an acknowledgement is quiet once it has said nothing for longer than our patience, or has talked of other
+/// things for this long.
 const DEAF_AFTER: Duration = Duration::from_secs(2);
 /// A cell that we doubt is probed three times in each election timeout. It is silent once it has missed this many,
 /// which is ample for a failover.
@@ -38,6 +39,10 @@ const FULL_PACKET_BYTES: usize = 2 << 20;
 pub(crate) struct Peers {
     pub lags: Lags,
     here: LeaderNews,
+    /// This cell's, as it last told the others.
+    own: Load,
+    /// The cells whose credits jobs have taken since the last sweep.
+    debtors: BTreeSet<CellId>,
     routes: Routes,
     peers: BTreeMap<CellId, Peer>,
     /// Includes every peer that is not [settled](Peer::is_settled), so that a sweep need not look at the others.
@@ -64,6 +69,7 @@ enum Ground {
 #[derive(Debug, Default)]
 struct Peer {
     heard: Option<(Time, Load)>,
+    account: Account,
     /// The last of our letters that has committed here, and so has been sent.
     sent: LetterNo,
     acknowledged: LetterNo,
@@ -107,8 +113,9 @@ impl Peers {
         );
         let (routes, peers) = (cx.routes.fork(seed), BTreeMap::from_iter(peers));
         let unsettled = peers.keys().copied().collect();
-        let (lags, doubted, suspected, bags, responses) = Default::default();
-        let mut peers = Peers { lags, here, routes, peers, unsettled, doubted, suspected, bags, responses };
+        let (lags, own, debtors, doubted, suspected, bags, responses) = Default::default();
+        let mut peers =
+            Peers { lags, here, own, debtors, routes, peers, unsettled, doubted, suspected, bags, responses };
         peers.suspect_the_lost(cx, None);
         peers
     }
@@ -177,9 +184,10 @@ impl Peers {
             }
         }
         for (to, parcel) in outputs.parcels {
+            let resend_at = now + self.patience(to);
             let peer = self.unsettle(to);
             peer.sent = parcel.number;
-            peer.unanswered.get_or_insert(Unanswered { since: now, resend_at: now + FIRST_RESEND });
+            peer.unanswered.get_or_insert(Unanswered { since: now, resend_at });
             self.bags.entry(to).or_default().parcels.push(parcel);
         }
         outputs.taken.into_iter().for_each(|(from, letter)| self.unsettle(from).taken = letter);
@@ -198,24 +206,31 @@ impl Peers {
     }
 
     pub fn note_mail(&mut self, now: Time, mail: &Mail) {
-        if !mail.load.stuck {
-            self.doubted.remove(&mail.from.cell);
-            self.suspected.entry(mail.from.cell).and_modify(|ground| *ground = None);
+        let (from, patience) = (mail.from.cell, self.patience(mail.from.cell));
+        let peer = self.peers.entry(from).or_default();
+        if !mail.was_held {
+            if !mail.load.stuck {
+                self.doubted.remove(&from);
+                self.suspected.entry(from).and_modify(|ground| *ground = None);
+            }
+            self.lags.note(now, from, mail.load);
+            peer.heard = Some((now, mail.load));
+            peer.account.note_mail(mail);
         }
-        self.lags.note(now, mail.from.cell, mail.load.mail_lag);
-        let peer = self.peers.entry(mail.from.cell).or_default();
-        peer.heard = Some((now, mail.load));
         if mail.taken > peer.acknowledged {
             peer.acknowledged = mail.taken;
             peer.ignores_gaps_until = peer.ignores_gaps_until.min(now + resending::GAP_PAUSE);
             peer.unanswered =
-                (mail.taken < peer.sent).then(|| Unanswered { since: now, resend_at: now + FIRST_RESEND });
+                (mail.taken < peer.sent).then(|| Unanswered { since: now, resend_at: now + patience });
         }
     }
 
     /// Returns whether the news is new. If so, the cell is silent no more.
     pub fn note_news(&mut self, news: LeaderNews) -> bool {
         let is_new = news.cell != self.here.cell && self.routes.learn(news);
+        if let Some(peer) = self.peers.get_mut(&news.cell).filter(|_| is_new) {
+            peer.account.forgive();
+        }
         if let Some((probes, _)) = self.doubted.get_mut(&news.cell).filter(|_| is_new) {
             *probes = 0;
         }
@@ -228,7 +243,7 @@ impl Peers {
 
     /// Whether the cell has shown a sign of life just now, and is able to commit.
     pub fn is_awake(&self, now: Time, cell: CellId) -> bool {
-        self.heard(cell).is_some_and(|(at, load)| now - at < QUIET_AFTER && !load.stuck)
+        self.heard(cell).is_some_and(|(at, load)| now - at < self.patience(cell) && !load.stuck)
     }
 
     /// Something sent to the cell has gone unanswered. Unless it has written since, probe it. Only the probes try other
@@ -277,7 +292,7 @@ impl Peers {
     pub fn is_quiet(&self, now: Time, cell: CellId) -> bool {
         let unanswered = self.peers.get(&cell).and_then(|peer| peer.unanswered.as_ref());
         unanswered.is_some_and(|it| {
-            now - it.since >= if self.is_awake(now, cell) { DEAF_AFTER } else { QUIET_AFTER }
+            now - it.since >= if self.is_awake(now, cell) { DEAF_AFTER } else { self.patience(cell) }
         })
     }
 
@@ -296,18 +311,13 @@ impl Peers {
     }
 
     /// The cells that this one has had dealings with.
-    pub fn known(&self) -> impl ExactSizeIterator<Item = CellId> {
+    pub fn known(&self) -> impl Iterator<Item = CellId> {
         self.peers.keys().copied()
     }
 
     /// Whether the cell has not written just now.
     pub fn misses(&self, now: Time, cell: CellId) -> bool {
         self.heard(cell).is_none_or(|(at, _)| now - at >= MISSED_AFTER)
-    }
-
-    /// How long a hint to the cell, and then its answer, would wait to be read.
-    pub fn lag_with(&self, now: Time, cell: CellId) -> Duration {
-        self.lags.of(now, cell).saturating_add(self.lags.of(now, self.here.cell))
     }
 
     pub fn is_congested(&self, now: Time, cell: CellId) -> bool {
@@ -323,6 +333,7 @@ impl Peers {
     pub fn sweep(&mut self, cx: &mut Context, objects: &Objects) {
         let now = cx.now.time;
         self.lags.sweep(now);
+        self.free_unused_credits();
         let (mut unheard, mut most_probes, mut widest) = (BTreeSet::new(), 0, Ground::Hint);
         for (&cell, (probes, at)) in &mut self.doubted {
             if now - *at >= cx.config.election_timeout / 3 {
@@ -364,7 +375,7 @@ impl Peers {
             !peer.is_settled()
         });
         for (cell, since) in overdue {
-            if now - since >= FIRST_RESEND {
+            if now - since >= PATIENCE {
                 self.doubt(now, cell);
             }
             self.remind(cx, objects, cell);
@@ -395,7 +406,8 @@ impl Peers {
 
     pub fn send(&mut self, cx: &mut Context, load: Load, dateline: Dateline) {
         let from = self.here.leader;
-        let load = Load { mail_lag: self.lags.of(cx.now.time, self.here.cell), ..load };
+        self.own = load;
+        self.lags.note(cx.now.time, self.here.cell, load);
         while let Some((cell, Bag { mut parcels, mut unnumbered })) = self.bags.pop_first() {
             if cx.layout.is_gone(cell) {
                 self.peers.remove(&cell);
@@ -411,15 +423,18 @@ impl Peers {
                 } else {
                     Vec::new()
                 };
-                let mail = Mail {
+                let mut mail = Mail {
                     from: self.here,
                     load,
                     dateline,
                     taken,
                     rewinds,
+                    asks: Default::default(),
+                    was_held: false,
                     parcels: some_parcels,
                     unnumbered: rest,
                 };
+                mail.asks = peer.account.stamp(cx.now.time, mail.count_asks());
                 cx.counters.count(Event::MailsSent);
                 let message = CellMessage::for_leader(Input::Mail(postmark, mail));
                 cx.output.packets.push(Packet { from, to, body: Body::Cell { cell, message } });
@@ -462,7 +477,7 @@ mod tests {
         assert_eq!(letters(&mut owner), 0);
         owner.commit();
         assert_eq!([letters(&mut owner), letters(&mut owner)], [1, 0]);
-        owner.pass(FIRST_RESEND.as_millis() as u64);
+        owner.pass(PATIENCE.as_millis() as u64);
         assert_eq!(letters(&mut owner), 1);
     }
 
@@ -504,7 +519,7 @@ mod tests {
         for _ in 0..4 {
             // Each answers only when it has missed a probe, and the other has not been heard for a while.
             let due = Vec::from_iter(bench.peers.doubted.keys().copied());
-            bench.pass(QUIET_AFTER.as_millis() as u64);
+            bench.pass(PATIENCE.as_millis() as u64);
             for (cell, mut mail) in bench.sent().into_iter().filter(|(cell, _)| due.contains(cell)) {
                 mail.from.cell = cell;
                 bench.peers.note_mail(bench.cx.now.time, &mail);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{FIRST_RESEND, FULL_PACKET_BYTES, LAST_RESEND, Peer, Peers};
+use super::{FULL_PACKET_BYTES, LAST_RESEND, PATIENCE, Peer, Peers};
 use crate::leader::Context;
 use crate::leader::commit::SMALL_BYTES;
 use crate::leader::objects::Objects;
@@ -67,7 +67,7 @@ impl Peers {
             return Vec::new();
         };
         let channel = objects.draft.books().channel(to).expect("letters were posted to it");
-        unanswered.resend_at = now + (now - unanswered.since).clamp(FIRST_RESEND, LAST_RESEND);
+        unanswered.resend_at = now + (now - unanswered.since).clamp(PATIENCE, LAST_RESEND);
         let fresh = self.bags.get(&to).and_then(|bag| bag.parcels.first());
         let before = fresh.map_or(sent.next(), |parcel| parcel.number);
         let letters = channel.unacknowledged().filter(|(number, _)| (first..before).contains(number));

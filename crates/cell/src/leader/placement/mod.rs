@@ -44,7 +44,6 @@ use self::locations::Locations;
 pub(crate) use self::locations::MARGIN;
 pub(crate) use self::migration::Lending;
 use self::newcomers::Newcomers;
-pub(crate) use self::panel::FEW_CELLS;
 use self::prefetch::Prefetch;
 pub(crate) use self::prefetch::is_own;
 use self::reach::{Hearsay, Reach};

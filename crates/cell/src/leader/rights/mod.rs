@@ -21,16 +21,13 @@ pub(crate) use self::upkeep::Upkeep;
 use super::Context;
 use super::commit::SMALL_BYTES;
 use super::objects::Objects;
-use super::peers::Peers;
+use super::peers::{PATIENCE, Peers};
 use super::placement::{MARGIN, Placement};
 use crate::state::books::{CopyState, Tenure};
 use crate::wire::errand::Age;
 use crate::wire::mail::{Hint, Want};
 use crate::{CellId, Time};
 
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
-/// While no cell is behind with its mail. See [`want_lasts`].
-const WANT_LASTS: Duration = Duration::from_millis(350);
 /// A want follows locations for this many hops, and then goes by way of the home.
 const HOPS_BY_GUESS: u8 = 2;
 const MAX_HOPS: u8 = 8;
@@ -170,6 +167,11 @@ impl Broker {
         self.asked.get(key).is_some_and(|asked| asked.age == age)
     }
 
+    /// Whether a want of ours is under way, and has had no answer.
+    pub fn awaits(&self, key: &Key) -> bool {
+        self.asked.get(key).is_some_and(|asked| asked.refused_at.is_none())
+    }
+
     pub fn is_wanted(&self, key: &Key) -> bool {
         self.wants.contains_key(key)
     }
@@ -188,7 +190,7 @@ impl Broker {
     /// Drops what has lapsed, and has everything else looked at again.
     pub fn sweep(&mut self, now: Time, objects: &Objects, peers: &mut Peers, demands: &impl Demands) {
         self.backlogs.retain(|&cell, backlog| {
-            backlog.drop_lapsed(now, want_lasts(now, peers, cell));
+            backlog.drop_lapsed(now, want_lasts(peers, cell));
             for Queued { want, .. } in backlog.shed(now) {
                 peers.hint(want.by, Hint::Crowded { key: want.key, age: want.age });
             }
@@ -198,11 +200,11 @@ impl Broker {
             .into_iter()
             .for_each(|cell| self.handle_room(objects, cell));
         self.wants.retain(|_, queue| {
-            queue.retain(|queued| now - queued.at < want_lasts(now, peers, queued.want.by));
+            queue.retain(|queued| now - queued.at < want_lasts(peers, queued.want.by));
             !queue.is_empty()
         });
         self.asked.retain(|key, asked| {
-            now - asked.at < ASK_AGAIN_AFTER || demands.is_pinned(key) || self.wants.contains_key(key)
+            now - asked.at < PATIENCE || demands.is_pinned(key) || self.wants.contains_key(key)
         });
         if !self.is_behind {
             self.untended.extend(self.wants.keys().chain(demands.pinned_keys()).cloned());
@@ -263,24 +265,20 @@ fn pass_on(now: Time, objects: &Objects, peers: &mut Peers, placement: &Placemen
         if want.tries > 0 {
             peers.doubt(now, to);
         }
-        if want.tries == 0 && peers.lags.is_swamped(now, to) {
-            peers.hint(want.by, Hint::Crowded { key: want.key, age: want.age });
-        } else if want.tries.is_multiple_of(stride(now, peers, to)) {
-            peers.hint(to, Hint::Want(Want { hops: want.hops + 1, ..want }));
+        let is_on_record = objects.tenure(&want.key) == Tenure::Elsewhere { owner: Some(to) };
+        if want.hops == 0 && is_on_record && to != want.by && !peers.has_credit(to) {
+            // Its job is to wait for a credit of its own.
+            let location = placement.locations.locate(now, objects, &want.key);
+            return peers.hint(want.by, Hint::Location { key: want.key, location });
         }
+        peers.take_credit(to);
+        peers.hint(to, Hint::Want(Want { hops: want.hops + 1, ..want }));
     }
 }
 
-/// Only one in so many tries of a want or a recall is sent to this cell. The last, or its answer, may be waiting to be read.
-fn stride(now: Time, peers: &Peers, cell: CellId) -> u8 {
-    let lag = peers.lag_with(now, cell);
-    // Each divides the next, so the cells on a want's way agree. All are odd, so guess and home still take turns.
-    [1, 3, 9].into_iter().find(|&stride| ASK_AGAIN_AFTER * u32::from(stride) / 2 > lag).unwrap_or(27)
-}
-
 /// A want of this cell's that has not been repeated for so long is dropped.
-fn want_lasts(now: Time, peers: &Peers, by: CellId) -> Duration {
-    WANT_LASTS + 2 * ASK_AGAIN_AFTER * u32::from(stride(now, peers, by) - 1)
+fn want_lasts(peers: &Peers, by: CellId) -> Duration {
+    2 * peers.patience(by)
 }
 
 fn turn_down(peers: &mut Peers, Want { key, by, access, age, .. }: Want) {

@@ -6,9 +6,7 @@ use std::time::Duration;
 use unzoned_api::Key;
 use unzoned_api::host::Access;
 
-use super::{
-    ASK_AGAIN_AFTER, Asked, Backlog, Broker, Demand, Demands, Queued, is_met, outweighs, pass_on, stride,
-};
+use super::{Asked, Backlog, Broker, Demand, Demands, Queued, is_met, outweighs, pass_on};
 use crate::leader::Context;
 use crate::leader::commit::SMALL_BYTES;
 use crate::leader::objects::Objects;
@@ -230,19 +228,14 @@ impl<D: Demands> Tending<'_, D> {
             return;
         };
         let before = self.broker.asked.get(&key).copied();
-        let is_overdue = before.is_some_and(|before| now - before.at >= ASK_AGAIN_AFTER);
-        let tries = match before.filter(|before| before.age <= age) {
-            Some(_) if !is_overdue => return,
-            Some(before) => before.tries.wrapping_add(1),
-            None => 0,
-        };
-        let asked = Asked { at: now, of: to, age, access: Access::Write, tries, refused_at: None };
+        let is_overdue = before.is_some_and(|before| now - before.at >= self.peers.patience(to));
+        if before.is_some_and(|before| before.age <= age) && !is_overdue {
+            return;
+        }
+        let asked = Asked { at: now, of: to, age, access: Access::Write, tries: 0, refused_at: None };
         self.broker.asked.insert(key.clone(), asked);
         if is_overdue {
             self.peers.doubt(now, to);
-        }
-        if !tries.is_multiple_of(stride(now, self.peers, to)) {
-            return;
         }
         self.cx.counters.count(Event::LoansRecalled);
         self.cx.counters.add(Event::RecallsRepeated, is_overdue.into());
@@ -301,7 +294,7 @@ impl<D: Demands> Tending<'_, D> {
             return;
         }
         let (now, before) = (self.cx.now.time, self.broker.asked.get(&key).copied());
-        let overdue = before.filter(|before| now - before.at >= ASK_AGAIN_AFTER);
+        let overdue = before.filter(|before| now - before.at >= self.peers.patience(before.of));
         let covered =
             before.is_some_and(|it| it.age <= age && it.access >= access && it.refused_at.is_none());
         if covered && overdue.is_none() {
@@ -312,16 +305,13 @@ impl<D: Demands> Tending<'_, D> {
         }
         // Either the location or the home may be the one that is dead, so they take turns.
         let tries = before.map_or(0, |before| before.tries.wrapping_add(overdue.is_some().into()));
-        let by_guess = tries.is_multiple_of(2);
+        let by_guess = tries.is_multiple_of(2) || before.is_some_and(|it| it.refused_at.is_some());
         let reach = self.placement.reach(now, self.objects, self.peers);
         let ask = |by_guess| reach.whom_to_ask(&key, by_guess);
         let Some(of) = ask(by_guess).or_else(|| ask(true)) else { return };
         // The job has heard what the object weighs, and is still here.
         let pull = before.and_then(|before| before.refused_at).map_or(pull, |weight| pull.max(1.25 * weight));
         self.broker.asked.insert(key.clone(), Asked { at: now, of, age, access, tries, refused_at: None });
-        if covered && !tries.is_multiple_of(stride(now, self.peers, of)) {
-            return;
-        }
         self.cx.counters.add(Event::WantsRepeated, overdue.is_some().into());
         self.peers.hint(
             of,
@@ -333,6 +323,7 @@ impl<D: Demands> Tending<'_, D> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::leader::peers::PATIENCE;
     use crate::leader::testing::{A, B, Bench, C, x};
 
     /// At most one job, which was born then and waits to write.
@@ -405,7 +396,7 @@ mod tests {
     fn a_want_counts_as_repeated_only_when_it_is_sent_again() {
         let Bench { cx, objects, peers } = &mut Bench::new(B);
         let (broker, placement) = (&mut Broker::default(), &mut Placement::default());
-        let repeats = [Duration::ZERO, ASK_AGAIN_AFTER / 2, ASK_AGAIN_AFTER / 2].map(|pause| {
+        let repeats = [Duration::ZERO, PATIENCE / 2, PATIENCE / 2].map(|pause| {
             cx.now.time = cx.now.time + pause;
             broker.touch(x());
             Tending { cx, objects, peers, placement, broker, demands: &Waiter(Some(1)) }.tend_all();

@@ -1,11 +1,10 @@
 //! Finds the jobs that have waited too long.
 
 use super::job::{Job, Phase};
-use crate::leader::gate::admission::awaited;
+use crate::Event;
 use crate::leader::scheduler::Dispatch;
-use crate::leader::scheduler::Scheduler;
+use crate::state::books::Tenure;
 use crate::wire::errand::{Errand, Need};
-use crate::{CellId, Event};
 
 /// As a multiple of [`Config::max_waiting`](crate::Config): how many jobs may wait on silent cells.
 const STALLED_SHARE: usize = 4;
@@ -49,7 +48,7 @@ impl Dispatch<'_> {
                 self.give_up(job);
             }
         }
-        let Scheduler { waiting, admission, .. } = self.jobs;
+        let waiting = &mut self.jobs.waiting;
         let unanswered = waiting.iter().filter(|(_, job)| job.turn.is_read_overdue(now));
         Vec::from_iter(unanswered.map(|(id, _)| id)).into_iter().for_each(|id| waiting.wake(now, id));
         if self.peers.any_silent() {
@@ -58,14 +57,7 @@ impl Dispatch<'_> {
             let hopeless = waiting.iter().filter(|(_, job)| job.needs.iter().any(is_lost));
             Vec::from_iter(hopeless.map(|(id, _)| id)).into_iter().for_each(|id| waiting.wake(now, id));
         }
-        admission.sweep(self.cx, self.objects, self.peers, self.placement, waiting);
-        while let Some(job) = self.jobs.admission.pop_stale(now) {
-            self.refuse(&job.errand);
-        }
-        for job in self.jobs.departures.sweep(now, self.objects, self.peers) {
-            self.cx.counters.count(Event::CrowdsRefused);
-            self.refuse(&job.errand);
-        }
+        self.sweep_departures();
         self.jobs.runner.hot_spots.sweep();
         for key in self.jobs.runner.hot_spots.keys() {
             self.objects.heat_mut(key).into_iter().for_each(|heat| heat.note_hot(now));
@@ -76,8 +68,15 @@ impl Dispatch<'_> {
 
     /// Then its objects are not out of reach, however late they are.
     pub fn waits_for_mail_to_be_read(&self, job: &Job) -> bool {
-        let is_behind = |&cell: &CellId| self.peers.lags.was_behind_of_late(cell);
-        is_behind(&self.objects.here())
-            || awaited(self.cx.now.time, self.objects, self.placement, job, is_behind).is_some()
+        let (is_behind, objects) = (|cell| self.peers.lags.was_behind_of_late(cell), &*self.objects);
+        let mut lacking = job.needs.iter().filter(|need| objects.get(&need.key, need.access).is_none());
+        is_behind(objects.here())
+            || lacking.any(|Need { key, .. }| match objects.tenure(key) {
+                Tenure::Lent { to, .. } => is_behind(to),
+                Tenure::Elsewhere { .. } => {
+                    is_behind(self.placement.locations.whom_to_ask(self.cx.now.time, objects, key, true))
+                }
+                _ => objects.holders(key).iter().any(|holder| is_behind(holder.cell)),
+            })
     }
 }

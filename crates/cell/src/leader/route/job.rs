@@ -143,13 +143,6 @@ impl Turn {
         }
     }
 
-    /// It has come through admission.
-    pub fn start_over(&mut self, now: Time) {
-        let (story, luck) = (std::mem::take(&mut self.story), std::mem::take(&mut self.luck));
-        let remote = std::mem::replace(&mut self.remote, Remote::Failed);
-        *self = Turn { story, luck, remote, ..Turn::new(now, self.seq) };
-    }
-
     /// Whether an attempt with these needs has got further than any before it.
     pub fn is_record(&self, needs: &[Need]) -> bool {
         progress(needs) > self.record

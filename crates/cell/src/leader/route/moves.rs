@@ -8,7 +8,6 @@ use unzoned_api::host::Access;
 use super::job::{Job, Phase, Remote};
 use super::travel::travel;
 use super::waiting::JobId;
-use crate::leader::gate::admission::awaited;
 use crate::leader::objects::heat::HOT;
 use crate::leader::run::alarms;
 use crate::request::{Request, Work};
@@ -20,8 +19,6 @@ use crate::{CellId, Event};
 
 /// A line behind one reservation may take one in so many of [`Config::max_waiting`](crate::Config).
 const LINE_PARTS: usize = 4;
-/// An alarm that is this late fetches its objects, if the cell that has them is too busy for a visit.
-const ALARM_OVERDUE_MS: u64 = 10_000;
 /// A request this old has been sent before, and perhaps went to a replica that is dead.
 const RESENT_AFTER_US: u64 = 100_000;
 const MAX_FORWARDS: u8 = 3;
@@ -130,7 +127,12 @@ impl Dispatch<'_> {
     }
 
     /// Sends the job to a better cell, or has what it lacks fetched.
-    pub fn wait(&mut self, mut job: Box<Job>) {
+    pub fn wait(&mut self, job: Box<Job>) {
+        self.send_on(job, false)
+    }
+
+    /// Likewise. One that `has_turn` has waited for credit, and does not again.
+    pub fn send_on(&mut self, mut job: Box<Job>, has_turn: bool) {
         let now = self.cx.now.time;
         let Some(errand) = self.merge(job.errand) else { return };
         job.errand = errand;
@@ -145,12 +147,7 @@ impl Dispatch<'_> {
             self.cx.counters.count(Event::CrowdsRefused);
             return self.refuse(&job.errand);
         }
-        // Renewals of watches can keep a cell congested for good, and an alarm that is refused comes back ever more seldom.
-        let is_overdue = matches!(&job.errand, Errand::Alarm { alarm, .. }
-            if self.cx.now.wall_ms().saturating_sub(alarm.due_ms) >= ALARM_OVERDUE_MS);
-        if !job.turn.waited && !is_overdue && self.needs_a_swamped_cell(&job) {
-            return self.refuse(&job.errand);
-        }
+        let Some(job) = self.take_credit(job, has_turn) else { return };
         let Some(mut job) = self.read_remotely(job) else { return };
         for need in &mut job.needs {
             match self.objects.tenure(&need.key) {
@@ -163,15 +160,6 @@ impl Dispatch<'_> {
             }
         }
         let reckoning = self.placement.locations.reckon(now, self.objects, &job.needs, job.turn.travels > 0);
-        if reckoning.needs_other_cells && !job.turn.waited && !self.jobs.admission.is_open(&self.jobs.waiting)
-        {
-            if self.jobs.admission.is_jammed(now) {
-                return self.refuse(&job.errand);
-            }
-            self.cx.counters.count(Event::TasksDeferred);
-            job.needs.clear();
-            return self.jobs.admission.push(job);
-        }
         job.lives_here = job.errand.anchor().is_some_and(|anchor| self.objects.cached(anchor).is_some())
             && !self.placement.balance.is_emptying();
         job.turn.waited |= reckoning.needs_other_cells;
@@ -191,12 +179,7 @@ impl Dispatch<'_> {
         // What a job takes along is out of reach while its host is down, so the host must be seen to be up.
         let is_up =
             |cell| self.peers.is_awake(now, cell) && self.peers.may_lend_to(now, &self.objects.draft, cell);
-        let is_worth_trying = |cell| is_up(cell) && !(is_overdue && self.peers.is_congested(now, cell));
-        match reckoning.better.filter(|(to, ..)| may_travel && !is_ready && is_worth_trying(*to)) {
-            Some(better) if is_hot && job.turn.travels == 0 && job.errand.next_task().is_some() => {
-                self.set_out_in_turn(job, better)
-            }
-            Some((to, ..)) if self.peers.is_congested(now, to) => self.refuse(&job.errand),
+        match reckoning.better.filter(|(to, ..)| may_travel && !is_ready && is_up(*to)) {
             Some(better) => self.set_out(*job, better),
             None => {
                 for need in job.needs.iter().filter(|need| self.objects.get(&need.key, need.access).is_none())
@@ -222,12 +205,6 @@ impl Dispatch<'_> {
             && (matches!(job.errand, Errand::Request(_)) || self.jobs.waiting.own_in_line() >= places)
     }
 
-    fn needs_a_swamped_cell(&self, job: &Job) -> bool {
-        let (now, lags) = (self.cx.now.time, &self.peers.lags);
-        !lags.is_empty()
-            && awaited(now, self.objects, self.placement, job, |&cell| lags.is_swamped(now, cell)).is_some()
-    }
-
     fn set_out(&mut self, job: Job, (to, key, weight): (CellId, Key, f32)) {
         if let Some(task) = job.errand.next_task().filter(|_| weight >= HOT && job.turn.story.retries == 1) {
             self.jobs.itineraries.learn(&*self.jobs.runner.logic, task, &job.needs[1..], &key);
@@ -235,18 +212,7 @@ impl Dispatch<'_> {
         travel(&mut self.tending(), job, to, (key, weight))
     }
 
-    /// Sends a player's task to a hot object, unless enough are on their way there.
-    fn set_out_in_turn(&mut self, job: Box<Job>, (to, key, weight): (CellId, Key, f32)) {
-        if !self.jobs.departures.has_room(&key, self.objects, self.peers) {
-            self.cx.counters.count(Event::DeparturesDeferred);
-            return self.jobs.departures.push(self.cx.now.time, &key, job);
-        }
-        let session = job.errand.anchor().expect("a task has a session").clone();
-        self.set_out(*job, (to, key.clone(), weight));
-        self.jobs.departures.note_departure(key, session, self.objects);
-    }
-
-    /// The object's owner has too much else to read, or to send us. The requests that wait for it, from this age on, are told `busy`.
+    /// The object's owner has too much else to send us. The requests that wait for it, from this age on, are told `busy`.
     pub fn handle_crowded(&mut self, key: &Key, age: Age) {
         let lacks_it =
             |need: &Need| need.key == *key && need.sure && self.objects.get(key, need.access).is_none();

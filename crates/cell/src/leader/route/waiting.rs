@@ -33,7 +33,7 @@ pub(crate) struct Waiting {
     stalled: usize,
     behind: usize,
     reserving: usize,
-    placeless: usize,
+    aside: usize,
     own_in_line: usize,
 }
 
@@ -42,8 +42,8 @@ struct Parked {
     job: Box<Job>,
     woken: bool,
     reserves: bool,
-    /// It is counted in [`Waiting::placeless`].
-    is_placeless: bool,
+    /// It has no pins, and nothing wakes it.
+    is_aside: bool,
     /// It is counted in [`Waiting::own_in_line`].
     is_own_in_line: bool,
 }
@@ -102,9 +102,9 @@ impl Waiting {
         self.behind
     }
 
-    /// How many are in line, or are watches that have needed no other cell, and are not stalled or woken.
-    pub fn placeless(&self) -> usize {
-        self.placeless
+    /// How many have been [set aside](Waiting::set_aside).
+    pub fn aside(&self) -> usize {
+        self.aside
     }
 
     /// How many of the runtime's own errands, such as timers, were in line when they were parked, and are not stalled.
@@ -133,22 +133,32 @@ impl Waiting {
         self.behind += usize::from(job.turn.phase == Phase::Behind);
         self.reserving += usize::from(reserving);
         self.by_errand.insert(job.errand.id(), id);
-        let is_placeless = matches!(job.turn.phase, Phase::Gathering { .. })
-            && (job.errand.is_watch() && !job.turn.waited || self.is_in_line(id, &job));
-        self.placeless += usize::from(is_placeless);
-        let is_own_in_line = is_placeless && !matches!(job.errand, Errand::Request(_));
+        let is_own_in_line = matches!(job.turn.phase, Phase::Gathering { .. })
+            && !matches!(job.errand, Errand::Request(_))
+            && self.is_in_line(id, &job);
         self.own_in_line += usize::from(is_own_in_line);
-        self.jobs.insert(id, Parked { job, woken: false, reserves: reserving, is_placeless, is_own_in_line });
+        self.jobs
+            .insert(id, Parked { job, woken: false, reserves: reserving, is_aside: false, is_own_in_line });
+        id
+    }
+
+    /// Keeps a job that is gathering only so that its copies are known for such. Whoever does this must take it out again.
+    pub fn set_aside(&mut self, job: Box<Job>) -> JobId {
+        (self.next_id, self.aside) = (self.next_id + 1, self.aside + 1);
+        let id = JobId(self.next_id);
+        self.by_errand.insert(job.errand.id(), id);
+        self.jobs
+            .insert(id, Parked { job, woken: false, reserves: false, is_aside: true, is_own_in_line: false });
         id
     }
 
     /// Takes a job out, and drops its pins. Those that its reservations held up are woken, unless it is parked again first.
     pub fn take(&mut self, now: Time, id: JobId) -> Box<Job> {
-        let Parked { job, is_placeless, is_own_in_line, reserves: reserving, .. } =
+        let Parked { job, is_aside, is_own_in_line, reserves: reserving, .. } =
             self.jobs.remove(&id).expect("only a waiting job is taken");
-        self.placeless -= usize::from(is_placeless);
+        self.aside -= usize::from(is_aside);
         self.own_in_line -= usize::from(is_own_in_line);
-        for need in &job.needs {
+        for need in job.needs.iter().filter(|_| !is_aside) {
             let pins = self.pins.get_mut(&need.key).expect("its pins are on record, each key once");
             pins.remove(job.age, id);
             if pins.queue.is_empty() {
@@ -168,14 +178,9 @@ impl Waiting {
         self.jobs.get(&id).map(|parked| &*parked.job)
     }
 
+    /// All but those that have been set aside.
     pub fn iter(&self) -> impl Iterator<Item = (JobId, &Job)> {
-        self.jobs.iter().map(|(&id, parked)| (id, &*parked.job))
-    }
-
-    /// All but those that [`Waiting::stalled`], [`Waiting::behind`] and [`Waiting::placeless`] count.
-    pub fn with_places(&self) -> impl Iterator<Item = &Job> {
-        let jobs = self.jobs.values().filter(|parked| !parked.is_placeless).map(|parked| &*parked.job);
-        jobs.filter(|job| !matches!(job.turn.phase, Phase::Stalled | Phase::Behind))
+        self.jobs.iter().filter(|(_, parked)| !parked.is_aside).map(|(&id, parked)| (id, &*parked.job))
     }
 
     /// How many jobs need the key.
@@ -243,7 +248,7 @@ impl Waiting {
             let held_up = pins.queue[pins.place(age, JobId(0))..].iter();
             let free = held_up.take_while(|pin| next.is_none_or(|next| pin.age < next.age)).chain(next);
             for pin in free.filter(|pin| pin.access == Access::Write) {
-                wake(&mut self.jobs, &mut self.woken, &mut self.placeless, since, pin.job);
+                wake(&mut self.jobs, &mut self.woken, since, pin.job);
             }
         }
     }
@@ -256,13 +261,13 @@ impl Waiting {
     }
 
     pub fn wake(&mut self, now: Time, id: JobId) {
-        wake(&mut self.jobs, &mut self.woken, &mut self.placeless, now, id);
+        wake(&mut self.jobs, &mut self.woken, now, id);
     }
 
     pub fn wake_all(&mut self, now: Time, key: &Key) {
         let Some(pins) = self.pins.get(key) else { return };
         for pin in &pins.queue {
-            wake(&mut self.jobs, &mut self.woken, &mut self.placeless, now, pin.job);
+            wake(&mut self.jobs, &mut self.woken, now, pin.job);
         }
     }
 
@@ -283,7 +288,7 @@ impl Waiting {
     pub fn wake_behind(&mut self, now: Time, session: &Key) {
         for pin in self.pins.get(session).into_iter().flat_map(|pins| &pins.queue) {
             if self.jobs[&pin.job].job.turn.phase == Phase::Behind {
-                wake(&mut self.jobs, &mut self.woken, &mut self.placeless, now, pin.job);
+                wake(&mut self.jobs, &mut self.woken, now, pin.job);
             }
         }
     }
@@ -328,15 +333,8 @@ impl Demands for Waiting {
     }
 }
 
-fn wake(
-    jobs: &mut SaltedMap<JobId, Parked>,
-    woken: &mut VecDeque<(Time, JobId)>,
-    placeless: &mut usize,
-    now: Time,
-    id: JobId,
-) {
+fn wake(jobs: &mut SaltedMap<JobId, Parked>, woken: &mut VecDeque<(Time, JobId)>, now: Time, id: JobId) {
     let parked = jobs.get_mut(&id).expect("only a waiting job is woken");
-    *placeless -= usize::from(std::mem::take(&mut parked.is_placeless));
     if !std::mem::replace(&mut parked.woken, true) {
         woken.push_back((now, id));
     }

@@ -79,51 +79,6 @@ fn an_old_watch_is_kept_for_the_next_place_also_if_the_cell_has_filled_up_since_
 }
 
 #[test]
-fn watches_that_wait_for_the_disk_do_not_shut_out_jobs_that_need_other_cells() {
-    let Bench { cx, objects, peers } = &mut Bench::new(A);
-    cx.config.gathering = 1;
-    let jobs = &mut Scheduler::new(cx, &objects.draft, Arc::new(unzoned_api::Handlers::new()), 1);
-    let (placement, broker) = (&mut Default::default(), &mut Default::default());
-    let mut dispatch = Dispatch { cx, objects, peers, placement, broker, jobs };
-    let connection = Connection { gateway: GatewayId { node: NodeId(1), shard: 0 }, number: 1 };
-    let session = Key::new(SESSION_KIND, "~0.1");
-    let mut send = |ticket, work| {
-        dispatch.enqueue(Errand::Request(Request { connection, ticket, born_us: 0, work }), 0);
-        dispatch.work();
-        (dispatch.jobs.waiting.len(), dispatch.jobs.admission.is_open(&dispatch.jobs.waiting))
-    };
-    assert_eq!(send(1, Work::Watch { session: session.clone(), key: x() }), (1, true));
-    assert_eq!(send(2, Work::Drop { session: Key::new(SESSION_KIND, "~0.2") }), (2, false));
-
-    // Once woken, it must not be left out twice.
-    jobs.waiting.wake_all(cx.now.time, &session);
-    assert!(!jobs.admission.is_open(&jobs.waiting));
-}
-
-#[test]
-fn a_watch_that_is_overdue_during_an_outage_frees_no_place_that_it_never_took() {
-    let mut bench = Bench::new(A);
-    // That cell never answers.
-    bench.peers.hint(B, crate::wire::mail::Hint::HowBusy);
-    bench.sent();
-    let Bench { cx, objects, peers } = &mut bench;
-    cx.config.gathering = 1;
-    let jobs = &mut Scheduler::new(cx, &objects.draft, Arc::new(unzoned_api::Handlers::new()), 1);
-    let (placement, broker) = (&mut Default::default(), &mut Default::default());
-    let mut dispatch = Dispatch { cx, objects, peers, placement, broker, jobs };
-    let connection = Connection { gateway: GatewayId { node: NodeId(1), shard: 0 }, number: 1 };
-    let request = |ticket, work| Errand::Request(Request { connection, ticket, born_us: 0, work });
-    dispatch.enqueue(request(1, Work::Watch { session: Key::new(SESSION_KIND, "~0.1"), key: x() }), 0);
-    dispatch.work();
-    dispatch.cx.now.time = dispatch.cx.now.time + std::time::Duration::from_millis(60);
-    dispatch.enqueue(request(2, Work::Drop { session: Key::new(SESSION_KIND, "~0.2") }), 0);
-    dispatch.work();
-    dispatch.sweep();
-    assert_eq!((jobs.waiting.len(), jobs.waiting.placeless()), (2, 1));
-    assert!(!jobs.admission.is_open(&jobs.waiting), "the only place is taken");
-}
-
-#[test]
 fn a_slow_attempt_uses_up_none_of_the_time_that_its_job_may_wait() {
     let Bench { cx, objects, peers } = &mut Bench::new(A);
     cx.work_clock = clock;

@@ -43,10 +43,8 @@ const TILE_TICK: Duration = Duration::from_millis(20);
 /// A pass ends at either of these, or once it has had the time of a chore, and leaves the rest for the next.
 const PASS_UPDATES: usize = 4096;
 const PASS_BYTES: usize = 1 << 20;
-/// A subject that stays lent for this long is recalled, and again as often while no mail waits to be read.
+/// A subject that stays lent for this long is recalled.
 const RECALL_AFTER: Duration = Duration::from_millis(30);
-/// A recall may be lost, so no more of a borrower's lag than this puts the next one off.
-const LONGEST_LAG: Duration = Duration::from_secs(2);
 
 pub(crate) struct Publisher {
     logic: Arc<dyn Logic>,
@@ -388,7 +386,7 @@ fn recall_if_late(
     });
     if now >= absence.recall_at && peers.has_sent(to, loan) && !peers.is_quiet(now, to) {
         cx.counters.count(Event::SubjectsRecalled);
-        absence.recall_at = now + RECALL_AFTER + 2 * peers.lag_with(now, to).min(LONGEST_LAG);
+        absence.recall_at = now + peers.patience(to);
         let age = Age { born_us: absence.noticed_us, cell: peers.news().cell };
         peers.hint(to, Hint::Recall { key: key.clone(), loan, age });
     }
@@ -407,16 +405,16 @@ mod tests {
 
     #[test]
     fn a_watched_object_is_not_recalled_again_before_its_borrower_can_have_read_the_last_recall() {
-        let recalls = |lag| {
+        let recalls = |mail_lag| {
             let (Bench { cx, peers, .. }, subject) = (&mut Bench::new(A), &mut Subject::default());
+            peers.send(cx, crate::wire::mail::Load { mail_lag, ..Default::default() }, Default::default());
             for _ in 0..20 {
                 cx.now.time = cx.now.time + RECALL_AFTER;
-                peers.lags.note(cx.now.time, B, lag);
                 recall_if_late(cx, peers, &x(), subject, (B, LoanId::default()));
             }
             cx.counters.get(Event::SubjectsRecalled)
         };
-        assert_eq!([Duration::ZERO, 20 * RECALL_AFTER].map(recalls), [19, 1]);
+        assert_eq!([Duration::ZERO, 20 * RECALL_AFTER].map(recalls), [3, 1]);
     }
 
     /// The updates that a new subscriber gets before the commit, and after it.

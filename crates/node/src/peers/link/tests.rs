@@ -256,12 +256,13 @@ async fn a_packet_of_any_length_arrives_whole() {
 fn probe(to: NodeId) -> Packet {
     let zero = json!({"secs": 0, "nanos": 0});
     let load = json!({
-        "tasks_per_s": 0, "delay": zero, "mail_lag": zero, "congested": false, "stuck": false, "room": 0,
-        "crew": {"edition": 0, "last": 0},
+        "tasks_per_s": 0, "delay": zero, "mail_lag": zero, "credits": 2, "congested": false, "stuck": false,
+        "room": 0, "crew": {"edition": 0, "last": 0},
     });
     let mail = json!({
         "from": LeaderNews { cell: CellId(0), leader: SENDER, term: 1 }, "load": load,
         "dateline": {"cut": 0, "committed": 0, "last_era": 0}, "taken": 7, "rewinds": 0, "parcels": [],
+        "asks": {"sent": 0, "read": null},
         "unnumbered": [{"Hint": {"Sent": {"letter": 3, "rewinds": 0}}}, {"Hint": "HowBusy"}],
     });
     let input = json!({"Mail": [{"term": 1, "sender": 5, "serial": 1}, mail]});

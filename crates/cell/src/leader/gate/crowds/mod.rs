@@ -1,7 +1,7 @@
 //! Tasks for a hot object queue apart, so that only they wait or are refused when there are too many.
 //!
 //! ```text
-//!   a gateway's buffer ──┬──────────────────────────────────> arrivals ──> run, or ──> [`departures`] ──> another cell
+//!   a gateway's buffer ──┬──────────────────────────────────> arrivals ──> run, or ──> departures ──> another cell
 //!   (while the cell      └─> a queue for each hot object ──┘
 //!    is behind)              one portion at a time
 //! ```
@@ -9,7 +9,6 @@
 //! A *crowd* is the requests that wait for one of this cell's hot objects. A connection's later requests join its crowd
 //! whatever they need. That only saves them from waiting elsewhere: the session's numbers keep its order in any case.
 
-mod departures;
 mod hot_spots;
 #[cfg(test)]
 mod tests;
@@ -17,22 +16,17 @@ mod tests;
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::ops::Range;
-use std::time::Duration;
 
 use unzoned_api::Key;
 use unzoned_api::host::{Logic, SaltedMap};
 
-pub(crate) use self::departures::Departures;
 pub(crate) use self::hot_spots::{HotSpots, Measured};
 use crate::Time;
 use crate::leader::Context;
 use crate::leader::gate::MAX_ARRIVED_BYTES;
-use crate::leader::gate::STALE_AFTER;
 use crate::leader::gate::arrivals::Arrivals;
+use crate::leader::gate::{STALE_AFTER, TURN};
 use crate::request::{Header, Request, RequestRef, Requests, Tasks};
-
-/// How long a crowd may keep everybody else waiting for a cell's thread.
-const TURN: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(crate) struct Crowds {

@@ -1,0 +1,152 @@
+//! A job that needs a cell for which there is no credit waits at home, holding nothing.
+//!
+//! Each such cell has a line for each of its hot objects, one for the runtime's own errands and one for all the rest. They get its
+//! credits in turn, so only the users of a full object wait long for it, and no timer starves.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use unzoned_api::Key;
+
+use crate::leader::objects::heat::HOT;
+use crate::leader::peers::Peers;
+use crate::leader::route::job::{Job, Phase};
+use crate::leader::route::waiting::JobId;
+use crate::leader::scheduler::Dispatch;
+use crate::state::books::Tenure;
+use crate::wire::errand::{Errand, Need};
+use crate::wire::path::Step;
+use crate::{CellId, Event, Time};
+
+/// A request is refused once it has waited for this long, for a cell that answers.
+const MAX_WAIT: Duration = Duration::from_millis(600);
+
+#[derive(Default)]
+pub(crate) struct Departures {
+    lines: BTreeMap<CellId, VecDeque<Line>>,
+    /// The last turn had no time for a job that could have gone on.
+    pub has_due: bool,
+}
+
+struct Line {
+    purpose: Purpose,
+    /// Each with when it joined. It is never empty.
+    jobs: VecDeque<(Time, JobId)>,
+}
+
+#[derive(PartialEq)]
+enum Purpose {
+    Hot(Key),
+    Own,
+    Other,
+}
+
+impl Departures {
+    /// A cell whose next job can go on. If the cell is silent, the job is to be given up.
+    pub fn next_cell(&self, peers: &Peers) -> Option<CellId> {
+        self.lines.keys().copied().find(|&cell| peers.has_credit(cell) || peers.is_silent(cell))
+    }
+
+    fn push(&mut self, cell: CellId, purpose: Purpose, job: (Time, JobId)) {
+        let lines = self.lines.entry(cell).or_default();
+        match lines.iter_mut().find(|line| line.purpose == purpose) {
+            Some(line) => line.jobs.push_back(job),
+            None => lines.push_back(Line { purpose, jobs: [job].into() }),
+        }
+    }
+
+    fn pop(&mut self, cell: CellId) -> Option<JobId> {
+        let lines = self.lines.get_mut(&cell)?;
+        let mut line = lines.pop_front()?;
+        let (_, id) = line.jobs.pop_front()?;
+        if !line.jobs.is_empty() {
+            lines.push_back(line);
+        } else if lines.is_empty() {
+            self.lines.remove(&cell);
+        }
+        Some(id)
+    }
+
+    fn waiting_for(&self, cell: CellId) -> usize {
+        self.lines.get(&cell).into_iter().flatten().map(|line| line.jobs.len()).sum()
+    }
+}
+
+impl Dispatch<'_> {
+    /// Hands the job back if it may ask for what it lacks. One that holds a loan or a reservation overdraws, since others wait for it.
+    pub fn take_credit(&mut self, mut job: Box<Job>, has_turn: bool) -> Option<Box<Job>> {
+        let (now, objects) = (self.cx.now.time, &*self.objects);
+        let (mut heaviest, mut short, mut holds_a_loan) = (None::<(CellId, &Key, f32)>, None, false);
+        for Need { key, access, .. } in &job.needs {
+            match objects.tenure(key) {
+                Tenure::Borrowed { .. } => holds_a_loan = true,
+                Tenure::Elsewhere { .. }
+                    if objects.get(key, *access).is_none() && !self.broker.awaits(key) =>
+                {
+                    let location = self.placement.locations.locate(now, objects, key);
+                    let best = if self.peers.has_credit(location.owner) { &mut heaviest } else { &mut short };
+                    if best.is_none_or(|(.., weight)| location.weight > weight) {
+                        *best = Some((location.owner, key, location.weight));
+                    }
+                }
+                _ => {}
+            }
+        }
+        let is_gathering = matches!(job.turn.phase, Phase::Gathering { .. });
+        let must_go =
+            has_turn || holds_a_loan || job.turn.travels > 0 || job.turn.is_reserving() || !is_gathering;
+        let Some((cell, key, weight)) = short.filter(|&(cell, ..)| !must_go && !self.peers.is_silent(cell))
+        else {
+            short.or(heaviest).into_iter().for_each(|(cell, ..)| self.peers.take_credit(cell));
+            return Some(job);
+        };
+        let purpose = match job.errand {
+            Errand::Request(_) if weight >= HOT => Purpose::Hot(key.clone()),
+            Errand::Request(_) => Purpose::Other,
+            _ => Purpose::Own,
+        };
+        if self.jobs.departures.waiting_for(cell) >= self.cx.config.max_waiting {
+            self.refuse(&job.errand);
+            return None;
+        }
+        self.cx.counters.count(Event::TasksDeferred);
+        self.cx.counters.add(Event::DeparturesDeferred, matches!(purpose, Purpose::Hot(_)).into());
+        job.turn.story.note_wait(key);
+        job.path.enter(now, Step::Waiting);
+        let id = self.jobs.waiting.set_aside(job);
+        self.jobs.departures.push(cell, purpose, (now, id));
+        None
+    }
+
+    /// Gives the next job its credit, if any can have one.
+    pub fn depart(&mut self) -> bool {
+        let departures = &mut self.jobs.departures;
+        let Some(id) = departures.next_cell(self.peers).and_then(|cell| departures.pop(cell)) else {
+            return false;
+        };
+        let mut job = self.jobs.waiting.take(self.cx.now.time, id);
+        job.turn.phase = Phase::Gathering { since: self.cx.now.time };
+        self.send_on(job, true);
+        true
+    }
+
+    /// Refuses those that have waited too long. An election is no overload, so they wait for its end.
+    pub fn sweep_departures(&mut self) {
+        let (now, deadline, mut stale) = (self.cx.now.time, self.cx.config.task_deadline, Vec::new());
+        self.jobs.departures.lines.retain(|&cell, lines| {
+            self.peers.ask_for_credit(now, cell);
+            let is_awake = self.peers.is_awake(now, cell);
+            lines.retain_mut(|Line { purpose, jobs }| {
+                let limit = if is_awake && *purpose != Purpose::Own { MAX_WAIT } else { deadline };
+                stale.extend(std::iter::from_fn(|| jobs.pop_front_if(|(since, _)| now - *since >= limit)));
+                !jobs.is_empty()
+            });
+            !lines.is_empty()
+        });
+        for (_, id) in stale {
+            self.cx.counters.count(Event::CrowdsRefused);
+            let job = self.jobs.waiting.take(now, id);
+            self.refuse(&job.errand);
+        }
+    }
+}

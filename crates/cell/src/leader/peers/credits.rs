@@ -1,0 +1,116 @@
+//! Credits limit the *asks* that one cell sends another: wants, visits and remote reads, which are new work there.
+//!
+//! Each mail counts the asks that its sender has ever sent, and those of the receiver's that it has read. The difference is on
+//! its way, and may be as large as the reader [grants](crate::leader::gate::unread). So a credit returns when its ask is read, and
+//! not when it is met, which might need credit in turn. The next mail makes up for a lost one, or for a new leader.
+
+use std::time::Duration;
+
+use super::Peers;
+use crate::wire::mail::{Asks, Hint, Mail};
+use crate::{CellId, Time};
+
+/// A cell grants no fewer, so that nobody has to ask before asking.
+pub(crate) const LEAST_CREDITS: u32 = 2;
+/// How long an answer may take from a cell that has no queue. It is longer than any cell lets a queue stand.
+pub(crate) const PATIENCE: Duration = Duration::from_millis(200);
+/// A cell may have died since it told of its queue, so no more of that than this is waited for.
+const LONGEST_LAG: Duration = Duration::from_secs(1);
+
+/// The asks between this cell and one other.
+#[derive(Debug, Default)]
+pub(super) struct Account {
+    sent: u64,
+    /// How many of those it has read, by its word.
+    read: u64,
+    /// Credits that jobs have taken since the last sweep, for asks that have not left yet.
+    taken: u64,
+    mailed_at: Time,
+    /// How many it has sent, by its last mail. `None` if none has come.
+    received: Option<u64>,
+    unread: u64,
+    told_read: u64,
+}
+
+impl Account {
+    pub fn note_mail(&mut self, mail: &Mail) {
+        self.received = Some(mail.asks.sent);
+        self.read = mail.asks.read.unwrap_or(self.sent);
+    }
+
+    /// The cell has a new leader, which will read none of what the last one was sent.
+    pub fn forgive(&mut self) {
+        self.read = self.sent;
+    }
+
+    /// For a mail with so many asks.
+    pub fn stamp(&mut self, now: Time, asks: u64) -> Asks {
+        (self.sent, self.taken, self.mailed_at) = (self.sent + asks, self.taken.saturating_sub(asks), now);
+        let read = self.received.map(|received| received.saturating_sub(self.unread));
+        self.told_read = read.unwrap_or(0);
+        Asks { sent: self.sent, read }
+    }
+}
+
+impl Peers {
+    pub fn has_credit(&self, cell: CellId) -> bool {
+        self.peers.get(&cell).is_none_or(|peer| {
+            let Account { sent, read, taken, .. } = peer.account;
+            peer.heard.is_none_or(|(_, load)| {
+                sent.saturating_sub(read) + taken < load.credits.max(LEAST_CREDITS).into()
+            })
+        })
+    }
+
+    /// An ask is about to be sent. It may overdraw.
+    pub fn take_credit(&mut self, cell: CellId) {
+        self.peers.entry(cell).or_default().account.taken += 1;
+        self.debtors.insert(cell);
+    }
+
+    /// A job may take a credit and then send nothing.
+    pub(super) fn free_unused_credits(&mut self) {
+        for cell in std::mem::take(&mut self.debtors) {
+            self.peers.entry(cell).and_modify(|peer| peer.account.taken = 0);
+        }
+    }
+
+    /// Jobs wait for this cell's credit. Our last mail may have been lost, or its last.
+    pub fn ask_for_credit(&mut self, now: Time, cell: CellId) {
+        if self.peers.get(&cell).is_some_and(|peer| now - peer.account.mailed_at >= self.patience(cell)) {
+            self.hint(cell, Hint::HowBusy);
+            self.doubt(now, cell);
+        }
+    }
+
+    pub fn note_unread(&mut self, from: CellId, asks: u64) {
+        self.peers.entry(from).or_default().account.unread += asks;
+    }
+
+    /// So many that were [unread](Peers::note_unread) have been read, or some as they came. If no other mail has told
+    /// the cell of half of its credits, one does now.
+    pub fn note_read(&mut self, from: CellId, asks: u64) {
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        let Account { received, unread, told_read, .. } = &mut peer.account;
+        *unread = unread.saturating_sub(asks);
+        if 2 * received.unwrap_or(0).saturating_sub(*unread + *told_read) >= self.own.credits.into() {
+            self.send_receipt(from);
+        }
+    }
+
+    /// The most asks that any one cell has waiting here.
+    pub fn most_unread(&self) -> u64 {
+        self.peers.values().map(|peer| peer.account.unread).max().unwrap_or(0)
+    }
+
+    /// How long a message to the cell, and then its answer, would wait to be read.
+    pub fn lag_with(&self, cell: CellId) -> Duration {
+        let theirs = self.heard(cell).map_or(Duration::ZERO, |(_, load)| load.mail_lag);
+        theirs.saturating_add(self.own.mail_lag).min(LONGEST_LAG)
+    }
+
+    /// Whatever is sent again sooner than this would only make a late answer later still.
+    pub fn patience(&self, cell: CellId) -> Duration {
+        PATIENCE + 2 * self.lag_with(cell)
+    }
+}
