@@ -54,7 +54,7 @@ pub struct Config {
     pub min_in_flight: usize,
     /// The most that it can grow to.
     pub max_in_flight: usize,
-    /// The limit shrinks while most answers take longer than this.
+    /// The limit shrinks while most requests spend longer than this in queues.
     pub target_latency: Duration,
     /// When a player is told to move to the node that leads its session's cell. `None` is never.
     pub moves: Option<MovePolicy>,

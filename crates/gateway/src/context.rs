@@ -58,7 +58,7 @@ impl Context {
     /// the overload that causes them.
     pub fn resend_after(&self) -> Duration {
         let least = self.config.resend_after;
-        (2 * self.limiter.latency()).clamp(least, 4 * least)
+        (4 * self.limiter.latency()).clamp(least, 6 * least)
     }
 
     #[inline]

@@ -1,20 +1,24 @@
 //! How many tasks a gateway lets into the cluster at once.
 //!
+//! It goes by the time that requests spend in queues. A wait for another cell's objects is no overload, and the cells limit that.
+//!
 //! In a healthy system the limit rests at its maximum, where bursts do not reach it. Once most answers
-//! have been slow for a while, a queue is standing somewhere. The limit then drops to about what the
+//! have been slow for seconds, or a second's work has piled up, a queue is standing somewhere. The limit then drops to about what the
 //! cluster finishes within the target latency, and from there it follows the latency up and down. It does not hold
 //! for a player whose own answers are prompt, since the queue may be for one object or one cell.
 
 use std::time::Duration;
 
-use unzoned_wire::Time;
+use unzoned_wire::{Path, Time};
 
 use crate::Config;
 
 /// Latency is judged once in each of these.
 const WINDOW: Duration = Duration::from_millis(100);
-/// A stall makes a window or two slow. This many in a row are overload.
-const SLOW_WINDOWS: u32 = 3;
+/// A cold start or a failover makes some windows slow. This many in a row are overload.
+const SLOW_WINDOWS: u32 = 30;
+/// But it counts as so many if the tasks that are here would take as many windows to finish. A stall makes two of those.
+const LONG_BACKLOG: u32 = 10;
 /// Fewer samples than this say nothing.
 const MIN_SAMPLES: u32 = 8;
 
@@ -25,7 +29,7 @@ pub(crate) struct Limiter {
     target: Duration,
     /// The latency without any queue. A cluster that is merely far away or on slow disks is not overloaded.
     base: Duration,
-    /// A moving average.
+    /// A moving average, with the waits for other cells.
     latency: Duration,
     slow_windows: u32,
     window: Window,
@@ -101,14 +105,16 @@ impl Limiter {
         self.window.finished += 1;
     }
 
-    /// Takes the time from sending a request to its first answer.
-    pub fn sample(&mut self, now: Time, latency: Duration) {
+    /// Takes the time from sending a request to its first answer, and where that went.
+    pub fn sample(&mut self, now: Time, took: Duration, path: &Path, tasks_here: usize) {
+        let waited_us = path.waits_us.into_iter().chain([path.behind_us]).map(u64::from).sum();
+        let latency = took.saturating_sub(Duration::from_micros(waited_us));
         if now - self.window.began >= WINDOW && self.window.samples >= MIN_SAMPLES {
             let window = std::mem::replace(&mut self.window, Window { began: now, ..Window::default() });
-            self.adjust(&window, now - window.began);
+            self.adjust(&window, now - window.began, tasks_here);
         }
         self.base = self.base.min(latency);
-        self.latency = (self.latency * 31 + latency) / 32;
+        self.latency = (self.latency * 31 + took) / 32;
         self.window.samples += 1;
         self.window.slow_samples += u32::from(latency > self.tolerated());
         self.window.quickest = Some(self.window.quickest.map_or(latency, |quickest| quickest.min(latency)));
@@ -118,11 +124,13 @@ impl Limiter {
         self.target.max(self.base.saturating_mul(2))
     }
 
-    fn adjust(&mut self, window: &Window, length: Duration) {
+    fn adjust(&mut self, window: &Window, length: Duration, tasks_here: usize) {
         let is_slow = window.slow_samples * 2 > window.samples;
-        self.slow_windows = if is_slow { self.slow_windows.saturating_add(1) } else { 0 };
+        let finishes_in = |time: Duration| (window.finished as f64 * time.div_duration_f64(length)) as usize;
+        let weight = if tasks_here > finishes_in(LONG_BACKLOG * WINDOW) { LONG_BACKLOG } else { 1 };
+        self.slow_windows = if is_slow { self.slow_windows.saturating_add(weight) } else { 0 };
         // Little's law: with this many in flight, answers would take just as long as is tolerated.
-        let fitting = (window.finished as f64 * self.tolerated().div_duration_f64(length)) as usize;
+        let fitting = finishes_in(self.tolerated());
         let limit = if !is_slow {
             if window.refused { self.limit + self.limit / 10 + 1 } else { self.limit * 2 }
         } else if !self.is_overloaded() {

@@ -57,6 +57,8 @@ pub(crate) struct Scheduler {
     pub standby: Standby,
     /// How many slices in a row have run out.
     pub full_slices: u8,
+    /// Since when work has been waiting for the thread, without a break.
+    pub standing_since: Option<Time>,
 }
 
 /// The game, and what its runs need or have taught.
@@ -103,6 +105,7 @@ impl Scheduler {
             unread: Unread::new(&cx.config),
             standby: Default::default(),
             full_slices: 0,
+            standing_since: None,
         }
     }
 

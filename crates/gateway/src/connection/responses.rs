@@ -141,9 +141,10 @@ impl Connection {
 
     fn settled(&mut self, now: Now, seq: Seq, fate: Fate, context: &mut Context) {
         let (Phase::Open(session), Some(flight)) = (&mut self.phase, &mut self.flight) else { return };
+        let path = if let Fate::Finished(_, path) = fate { path } else { Default::default() };
         if session.line.settle(seq, fate) {
             if let Some(latency) = flight.progressed(now.time, context.resend_after()) {
-                context.limiter.sample(now.time, latency);
+                context.limiter.sample(now.time, latency, &path, context.load.tasks);
             }
             session.answer(now, self.id, context);
             session.line.oldest().into_iter().for_each(|next| flight.go_on_from(next.task.seq, next.born_us));

@@ -26,8 +26,8 @@ fn a_busy_cell_finds_idle_ones_that_have_never_written_to_it() {
 }
 
 #[test]
-fn tasks_that_wait_for_a_silent_node_give_up_their_places_at_the_turnstile() {
-    play_large(unzoned_cell::Config { gathering: 8, ..Default::default() }, |stage| {
+fn tasks_that_wait_for_a_silent_node_use_up_no_credit_at_any_other() {
+    play_large(unzoned_cell::Config { gathering: 4, ..Default::default() }, |stage| {
         let players = Vec::from_iter((0..9).map(|_| stage.player_in(A)));
         for cell in (1..NODES as u32).map(CellId) {
             let list = stage.list_in(cell, "met");

@@ -4,10 +4,10 @@
 //! credits in turn, so only the users of a full object wait long for it, and no timer starves.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use unzoned_api::Key;
 
+use super::max_delay;
 use crate::leader::objects::heat::HOT;
 use crate::leader::peers::Peers;
 use crate::leader::route::job::{Job, Phase};
@@ -18,9 +18,6 @@ use crate::wire::errand::{Errand, Need};
 use crate::wire::path::Step;
 use crate::{CellId, Event, Time};
 
-/// A request is refused once it has waited for this long, for a cell that answers.
-const MAX_WAIT: Duration = Duration::from_millis(600);
-
 #[derive(Default)]
 pub(crate) struct Departures {
     lines: BTreeMap<CellId, VecDeque<Line>>,
@@ -30,6 +27,7 @@ pub(crate) struct Departures {
 
 struct Line {
     purpose: Purpose,
+    began: Time,
     /// Each with when it joined. It is never empty.
     jobs: VecDeque<(Time, JobId)>,
 }
@@ -51,7 +49,7 @@ impl Departures {
         let lines = self.lines.entry(cell).or_default();
         match lines.iter_mut().find(|line| line.purpose == purpose) {
             Some(line) => line.jobs.push_back(job),
-            None => lines.push_back(Line { purpose, jobs: [job].into() }),
+            None => lines.push_back(Line { purpose, began: job.0, jobs: [job].into() }),
         }
     }
 
@@ -136,8 +134,9 @@ impl Dispatch<'_> {
         self.jobs.departures.lines.retain(|&cell, lines| {
             self.peers.ask_for_credit(now, cell);
             let is_awake = self.peers.is_awake(now, cell);
-            lines.retain_mut(|Line { purpose, jobs }| {
-                let limit = if is_awake && *purpose != Purpose::Own { MAX_WAIT } else { deadline };
+            lines.retain_mut(|Line { purpose, began, jobs }| {
+                let limit =
+                    if is_awake && *purpose != Purpose::Own { max_delay(now, *began) } else { deadline };
                 stale.extend(std::iter::from_fn(|| jobs.pop_front_if(|(since, _)| now - *since >= limit)));
                 !jobs.is_empty()
             });

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use unzoned_api::host::Access;
 
-use super::{MAX_ARRIVED_BYTES, MAX_DELAY, STALE_AFTER};
+use super::{BURST_DELAY, MAX_ARRIVED_BYTES, MAX_DELAY, TURN, is_stale, max_delay};
 use crate::Time;
 use crate::leader::Context;
 use crate::leader::commit::Draft;
@@ -40,8 +40,18 @@ impl Scheduler {
         cx.inbox_delay + (cx.now.time - ready_since.min().unwrap_or(cx.now.time))
     }
 
+    /// Call it at each sweep.
+    pub fn note_delay(&mut self, cx: &Context) {
+        let is_standing = self.delay(cx) > 2 * TURN;
+        self.standing_since = is_standing.then(|| self.standing_since.unwrap_or(cx.now.time));
+    }
+
+    fn max_delay(&self, now: Time) -> Duration {
+        max_delay(now, self.standing_since.unwrap_or(now))
+    }
+
     pub fn is_fuller_than(&self, cx: &Context, draft: &Draft, places: usize) -> bool {
-        self.delay(cx) > MAX_DELAY && self.has_queue()
+        self.delay(cx) > self.max_delay(cx.now.time) && self.has_queue()
             || self.active() >= places
             || self.arrivals.bytes() >= MAX_ARRIVED_BYTES
             || draft.is_too_far_ahead()
@@ -60,7 +70,12 @@ impl Scheduler {
 
     /// Whether more work of the cell's own would keep no player waiting.
     pub fn has_time_to_spare(&self, cx: &Context, draft: &Draft) -> bool {
-        self.waiting.aside() < cx.config.max_waiting && !self.is_congested(cx, draft)
+        // Timers that have piled up would otherwise fill the queue, for as long as they last.
+        let max_delay =
+            if self.ringer.late_ms > BURST_DELAY.as_millis() as u64 { 2 * TURN } else { MAX_DELAY };
+        (self.delay(cx) <= max_delay || !self.has_queue())
+            && self.waiting.aside() < cx.config.max_waiting
+            && !self.is_congested(cx, draft)
     }
 
     pub fn has_queue(&self) -> bool {
@@ -85,7 +100,9 @@ impl Scheduler {
     }
 
     pub fn is_too_late(&self, now: Time, ready_since: Time) -> bool {
-        now - ready_since > STALE_AFTER && self.full_slices >= FULL_SLICES && self.has_queue()
+        is_stale(now - ready_since, self.max_delay(now))
+            && self.full_slices >= FULL_SLICES
+            && self.has_queue()
     }
 
     pub fn active(&self) -> usize {

@@ -1,7 +1,7 @@
 //! Credits limit the *asks* that one cell sends another: wants, visits and remote reads, which are new work there.
 //!
 //! Each mail counts the asks that its sender has ever sent, and those of the receiver's that it has read. The difference is on
-//! its way, and may be as large as the reader [grants](crate::leader::gate::unread). So a credit returns when its ask is read, and
+//! its way, and may be as large as the reader grants. So a credit returns when its ask is read, and
 //! not when it is met, which might need credit in turn. The next mail makes up for a lost one, or for a new leader.
 
 use std::time::Duration;

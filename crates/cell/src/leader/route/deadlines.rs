@@ -58,6 +58,7 @@ impl Dispatch<'_> {
             Vec::from_iter(hopeless.map(|(id, _)| id)).into_iter().for_each(|id| waiting.wake(now, id));
         }
         self.sweep_departures();
+        self.jobs.note_delay(self.cx);
         self.jobs.runner.hot_spots.sweep();
         for key in self.jobs.runner.hot_spots.keys() {
             self.objects.heat_mut(key).into_iter().for_each(|heat| heat.note_hot(now));

@@ -25,7 +25,7 @@ use crate::Time;
 use crate::leader::Context;
 use crate::leader::gate::MAX_ARRIVED_BYTES;
 use crate::leader::gate::arrivals::Arrivals;
-use crate::leader::gate::{STALE_AFTER, TURN};
+use crate::leader::gate::{MAX_DELAY, TURN, is_stale};
 use crate::request::{Header, Request, RequestRef, Requests, Tasks};
 
 #[derive(Default)]
@@ -178,7 +178,7 @@ impl Crowds {
         let most_bytes = MAX_ARRIVED_BYTES / self.all.len().max(1);
         let crowd = self.all.iter_mut().find(|crowd| {
             crowd.bytes > most_bytes
-                || crowd.buffers.front().is_some_and(|(since, _)| now - *since > STALE_AFTER)
+                || crowd.buffers.front().is_some_and(|(since, _)| is_stale(now - *since, MAX_DELAY))
         })?;
         Some(crowd.take(&mut self.members, |(from, _), header, tasks| header.to_request(from.gateway, tasks)))
     }

@@ -9,6 +9,7 @@ use unzoned_api::Key;
 use unzoned_api::host::{Access, Call, Effects, Host, Logic, Patience, Rejection, Value};
 
 use crate::leader::placement::Placement;
+use crate::leader::rights::Demands;
 use crate::leader::scheduler::Dispatch;
 use crate::leader::scheduler::Scheduler;
 use crate::leader::testing::{A, B, Bench};
@@ -229,18 +230,24 @@ fn a_storm_of_visitors_has_no_bystander_refused() {
 }
 
 #[test]
-fn only_a_windowful_of_tasks_sets_out_for_another_cells_hot_object_and_the_rest_hold_nothing() {
+fn only_tasks_with_credit_set_out_for_another_cells_hot_object_and_the_rest_hold_nothing() {
     let mut stage = Stage::new(Game { shows_references: true }, 200);
     let mut host = Bench::new(B);
     host.peers.send_receipt(A);
-    let mail: Mail = host.sent().remove(0).1;
+    let mut mail: Mail = host.sent().remove(0).1;
+    mail.load.credits = 32;
     stage.bench.peers.note_mail(CLOCK.get(), &mail);
     stage.placement.locations.note(FAR.into(), Location { owner: B, weight: 1000.0, read_mostly: false });
     (0..200).for_each(|player| stage.send(player, 1, "hit", FAR));
     assert_eq!(stage.work(), []);
-    assert_eq!((stage.bench.cx.counters.get(Event::TasksTravelled), stage.jobs.waiting.len()), (32, 0));
+    assert_eq!(
+        (stage.bench.cx.counters.get(Event::TasksTravelled), stage.jobs.waiting.pinned_keys().count()),
+        (32, 0)
+    );
 
-    stage.bench.pass(300);
+    stage.bench.pass(800);
+    mail.asks.read = Some(0);
+    stage.bench.peers.note_mail(stage.bench.cx.now.time, &mail);
     stage.with(|dispatch| dispatch.sweep());
     assert_eq!(stage.work(), Vec::from_iter((32..200).map(|player| (player, Outcome::Busy { seq: 1 }))));
 }
