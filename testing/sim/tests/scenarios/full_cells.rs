@@ -73,7 +73,7 @@ fn assert_overloaded(stage: &Stage, players: &[usize], stretch: Range<Micros>) {
     assert!(tally.refused > 0, "the scenario overloads nothing: {tally:?}");
 }
 
-/// A known bug, as are the others here: `journal/bugs/one-slow-cell-holds-all-down.md`.
+/// A known bug: `journal/bugs/one-slow-cell-holds-all-down.md`.
 #[test]
 #[should_panic(expected = "the auction stalls")]
 fn known_bug_an_auction_goes_on_though_some_who_are_outbid_are_in_a_cell_that_is_full() {
@@ -121,8 +121,7 @@ fn an_old_task_gets_an_object_from_a_cell_that_young_tasks_which_wait_for_it_hav
 }
 
 #[test]
-#[should_panic(expected = "bystanders wait for the boss")]
-fn known_bug_a_raid_on_a_boss_has_nobody_refused_who_needs_other_objects_of_its_cell() {
+fn a_raid_on_a_boss_has_nobody_refused_who_needs_other_objects_of_its_cell() {
     play_slowly_on(0..6, |stage| {
         let bystanders = players_in(stage, &cells_but(B), 4);
         let raiders = raid(stage);
@@ -153,8 +152,7 @@ fn an_object_that_is_offered_twice_what_it_can_do_commits_on_and_refuses_the_res
 }
 
 #[test]
-#[should_panic(expected = "a raider holds its pouch")]
-fn known_bug_a_raider_who_waits_for_an_overloaded_boss_keeps_nobody_from_its_own_objects() {
+fn a_raider_who_waits_for_an_overloaded_boss_keeps_nobody_from_its_own_objects() {
     play_slowly_on(0..6, |stage| {
         let trader = stage.player_in(A);
         let raiders = raid(stage);
