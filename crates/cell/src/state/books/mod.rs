@@ -10,6 +10,7 @@ mod homes;
 mod notes;
 mod op;
 mod reports;
+mod shard;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -21,6 +22,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use unzoned_api::Key;
 use unzoned_api::host::{Access, Salted};
 
@@ -31,7 +33,7 @@ pub(crate) use self::directory::{Directory, Title};
 pub(crate) use self::homes::{Departure, Handover, Stamp, Titles};
 pub(crate) use self::notes::{Note, Notes};
 pub(crate) use self::op::{Alarm, Letter, LetterNo, LoanId, Loans, Op, Returned, Ring};
-use self::table::Table;
+use self::table::{Lookup, Table};
 use crate::disk::Damaged;
 use crate::planted::{self, Bug};
 use crate::state::format::{self, FORMAT};
@@ -104,12 +106,26 @@ impl Books {
     }
 
     pub fn tenure(&self, key: &Key) -> Tenure {
-        self.tenure_by_loan(key).unwrap_or_else(|| match self.directory.get(key) {
-            _ if self.guests.contains(key) => Tenure::Owned,
-            Some((owner, _)) => Tenure::Elsewhere { owner: Some(owner) },
-            None if self.is_home(key) => Tenure::Owned,
-            None => Tenure::Elsewhere { owner: None },
-        })
+        match self.tenure_by_loan(key) {
+            Some(tenure) => tenure,
+            None if self.guests.contains(key) => Tenure::Owned,
+            None if !self.is_home(key) => Tenure::Elsewhere { owner: None },
+            None => {
+                self.directory.get(key).map_or(Tenure::Owned, |it| Tenure::Elsewhere { owner: Some(it.0) })
+            }
+        }
+    }
+
+    /// Starts to bring these keys' records into the processor's cache. Each step is taken for all before the next, so that
+    /// their waits overlap.
+    pub fn prefetch<'k>(&self, keys: impl IntoIterator<Item = &'k Key>) {
+        let (mut guests, mut titles) = (SmallVec::<[_; 32]>::new(), SmallVec::<[_; 32]>::new());
+        for key in keys {
+            guests.extend(self.guests.begin_lookup(key));
+            titles.extend(self.is_home(key).then(|| self.directory.begin_lookup(key)).flatten());
+        }
+        guests.into_iter().for_each(Lookup::prefetch_record);
+        titles.into_iter().for_each(Lookup::prefetch_record);
     }
 
     /// Whether the tenure is [`Tenure::Elsewhere`].
@@ -334,12 +350,10 @@ impl Books {
                 claim.set_holder(from, CopyState::Revoked(letter));
             }
             Op::Return { key, uses } => {
-                let Some(Loan::In { from, id, changes, .. }) = self.edit(&key, |claim| claim.loan.take())
-                else {
-                    panic!("returning {key}, which is not borrowed");
-                };
-                post(&mut self.channels, from, Letter::Return { key, loan: id, changes, uses }, effects);
+                let (to, loan, changes) = self.end_borrowing(&key);
+                post(&mut self.channels, to, Letter::Return { key, loan, changes, uses }, effects);
             }
+            Op::ReturnTogether(keys) => self.return_together(keys, effects),
             Op::Keep { key, value, home } => self.keep(key, value, home, effects),
             Op::Take { from, letter } => _ = self.take(from, letter, effects),
             Op::Acknowledged { by, through } => self.acknowledged(by, through, effects),
@@ -380,6 +394,31 @@ impl Books {
         let claim = self.claims.entry(key.clone()).or_default();
         claim.loan = Some(Loan::Out { to, id, stamp, owes_news: false });
         claim.unsettled == 0 || planted::is(Bug::KeepUnsettled)
+    }
+
+    fn end_borrowing(&mut self, key: &Key) -> (CellId, LoanId, Vec<Change>) {
+        match self.edit(key, |claim| claim.loan.take()) {
+            Some(Loan::In { from, id, changes, .. }) => (from, id, changes),
+            _ => panic!("returning {key}, which is not borrowed"),
+        }
+    }
+
+    fn return_together(&mut self, keys: Vec<(Key, u32)>, effects: &mut impl FnMut(Effect<'_>)) {
+        let (mut all, mut first) = (Vec::with_capacity(keys.len()), None);
+        for (key, uses) in keys {
+            let (to, loan, mut changes) = self.end_borrowing(&key);
+            assert!(*first.get_or_insert((to, loan)) == (to, loan), "{key} has come in another letter");
+            if changes.len() > 1 {
+                post(&mut self.channels, to, Letter::Return { key, loan, changes, uses }, effects);
+            } else {
+                let change =
+                    changes.pop().filter(|_| !planted::is(Bug::ForgetVisitorsWrites) || key.is_internal());
+                all.push(Returned { key, change, uses });
+            }
+        }
+        if let Some((to, loan)) = first.filter(|_| !all.is_empty()) {
+            post(&mut self.channels, to, Letter::Returns { loan, all }, effects);
+        }
     }
 
     fn keep(&mut self, key: Key, value: Option<Bytes>, home: CellId, effects: &mut impl FnMut(Effect<'_>)) {
