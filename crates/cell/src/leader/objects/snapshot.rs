@@ -55,12 +55,12 @@ impl<'a> Snapshot<'a> {
     /// An object that the cell owns or has borrowed, if a task may use it so.
     #[inline]
     pub fn find(&self, key: &Key, access: Access) -> Option<(Place, &'a Option<Value>)> {
-        if let Some((nth, _, loan)) = self.loans.get_full(key) {
-            return Some((Place(self.entries.len() + nth), &loan.value));
+        if let Some((position, _, entry)) = self.entries.get_full(key) {
+            return entry
+                .allows(self.draft.books(), key, access)
+                .then_some((Place(position), entry.value()?));
         }
-        let (position, _, entry) =
-            self.entries.get_full(key).filter(|_| self.draft.books().allows(key, access))?;
-        Some((Place(position), entry.value()?))
+        self.loans.get_full(key).map(|(nth, _, loan)| (Place(self.entries.len() + nth), &loan.value))
     }
 
     pub fn copy(&self, key: &Key, access: Access) -> Option<&'a Option<Value>> {
@@ -85,7 +85,10 @@ impl<'a> Snapshot<'a> {
     }
 
     pub fn prefetch(&self, keys: &[Key]) {
-        cache::prefetch_values(&table::prefetch_entries(self.entries, keys, |_, _| {}));
+        let books = self.draft.books();
+        table::prefetch_entries(self.entries, keys, |keys, found| {
+            cache::prefetch_further(books, keys, found)
+        });
     }
 
     #[inline]

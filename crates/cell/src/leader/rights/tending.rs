@@ -6,9 +6,7 @@ use std::time::Duration;
 use unzoned_api::Key;
 use unzoned_api::host::Access;
 
-use super::{
-    ASK_AGAIN_AFTER, Asked, Backlog, Broker, Demand, Demands, Queued, is_met, outweighs, pass_on, stride,
-};
+use super::{Asked, Backlog, Broker, Demand, Demands, Queued, is_met, outweighs, pass_on};
 use crate::leader::Context;
 use crate::leader::commit::SMALL_BYTES;
 use crate::leader::objects::Objects;
@@ -43,17 +41,21 @@ pub(crate) struct Tending<'a, D> {
 impl<D: Demands> Tending<'_, D> {
     /// Tends every key about which something may have changed, as far as there is time. Call it only between tasks.
     pub fn tend_all(&mut self) {
+        self.send_luggage_back();
         let (now, broker) = (self.cx.now.time, &mut *self.broker);
         while broker.wake_at().is_some_and(|at| at <= now) {
             broker.untended.extend(broker.later.pop().map(|Reverse((_, key))| key));
         }
         broker.untended.extend(self.placement.take_released());
+        let first_gift = broker.untended.len();
         for (key, to) in self.placement.take_gifts() {
             let is_retiring = self.cx.layout.stage(self.objects.here()) >= Some(Stage::Retiring);
             if is_retiring || broker.immovable.as_ref() != Some(&key) {
                 broker.give(now, key, to, is_retiring);
             }
         }
+        // Few of a household's objects have been used just now.
+        self.objects.prefetch(&broker.untended[first_gift..]);
         let chore = self.cx.stopwatch.started();
         for tended in 1.. {
             let Some(key) = self.broker.untended.pop() else { break };
@@ -124,13 +126,16 @@ impl<D: Demands> Tending<'_, D> {
     }
 
     fn tend(&mut self, key: Key) {
+        let demand = self.demands.demand(&key);
+        if demand.is_none() && !self.broker.is_wanted(&key) && self.objects.borrowed(&key).is_none() {
+            return;
+        }
         if let Some(until) = self.placement.holds(self.cx.now.time, &key)
             && self.objects.get(&key, Access::Write).is_some()
         {
             self.cx.counters.count(Event::LoansLingered);
             return self.broker.later.push(Reverse((until, key)));
         }
-        let demand = self.demands.demand(&key);
         match self.objects.tenure(&key) {
             Tenure::Owned => self.serve(key, demand),
             Tenure::Lent { to, loan } => self.recall(key, demand, (to, loan)),
@@ -230,19 +235,14 @@ impl<D: Demands> Tending<'_, D> {
             return;
         };
         let before = self.broker.asked.get(&key).copied();
-        let is_overdue = before.is_some_and(|before| now - before.at >= ASK_AGAIN_AFTER);
-        let tries = match before.filter(|before| before.age <= age) {
-            Some(_) if !is_overdue => return,
-            Some(before) => before.tries.wrapping_add(1),
-            None => 0,
-        };
-        let asked = Asked { at: now, of: to, age, access: Access::Write, tries, refused_at: None };
+        let is_overdue = before.is_some_and(|before| now - before.at >= self.peers.patience(to));
+        if before.is_some_and(|before| before.age <= age) && !is_overdue {
+            return;
+        }
+        let asked = Asked { at: now, of: to, age, access: Access::Write, tries: 0, refused_at: None };
         self.broker.asked.insert(key.clone(), asked);
         if is_overdue {
             self.peers.doubt(now, to);
-        }
-        if !tries.is_multiple_of(stride(now, self.peers, to)) {
-            return;
         }
         self.cx.counters.count(Event::LoansRecalled);
         self.cx.counters.add(Event::RecallsRepeated, is_overdue.into());
@@ -259,6 +259,9 @@ impl<D: Demands> Tending<'_, D> {
     fn end_loan(&mut self, key: Key, demand: Option<Demand>, keepable: bool) {
         let keepable = keepable && self.objects.draft.may_keep();
         let loan = self.objects.borrowed(&key).expect("a loan without its value is returned at once");
+        if loan.is_luggage {
+            return;
+        }
         // Load is no reason to refuse: tasks that need two objects together run one at a time wherever they are.
         let works = |cell| self.placement.balance.packing.works(cell);
         if keepable
@@ -280,9 +283,23 @@ impl<D: Demands> Tending<'_, D> {
         }
     }
 
+    fn send_luggage_back(&mut self) {
+        for luggage in std::mem::take(&mut self.broker.luggage) {
+            let mut keys = self.objects.unpack(luggage);
+            for key in Vec::from_iter(keys.extract_if(.., |key| !self.is_spent(key))) {
+                self.broker.handle_letter(key);
+            }
+            if !keys.is_empty() {
+                self.cx.counters.count(Event::VisitsServedAtOnce);
+                self.objects.give_back_together(keys);
+                self.objects.draft.seal_if_full();
+            }
+        }
+    }
+
     /// Whether nothing here has any more use for what a visitor has brought.
-    pub fn is_spent(&mut self, key: &Key) -> bool {
-        let Some(loan) = self.objects.borrowed(key) else { return true };
+    fn is_spent(&mut self, key: &Key) -> bool {
+        let loan = self.objects.borrowed(key).expect("it has only just been unpacked");
         loan.uses < USES_TO_KEEP
             && !self.demands.is_pinned(key)
             && self.placement.holds(self.cx.now.time, key).is_none()
@@ -301,7 +318,7 @@ impl<D: Demands> Tending<'_, D> {
             return;
         }
         let (now, before) = (self.cx.now.time, self.broker.asked.get(&key).copied());
-        let overdue = before.filter(|before| now - before.at >= ASK_AGAIN_AFTER);
+        let overdue = before.filter(|before| now - before.at >= self.peers.patience(before.of));
         let covered =
             before.is_some_and(|it| it.age <= age && it.access >= access && it.refused_at.is_none());
         if covered && overdue.is_none() {
@@ -312,16 +329,13 @@ impl<D: Demands> Tending<'_, D> {
         }
         // Either the location or the home may be the one that is dead, so they take turns.
         let tries = before.map_or(0, |before| before.tries.wrapping_add(overdue.is_some().into()));
-        let by_guess = tries.is_multiple_of(2);
+        let by_guess = tries.is_multiple_of(2) || before.is_some_and(|it| it.refused_at.is_some());
         let reach = self.placement.reach(now, self.objects, self.peers);
         let ask = |by_guess| reach.whom_to_ask(&key, by_guess);
         let Some(of) = ask(by_guess).or_else(|| ask(true)) else { return };
         // The job has heard what the object weighs, and is still here.
         let pull = before.and_then(|before| before.refused_at).map_or(pull, |weight| pull.max(1.25 * weight));
         self.broker.asked.insert(key.clone(), Asked { at: now, of, age, access, tries, refused_at: None });
-        if covered && !tries.is_multiple_of(stride(now, self.peers, of)) {
-            return;
-        }
         self.cx.counters.add(Event::WantsRepeated, overdue.is_some().into());
         self.peers.hint(
             of,
@@ -333,6 +347,7 @@ impl<D: Demands> Tending<'_, D> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::leader::peers::PATIENCE;
     use crate::leader::testing::{A, B, Bench, C, x};
 
     /// At most one job, which was born then and waits to write.
@@ -405,7 +420,7 @@ mod tests {
     fn a_want_counts_as_repeated_only_when_it_is_sent_again() {
         let Bench { cx, objects, peers } = &mut Bench::new(B);
         let (broker, placement) = (&mut Broker::default(), &mut Placement::default());
-        let repeats = [Duration::ZERO, ASK_AGAIN_AFTER / 2, ASK_AGAIN_AFTER / 2].map(|pause| {
+        let repeats = [Duration::ZERO, PATIENCE / 2, PATIENCE / 2].map(|pause| {
             cx.now.time = cx.now.time + pause;
             broker.touch(x());
             Tending { cx, objects, peers, placement, broker, demands: &Waiter(Some(1)) }.tend_all();
