@@ -35,7 +35,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [renewals-fill-a-cell](bugs/renewals-fill-a-cell.md) | `known_bug_tasks_go_before_more_renewals_of_watches_than_a_cell_has_time_for` |
 | [resume-restarts-a-slow-task](bugs/resume-restarts-a-slow-task.md) | `known_bug_a_slow_task_commits_though_no_connection_lasts_as_long_as_it_takes` |
 | [put-off-login-still-times-out](bugs/put-off-login-still-times-out.md) | `known_bug_players_log_in_at_the_nodes_that_can_run_the_hook_though_their_cells_rest` |
-| [second-founding-leaves-no-record](bugs/second-founding-leaves-no-record.md) | `known_bug_a_folder_lacks_the_tasks_of_a_second_founding_though_its_own_log_is_of_a_later_term` |
 | [snapshot-run-mints-other-names](bugs/snapshot-run-mints-other-names.md) | `known_bug_a_task_that_runs_again_in_its_turn_gets_the_same_minted_names` |
 | [prefetch-stalls-on-a-shared-link](bugs/prefetch-stalls-on-a-shared-link.md) | [`prefetch-stalls-on-a-shared-link.py`](../testing/open-bugs/cases/prefetch-stalls-on-a-shared-link.py) |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
@@ -61,6 +60,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [crash-loop-is-never-replaced](bugs/crash-loop-is-never-replaced.md) | A node that was killed soon after every start kept its seats for good |
 | [map-misleads-an-upgrade](bugs/map-misleads-an-upgrade.md) | An old `store/` beside a later map was served at an upgrade, though etcd knew of later writes |
 | [old-majority-excuses-itself](bugs/old-majority-excuses-itself.md) | Old copies that had served, and then rebooted one by one, were not marked by a later etcd |
+| [second-founding-leaves-no-record](bugs/second-founding-leaves-no-record.md) | A folder was not told that it lacked the tasks of a world that had been founded again |
 | [raft-counts-other-voters](bugs/raft-counts-other-voters.md) | After a muster with an anchor, Raft had other outgoing voters than the membership |
 | [lone-voter-panics](bugs/lone-voter-panics.md) | A lone voter that was deposed during a slow write stood again, and panicked |
 | [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#in-parts-that-serde-copies) | The Rust client read 1000000031 as 1e9 in a tagged enum |
