@@ -173,7 +173,7 @@ fn a_reset_drops_the_entries_and_keeps_the_state() {
     let dir = tempdir().unwrap();
     let node = Node::open(dir.path());
     let replica = node.replica(1).unwrap();
-    let first = Append { reset: false, entries: entries(1..=3, 1), state: Some("term 1".into()) };
+    let first = Append { entries: entries(1..=3, 1), state: Some("term 1".into()), ..Append::default() };
     replica.ask(DiskRequest::Append(first)).unwrap();
     replica.ask(DiskRequest::Append(Append { reset: true, ..Append::default() })).unwrap();
     drop(node);
