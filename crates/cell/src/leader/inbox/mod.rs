@@ -2,8 +2,10 @@
 
 mod letters;
 
-use std::collections::VecDeque;
+use smallvec::SmallVec;
+use unzoned_api::Key;
 
+use super::objects::{Luggage, Objects};
 use super::scheduler::Dispatch;
 use crate::CellId;
 use crate::state::books::Tenure;
@@ -12,26 +14,54 @@ use crate::wire::mail::{Hint, Mail, Unnumbered};
 /// Mail concerns every room that the scheduler works with.
 pub(super) struct Inbox<'a>(pub Dispatch<'a>);
 
+/// So many keys' records stay in the processor's cache until they are used.
+const KEYS_AHEAD: usize = 128;
+
+/// Starts to bring what these mails are about into the processor's cache. Returns how many of them that covers.
+pub(super) fn prefetch<'m>(objects: &Objects, mails: impl Iterator<Item = &'m Mail>) -> usize {
+    let (mut keys, mut covered) = (SmallVec::<[Key; KEYS_AHEAD]>::new(), 0);
+    for mail in mails {
+        let asked = mail.unnumbered.iter().filter_map(|message| match message {
+            Unnumbered::Hint(Hint::Want(want)) => Some(&want.key),
+            Unnumbered::Hint(Hint::Read(read)) => Some(&read.key),
+            Unnumbered::Visit(visit) => Some(&visit.drawn_by.0),
+            _ => None,
+        });
+        let all = mail.parcels.iter().flat_map(|parcel| parcel.letter.keys()).chain(asked);
+        keys.extend(all.take(KEYS_AHEAD - keys.len()).cloned());
+        covered += 1;
+        if keys.len() == KEYS_AHEAD {
+            break;
+        }
+    }
+    objects.prefetch(&keys);
+    covered
+}
+
 impl Inbox<'_> {
     pub fn handle_mail(&mut self, mail: Mail) {
         let from = mail.from.cell;
         if !self.heed_header(&mail) {
             return;
         }
-        let (mut visits, mut unnumbered) = (VecDeque::new(), Vec::new());
-        for message in mail.unnumbered {
-            match message {
-                Unnumbered::Visit(visit) if visit.loans.is_some() => visits.push_back(visit),
-                other => unnumbered.push(other),
-            }
+        let mut luggage = Vec::new();
+        if self.take_letters(from, mail.rewinds, mail.parcels, &mut luggage) {
+            self.handle_unnumbered(from, mail.unnumbered, &mut luggage);
         }
-        if !self.take_letters(from, mail.rewinds, mail.parcels, &mut visits) {
-            return;
-        }
-        for message in visits.into_iter().map(Unnumbered::Visit).chain(unnumbered) {
+        // A letter that is sent again comes without its visitor.
+        self.0.broker.luggage.append(&mut luggage);
+    }
+
+    fn handle_unnumbered(&mut self, from: CellId, all: Vec<Unnumbered>, luggage: &mut Vec<Luggage>) {
+        // Visitors come in the order of their letters.
+        luggage.reverse();
+        for message in all {
             match message {
                 Unnumbered::Hint(hint) => self.handle_hint(from, hint),
-                Unnumbered::Visit(visit) => self.0.handle_visit(from, *visit),
+                Unnumbered::Visit(visit) => {
+                    let at = visit.loans.and_then(|loan| luggage.iter().rposition(|it| it.loan == loan));
+                    self.0.handle_visit(from, *visit, at.map(|at| luggage.remove(at)))
+                }
                 Unnumbered::ReadAnswer(ticket, answer) => self.0.handle_read_answer(ticket, Some(answer)),
                 Unnumbered::AlarmDone(alarm) => self.0.objects.draft.clear_alarm(alarm),
             }
