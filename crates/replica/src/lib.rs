@@ -42,8 +42,8 @@ use unzoned_api::Key;
 use unzoned_wire::disk::{self, Checkpoint, Damaged, DiskRequest, Recovered, Stored};
 use unzoned_wire::query::{self, Decree};
 use unzoned_wire::{
-    Counters, Era, Event, Fitness, LostTime, NodeId, Objection, Origin, Petition, Position, Role, Roll, Time,
-    Uptime, Wish, planted, position,
+    Counters, Era, Event, Fitness, NodeId, Objection, Origin, Petition, Position, Role, Roll, Time, Uptime,
+    Wish, planted, position,
 };
 
 pub use self::config::Config;
@@ -65,6 +65,9 @@ use self::snapshot::Download;
 use self::steward::{Steward, Survey};
 use self::supply::Supply;
 
+/// In election timeouts: long enough for the others to miss a leader, and for two elections.
+const SILENT_FOR: u32 = 4;
+
 /// Something that the group needs of its leader, between two of the leader's own entries.
 #[derive(Debug)]
 pub enum Chore {
@@ -83,11 +86,13 @@ pub struct Replication {
     next_tick: Time,
     quiescence: Quiescence,
     /// What the last heartbeat said of its sender's node.
-    leaders_loss: Option<(NodeId, LostTime)>,
+    leaders_fitness: Option<(NodeId, Fitness)>,
     /// The store is writing a checkpoint, and cannot take a snapshot meanwhile.
     checkpointing: bool,
     /// Spilled entries have been asked of the disk.
     is_reading_log: bool,
+    /// See [`Replication::make_way_if_shunned`].
+    silent_until: Time,
     /// Its disk had nothing of the cell when it started.
     is_newcomer: bool,
     /// The disk is down to its reserve. A replica that is being built, or needs a snapshot, then waits for room.
@@ -109,6 +114,7 @@ impl Replication {
         group.save_state();
         Ok(Replication {
             is_newcomer: group.last_index() == 0,
+            silent_until: Time(0),
             is_disk_full: false,
             waits_for_room: false,
             group,
@@ -120,7 +126,7 @@ impl Replication {
             disk: Vec::new(),
             next_tick: Time(0),
             quiescence: Quiescence::default(),
-            leaders_loss: None,
+            leaders_fitness: None,
             checkpointing: false,
             is_reading_log: false,
             restart: Restart::default(),
@@ -188,8 +194,8 @@ impl Replication {
             self.standing.note(now, setting.config.election_timeout, self.group.id, counted);
         }
         if message.get_msg_type() == MessageType::MsgHeartbeat && message.term >= self.group.term() {
-            self.leaders_loss =
-                annex.condition.and_then(|it| Some((ReplicaId(message.from).node(), it.fitness?.lost)));
+            self.leaders_fitness =
+                annex.condition.and_then(|it| Some((ReplicaId(message.from).node(), it.fitness?)));
             self.group.step(now, message, annex);
             if annex.is_quiescent && self.group.leader_heard_at == Some(now) {
                 self.group.leader_heard_at = Some(now + quiescence::interval(setting.config));
@@ -294,7 +300,7 @@ impl Replication {
     }
 
     pub fn set_disk_full(&mut self, is_disk_full: bool) {
-        self.is_disk_full = is_disk_full && std::env::var("OLD").is_err();
+        self.is_disk_full = is_disk_full;
         self.waits_for_room &= is_disk_full;
     }
 
@@ -462,6 +468,24 @@ impl Replication {
         self.group.transfer_leadership(to, now + wait);
     }
 
+    /// For a leader that commits nothing, and so cannot hand over. If better nodes can elect one of themselves, it keeps
+    /// silent until they have. To Raft, those packets are lost.
+    pub fn make_way_if_shunned(&mut self, setting: &Setting) {
+        let Some(own) = setting.fitness.filter(|it| it.is_shunned && setting.now >= self.silent_until) else {
+            return;
+        };
+        let is_better = |id: ReplicaId| {
+            self.steward
+                .fellows(setting, &self.group)
+                .any(|(node, its)| node == id.node() && own.yields_to(its))
+                && self.group.silent_for(setting.now, id) <= setting.config.election_timeout
+        };
+        if self.group.membership().is_quorum(is_better) {
+            tracing::warn!("it is shunned and commits nothing, so it lets the others elect a leader");
+            self.silent_until = setting.now + SILENT_FOR * setting.config.election_timeout;
+        }
+    }
+
     pub fn advance(&mut self, committed: &mut Vec<Committed>) -> Result<(), Damaged> {
         self.group.advance(committed)
     }
@@ -494,7 +518,8 @@ impl Replication {
             let stands = message.get_msg_type() == MessageType::MsgRequestPreVote;
             let waits = (helps_to_commit(message) || stands) && setting.is_unrecorded(&self.group);
             // A voter that a muster did without has no floor, so a candidate must keep to its own.
-            may_go && !waits && !self.group.is_below_floor(message)
+            let is_silenced = setting.now < self.silent_until && !is_answer(message);
+            may_go && !waits && !is_silenced && !self.group.is_below_floor(message)
         });
         messages.iter_mut().for_each(|(_, message)| self.tell_standing(setting, message));
         messages

@@ -7,7 +7,7 @@ use super::quiescence::Phase;
 use super::restart::is_leaderless;
 use super::setting::Setting;
 use crate::query::Looks;
-use crate::{Era, LostTime, NodeId, Objection, Petition, Role, Roll, Time, Wish};
+use crate::{Era, Fitness, NodeId, Objection, Petition, Role, Roll, Time, Wish};
 
 impl Replication {
     /// The term in which this replica leads and may propose, if it does.
@@ -27,9 +27,9 @@ impl Replication {
     }
 
     /// See [`Status::fellows`](unzoned_wire::Status::fellows).
-    pub fn fellows(&self, setting: &Setting) -> Vec<(NodeId, LostTime)> {
-        let leader = self.leaders_loss.filter(|&(node, _)| self.leader_heard(setting) == Some(node));
-        self.steward.losses(setting, &self.group).chain(leader).collect()
+    pub fn fellows(&self, setting: &Setting) -> Vec<(NodeId, Fitness)> {
+        let leader = self.leaders_fitness.filter(|&(node, _)| self.leader_heard(setting) == Some(node));
+        self.steward.fellows(setting, &self.group).chain(leader).collect()
     }
 
     pub fn term(&self) -> u64 {

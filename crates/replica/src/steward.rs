@@ -10,7 +10,7 @@ use super::membership::{Health, Membership, ReplicaId};
 use super::message::Condition;
 use super::rounds::Rounds;
 use super::setting::Setting;
-use crate::{Fitness, LostTime, NodeId, Time, Wish};
+use crate::{Fitness, NodeId, Time, Wish};
 
 /// A replica this many entries behind the commit counts as caught up.
 const NEARLY: u64 = 64;
@@ -153,11 +153,11 @@ impl Steward {
     }
 
     /// Of the followers that are there.
-    pub fn losses(&self, setting: &Setting, group: &Group) -> impl Iterator<Item = (NodeId, LostTime)> {
+    pub fn fellows(&self, setting: &Setting, group: &Group) -> impl Iterator<Item = (NodeId, Fitness)> {
         let is_there =
             |id| group.silent_for(setting.now, id) <= ABSENT_AFTER * setting.config.election_timeout;
         let there = self.conditions.iter().filter(move |&(&id, _)| is_there(id));
-        there.filter_map(|(id, it)| Some((id.node(), it.fitness?.lost)))
+        there.filter_map(|(id, it)| Some((id.node(), it.fitness?)))
     }
 
     /// Whether every member has the whole log, knows that it has committed, and waits for nothing else from its leader.
@@ -201,10 +201,8 @@ impl Steward {
         };
         let condition = |id| self.conditions.get(&id).copied().unwrap_or_default();
         let is_shunned = |id| condition(id).fitness.is_some_and(|it| it.is_shunned);
-        let is_relief = |(own, its): (Fitness, Fitness)| {
-            own.is_shunned && own.lost.is_clearly_more_than(its.lost) && !its.is_crowded
-        };
-        let is_urgent = |id| stopping || fitness.zip(condition(id).fitness).is_some_and(is_relief);
+        let is_urgent =
+            |id| stopping || fitness.zip(condition(id).fitness).is_some_and(|(own, its)| own.yields_to(its));
         let is_unused = now - group.writer.times.last_began_at >= UNUSED_AFTER * election_timeout;
         let is_quick = |id| is_unused || QUICK_SYNCS * self.sync_time(group, id) <= election_timeout;
         let is_smooth = |id| is_quick(id) && group.membership().is_quorum(is_quick);

@@ -5,6 +5,7 @@ use crate::Time;
 
 /// In election timeouts.
 const REPORTED_AFTER: u32 = 10;
+const MAKES_WAY_AFTER: u32 = 3;
 
 /// This replica leads, and has had entries waiting since then, with no commit beyond this one.
 #[derive(Clone, Copy)]
@@ -19,6 +20,13 @@ impl Replica {
         let waits = self.is_elected() && self.replication.last_index() > committed;
         let lasting = self.standstill.filter(|it| it.committed == committed);
         self.standstill = waits.then(|| lasting.unwrap_or(Standstill { committed, since }));
+    }
+
+    /// Whether a leader that is shunned should no longer wait for a handover.
+    pub(super) fn is_at_a_standstill(&self) -> bool {
+        self.standstill.is_some_and(|it| {
+            self.cx.now.time - it.since >= MAKES_WAY_AFTER * self.cx.config.election_timeout
+        })
     }
 
     pub(super) fn standstill_trouble(&self) -> Option<String> {

@@ -119,7 +119,9 @@ impl Step {
     /// Takes it off `ops`, which are a part of `entry`.
     fn decode(entry: &Bytes, ops: &mut &[u8], deletions: &mut u32) -> Result<Step, Damaged> {
         let start = *ops;
-        while start.len() - ops.len() < STEP_BYTES && let Some((_, change)) = Op::decode_write(ops) {
+        while start.len() - ops.len() < STEP_BYTES
+            && let Some((_, change)) = Op::decode_write(ops)
+        {
             *deletions += u32::from(matches!(change, ChangeRef::Delete));
         }
         match start.len() - ops.len() {

@@ -21,8 +21,8 @@ pub(super) struct Falls {
 
 impl Falls {
     /// One pause or cut ends any number of leads, and says nothing. It takes another, begun since, unless the node
-    /// `is_suspect` already.
-    pub fn look(&mut self, now: Time, replicas: &[&Status], is_suspect: bool) {
+    /// `is_suspect` already. A node that `has_paused` is judged by its pauses.
+    pub fn look(&mut self, now: Time, replicas: &[&Status], is_suspect: bool, has_paused: bool) {
         let mut ended = std::mem::take(&mut self.leads);
         for status in replicas.iter().filter(|it| it.role == Role::Leader) {
             let since = ended.remove(&status.cell).map_or(now, |(since, _)| since);
@@ -30,7 +30,7 @@ impl Falls {
         }
         for (since, _) in ended.into_values().filter(|&(_, was_handed_over)| !was_handed_over) {
             let follows_a_fall = self.fell_at.is_some_and(|at| at < since && now - at < REMEMBERED_FOR);
-            if now - since < BRIEF && (follows_a_fall || is_suspect) {
+            if now - since < BRIEF && (follows_a_fall || is_suspect) && !has_paused {
                 self.ails_until = now + REMEMBERED_FOR;
             }
             self.fell_at = Some(now);

@@ -1,4 +1,4 @@
-//! How much of the time a node's links stall, by probes that queue with its other packets.
+//! How much of the time a node's links stall, by probes that queue with its other packets, and by what TCP must send again.
 //!
 //! A link has two ends, and either may be at fault. So a node is judged by its best link.
 
@@ -18,6 +18,12 @@ const LATE: Duration = Duration::from_millis(20);
 const LONGEST_STALL: Duration = Duration::from_millis(250);
 /// A link that has been silent for so long says nothing of this end.
 const SILENT_AFTER: Duration = Duration::from_secs(2);
+/// A link that loses a packet in a hundred stalls for up to a tenth of the time, and more when it is busy. Lost packets are
+/// far more frequent than stalls, so they tell much sooner.
+const STALL_PER_LOSS: f64 = 10.0;
+const LONGEST_SAMPLE: Duration = Duration::from_millis(100);
+/// A leader that is cut off has lost its lead by then.
+const OVERDUE: Duration = Duration::from_millis(600);
 const REMEMBERED_PROBES: usize = 64;
 
 #[derive(Debug, Default)]
@@ -32,7 +38,9 @@ struct Link {
     unanswered: VecDeque<Time>,
     quickest: Option<Duration>,
     answered_at: Time,
-    meter: Meter,
+    stalls: Meter,
+    sampled_at: Time,
+    losses: Meter,
 }
 
 impl Links {
@@ -40,13 +48,18 @@ impl Links {
         now >= self.probes_at
     }
 
-    /// Returns those of the `fellows` that are to be probed.
-    pub fn probe(&mut self, now: Time, fellows: &[NodeId]) -> Vec<NodeId> {
+    /// Returns those of the `fellows` that are to be probed. If a node `leads` others and gets no echo, its heartbeats get
+    /// through and nothing else does.
+    pub fn probe(&mut self, now: Time, fellows: &[NodeId], leads: bool) -> Vec<NodeId> {
         self.probes_at = now + PROBE_INTERVAL;
         let chosen = &fellows[..fellows.len().min(PROBED)];
         self.probed.retain(|node, _| chosen.contains(node));
         for &node in chosen {
-            let unanswered = &mut self.probed.entry(node).or_default().unanswered;
+            let Link { unanswered, stalls, answered_at, .. } = self.probed.entry(node).or_default();
+            if leads && unanswered.front().is_some_and(|&at| now - at > OVERDUE) {
+                stalls.add(now, PROBE_INTERVAL);
+                *answered_at = now;
+            }
             unanswered.truncate(REMEMBERED_PROBES);
             unanswered.push_back(now);
         }
@@ -61,13 +74,21 @@ impl Links {
         let quickest = *link.quickest.insert(link.quickest.unwrap_or(Duration::MAX).min(now - sent_at));
         let gap = now - std::mem::replace(&mut link.answered_at, now);
         if now - oldest > quickest + LATE && !is_excused {
-            link.meter.add(now, gap.min(now - oldest + PROBE_INTERVAL).min(LONGEST_STALL));
+            link.stalls.add(now, gap.min(now - oldest + PROBE_INTERVAL).min(LONGEST_STALL));
         }
     }
 
+    /// Since the last call, the connection has sent so many packets, and lost so many.
+    pub fn note_losses(&mut self, now: Time, to: NodeId, sent: u32, lost: u32) {
+        let Some(link) = self.probed.get_mut(&to) else { return };
+        let sample = (now - std::mem::replace(&mut link.sampled_at, now)).min(LONGEST_SAMPLE);
+        let share = STALL_PER_LOSS * f64::from(lost) / f64::from(sent.max(1));
+        link.losses.add(now, sample.mul_f64(share.min(1.0)));
+    }
+
     pub fn read(&self, now: Time) -> Reading {
-        let is_owed = |link: &Link| link.unanswered.front().is_some_and(|&at| now - at > SILENT_AFTER);
+        let is_owed = |link: &Link| !link.unanswered.is_empty() && now - link.answered_at > SILENT_AFTER;
         let live = self.probed.values().filter(|link| link.quickest.is_some() && !is_owed(link));
-        live.map(|link| link.meter.read(now)).min().unwrap_or_default()
+        live.map(|link| link.stalls.read(now).max(link.losses.read(now))).min().unwrap_or_default()
     }
 }

@@ -40,6 +40,8 @@ const OVERLOADED_PERCENT: u64 = 90;
 pub struct Checkup {
     started_at: Option<Time>,
     processor: Meter,
+    /// When it last stood still for long enough to lose an election.
+    paused_at: Option<Time>,
     links: Links,
     falls: Falls,
     /// The sum of the replicas' applied indexes, and when that last changed.
@@ -54,8 +56,20 @@ pub struct Checkup {
 struct Shunning {
     ailment: Ailment,
     worst: LostTime,
+    since: Time,
     until: Time,
     relapses: u32,
+}
+
+impl Shunning {
+    /// It does while the node is no better. It also does, for a while, if those who took its leads have fared as badly.
+    /// The load is then the cause, and another round would be in vain.
+    fn lasts(&self, now: Time, lost: LostTime, fellows: &BTreeMap<NodeId, Fitness>) -> bool {
+        let is_in_vain = now - self.since < FORGIVEN_AFTER
+            && fellows.values().any(|it| it.is_shunned)
+            && fellows.values().all(|it| !self.worst.is_clearly_more_than(it.lost));
+        now < self.until && (lost >= self.worst || is_in_vain)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -63,6 +77,8 @@ pub struct Findings {
     /// `None` until it is known.
     pub fitness: Option<Fitness>,
     pub shunned_for: Option<Ailment>,
+    /// It is shunned, and most other nodes are better places.
+    pub sends_players_away: bool,
     /// To each of [`Ailment::ALL`].
     pub lost: [LostTime; 4],
 }
@@ -71,6 +87,9 @@ impl Checkup {
     /// A thread that does little but sleep has slept for `nap`, and then been `late`. For `queued` of that it has waited
     /// for a core. Its wake-ups are samples: each that is late stands for a whole nap.
     pub fn note_wake(&mut self, now: Time, nap: Duration, late: Duration, queued: Duration) {
+        if late >= LONGEST_PAUSE {
+            self.paused_at = Some(now);
+        }
         if late >= CROWDED_OUT || late.saturating_sub(queued) >= FROZEN {
             self.processor.add(now, (nap + late).min(LONGEST_PAUSE));
         }
@@ -78,6 +97,11 @@ impl Checkup {
 
     pub fn note_echo(&mut self, now: Time, from: NodeId, sent_at: Time) {
         self.links.note_echo(now, from, sent_at, self.is_overloaded);
+    }
+
+    /// Since the last call, the connection to that node has sent so many packets, and lost so many.
+    pub fn note_losses(&mut self, now: Time, to: NodeId, sent: u32, lost: u32) {
+        self.links.note_losses(now, to, sent, if self.is_overloaded { 0 } else { lost });
     }
 
     pub fn findings(&self) -> Findings {
@@ -91,14 +115,15 @@ impl Checkup {
         let is_known = now - *self.started_at.get_or_insert(now) >= KNOWN_AFTER;
         self.shunning.take_if(|it| now - it.until >= FORGIVEN_AFTER);
         let is_suspect = self.shunning.is_some_and(|it| it.ailment == Ailment::Elections);
-        self.falls.look(now, replicas, is_suspect);
+        self.falls.look(now, replicas, is_suspect, self.paused_at.is_some_and(|at| now - at < ACTIVE_FOR));
 
         let readings = Ailment::ALL.map(|ailment| self.read(now, ailment, replicas));
         let (ailment, reading) = worst(readings);
         let fellows = BTreeMap::from_iter(replicas.iter().flat_map(|it| it.fellows.iter().copied()));
-        let is_worse = usual(fellows.into_values()).is_some_and(|it| reading.lately.is_clearly_more_than(it));
-        let is_no_better = self.shunning.is_some_and(|it| now < it.until && reading.lately >= it.worst);
-        if is_known && is_worse || is_no_better {
+        let usual = usual(fellows.values().map(|it| it.lost));
+        let is_worse = |lost: LostTime| usual.is_some_and(|usual| lost.is_clearly_more_than(usual));
+        let lasts = self.shunning.is_some_and(|it| it.lasts(now, reading.lately, &fellows));
+        if is_known && is_worse(reading.lately) || lasts {
             self.shun(now, ailment, reading);
         }
         let shunning = self.shunning.filter(|it| now < it.until);
@@ -112,6 +137,7 @@ impl Checkup {
         self.findings = Findings {
             fitness: is_known.then_some(fitness),
             shunned_for: shunning.map(|it| it.ailment),
+            sends_players_away: fitness.is_shunned && is_worse(fitness.lost),
             lost: readings.map(|it| it.lately),
         };
         self.probes(now, node, replicas)
@@ -122,28 +148,26 @@ impl Checkup {
             Ailment::Processor => self.processor.read(now),
             Ailment::Links => self.links.read(now),
             Ailment::Disk => Reading::all_if(replicas.iter().any(|it| it.is_often_ahead_of_disk)),
-            // A machine that stalls loses elections too, and is judged by its stalls.
-            Ailment::Elections => Reading::all_if(
-                self.falls.ails(now) && !self.processor.read(now).lately.is_clearly_more_than(LostTime(0)),
-            ),
+            Ailment::Elections => Reading::all_if(self.falls.ails(now)),
         }
     }
 
     fn shun(&mut self, now: Time, ailment: Ailment, reading: Reading) {
+        let relapses = self.shunning.map_or(0, |it| MAX_DOUBLINGS.min(it.relapses + 1));
+        let fresh = Shunning { ailment, worst: LostTime(0), since: now, until: now, relapses };
+        let shunning = self.shunning.insert(self.shunning.filter(|it| now < it.until).unwrap_or(fresh));
         let worst = reading.lately.max(reading.just_now);
-        let (worst, ailment, relapses) = match self.shunning {
-            Some(it) if now < it.until && it.worst >= worst => (it.worst, it.ailment, it.relapses),
-            Some(it) if now < it.until => (worst, ailment, it.relapses),
-            Some(it) => (worst, ailment, MAX_DOUBLINGS.min(it.relapses + 1)),
-            None => (worst, ailment, 0),
-        };
-        self.shunning =
-            Some(Shunning { ailment, worst, until: now + SHUNNED_FOR * (1 << relapses), relapses });
+        if worst > shunning.worst {
+            (shunning.worst, shunning.ailment) = (worst, ailment);
+        }
+        shunning.until = now + SHUNNED_FOR * (1 << shunning.relapses);
     }
 
     fn probes(&mut self, now: Time, node: NodeId, replicas: &[&Status]) -> Vec<NodeId> {
         let applied = replicas.iter().fold(0u64, |sum, it| sum.wrapping_add(it.applied));
-        if applied != self.activity.0 {
+        let mut leaders = replicas.iter().filter(|it| it.role == Role::Leader && it.voters.len() > 1);
+        let leads = leaders.clone().next().is_some() && !self.is_overloaded;
+        if applied != self.activity.0 || leaders.any(|it| it.has_uncommitted) {
             self.activity = (applied, now);
         }
         if now - self.activity.1 > ACTIVE_FOR || !self.links.is_due(now) {
@@ -154,7 +178,7 @@ impl Checkup {
         // Each node begins with the next, so that none is probed by all.
         fellows.sort_by_key(|&it| (it < node, it));
         fellows.dedup();
-        self.links.probe(now, &fellows)
+        self.links.probe(now, &fellows, leads)
     }
 }
 

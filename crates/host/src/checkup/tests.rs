@@ -20,7 +20,8 @@ impl Patient {
     fn beside(fellows: [u16; 2]) -> Patient {
         let mut status = crate::leads::tests::status(0, "leader", 30, false);
         status.voters = [1, 2, 3].map(NodeId).into();
-        status.fellows = vec![(NodeId(2), LostTime(fellows[0])), (NodeId(3), LostTime(fellows[1]))];
+        let fitness = |lost| Fitness { lost: LostTime(lost), ..Fitness::default() };
+        status.fellows = (2..).map(NodeId).zip(fellows.map(fitness)).collect();
         let mut patient = Patient { checkup: Checkup::default(), now: Time(0), status, echoes: Vec::new() };
         patient.rest(11);
         patient
@@ -108,9 +109,10 @@ fn a_node_all_of_whose_links_stall_is_shunned_within_five_seconds() {
 fn a_node_is_not_blamed_for_one_bad_link_for_one_long_cut_or_for_its_own_overload() {
     let mut patient = Patient::beside([0, 0]);
     patient.live(60, |_| (ZERO, ZERO), |at, to| if to == NodeId(2) { stalling(at) } else { ms(2) });
+    patient.status.role = Role::Follower;
     let heals_at = patient.now + ms(20_000);
     patient.live(60, |_| (ZERO, ZERO), |at, _| heals_at - at + ms(2));
-    patient.status.busy_percent = 99;
+    (patient.status.role, patient.status.busy_percent) = (Role::Leader, 99);
     patient.live(60, |_| (ZERO, ZERO), |at, _| stalling(at));
     assert_eq!(patient.shunned_for(), None);
 }
@@ -146,4 +148,26 @@ fn an_idle_node_probes_nobody() {
     let (mut patient, layout) = (Patient::beside([0, 0]), Layout::founded(vec![], vec![], true));
     let mut look = |after| patient.checkup.look(patient.now + after, NodeId(1), &layout, &[&patient.status]);
     assert_eq!((look(ms(100)).len(), look(ms(4000)).len()), (2, 0));
+}
+
+#[test]
+fn a_node_that_loses_two_packets_in_a_hundred_is_shunned_within_five_seconds_and_one_that_loses_few_is_not() {
+    for (lost, tenths, shunned_for) in [(20, 50, Some(Ailment::Links)), (2, 600, None)] {
+        let mut patient = Patient::beside([0, 0]);
+        for _ in 0..tenths {
+            patient.now = patient.now + ms(100);
+            [2, 3]
+                .into_iter()
+                .for_each(|to| patient.checkup.note_losses(patient.now, NodeId(to), 1000, lost));
+        }
+        patient.rest(1);
+        assert_eq!(patient.shunned_for(), shunned_for);
+    }
+}
+
+#[test]
+fn a_leader_that_keeps_its_lead_and_gets_no_echo_is_shunned_within_two_seconds() {
+    let mut patient = Patient::beside([0, 0]);
+    assert!(patient.live(60, |_| (ZERO, ZERO), |_, _| ms(1_000_000)) < 2.0);
+    assert_eq!(patient.shunned_for(), Some(Ailment::Links));
 }

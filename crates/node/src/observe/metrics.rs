@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
@@ -14,8 +15,9 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use strum::{EnumMessage, IntoEnumIterator};
 use unzoned_cell::page::TaskCounts;
-use unzoned_cell::{Latencies, Role, Status};
+use unzoned_cell::{Ailment, Latencies, Role, Status};
 use unzoned_control::Build;
+use unzoned_host::Findings;
 
 use super::digest::Vitals;
 use super::history::Step;
@@ -44,6 +46,7 @@ const RARE: &[(&str, &str)] = &[
     ("peers_refused", "A connection to the peer port was turned away"),
     ("replicas_damaged", "A replica found its data damaged, and erased it to catch up from the others"),
     ("runaways", "A handler ran or blocked for too long, and its replica was restarted"),
+    ("shunnings", "The node did clearly worse than its fellows, and gave up its leads and its players"),
     ("stalls", "A thread stopped moving, as on a disk that hangs, and the node gave up its leads"),
     ("strangers_evicted", "A connection that had not logged in was closed, to make room for another"),
 ];
@@ -59,6 +62,7 @@ pub async fn serve(State(admin): State<Arc<Admin>>) -> impl IntoResponse {
     let (mut registry, status) = (Registry::with_prefix("unzoned"), admin.status());
     process(&mut registry, &admin, &status);
     latencies(&mut registry, &Step::totals(&admin, 0), status.conditions.round_trips);
+    fitness(&mut registry, admin.board.checkup.lock().findings());
     tasks(&mut registry, &admin);
     replicas(&mut registry, &status.replicas);
     events(&mut registry, &status.counters);
@@ -136,6 +140,21 @@ fn process(registry: &mut Registry, admin: &Admin, status: &NodeStatus) {
         gauge("draining", "1 if this node is giving up all that it has", is_draining.into());
         gauge("cluster_replicas", "How many replicas each cell should have", map.wanted_replicas() as u64);
     }
+}
+
+fn fitness(registry: &mut Registry, findings: Findings) {
+    let (shunned, lost) = (Family::<_, Gauge>::default(), Family::<_, Gauge<f64, AtomicU64>>::default());
+    for (ailment, thousandths) in Ailment::ALL.into_iter().zip(findings.lost) {
+        let labels = [("ailment", ailment.name())];
+        shunned.get_or_create(&labels).set((findings.shunned_for == Some(ailment)).into());
+        lost.get_or_create(&labels).set(f64::from(thousandths.0) / 1000.0);
+    }
+    registry.register("shunned", "1 while the node gives up its leads for this reason", shunned);
+    registry.register(
+        "lost_time_ratio",
+        "The share of the last ten seconds or so that the node has lost to this",
+        lost,
+    );
 }
 
 fn latencies(registry: &mut Registry, totals: &Step, round_trips: Latencies) {

@@ -5,10 +5,12 @@
 //! early. Only after a second and a half is the connection given up with nothing to take its place.
 
 use std::convert::Infallible;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
+use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use unzoned_cell::NodeId;
@@ -48,12 +50,27 @@ impl Connection {
     }
 
     /// Returns why the connection ended. If it is cancelled instead, it may have written half a frame.
-    pub async fn carry(&mut self, outbox: &Outbox, lock: &Lock, doubt: &Doubt) -> anyhow::Error {
+    ///
+    /// At each receipt, `on_losses` is told how many packets have been sent since the last, and how many of them were lost.
+    pub async fn carry(
+        &mut self,
+        outbox: &Outbox,
+        lock: &Lock,
+        doubt: &Doubt,
+        on_losses: impl Fn(u32, u32),
+    ) -> anyhow::Error {
+        let mut tally = (0, 0);
+        let on_receipt = || {
+            self.predecessor = None;
+            let (sent, lost) = self.wire.with_stream(|stream| sent_and_lost(stream.socket()));
+            let before = std::mem::replace(&mut tally, (sent, lost));
+            on_losses(sent.wrapping_sub(before.0), lost.saturating_sub(before.1));
+        };
         let distrust = self.wire.with_stream(|stream| lock.distrust(stream));
         let _lent = outbox.lend(self.wire.clone(), doubt.subscribe());
         let Err(error) = tokio::select! {
             ended = write(&self.wire, outbox, doubt) => ended,
-            ended = expect_receipts(&self.wire, doubt, || self.predecessor = None) => ended,
+            ended = expect_receipts(&self.wire, doubt, on_receipt) => ended,
             error = distrust => Err(error),
         };
         stream::plainly(error)
@@ -67,6 +84,28 @@ impl Drop for Connection {
             |stream: &Stream| socket2::SockRef::from(stream.socket()).set_linger(Some(Duration::ZERO));
         drop(self.wire.with_stream(reset));
     }
+}
+
+/// The socket's packets so far, and those that it had to send again. One that turns out to have arrived twice was not lost.
+#[allow(unsafe_code, reason = "no library that we use wraps TCP_INFO")]
+fn sent_and_lost(socket: &TcpStream) -> (u32, u32) {
+    // In Linux's `tcp_info`, which only ever grows at its end. `libc` has only its beginning.
+    const TOTAL_RETRANS: usize = 25;
+    const SEGS_OUT: usize = 34;
+    const DSACK_DUPS: usize = 54;
+    let mut info = [0u32; DSACK_DUPS + 1];
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: the socket is open, and the kernel writes at most `length` bytes. If it fails, nothing counts as lost.
+    unsafe {
+        libc::getsockopt(
+            socket.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            info.as_mut_ptr().cast(),
+            &raw mut length,
+        )
+    };
+    (info[SEGS_OUT], info[TOTAL_RETRANS].saturating_sub(info[DSACK_DUPS]))
 }
 
 async fn write(wire: &Wire, outbox: &Outbox, doubt: &Doubt) -> anyhow::Result<Infallible> {

@@ -21,6 +21,7 @@ use super::outbound::Outboxes;
 use super::outbox::Outbox;
 use super::search::Search;
 use crate::board::Board;
+use crate::clock;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(100);
@@ -48,12 +49,14 @@ impl Link {
     pub async fn run(self) {
         let (mut complaint, mut stay, mut returned_at) = (None, RETURN_PAUSE, None::<Instant>);
         let mut connection = self.connect(&mut complaint).await;
+        let on_losses =
+            |sent, lost| self.board.checkup.lock().note_losses(clock::time(), self.to, sent, lost);
         loop {
             let (relay, doubt) = (connection.relay, Doubt::new(false));
             self.outbox.is_indirect.store(relay.is_some(), Relaxed);
             let outcome = tokio::select! {
                 biased;
-                error = connection.carry(&self.outbox, &self.caller.lock, &doubt) => Err(error),
+                error = connection.carry(&self.outbox, &self.caller.lock, &doubt, on_losses) => Err(error),
                 next = self.find_return(stay), if relay.is_some() => Ok(Some(next)),
                 next = self.find_detour(relay, &doubt) => Ok(Some(next)),
                 next = self.renew_after_pause() => Ok(Some(next)),

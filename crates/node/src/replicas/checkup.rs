@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tracing::{debug, info, warn};
 use unzoned_cell::{Ailment, Layout};
+use unzoned_host::Findings;
 
 use crate::board::Board;
 use crate::clock::{self, Throttle};
@@ -15,14 +16,14 @@ use crate::router::Router;
 /// It belongs to the thread that made it.
 pub struct Examiner {
     schedstat: Option<File>,
-    shunned_for: Option<Ailment>,
+    last: Findings,
     logging: Throttle,
 }
 
 impl Examiner {
     pub fn new() -> Examiner {
         let schedstat = File::open("/proc/thread-self/schedstat").ok();
-        Examiner { schedstat, shunned_for: None, logging: Throttle::new() }
+        Examiner { schedstat, last: Findings::default(), logging: Throttle::new() }
     }
 
     pub fn sleep(&self, board: &Board, nap: Duration) {
@@ -54,14 +55,17 @@ impl Examiner {
         if self.logging.allows() {
             debug!(lost = ?findings.lost.map(|it| it.0), "thousandths of the time lost to {:?}", Ailment::ALL);
         }
-        match (std::mem::replace(&mut self.shunned_for, findings.shunned_for), findings.shunned_for) {
+        let last = std::mem::replace(&mut self.last, findings);
+        match (last.shunned_for, findings.shunned_for) {
             (None, Some(ailment)) => {
                 board.count("shunnings");
                 warn!("this node {}", ailment.remark());
             }
             (Some(_), None) => info!("this node may lead again"),
-            _ => return,
+            _ => {}
         }
-        gateways.iter().for_each(|mailbox| mailbox.push_unsteady(findings.shunned_for.is_some()));
+        if last.sends_players_away != findings.sends_players_away {
+            gateways.iter().for_each(|mailbox| mailbox.push_unsteady(findings.sends_players_away));
+        }
     }
 }

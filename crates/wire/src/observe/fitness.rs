@@ -29,7 +29,9 @@ impl Ailment {
     pub fn remark(self) -> &'static str {
         match self {
             Ailment::Processor => "is shunned as a leader, since its process often gets no processor",
-            Ailment::Links => "is shunned as a leader, since its links to other nodes often stall",
+            Ailment::Links => {
+                "is shunned as a leader, since its links to other nodes often stall or lose packets"
+            }
             Ailment::Disk => "is shunned as a leader, since its disk is often behind",
             Ailment::Elections => {
                 "is shunned as a leader, since it loses a lead as soon as it has one: check its MTU"
@@ -45,6 +47,13 @@ pub struct Fitness {
     pub is_shunned: bool,
     /// It has so many busy leaders that it takes none from a shunned node.
     pub is_crowded: bool,
+}
+
+impl Fitness {
+    /// Whether this node should give its leads to the other.
+    pub fn yields_to(self, other: Fitness) -> bool {
+        self.is_shunned && self.lost.is_clearly_more_than(other.lost) && !other.is_crowded
+    }
 }
 
 /// The share of its time in which a machine would keep a leader's players waiting, in thousandths.

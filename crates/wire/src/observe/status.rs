@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 
-use crate::{CellId, Census, LostTime, NodeId, Objection, Petition, Roll, Run, Time};
+use crate::{CellId, Census, Fitness, NodeId, Objection, Petition, Roll, Run, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -88,9 +88,12 @@ pub struct Status {
     /// Its disk is often too far behind for it to take on tasks.
     #[serde(skip)]
     pub is_often_ahead_of_disk: bool,
+    /// It leads, and some of its entries have yet to commit.
+    #[serde(skip)]
+    pub has_uncommitted: bool,
     /// What the nodes that it hears from say of themselves.
     #[serde(skip)]
-    pub fellows: Vec<(NodeId, LostTime)>,
+    pub fellows: Vec<(NodeId, Fitness)>,
     /// From a leader that is at work.
     pub estate: Option<Estate>,
     /// Why the replica cannot go on by itself, if an operator should know.

@@ -232,7 +232,10 @@ fn a_quiet_cell_frees_the_space_of_what_it_has_given_to_new_cells() {
         while stored(stage) < 100 {
             stage.commit(player, &[], &[&other]);
         }
-        (2..=4).for_each(|id| stage.apply(Fault::Start(NodeId(id))));
+        for node in (2..=4).map(NodeId) {
+            stage.apply(Fault::Start(node));
+            stage.apply(Fault::Resize(node, 1));
+        }
         stage.until("the space to be freed", |world| stored(world) < 50);
     });
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use unzoned_cell::{Event, NodeId};
-use unzoned_sim::{Fault, MS, SECOND, Setup};
+use unzoned_sim::{Cut, Fault, MS, Micros, SECOND, Setup};
 
 use crate::stage::{A, C, Stage, play, play_on};
 
@@ -37,8 +37,9 @@ fn leads(stage: &Stage, node: NodeId) -> bool {
 }
 
 /// The node runs for 3 ms of every 10.
-fn limp(stage: &mut Stage, node: NodeId, times: u64) {
-    for _ in 0..times {
+fn limp(stage: &mut Stage, node: NodeId, lasting: Micros) {
+    let end = stage.now() + lasting;
+    while stage.now() < end {
         stage.apply(Fault::Pause(node));
         stage.run_for(7 * MS);
         stage.apply(Fault::Resume(node));
@@ -51,7 +52,7 @@ fn a_leader_at_a_third_of_its_speed_hands_over_within_two_seconds() {
     play(3, 3, |stage| {
         stage.run_for(12 * SECOND);
         let node = stage.leader(A);
-        limp(stage, node, 200);
+        limp(stage, node, 2 * SECOND);
         assert_ne!(stage.leader(A), node);
     });
 }
@@ -61,8 +62,8 @@ fn the_lead_does_not_go_round_if_whoever_has_it_limps() {
     play(3, 3, |stage| {
         stage.run_for(12 * SECOND);
         let (mut leader, mut moves) = (stage.leader(A), 0);
-        for _ in 0..300 {
-            limp(stage, leader, 10);
+        for _ in 0..1500 {
+            limp(stage, leader, 100 * MS);
             let next = stage.cluster.leader(A).map_or(leader, |(node, _)| node);
             moves += u32::from(std::mem::replace(&mut leader, next) != next);
         }
@@ -88,5 +89,22 @@ fn a_node_that_is_cut_off_whenever_it_leads_is_soon_left_without_a_lead_and_late
         }
         assert_eq!(stage.cluster.count(node, A, Event::LeadersStarted), before + 1);
         stage.until("the lead to go back", |world| world.cluster.leader(A).is_some_and(|it| it.0 == node));
+    });
+}
+
+/// Its heartbeats pass, so no election would come by itself.
+#[test]
+fn a_shunned_leader_whose_entries_do_not_get_through_makes_way_without_a_handover() {
+    play(3, 3, |stage| {
+        stage.run_for(12 * SECOND);
+        let (node, list) = (stage.leader(A), stage.list_in(A, "x"));
+        let player = stage.player_in(A);
+        let appends = Cut { only: Some("MsgAppend ".into()), ..Cut::one_way(&[node], &stage.others(node)) };
+        let appends = stage.cut(appends);
+        let mark = stage.send(player, &[], &[&list], None);
+        limp(stage, node, 3 * SECOND);
+        assert!(!leads(stage, node));
+        stage.apply(Fault::Heal(appends));
+        stage.await_answer(mark);
     });
 }
