@@ -54,7 +54,7 @@ impl Replay {
 
     pub fn has_space_to_free(&self, now: Time) -> bool {
         let (count, since) = self.deletions;
-        count > 0 && now - since >= (LONGEST_WAIT / count).max(LEAST_WAIT) && std::env::var("OLD").is_err()
+        count > 0 && now - since >= (LONGEST_WAIT / count).max(LEAST_WAIT)
     }
 
     pub fn note_checkpoint(&mut self) {

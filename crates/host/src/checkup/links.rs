@@ -54,9 +54,11 @@ impl Links {
         self.probes_at = now + PROBE_INTERVAL;
         let chosen = &fellows[..fellows.len().min(PROBED)];
         self.probed.retain(|node, _| chosen.contains(node));
+        let is_overdue = |link: &Link| link.unanswered.front().is_some_and(|&at| now - at > OVERDUE);
+        let is_blocked = leads && !self.probed.is_empty() && self.probed.values().all(is_overdue);
         for &node in chosen {
             let Link { unanswered, stalls, answered_at, .. } = self.probed.entry(node).or_default();
-            if leads && unanswered.front().is_some_and(|&at| now - at > OVERDUE) {
+            if is_blocked {
                 stalls.add(now, PROBE_INTERVAL);
                 *answered_at = now;
             }
@@ -86,9 +88,17 @@ impl Links {
         link.losses.add(now, sample.mul_f64(share.min(1.0)));
     }
 
-    pub fn read(&self, now: Time) -> Reading {
-        let is_owed = |link: &Link| !link.unanswered.is_empty() && now - link.answered_at > SILENT_AFTER;
-        let live = self.probed.values().filter(|link| link.quickest.is_some() && !is_owed(link));
-        live.map(|link| link.stalls.read(now).max(link.losses.read(now))).min().unwrap_or_default()
+    pub fn stalls(&self, now: Time) -> Reading {
+        self.live(now).map(|link| link.stalls.read(now)).min().unwrap_or_default()
+    }
+
+    pub fn losses(&self, now: Time) -> Reading {
+        self.live(now).map(|link| link.losses.read(now)).min().unwrap_or_default()
+    }
+
+    fn live(&self, now: Time) -> impl Iterator<Item = &Link> {
+        let is_silent =
+            move |link: &Link| !link.unanswered.is_empty() && now - link.answered_at > SILENT_AFTER;
+        self.probed.values().filter(move |link| link.quickest.is_some() && !is_silent(link))
     }
 }

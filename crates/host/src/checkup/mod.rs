@@ -1,14 +1,15 @@
 //! Whether this node is fit to lead. There is one rule: **a node that loses clearly more of its time than its fellows is
 //! *shunned*.** It hands its leads to nodes that do clearly better, gets none back for a while, and sends its players away.
 //!
-//! Time is lost to one of four [ailments](Ailment), and the worst counts. All nodes measure themselves alike, whether they
-//! lead or follow, so nothing moves while all are equally bad. Some ailments show only under a leader's load. So a shunned
-//! node goes on telling the worst that it has seen, and the lead does not go round in circles.
+//! Time is lost to a few [ailments](Ailment), each of which is compared by itself. All nodes measure themselves alike, whether
+//! they lead or follow, so nothing moves while all are equally bad.
 
 mod falls;
 mod links;
 mod meter;
+mod shunning;
 
+use std::array;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use unzoned_cell::{Ailment, Fitness, Layout, LostTime, NodeId, Role, Status, Tim
 use self::falls::Falls;
 use self::links::Links;
 use self::meter::{Meter, Reading};
+use self::shunning::Shunning;
 use crate::leads::BUSY_PERCENT;
 
 /// A process that has only just started would look well.
@@ -27,10 +29,6 @@ const FROZEN: Duration = Duration::from_millis(2);
 const CROWDED_OUT: Duration = Duration::from_millis(8);
 /// One pause counts for no more, however long it is.
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
-/// A node that is well again is still shunned for so long. That doubles with each relapse, up to so many times.
-const SHUNNED_FOR: Duration = Duration::from_secs(30);
-const MAX_DOUBLINGS: u32 = 5;
-const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
 /// The links are probed for so long after the last entry, so an idle node stays quiet.
 const ACTIVE_FOR: Duration = Duration::from_secs(3);
 /// Behind a leader that is this busy, probes wait for the node's own work, and would on any other node.
@@ -52,26 +50,6 @@ pub struct Checkup {
     findings: Findings,
 }
 
-#[derive(Clone, Copy, Debug)]
-struct Shunning {
-    ailment: Ailment,
-    worst: LostTime,
-    since: Time,
-    until: Time,
-    relapses: u32,
-}
-
-impl Shunning {
-    /// It does while the node is no better. It also does, for a while, if those who took its leads have fared as badly.
-    /// The load is then the cause, and another round would be in vain.
-    fn lasts(&self, now: Time, lost: LostTime, fellows: &BTreeMap<NodeId, Fitness>) -> bool {
-        let is_in_vain = now - self.since < FORGIVEN_AFTER
-            && fellows.values().any(|it| it.is_shunned)
-            && fellows.values().all(|it| !self.worst.is_clearly_more_than(it.lost));
-        now < self.until && (lost >= self.worst || is_in_vain)
-    }
-}
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Findings {
     /// `None` until it is known.
@@ -80,7 +58,7 @@ pub struct Findings {
     /// It is shunned, and most other nodes are better places.
     pub sends_players_away: bool,
     /// To each of [`Ailment::ALL`].
-    pub lost: [LostTime; 4],
+    pub lost: [LostTime; 5],
 }
 
 impl Checkup {
@@ -113,32 +91,36 @@ impl Checkup {
         let leaders = || replicas.iter().filter(|it| it.role == Role::Leader);
         self.is_overloaded = leaders().any(|it| it.busy_percent >= OVERLOADED_PERCENT);
         let is_known = now - *self.started_at.get_or_insert(now) >= KNOWN_AFTER;
-        self.shunning.take_if(|it| now - it.until >= FORGIVEN_AFTER);
-        let is_suspect = self.shunning.is_some_and(|it| it.ailment == Ailment::Elections);
+        self.shunning.take_if(|it| it.is_forgiven(now));
+        let is_suspect =
+            self.shunning.is_some_and(|it| matches!(it.ailment, Ailment::Links | Ailment::Elections));
         self.falls.look(now, replicas, is_suspect, self.paused_at.is_some_and(|at| now - at < ACTIVE_FOR));
 
         let readings = Ailment::ALL.map(|ailment| self.read(now, ailment, replicas));
-        let (ailment, reading) = worst(readings);
-        let fellows = BTreeMap::from_iter(replicas.iter().flat_map(|it| it.fellows.iter().copied()));
-        let usual = usual(fellows.values().map(|it| it.lost));
-        let is_worse = |lost: LostTime| usual.is_some_and(|usual| lost.is_clearly_more_than(usual));
-        let lasts = self.shunning.is_some_and(|it| it.lasts(now, reading.lately, &fellows));
-        if is_known && is_worse(reading.lately) || lasts {
-            self.shun(now, ailment, reading);
+        let (lost, usual) = (readings.map(|it| it.lately), usual(replicas).filter(|_| is_known));
+        for (ailment, reading) in Ailment::ALL.into_iter().zip(readings) {
+            let is_worse =
+                usual.is_some_and(|it| reading.lately.is_clearly_more_than(it.lost[ailment as usize]));
+            if is_worse
+                || self.shunning.is_some_and(|it| it.ailment == ailment && it.goes_on(now, lost, usual))
+            {
+                Shunning::renew(&mut self.shunning, now, ailment, reading.lately.max(reading.just_now));
+            }
         }
-        let shunning = self.shunning.filter(|it| now < it.until);
+        let shunning = self.shunning.filter(|it| it.holds(now));
         let busy = leaders().filter(|it| it.busy_percent >= BUSY_PERCENT).count();
         let share = || layout.cells.values().filter(|wish| wish.seats.first() == Some(&node)).count();
         let fitness = Fitness {
-            lost: shunning.map_or(reading.lately, |it| it.worst.max(reading.lately)),
+            lost: shunning.map_or(lost, |it| array::from_fn(|at| it.worst[at].max(lost[at]))),
             is_shunned: shunning.is_some(),
             is_crowded: busy >= 2 && busy >= 2 * share(),
         };
         self.findings = Findings {
             fitness: is_known.then_some(fitness),
             shunned_for: shunning.map(|it| it.ailment),
-            sends_players_away: fitness.is_shunned && is_worse(fitness.lost),
-            lost: readings.map(|it| it.lately),
+            sends_players_away: fitness.is_shunned
+                && usual.is_some_and(|it| fitness.is_clearly_worse_than(it)),
+            lost,
         };
         self.probes(now, node, replicas)
     }
@@ -146,21 +128,11 @@ impl Checkup {
     fn read(&self, now: Time, ailment: Ailment, replicas: &[&Status]) -> Reading {
         match ailment {
             Ailment::Processor => self.processor.read(now),
-            Ailment::Links => self.links.read(now),
+            Ailment::PacketLoss => self.links.losses(now),
+            Ailment::Links => self.links.stalls(now),
             Ailment::Disk => Reading::all_if(replicas.iter().any(|it| it.is_often_ahead_of_disk)),
             Ailment::Elections => Reading::all_if(self.falls.ails(now)),
         }
-    }
-
-    fn shun(&mut self, now: Time, ailment: Ailment, reading: Reading) {
-        let relapses = self.shunning.map_or(0, |it| MAX_DOUBLINGS.min(it.relapses + 1));
-        let fresh = Shunning { ailment, worst: LostTime(0), since: now, until: now, relapses };
-        let shunning = self.shunning.insert(self.shunning.filter(|it| now < it.until).unwrap_or(fresh));
-        let worst = reading.lately.max(reading.just_now);
-        if worst > shunning.worst {
-            (shunning.worst, shunning.ailment) = (worst, ailment);
-        }
-        shunning.until = now + SHUNNED_FOR * (1 << shunning.relapses);
     }
 
     fn probes(&mut self, now: Time, node: NodeId, replicas: &[&Status]) -> Vec<NodeId> {
@@ -182,19 +154,13 @@ impl Checkup {
     }
 }
 
-/// A process that stands still is late for its echoes too, and that is not the fault of its links.
-fn worst(readings: [Reading; 4]) -> (Ailment, Reading) {
-    let all = Ailment::ALL.into_iter().zip(readings);
-    let (ailment, reading) = all.max_by_key(|&(_, reading)| reading).expect("there are four");
-    let is_frozen = ailment == Ailment::Links && 2 * readings[0].lately.0 >= reading.lately.0;
-    (if is_frozen { Ailment::Processor } else { ailment }, reading)
-}
-
-/// The median, or the better of two. By the best of many, most nodes would be shunned.
-fn usual(fellows: impl Iterator<Item = LostTime>) -> Option<LostTime> {
-    let mut sorted = Vec::from_iter(fellows);
-    sorted.sort();
-    sorted.get(sorted.len().checked_sub(1)? / 2).copied()
+/// For each ailment the fellows' median, or the better of two. By the best of many, most nodes would be shunned.
+fn usual(replicas: &[&Status]) -> Option<Fitness> {
+    let fellows = BTreeMap::from_iter(replicas.iter().flat_map(|it| it.fellows.iter().copied()));
+    let middle = fellows.len().checked_sub(1)? / 2;
+    let median =
+        |at: usize| *Vec::from_iter(fellows.values().map(|it| it.lost[at])).select_nth_unstable(middle).1;
+    Some(Fitness { lost: array::from_fn(median), ..Fitness::default() })
 }
 
 #[cfg(test)]

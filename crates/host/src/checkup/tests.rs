@@ -3,7 +3,7 @@ use super::*;
 const NAP: Duration = Duration::from_millis(25);
 const ZERO: Duration = Duration::ZERO;
 
-/// The first of three nodes, whose cell is in use.
+/// The first of three nodes, whose cell is in use. The others lose time only to their processors.
 struct Patient {
     checkup: Checkup,
     now: Time,
@@ -20,7 +20,7 @@ impl Patient {
     fn beside(fellows: [u16; 2]) -> Patient {
         let mut status = crate::leads::tests::status(0, "leader", 30, false);
         status.voters = [1, 2, 3].map(NodeId).into();
-        let fitness = |lost| Fitness { lost: LostTime(lost), ..Fitness::default() };
+        let fitness = |lost| Fitness { lost: [lost, 0, 0, 0, 0].map(LostTime), ..Fitness::default() };
         status.fellows = (2..).map(NodeId).zip(fellows.map(fitness)).collect();
         let mut patient = Patient { checkup: Checkup::default(), now: Time(0), status, echoes: Vec::new() };
         patient.rest(11);
@@ -123,7 +123,7 @@ fn a_node_that_is_well_as_a_follower_tells_the_worst_that_it_has_seen_for_longer
     for shunned_s in [30.0, 60.0, 120.0] {
         patient.freeze_often(60);
         patient.rest(25);
-        assert!(patient.checkup.findings().fitness.is_some_and(|it| it.lost > LostTime(300)));
+        assert!(patient.checkup.findings().fitness.is_some_and(|it| it.lost[0] > LostTime(300)));
         assert!((shunned_s..shunned_s + 2.0).contains(&(25.0 + patient.rest(1000))));
         patient.rest(60);
     }
@@ -152,8 +152,9 @@ fn an_idle_node_probes_nobody() {
 
 #[test]
 fn a_node_that_loses_two_packets_in_a_hundred_is_shunned_within_five_seconds_and_one_that_loses_few_is_not() {
-    for (lost, tenths, shunned_for) in [(20, 50, Some(Ailment::Links)), (2, 600, None)] {
-        let mut patient = Patient::beside([0, 0]);
+    for (lost, tenths, shunned_for) in [(20, 50, Some(Ailment::PacketLoss)), (2, 600, None)] {
+        // Their processors hide nothing.
+        let mut patient = Patient::beside([300, 300]);
         for _ in 0..tenths {
             patient.now = patient.now + ms(100);
             [2, 3]
@@ -170,4 +171,16 @@ fn a_leader_that_keeps_its_lead_and_gets_no_echo_is_shunned_within_two_seconds()
     let mut patient = Patient::beside([0, 0]);
     assert!(patient.live(60, |_| (ZERO, ZERO), |_, _| ms(1_000_000)) < 2.0);
     assert_eq!(patient.shunned_for(), Some(Ailment::Links));
+}
+
+#[test]
+fn a_node_takes_no_lead_from_a_shunned_one_once_it_has_twice_its_share_of_busy_ones() {
+    let layout = Layout::founded(vec![], vec![vec![NodeId(1)]], true);
+    let shunned = Fitness { lost: [LostTime::ALL; 5], is_shunned: true, is_crowded: false };
+    for (busy_percent, takes) in [(5, true), (60, false)] {
+        let mut patient = Patient::beside([0, 0]);
+        let inherited = crate::leads::tests::status(1, "leader", busy_percent, false);
+        patient.checkup.look(patient.now, NodeId(1), &layout, &[&patient.status, &inherited]);
+        assert_eq!(shunned.yields_to(patient.checkup.findings().fitness.unwrap()), takes);
+    }
 }

@@ -2,47 +2,48 @@
 
 use serde::{Deserialize, Serialize};
 
-/// What a machine loses its time to.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// What a machine loses its time to. An earlier one may cause a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Ailment {
-    #[default]
     Processor,
-    Links,
     Disk,
+    PacketLoss,
+    Links,
     Elections,
 }
 
 impl Ailment {
-    pub const ALL: [Ailment; 4] = [Ailment::Processor, Ailment::Links, Ailment::Disk, Ailment::Elections];
+    pub const ALL: [Ailment; 5] =
+        [Ailment::Processor, Ailment::Disk, Ailment::PacketLoss, Ailment::Links, Ailment::Elections];
 
     pub fn name(self) -> &'static str {
         match self {
             Ailment::Processor => "processor",
-            Ailment::Links => "links",
             Ailment::Disk => "disk",
+            Ailment::PacketLoss => "packet_loss",
+            Ailment::Links => "links",
             Ailment::Elections => "elections",
         }
     }
 
     /// For operators, after the node's name.
-    pub fn remark(self) -> &'static str {
-        match self {
-            Ailment::Processor => "is shunned as a leader, since its process often gets no processor",
-            Ailment::Links => {
-                "is shunned as a leader, since its links to other nodes often stall or lose packets"
-            }
-            Ailment::Disk => "is shunned as a leader, since its disk is often behind",
-            Ailment::Elections => {
-                "is shunned as a leader, since it loses a lead as soon as it has one: check its MTU"
-            }
-        }
+    pub fn remark(self) -> String {
+        let reason = match self {
+            Ailment::Processor => "its process often gets no processor",
+            Ailment::Disk => "its disk is often behind",
+            Ailment::PacketLoss => "many of its packets to other nodes are lost",
+            Ailment::Links => "its links to other nodes often stall: check their bandwidth and MTU",
+            Ailment::Elections => "it loses a lead as soon as it has one: check its links and their MTU",
+        };
+        format!("is shunned as a leader, since {reason}")
     }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fitness {
-    pub lost: LostTime,
+    /// To each of [`Ailment::ALL`].
+    pub lost: [LostTime; 5],
     /// It has lately done clearly worse than its fellows.
     pub is_shunned: bool,
     /// It has so many busy leaders that it takes none from a shunned node.
@@ -50,9 +51,19 @@ pub struct Fitness {
 }
 
 impl Fitness {
-    /// Whether this node should give its leads to the other.
+    /// Whether this node should give its leads to the other. Two nodes never yield to each other.
     pub fn yields_to(self, other: Fitness) -> bool {
-        self.is_shunned && self.lost.is_clearly_more_than(other.lost) && !other.is_crowded
+        self.is_shunned && !other.is_crowded && self.is_clearly_worse_than(other)
+    }
+
+    /// Each ailment is compared by itself, so that one which all machines have hides no other.
+    pub fn is_clearly_worse_than(self, other: Fitness) -> bool {
+        let excess = |more: Fitness, less: Fitness| {
+            let pairs = more.lost.into_iter().zip(less.lost);
+            let clear = pairs.filter(|&(more, less)| more.is_clearly_more_than(less));
+            clear.map(|(more, less)| u32::from(more.0 - less.0)).max().unwrap_or(0)
+        };
+        excess(self, other) > 2 * excess(other, self)
     }
 }
 

@@ -1,0 +1,51 @@
+//! For how long a node is shunned, and what it tells of itself meanwhile.
+//!
+//! Some ailments show only under a leader's load. So a shunned node goes on telling the worst that it has seen, or the lead
+//! would come straight back.
+
+use std::time::Duration;
+
+use unzoned_cell::{Ailment, Fitness, LostTime, Time};
+
+/// A node that is well again is still shunned for so long. That doubles with each relapse, up to so many times.
+const SHUNNED_FOR: Duration = Duration::from_secs(30);
+const MAX_DOUBLINGS: u32 = 5;
+const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Shunning {
+    /// The one that it began with.
+    pub ailment: Ailment,
+    /// Of each ailment for which it is shunned.
+    pub worst: [LostTime; 5],
+    since: Time,
+    until: Time,
+    relapses: u32,
+}
+
+impl Shunning {
+    /// `last` may be over.
+    pub fn renew(last: &mut Option<Shunning>, now: Time, ailment: Ailment, lost: LostTime) {
+        let relapses = last.map_or(0, |it| MAX_DOUBLINGS.min(it.relapses + 1));
+        let fresh = Shunning { ailment, worst: Default::default(), since: now, until: now, relapses };
+        let shunning = last.insert(last.filter(|it| it.holds(now)).unwrap_or(fresh));
+        shunning.worst[ailment as usize] = lost.max(shunning.worst[ailment as usize]);
+        shunning.until = now + SHUNNED_FOR * (1 << shunning.relapses);
+    }
+
+    pub fn holds(&self, now: Time) -> bool {
+        now < self.until
+    }
+
+    pub fn is_forgiven(&self, now: Time) -> bool {
+        now - self.until >= FORGIVEN_AFTER
+    }
+
+    /// It does while the node is no better. For a while it also does if those who took its leads have fared as badly. The
+    /// load is then the cause, and another round would be in vain.
+    pub fn goes_on(&self, now: Time, lost: [LostTime; 5], usual: Option<Fitness>) -> bool {
+        let (at, is_recent) = (self.ailment as usize, now - self.since < FORGIVEN_AFTER);
+        let is_in_vain = is_recent && usual.is_some_and(|it| it.lost[at].0 >= self.worst[at].0 / 2);
+        self.holds(now) && (lost[at] >= self.worst[at] || is_in_vain)
+    }
+}
