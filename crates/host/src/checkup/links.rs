@@ -29,6 +29,7 @@ const REMEMBERED_PROBES: usize = 64;
 #[derive(Debug, Default)]
 pub(super) struct Links {
     probed: BTreeMap<NodeId, Link>,
+    probed_since: Option<Time>,
     probes_at: Time,
 }
 
@@ -44,6 +45,10 @@ struct Link {
 }
 
 impl Links {
+    pub fn probed_since(&self) -> Option<Time> {
+        self.probed_since
+    }
+
     pub fn is_due(&self, now: Time) -> bool {
         now >= self.probes_at
     }
@@ -51,6 +56,7 @@ impl Links {
     /// Returns those of the `fellows` that are to be probed. If a node `leads` others and gets no echo, its heartbeats get
     /// through and nothing else does.
     pub fn probe(&mut self, now: Time, fellows: &[NodeId], leads: bool) -> Vec<NodeId> {
+        self.probed_since.get_or_insert(now);
         self.probes_at = now + PROBE_INTERVAL;
         let chosen = &fellows[..fellows.len().min(PROBED)];
         self.probed.retain(|node, _| chosen.contains(node));

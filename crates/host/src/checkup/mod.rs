@@ -23,6 +23,8 @@ use crate::leads::BUSY_PERCENT;
 
 /// A process that has only just started would look well.
 const KNOWN_AFTER: Duration = Duration::from_secs(10);
+/// A meter has all but forgotten what is older than this.
+const FULL_AGE_S: u64 = 30;
 /// A thread that is late by this much, and was not waiting for a core, has been frozen with its process or its machine.
 const FROZEN: Duration = Duration::from_millis(2);
 /// It waits less than this for a core, even on a machine that is busy with the node's own work.
@@ -97,29 +99,35 @@ impl Checkup {
         self.falls.look(now, replicas, is_suspect, self.paused_at.is_some_and(|at| now - at < ACTIVE_FOR));
 
         let readings = Ailment::ALL.map(|ailment| self.read(now, ailment, replicas));
-        let (lost, usual) = (readings.map(|it| it.lately), usual(replicas).filter(|_| is_known));
-        for (ailment, reading) in Ailment::ALL.into_iter().zip(readings) {
-            let is_worse =
-                usual.is_some_and(|it| reading.lately.is_clearly_more_than(it.lost[ailment as usize]));
-            if is_worse
-                || self.shunning.is_some_and(|it| it.ailment == ailment && it.goes_on(now, lost, usual))
-            {
-                Shunning::renew(&mut self.shunning, now, ailment, reading.lately.max(reading.just_now));
+        let lost = readings.map(|it| it.lately);
+        let busy = leaders().filter(|it| it.busy_percent >= BUSY_PERCENT).count();
+        let share = || layout.cells.values().filter(|wish| wish.seats.first() == Some(&node)).count();
+        let age_s = |since: Option<Time>| since.map_or(0, |at| (now - at).as_secs().min(FULL_AGE_S) as u8);
+        let mut fitness = Fitness {
+            lost,
+            watched_s: age_s(self.started_at),
+            probed_s: age_s(self.links.probed_since()),
+            is_shunned: false,
+            is_crowded: busy >= 2 && busy >= 2 * share(),
+        };
+        let fellows = BTreeMap::from_iter(replicas.iter().flat_map(|it| it.fellows.iter().copied()));
+        let usual = Ailment::ALL.map(|ailment| usual(&fellows, fitness, ailment).filter(|_| is_known));
+        let is_worse = |lost: LostTime, at: usize| usual[at].is_some_and(|it| lost.is_clearly_more_than(it));
+        for (at, ailment) in Ailment::ALL.into_iter().enumerate() {
+            let goes_on = |it: Shunning| it.ailment == ailment && it.goes_on(now, lost[at], usual[at]);
+            if is_worse(lost[at], at) || self.shunning.is_some_and(goes_on) {
+                Shunning::renew(&mut self.shunning, now, ailment, lost[at].max(readings[at].just_now));
             }
         }
         let shunning = self.shunning.filter(|it| it.holds(now));
-        let busy = leaders().filter(|it| it.busy_percent >= BUSY_PERCENT).count();
-        let share = || layout.cells.values().filter(|wish| wish.seats.first() == Some(&node)).count();
-        let fitness = Fitness {
-            lost: shunning.map_or(lost, |it| array::from_fn(|at| it.worst[at].max(lost[at]))),
-            is_shunned: shunning.is_some(),
-            is_crowded: busy >= 2 && busy >= 2 * share(),
-        };
+        if let Some(Shunning { worst, .. }) = shunning {
+            (fitness.is_shunned, fitness.lost) = (true, array::from_fn(|at| worst[at].max(lost[at])));
+        }
         self.findings = Findings {
             fitness: is_known.then_some(fitness),
             shunned_for: shunning.map(|it| it.ailment),
             sends_players_away: fitness.is_shunned
-                && usual.is_some_and(|it| fitness.is_clearly_worse_than(it)),
+                && (0..lost.len()).any(|at| is_worse(fitness.lost[at], at)),
             lost,
         };
         self.probes(now, node, replicas)
@@ -142,7 +150,10 @@ impl Checkup {
         if applied != self.activity.0 || leaders.any(|it| it.has_uncommitted) {
             self.activity = (applied, now);
         }
-        if now - self.activity.1 > ACTIVE_FOR || !self.links.is_due(now) {
+        if now - self.activity.1 > ACTIVE_FOR {
+            self.links = Links::default();
+            return Vec::new();
+        } else if !self.links.is_due(now) {
             return Vec::new();
         }
         let mut fellows =
@@ -154,13 +165,12 @@ impl Checkup {
     }
 }
 
-/// For each ailment the fellows' median, or the better of two. By the best of many, most nodes would be shunned.
-fn usual(replicas: &[&Status]) -> Option<Fitness> {
-    let fellows = BTreeMap::from_iter(replicas.iter().flat_map(|it| it.fellows.iter().copied()));
-    let middle = fellows.len().checked_sub(1)? / 2;
-    let median =
-        |at: usize| *Vec::from_iter(fellows.values().map(|it| it.lost[at])).select_nth_unstable(middle).1;
-    Some(Fitness { lost: array::from_fn(median), ..Fitness::default() })
+/// The fellows' median, or the better of two. By the best of many, most nodes would be shunned.
+fn usual(fellows: &BTreeMap<NodeId, Fitness>, own: Fitness, ailment: Ailment) -> Option<LostTime> {
+    let comparable = fellows.values().filter(|it| it.has_measured_as_long_as(own, ailment));
+    let mut lost = Vec::from_iter(comparable.map(|it| it.lost[ailment as usize]));
+    let middle = lost.len().checked_sub(1)? / 2;
+    Some(*lost.select_nth_unstable(middle).1)
 }
 
 #[cfg(test)]

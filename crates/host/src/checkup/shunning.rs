@@ -5,10 +5,18 @@
 
 use std::time::Duration;
 
-use unzoned_cell::{Ailment, Fitness, LostTime, Time};
+use unzoned_cell::{Ailment, LostTime, Time};
 
-/// A node that is well again is still shunned for so long. That doubles with each relapse, up to so many times.
-const SHUNNED_FOR: Duration = Duration::from_secs(30);
+/// A node that is well again is still shunned for so long. A broken link may do well for as long as it carries little.
+fn shunned_for(ailment: Ailment) -> Duration {
+    Duration::from_secs(match ailment {
+        Ailment::Processor | Ailment::Disk | Ailment::Elections => 30,
+        Ailment::Links => 60,
+        Ailment::PacketLoss => 300,
+    })
+}
+
+/// That doubles with each relapse, up to so many times.
 const MAX_DOUBLINGS: u32 = 5;
 const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
 
@@ -30,7 +38,7 @@ impl Shunning {
         let fresh = Shunning { ailment, worst: Default::default(), since: now, until: now, relapses };
         let shunning = last.insert(last.filter(|it| it.holds(now)).unwrap_or(fresh));
         shunning.worst[ailment as usize] = lost.max(shunning.worst[ailment as usize]);
-        shunning.until = now + SHUNNED_FOR * (1 << shunning.relapses);
+        shunning.until = shunning.until.max(now + shunned_for(ailment) * (1 << shunning.relapses));
     }
 
     pub fn holds(&self, now: Time) -> bool {
@@ -43,9 +51,9 @@ impl Shunning {
 
     /// It does while the node is no better. For a while it also does if those who took its leads have fared as badly. The
     /// load is then the cause, and another round would be in vain.
-    pub fn goes_on(&self, now: Time, lost: [LostTime; 5], usual: Option<Fitness>) -> bool {
+    pub fn goes_on(&self, now: Time, lost: LostTime, usual: Option<LostTime>) -> bool {
         let (at, is_recent) = (self.ailment as usize, now - self.since < FORGIVEN_AFTER);
-        let is_in_vain = is_recent && usual.is_some_and(|it| it.lost[at].0 >= self.worst[at].0 / 2);
-        self.holds(now) && (lost[at] >= self.worst[at] || is_in_vain)
+        let is_in_vain = is_recent && usual.is_some_and(|it| it.0 >= self.worst[at].0 / 2);
+        self.holds(now) && (lost >= self.worst[at] || is_in_vain)
     }
 }

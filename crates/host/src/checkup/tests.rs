@@ -20,7 +20,12 @@ impl Patient {
     fn beside(fellows: [u16; 2]) -> Patient {
         let mut status = crate::leads::tests::status(0, "leader", 30, false);
         status.voters = [1, 2, 3].map(NodeId).into();
-        let fitness = |lost| Fitness { lost: [lost, 0, 0, 0, 0].map(LostTime), ..Fitness::default() };
+        let fitness = |lost| Fitness {
+            lost: [lost, 0, 0, 0, 0].map(LostTime),
+            watched_s: 30,
+            probed_s: 30,
+            ..Fitness::default()
+        };
         status.fellows = (2..).map(NodeId).zip(fellows.map(fitness)).collect();
         let mut patient = Patient { checkup: Checkup::default(), now: Time(0), status, echoes: Vec::new() };
         patient.rest(11);
@@ -176,11 +181,21 @@ fn a_leader_that_keeps_its_lead_and_gets_no_echo_is_shunned_within_two_seconds()
 #[test]
 fn a_node_takes_no_lead_from_a_shunned_one_once_it_has_twice_its_share_of_busy_ones() {
     let layout = Layout::founded(vec![], vec![vec![NodeId(1)]], true);
-    let shunned = Fitness { lost: [LostTime::ALL; 5], is_shunned: true, is_crowded: false };
+    let shunned = Fitness { lost: [LostTime::ALL; 5], is_shunned: true, ..Fitness::default() };
     for (busy_percent, takes) in [(5, true), (60, false)] {
         let mut patient = Patient::beside([0, 0]);
         let inherited = crate::leads::tests::status(1, "leader", busy_percent, false);
         patient.checkup.look(patient.now, NodeId(1), &layout, &[&patient.status, &inherited]);
         assert_eq!(shunned.yields_to(patient.checkup.findings().fitness.unwrap()), takes);
     }
+}
+
+#[test]
+fn a_fellow_that_has_only_just_begun_to_measure_makes_nobody_look_bad() {
+    let mut patient = Patient::beside([900, 0]);
+    patient.rest(30);
+    patient.status.fellows.iter_mut().for_each(|(_, it)| it.probed_s = 0);
+    patient.status.fellows[1].1.watched_s = 11;
+    patient.live(60, |_| (ms(5), ZERO), |at, _| stalling(at));
+    assert_eq!(patient.shunned_for(), None);
 }

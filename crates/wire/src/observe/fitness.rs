@@ -44,6 +44,9 @@ impl Ailment {
 pub struct Fitness {
     /// To each of [`Ailment::ALL`].
     pub lost: [LostTime; 5],
+    /// For how long it has been measuring its processor and its links, up to 30.
+    pub watched_s: u8,
+    pub probed_s: u8,
     /// It has lately done clearly worse than its fellows.
     pub is_shunned: bool,
     /// It has so many busy leaders that it takes none from a shunned node.
@@ -51,6 +54,17 @@ pub struct Fitness {
 }
 
 impl Fitness {
+    /// One that began to measure much later knows nothing of a bad spell that all have had, and would look better.
+    pub fn has_measured_as_long_as(self, other: Fitness, ailment: Ailment) -> bool {
+        const SLACK_S: u8 = 4;
+        match ailment {
+            Ailment::Processor => self.watched_s.saturating_add(SLACK_S) >= other.watched_s,
+            Ailment::Links => self.probed_s > 0 && self.probed_s.saturating_add(SLACK_S) >= other.probed_s,
+            Ailment::PacketLoss => self.probed_s > 0,
+            Ailment::Disk | Ailment::Elections => true,
+        }
+    }
+
     /// Whether this node should give its leads to the other. Two nodes never yield to each other.
     pub fn yields_to(self, other: Fitness) -> bool {
         self.is_shunned && !other.is_crowded && self.is_clearly_worse_than(other)
