@@ -1,14 +1,16 @@
 //! The steps of an outside call run in the call's own cell.
 //!
 //! A node claims a call, and reports on it, through sessions that may be in any cell. If such a cell borrowed the call, or
-//! came to hold its timer, the call would wait whenever that cell is down. So the step travels, and only its session is at stake.
+//! came to hold its timer, the call would wait whenever that cell is down. So the step travels.
+//! It takes nothing along, since the call's cell may be the one that is down, and the session serves other calls too.
 
 use unzoned_api::Key;
 use unzoned_api::outside::calls::KIND;
 
 use super::job::Job;
-use super::travel::travel;
+use crate::Event;
 use crate::leader::scheduler::Dispatch;
+use crate::wire::mail::{Unnumbered, Visit};
 
 /// A guess, the call's home, and its owner, which may have changed meanwhile.
 const MAX_TRAVELS: u8 = 4;
@@ -22,13 +24,28 @@ impl Job {
 
 impl Dispatch<'_> {
     /// The call is another cell's. Whoever has sent a step that cannot go there sends it again.
-    pub(super) fn send_to_call(&mut self, call: Key, job: Box<Job>) {
+    pub(super) fn send_to_call(&mut self, call: Key, mut job: Box<Job>) {
         let (now, travels) = (self.cx.now.time, job.turn.travels);
         let host = self.placement.reach(now, self.objects, self.peers).whom_to_ask(&call, travels == 0);
-        match host.filter(|&to| travels < MAX_TRAVELS && self.peers.may_lend_to(now, &self.objects.draft, to))
-        {
-            Some(to) => travel(&mut self.tending(), *job, to, (call, 1.0)),
-            None => self.refuse(&job.errand),
-        }
+        let Some(to) = host.filter(|&to| travels < MAX_TRAVELS && self.objects.draft.may_send(to)) else {
+            job.turn.story.note_wait(&call);
+            return self.give_up(job);
+        };
+        self.cx.counters.count(Event::TasksTravelled);
+        // No letter goes unanswered, so nothing else would show that the cell is silent.
+        self.peers.doubt(now, to);
+        let Job { errand, age, needs, turn, path, .. } = *job;
+        let visit = Visit {
+            errand,
+            born_us: age.born_us,
+            needs,
+            travels: travels + 1,
+            minted: Vec::new(),
+            path,
+            retries: turn.story.retries,
+            drawn_by: (call, 1.0),
+            loans: None,
+        };
+        self.objects.draft.send(to, Unnumbered::Visit(Box::new(visit)));
     }
 }

@@ -1,4 +1,4 @@
-//! A node claims an outside call through a session in another cell, which then dies.
+//! A node claims an outside call through a session in another cell, and one of the two cells dies.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,6 +12,7 @@ use super::{lead, mail_of, send};
 use crate::leader::testing::{A, B, Bench, Game};
 use crate::state::books::Alarm;
 use crate::wire::errand::Errand;
+use crate::wire::mail::Unnumbered;
 
 /// Its home is [`B`].
 fn pending_call() -> Key {
@@ -55,4 +56,18 @@ fn is_tried_again(hears_the_claim: bool) -> bool {
 fn a_call_is_tried_again_though_the_cell_of_the_session_that_claims_it_dies() {
     assert!(is_tried_again(false), "the timer does not run even without a claim");
     assert!(is_tried_again(true), "the call waits for the dead cell");
+}
+
+#[test]
+fn a_session_stays_free_for_other_calls_when_it_claims_one_whose_cell_is_dead() {
+    let game: Arc<dyn Logic> = Arc::new(Game(|_: &Call, host: &mut dyn Host| {
+        _ = host.get(&pending_call(), Access::Write);
+        Ok(Effects::default())
+    }));
+    lead(&mut Bench::new(A), &game, 1, |living| {
+        send(living, (1, 1, CLAIM, b""));
+        let sent = mail_of(living, &mut Vec::new()).into_iter().flat_map(|mail| mail.unnumbered);
+        assert_eq!(sent.filter(|it| matches!(it, Unnumbered::Visit(_))).count(), 1);
+        assert!(living.0.objects.get(&"$s/~0.1".into(), Access::Write).is_some());
+    });
 }
