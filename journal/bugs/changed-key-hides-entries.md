@@ -17,7 +17,7 @@ A root keeps made-up keys, which each build must order and encode alike. Real ke
 
 ## Tests
 
-`crates/api/tests/handlers/changed_keys.rs`. Of its first 15 tests, 12 failed before the fix, and the other 3 are changes that must go on working. `format8_maps.msgpack` was written by the `api` crate of 92b0118b.
+`crates/api/tests/changed_keys/main.rs`. Of its first 15 tests, 12 failed before the fix, and the other 3 are changes that must go on working. `format8_maps.msgpack` was written by the `api` crate of 92b0118b.
 
 ## What is left
 

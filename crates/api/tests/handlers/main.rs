@@ -3,7 +3,6 @@
 mod arguments;
 mod attempts;
 mod calls;
-mod changed_keys;
 mod changing_types;
 mod channels;
 mod collections;

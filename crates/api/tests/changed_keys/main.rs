@@ -1,4 +1,13 @@
 //! A release that changes the type of a map's keys finds all of the entries, or is refused.
+//!
+//! This is a program of its own, since its many types take minutes to compile, much of that on one thread.
+
+#[allow(dead_code, unused_imports, unused_macros)]
+#[path = "../handlers/heroes.rs"]
+mod heroes;
+#[allow(dead_code)]
+#[path = "../handlers/world.rs"]
+mod world;
 
 use std::any::type_name;
 use std::cmp::{Ordering, Reverse};
