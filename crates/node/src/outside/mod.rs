@@ -57,21 +57,35 @@ pub fn start(services: &Services, inside: Inside, board: Arc<Board>) -> anyhow::
 impl Outside {
     /// Each service has its own, so that a slow one holds up no other.
     async fn serve(self: Arc<Self>, mut hints: mpsc::Receiver<Hint>) {
-        let (mut turns, mut tries) = (Turns::default(), JoinSet::new());
+        let (mut turns, mut reports) = (Turns::default(), JoinSet::new());
+        let mut tries = JoinSet::<(Key, _, Option<Report>)>::new();
+        // The calls that are being tried or reported. Their hints wait, or slow steps would bring on ever more steps.
+        let mut in_hand = BTreeMap::<Key, Option<Hint>>::new();
         loop {
             tokio::select! {
-                Some(hint) = hints.recv() => turns.push(hint),
-                Some(Ok(caller)) = tries.join_next() => turns.finish(&caller),
+                Some(hint) = hints.recv() => match in_hand.get_mut(&hint.call) {
+                    Some(next) => *next = Some(hint),
+                    None => turns.push(hint),
+                },
+                Some(Ok((call, caller, report))) = tries.join_next() => {
+                    turns.finish(&caller);
+                    let outside = self.clone();
+                    reports.spawn(async move {
+                        if let Some(report) = report {
+                            outside.send(&call, REPORT, &report).await;
+                        }
+                        call
+                    });
+                }
+                Some(Ok(call)) = reports.join_next() => {
+                    in_hand.remove(&call).flatten().into_iter().for_each(|hint| turns.push(hint));
+                }
                 else => return,
             }
             while let Some(hint) = turns.pop() {
-                let (outside, caller) = (self.clone(), hint.caller.clone());
-                tries.spawn(async move {
-                    if let Some(report) = outside.try_once(hint).await {
-                        tokio::spawn(async move { outside.send(&report.call, REPORT, &report).await });
-                    }
-                    caller
-                });
+                let (outside, call, caller) = (self.clone(), hint.call.clone(), hint.caller.clone());
+                in_hand.insert(call.clone(), None);
+                tries.spawn(async move { (call, caller, outside.try_once(hint).await) });
             }
         }
     }

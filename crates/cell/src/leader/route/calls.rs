@@ -2,12 +2,12 @@
 //!
 //! A node claims a call, and reports on it, through sessions that may be in any cell. If such a cell borrowed the call, or
 //! came to hold its timer, the call would wait whenever that cell is down. So the step travels.
-//! It takes nothing along, since the call's cell may be the one that is down, and the session serves other calls too.
 
 use unzoned_api::Key;
 use unzoned_api::outside::calls::KIND;
 
 use super::job::Job;
+use super::travel::travel;
 use crate::Event;
 use crate::leader::scheduler::Dispatch;
 use crate::wire::mail::{Unnumbered, Visit};
@@ -31,8 +31,11 @@ impl Dispatch<'_> {
             job.turn.story.note_wait(&call);
             return self.give_up(job);
         };
+        if self.peers.is_awake(now, to) && self.peers.may_lend_to(now, &self.objects.draft, to) {
+            return travel(&mut self.tending(), *job, to, (call, 1.0));
+        }
+        // That cell may be down, so the step goes without its session, which serves other calls too.
         self.cx.counters.count(Event::TasksTravelled);
-        // No letter goes unanswered, so nothing else would show that the cell is silent.
         self.peers.doubt(now, to);
         let Job { errand, age, needs, turn, path, .. } = *job;
         let visit = Visit {
