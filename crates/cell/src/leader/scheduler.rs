@@ -24,6 +24,7 @@ use crate::leader::gate::crowds::{Crowds, HotSpots};
 use crate::leader::gate::departures::Departures;
 use crate::leader::gate::unread::Unread;
 use crate::leader::route::job::Job;
+use crate::leader::route::visitors::Visitor;
 use crate::leader::route::waiting::Waiting;
 use crate::leader::run::mint::Mint;
 use crate::leader::run::ringer::Ringer;
@@ -49,8 +50,7 @@ pub(crate) struct Scheduler {
     pub itineraries: Itineraries,
     /// Jobs that have not come straight from a gateway and have yet to be tried, or are back for another turn.
     pub fresh: VecDeque<Box<Job>>,
-    /// Have just come, with their loans. Most run at once, and never need to pin them.
-    pub visitors: VecDeque<Box<Job>>,
+    pub visitors: VecDeque<Visitor>,
     /// Other cells' tasks that only read.
     pub reads: VecDeque<Read>,
     pub unread: Unread,
@@ -122,7 +122,7 @@ impl Scheduler {
         let is_ready = !self.fresh.is_empty()
             || self.arrivals.since().is_some_and(|since| since <= self.arrivals_due)
             || !self.reads.is_empty()
-            || !self.batches.boarding.is_empty()
+            || !self.visitors.is_empty()
             || !self.crowds.is_empty()
             || self.departures.has_due
             || self.waiting.woken_since().is_some();
@@ -195,7 +195,7 @@ impl Dispatch<'_> {
                     true => self.refuse(&job.errand),
                     false => self.review(job),
                 }
-            } else if let Some(job) = self.jobs.visitors.pop_front() {
+            } else if let Some(job) = self.next_visitor() {
                 self.review(job);
             } else if let Some(read) = self.jobs.reads.pop_front() {
                 self.serve_read(read);
@@ -209,23 +209,16 @@ impl Dispatch<'_> {
                 }
             } else if let Some(job) = self.jobs.fresh.pop_front() {
                 self.start(job);
-            } else if !self.jobs.batches.boarding.is_empty() {
-                done += self.run_batch(false).saturating_sub(1);
             } else {
                 break;
             }
             self.objects.draft.seal_if_full();
             done += 1;
         }
+        self.finish_boarding();
         self.jobs.full_slices =
             if self.cx.stopwatch.is_up() { self.jobs.full_slices.saturating_add(1) } else { 0 };
         self.jobs.departures.has_due = self.jobs.departures.next_cell(self.peers).is_some();
-        // Or the broker would send their loans back.
-        for job in std::mem::take(&mut self.jobs.visitors) {
-            if let Some(errand) = self.merge(job.errand) {
-                self.park_awake(Box::new(Job { errand, ..*job }));
-            }
-        }
         if self
             .jobs
             .standby

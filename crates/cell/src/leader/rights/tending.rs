@@ -41,17 +41,21 @@ pub(crate) struct Tending<'a, D> {
 impl<D: Demands> Tending<'_, D> {
     /// Tends every key about which something may have changed, as far as there is time. Call it only between tasks.
     pub fn tend_all(&mut self) {
+        self.send_luggage_back();
         let (now, broker) = (self.cx.now.time, &mut *self.broker);
         while broker.wake_at().is_some_and(|at| at <= now) {
             broker.untended.extend(broker.later.pop().map(|Reverse((_, key))| key));
         }
         broker.untended.extend(self.placement.take_released());
+        let first_gift = broker.untended.len();
         for (key, to) in self.placement.take_gifts() {
             let is_retiring = self.cx.layout.stage(self.objects.here()) >= Some(Stage::Retiring);
             if is_retiring || broker.immovable.as_ref() != Some(&key) {
                 broker.give(now, key, to, is_retiring);
             }
         }
+        // Few of a household's objects have been used just now.
+        self.objects.prefetch(&broker.untended[first_gift..]);
         let chore = self.cx.stopwatch.started();
         for tended in 1.. {
             let Some(key) = self.broker.untended.pop() else { break };
@@ -122,13 +126,16 @@ impl<D: Demands> Tending<'_, D> {
     }
 
     fn tend(&mut self, key: Key) {
+        let demand = self.demands.demand(&key);
+        if demand.is_none() && !self.broker.is_wanted(&key) && self.objects.borrowed(&key).is_none() {
+            return;
+        }
         if let Some(until) = self.placement.holds(self.cx.now.time, &key)
             && self.objects.get(&key, Access::Write).is_some()
         {
             self.cx.counters.count(Event::LoansLingered);
             return self.broker.later.push(Reverse((until, key)));
         }
-        let demand = self.demands.demand(&key);
         match self.objects.tenure(&key) {
             Tenure::Owned => self.serve(key, demand),
             Tenure::Lent { to, loan } => self.recall(key, demand, (to, loan)),
@@ -252,6 +259,9 @@ impl<D: Demands> Tending<'_, D> {
     fn end_loan(&mut self, key: Key, demand: Option<Demand>, keepable: bool) {
         let keepable = keepable && self.objects.draft.may_keep();
         let loan = self.objects.borrowed(&key).expect("a loan without its value is returned at once");
+        if loan.is_luggage {
+            return;
+        }
         // Load is no reason to refuse: tasks that need two objects together run one at a time wherever they are.
         let works = |cell| self.placement.balance.packing.works(cell);
         if keepable
@@ -273,9 +283,23 @@ impl<D: Demands> Tending<'_, D> {
         }
     }
 
+    fn send_luggage_back(&mut self) {
+        for luggage in std::mem::take(&mut self.broker.luggage) {
+            let mut keys = self.objects.unpack(luggage);
+            for key in Vec::from_iter(keys.extract_if(.., |key| !self.is_spent(key))) {
+                self.broker.handle_letter(key);
+            }
+            if !keys.is_empty() {
+                self.cx.counters.count(Event::VisitsServedAtOnce);
+                self.objects.give_back_together(keys);
+                self.objects.draft.seal_if_full();
+            }
+        }
+    }
+
     /// Whether nothing here has any more use for what a visitor has brought.
-    pub fn is_spent(&mut self, key: &Key) -> bool {
-        let Some(loan) = self.objects.borrowed(key) else { return true };
+    fn is_spent(&mut self, key: &Key) -> bool {
+        let loan = self.objects.borrowed(key).expect("it has only just been unpacked");
         loan.uses < USES_TO_KEEP
             && !self.demands.is_pinned(key)
             && self.placement.holds(self.cx.now.time, key).is_none()
