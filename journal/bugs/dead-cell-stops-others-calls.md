@@ -55,7 +55,34 @@ In one of those runs, `inspect` showed such a call as `lent to cell 0`, a dead o
 
 **So a call that is lent to a cell around the moment of its death waits for that cell,** like any object. The guarantees promise that others are not held up from 1.5 s after the loss.
 That is a fault of the system, and the first test was right: such a call needs nothing of the dead cell. `Outside::send` picks the session for a claim or a report by the call's slot modulo 32, whichever cell that session is in.
-If the step does not travel, the session's cell asks for the call, and the owner lends it to any cell that is not yet quiet. Then the call's own timer cannot have it. `known_bug_a_call_is_tried_again_though_the_cell_of_the_session_that_claims_it_dies` shows that with two leaders and a stand-in for the handlers, and is expected to fail. Without the claim, its timer gets the call.
-To close that, a call's steps would have to go to its own cell, and never borrow it. That was not built.
+If the step does not travel, the session's cell asks for the call, and the owner lends it to any cell that is not yet quiet. Then the call's own timer cannot have it. `a_call_is_tried_again_though_the_cell_of_the_session_that_claims_it_dies` showed that with two leaders and a stand-in for the handlers. Without the claim, its timer gets the call.
 
-The test was replaced. It still makes those calls, and demands that each is sent once the nodes are back. Of 300 more, made when the dead cells have no leaders, all that commit must be sent while the cells are dead. Under the same load it passed 5 times of 5, and it fails if each step is made to look at the list again.
+For a while the test demanded only that those calls be sent once the nodes were back. It is strict again, and also has 300 calls that are made when the dead cells have no leaders.
+
+## A step runs in its call's cell
+
+A job whose first object is a call never asks for that call, and never travels away from it: `leader/route/calls.rs`. It goes to the call's cell, which fetches whatever else the step needs.
+So each new timer is made there too. Before, a claim left the timer in the session's cell, and the call then needed that cell until its next step.
+
+| option | verdict |
+|---|---|
+| A session in each call's cell | Not built. A gateway cannot choose where a session opens, and sessions move |
+| Never lend a call | An erasure takes several calls in one task |
+| The step always takes its session along | Failed 1 run of 32. By reading: a step for a dead cell's call takes the session there, so all that wait in the session are sent again behind that same step, up to eight times. That run's logs fit this, and do not prove it |
+| It never does | A want, a loan and one more commit for each step. On starved clusters the last call took up to 88 s |
+| **It does if that cell has just been heard** | Chosen |
+
+A log of every step showed a second fault in those starved clusters. A step waited 17 to 28 s in its session, and meanwhile the call fell due every few seconds. Each hint brought another claim, try and report, which made the wait longer.
+**Now a node holds a call's hints while it is trying or reporting that call.** That also spares the service the repeats of a call whose answer cannot be taken yet.
+
+`a_call_is_tried_again_though_the_cell_of_the_session_that_claims_it_dies` failed before. `a_session_stays_free_for_other_calls_when_it_claims_one_whose_cell_is_dead` pins the last row.
+
+**What is left.** A step that is caught in a session whose cell dies is sent again after 10 to 20 s. A call still waits for a dead cell to which an erasure or an operator's task has borrowed it.
+
+## The failure in CI was probably a port
+
+CI gave only the test's name, and the order in which the tests ended. It failed about halfway through a program of 148 s, so none of its waits of 120 s had run out. We found two ways to fail that early.
+
+- **The restart.** The gentler test restarted its two nodes, which had been dead for about 50 s. Only `Cluster::up` held a cluster's ports against other tests, and this test, like many, used `up_command`. With 32 clusters at once, about 400 of 22,768 ports are taken,
+  so one of its six is hit in roughly one run of ten. With a script that took the ports by the same rule, it failed after 58 s: "n1 cannot start, because another program listens". The rig now holds the ports of every cluster before it stops anything.
+- **The floor.** A tenth of the calls had to commit, each within 10 s. Usually 40% do. With seven clusters on three busy cores, 8 runs of 12 missed it before any node had died. That measured the machine. Now another round follows, and one of them must reach the floor.
