@@ -15,7 +15,10 @@ use crate::{accounts, channels, code, encoding, events, mend, reject, timers};
 
 type Run = fn(Attempt<'_>) -> Result<Effects>;
 
-const ALL: &[(&str, Start, Run)] = &[
+pub(crate) type Builtin = (&'static str, Start, Run);
+
+/// Those that every game has. Others come with what it registers.
+const ALL: &[Builtin] = &[
     // The cell has done the work, in the same entry.
     (accounts::END_SESSION, Scheduled(Refused), |it| it.run(|_, _: accounts::Ending| Ok(()))),
     (accounts::ERASE, Scheduled(Refused), |it| it.run(accounts::erase)),
@@ -48,7 +51,7 @@ const ALL: &[(&str, Start, Run)] = &[
 ];
 
 #[derive(Clone, Copy)]
-enum Start {
+pub(crate) enum Start {
     Scheduled(OnCancel),
     FromOperator,
     /// Through a session of its own.
@@ -57,7 +60,7 @@ enum Start {
 
 /// What an operator's `cancel` comes to. A game's finds nothing.
 #[derive(Clone, Copy)]
-enum OnCancel {
+pub(crate) enum OnCancel {
     /// Nothing else would ever do its work.
     Refused,
     /// It has the key of a game's timer that has run.
@@ -72,18 +75,18 @@ pub fn is_builtin(task: &str) -> bool {
     task.starts_with('$')
 }
 
-fn find(task: &str) -> Option<(Start, Run)> {
-    ALL.iter().find(|(name, ..)| *name == task).map(|&(_, start, run)| (start, run))
+fn find(handlers: &Handlers, task: &str) -> Option<(Start, Run)> {
+    ALL.iter().chain(&handlers.builtins).find(|(name, ..)| *name == task).map(|&(_, start, run)| (start, run))
 }
 
 /// Whether sessions send it.
-pub(crate) fn is_sent(task: &str) -> bool {
-    matches!(find(task), Some((FromOperator | FromNode, _)))
+pub(crate) fn is_sent(handlers: &Handlers, task: &str) -> bool {
+    matches!(find(handlers, task), Some((FromOperator | FromNode, _)))
 }
 
 /// `None` if the call is not for one of them, or may not know of it.
 pub(crate) fn attempt(handlers: &Handlers, call: &Call<'_>, host: &mut dyn Host) -> Option<Result<Effects>> {
-    let ((start, run), attempt) = (find(call.name)?, Attempt { handlers, call, host });
+    let ((start, run), attempt) = (find(handlers, call.name)?, Attempt { handlers, call, host });
     Some(match (start, call.origin) {
         (Scheduled(_), Origin::Timer) => run(attempt).map_err(keep_pending),
         (FromOperator, Origin::Operator) => run(attempt),
@@ -104,7 +107,7 @@ fn keep_pending(error: Error) -> Error {
 
 /// For an operator. Says whether the timer was pending.
 pub(crate) fn cancel(tx: &Tx<'_>, timer: &Timer) -> Result<bool> {
-    match find(&timer.name) {
+    match find(tx.handlers, &timer.name) {
         Some((Scheduled(FindsNothing), _)) => Ok(false),
         Some((Scheduled(EndsCall), _)) => calls::cancel(tx, timer),
         _ => Err(reject!(
@@ -116,14 +119,14 @@ pub(crate) fn cancel(tx: &Tx<'_>, timer: &Timer) -> Result<bool> {
     }
 }
 
-struct Attempt<'a> {
+pub(crate) struct Attempt<'a> {
     handlers: &'a Handlers,
     call: &'a Call<'a>,
     host: &'a mut dyn Host,
 }
 
 impl Attempt<'_> {
-    fn run<A: DeserializeOwned, R: Serialize>(
+    pub fn run<A: DeserializeOwned, R: Serialize>(
         self,
         task: impl FnOnce(&mut Tx<'_>, A) -> Result<R>,
     ) -> Result<Effects> {
@@ -133,6 +136,13 @@ impl Attempt<'_> {
             let reply = task(tx, rmp_serde::from_slice(args).map_err(misfit)?)?;
             tx.track_operators_id().map(|()| reply)
         })
+    }
+}
+
+impl Handlers {
+    pub(crate) fn add_builtins(&mut self, tasks: &[Builtin]) {
+        self.builtins.retain(|(known, ..)| tasks.iter().all(|(name, ..)| name != known));
+        self.builtins.extend(tasks);
     }
 }
 

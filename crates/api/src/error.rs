@@ -19,6 +19,10 @@ pub mod code {
     pub const NOT_FOUND: &str = "not_found";
     /// The object to be created exists.
     pub const ALREADY_EXISTS: &str = "already_exists";
+    /// Two objects would have the same fields in a unique index.
+    pub const DUPLICATE: &str = "duplicate";
+    /// An index cannot answer, as when it has not been filled yet.
+    pub const UNINDEXED: &str = "unindexed";
     /// A reference is to another kind of object, or a stored object does not fit its Rust type.
     pub const WRONG_TYPE: &str = "wrong_type";
     /// A newer build of the game has stored something that this one cannot read, or would lose.

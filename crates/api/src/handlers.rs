@@ -1,6 +1,6 @@
 //! A game's tasks by name, and who may start each. This is the [`Logic`] that cells run.
 
-use std::any::TypeId;
+use std::any::{Any, TypeId};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -13,7 +13,7 @@ use crate::events::Topics;
 use crate::hooks::{self, Hooks};
 use crate::host::{
     CANCEL_TASK, Call, Effects, HookSet, Host, Logic, MAX_OBJECTS, Misfits, Origin, Patience, Rejection,
-    Stamp, Start, Stored, is_private,
+    RESTORED, Stamp, Start, Stored, is_private, unheeded_in_backup,
 };
 use crate::outside::{Services, calls};
 use crate::schema::probe::StoredType;
@@ -50,6 +50,19 @@ pub struct Handlers {
     other_panics: AtomicU64,
     dropped: Dropped,
     misfits: Mutex<Misfits>,
+    pub(crate) builtins: Vec<builtin::Builtin>,
+    pub(crate) upkeep: Option<Upkeep>,
+    /// What the game has told the parts that are built on top of this one. Each has a type of its own.
+    registries: Vec<Box<dyn Any + Send + Sync>>,
+}
+
+/// What a game with indexes does besides its handlers.
+pub(crate) struct Upkeep {
+    pub kinds: Vec<String>,
+    /// Before anything else runs in a world. It is told whether that is a restored one.
+    pub open_world: fn(&Tx<'_>, bool) -> Result<()>,
+    /// After each handler that has succeeded.
+    pub follow_changes: fn(&Tx<'_>) -> Result<()>,
 }
 
 struct Registered {
@@ -285,7 +298,7 @@ impl Handlers {
     fn attempt(&self, call: &Call<'_>, host: &mut dyn Host) -> Result<Effects> {
         let name = call.name;
         if call.origin == Origin::NewWorld {
-            return Tx::attempt(self, call, host, |tx| self.new_world.as_ref().map_or(Ok(()), |run| run(tx)));
+            return Tx::attempt(self, call, host, |tx| self.open_world(tx, name == RESTORED));
         }
         if let Origin::Hook(hook) = call.origin {
             return hooks::attempt(self, hook, call, host);
@@ -320,6 +333,15 @@ impl Handlers {
         }
     }
 
+    fn open_world(&self, tx: &mut Tx<'_>, is_restored: bool) -> Result<()> {
+        match &self.upkeep {
+            Some(upkeep) => (upkeep.open_world)(tx, is_restored)?,
+            None if is_restored => return Err(unheeded_in_backup("a kind")),
+            None => {}
+        }
+        self.new_world.as_ref().filter(|_| !is_restored).map_or(Ok(()), |run| run(tx))
+    }
+
     fn lock_misfits(&self) -> MutexGuard<'_, Misfits> {
         self.misfits.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -335,6 +357,21 @@ impl Handlers {
 }
 
 impl Handlers {
+    pub(crate) fn registry<R: Any>(&self) -> Option<&R> {
+        self.registries.iter().find_map(|it| it.downcast_ref())
+    }
+
+    pub(crate) fn registry_mut<R: Any + Default + Send + Sync>(&mut self) -> &mut R {
+        if self.registry::<R>().is_none() {
+            self.registries.push(Box::new(R::default()));
+        }
+        self.registries.iter_mut().find_map(|it| it.downcast_mut()).expect("it has been added")
+    }
+
+    pub(crate) fn heeds_indexes_of(&self, kind: &str) -> bool {
+        self.indexed_kinds().iter().any(|it| it == kind)
+    }
+
     pub(crate) fn start(&self) -> Start {
         Start {
             restore: self.restore.load(Ordering::Relaxed),
@@ -369,12 +406,16 @@ impl Logic for Handlers {
         !self.dropped.is_empty()
     }
 
+    fn indexed_kinds(&self) -> &[String] {
+        self.upkeep.as_ref().map_or(&[], |upkeep| &upkeep.kinds)
+    }
+
     fn misfits(&self) -> Misfits {
         self.lock_misfits().clone()
     }
 
     fn has_task(&self, name: &str) -> bool {
-        self.tasks.contains_key(name) || name == CANCEL_TASK || builtin::is_sent(name)
+        self.tasks.contains_key(name) || name == CANCEL_TASK || builtin::is_sent(self, name)
     }
 
     fn enter_world(&self, start: Start) {

@@ -44,6 +44,7 @@ mod guessable;
 mod handlers;
 mod hooks;
 pub mod host;
+pub mod indexes;
 mod key;
 mod mend;
 mod nesting;
@@ -60,6 +61,8 @@ mod schema;
 pub mod shape;
 pub mod space;
 mod storable;
+#[doc(hidden)]
+pub mod sweeps;
 mod tables;
 mod task;
 mod timers;
@@ -84,7 +87,7 @@ pub use storable::Storable;
 pub use task::{Handler, Task};
 pub use timers::TimerHandle;
 pub use tx::Tx;
-pub use unzoned_macros::{Codec, Object, task};
+pub use unzoned_macros::{Codec, Indexable, Object, task};
 
 /// The name also stands for the derive of `schemars`. Ours takes the place of that only if this is imported with `*`.
 mod schema_trait {
@@ -97,9 +100,10 @@ pub mod prelude {
     // The derive finds its crate by this name, so a game need not depend on it.
     pub use schemars;
     pub use serde::{Deserialize, Serialize};
-    pub use unzoned_macros::{Codec, JsonSchema, task};
+    pub use unzoned_macros::{Codec, Indexable, JsonSchema, task};
 
     pub use crate::collections::{Map, Page, Queue, RankedMap, SortedMap};
+    pub use crate::indexes::{Cursor, Found};
     pub use crate::schema_trait::*;
     pub use crate::space::{Eye, Looks, Space, Spot};
     pub use crate::{Bytes, Leaving, Object, Ref, Result, Task as _, TimerHandle, Tx, reject, watch};

@@ -80,6 +80,9 @@ pub trait Object: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
     const DEFAULTED: &'static [usize] = &[];
 
     #[doc(hidden)]
+    const HAS_INDEXES: bool = false;
+
+    #[doc(hidden)]
     fn upgrade_stored(older: Reading<'_>) -> crate::Result<Self> {
         older.refuse()
     }

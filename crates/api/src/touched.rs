@@ -20,7 +20,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use crate::encoding::{self, AnyObject};
-use crate::host::{Access, Effects, MAX_OBJECTS, MAX_WRITTEN_BYTES, SaltedMap, Timer, Value};
+use crate::host::{Access, CACHING_AS_WRITTEN, Effects, MAX_OBJECTS, MAX_WRITTEN_BYTES, SaltedMap, Timer, Value};
 use crate::schema::{STAMP_BYTES, Stamp, Unknown};
 use crate::{Error, Key, Object, Result, code, panics, reject};
 
@@ -34,6 +34,15 @@ pub(crate) struct Touched {
     overflow: SaltedMap<Key, Place>,
     /// How many of the entries do not count against [`MAX_OBJECTS`].
     uncounted: usize,
+    /// What [`Touched::take_changes`] has last said of these.
+    reported: Vec<(usize, Option<Value>)>,
+}
+
+/// An object's values, as they are or would be stored.
+pub(crate) struct Change {
+    pub key: Key,
+    pub before: Option<Value>,
+    pub after: Option<Value>,
 }
 
 /// Where an entry is in [`Touched`].
@@ -48,6 +57,7 @@ pub(crate) struct Entry {
     /// Set if the attempt has decoded `before`, and its type does not know all of it.
     unknown: OnceCell<Arc<Unknown>>,
     state: State,
+    has_unreported_change: bool,
 }
 
 enum State {
@@ -95,12 +105,40 @@ impl Touched {
         if place.0 >= FEW {
             self.overflow.insert(key.clone(), place);
         }
-        self.entries.push(Entry { key, access, before, unknown: OnceCell::new(), state: State::Unchanged });
+        let (unknown, state) = (OnceCell::new(), State::Unchanged);
+        self.entries.push(Entry { key, access, before, unknown, state, has_unreported_change: false });
         place
     }
 
     pub fn has_changes(&self) -> bool {
         self.entries.iter().any(|entry| !matches!(entry.state, State::Unchanged | State::Opened(_)))
+    }
+
+    /// Fails if a write guard has an object of a wanted kind.
+    pub fn check_released(&self, is_wanted: &dyn Fn(&str) -> bool) -> Result<()> {
+        let held = self.entries.iter().find(|it| matches!(it.state, State::Held) && is_wanted(it.key.kind()));
+        held.map_or(Ok(()), |entry| Err(in_use(&entry.key)))
+    }
+
+    /// What has become of the objects of the wanted kinds since the last call.
+    pub fn take_changes(&mut self, is_wanted: &dyn Fn(&str) -> bool, stamp: Stamp) -> Result<Vec<Change>> {
+        let mut changes = Vec::new();
+        let entries = self.entries.iter_mut().enumerate();
+        for (place, entry) in entries.filter(|(_, it)| it.has_unreported_change && is_wanted(it.key.kind())) {
+            let after = entry.to_be_stored(stamp)?;
+            let before = match self.reported.iter_mut().find(|it| it.0 == place) {
+                Some((_, last)) => std::mem::replace(last, after.clone()),
+                None => {
+                    self.reported.push((place, after.clone()));
+                    entry.before.clone()
+                }
+            };
+            entry.has_unreported_change = false;
+            if before.is_some() || after.is_some() {
+                changes.push(Change { key: entry.key.clone(), before, after });
+            }
+        }
+        Ok(changes)
     }
 
     /// What has changed, in the order in which it was first touched.
@@ -229,6 +267,22 @@ impl Entry {
         }
     }
 
+    fn to_be_stored(&self, stamp: Stamp) -> Result<Option<Value>> {
+        Ok(match &self.state {
+            State::Unchanged | State::Opened(_) => self.before.clone(),
+            State::Held => return Err(in_use(&self.key)),
+            State::Written(object) => {
+                // Later tasks see what serde reads back, whatever the test kit would have cached.
+                let was_caching = CACHING_AS_WRITTEN.replace(false);
+                let written = object.clone().into_value(&self.key, stamp, None, self.before.as_ref());
+                CACHING_AS_WRITTEN.set(was_caching);
+                Some(written?.0)
+            }
+            State::Encoded { value, .. } => Some(value.clone()),
+            State::Deleted => None,
+        })
+    }
+
     /// Leaves the object to a write guard, and says whether it has been changed already.
     #[inline]
     pub fn hold(&mut self) -> bool {
@@ -238,13 +292,14 @@ impl Entry {
     /// Takes the object back from a write guard.
     pub fn release<T: Object>(&mut self, object: Arc<T>, is_changed: bool) {
         self.state = if is_changed { State::Written(object) } else { State::Opened(object) };
+        self.has_unreported_change |= is_changed;
     }
 
     pub fn create<T: Object>(&mut self, object: T) -> Result<()> {
         if self.exists() {
             return Err(reject!(code = code::ALREADY_EXISTS, "{} already exists", self.key));
         }
-        self.state = State::Written(Arc::new(object));
+        (self.state, self.has_unreported_change) = (State::Written(Arc::new(object)), true);
         Ok(())
     }
 
@@ -257,7 +312,7 @@ impl Entry {
     }
 
     pub fn store(&mut self, value: Value, due_ms: Option<u64>) {
-        self.state = State::Encoded { value, due_ms };
+        (self.state, self.has_unreported_change) = (State::Encoded { value, due_ms }, true);
     }
 
     /// Says whether there was anything to delete.
@@ -269,7 +324,7 @@ impl Entry {
             return Err(unknown.refuse_removal(&self.key));
         }
         let existed = self.exists();
-        self.state = State::Deleted;
+        (self.state, self.has_unreported_change) = (State::Deleted, true);
         Ok(existed)
     }
 }

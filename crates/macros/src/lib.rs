@@ -1,8 +1,9 @@
-//! `#[task]`, and the derives of `Object`, `Codec` and `JsonSchema`. Games get them from `unzoned::prelude`.
+//! `#[task]`, and the derives of `Object`, `Codec`, `Indexable` and `JsonSchema`. Games get them from `unzoned::prelude`.
 //!
 //! None adds a name to the module that uses it. Their compile errors are pinned in `crates/api/tests/ui`.
 
 mod codec;
+mod index;
 mod json_schema;
 mod object;
 mod shape;
@@ -32,9 +33,16 @@ pub fn task(options: TokenStream, function: TokenStream) -> TokenStream {
 ///
 /// `#[object(version = 2, upgrade = function)]` has `function` convert objects that were stored as version 1.
 /// `#[object(keep_unknown_fields)]` lets this build change objects to which a newer one has added fields.
-#[proc_macro_derive(Object, attributes(object))]
+/// `#[index(by_price = (kind, price))]` declares an index, and gives the type a function `by_price()` that asks it.
+#[proc_macro_derive(Object, attributes(object, index))]
 pub fn object(item: TokenStream) -> TokenStream {
     object::expand(parse_macro_input!(item)).unwrap_or_else(Error::into_compile_error).into()
+}
+
+/// Lets an index have a field of this type: an enum without fields, or a struct that wraps one value.
+#[proc_macro_derive(Indexable)]
+pub fn indexable(item: TokenStream) -> TokenStream {
+    index::indexable(&parse_macro_input!(item)).unwrap_or_else(Error::into_compile_error).into()
 }
 
 /// Implements `Serialize` and `Deserialize` just as serde's derives would, and a codec that is much faster. Use it in their

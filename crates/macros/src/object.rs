@@ -29,6 +29,8 @@ pub fn expand(item: DeriveInput) -> Result<TokenStream> {
     let (kind, (versioning, check)) = (options.kind()?, options.versioning(name)?.unzip());
     let (shape, proof) = (crate::shape::of(&api, name), crate::codec::proof(&api, name));
     let (omitted, keeps) = (omitted(&item), &options.keeps);
+    let indexes = crate::index::expand(&item, options.version()?)?;
+    let has_indexes = indexes.is_some().then(|| quote!(const HAS_INDEXES: bool = true;));
     Ok(quote! {
         #[automatically_derived]
         impl #api::Object for #name {
@@ -36,6 +38,7 @@ pub fn expand(item: DeriveInput) -> Result<TokenStream> {
             const KEEPS: #api::__private::Keeps = #api::__private::Keeps::#keeps;
             #versioning
             #omitted
+            #has_indexes
 
             #[inline]
             fn proof() -> ::core::option::Option<#api::__private::codec::Proof<Self>> {
@@ -48,6 +51,7 @@ pub fn expand(item: DeriveInput) -> Result<TokenStream> {
         }
         #api::__private::inventory::submit!(#api::host::probe::StoredType::object::<#name>());
         #check
+        #indexes
     })
 }
 
@@ -126,9 +130,13 @@ Some("keep_unknown_fields") => options.keeps = quote!(Own),
         Ok(kind)
     }
 
+    fn version(&self) -> Result<u16> {
+        self.version.as_ref().map_or(Ok(1), LitInt::base10_parse)
+    }
+
     /// What a version after the first adds to the `impl`, and a check that its upgrade skips none.
     fn versioning(&self, name: &Ident) -> Result<Option<(TokenStream, TokenStream)>> {
-        let version: u16 = self.version.as_ref().map_or(Ok(1), LitInt::base10_parse)?;
+        let version = self.version()?;
         let upgrade = match (version, &self.upgrade) {
             (1, None) => return Ok(None),
             (2.., Some(upgrade)) => upgrade,

@@ -9,6 +9,7 @@
 
 mod handle;
 pub(crate) mod hashed;
+mod key_set;
 mod key_type;
 mod map;
 mod node;
@@ -24,6 +25,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::handle::given_name;
+pub(crate) use self::key_set::KeySet;
 pub use self::map::Map;
 pub use self::queue::Queue;
 pub use self::ranked_map::RankedMap;

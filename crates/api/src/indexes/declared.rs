@@ -1,0 +1,118 @@
+//! The indexes that this build declares, and the key that each gives an object.
+
+use std::any::TypeId;
+use std::cell::OnceCell;
+
+use bytes::Bytes;
+
+use crate::host::Value;
+use crate::{Key, Object, Result, Tx, encoding};
+
+/// In a key, it stands between the fields and the object's name. No name has it, since UTF-8 does not.
+const BEFORE_NAME: u8 = 0xff;
+
+/// An [`Object`] whose type has `#[index(...)]`.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` has no index",
+    label = "add one below its `#[derive(Object)]`, such as `#[index(by_price = (kind, price))]`"
+)]
+pub trait Indexed: Object {
+    #[doc(hidden)]
+    const INDEXES: &'static [Declaration];
+
+    /// Writes the fields of the index at this place in `INDEXES`.
+    #[doc(hidden)]
+    fn write_fields(&self, place: usize, key: &mut Vec<u8>);
+}
+
+/// For the derive's output only.
+#[expect(missing_docs)]
+pub struct Declaration {
+    pub name: &'static str,
+    pub is_unique: bool,
+    /// The version of the type since which its fields have had their meaning.
+    pub since: u16,
+    /// Each with the description of its type.
+    pub fields: &'static [(&'static str, fn() -> String)],
+}
+
+pub(super) struct Index {
+    pub kind: &'static str,
+    /// Such as `listing.by_price`.
+    pub name: String,
+    /// Builds that agree on this give every object the same key.
+    pub definition: String,
+    pub declaration: &'static Declaration,
+    place: usize,
+    object: TypeId,
+    write_fields: fn(&Tx<'_>, &Key, &Value, usize, &mut Vec<u8>) -> Result<()>,
+}
+
+#[derive(Default)]
+pub(super) struct Declared {
+    pub indexes: Vec<Index>,
+    pub has_tiny_objects: bool,
+}
+
+impl Declared {
+    pub fn of<'a>(tx: &Tx<'a>) -> &'a Declared {
+        static NONE: Declared = Declared { indexes: Vec::new(), has_tiny_objects: false };
+        tx.handlers.registry().unwrap_or(&NONE)
+    }
+
+    pub fn named(&self, name: &str) -> Option<&Index> {
+        self.indexes.iter().find(|it| it.name == name)
+    }
+
+    pub fn at(&self, object: TypeId, place: usize) -> Option<&Index> {
+        self.indexes.iter().find(|it| (it.object, it.place) == (object, place))
+    }
+}
+
+impl Index {
+    pub fn new<T: Indexed>(place: usize) -> Index {
+        let declaration = &T::INDEXES[place];
+        Index {
+            kind: T::KIND,
+            name: format!("{}.{}", T::KIND, declaration.name),
+            definition: declaration.definition(),
+            declaration,
+            place,
+            object: TypeId::of::<T>(),
+            write_fields: |tx, key, value, place, bytes| {
+                // No value of the game's is copied from it, so fields that this build does not know do no harm.
+                let object = encoding::decode_object::<T>(key, value, tx.handlers.stamp, &OnceCell::new())?;
+                object.write_fields(place, bytes);
+                Ok(())
+            },
+        }
+    }
+
+    pub fn key_for(&self, tx: &Tx<'_>, object: &Key, value: &Value) -> Result<Bytes> {
+        let mut key = Vec::with_capacity(64);
+        tx.prepare_to_decode(value)?;
+        tx.note_misfit((self.write_fields)(tx, object, value, self.place, &mut key))?;
+        key.push(BEFORE_NAME);
+        key.extend_from_slice(object.name().as_bytes());
+        Ok(key.into_boxed_slice().into())
+    }
+
+    /// The fields in one of its keys, and the object.
+    pub fn split<'k>(&self, key: &'k [u8]) -> (&'k [u8], Key) {
+        let at = key.iter().rposition(|&byte| byte == BEFORE_NAME).expect("an index's key ends in a name");
+        (&key[..at], Key::new(self.kind, &String::from_utf8_lossy(&key[at + 1..])))
+    }
+}
+
+impl Declaration {
+    /// It is stored and compared, so its form never changes.
+    fn definition(&self) -> String {
+        let fields = Vec::from_iter(self.fields.iter().map(|(name, describe)| format!("{name}: {}", describe())));
+        format!("{}({}) since version {}", if self.is_unique { "unique" } else { "" }, fields.join(", "), self.since)
+    }
+
+    /// For messages.
+    pub(super) fn field_names(&self) -> String {
+        Vec::from_iter(self.fields.iter().map(|(name, _)| format!("`{name}`"))).join(" and ")
+    }
+}

@@ -1,0 +1,206 @@
+//! Sweeps: work that is done once for each object of a kind.
+//!
+//! No task can search the world, so an operator's tool lists the keys, in order, and sends them a few at a time. The
+//! task that visits them also moves the sweep's cursor past them. So whatever fails, the tool can be run again, and no
+//! object is visited twice. It lists only after the sweep has begun, so it misses none that is there throughout.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::builtin::{Builtin, Start};
+use crate::host::Access;
+use crate::{Handlers, Key, Need, Object, Ref, Result, Tx, code, reject};
+
+/// The operator's task that takes a [`Step`]. It gives the [`Progress`] of the sweep, or of all.
+pub const SWEEP: &str = "$sweep_objects";
+
+const TASKS: [Builtin; 1] = [(SWEEP, Start::FromOperator, |it| it.run(take_step))];
+
+/// The arguments of [`SWEEP`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Step {
+    /// Only asks how far each sweep has got.
+    Look {},
+    /// Begins a sweep, unless it has begun before.
+    Begin {
+        /// The sweep's.
+        name: String,
+        /// Even if it has.
+        again: bool,
+    },
+    /// Visits some objects.
+    Visit {
+        /// The sweep's.
+        name: String,
+        /// As the last step has left it.
+        from: Run,
+        /// The next keys, in order, from a list that was made after that run had begun.
+        keys: Vec<Key>,
+        /// There are no more.
+        is_last: bool,
+    },
+}
+
+/// How far a sweep has got.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The sweep's.
+    pub name: String,
+    /// Of the objects that it visits.
+    pub kind: String,
+    /// `None` if it has not begun.
+    pub run: Option<Run>,
+}
+
+/// One pass of a sweep over its objects.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    id: Key,
+    purpose: String,
+    /// The last key that it has dealt with, until it is done.
+    pub after: Option<Key>,
+    /// How many keys it has dealt with.
+    pub visited: u64,
+    /// It has dealt with all.
+    pub is_done: bool,
+}
+
+impl Object for Run {
+    const KIND: &'static str = "@sweep";
+}
+
+pub(crate) trait Sweep: Send + Sync {
+    fn kind(&self) -> &'static str;
+
+    /// A run that had another purpose does not count, though it has this sweep's name.
+    fn purpose(&self) -> &str {
+        self.kind()
+    }
+
+    fn begin(&self, _tx: &Tx<'_>) -> Result<()> {
+        Ok(())
+    }
+
+    /// Some of the objects may be gone by now.
+    fn visit(&self, tx: &mut Tx<'_>, objects: &[Key]) -> Result<()>;
+
+    fn end(&self, _tx: &Tx<'_>) -> Result<()> {
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+struct Sweeps(BTreeMap<String, Box<dyn Sweep>>);
+
+type Visitor = dyn Fn(&mut Tx<'_>, &Key) -> Result<()> + Send + Sync;
+
+/// One of the game's own.
+struct Visiting(&'static str, Box<Visitor>);
+
+impl Sweep for Visiting {
+    fn kind(&self) -> &'static str {
+        self.0
+    }
+
+    fn visit(&self, tx: &mut Tx<'_>, objects: &[Key]) -> Result<()> {
+        tx.prefetch(objects.iter().map(|key| Need { key, access: Access::Write }))?;
+        objects.iter().try_for_each(|key| self.1(tx, key))
+    }
+}
+
+impl Handlers {
+    /// Adds a sweep. See `unzoned::Game::sweep`.
+    #[track_caller]
+    pub fn sweep<T: Object>(
+        mut self,
+        name: &str,
+        visit: impl Fn(&mut Tx<'_>, Ref<T>) -> Result<()> + Send + Sync + 'static,
+    ) -> Handlers {
+        let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-".contains(&byte));
+        assert!(is_plain && (1..=64).contains(&name.len()), "a sweep's name is 1 to 64 ASCII letters, digits, `_` or `-`");
+        let visitor = move |tx: &mut Tx<'_>, key: &Key| {
+            let object = Ref::from_key(key.clone());
+            if tx.exists(&object)? { visit(tx, object) } else { Ok(()) }
+        };
+        self.add_sweep(name.into(), Box::new(Visiting(T::KIND, Box::new(visitor))));
+        self
+    }
+
+    #[track_caller]
+    pub(crate) fn add_sweep(&mut self, name: String, sweep: Box<dyn Sweep>) {
+        let sweeps = &mut self.registry_mut::<Sweeps>().0;
+        assert!(!sweeps.contains_key(&name), "the sweep `{name}` is registered twice: rename one");
+        sweeps.insert(name, sweep);
+        self.add_builtins(&TASKS);
+    }
+}
+
+fn all<'a>(tx: &Tx<'a>) -> &'a BTreeMap<String, Box<dyn Sweep>> {
+    &tx.handlers.registry::<Sweeps>().expect("only a game with sweeps has their task").0
+}
+
+fn find<'a>(tx: &Tx<'a>, name: &str) -> Result<&'a dyn Sweep> {
+    all(tx).get(name).map(|it| &**it).ok_or_else(|| {
+        let names = Vec::from_iter(all(tx).keys().map(|it| &**it)).join(", ");
+        reject!(code = code::BAD_ARGUMENTS, "this build has no sweep or index `{name}`. It has: {names}")
+    })
+}
+
+fn progress(tx: &Tx<'_>, name: &str) -> Result<Progress> {
+    let sweep = find(tx, name)?;
+    let run = tx.try_read(Ref::<Run>::named(name))?.filter(|run| run.purpose == sweep.purpose());
+    Ok(Progress { name: name.into(), kind: sweep.kind().into(), run: run.as_deref().cloned() })
+}
+
+fn take_step(tx: &mut Tx<'_>, step: Step) -> Result<Vec<Progress>> {
+    let name = match step {
+        Step::Look {} => return all(tx).keys().map(|name| progress(tx, name)).collect(),
+        Step::Begin { name, again } => {
+            if progress(tx, &name)?.run.is_none() || again {
+                find(tx, &name)?.begin(tx)?;
+                start_run(tx, &name, false)?;
+            }
+            name
+        }
+        Step::Visit { name, from, keys, is_last } => visit(tx, &name, &from, &keys, is_last).map(|()| name)?,
+    };
+    Ok(vec![progress(tx, &name)?])
+}
+
+fn start_run(tx: &Tx<'_>, name: &str, is_done: bool) -> Result<()> {
+    let (id, purpose) = (tx.unique_key(Run::KIND)?, find(tx, name)?.purpose().into());
+    forget(tx, name)?;
+    tx.create(Ref::named(name), Run { id, purpose, after: None, visited: 0, is_done })
+}
+
+fn visit(tx: &mut Tx<'_>, name: &str, from: &Run, keys: &[Key], is_last: bool) -> Result<()> {
+    let sweep = find(tx, name)?;
+    if from.is_done || progress(tx, name)?.run.as_ref() != Some(from) {
+        return Err(reject!("somebody else has moved, restarted or dropped the sweep `{name}` meanwhile"));
+    }
+    let is_in_order = from.after.iter().chain(keys).is_sorted_by(|one, next| one < next);
+    if !is_in_order || keys.iter().any(|key| key.kind() != sweep.kind()) {
+        let kind = sweep.kind();
+        return Err(reject!(code = code::BAD_ARGUMENTS, "`{name}` takes the next keys of kind `{kind}`, in order"));
+    }
+    sweep.visit(tx, keys)?;
+    if is_last {
+        sweep.end(tx)?;
+    }
+    let mut run = tx.write(Ref::<Run>::named(name))?;
+    run.after = keys.last().or(from.after.as_ref()).filter(|_| !is_last).cloned();
+    (run.visited, run.is_done) = (from.visited + keys.len() as u64, is_last);
+    Ok(())
+}
+
+/// For a sweep that has no objects to visit.
+pub(crate) fn declare_done(tx: &Tx<'_>, name: &str) -> Result<()> {
+    start_run(tx, name, true)
+}
+
+/// It is then as if it had never begun.
+pub(crate) fn forget(tx: &Tx<'_>, name: &str) -> Result<()> {
+    tx.remove(Ref::<Run>::named(name).key()).map(drop)
+}
