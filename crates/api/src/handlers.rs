@@ -12,8 +12,8 @@ use crate::accounts::Accounts;
 use crate::events::Topics;
 use crate::hooks::{self, Hooks};
 use crate::host::{
-    CANCEL_TASK, Call, Effects, HookSet, Host, Logic, MAX_OBJECTS, Misfits, Origin, Patience, Rejection,
-    RESTORED, Stamp, Start, Stored, is_private, unheeded_in_backup,
+    CANCEL_TASK, Call, Effects, HookSet, Host, Logic, MAX_OBJECTS, Misfits, Origin, Patience, RESTORED,
+    Rejection, Stamp, Start, Stored, is_private, unheeded_in_backup,
 };
 use crate::outside::{Services, calls};
 use crate::schema::probe::StoredType;

@@ -119,7 +119,10 @@ impl Handlers {
         visit: impl Fn(&mut Tx<'_>, Ref<T>) -> Result<()> + Send + Sync + 'static,
     ) -> Handlers {
         let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-".contains(&byte));
-        assert!(is_plain && (1..=64).contains(&name.len()), "a sweep's name is 1 to 64 ASCII letters, digits, `_` or `-`");
+        assert!(
+            is_plain && (1..=64).contains(&name.len()),
+            "a sweep's name is 1 to 64 ASCII letters, digits, `_` or `-`"
+        );
         let visitor = move |tx: &mut Tx<'_>, key: &Key| {
             let object = Ref::from_key(key.clone());
             if tx.exists(&object)? { visit(tx, object) } else { Ok(()) }
@@ -164,7 +167,9 @@ fn take_step(tx: &mut Tx<'_>, step: Step) -> Result<Vec<Progress>> {
             }
             name
         }
-        Step::Visit { name, from, keys, is_last } => visit(tx, &name, &from, &keys, is_last).map(|()| name)?,
+        Step::Visit { name, from, keys, is_last } => {
+            visit(tx, &name, &from, &keys, is_last).map(|()| name)?
+        }
     };
     Ok(vec![progress(tx, &name)?])
 }
@@ -183,7 +188,10 @@ fn visit(tx: &mut Tx<'_>, name: &str, from: &Run, keys: &[Key], is_last: bool) -
     let is_in_order = from.after.iter().chain(keys).is_sorted_by(|one, next| one < next);
     if !is_in_order || keys.iter().any(|key| key.kind() != sweep.kind()) {
         let kind = sweep.kind();
-        return Err(reject!(code = code::BAD_ARGUMENTS, "`{name}` takes the next keys of kind `{kind}`, in order"));
+        return Err(reject!(
+            code = code::BAD_ARGUMENTS,
+            "`{name}` takes the next keys of kind `{kind}`, in order"
+        ));
     }
     sweep.visit(tx, keys)?;
     if is_last {

@@ -20,7 +20,9 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use crate::encoding::{self, AnyObject};
-use crate::host::{Access, CACHING_AS_WRITTEN, Effects, MAX_OBJECTS, MAX_WRITTEN_BYTES, SaltedMap, Timer, Value};
+use crate::host::{
+    Access, CACHING_AS_WRITTEN, Effects, MAX_OBJECTS, MAX_WRITTEN_BYTES, SaltedMap, Timer, Value,
+};
 use crate::schema::{STAMP_BYTES, Stamp, Unknown};
 use crate::{Error, Key, Object, Result, code, panics, reject};
 

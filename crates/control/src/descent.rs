@@ -147,6 +147,7 @@ impl ClusterMap {
             map.opened |= other.opened;
             map.replicas = map.replicas.max(other.replicas);
             map.terms.format = map.terms.format.max(other.terms.format);
+            map.terms.indexed_kinds.extend(other.terms.indexed_kinds.iter().cloned());
             map.ancestry.writes.extend(&other.ancestry.writes);
             map.ancestry.foundings.extend(&other.ancestry.foundings);
         }

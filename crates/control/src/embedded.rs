@@ -6,7 +6,7 @@ use unzoned_wire::Time;
 
 use crate::control::Link;
 use crate::memory::Memory;
-use crate::{ClusterId, ClusterMap, ControlError, Health, Planner, Policy, Settings};
+use crate::{ClusterId, ClusterMap, ControlError, Health, Planner, Policy, Settings, Terms};
 
 pub(crate) async fn run(
     settings: &Settings,
@@ -25,8 +25,12 @@ pub(crate) async fn run(
         while let Some(next) = planner.plan(Time(0), &map, &health) {
             map = next;
         }
-        // One file holds both the format and the word that it is saved.
-        map.settle(id, settings.profile.build.formats.newest);
+        // One file holds both the terms and the word that they are saved.
+        let build = &settings.profile.build;
+        map.settle(
+            id,
+            &Terms { indexed_kinds: build.indexed_kinds.clone(), ..Terms::new(build.formats.newest) },
+        );
         if saved_version.replace(map.version) != Some(map.version) {
             let memory = Memory::new(settings, id, map.clone().into());
             memory.save(&settings.dir).await?;

@@ -8,8 +8,10 @@
 //! every member's build reads F ──> the map's format is F ──> every member has saved that map ──> F is written
 //!                                  (older builds are refused)
 //! ```
+//!
+//! A kind of object comes to have indexes by the same two steps, so that no build which would leave them stale can run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -47,11 +49,14 @@ pub struct Build {
     /// It forgets stored fields once the map says this of every node, and shows no other build.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub drops_fields: bool,
+    /// Before it changes an object of one of these kinds, it looks whether the world has indexes of it.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub indexed_kinds: BTreeSet<String>,
     #[serde(flatten)]
     pub unknown: Unknown,
 }
 
-/// What the map asks of every node. In every format, these two fields are at the map's top level.
+/// What the map asks of every node. In every format, these fields are at the map's top level.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
     /// A build that cannot read this is refused. It only rises.
@@ -59,6 +64,9 @@ pub struct Terms {
     pub format: u32,
     #[serde(default)]
     pub game: String,
+    /// A build that lacks one of these is refused. It only grows.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub indexed_kinds: BTreeSet<String>,
     #[serde(flatten)]
     pub unknown: Unknown,
 }
@@ -69,8 +77,29 @@ pub struct Standing {
     /// The format of the last map that the node has saved.
     #[serde(default)]
     pub saved_format: u32,
+    /// The indexed kinds of that map.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub saved_kinds: BTreeSet<String>,
     #[serde(flatten)]
     pub unknown: Unknown,
+}
+
+impl Standing {
+    /// Of a node that has saved a map with these terms, or will before it starts.
+    pub(crate) fn of(terms: &Terms) -> Standing {
+        let mut standing = Standing::default();
+        standing.raise(terms);
+        standing
+    }
+
+    pub(crate) fn has_saved(&self, terms: &Terms) -> bool {
+        self.saved_format >= terms.format && self.saved_kinds.is_superset(&terms.indexed_kinds)
+    }
+
+    fn raise(&mut self, saved: &Terms) {
+        self.saved_format = self.saved_format.max(saved.format);
+        self.saved_kinds.extend(saved.indexed_kinds.iter().cloned());
+    }
 }
 
 fn before_maps_had_formats() -> u32 {
@@ -109,7 +138,7 @@ impl fmt::Display for Span {
 impl Default for Build {
     /// This runtime, with no game.
     fn default() -> Build {
-        let (game, id, drops_fields, unknown) = Default::default();
+        let (game, id, drops_fields, indexed_kinds, unknown) = Default::default();
         Build {
             game,
             id,
@@ -117,6 +146,7 @@ impl Default for Build {
             wire: WIRE,
             formats: FORMATS,
             drops_fields,
+            indexed_kinds,
             unknown,
         }
     }
@@ -140,7 +170,7 @@ impl Build {
 impl Terms {
     /// Of a new cluster, before any node has registered.
     pub fn new(format: u32) -> Terms {
-        Terms { format, game: String::new(), unknown: Unknown::new() }
+        Terms { format, game: String::new(), indexed_kinds: BTreeSet::new(), unknown: Unknown::new() }
     }
 
     /// Fails, with the reason and the cure, if `build` has no place in this world.
@@ -161,6 +191,15 @@ impl Terms {
                 build.game
             ));
         }
+        // A tool has no id, and changes no object.
+        let lacking =
+            Vec::from_iter(self.indexed_kinds.difference(&build.indexed_kinds).map(|it| &**it)).join(",");
+        if !lacking.is_empty() && !build.id.is_empty() {
+            return Err(format!(
+                "it may have indexes of {lacking}, which this build would leave stale. Run a build that has them, or \
+                 give them up with `drop-index` and pass --had-indexes {lacking}"
+            ));
+        }
         Ok(())
     }
 }
@@ -175,34 +214,42 @@ impl ClusterMap {
         self.nodes.iter().map(|member| member.standing.saved_format).fold(self.terms.format, u32::min)
     }
 
-    /// Takes the steps that are due, after the node `id` has registered or has saved a map in `saved_format`.
-    pub(crate) fn settle(&mut self, id: NodeId, saved_format: u32) {
-        if !self.is_settled(id, saved_format) {
+    /// Whether no build without this among its indexed kinds runs, or ever can.
+    pub fn all_heed_indexes_of(&self, kind: &str) -> bool {
+        self.terms.indexed_kinds.contains(kind)
+            && self.nodes.iter().all(|it| it.standing.saved_kinds.contains(kind))
+    }
+
+    /// Takes the steps that are due, after the node `id` has registered or has saved a map with these terms.
+    pub(crate) fn settle(&mut self, id: NodeId, saved: &Terms) {
+        if !self.is_settled(id, saved) {
             self.terms = self.due_terms();
             let standings = self.nodes.iter_mut().filter(|it| it.id == id).map(|it| &mut it.standing);
-            standings.for_each(|it| it.saved_format = saved_format.max(it.saved_format));
+            standings.for_each(|it| it.raise(saved));
             self.version += 1;
         }
     }
 
-    pub(crate) fn is_settled(&self, id: NodeId, saved_format: u32) -> bool {
-        self.member(id)
-            .is_none_or(|it| it.standing.saved_format >= saved_format && self.terms == self.due_terms())
+    pub(crate) fn is_settled(&self, id: NodeId, saved: &Terms) -> bool {
+        self.member(id).is_none_or(|it| it.standing.has_saved(saved) && self.terms == self.due_terms())
     }
 
     /// Takes both steps for a world that is being founded. No folder has it yet, and no node starts before it has saved it.
     pub(crate) fn settle_founders(&mut self) {
         self.terms = self.due_terms();
-        self.nodes.iter_mut().for_each(|member| member.standing.saved_format = self.terms.format);
+        self.nodes.iter_mut().for_each(|member| member.standing.raise(&self.terms));
     }
 
-    /// A world has the newest format that all its members read, and the first game that one of them names.
+    /// A world has the newest format that all its members read, the first game that one of them names, and the
+    /// indexed kinds that all have.
     fn due_terms(&self) -> Terms {
         let builds = || self.nodes.iter().map(|member| &member.profile.build).filter(|_| self.is_founded());
         let readable = builds().map(|build| build.formats.newest).min().unwrap_or(0);
         let mut games = [&self.terms.game].into_iter().chain(builds().map(|build| &build.game));
         let game = games.find(|game| !game.is_empty()).cloned().unwrap_or_default();
-        Terms { format: self.terms.format.max(readable), game, ..self.terms.clone() }
+        let shared = builds().map(|build| build.indexed_kinds.clone()).reduce(|one, other| &one & &other);
+        let indexed_kinds = &self.terms.indexed_kinds | &shared.unwrap_or_default();
+        Terms { format: self.terms.format.max(readable), game, indexed_kinds, ..self.terms.clone() }
     }
 }
 
@@ -223,7 +270,7 @@ mod tests {
     fn start(map: &mut ClusterMap, name: &str, build: Build) -> NodeId {
         map.terms.admit(&build).unwrap();
         let id = map.register(Profile { name: name.into(), build, share: 1, ..Profile::default() });
-        map.settle(id, map.terms.format);
+        map.settle(id, &map.terms.clone());
         id
     }
 
@@ -232,7 +279,7 @@ mod tests {
         let ids = ["a", "b", "c"].map(|name| start(&mut map, name, build(NOW, NOW)));
         let health = Health::from(ids.map(|id| (id, Report::default())));
         let mut map = Planner::new(Policy::default()).plan(Default::default(), &map, &health).unwrap();
-        map.settle(ids[0], NOW);
+        map.settle(ids[0], &Terms::new(NOW));
         map
     }
 
@@ -262,10 +309,31 @@ mod tests {
         assert!(map.terms.admit(&build(NOW, NOW)).unwrap_err().contains("newer build"));
         for member in map.nodes.clone() {
             assert_eq!(map.writable_format(), NOW);
-            map.settle(member.id, NOW + 1);
+            map.settle(member.id, &Terms::new(NOW + 1));
         }
         start(&mut map, "newcomer", build(NOW + 1, NOW + 2));
         assert_eq!((map.terms.format, map.writable_format()), (NOW + 1, NOW + 1));
+    }
+
+    #[test]
+    fn a_kind_may_be_indexed_only_once_no_folder_would_let_a_build_without_indexes_in() {
+        let old = Build { id: "old".into(), ..build(NOW, NOW) };
+        let new = Build { indexed_kinds: ["lot".into()].into(), ..old.clone() };
+        let mut map = founded();
+        for (name, build) in [("a", &new), ("b", &new), ("a", &old), ("c", &new)] {
+            start(&mut map, name, build.clone());
+        }
+        assert_eq!(map.terms.admit(&old), Ok(()), "one node has gone back");
+
+        start(&mut map, "a", new.clone());
+        assert!(map.terms.admit(&old).unwrap_err().contains("--had-indexes lot"));
+        assert_eq!(map.terms.admit(&Build { id: String::new(), ..old }), Ok(()));
+        for member in map.nodes.clone() {
+            assert!(!map.all_heed_indexes_of("lot"));
+            map.settle(member.id, &map.terms.clone());
+        }
+        start(&mut map, "newcomer", new);
+        assert!(map.all_heed_indexes_of("lot") && !map.all_heed_indexes_of("purse"));
     }
 
     /// See journal/bugs/new-world-at-format-6.md.
@@ -276,7 +344,7 @@ mod tests {
         let health = Health::from(ids.map(|id| (id, Report::default())));
         let map = Planner::new(Policy::default()).plan(Default::default(), &map, &health).unwrap();
         assert_eq!((map.writable_format(), &*map.terms.game), (NOW + 1, "chess"));
-        assert!(ids.iter().all(|&id| map.is_settled(id, NOW + 1)));
+        assert!(ids.iter().all(|&id| map.is_settled(id, &Terms::new(NOW + 1))));
     }
 
     #[test]

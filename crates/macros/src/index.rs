@@ -31,7 +31,11 @@ pub fn expand(item: &DeriveInput, version: u16) -> Result<Option<TokenStream>> {
     let (mut declarations, mut writers, mut queries) = (Vec::new(), Vec::new(), Vec::new());
     for (place, Index { name, is_unique, since, fields }) in indexes.iter().enumerate() {
         let texts = Vec::from_iter(fields.iter().flat_map(|it| &it.ident).map(|it| it.unraw().to_string()));
-        let traits = Vec::from_iter(fields.iter().map(|Field { ty, .. }| quote_spanned!(ty.span()=> <#ty as #api::indexes::Indexable>)));
+        let traits = Vec::from_iter(
+            fields
+                .iter()
+                .map(|Field { ty, .. }| quote_spanned!(ty.span()=> <#ty as #api::indexes::Indexable>)),
+        );
         let (text, members) = (name.unraw().to_string(), fields.iter().map(|it| &it.ident));
         declarations.push(quote! {
             #api::indexes::Declaration {
@@ -68,7 +72,12 @@ pub fn expand(item: &DeriveInput, version: u16) -> Result<Option<TokenStream>> {
     }))
 }
 
-fn parse<'a>(item: &'a DeriveInput, attribute: &Attribute, version: u16, all: &mut Vec<Index<'a>>) -> Result<()> {
+fn parse<'a>(
+    item: &'a DeriveInput,
+    attribute: &Attribute,
+    version: u16,
+    all: &mut Vec<Index<'a>>,
+) -> Result<()> {
     let Data::Struct(DataStruct { fields: Fields::Named(fields), .. }) = &item.data else {
         return Err(Error::new_spanned(attribute, "only a struct with named fields can have an index"));
     };
@@ -78,7 +87,9 @@ fn parse<'a>(item: &'a DeriveInput, attribute: &Attribute, version: u16, all: &m
         let name = option.path.get_ident().filter(|_| option.input.peek(Token![=]));
         let name = name.ok_or_else(|| option.error(format!("an index needs a name: {FORMS}")))?.clone();
         if name == "since" {
-            let fix = format!("`since` takes the version, 1 to {version}, since which no upgrade has changed these fields");
+            let fix = format!(
+                "`since` takes the version, 1 to {version}, since which no upgrade has changed these fields"
+            );
             let number = option.value()?.parse::<LitInt>().and_then(|it| it.base10_parse()).ok();
             since = number.filter(|it| (1..=version).contains(it)).ok_or_else(|| option.error(fix))?;
             return Ok(());
@@ -93,8 +104,12 @@ fn parse<'a>(item: &'a DeriveInput, attribute: &Attribute, version: u16, all: &m
                 return Err(Error::new(name.span(), format!("`{name}` is in this index twice: remove one")));
             }
             fields.named.iter().find(|it| it.ident.as_ref() == Some(name)).ok_or_else(|| {
-                let known = Vec::from_iter(fields.named.iter().flat_map(|it| &it.ident).map(Ident::to_string));
-                Error::new(name.span(), format!("`{}` has no field `{name}`. It has: {}", item.ident, known.join(", ")))
+                let known =
+                    Vec::from_iter(fields.named.iter().flat_map(|it| &it.ident).map(Ident::to_string));
+                Error::new(
+                    name.span(),
+                    format!("`{}` has no field `{name}`. It has: {}", item.ident, known.join(", ")),
+                )
             })
         });
         all.push(Index { name, is_unique, since, fields: fields.collect::<Result<_>>()? });
@@ -126,11 +141,16 @@ pub fn indexable(item: &DeriveInput) -> Result<TokenStream> {
             let (member, inner) = (data.fields.members(), data.fields.iter().map(|it| &it.ty).next());
             let indexable = quote_spanned!(inner.span()=> <#inner as #api::indexes::Indexable>);
             // A bound without a parameter would have to hold.
-            let ranged = quote!(impl #api::indexes::Ranged for #name where for<'a> #inner: #api::indexes::Ranged {});
+            let ranged =
+                quote!(impl #api::indexes::Ranged for #name where for<'a> #inner: #api::indexes::Ranged {});
             (quote!(#indexable::describe()), quote!(#(#indexable::write_key(&self.#member, key))*), ranged)
         }
         Data::Enum(data) if data.variants.iter().all(|it| matches!(it.fields, Fields::Unit)) => {
-            data.variants.iter().map(|it| &it.attrs).chain([&item.attrs]).try_for_each(|it| check_one_name(it))?;
+            data.variants
+                .iter()
+                .map(|it| &it.attrs)
+                .chain([&item.attrs])
+                .try_for_each(|it| check_one_name(it))?;
             (quote!("variant".into()), quote!(#api::indexes::write_variant(self, key)), quote!())
         }
         _ => {

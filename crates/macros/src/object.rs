@@ -30,7 +30,11 @@ pub fn expand(item: DeriveInput) -> Result<TokenStream> {
     let (shape, proof) = (crate::shape::of(&api, name), crate::codec::proof(&api, name));
     let (omitted, keeps) = (omitted(&item), &options.keeps);
     let indexes = crate::index::expand(&item, options.version()?)?;
-    let has_indexes = indexes.is_some().then(|| quote!(const HAS_INDEXES: bool = true;));
+    let has_indexes = indexes.is_some().then(|| {
+        quote!(
+            const HAS_INDEXES: bool = true;
+        )
+    });
     Ok(quote! {
         #[automatically_derived]
         impl #api::Object for #name {

@@ -26,7 +26,8 @@ pub fn this_build(config: &NodeConfig, logic: &dyn Logic) -> Build {
     let hash = || format!("{:08x}", crate::program::hash());
     let game = config.game.clone().unwrap_or_else(|| logic.game().into());
     let id = config.build.clone().unwrap_or_else(hash);
-    Build { game, id, drops_fields: logic.drops_fields(), ..Build::default() }
+    let indexed_kinds = logic.indexed_kinds().iter().cloned().collect();
+    Build { game, id, drops_fields: logic.drops_fields(), indexed_kinds, ..Build::default() }
 }
 
 /// Whether builds are mixed. The map tells before the first frame, and links tell when etcd is down.
@@ -87,6 +88,11 @@ impl Rollout {
         self.control.as_ref().is_some_and(Control::is_in_touch)
             && self.do_all_drop.load(Relaxed)
             && !self.is_mixed()
+    }
+
+    /// See [`unzoned_api::host::Host::all_heed_indexes_of`]. Once a map has said so it stays true, so an old one will do.
+    pub fn all_heed_indexes_of(&self, kind: &str) -> bool {
+        self.control.as_ref().is_some_and(|control| control.map().all_heed_indexes_of(kind))
     }
 
     fn is_mixed(&self) -> bool {

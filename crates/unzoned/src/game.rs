@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
+use unzoned_api::indexes::Indexed;
 use unzoned_api::prelude::Serialize;
 use unzoned_api::{Handler, Handlers, Leaving, Object, Ref, Result, Tx};
 
@@ -56,6 +57,43 @@ impl Game {
     /// The path begins with a kind, or with the task of a timer. `*` stands for each item of a list or value of a map.
     pub fn drop_field(self, path: &str) -> Game {
         Game(self.0.drop_field(path))
+    }
+
+    /// Keeps the [indexes](crate::indexes) that the type declares with `#[index(...)]`. A new world has them from its
+    /// start. In an older one, an operator fills each with `sweep`.
+    #[track_caller]
+    pub fn indexes<T: Indexed>(self) -> Game {
+        Game(self.0.indexes::<T>())
+    }
+
+    /// Lets this build into a world that has had indexes of a kind for which it declares none. It then looks, before each
+    /// change to such an object, whether any is left that it would spoil. A node's `--had-indexes` does the same, with no new build.
+    pub fn had_indexes(self, kind: &str) -> Game {
+        Game(self.0.had_indexes(kind))
+    }
+
+    /// Adds work that an operator's `sweep NAME` does once for each object of type `T`. One task may visit several.
+    /// A rejection stops the sweep at that object. `docs/sweeps.md` specifies every case.
+    ///
+    /// ```
+    /// # use unzoned::prelude::*;
+    /// #[derive(Object, Serialize, Deserialize, Clone)]
+    /// struct Player { gold: u64 }
+    ///
+    /// let game = Game::new().sweep("apology", |tx, player: Ref<Player>| Ok(tx.write(player)?.gold += 100));
+    ///
+    /// let (world, ann) = (unzoned::testing::World::new(game), Ref::named("ann"));
+    /// world.plant(&ann, Player { gold: 1 });
+    /// assert_eq!((world.sweep("apology"), world.sweep("apology")), (Ok(1), Ok(1)));
+    /// assert_eq!(world.read(&ann).gold, 101);
+    /// ```
+    #[track_caller]
+    pub fn sweep<T: Object>(
+        self,
+        name: &str,
+        visit: impl Fn(&mut Tx<'_>, Ref<T>) -> Result<()> + Send + Sync + 'static,
+    ) -> Game {
+        Game(self.0.sweep(name, visit))
     }
 
     /// Names a type that handlers send as a message, so that clients' generated types include it.

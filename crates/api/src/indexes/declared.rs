@@ -107,8 +107,14 @@ impl Index {
 impl Declaration {
     /// It is stored and compared, so its form never changes.
     fn definition(&self) -> String {
-        let fields = Vec::from_iter(self.fields.iter().map(|(name, describe)| format!("{name}: {}", describe())));
-        format!("{}({}) since version {}", if self.is_unique { "unique" } else { "" }, fields.join(", "), self.since)
+        let fields =
+            Vec::from_iter(self.fields.iter().map(|(name, describe)| format!("{name}: {}", describe())));
+        format!(
+            "{}({}) since version {}",
+            if self.is_unique { "unique" } else { "" },
+            fields.join(", "),
+            self.since
+        )
     }
 
     /// For messages.

@@ -91,10 +91,13 @@ impl Sweep for Fill {
         tx.prefetch(objects.iter().map(|key| Need { key, access: Access::Read }))?;
         let listed = Listed::read(tx)?;
         let kept = listed.find(&self.0);
-        let kept = kept.ok_or_else(|| reject!(code = code::UNINDEXED, "`{}` has been dropped", self.0.name))?;
+        let kept =
+            kept.ok_or_else(|| reject!(code = code::UNINDEXED, "`{}` has been dropped", self.0.name))?;
         let mut edits = Edits::new(tx, kept)?;
         for object in objects {
-            edits.added.extend(tx.stored(object)?.map(|value| self.0.key_for(tx, object, &value)).transpose()?);
+            edits
+                .added
+                .extend(tx.stored(object)?.map(|value| self.0.key_for(tx, object, &value)).transpose()?);
         }
         upkeep::apply(tx, &[edits])
     }

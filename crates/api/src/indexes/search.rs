@@ -46,11 +46,16 @@ impl Search {
 
     /// The objects are fetched, and held against the index.
     pub fn run(&self, tx: &Tx<'_>, limit: usize) -> Result<(Vec<Key>, Option<Cursor>)> {
-        let index = Declared::of(tx).at(self.object, self.place).ok_or_else(|| unregistered_indexes(self.kind));
+        let index =
+            Declared::of(tx).at(self.object, self.place).ok_or_else(|| unregistered_indexes(self.kind));
         let index = tx.note_misfit(index)?;
         if !(1..=MAX_FOUND).contains(&limit) {
             let code = if limit == 0 { code::BAD_ARGUMENTS } else { code::TOO_LARGE };
-            return Err(reject!(code = code, "a page of `{}` has 1 to {MAX_FOUND} objects, not {limit}", index.name));
+            return Err(reject!(
+                code = code,
+                "a page of `{}` has 1 to {MAX_FOUND} objects, not {limit}",
+                index.name
+            ));
         }
         upkeep::catch_up(tx, &|kind| kind == self.kind)?;
         let listed = Listed::read(tx)?;
@@ -90,7 +95,9 @@ impl Search {
         .map(Bytes::from);
         let mut from = Bound::Included(least.clone());
         match &self.after {
-            Some(Cursor(last)) if self.is_reversed => end = end.filter(|end| end < last).or(Some(last.clone())),
+            Some(Cursor(last)) if self.is_reversed => {
+                end = end.filter(|end| end < last).or(Some(last.clone()))
+            }
             Some(Cursor(last)) if *last >= least => from = Bound::Excluded(last.clone()),
             _ => {}
         }
@@ -110,7 +117,8 @@ impl<'de> Deserialize<'de> for Cursor {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Cursor, D::Error> {
         let digit = |digit: &u8| char::from(*digit).to_digit(16).map(|it| it as u8);
         let byte = |pair: &[u8]| Some(digit(pair.first()?)? << 4 | digit(pair.get(1)?)?);
-        let bytes: Option<Bytes> = String::deserialize(deserializer)?.as_bytes().chunks(2).map(byte).collect();
+        let bytes: Option<Bytes> =
+            String::deserialize(deserializer)?.as_bytes().chunks(2).map(byte).collect();
         bytes.map(Cursor).ok_or_else(|| de::Error::custom("expected the `next` of an earlier page"))
     }
 }

@@ -24,7 +24,8 @@ fn follow(tx: &Tx<'_>, changes: &[Change]) -> Result<()> {
     for kept in listed.all().iter().filter(|kept| changes.iter().any(|it| it.key.kind() == kept.kind)) {
         let mut edits = Edits::new(tx, kept)?;
         for Change { key, before, after } in changes.iter().filter(|it| it.key.kind() == kept.kind) {
-            let key_for = |value: &Option<_>| value.as_ref().map(|it| edits.index.key_for(tx, key, it)).transpose();
+            let key_for =
+                |value: &Option<_>| value.as_ref().map(|it| edits.index.key_for(tx, key, it)).transpose();
             let (old, new) = (key_for(before)?, key_for(after)?);
             if old != new {
                 edits.removed.extend(old);
@@ -47,7 +48,13 @@ pub(super) struct Edits<'t, 'a> {
 
 impl<'t, 'a> Edits<'t, 'a> {
     pub fn new(tx: &'t Tx<'a>, kept: &'t Kept) -> Result<Self> {
-        Ok(Edits { kept, index: kept.declared(tx)?, keys: kept.keys(tx), removed: Vec::new(), added: Vec::new() })
+        Ok(Edits {
+            kept,
+            index: kept.declared(tx)?,
+            keys: kept.keys(tx),
+            removed: Vec::new(),
+            added: Vec::new(),
+        })
     }
 
     fn check_size(&self, key: &[u8]) -> Result<()> {

@@ -37,6 +37,10 @@ impl Login {
         Login { operator: true, ..self }
     }
 
+    pub fn cluster(&self) -> &str {
+        &self.cluster
+    }
+
     pub fn addresses(&self) -> anyhow::Result<Addresses> {
         Ok(self.cluster.parse()?)
     }

@@ -28,6 +28,7 @@ mod release;
 mod schemas;
 mod status;
 mod stuck;
+mod sweep;
 mod target;
 mod token;
 mod top;
@@ -83,6 +84,10 @@ enum Command {
     Stuck(stuck::ListStuck),
     /// Delete timers, as an operator
     Cancel(cancel::Cancel),
+    /// Visit each object of a kind once, or fill an index, as an operator
+    Sweep(sweep::Sweep),
+    /// Have the world give up an index, as an operator
+    DropIndex(sweep::DropIndex),
     /// Back up a running world
     Backup(disaster::Backup),
     /// Fill a new cluster from a backup, or check a backup
@@ -149,6 +154,8 @@ fn run(command: Command, logic: Handlers) -> anyhow::Result<()> {
         Command::Export(export) => export.run(),
         Command::Stuck(stuck) => stuck.run(),
         Command::Cancel(cancel) => cancel.run(),
+        Command::Sweep(sweep) => sweep.run(),
+        Command::DropIndex(index) => index.run(),
         Command::Backup(backup) => backup.run(),
         Command::Restore(restore) => restore.run(),
         Command::Recover(recover) => recover.run(),

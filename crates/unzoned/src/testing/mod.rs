@@ -46,6 +46,7 @@ mod services;
 mod sessions;
 mod shelf;
 mod stage;
+mod sweeps;
 mod world;
 
 pub use ear::{Delivery, Ear};

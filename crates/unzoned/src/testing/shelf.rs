@@ -1,6 +1,7 @@
 //! The objects and alarms of a world in memory, and the [`Host`] through which one attempt sees them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
 use unzoned_api::host::{Access, Effects, Host, Missing, Value};
 use unzoned_api::{Key, Slot};
@@ -19,6 +20,13 @@ impl Shelf {
             Some(value) => self.objects.insert(key, value),
             None => self.objects.remove(&key),
         };
+    }
+
+    /// In order.
+    pub fn keys_of(&self, kind: &str, after: Option<&Key>) -> impl Iterator<Item = &Key> {
+        let from = after.cloned().map_or(Bound::Included(Key::from(kind)), Bound::Excluded);
+        let later = self.objects.range((from, Bound::Unbounded)).map(|(key, _)| key);
+        later.take_while(move |key| key.as_str().starts_with(kind)).filter(move |key| key.kind() == kind)
     }
 }
 

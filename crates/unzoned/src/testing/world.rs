@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use serde::Serialize;
-use unzoned_api::host::{Rejection, Stamp, Value};
+use unzoned_api::host::{Logic, Rejection, Stamp, Value};
 use unzoned_api::{Handlers, Key, Object, Ref, Result, Tx};
 
 use super::stage::{Stage, State};
@@ -172,19 +172,20 @@ impl World {
     }
 
     /// Stores anything at all under a key, such as an object of an older version of the game, or a
-    /// `serde_json::json!` map. Nothing is checked until a task reads it.
+    /// `serde_json::json!` map. Nothing is checked until a task reads it, unless its kind has indexes, which it then enters.
     #[track_caller]
     pub fn plant_raw(&self, key: &str, object: &impl Serialize) {
         let bytes = rmp_serde::to_vec_named(object).expect("what is planted can be encoded");
-        self.stage().state.shelf.write(Key::from(key), Some(Value::new(bytes.into())));
+        let (key, value) = (Key::from(key), Value::new(bytes.into()));
+        if self.stage().game.indexed_kinds().iter().any(|kind| kind == key.kind()) {
+            return self.must(|tx| tx.plant_raw(&key, value));
+        }
+        self.stage().state.shelf.write(key, Some(value));
     }
 
     /// The references of all objects of one type, in the order of their names as text. No handler can do this.
     pub fn all<T: Object>(&self) -> Vec<Ref<T>> {
-        let stage = self.stage();
-        let from_first = stage.state.shelf.objects.range(Key::from(T::KIND)..).map(|(key, _)| key);
-        let near = from_first.take_while(|key| key.as_str().starts_with(T::KIND));
-        near.filter(|key| key.kind() == T::KIND).map(|key| Ref::named(key.name())).collect()
+        self.stage().state.shelf.keys_of(T::KIND, None).map(|key| Ref::named(key.name())).collect()
     }
 
     /// The keys of all objects that have this text in their names or their bytes, the runtime's own included. After
@@ -238,11 +239,18 @@ impl World {
 
     /// Carries on with another version of the game, as after a restart with a new binary. Objects and timers
     /// stay as they were stored, and `on_new_world` does not run again. It counts as another build, so it shows
-    /// what would be `outdated` without a higher [`revision`](crate::Game::revision).
+    /// what would be `outdated` without a higher [`revision`](crate::Game::revision). Panics if a cluster would refuse the build
+    /// for want of [`had_indexes`](crate::Game::had_indexes).
+    #[track_caller]
     pub fn deploy(&self, game: impl Into<Handlers>) {
-        let mut stage = self.stage();
+        let (mut stage, game) = (self.stage(), game.into());
+        if let Some(kind) = stage.game.indexed_kinds().iter().find(|it| !game.indexed_kinds().contains(it)) {
+            panic!(
+                "the world has had indexes of `{kind}`, and this build has none: add `.had_indexes({kind:?})`"
+            );
+        }
         stage.deploys += 1;
-        stage.game = game.into().built_as(Some(Stamp::default().build + stage.deploys));
+        stage.game = game.built_as(Some(Stamp::default().build + stage.deploys));
         stage.state.shelf.objects.values_mut().for_each(|value| *value = Value::new(value.bytes().clone()));
     }
 }

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use unzoned_api::Key;
-use unzoned_api::host::{Access, Origin, Rejection, Timer, Value};
+use unzoned_api::host::{Access, INDEXES_KEY, Origin, RESTORED, Rejection, Timer, Value};
 
 use super::deeds::Deed;
 use super::outcome::Halt;
@@ -131,49 +131,36 @@ fn store(serving: &mut Serving, key: &Key, mut timer: Option<Timer>) {
 pub(crate) fn begin(serving: &mut Serving) -> Result<(), Needs> {
     let key = Key::from(WORLD);
     let is_new = serving.require(&key, Access::Read)?.is_none();
-    if is_new && serving.scene.objects.draft().layout().restored {
-        // The handler ran in the world that was backed up. This one write opens all of the restored one.
-        if serving
-            .scene
-            .objects
-            .draft()
-            .books()
-            .notes()
-            .restore
-            .is_none_or(|restore| restore.step < Step::Open)
-        {
+    if is_new {
+        let draft = serving.scene.objects.draft();
+        let is_restored = draft.layout().restored;
+        if is_restored && draft.books().notes().restore.is_none_or(|restore| restore.step < Step::Open) {
             return Ok(());
         }
         serving.require(&key, Access::Write)?;
-        serving.txn.put(&key, Some(Value::new(Bytes::new())));
-    } else if is_new {
-        serving.require(&key, Access::Write)?;
-        let (origin, now_ms) = (Origin::NewWorld, serving.scene.now.wall_ms());
-        let assignment = Assignment {
-            name: "",
-            args: NO_ARGS,
-            caller: "",
-            origin,
-            now_ms,
-            anchor: &key,
-            id: None,
-            timer: None,
-        };
-        serving.start(serving.scene.false_starts);
-        if let Err(rejection) = runner::run(serving, assignment)?.answer {
-            serving.txn.deed(Deed::FalseStart);
-            serving.txn.remark(move |_| {
-                tracing::error!(
-                    "nobody can log in until the new world's handler succeeds: {}",
-                    rejection.message
-                )
-            });
+        // A restored world's handler ran before the backup. So one write opens all of it, unless it has indexes to check.
+        let has_handler = !is_restored || serving.require(&Key::from(INDEXES_KEY), Access::Read)?.is_some();
+        if has_handler && !open_world(serving, &key, if is_restored { RESTORED } else { "" })? {
             return Ok(());
         }
         serving.txn.put(&key, Some(Value::new(Bytes::new())));
     }
     serving.txn.deed(Deed::Begun);
     Ok(())
+}
+
+/// Says whether the handler has succeeded.
+fn open_world(serving: &mut Serving, anchor: &Key, name: &str) -> Result<bool, Needs> {
+    let (origin, now_ms) = (Origin::NewWorld, serving.scene.now.wall_ms());
+    let assignment =
+        Assignment { name, args: NO_ARGS, caller: "", origin, now_ms, anchor, id: None, timer: None };
+    serving.start(serving.scene.false_starts);
+    let Err(rejection) = runner::run(serving, assignment)?.answer else { return Ok(true) };
+    serving.txn.deed(Deed::FalseStart);
+    serving.txn.remark(move |_| {
+        tracing::error!("nobody can log in until the new world's handler succeeds: {}", rejection.message)
+    });
+    Ok(false)
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 mod compare;
 mod dropped;
 mod examples;
+mod indexes;
 mod outline;
 mod schema;
 #[cfg(test)]
@@ -50,7 +51,13 @@ impl CheckRelease {
             let row = |it: &Change| vec![format!("{} {}", it.path, it.what), meaning(it.effect).into()];
             output::print(&(table(["CHANGE", "AFTER A ROLLBACK"], changes.iter().map(row)) + "\n"))?;
         }
-        output::print(verdict(&changes)?)?;
+        let steps = indexes::steps(&old, &new);
+        if !steps.is_empty() {
+            output::print(&(table(["THE INDEXES NEED"], steps.iter().map(|it| vec![it.clone()])) + "\n"))?;
+        }
+        let verdict = verdict(&changes)?;
+        ensure!(steps.is_empty(), "this release changes the indexes, so it takes the steps above");
+        output::print(verdict)?;
         Ok(())
     }
 }

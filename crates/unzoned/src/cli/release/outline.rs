@@ -1,10 +1,11 @@
 //! The form of all that a build stores. One build prints it and a later one reads it, so it may only gain fields.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use unzoned_api::Handlers;
+use unzoned_api::host::Logic;
 use unzoned_api::host::probe::{Asked, Step, StoredType};
 use unzoned_api::shape::bare_name;
 
@@ -18,6 +19,12 @@ pub(super) struct Outlines {
     /// By kind.
     pub objects: BTreeMap<String, Outline>,
     pub tasks: BTreeMap<String, Outline>,
+    /// Each one's definition.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub indexes: BTreeMap<String, String>,
+    /// See [`Logic::indexed_kinds`].
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub indexed_kinds: BTreeSet<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,6 +95,8 @@ impl Outlines {
         Outlines {
             objects: objects.into_iter().map(outline).collect(),
             tasks: game.stored_tasks().map(outline).collect(),
+            indexes: game.declared_indexes().map(|(name, it)| (name.into(), it.into())).collect(),
+            indexed_kinds: game.indexed_kinds().iter().cloned().collect(),
         }
     }
 }
