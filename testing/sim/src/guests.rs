@@ -4,10 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use unzoned_api::Key;
 use unzoned_api::host::Logic;
+use unzoned_backup::{Keys, Listing, Origin, Plan, list};
+use unzoned_cell::NodeId;
 use unzoned_client::session::{Action, Session};
 use unzoned_client::{Answer, Error, Timeouts};
 
+use crate::backups::ENDLESS;
 use crate::lines::{Down, LineId, Up};
 use crate::{Cluster, Setup, World};
 
@@ -16,7 +20,7 @@ pub struct Guest {
     pub answers: VecDeque<Answer>,
     pub ending: Option<Error>,
     /// The one that it last dialled.
-    pub node: Option<unzoned_cell::NodeId>,
+    pub node: Option<NodeId>,
     line: Option<LineId>,
     /// Of the process that it dialled. A real client finds out by its pings when that has died.
     life: u32,
@@ -39,6 +43,29 @@ impl World {
         let mut world = World::new(setup);
         world.cluster.logics.fill(game);
         world
+    }
+
+    /// Gives a node that is down another build.
+    pub fn install(&mut self, node: NodeId, game: Arc<dyn Logic>) {
+        self.cluster.logics[usize::from(node.0) - 1] = game;
+    }
+
+    /// Starts the tool `list`. What it returns gives the keys, once they are there.
+    pub fn begin_listing(
+        &mut self,
+        kind: &str,
+        after: Option<Key>,
+        limit: usize,
+    ) -> impl FnMut() -> Option<Listing> + use<> {
+        let keys = Keys::OfKind(kind.into());
+        let run = self.start_tool(async move |terminal| {
+            let plan = Plan {
+                patience: ENDLESS,
+                ..Plan::new(Origin { id: terminal.new_run(), ..Origin::default() })
+            };
+            list(&terminal, &plan, keys, after, limit).await
+        });
+        move || run.take().map(|outcome| outcome.expect("the tool never gives up"))
     }
 
     pub fn add_guest(&mut self, token: &str) -> usize {

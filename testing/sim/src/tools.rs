@@ -68,6 +68,10 @@ impl<T> Run<T> {
     pub fn is_over(&self) -> bool {
         self.outcome.borrow().is_some()
     }
+
+    pub(crate) fn take(&self) -> Option<T> {
+        self.outcome.take()
+    }
 }
 
 impl<T> Drop for Run<T> {

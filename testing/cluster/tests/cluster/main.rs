@@ -19,6 +19,7 @@ mod exporting;
 mod faults;
 mod full_stops;
 mod histories;
+mod indexes;
 mod load;
 mod mistakes;
 mod moving;

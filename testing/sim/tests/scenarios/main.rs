@@ -17,6 +17,7 @@ mod full_cells;
 mod given_twice;
 mod growing;
 mod hooks;
+mod indexes;
 mod instants;
 mod lanes;
 mod large_worlds;
