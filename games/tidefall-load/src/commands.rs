@@ -116,7 +116,7 @@ fn run(options: Run) -> Result<bool> {
     // One machine among many is taken to have no servers on it.
     let most_threads = if options.summary.is_some() { (cores - 1).max(1) } else { cores.div_ceil(2) };
     // After a fault, the same threads must also connect a node's players anew.
-    let headroom = if judging.fault.is_some() || options.summary.is_some() { 2.0 } else { 1.0 };
+    let headroom = if !judging.fault.is_empty() || options.summary.is_some() { 2.0 } else { 1.0 };
     let needed = script.threads(headroom / f64::from(share.of));
     let threads = options.threads.unwrap_or(needed.min(most_threads as u32));
     let job = Job {
@@ -208,8 +208,8 @@ fn prepare(world: &World, options: &Run) -> Result<(Script, bool)> {
 }
 
 fn conclude(world: &World, run: Part, judging: &Judging, machine_tolerance_us: u64) -> Result<bool> {
-    let fault = judging.fault.as_deref().map(Fault::read).transpose()?;
-    publish(&judge(world, run, fault, judging.check, machine_tolerance_us)?, judging.report.as_deref())
+    let faults = Result::<Vec<_>>::from_iter(judging.fault.iter().map(|path| Fault::read(path)))?;
+    publish(&judge(world, run, &faults, judging.check, machine_tolerance_us)?, judging.report.as_deref())
 }
 
 fn publish(report: &Report, path: Option<&Path>) -> Result<bool> {
