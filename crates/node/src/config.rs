@@ -75,6 +75,10 @@ pub struct NodeConfig {
     #[arg(long, env = "UNZONED_DROP_FIELDS", value_name = "PATHS", value_delimiter = ',')]
     #[serde(deserialize_with = "names")]
     pub drop_fields: Vec<String>,
+    /// After a rollback: kinds that have had indexes, though this build declares none, with commas between them
+    #[arg(long, env = "UNZONED_HAD_INDEXES", value_name = "KINDS", value_delimiter = ',')]
+    #[serde(deserialize_with = "names")]
+    pub had_indexes: Vec<String>,
     /// The game's name. A world refuses any other than its own [default: the crate of the first task]
     #[arg(long, env = "UNZONED_GAME", value_name = "NAME")]
     pub game: Option<String>,

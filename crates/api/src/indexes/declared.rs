@@ -32,9 +32,11 @@ pub struct Declaration {
     pub is_unique: bool,
     /// The version of the type since which its fields have had their meaning.
     pub since: u16,
-    /// Each with the description of its type.
-    pub fields: &'static [(&'static str, fn() -> String)],
+    pub fields: &'static [Field],
 }
+
+/// Its name, and the description of its type.
+type Field = (&'static str, fn() -> String);
 
 pub(super) struct Index {
     pub kind: &'static str,

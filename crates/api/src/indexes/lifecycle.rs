@@ -33,15 +33,15 @@ pub(super) fn open_world(tx: &Tx<'_>, is_restored: bool) -> Result<()> {
         return unheeded.map_or(Ok(()), |kept| Err(host::unheeded_in_backup(&format!("`{}`", kept.kind))));
     }
     for index in Declared::of(tx).indexes.iter().filter(|it| tx.all_heed_indexes_of(it.kind)) {
-        keep(tx, index, true)?;
+        // The world's own handler may go on to use the tree, so every attempt must give it the same name.
+        keep(tx, index, &index.name, true)?;
         sweeps::declare_done(tx, &index.name)?;
     }
     Ok(())
 }
 
-fn keep(tx: &Tx<'_>, index: &Index, is_whole: bool) -> Result<()> {
-    let unique = tx.unique_key(TREE_KIND)?;
-    let tree = Key::new(TREE_KIND, &format!("{}{}", index.name, unique.name()));
+fn keep(tx: &Tx<'_>, index: &Index, tree: &str, is_whole: bool) -> Result<()> {
+    let tree = Key::new(TREE_KIND, tree);
     let (name, definition) = (index.name.clone(), index.definition.clone());
     catalog::change(tx, |all| all.push(Kept { kind: index.kind.into(), name, definition, tree, is_whole }))
 }
@@ -84,7 +84,7 @@ impl Sweep for Fill {
             ));
         }
         give_up(tx, name)?;
-        keep(tx, &self.0, false)
+        keep(tx, &self.0, &format!("{name}{}", tx.unique_key(TREE_KIND)?.name()), false)
     }
 
     fn visit(&self, tx: &mut Tx<'_>, objects: &[Key]) -> Result<()> {
