@@ -218,7 +218,8 @@ impl Trial {
         let (mut again, name) = (true, name.to_owned());
         loop {
             let begun = self.insist(Call::new(SWEEP, &Step::Begin { name: name.clone(), again }).unwrap());
-            let Ok([Progress { kind, run: Some(mut from), .. }]) = begun.map(|it| it.decode().unwrap())
+            let Ok([Progress { kind, run: Some(mut from), .. }]) =
+                begun.map(|it| it.decode::<[Progress; 1]>().unwrap())
             else {
                 continue;
             };
