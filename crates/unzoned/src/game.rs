@@ -80,7 +80,7 @@ impl Game {
     /// #[derive(Object, Serialize, Deserialize, Clone)]
     /// struct Player { gold: u64 }
     ///
-    /// let game = Game::new().sweep("apology", |tx, player: Ref<Player>| Ok(tx.write(player)?.gold += 100));
+    /// let game = Game::new().sweep("apology", |tx, player: Ref<Player>| tx.write(player).map(|mut it| it.gold += 100));
     ///
     /// let (world, ann) = (unzoned::testing::World::new(game), Ref::named("ann"));
     /// world.plant(&ann, Player { gold: 1 });

@@ -194,8 +194,8 @@ fn a_change_touches_only_the_indexes_whose_fields_it_changes() {
         spy.asked.iter().filter(|key| key.kind() == "@index").count()
     };
     assert_eq!(indexes_touched(|tx| tx.create(lot("a"), sword("a", 1))), 3);
-    assert_eq!(indexes_touched(|tx| Ok(tx.write(lot("a"))?.price += 1)), 1);
-    assert_eq!(indexes_touched(|tx| Ok(tx.write(lot("a"))?.views += 1)), 0);
+    assert_eq!(indexes_touched(|tx| tx.write(lot("a")).map(|mut it| it.price += 1)), 1);
+    assert_eq!(indexes_touched(|tx| tx.write(lot("a")).map(|mut it| it.views += 1)), 0);
 }
 
 #[test]
@@ -211,7 +211,10 @@ fn a_duplicate_rejects_the_whole_task_but_two_objects_can_swap() {
     assert_eq!((world.all::<Lot>().len(), names(&world, Lot::by_title()).unwrap()), (3, "abc".into()));
 
     world
-        .run(|tx| Ok(std::mem::swap(&mut tx.write(lot("a"))?.title, &mut tx.write(lot("c"))?.title)))
+        .run(|tx| {
+            std::mem::swap(&mut tx.write(lot("a"))?.title, &mut tx.write(lot("c"))?.title);
+            Ok(())
+        })
         .unwrap();
     assert_eq!(names(&world, Lot::by_title()).unwrap(), "cba");
 }
@@ -295,7 +298,7 @@ fn a_build_without_an_index_changes_nothing_until_that_is_dropped() {
     let changes = || {
         [
             world.run(|tx| tx.create(old("d"), plain("d", 0))),
-            world.run(|tx| Ok(tx.write(old("a"))?.price = -20)),
+            world.run(|tx| tx.write(old("a")).map(|mut it| it.price = -20)),
             world.run(|tx| tx.delete(old("b"))),
         ]
     };

@@ -10,7 +10,9 @@ struct Purse {
 }
 
 fn world(purses: [(&str, u8); 3]) -> World {
-    let world = World::new(Game::new().sweep("gift", |tx, purse: Ref<Purse>| Ok(tx.write(purse)?.gold += 1)));
+    let world = World::new(
+        Game::new().sweep("gift", |tx, purse: Ref<Purse>| tx.write(purse).map(|mut it| it.gold += 1)),
+    );
     purses.into_iter().for_each(|(name, gold)| world.plant(Ref::named(name), Purse { gold }));
     world
 }

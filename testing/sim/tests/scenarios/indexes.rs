@@ -75,7 +75,7 @@ macro_rules! build {
 
             pub fn game() -> Arc<Handlers> {
                 let game = Handlers::new().indexes::<Lot>().with_tiny_indexes().built_as(None);
-                let game = game.sweep("count", |tx, tally: Ref<Tally>| Ok(tx.write(tally)?.0 += 1));
+                let game = game.sweep("count", |tx, tally: Ref<Tally>| tx.write(tally).map(|mut it| it.0 += 1));
                 let game = game.on_new_world(|tx| {
                     edit(vec![(0, Some((0, 0, 0)))]).run(tx)?;
                     (0..TALLIES).try_for_each(|it| tx.create(Ref::named(it), Tally(0)))
