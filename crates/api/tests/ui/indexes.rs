@@ -1,22 +1,32 @@
 use unzoned_api::prelude::*;
 
-macro_rules! lots {
-    ($($name:ident #[$index:meta])*) => {$(
-        #[derive(Object, Serialize, Deserialize, Clone)]
-        #[$index]
-        struct $name { sort: Sort, price: u64, weight: f32 }
-    )*};
-}
+#[derive(Object, Serialize, Deserialize, Clone)]
+#[index(price)]
+struct Unnamed { price: u64 }
 
-lots! {
-    Unnamed #[index(sort, price)]
-    Misspelt #[index(by_price = (sort, prise))]
-    Twice #[index(by_price = price, by_price = (sort, price))]
-    Keyword #[index(by_price = uniq(price))]
-    Early #[index(by_price = price, since = 2)]
-    Floating #[index(by_weight = weight)]
-    Lot #[index(by_price = (sort, price))]
-}
+#[derive(Object, Serialize, Deserialize, Clone)]
+#[index(by_price = (sort, prise))]
+struct Misspelt { sort: Sort, price: u64 }
+
+#[derive(Object, Serialize, Deserialize, Clone)]
+#[index(by_price = price, by_price = (sort, price))]
+struct Twice { sort: Sort, price: u64 }
+
+#[derive(Object, Serialize, Deserialize, Clone)]
+#[index(by_price = uniq(price))]
+struct Keyword { price: u64 }
+
+#[derive(Object, Serialize, Deserialize, Clone)]
+#[index(by_price = price, since = 2)]
+struct Early { price: u64 }
+
+#[derive(Object, Serialize, Deserialize, Clone)]
+#[index(by_weight = weight)]
+struct Floating { weight: f32 }
+
+#[derive(Object, Serialize, Deserialize, Clone)]
+#[index(by_price = (sort, price))]
+struct Lot { sort: Sort, price: u64 }
 
 #[derive(Indexable, Serialize, Deserialize, Clone)]
 enum Sort { Sword }

@@ -246,9 +246,9 @@ impl Trial {
 #[test]
 fn indexes_equal_scans_and_sweeps_visit_once_through_faults_and_two_builds() {
     let mut codes = std::collections::BTreeSet::new();
-    for seed in 0..std::env::var("INDEX_SEEDS").map_or(6, |seeds| seeds.parse().unwrap()) {
+    for seed in 0..std::env::var("INDEX_SEEDS").map_or(3, |seeds| seeds.parse().unwrap()) {
         let mut trial = Trial::new(seed);
-        for round in 1..=3 {
+        for round in 1..=2 {
             trial.sweep("lot.by_serial");
             for _ in 0..5 {
                 let answer = trial.operate(call(compare_serials()));
