@@ -39,6 +39,7 @@ mod stopwatch;
 mod testing;
 mod watch;
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -65,7 +66,7 @@ use crate::query::{Order, Reply};
 use crate::request::Work;
 use crate::state::books::Books;
 use crate::wire::errand::Errand;
-use crate::wire::mail::{Dateline, Hint, Load, Unnumbered};
+use crate::wire::mail::{Dateline, Hint, Load, Mail, Unnumbered};
 use crate::{CellId, Event, NodeId, Now, Time};
 
 /// How often timeouts are looked for, and ops that nobody waits for are committed.
@@ -82,6 +83,8 @@ pub(crate) struct Leader {
     broker: Broker,
     upkeep: Upkeep,
     jobs: Scheduler,
+    /// Those of this turn. They are read together.
+    mails: VecDeque<Mail>,
     publisher: Publisher,
     mover: Mover,
     inspector: Inspector,
@@ -112,6 +115,7 @@ impl Leader {
             broker: Broker::default(),
             upkeep: Upkeep::new(now),
             jobs,
+            mails: VecDeque::new(),
             publisher: Publisher::new(logic, seed),
             mover: Mover::new(now, seed),
             inspector: Inspector::default(),
@@ -153,6 +157,15 @@ impl Leader {
             Input::Mail(_, mut mail) => {
                 let is_job = |it: &_| matches!(it, Unnumbered::Visit(_) | Unnumbered::Hint(Hint::Forward(_)));
                 mail.unnumbered.retain(|it| is_first || !is_job(it));
+                self.mails.push_back(mail);
+            }
+        }
+    }
+
+    fn receive(&mut self, cx: &mut Context) {
+        while !self.mails.is_empty() {
+            for _ in 0..inbox::prefetch(&self.objects, self.mails.iter()) {
+                let mail = self.mails.pop_front().expect("it has just been counted");
                 self.dispatch(cx).receive(mail);
             }
         }
@@ -221,6 +234,7 @@ impl Leader {
     }
 
     pub fn work(&mut self, cx: &mut Context) {
+        self.receive(cx);
         self.placement.note_commit_time(self.objects.draft.stuck_for(cx.now.time));
         let sweeps = cx.now.time >= self.next_sweep;
         if sweeps {
