@@ -118,6 +118,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [305](305-a-device-for-a-pod.md) Passing the generation counter into a pod
 - [330](330-attempts-on-the-cures-for-old-state.md) Attempts to break the cures for old state
 - [331](331-testing-the-cures-for-games.md) An independent test of the cures for events, keys, sweeps and erasure
+- [332](332-one-way-to-run-tested.md) One way to run a handler, tested independently
 - [333](333-the-evidence-checked.md) The evidence of a loss, checked
 - [190](190-the-map-as-changes.md) The map is kept in etcd as changes
 - [191](191-planning-in-few-rounds.md) Joins, leads and restarts in a few rounds
@@ -140,6 +141,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [111](111-suspicions.md) Suspicions from reading, and what became of each
 - [112](112-the-first-cases-again.md) The review's own reproductions, on 06d371e
 - [165](165-tests-side-by-side.md) Tests side by side
+- [376](376-thirty-minutes-of-ci.md) Thirty minutes of CI
 - [166](166-long-simulator-runs.md) Long runs of the simulator, and names for its seeds
 - [167](167-runs-of-the-independent-check.md) Runs of the independent check
 - [168](168-runs-of-faults-fuzzers-and-overload.md) Runs of the fault tests, the fuzzers and the overload tool

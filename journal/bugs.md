@@ -38,7 +38,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [snapshot-run-mints-other-names](bugs/snapshot-run-mints-other-names.md) | `known_bug_a_task_that_runs_again_in_its_turn_gets_the_same_minted_names` |
 | [prefetch-stalls-on-a-shared-link](bugs/prefetch-stalls-on-a-shared-link.md) | [`prefetch-stalls-on-a-shared-link.py`](../testing/open-bugs/cases/prefetch-stalls-on-a-shared-link.py) |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
-| [dead-cell-stops-others-calls](bugs/dead-cell-stops-others-calls.md#the-moment-of-the-deaths) | `known_bug_a_call_is_tried_again_though_the_cell_of_the_session_that_claims_it_dies` |
 | [erasure-misses-untracked-data](bugs/erasure-misses-untracked-data.md#what-is-left) | `known_bug_an_erasure_does_not_end_while_a_message_from_a_build_without_tracking_is_kept`, `known_bug_an_erasure_does_not_end_while_a_session_from_a_build_without_tracking_is_kept` |
 | [changed-key-hides-entries](bugs/changed-key-hides-entries.md#what-is-left) | `known_bug_a_sorted_map_refuses_an_order_that_has_moved_only_one_real_key`, `known_bug_a_newer_variant_holds_up_no_other_key_in_a_hashed_map_without_samples` |
 
@@ -67,6 +66,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [write-does-not-store-an-upgrade](bugs/write-does-not-store-an-upgrade.md) | A sweep of `tx.write(object)` committed, and left every object in its old version |
 | [second-restore-of-etcd](bugs/second-restore-of-etcd.md) | A restore of etcd went unnoticed if leases had made its log long again |
 | [dead-cell-stops-others-calls](bugs/dead-cell-stops-others-calls.md#it-came-back) | A dead cell stopped the calls of living ones again, in games that track no accounts |
+| [dead-cell-stops-others-calls](bugs/dead-cell-stops-others-calls.md#a-step-runs-in-its-calls-cell) | A call that was claimed through a dying cell waited for that cell, and slow steps of calls brought on ever more |
 | [founder-is-a-world-of-one](bugs/founder-is-a-world-of-one.md) | The first node and etcd, from a copy from before the world grew, committed on the old state |
 | [moved-world-takes-an-old-copy](bugs/moved-world-takes-an-old-copy.md) | An old copy of a local world was served in the place of its moved folder |
 | [changed-key-hides-entries](bugs/changed-key-hides-entries.md) | A release reordered a key's variants or fields, and a map's entries vanished with no error |
