@@ -33,6 +33,7 @@ const HEARTBEAT_TICKS: usize = 2;
 /// A follower sleeps through so many after it has heard its leader. The next heartbeat usually wakes it first.
 const DOZE_TICKS: usize = HEARTBEAT_TICKS + 1;
 /// Just after a leader is lost, a pre-vote is asked for again this soon. The others ignore it until they too miss the leader.
+/// A split vote is given up as soon.
 const ASK_AGAIN_TICKS: usize = 2;
 
 /// What has been committed, in order.
@@ -86,6 +87,8 @@ pub struct Group {
     ballots: u32,
     /// For how long the clock of the last of those elections has been held, since the vote was on disk.
     held_for: Duration,
+    /// The last term in which another has asked for the vote that this replica had given to itself.
+    split_in: Option<u64>,
     /// No handover is given up before this.
     hands_over_until: Time,
     probes: Probes,
@@ -152,6 +155,7 @@ impl Group {
             timeout_ticks: ELECTION_TICKS,
             ballots: 0,
             held_for: Duration::ZERO,
+            split_in: None,
             hands_over_until: Time(0),
             probes: Probes::default(),
             heard: BTreeMap::new(),
@@ -451,6 +455,9 @@ impl Group {
                     self.witness.handle_heartbeat(&annex.testimony);
                 }
             }
+            MsgRequestVote if self.raft.raft.state == StateRole::Candidate && message.term == self.term() => {
+                self.split_in = Some(message.term)
+            }
             MsgAppendResponse | MsgHeartbeatResponse => drop(self.heard.insert(ReplicaId(message.from), now)),
             _ => {}
         }
@@ -476,14 +483,15 @@ impl Group {
             return;
         }
         if self.raft.raft.election_elapsed == 0 {
-            self.timeout_ticks = ELECTION_TICKS + 3 * rank.min(2) + self.rng.random_range(0..3);
+            self.timeout_ticks = ELECTION_TICKS + 3 * rank.min(3) + self.rng.random_range(0..3);
         }
         if self.dozes_until(period).is_some_and(|until| now >= until) {
             self.raft.raft.election_elapsed = DOZE_TICKS - 1;
         }
         let has_just_lost_it =
             self.leader_heard_at.is_some_and(|at| now - at < 2 * ELECTION_TICKS as u32 * period);
-        if self.raft.raft.state == StateRole::PreCandidate
+        let is_split = self.raft.raft.state == StateRole::Candidate && self.split_in == Some(self.term());
+        if (self.raft.raft.state == StateRole::PreCandidate || is_split)
             && has_just_lost_it
             && self.raft.raft.election_elapsed + 1 >= ASK_AGAIN_TICKS + rank
         {

@@ -33,7 +33,7 @@ const GROUP_BYTES: usize = 8 << 20;
 /// How often the objects are looked at while nothing is written. A reader may have let go of a file that is garbage.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// Warming rests for this many times as long as it has worked. Most of its time goes to touching fresh memory.
-const WARMING_RESTS: u32 = 5;
+const WARMING_RESTS: u32 = 2;
 const LONGEST_REST: Duration = Duration::from_millis(250);
 
 enum Read {

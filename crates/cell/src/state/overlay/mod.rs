@@ -149,7 +149,7 @@ impl Overlay {
     }
 
     /// The warm objects' bytes, with all that has been pushed. They are kept no longer.
-    pub fn take_warm(&mut self) -> impl ExactSizeIterator<Item = (Key, Option<Bytes>)> + use<> {
+    pub fn take_warm(&mut self) -> impl ExactSizeIterator<Item = (Key, Option<Vec<u8>>)> + use<> {
         self.file_all();
         self.unread = None;
         let mut warm = self.recent.warm();

@@ -6,9 +6,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use bytes::Bytes;
+use indexmap::IndexMap;
 use unzoned_api::Key;
-use unzoned_api::host::SaltedMap;
+use unzoned_api::host::Salted;
 use unzoned_wire::storage::delta;
 
 use super::{ChangeRef, Changes};
@@ -43,7 +43,8 @@ impl Room {
 
 #[derive(Debug, Default)]
 pub(crate) struct Warm {
-    objects: SaltedMap<Key, Object>,
+    /// Their order becomes that of the cache, so it must not depend on the salt.
+    objects: IndexMap<Key, Object, Salted>,
     room: Room,
     claimed: usize,
 }
@@ -119,22 +120,23 @@ impl Warm {
         if stays && self.room.claim(after) {
             self.claimed += after;
         } else {
-            self.objects.remove(key);
+            self.objects.swap_remove(key);
         }
     }
 
     pub fn end_lap(&mut self) {
-        let is_forgotten = |_: &Key, it: &mut Object| {
+        let mut freed = 0;
+        self.objects.retain(|_, it| {
             it.laps_unnamed += 1;
-            it.laps_unnamed >= KEPT_FOR_LAPS
-        };
-        let freed = self.objects.extract_if(is_forgotten).map(|(_, it)| it.cost()).sum();
+            freed += if it.laps_unnamed < KEPT_FOR_LAPS { 0 } else { it.cost() };
+            it.laps_unnamed < KEPT_FOR_LAPS
+        });
         self.release(freed);
         self.objects.shrink_to(2 * self.objects.len());
     }
 
-    pub fn into_objects(mut self) -> impl ExactSizeIterator<Item = (Key, Option<Bytes>)> {
-        std::mem::take(&mut self.objects).into_iter().map(|(key, it)| (key, it.bytes.map(Bytes::from)))
+    pub fn into_objects(mut self) -> impl ExactSizeIterator<Item = (Key, Option<Vec<u8>>)> {
+        std::mem::take(&mut self.objects).into_iter().map(|(key, it)| (key, it.bytes))
     }
 
     fn release(&mut self, bytes: usize) {
