@@ -174,10 +174,6 @@ impl Waiting {
         job
     }
 
-    pub fn job(&self, id: JobId) -> Option<&Job> {
-        self.jobs.get(&id).map(|parked| &*parked.job)
-    }
-
     /// All but those that have been set aside.
     pub fn iter(&self) -> impl Iterator<Item = (JobId, &Job)> {
         self.jobs.iter().filter(|(_, parked)| !parked.is_aside).map(|(&id, parked)| (id, &*parked.job))
