@@ -65,6 +65,21 @@ impl Value {
         Value(Arc::new(Forms::Stored { bytes, decoded: OnceLock::new(), is_checked: false.into() }))
     }
 
+    /// Changes the bytes: where they lie, if nobody else has them and they are not decoded.
+    #[inline]
+    pub fn edit<T>(&mut self, edit: impl FnOnce(&mut Vec<u8>) -> T) -> T {
+        if let Some(Forms::Stored { bytes, decoded, is_checked }) = Arc::get_mut(&mut self.0)
+            && decoded.get().is_none()
+        {
+            let mut own = Vec::from(std::mem::take(bytes));
+            let result = edit(&mut own);
+            (*bytes, *is_checked) = (own.into(), false.into());
+            return result;
+        }
+        *self = Value::new(self.bytes().clone());
+        self.edit(edit)
+    }
+
     /// What is stored and replicated. The first call encodes the object, if it [is not yet](Value::is_encoded). That cannot
     /// fail, and runs none of the game's code.
     #[inline]

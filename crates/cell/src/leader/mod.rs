@@ -51,6 +51,7 @@ use self::commit::{Draft, GroupCommit};
 pub(crate) use self::context::Context;
 use self::inbox::Inbox;
 use self::objects::Objects;
+pub(crate) use self::objects::warm;
 use self::operate::{Inspector, orders};
 use self::peers::Peers;
 use self::placement::Placement;

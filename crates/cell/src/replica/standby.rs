@@ -115,7 +115,7 @@ impl Standby {
             return None;
         }
         self.step = Step::Reading { next };
-        let read = overlay.name_warm(keys);
+        let read = overlay.name_warm(progress.0, keys);
         if read.is_none() {
             self.handle_warmed(progress, overlay);
         }

@@ -12,6 +12,7 @@ mod cut_off;
 mod disks;
 mod dormant;
 mod draining;
+mod failovers;
 mod forks;
 mod full_cells;
 mod given_twice;

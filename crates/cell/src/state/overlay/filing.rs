@@ -12,9 +12,9 @@ use parking_lot::{Mutex, MutexGuard};
 use unzoned_api::Key;
 use unzoned_wire::storage::layer::Layer;
 
-use super::warm::Warm;
 use super::{Change, ChangeRef, Changes};
 use crate::disk::Stored;
+use crate::leader::warm::Warm;
 use crate::state::books::Op;
 
 /// How much is filed before a reader of the layer gets its turn.
@@ -74,29 +74,34 @@ impl Filing {
     pub fn step(&self) -> bool {
         let mut layer = self.layer();
         let (taken, mut warm) = (self.0.queue.lock().take(), self.warm());
-        for (index, unfiled) in taken {
-            let mut file = |key: Key, change: ChangeRef| {
-                warm.follow(&key, index, change);
-                layer.push(key, index, change);
+        let (mut keys, mut changes) = (Vec::new(), Vec::new());
+        for &(index, ref unfiled) in &taken {
+            let mut add = |key: Key, change| {
+                keys.push(key);
+                changes.push((index, change));
             };
             match unfiled {
-                Unfiled::One(key, change) => file(key, (&change).into()),
+                Unfiled::One(key, change) => add(key.clone(), ChangeRef::from(change)),
                 Unfiled::Writes(ops) => {
                     let mut ops = &ops[..];
                     while let Some((key, change)) = Op::decode_write(&mut ops) {
-                        file(str::from_utf8(key).expect("it has been checked").into(), change);
+                        add(str::from_utf8(key).expect("it has been checked").into(), change);
                     }
                 }
-                Unfiled::Base(key, base, frozen) => {
-                    layer.link();
-                    let mut changes = Changes::default();
-                    frozen.iter().map(|it| &**it).chain([&*layer]).for_each(|it| it.read(&key, &mut changes));
-                    warm.keep(key, base, &changes);
-                }
+                Unfiled::Base(..) => {}
+            }
+        }
+        warm.follow(&keys, &changes);
+        keys.into_iter().zip(changes).for_each(|(key, (index, change))| layer.push(key, index, change));
+        layer.link();
+        for (_, unfiled) in taken {
+            if let Unfiled::Base(key, base, frozen) = unfiled {
+                let mut changes = Changes::default();
+                frozen.iter().map(|it| &**it).chain([&*layer]).for_each(|it| it.read(&key, &mut changes));
+                warm.keep(key, base, &changes);
             }
         }
         MutexGuard::unlock_fair(warm);
-        layer.link();
         let mut queue = self.0.queue.lock();
         (queue.taken_from, queue.layer_bytes) = (None, layer.bytes());
         MutexGuard::unlock_fair(layer);

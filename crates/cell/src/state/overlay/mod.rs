@@ -2,10 +2,9 @@
 //!
 //! A replica does not apply a delta to the store when it commits. It files it under its key, and the checkpoint merges
 //! it into the store later, on another thread. So no task makes a follower read an object. Those that are in use it
-//! has in memory, and keeps up to date: see [`warm`].
+//! has in memory, and keeps up to date: see [`Warm`].
 
 mod filing;
-mod warm;
 
 use std::sync::Arc;
 
@@ -16,9 +15,10 @@ use unzoned_wire::storage::layer::Layer;
 
 pub use self::filing::Filing;
 pub(crate) use self::filing::{STEP_BYTES, Unfiled};
-pub use self::warm::Room;
-use self::warm::Warm;
+use crate::Time;
 use crate::disk::{CheckpointJob, DiskRequest, Encode, Garbage, Stored};
+pub use crate::leader::warm::Room;
+use crate::leader::warm::Warm;
 use crate::planted::{self, Bug};
 use crate::state::books::Books;
 
@@ -118,9 +118,9 @@ impl Overlay {
     }
 
     /// The leader uses these objects. Returns a read of those that are not kept yet. Only one may be under way.
-    pub fn name_warm(&mut self, mut keys: Vec<Key>) -> Option<DiskRequest> {
+    pub fn name_warm(&mut self, now: Time, mut keys: Vec<Key>) -> Option<DiskRequest> {
         let mut warm = self.recent.warm();
-        keys.retain(|key| !warm.renew(key));
+        keys.retain(|key| !warm.renew(now, key));
         let max_bytes = warm.room().left().min(MAX_WARMING_BYTES);
         (!keys.is_empty() && max_bytes > 0).then(|| {
             self.unread = Some(Vec::from_iter(self.frozen.clone()));
@@ -148,13 +148,13 @@ impl Overlay {
         warm.len()
     }
 
-    /// The warm objects' bytes, with all that has been pushed. They are kept no longer.
-    pub fn take_warm(&mut self) -> impl ExactSizeIterator<Item = (Key, Option<Vec<u8>>)> + use<> {
+    /// The warm objects, with all that has been pushed. They are kept no longer.
+    pub fn take_warm(&mut self) -> Warm {
         self.file_all();
         self.unread = None;
         let mut warm = self.recent.warm();
         let empty = Warm::new(warm.room().clone());
-        std::mem::replace(&mut *warm, empty).into_objects()
+        std::mem::replace(&mut *warm, empty)
     }
 }
 
@@ -188,7 +188,7 @@ mod tests {
         };
         grow(&mut overlay, 2);
         overlay.freeze(2, 1, 0, Books::default());
-        assert!(overlay.name_warm(vec![key.clone()]).is_some());
+        assert!(overlay.name_warm(Time(0), vec![key.clone()]).is_some());
         grow(&mut overlay, 3);
         overlay.thaw();
         overlay.freeze(3, 1, 0, Books::default());
@@ -196,19 +196,19 @@ mod tests {
         grow(&mut overlay, 4);
         overlay.handle_warmed(vec![(key.clone(), Some(Stored { stamp: 1, bytes: "a".into() }))], 4, 0);
         grow(&mut overlay, 5);
-        assert!(overlay.name_warm(vec![key.clone()]).is_none());
-        assert_eq!(Vec::from_iter(overlay.take_warm()), [(key, Some("abcde".into()))]);
+        assert!(overlay.name_warm(Time(0), vec![key.clone()]).is_none());
+        assert_eq!(overlay.take_warm().bytes_of("x"), Some(&b"abcde"[..]));
     }
 
     #[test]
     fn what_the_store_has_read_before_a_snapshot_is_not_kept() {
         let mut overlay = Overlay::default();
         overlay.set_room(Room::new(1000));
-        assert!(overlay.name_warm(vec!["x".into()]).is_some());
+        assert!(overlay.name_warm(Time(0), vec!["x".into()]).is_some());
         overlay.clear();
         overlay.handle_warmed(vec![("x".into(), None)], 0, 0);
         assert_eq!(overlay.take_warm().len(), 0);
-        assert!(overlay.name_warm(vec!["x".into()]).is_some(), "it still has its room");
+        assert!(overlay.name_warm(Time(0), vec!["x".into()]).is_some(), "it still has its room");
     }
 
     #[test]
