@@ -14,6 +14,8 @@ pub struct Setting<'a> {
     /// This cell's place among those that the layout wants led by the same node.
     pub turn: u32,
     pub world_opened: bool,
+    /// Nothing is wrong with the node, so even if it is stopping it has time to wait for a warm successor.
+    pub may_wait: bool,
     /// The node is about to stop.
     pub stopping: bool,
     /// Its disk is often behind.

@@ -22,6 +22,8 @@ const ABSENT_AFTER: u32 = 10;
 pub(super) const GONE_AFTER: u32 = 30;
 /// In election timeouts: how long a replica must have been caught up before it is handed the lead.
 const STEADY_FOR: u32 = 5;
+/// In election timeouts: how long a leader that is asked to stop waits for a follower to get warm.
+const WARM_WITHIN: u32 = 30;
 /// In election timeouts. A new leader is slow at first, so a node that returns takes its cells back one at a time.
 const TURN_LASTS: u32 = 4;
 /// A node with more cells than this moves several at a time.
@@ -224,10 +226,15 @@ impl Steward {
             (stopping || condition(id).is_warm)
                 && (!may_stay || is_urgent(id) || is_first_choice && !is_barred && is_smooth(id))
         };
-        let best = wished.iter().filter_map(fit_on).find(is_better);
+        let best =
+            wished.iter().filter_map(fit_on).filter(is_better).min_by_key(|&id| !condition(id).is_warm);
         let failures = self.tried.filter(|&(id, _)| Some(id) == best).map_or(0, |(_, times)| times);
         let steady_for = STEADY_FOR << failures.min(MAX_DOUBLINGS);
-        let wait = if best.is_some_and(is_urgent) { 1 } else { steady_for + TURN_LASTS * (turn % TURNS) };
+        let wait = match best {
+            Some(id) if setting.may_wait && !condition(id).is_warm => WARM_WITHIN,
+            Some(id) if is_urgent(id) => 1,
+            _ => steady_for + TURN_LASTS * (turn % TURNS),
+        };
         self.successor = best.map(|best| self.successor.filter(|(id, _)| *id == best).unwrap_or((best, now)));
         let (due, _) = self.successor.take_if(|(_, since)| now - *since >= wait * election_timeout)?;
         self.tried = Some((due, failures.saturating_add(1)));

@@ -66,6 +66,7 @@ pub(crate) enum Message {
         place: usize,
         keys: Vec<Key>,
         next: Option<usize>,
+        tasks_per_s: u64,
     },
     /// From the leader's node, but not from its thread: see [`CellMessage::excuse`].
     Excuse,

@@ -59,6 +59,7 @@ fn keep_for_a_slow_replica(count: u64, bytes: usize, has_pulled_in_vain: bool) -
         config,
         wish: &Wish::new(Vec::new(), unzoned_wire::Stage::Open),
         turn: 0,
+        may_wait: true,
         world_opened: true,
         stopping: false,
         lagging: false,

@@ -191,7 +191,7 @@ fn a_leader_that_is_stopped_hands_over_to_a_warm_follower_rather_than_to_the_fir
 
 #[test]
 fn a_leader_that_is_stopped_waits_for_a_follower_to_get_warm_but_not_for_ever() {
-    for (cold_for, goes_after) in [(4 * SECOND, SECOND..3 * SECOND), (60 * SECOND, 5 * SECOND..7 * SECOND)] {
+    for (cold_for, goes_after) in [(4 * SECOND, SECOND..3 * SECOND), (60 * SECOND, 8 * SECOND..10 * SECOND)] {
         let peak = &mut Peak::new(0);
         let (leader, followers) = (peak.leader(), followers(peak));
         restart_cold(peak, followers[0], 60 * SECOND);

@@ -89,6 +89,9 @@ pub(crate) struct Placement {
     loans: SaltedMap<Key, u32>,
     most_lent: Option<(Key, u32)>,
     tallied_at: Time,
+    /// A new leader has the most to do before its own meter has seen any of it. So it starts with the last one's
+    /// tasks a second, which fade as the meter fills. They are as of that time.
+    inherited: (f32, Time),
     portable_bytes: usize,
     /// When all that has been sent home would have gone, at the rate of drift.
     drifted_until: Time,
@@ -101,13 +104,14 @@ impl Placement {
             balance: Balance::new(cx),
             trails: Trails::new(cx.config.linger),
             tallied_at: cx.now.time,
+            inherited: (cx.last_leaders_tasks_per_s as f32, cx.now.time),
             portable_bytes: cx.config.portable_bytes,
             ..Placement::default()
         }
     }
 
     pub fn tasks_per_s(&self) -> f32 {
-        self.balance.meter.tasks.per_s
+        self.balance.meter.tasks.per_s + self.inherited.0
     }
 
     pub fn most_lent(&self) -> Option<(Key, u32)> {
@@ -327,6 +331,7 @@ impl Placement {
 
     pub fn sweep(&mut self, now: Time) {
         self.balance.meter.update(now);
+        self.inherited = (self.inherited.0 * (-2.0 * (now - self.inherited.1).as_secs_f32()).exp(), now);
         self.sampling.set_rate(self.tasks_per_s());
         self.trails.sweep(now);
         self.hearsay.sweep(now);
