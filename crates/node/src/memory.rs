@@ -21,18 +21,7 @@ const MAX_CHECKPOINT_BYTES: u64 = 96 << 20;
 const MAX_RETAINED_BYTES: u64 = 96 << 20;
 const LEAST_DEFAULT_BYTES: u64 = 32 << 20;
 /// Huge pages are faster, but those that are partly used add some hundreds of megabytes to a node.
-#[cfg(target_os = "linux")]
 const HUGE_PAGES_FROM_BYTES: u64 = 2 << 30;
-
-/// jemalloc reads its options from this symbol. A task touches memory all over a large heap, so huge pages save
-/// it many walks of the page tables. But a fresh one can take milliseconds, so what a checkpoint frees is kept
-/// for the log that follows, and shared between threads.
-#[cfg(target_os = "linux")]
-#[allow(unsafe_code)]
-#[unsafe(export_name = "_rjem_malloc_conf")]
-static ALLOCATOR_OPTIONS: &u8 =
-    &c"thp:always,metadata_thp:auto,background_thread:true,max_background_threads:1,dirty_decay_ms:120000,narenas:8"
-        .to_bytes_with_nul()[0];
 
 /// A node's memory, in bytes.
 #[derive(Clone, Copy, Debug)]
@@ -56,10 +45,14 @@ impl Budget {
         Budget((*MACHINE_BYTES / 2 / nodes.max(1) as u64).max(LEAST_DEFAULT_BYTES))
     }
 
+    pub fn has_huge_pages(self) -> bool {
+        self.0 >= HUGE_PAGES_FROM_BYTES
+    }
+
     /// Call it before any threads start.
     pub fn choose_page_size(self) {
         #[cfg(target_os = "linux")]
-        if self.0 < HUGE_PAGES_FROM_BYTES {
+        if !self.has_huge_pages() {
             // A kernel that refuses costs only memory.
             let _ = rustix::thread::disable_transparent_huge_pages(true);
         }
