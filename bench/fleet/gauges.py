@@ -9,8 +9,9 @@ from pathlib import Path
 
 from lockstep import get
 
-# The histograms of /metrics whose means are taken. An old build lacks the first.
-LATENCIES = ("round_trip", "sync", "commit")
+# The histograms of /metrics whose means are taken. An old build lacks some.
+WAITS = ("handoff", "outbox", "reader", "inbox")
+LATENCIES = ("round_trip", "sync", "commit", *WAITS)
 # Several times as long as an election, during which a cell is still without being at rest.
 STILL_FOR_S = 3
 REST_WITHIN_S = 600

@@ -4,11 +4,14 @@ import json
 from bisect import bisect_left
 from itertools import accumulate
 
+from gauges import WAITS
+
 # What a report has in place of a wait that never ended.
 FOREVER_MS = 3_600_000
 LEGEND = """\
 Waits are in ms. CPU, packets, writes and bytes are for each task, and the last three are between nodes. The round trip,
-the sync and the commit are means. Stolen time is the servers' mean and their worst, and then the worst loader's."""
+the sync and the commit are means, and so are a packet's waits in nodes: handoff, outbox, reader and inbox.
+Stolen time is the servers' mean and their worst, and then the worst loader's."""
 
 
 def figure(value, digits=0):
@@ -59,6 +62,7 @@ def cells(plan, row):
         "writes": figure(report.get("peer_writes_per_task"), 2),
         "bytes": figure(report.get("peer_bytes_per_task")),
         "round trip": mean_ms("round_trip"),
+        "in nodes": " ".join(map(mean_ms, WAITS)),
         "sync": mean_ms("sync"),
         "commit": mean_ms("commit"),
         "stolen %": " ".join(map(figure, shares)),

@@ -10,6 +10,7 @@ use unzoned_cell::page::Page;
 use unzoned_cell::{CellId, Latencies, Layout, Status};
 
 use crate::stalls::Stalls;
+use crate::waits::Waits;
 
 /// How stale a post may get.
 pub const POST_INTERVAL: Duration = Duration::from_millis(50);
@@ -38,6 +39,7 @@ pub struct Board {
     pub paths: Mutex<unzoned_gateway::Paths>,
     pub commit_latencies: Mutex<Latencies>,
     pub round_trips: Mutex<Latencies>,
+    pub waits: Arc<Waits>,
     /// What the replicas have noted since the history last took it.
     pub page: Mutex<Page>,
 }

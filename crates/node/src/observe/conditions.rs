@@ -1,5 +1,7 @@
 //! What the network, the disk and the machine are like, as this node has found them.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use unzoned_cell::Latencies;
 
@@ -16,6 +18,8 @@ const TICK_MS: u64 = 10;
 pub struct Conditions {
     /// To another node and back, with any simulated delay.
     pub round_trips: Latencies,
+    /// How long packets wait inside the node, by the queue: `handoff`, `outbox`, `reader` and `inbox`.
+    pub waits: BTreeMap<String, Latencies>,
     /// Each is one write and sync of the log, with any simulated delay.
     pub syncs: Latencies,
     /// The time of all the machine's cores, busy or not. 0 where the system does not say.
@@ -29,10 +33,11 @@ pub struct Conditions {
 impl Conditions {
     /// Since the process started.
     pub(crate) fn of(admin: &Admin) -> Conditions {
-        let round_trips = *admin.board.round_trips.lock();
+        let (round_trips, waits) = (*admin.board.round_trips.lock(), admin.board.waits.by_name());
         let syncs = admin.joined.get().map(|(_, store)| store.stats().sync_latencies).unwrap_or_default();
         let strains = strain::of(admin.observer.history.lock().steps.iter(), clock::now().wall_ms() / 1000);
-        Conditions { round_trips, syncs, strains, ..Conditions::since_boot() }.since(&admin.observer.at_start)
+        Conditions { round_trips, waits, syncs, strains, ..Conditions::since_boot() }
+            .since(&admin.observer.at_start)
     }
 
     /// Only the machine's part.
@@ -49,8 +54,10 @@ impl Conditions {
     }
 
     pub fn since(&self, earlier: &Conditions) -> Conditions {
+        let wait = |name| earlier.waits.get(name).copied().unwrap_or_default();
         Conditions {
             round_trips: self.round_trips.since(&earlier.round_trips),
+            waits: self.waits.iter().map(|(name, it)| (name.clone(), it.since(&wait(name)))).collect(),
             syncs: self.syncs.since(&earlier.syncs),
             machine_ms: self.machine_ms.saturating_sub(earlier.machine_ms),
             stolen_ms: self.stolen_ms.saturating_sub(earlier.stolen_ms),
@@ -60,6 +67,7 @@ impl Conditions {
 
     pub fn add(&mut self, other: &Conditions) {
         self.round_trips.add(&other.round_trips);
+        other.waits.iter().for_each(|(name, it)| self.waits.entry(name.clone()).or_default().add(it));
         self.syncs.add(&other.syncs);
         self.machine_ms += other.machine_ms;
         self.stolen_ms += other.stolen_ms;

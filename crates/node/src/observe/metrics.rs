@@ -21,6 +21,7 @@ use super::digest::Vitals;
 use super::history::Step;
 use crate::NodeStatus;
 use crate::admin::Admin;
+use crate::waits::{Wait, Waits};
 
 /// What goes through [`Board::count`](crate::board::Board::count). They are listed so that they start at 0, and an
 /// alert sees the first.
@@ -59,6 +60,7 @@ pub async fn serve(State(admin): State<Arc<Admin>>) -> impl IntoResponse {
     let (mut registry, status) = (Registry::with_prefix("unzoned"), admin.status());
     process(&mut registry, &admin, &status);
     latencies(&mut registry, &Step::totals(&admin, 0), status.conditions.round_trips);
+    waits(&mut registry, &admin.board.waits);
     tasks(&mut registry, &admin);
     replicas(&mut registry, &status.replicas);
     events(&mut registry, &status.counters);
@@ -146,6 +148,13 @@ fn latencies(registry: &mut Registry, totals: &Step, round_trips: Latencies) {
         ("round_trip", "To another node and back", round_trips),
     ] {
         registry.register(format!("{name}_latency_seconds"), help, Histogram(latencies));
+    }
+}
+
+fn waits(registry: &mut Registry, waits: &Waits) {
+    for wait in Wait::iter() {
+        let (name, help) = (<&str>::from(wait), wait.get_documentation().unwrap_or_default());
+        registry.register(format!("{name}_latency_seconds"), help, Histogram(waits.of(wait)));
     }
 }
 

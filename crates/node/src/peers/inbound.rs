@@ -63,6 +63,7 @@ pub async fn serve(
     election_timeout: Duration,
 ) {
     let (router, receiver) = (receiver.router.clone(), Arc::new(receiver));
+    router.links.reader.get_or_init(Handle::current);
     let (id, inbound) = (router.id, Arc::<Inbound>::default());
     tokio::spawn(isolation::watch(router.clone(), inbound.heard.clone(), election_timeout));
     tokio::spawn(isolation::suspect_the_silent(router.clone(), election_timeout));

@@ -1,8 +1,8 @@
 //! Puts each packet in the outbox for its node, and starts a link to empty it.
 
 use std::cell::RefCell;
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
@@ -19,6 +19,10 @@ use crate::births::Births;
 use crate::board::Board;
 use crate::clock;
 use crate::runaway::Offence;
+use crate::waits::Wait;
+
+/// The reader is timed at one in so many sends, so that a quiet node seldom wakes it for that.
+const SENDS_PER_TIMING: u64 = 101;
 
 pub(super) type Outboxes = RwLock<SaltedMap<NodeId, Arc<Outbox>>>;
 
@@ -33,8 +37,8 @@ pub enum Sender {
     /// It writes only to the links that have replication's packets, which are few in a cluster of any size. A leader
     /// may have answers for every node, and no time for so many system calls.
     Replica,
-    /// It makes all its writes, since it costs more to wake another thread, and a node has many gateways.
-    Gateway,
+    /// A gateway's, or the one that sends for a busy leader. It makes all its writes, since it costs more to wake another.
+    Other,
 }
 
 /// This node's links to all the others.
@@ -43,6 +47,9 @@ pub struct Links {
     pub(super) caller: Arc<Caller>,
     /// Names each node whose receipts stop.
     pub(super) doubted: broadcast::Sender<NodeId>,
+    /// The thread that reads what other nodes send, once it has started.
+    pub(super) reader: OnceLock<Handle>,
+    sends: AtomicU64,
     reactor: Handle,
     outboxes: Arc<Outboxes>,
     board: Arc<Board>,
@@ -50,8 +57,8 @@ pub struct Links {
 
 impl Links {
     pub fn new(caller: Caller, reactor: Handle, board: Arc<Board>) -> Links {
-        let (births, outboxes) = Default::default();
-        Links { births, caller: caller.into(), doubted: broadcast::Sender::new(64), reactor, outboxes, board }
+        let ((births, reader, sends, outboxes), doubted) = (Default::default(), broadcast::Sender::new(64));
+        Links { births, caller: caller.into(), doubted, reader, sends, reactor, outboxes, board }
     }
 
     /// Sends packets, with one write for each link. Returns how many were dropped at once. More may be later.
@@ -59,7 +66,7 @@ impl Links {
         let (mut dropped, mut used) = (0, Vec::<(NodeId, Arc<Outbox>, bool)>::new());
         for packet in packets {
             let at = used.iter().position(|(to, ..)| *to == packet.to).unwrap_or_else(|| {
-                used.push((packet.to, self.outbox(packet.to), sender == Sender::Gateway));
+                used.push((packet.to, self.outbox(packet.to), sender == Sender::Other));
                 used.len() - 1
             });
             let (_, outbox, writes_itself) = &mut used[at];
@@ -74,7 +81,16 @@ impl Links {
         used.iter()
             .filter(|(.., writes_itself)| *writes_itself)
             .for_each(|(_, outbox, _)| outbox.flush_now());
+        if !used.is_empty() && self.sends.fetch_add(1, Relaxed).is_multiple_of(SENDS_PER_TIMING) {
+            self.time_the_reader();
+        }
         dropped
+    }
+
+    /// A task waits for that thread as long as a packet that arrived now would.
+    fn time_the_reader(&self) {
+        let (waits, since) = (self.board.waits.clone(), clock::time());
+        self.reader.get().map(|reader| reader.spawn(async move { waits.record(Wait::Reader, since) }));
     }
 
     fn push_sign_of_life(&self, outbox: &Outbox, packet: &Packet) {
@@ -186,7 +202,7 @@ impl Links {
             let link = Link {
                 to,
                 caller: self.caller.clone(),
-                outbox: Arc::default(),
+                outbox: Arc::new(Outbox::new(self.board.waits.clone())),
                 doubted: self.doubted.clone(),
                 others: self.outboxes.clone(),
                 board: self.board.clone(),

@@ -11,10 +11,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use unzoned_api::host::MAX_OBJECT_BYTES;
+use unzoned_cell::Time;
 use unzoned_cell::feed::LINK_WINDOW_BYTES;
 
 use super::frame::{self, LeftOut};
 use super::wire::Wire;
+use crate::clock;
+use crate::waits::{Wait, Waits};
 
 /// A lane that holds this much drops packets. So one packet always fits in an empty lane.
 const OVERTAKING_BYTES: usize = 1 << 20;
@@ -41,6 +44,7 @@ pub struct Outbox {
     pub leaders_here: AtomicUsize,
     /// Tells a link that has a connection that another process has taken the place of the one at its end.
     pub superseded: Notify,
+    waits: Arc<Waits>,
     lanes: Mutex<Lanes>,
     arrival: Notify,
     sent: Mutex<Sent>,
@@ -85,6 +89,7 @@ struct Chunk {
     shared: LeftOut,
     frames: u64,
     bytes: usize,
+    since: Time,
 }
 
 impl Lane {
@@ -97,7 +102,7 @@ impl Lane {
             Some(last) if last.bytes + bytes <= CHUNK_BYTES => last,
             _ => {
                 let copied = Vec::with_capacity(FIRST_BYTES.max(frame.len()));
-                self.chunks.push_back_mut(Chunk { copied, ..Chunk::default() })
+                self.chunks.push_back_mut(Chunk { copied, since: clock::time(), ..Chunk::default() })
             }
         };
         chunk.shared.extend(left_out.into_iter().map(|(at, piece)| (chunk.copied.len() + at, piece)));
@@ -108,16 +113,22 @@ impl Lane {
         true
     }
 
-    fn pop(&mut self, pieces: &mut VecDeque<Bytes>, sent: &mut Sent) {
-        let Some(Chunk { copied, shared, frames, bytes }) = self.chunks.pop_front() else { return };
+    /// Returns when the first of them was queued.
+    fn pop(&mut self, pieces: &mut VecDeque<Bytes>, sent: &mut Sent) -> Option<Time> {
+        let Chunk { copied, shared, frames, bytes, since } = self.chunks.pop_front()?;
         sent.frames += frames;
         sent.bytes += bytes as u64;
         self.bytes -= bytes;
         pieces.extend(frame::parts(copied.into(), shared));
+        Some(since)
     }
 }
 
 impl Outbox {
+    pub fn new(waits: Arc<Waits>) -> Outbox {
+        Outbox { waits, ..Outbox::default() }
+    }
+
     /// Whether a direct call to this node would probably fail.
     pub fn is_troubled(&self) -> bool {
         self.is_down.load(Relaxed) || self.is_indirect.load(Relaxed)
@@ -224,7 +235,8 @@ impl Outbox {
         sent.writes += 1;
         let mut pieces = VecDeque::new();
         let Lanes { overtaking, urgent, ordinary } = &mut *lanes;
-        [overtaking, urgent, ordinary].into_iter().for_each(|lane| lane.pop(&mut pieces, &mut sent));
+        let queued_at = [overtaking, urgent, ordinary].map(|lane| lane.pop(&mut pieces, &mut sent));
+        queued_at.into_iter().flatten().min().inspect(|&since| self.waits.record(Wait::Outbox, since));
         pieces
     }
 

@@ -97,7 +97,7 @@ impl Driver {
             jobs.try_iter().for_each(|job| self.submit(job));
             self.act(now);
             let gateway_at = self.gateway.poll(now, &mut output).map(|at| Duration::from_micros(at.0));
-            router.send(&mut output.packets.drain(..).map(Into::into).collect(), Sender::Gateway);
+            router.send(&mut output.packets.drain(..).map(Into::into).collect(), Sender::Other);
             if output.clients.is_empty() && mailbox.doze() {
                 let wake_at =
                     self.lanes.values().filter_map(|lane| lane.session.wake_at()).chain(gateway_at).min();

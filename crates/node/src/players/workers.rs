@@ -99,7 +99,7 @@ impl Worker {
 
             let began = clock::now();
             self.shards.iter_mut().try_for_each(|shard| shard.gather(&mut packets))?;
-            self.pool.router.send(&mut packets, Sender::Gateway);
+            self.pool.router.send(&mut packets, Sender::Other);
             let now = clock::now();
             self.shards.iter_mut().for_each(|shard| shard.answer(now));
             if now.time >= post_at {

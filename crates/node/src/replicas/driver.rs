@@ -25,6 +25,7 @@ use crate::peers::Sender;
 use crate::priority;
 use crate::queries::Askers;
 use crate::runaway::Probe;
+use crate::waits::Wait;
 
 /// A thread that wakes this late was paused, and the threads that read its sockets with it.
 const PAUSE: Duration = Duration::from_millis(150);
@@ -97,8 +98,10 @@ impl Driver {
         let (mut questions, mut turn_at) = (Questions::default(), clock::time());
         let (mut askers, mut starvation) = (Askers::default(), clock::Starvation::default());
         let (router, mut is_busy) = (self.shared.router.clone(), false);
-        let sending =
-            Stage::new(format!("send-{}", self.cell), move |mut it| router.send(&mut it, Sender::Replica));
+        let sending = Stage::new(format!("send-{}", self.cell), move |(mut packets, since)| {
+            router.send(&mut packets, Sender::Other);
+            router.board.waits.record(Wait::Handoff, since);
+        });
         let filing = Stage::new(format!("file-{}", self.cell), |filing: Filing| filing.run());
         let freeing = Stage::new(format!("free-{}", self.cell), drop);
         replica.set_warm_room(self.shared.warm_room.clone());
@@ -116,7 +119,7 @@ impl Driver {
             }
 
             self.turn.set(replica.is_elected().then_some(now.time));
-            let oldest = self.inbox.take(&mut batch).unwrap_or(now.time);
+            let oldest = self.inbox.take(&mut batch, &self.shared.router.board.waits).unwrap_or(now.time);
             replica.set_inbox_delay(now.time - oldest);
             self.surroundings().tell(&mut replica);
             let has_turn = batch.iter().any(|input| matches!(input, Input::Disk(DiskReply::Appended)));
@@ -149,7 +152,7 @@ impl Driver {
                 disk.end_turn();
             }
             if !output.packets.is_empty() && (is_busy || !sending.is_idle()) {
-                sending.push(std::mem::take(&mut output.packets));
+                sending.push((std::mem::take(&mut output.packets), clock::time()));
             } else {
                 self.shared.router.send(&mut output.packets, Sender::Replica);
             }

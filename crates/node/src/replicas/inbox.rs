@@ -14,6 +14,7 @@ use unzoned_host::Lane;
 
 use crate::clock;
 use crate::queries::Asked;
+use crate::waits::{Wait, Waits};
 
 pub enum Input {
     Message(NodeId, CellMessage),
@@ -44,6 +45,8 @@ struct Shared {
     lanes: unzoned_host::Inbox<Input>,
     /// The replica is between two beats, and will look at the ordinary lane on the next.
     deaf: bool,
+    /// When the first message of replication came that has not been taken.
+    urgent_since: Option<Time>,
 }
 
 impl Inbox {
@@ -52,6 +55,9 @@ impl Inbox {
         let now = clock::time();
         let mut shared = self.shared.lock();
         let (lane, deaf) = (shared.lanes.push_message(now, from, message, bytes), shared.deaf);
+        if matches!(lane, Ok(Lane::Urgent)) {
+            shared.urgent_since.get_or_insert(now);
+        }
         drop(shared);
         if lane.as_ref().is_ok_and(|&lane| lane == Lane::Urgent || !deaf) {
             self.arrival.notify_one();
@@ -102,8 +108,9 @@ impl Inbox {
     }
 
     /// Appends the next batch. Returns when the oldest of its ordinary messages was queued.
-    pub fn take(&self, batch: &mut Vec<Input>) -> Option<Time> {
-        let lanes = &mut self.shared.lock().lanes;
+    pub fn take(&self, batch: &mut Vec<Input>, waits: &Waits) -> Option<Time> {
+        let Shared { lanes, urgent_since, .. } = &mut *self.shared.lock();
+        urgent_since.take().inspect(|&since| waits.record(Wait::Inbox, since));
         let oldest = lanes.oldest();
         lanes.take(batch);
         oldest

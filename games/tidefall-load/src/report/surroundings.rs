@@ -1,5 +1,7 @@
 //! The network, the disks and the machines that a run had, as the nodes measured them during its timed part.
 
+use std::collections::BTreeMap;
+
 use serde::Serialize;
 use unzoned_cell::Latencies;
 use unzoned_node::Conditions;
@@ -11,6 +13,8 @@ use crate::servers::NodeLoad;
 pub struct Surroundings {
     /// Between two nodes.
     pub round_trip: Option<Times>,
+    /// Of packets inside the nodes, by the queue.
+    pub waits: BTreeMap<String, Times>,
     pub sync: Option<Times>,
     /// Of the time of all the nodes' machines, from 0 to 1.
     pub stolen_share: Option<f64>,
@@ -35,6 +39,7 @@ impl Surroundings {
         nodes.iter().for_each(|node| all.add(&node.conditions));
         Surroundings {
             round_trip: Times::of(&all.round_trips),
+            waits: all.waits.iter().filter_map(|(name, it)| Some((name.clone(), Times::of(it)?))).collect(),
             sync: Times::of(&all.syncs),
             stolen_share: all.stolen_share(),
             most_stolen_share: nodes

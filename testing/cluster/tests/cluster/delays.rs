@@ -25,6 +25,10 @@ async fn delays_are_felt_and_shown_and_last_until_they_are_turned_off() {
     let has_measured =
         |node: &NodeStatus| node.conditions.round_trips.count() >= 3 && node.conditions.syncs.count() > 0;
     until("every node to measure both", async || statuses(&cluster).await.iter().all(has_measured)).await;
+    let has_timed = |node: &NodeStatus, queue: &str| node.conditions.waits[queue].count() > 0;
+    let has_timed_all = |node: &NodeStatus| ["outbox", "reader"].iter().all(|queue| has_timed(node, queue));
+    until("every node to time its queues", async || statuses(&cluster).await.iter().all(has_timed_all)).await;
+    assert!(statuses(&cluster).await.iter().any(|node| has_timed(node, "inbox")));
     for NodeStatus { name, conditions, simulated, .. } in statuses(&cluster).await {
         assert_eq!(simulated.as_deref(), Some(DELAYS), "{name}");
         for (times, least_us) in [(conditions.round_trips, 6_500), (conditions.syncs, 2_500)] {
