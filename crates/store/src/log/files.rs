@@ -19,6 +19,7 @@ use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 use unzoned_wire::Latencies;
 
 use super::cuts::Cuts;
+use super::shrinking::Shrinking;
 use crate::Stats;
 use crate::error::{Result, Trouble, is_disks_error};
 
@@ -31,6 +32,7 @@ pub(super) struct Meter {
     syncs: AtomicU64,
     pub(super) latencies: Mutex<Latencies>,
     pub(super) cuts: Cuts,
+    pub(super) shrinking: Shrinking,
     /// The files that the folder has, and the engine has yet to open.
     unopened: Mutex<BTreeSet<PathBuf>>,
     failure: OnceLock<Trouble>,
@@ -127,6 +129,14 @@ pub(super) struct LogFile {
     /// For the files that old entries are copied to. The engine looks for a tear only in a file's last
     /// write, so there must never be two that are not synced.
     sync_each_write: bool,
+}
+
+impl Drop for LogFile {
+    fn drop(&mut self) {
+        if self.writable {
+            self.meter.shrinking.keep_if_deleted(&self.file);
+        }
+    }
 }
 
 impl Handle for LogFile {

@@ -6,6 +6,7 @@ mod history;
 pub(crate) mod ledger;
 mod outline;
 mod receipt;
+mod shrinking;
 mod survey;
 
 use std::collections::BTreeMap;
@@ -278,12 +279,13 @@ impl Log {
 
     /// Deletes old files, after copying forward what idle cells still have in them.
     pub(crate) fn purge(&self) -> Result<()> {
-        let _no_reads = self.purging.lock();
+        let no_reads = self.purging.lock();
         if self.wants_purge() {
             self.purged_at.store(self.current_file(), Ordering::Relaxed);
             checked(&self.meter, || Ok(self.engine.purge_expired_files()?))?;
         }
-        Ok(())
+        drop(no_reads);
+        Ok(self.meter.shrinking.finish(&self.dir)?)
     }
 
     fn current_file(&self) -> u64 {
