@@ -44,7 +44,7 @@ Both are now turned off, the first only for a node with huge pages. A thread tha
 | after | 36 | 13, 9 | 8, 34 | 9% |
 
 That is one run of each, on two machines. **Later runs on the same machine had no such stalls, with the thread or without,** so the cost is the hypervisor's, in backing a page for the first time. It matters to a new machine's first minutes.
-It costs 0.8 µs a task then, and 280 MB at each busy node. A node whose log does not grow never starts the thread.
+It costs 0.8 µs a task then, and 280 MB at each busy node. A node that logs under 5 MB a second never starts the thread.
 
 ## 3. Stolen time
 

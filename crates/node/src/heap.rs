@@ -16,8 +16,8 @@ const ARENAS: usize = 8;
 /// Several times what an arena grows by between two turns.
 const READY_BYTES: usize = 8 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// A turn is due when the log has grown by this much, so a quiet node has none.
-pub const TURN_BYTES: u64 = 512 << 10;
+/// A turn is due when the log has grown by this much in one of the supervisor's ticks, so a quiet node has none.
+pub const TURN_BYTES: u64 = 128 << 10;
 
 /// jemalloc reads its options from this symbol. A task touches memory all over a large heap, so huge pages save it many
 /// walks of the page tables. What a checkpoint frees is kept for the log that follows, and may be cut up for blocks of any size.
