@@ -227,3 +227,6 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [251](251-full-size-on-separate-machines.md) Full size on forty servers, and its collapse
 - [252](252-storms-and-faults-measured.md) Storms and faults, measured
 - [253](253-the-headline-figures.md) The headline figures, beside 4caf4877 and Aeron Cluster
+- [360](360-what-a-task-costs-outside-its-leader.md) What a task costs outside its leader
+- [361](361-the-late-second.md) The late second: deleted logs, fresh memory and stolen time
+- [362](362-twelve-servers.md) Twelve servers
