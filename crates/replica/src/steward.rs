@@ -16,6 +16,8 @@ use crate::{Fitness, NodeId, Time, Wish};
 const NEARLY: u64 = 64;
 /// In election timeouts: so does one that stays no longer behind than this, though it is not handed the lead.
 const STEADY_LAG: u32 = 10;
+/// Or than so many of its own writes take. An entry waits for the one under way and for its own, so it can come no nearer.
+const STEADY_LAG_SYNCS: u32 = 3;
 /// In election timeouts: how long a voter must be silent before it may be taken off the roll.
 const ABSENT_AFTER: u32 = 10;
 /// In election timeouts: how long a silent learner is waited for.
@@ -235,7 +237,8 @@ impl Steward {
         let silent_for = group.silent_for(now, id);
         let known_for = self.first_seen.get(&id).map_or(Duration::ZERO, |&at| now - at);
         let lag = self.rounds.get(&id).and_then(|it| it.steady_lag(now));
-        let keeps_up = lag.is_some_and(|it| it <= STEADY_LAG * election_timeout);
+        let longest_lag = (STEADY_LAG * election_timeout).max(STEADY_LAG_SYNCS * self.sync_time(group, id));
+        let keeps_up = lag.is_some_and(|it| it <= longest_lag);
         let nearly_all = if keeps_up { 0 } else { group.committed().saturating_sub(NEARLY) };
         let needed = group.membership().version.index.max(nearly_all);
         match group.progress(id) {

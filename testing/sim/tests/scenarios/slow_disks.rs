@@ -1,7 +1,7 @@
 //! Disks whose syncs take about as long as an election timeout.
 
 use unzoned_cell::{Event, NodeId};
-use unzoned_sim::{Cut, Damage, Fault, Latency, MS, Micros, SECOND};
+use unzoned_sim::{Cut, Damage, Fault, Hang, Latency, MS, Micros, SECOND};
 
 use crate::catching_up::is_counted;
 use crate::stage::{A, Stage, play};
@@ -99,5 +99,25 @@ fn a_handover_that_keeps_failing_is_tried_ever_less_often() {
         assert!((2..=7).contains(&handovers(stage, second)), "{} handovers", handovers(stage, second));
         stage.apply(Fault::Heal(orders));
         stage.until("the lead to go back", |world| world.cluster.leader(A).is_some_and(|it| it.0 == first));
+    });
+}
+
+#[test]
+fn a_new_replica_gets_its_vote_though_each_write_to_its_log_takes_four_seconds() {
+    play(3, 3, |stage| {
+        let node = stage.others(stage.leader(A))[0];
+        let (player, list) = (stage.player_in(A), stage.list_in(A, "load"));
+        stage.apply(Fault::Damage(node, Damage::Empty));
+        stage.apply(Fault::Start(node));
+        let is_caught_up = (0..25).any(|_| {
+            let end = stage.now() + 4 * SECOND;
+            stage.apply(Fault::DiskHang(node, Hang::LogReplies, 4 * SECOND));
+            while stage.now() < end {
+                stage.send(player, &[&list], &[], None);
+                stage.run_for(20 * MS);
+            }
+            is_counted(stage, node)
+        });
+        assert!(is_caught_up);
     });
 }
