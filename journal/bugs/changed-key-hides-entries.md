@@ -29,6 +29,9 @@ A key has no samples if it holds a tagged or untagged enum, or a part that refus
 Its `Map` cannot tell a newer variant from a renamed one, so after a rollback one such key makes the other keys of its leaf `wrong_type`. So does a small `Map` with over 4 KiB of samples:
 `known_bug_a_newer_variant_holds_up_no_other_key_in_a_hashed_map_without_samples`.
 
+A leaf with a newer variant and one with a renamed variant can have the same bytes, so an answer that a key is absent must be refused for both. A key that is found could be served, but only to read it: after a write the leaf would be this build's, and be checked no more.
+That was not built, since the leaf's writers would still be refused.
+
 ## Attempts to break it
 
 An AI model that had not written the fix found one more way to hide entries, and three rollbacks that were refused for no reason. [307](../307-changed-keys.md#what-an-independent-attempt-found) has each with its cure.

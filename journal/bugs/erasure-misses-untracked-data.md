@@ -43,6 +43,8 @@ An independent test found that in all 15 accounts that had not logged out. The t
 `known_bug_an_erasure_does_not_end_while_a_session_from_a_build_without_tracking_is_kept` is expected to fail.
 
 **Ids and events that format 8 or earlier stored without tracking** left no evidence. Listing such an id also counts off a newer one, so an erasure that goes on in the middle of `track-ids` can miss the rest.
+Such an event has the very bytes of one that an operator or a timer emitted, which an erasure must spare. Such an id's usage has those of an account whose ids have all been listed. So only an operator's word could end a wait for either, which is the first option above.
+`known_bug_an_erasure_does_not_end_while_an_id_that_format_8_stored_without_tracking_is_kept` restores what 92b0118b stored, and is expected to fail. So is its twin for an event.
 Others' events that have the account's name as their key stay, unless the game says `erase_events_by_key`. That is meant: the key may be a market's.
 
 ## Tests

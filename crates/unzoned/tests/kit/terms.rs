@@ -113,6 +113,19 @@ fn known_bug_an_erasure_does_not_end_while_a_message_from_a_build_without_tracki
     assert!(is_honest, "the erasure has ended without her message");
 }
 
+/// The same page. Without tracking, format 8 stored a player's event with no emitter, as every format stores this one.
+#[test]
+#[should_panic(expected = "the erasure has ended without her event")]
+fn known_bug_an_erasure_does_not_end_while_an_event_that_format_8_stored_without_tracking_is_kept() {
+    let world = World::new(read_by(&["warehouse"]));
+    world.run(|tx| tx.emit("sales", "market", &"her secret")).unwrap();
+    erase(&world, "annabel");
+    world.advance(HOUR);
+    let is_honest =
+        world.traces_of("her secret").is_empty() || world.run(|tx| tx.is_being_erased("annabel")).unwrap();
+    assert!(is_honest, "the erasure has ended without her event");
+}
+
 #[test]
 fn an_erasure_spares_the_events_of_a_market_that_has_the_accounts_name() {
     let world = World::new(read_by(&["warehouse"]));
