@@ -6,6 +6,7 @@ sound:
   ready: 1x200
   start_time_seconds: -9000+0x200
   certificate_expiry_time_seconds: 9000000x200
+  backup_cut_time_seconds: 0x200
   etcd_reachable: 1x200
   cluster_nodes: 3x200
   cluster_cells: 2x200
@@ -95,6 +96,8 @@ stories:
   - name: a certificate is old
     a: {certificate_expiry_time_seconds: 900000x200}
     fires: [UnzonedCertificateExpiring]
+  - {name: a backup has stopped following, a: {backup_cut_time_seconds: 1x200}, fires: [UnzonedBackupBehind]}
+  - {name: a backup follows, a: {backup_cut_time_seconds: 1x200}, b: {backup_cut_time_seconds: 1+60x200}, fires: []}
   - {name: a disk will be full tomorrow, a: {disk_free_bytes: 60000-100x200}, fires: [UnzonedDiskFilling]}
   - {name: a disk is all but full, a: {disk_free_bytes: 4000x200}, fires: [UnzonedDiskFilling, UnzonedDiskFull]}
   - name: a disk is slow

@@ -150,6 +150,12 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within two weeks."
 
+      - alert: UnzonedBackupBehind
+        expr: time() - max by (job) (unzoned_backup_cut_time_seconds > 0) > 600
+        labels: {severity: warning}
+        annotations:
+          summary: "The backup that follows this world has stored no cut for ten minutes."
+
   - name: unzoned-room
     rules:
       - alert: UnzonedDiskFull

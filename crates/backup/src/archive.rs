@@ -2,7 +2,10 @@
 //!
 //! It says nothing of cells, logs or loans, so it fits a world of any shape, and outlives changes to those.
 //! The manifest is written last. A folder without one is not a backup.
+//!
+//! A cut of a [chain](crate::timeline) has the same files, but only the objects that have changed, and the keys of those that have gone.
 
+use std::collections::HashSet;
 use std::io::ErrorKind;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,12 +16,12 @@ use unzoned_api::Key;
 use unzoned_api::channels::Starts;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::frames::{Cursor, Part, Reader};
-use crate::{Folder, InMemory};
+use crate::frames::{Cursor, Objects, Part, Reader};
+use crate::{Folder, InMemory, Time, Timeline};
 
 /// Raise it when the files change, or the encoding of a session, a timer, a collection or a channel does.
-const FORMAT: u32 = 2;
-const MANIFEST: &str = "backup.json";
+const FORMAT: u32 = 3;
+pub(crate) const MANIFEST: &str = "backup.json";
 
 /// Whose backup it is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,7 +48,23 @@ pub struct Manifest {
     /// Of the world that it was made of.
     #[serde(default, skip_serializing_if = "Starts::is_empty")]
     pub starts: Starts,
+    /// Nothing that was sent after this time is in the backup. Formats 1 and 2 lack it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) taken_ms: Option<u64>,
+    /// For a cut: the layer that it changes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) after: Option<Link>,
+    /// For a cut: keys without values. Their objects have been deleted, unless one of its parts has them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) gone: Option<Part>,
     /// Of this manifest with 0 here.
+    checksum: u64,
+}
+
+/// Names a manifest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Link {
+    pub began_ms: u64,
     checksum: u64,
 }
 
@@ -56,21 +75,38 @@ impl Manifest {
         parts: Vec<Part>,
         doubts: Option<Vec<String>>,
     ) -> Manifest {
+        let (starts, taken_ms, after, gone, checksum) = Default::default();
         Manifest {
             format: FORMAT,
             origin,
             doubts,
             slot_version,
             parts,
-            starts: Starts::default(),
-            checksum: 0,
+            starts,
+            taken_ms,
+            after,
+            gone,
+            checksum,
         }
-        .with_starts(Starts::default())
     }
 
-    pub(crate) fn with_starts(self, starts: Starts) -> Manifest {
-        let manifest = Manifest { starts, ..self };
-        Manifest { checksum: manifest.reckon(), ..manifest }
+    pub(crate) fn link(&self) -> Link {
+        Link { began_ms: self.origin.began_ms, checksum: self.reckon() }
+    }
+
+    /// Whether it has only what has changed since another.
+    pub fn is_a_cut(&self) -> bool {
+        self.after.is_some()
+    }
+
+    /// The time of its moment.
+    pub fn taken(&self) -> Time {
+        Time(self.taken_ms.unwrap_or(self.origin.began_ms))
+    }
+
+    /// The gone keys come last.
+    pub(crate) fn all_parts(&self) -> impl Iterator<Item = &Part> {
+        self.parts.iter().chain(&self.gone)
     }
 
     /// Writes a backup that has these objects in each of two parts.
@@ -79,14 +115,14 @@ impl Manifest {
         let part = |number: u32| {
             let (mut part, mut file) = (Part::new(number), Vec::new());
             part.frame(&[(Key::new("part", &number.to_string()), Bytes::new())], &mut file);
-            frames.iter().for_each(|objects| part.frame(objects, &mut file));
-            folder.0.borrow_mut().insert(part.file(), file);
+            frames.iter().for_each(|objects| _ = part.frame(objects, &mut file));
+            folder.0.borrow_mut().insert(part.file(""), file);
             Part { objects: 0, ..part }
         };
         let origin = Origin { game: "chess".into(), ..Origin::default() };
         let manifest = Manifest::new(origin, 1, vec![part(0), part(7)], None);
         assert!(
-            matches!(manifest.publish(folder).now_or_never(), Some(Ok(()))),
+            matches!(manifest.publish(folder, "").now_or_never(), Some(Ok(()))),
             "memory takes anything at once"
         );
         manifest
@@ -97,7 +133,7 @@ impl Manifest {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.parts.iter().map(|part| part.bytes).fold(0, u64::saturating_add)
+        self.all_parts().map(|part| part.bytes).fold(0, u64::saturating_add)
     }
 
     pub fn check_game(&self, game: &str) -> Result<()> {
@@ -111,29 +147,36 @@ impl Manifest {
     }
 
     /// The parts must have been synced.
-    pub(crate) async fn publish(&self, folder: &impl Folder) -> Result<()> {
-        let written = folder.write(MANIFEST, serde_json::to_vec_pretty(self)?.into()).await;
+    pub(crate) async fn publish(&self, folder: &impl Folder, prefix: &str) -> Result<()> {
+        let (name, sealed) =
+            (format!("{prefix}{MANIFEST}"), Manifest { checksum: self.reckon(), ..self.clone() });
+        let written = folder.write(&name, serde_json::to_vec_pretty(&sealed)?.into()).await;
         if written.is_err() {
             // Only the last sync may have failed, or the store's answer have been lost.
-            _ = folder.remove(MANIFEST).await;
+            _ = folder.remove(&name).await;
         }
-        written.with_context(|| format!("cannot write {MANIFEST}"))
+        written.with_context(|| format!("cannot write {name}"))
     }
 
-    /// It reads none of the parts.
+    /// That of a plain backup. It reads none of the parts.
     pub async fn read(folder: &impl Folder) -> Result<Manifest> {
+        Manifest::read_in(folder, "").await
+    }
+
+    pub(crate) async fn read_in(folder: &impl Folder, prefix: &str) -> Result<Manifest> {
         #[derive(Deserialize)]
         struct Versioned {
             format: u32,
         }
 
-        let text = match folder.read_up_to(MANIFEST, 1 << 26).await {
+        let name = format!("{prefix}{MANIFEST}");
+        let text = match folder.read_up_to(&name, 1 << 26).await {
             Err(error) if error.kind() == ErrorKind::NotFound => {
-                bail!("it has no {MANIFEST}, so it is no backup, or one that never finished")
+                bail!("it has no {name}, so it is no backup, or one that never finished")
             }
-            read => read.with_context(|| format!("cannot read {MANIFEST}"))?,
+            read => read.with_context(|| format!("cannot read {name}"))?,
         };
-        let damaged = || format!("it is damaged: {MANIFEST} is not as it was written");
+        let damaged = || format!("it is damaged: {name} is not as it was written");
         let Versioned { format } = serde_json::from_slice(&text).with_context(damaged)?;
         ensure!(
             (1..=FORMAT).contains(&format),
@@ -149,29 +192,144 @@ impl Manifest {
     }
 }
 
-/// Parts that are known to be whole.
+/// A manifest, and what the names of its files begin with.
+#[derive(Clone)]
+pub(crate) struct Layer {
+    pub prefix: String,
+    pub manifest: Manifest,
+}
+
+/// One moment of a world, in files.
 pub struct Archive<F> {
+    /// Of its last layer.
     pub manifest: Manifest,
     pub(crate) folder: F,
+    /// The latest is first.
+    layers: Vec<Layer>,
 }
 
 impl<F: Folder> Archive<F> {
-    /// Reads a backup from end to end.
-    pub async fn open(folder: F) -> Result<Archive<F>> {
-        let archive = Archive { manifest: Manifest::read(&folder).await?, folder };
-        archive.for_each(|_, _| Ok(())).await?;
-        Ok(archive)
+    pub(crate) fn of(folder: F, layers: Vec<Layer>) -> Archive<F> {
+        Archive { manifest: layers[0].manifest.clone(), folder, layers }
     }
 
-    /// Goes through every object. The checks are made again.
+    pub(crate) fn plain(folder: F, manifest: Manifest) -> Archive<F> {
+        Archive::of(folder, vec![Layer { prefix: String::new(), manifest }])
+    }
+
+    /// Reads a backup's last moment from end to end.
+    pub async fn open(folder: F) -> Result<Archive<F>> {
+        let archive = Archive::at(folder, None).await?;
+        archive.check().await.map(|_| archive)
+    }
+
+    /// The last moment at or before that time. It reads only manifests.
+    pub async fn at(folder: F, time: Option<Time>) -> Result<Archive<F>> {
+        let layers = Timeline::read(&folder).await?.layers_at(time).await?;
+        Ok(Archive::of(folder, layers))
+    }
+
+    /// The same moment, by another way to the same files.
+    pub fn read_through<G: Folder>(&self, folder: G) -> Archive<G> {
+        Archive::of(folder, self.layers.clone())
+    }
+
+    /// Whether it is a backup by itself, and no moment of a chain.
+    pub fn is_plain(&self) -> bool {
+        self.layers[0].prefix.is_empty()
+    }
+
+    /// Of all its files.
+    pub fn bytes(&self) -> u64 {
+        self.layers.iter().map(|it| it.manifest.bytes()).fold(0, u64::saturating_add)
+    }
+
+    /// Reads all of it. Returns how many objects it has.
+    pub async fn check(&self) -> Result<u64> {
+        let mut objects = 0;
+        let count = |_, _| {
+            objects += 1;
+            Ok(())
+        };
+        self.for_each(count).await.map(|()| objects)
+    }
+
+    /// Goes through every object, and checks each frame.
     pub async fn for_each(&self, mut each: impl FnMut(Key, Bytes) -> Result<()>) -> Result<()> {
-        for &part in &self.manifest.parts {
-            let mut reader = Reader::open(&self.folder, part, Cursor::default()).await?;
-            while let Some(objects) = reader.read().await? {
-                objects.into_iter().try_for_each(|(key, bytes)| each(key, bytes))?;
-            }
+        let mut contents = self.contents();
+        while let Some(objects) = contents.read().await? {
+            objects.into_iter().try_for_each(|(key, bytes)| each(key, bytes))?;
         }
         Ok(())
+    }
+
+    /// One object's value. It reads as far as it must.
+    pub async fn get(&self, key: &Key) -> Result<Option<Bytes>> {
+        self.find(key).await.map(Option::flatten)
+    }
+
+    /// `None` if no layer says anything of it.
+    pub(crate) async fn find(&self, key: &Key) -> Result<Option<Option<Bytes>>> {
+        for (layer, part) in self.parts() {
+            let (mut reader, mut found) =
+                (Reader::open(&self.folder, &layer.prefix, part, Cursor::default()).await?, None);
+            // Only its end shows that a file is the one which the manifest means.
+            while let Some(objects) = reader.read().await? {
+                found = found.or(objects.into_iter().find(|it| it.0 == *key));
+            }
+            if let Some((_, bytes)) = found {
+                return Ok(Some((layer.manifest.gone != Some(part)).then_some(bytes)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The first that has a key decides on it.
+    fn parts(&self) -> impl DoubleEndedIterator<Item = (&Layer, Part)> {
+        self.layers
+            .iter()
+            .flat_map(|layer| Vec::from_iter(layer.manifest.all_parts().map(move |&part| (layer, part))))
+    }
+
+    pub(crate) fn contents(&self) -> Contents<'_, F> {
+        Contents {
+            folder: &self.folder,
+            left: self.parts().rev().collect(),
+            reader: None,
+            decided: HashSet::new(),
+        }
+    }
+}
+
+/// Reads each object of an archive once, with its latest value.
+pub(crate) struct Contents<'a, F> {
+    folder: &'a F,
+    /// The last is being read.
+    left: Vec<(&'a Layer, Part)>,
+    reader: Option<Reader<'a, F>>,
+    /// The keys of the cuts so far.
+    decided: HashSet<Key>,
+}
+
+impl<F: Folder> Contents<'_, F> {
+    /// `None` at the end.
+    pub async fn read(&mut self) -> Result<Option<Objects>> {
+        while let Some(&(Layer { prefix, manifest }, part)) = self.left.last() {
+            let reader = match &mut self.reader {
+                Some(reader) => reader,
+                none => none.insert(Reader::open(self.folder, prefix, part, Cursor::default()).await?),
+            };
+            let Some(mut objects) = reader.read().await? else {
+                (self.reader, _) = (None, self.left.pop());
+                continue;
+            };
+            objects.retain(|(key, _)| match manifest.after {
+                Some(_) => self.decided.insert(key.clone()) && manifest.gone != Some(part),
+                None => !self.decided.contains(key),
+            });
+            return Ok(Some(objects));
+        }
+        Ok(None)
     }
 }
 
@@ -182,8 +340,19 @@ mod tests {
 
     fn backup() -> InMemory {
         let folder = InMemory::default();
-        Manifest::for_tests(&folder, &[vec![("ship/7".into(), "a ship".into())]]);
+        Manifest::for_tests(&folder, &[vec![("ship/7".into(), "a ship".into())], vec![fleet()]]);
         folder
+    }
+
+    fn fleet() -> (Key, Bytes) {
+        ("fleet/1".into(), "a ship, ".repeat(500).into())
+    }
+
+    #[test]
+    fn a_backup_is_compressed_and_reads_back_whole() {
+        let archive = Archive::open(backup()).now_or_never().unwrap().unwrap();
+        assert!(archive.bytes() < 400, "it has {} bytes", archive.bytes());
+        assert_eq!(archive.get(&fleet().0).now_or_never().unwrap().unwrap(), Some(fleet().1));
     }
 
     fn complaint(name: &str, harm: impl FnOnce(&mut Vec<u8>)) -> Option<String> {
@@ -224,14 +393,14 @@ mod tests {
 
     #[test]
     fn a_newer_format_is_named_as_such_whatever_else_has_changed() {
-        let complaint = complaint(MANIFEST, |file| *file = br#"{"format": 3, "shelves": []}"#.into());
-        assert!(complaint.unwrap().contains("format 3"));
+        let complaint = complaint(MANIFEST, |file| *file = br#"{"format": 4, "shelves": []}"#.into());
+        assert!(complaint.unwrap().contains("format 4"));
     }
 
-    /// They read only format 1, and could not read what this release stores.
+    /// They read formats 1 and 2, and could not read what this release stores.
     #[test]
     fn a_new_backup_has_a_format_that_earlier_releases_refuse() {
         let manifest: serde_json::Value = serde_json::from_slice(&backup().0.borrow()[MANIFEST]).unwrap();
-        assert!(manifest["format"].as_u64() > Some(1));
+        assert!(manifest["format"].as_u64() > Some(2));
     }
 }

@@ -11,7 +11,7 @@ use unzoned_cell::{CellId, SlotMap};
 use crate::cut::Cut;
 use crate::frames::{Objects, Part};
 use crate::orphans::Orphans;
-use crate::{Manifest, Plan};
+use crate::{Manifest, Origin, Plan};
 
 /// A salvage names no more doubts than this, and counts the rest.
 const MAX_DOUBTS: usize = 10_000;
@@ -55,10 +55,10 @@ impl<'a> Audit<'a> {
         }
     }
 
-    pub fn into_manifest(self, parts: Vec<Part>) -> Manifest {
+    pub fn into_manifest(self, origin: Origin, parts: Vec<Part>) -> Manifest {
         let Audit { plan, mut doubts, unnamed_doubts, latest_slot_version, .. } = self;
         doubts.extend((unnamed_doubts > 0).then(|| format!("and {unnamed_doubts} more")));
-        Manifest::new(plan.origin.clone(), latest_slot_version + 1, parts, plan.salvage.then_some(doubts))
+        Manifest::new(origin, latest_slot_version + 1, parts, plan.salvage.then_some(doubts))
     }
 
     pub fn doubt(&mut self, what: String) -> Result<()> {

@@ -38,9 +38,14 @@ impl Call {
     /// Whether both it and its answer are, so that no link is too slow for them.
     pub fn is_small(&self) -> bool {
         match &self.what {
-            What::Step { step, .. } => matches!(**step, Step::Hold { .. } | Step::Read { .. }),
-            What::Renew | What::End(_) => true,
+            What::Step { step, .. } => matches!(**step, Step::Hold { .. } | Step::Rest | Step::Read { .. }),
+            What::Renew | What::End(_) | What::CutIsStored => true,
         }
+    }
+
+    /// Whether a tool that follows the world says that it has stored a cut.
+    pub fn tells_of_a_stored_cut(&self) -> bool {
+        matches!(self.what, What::CutIsStored)
     }
 }
 
@@ -52,6 +57,8 @@ pub(crate) enum What {
     Renew,
     /// Ends one job, or all of the run's.
     End(Option<u32>),
+    /// For the node's metrics.
+    CutIsStored,
 }
 
 /// One cell at one cut.
@@ -66,13 +73,16 @@ pub(crate) struct Moment {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Step {
     /// Keep what the cell has at this moment, which is yet to come. Answered by `Done`.
-    Hold { moment: Moment, poll: Duration },
+    /// For a layer of a chain, also note what is written from now on. It `follows` the cut with that number, which is 0 for a base.
+    Hold { moment: Moment, poll: Duration, follows: Option<u64> },
+    /// Let go of the moment, but go on noting what is written. Answered by `Done`.
+    Rest,
     /// Replay the log, and return the loans. Answered by `Settled`.
     Settle { moment: Moment, salvage: bool },
     /// Take what the other cells have left for this one. Answered by `Received`.
     Receive { moment: Moment, mail: Vec<Dealings>, travellers: Vec<Key> },
     /// Begin a part. Answered by `Done`.
-    Begin { moment: Moment, part: u32, selection: Selection, shared: Option<Place> },
+    Begin { moment: Moment, prefix: String, part: u32, selection: Selection, shared: Option<Place> },
     /// Go on with the part, for about this many bytes of the store. Its steps count from 0. Answered by `Copied`.
     Copy { part: u32, step: u64, bytes: usize },
     /// Check a stretch of a backup, and perhaps load it. Answered by `Read`.
@@ -95,6 +105,16 @@ pub enum Keys {
     OfKind(String),
 }
 
+impl Keys {
+    pub fn has(&self, key: &Key) -> bool {
+        match self {
+            Keys::All => true,
+            Keys::WithPrefix(prefix) => key.as_str().starts_with(prefix),
+            Keys::OfKind(kind) => key.kind() == kind,
+        }
+    }
+}
+
 /// Which objects go into a part.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Selection {
@@ -102,6 +122,17 @@ pub(crate) struct Selection {
     /// In a salvage: keys that another cell has too.
     pub except: BTreeSet<Key>,
     pub page: Option<Page>,
+    /// For a cut of a chain.
+    pub since: Option<Since>,
+}
+
+/// A cell's place in the last layer of a chain, and which objects are wanted beyond that.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Since {
+    /// Those that this entry or a later one has changed.
+    Changed { cut: u64, index: u64 },
+    /// Those of these keys that no such entry has. Another cell has lost them, which does not say that they are deleted.
+    UnchangedAmong { index: u64, keys: Vec<Key> },
 }
 
 /// Only so many keys, without their values: the least that come after this one.
@@ -130,6 +161,8 @@ pub enum Answer {
     Settled {
         dealings: Dealings,
         on_record: Vec<Key>,
+        /// The entry that has the cut.
+        index: u64,
     },
     /// `owned` are those of the travellers that the cell owns.
     Received {
@@ -148,6 +181,10 @@ pub struct Copied {
     pub(crate) part: Part,
     /// How many objects have the prefix, so far.
     pub(crate) matches: u64,
+    /// Those of the part so far, before they were compressed.
+    pub(crate) plain_bytes: u64,
+    /// For [`Since::Changed`]: keys that the cell may have had, and has no more.
+    pub(crate) gone: Vec<Key>,
     /// Empty if the node writes the file.
     pub(crate) frames: Bytes,
     pub(crate) doubts: Vec<String>,
@@ -206,6 +243,10 @@ impl<'a, D: Dispatch> Caller<'a, D> {
 
     pub async fn end_all(&self) {
         self.tell_all(What::End(None)).await;
+    }
+
+    pub async fn tell_of_a_stored_cut(&self) {
+        self.tell_all(What::CutIsStored).await;
     }
 
     async fn tell_all(&self, what: What) {

@@ -19,16 +19,25 @@ fn name(backup: u64) -> String {
     format!("{PREFIX}{backup:016x}")
 }
 
+pub(crate) fn is_one(file: &str) -> bool {
+    file.starts_with(PREFIX)
+}
+
+/// Whatever else is there.
+pub(crate) async fn write(folder: &impl Folder, backup: u64) -> Result<()> {
+    folder.write(&name(backup), backup.to_string().into()).await.context("cannot write there")
+}
+
 pub(crate) async fn make(reach: &impl Reach, folder: &impl Folder, backup: u64) -> Result<()> {
     let (ours, give_up) = (name(backup), reach.now() + RIVALS_GO_WITHIN);
     let contest = async {
-        folder.write(&ours, backup.to_string().into()).await.context("cannot write there")?;
+        write(folder, backup).await?;
         loop {
             let files = folder.list(MAX_RIVALS).await.context("cannot list what is there")?;
             if files.iter().eq([&ours]) {
                 return Ok(());
             }
-            let is_first = files.iter().all(|file| file.starts_with(PREFIX) && *file >= ours);
+            let is_first = files.iter().all(|file| is_one(file) && *file >= ours);
             ensure!(is_first && reach.now() < give_up, "it is not empty: another backup has begun there");
             reach.sleep(RETRY).await;
         }

@@ -1,12 +1,13 @@
-//! Copies one moment of the world: all of it for a backup, or the objects that have a prefix.
+//! Copies one moment of the world: all of it for a backup, the objects that have a prefix, or what has changed since a layer of a chain.
 //!
 //! The nodes work side by side, each on one cell at a time. The tool sets the pace, and never reads a log.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
@@ -15,13 +16,13 @@ use unzoned_cell::{CellId, NodeId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::audit::Audit;
-use crate::call::{Answer, Caller, Copied, Keys, Page, Selection, Step};
+use crate::call::{Answer, Caller, Copied, Keys, Moment, Page, Selection, Since, Step};
 use crate::claim;
 use crate::cut::make_cut;
-use crate::frames::{Objects, Part};
+use crate::frames::{KEYS_IN_A_FRAME, Objects, Part};
 use crate::holders::{Holders, MomentLost, NoRoom, Tool};
 use crate::reach::Cluster;
-use crate::{Archive, Dispatch, Folder, InMemory, Manifest, NewFile, Plan};
+use crate::{Archive, Dispatch, Folder, InMemory, Manifest, NewFile, Origin, Plan};
 
 /// A node takes at least this many steps a second, so that a low rate is an even one.
 const STEPS_PER_S: u64 = 16;
@@ -33,9 +34,9 @@ const OTHER_BUILD: &str = "a node's answer makes no sense: use the same build as
 pub async fn back_up(reach: &impl Dispatch, folder: &impl Folder, plan: &Plan) -> Result<Manifest> {
     claim::make(reach, folder, plan.origin.id).await?;
     let make = async {
-        let (manifest, _) = copy(reach, folder, plan, Selection::default(), true).await?;
+        let Made { manifest, .. } = copy(reach, folder, plan, Selection::default(), true).await?;
         claim::check(folder, plan.origin.id).await?;
-        manifest.publish(folder).await.map(|()| manifest)
+        manifest.publish(folder, "").await.map(|()| manifest)
     };
     let outcome = make.await;
     claim::withdraw(folder, plan.origin.id).await;
@@ -50,8 +51,8 @@ pub async fn export<F: Folder>(
     keys: Keys,
 ) -> Result<Archive<F>> {
     let selection = Selection { keys, ..Selection::default() };
-    let (manifest, _) = copy(reach, &folder, plan, selection, false).await?;
-    Ok(Archive { manifest, folder })
+    let Made { manifest, .. } = copy(reach, &folder, plan, selection, false).await?;
+    Ok(Archive::plain(folder, manifest))
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,55 +75,61 @@ pub async fn list(
 ) -> Result<Listing> {
     let page = Some(Page { after, limit: limit.saturating_add(1) });
     let (folder, selection) = (InMemory::default(), Selection { keys, page, ..Selection::default() });
-    let (manifest, total) = copy(reach, &folder, plan, selection, false).await?;
+    let Made { manifest, matches: total, .. } = copy(reach, &folder, plan, selection, false).await?;
     let mut keys = Vec::new();
     let gather = |key, _| {
         keys.push(key);
         Ok(())
     };
-    Archive { manifest, folder }.for_each(gather).await?;
+    Archive::plain(folder, manifest).for_each(gather).await?;
     keys.sort_unstable();
     let more = keys.len() > limit;
     keys.truncate(limit);
     Ok(Listing { keys, total, more })
 }
 
-/// Also returns how many objects have the prefix.
 async fn copy(
     reach: &impl Dispatch,
     folder: &impl Folder,
     plan: &Plan,
     selection: Selection,
     is_claimed: bool,
-) -> Result<(Manifest, u64)> {
+) -> Result<Made> {
+    let (began, run) = (reach.now(), plan.origin.id);
     let (cluster, caller) =
-        (Cluster::find(reach, plan.patience).await?, Caller::new(reach, plan.origin.id, plan.patience));
+        (Cluster::find(reach, plan.patience).await?, Caller::new(reach, run, plan.patience));
     let tool = Tool { cluster, caller, plan };
-    let copier = Copier {
-        tool,
-        folder,
-        selection,
-        parts_begun: Cell::new(0),
-        copied_bytes: Cell::new(0),
-        next_step_at: Cell::default(),
-    };
-    let outcome = copier.tool.caller.during(copier.attempts()).await;
-    let is_used =
-        |number| outcome.as_ref().is_ok_and(|(it, _)| it.parts.iter().any(|it| it.number == number));
-    for number in (0..copier.parts_begun.get()).filter(|&number| !is_used(number)) {
-        // Somebody may have emptied the folder while this stalled, and begun another backup there.
-        if is_claimed && claim::check(folder, plan.origin.id).await.is_err() {
-            break;
-        }
-        // No manifest names it, so one that stays only takes room.
-        _ = folder.remove(&Part::new(number).file()).await;
-    }
+    let copier =
+        Copier { selection, began, ..Copier::of_layer(&tool, folder, plan.origin.clone(), "", None) };
+    let outcome = tool.caller.during(copier.attempts(plan.max_restarts)).await;
+    copier.remove_unused_parts(&outcome, is_claimed.then_some(run)).await;
     outcome
 }
 
-struct Copier<'a, D, F> {
-    tool: Tool<'a, D>,
+/// A moment whose parts have been written.
+pub(crate) struct Made {
+    pub manifest: Manifest,
+    /// How many objects have the prefix.
+    matches: u64,
+    /// Each cell's moment, and the entry that has its cut.
+    places: BTreeMap<CellId, (Moment, u64)>,
+}
+
+/// Nobody knows what that cell has deleted since the last layer.
+#[derive(Debug, thiserror::Error)]
+#[error("cell {0} has been retired or recovered")]
+pub(crate) struct ChainEnds(CellId);
+
+pub(crate) struct Copier<'a, D, F> {
+    tool: &'a Tool<'a, D>,
     folder: &'a F,
+    origin: Origin,
+    /// The origin's time, by the tool's own clock.
+    began: Duration,
+    /// Of the files' names. It is empty unless they are a layer of a chain.
+    prefix: &'a str,
+    /// For a cut of a chain: the layer before.
+    after: Option<&'a Made>,
     selection: Selection,
     /// No two tries share a file, since a node that was given up may yet finish its own.
     parts_begun: Cell<u32>,
@@ -160,12 +167,62 @@ impl Shares {
     }
 }
 
-impl<D: Dispatch, F: Folder> Copier<'_, D, F> {
-    async fn attempts(&self) -> Result<(Manifest, u64)> {
-        let (Tool { cluster, caller, plan }, mut restarts, mut waits) = (&self.tool, 0, 0_u64);
+impl<'a, D: Dispatch, F: Folder> Copier<'a, D, F> {
+    pub fn of_layer(
+        tool: &'a Tool<'a, D>,
+        folder: &'a F,
+        origin: Origin,
+        prefix: &'a str,
+        after: Option<&'a Made>,
+    ) -> Self {
+        let (selection, parts_begun, copied_bytes, next_step_at) = Default::default();
+        let began = tool.cluster.reach.now();
+        Copier {
+            tool,
+            folder,
+            origin,
+            began,
+            prefix,
+            after,
+            selection,
+            parts_begun,
+            copied_bytes,
+            next_step_at,
+        }
+    }
+
+    /// With the `claim` of a run, only for as long as the folder has that.
+    pub async fn remove_unused_parts(&self, outcome: &Result<Made>, claim: Option<u64>) {
+        let is_used =
+            |number| outcome.as_ref().is_ok_and(|it| it.manifest.all_parts().any(|it| it.number == number));
+        for number in (0..self.parts_begun.get()).filter(|&number| !is_used(number)) {
+            // Somebody may have emptied the folder while this stalled, and begun another backup there.
+            if let Some(run) = claim
+                && claim::check(self.folder, run).await.is_err()
+            {
+                break;
+            }
+            // No manifest names it, so one that stays only takes room.
+            _ = self.folder.remove(&Part::new(number).file(self.prefix)).await;
+        }
+    }
+
+    fn is_of_a_chain(&self) -> bool {
+        !self.prefix.is_empty()
+    }
+
+    /// A chain would say it every few seconds.
+    fn tell_progress(&self, news: &str) {
+        if !self.is_of_a_chain() {
+            self.tool.cluster.reach.tell(news);
+        }
+    }
+
+    pub async fn attempts(&self, max_restarts: u32) -> Result<Made> {
+        let (Tool { cluster, caller, plan }, mut restarts, mut waits) = (self.tool, 0, 0_u64);
         loop {
             match self.attempt().await {
-                Err(lost) if lost.is::<MomentLost>() && restarts < plan.max_restarts => {
+                Err(lost) if lost.is::<MomentLost>() && restarts < max_restarts => {
                     restarts += 1;
                     cluster.reach.tell(&format!("{lost}, so a later moment is taken"));
                 }
@@ -185,10 +242,16 @@ impl<D: Dispatch, F: Folder> Copier<'_, D, F> {
         }
     }
 
-    async fn attempt(&self) -> Result<(Manifest, u64)> {
-        let (tool, plan) = (&self.tool, self.tool.plan);
+    async fn attempt(&self) -> Result<Made> {
+        let (tool, plan) = (self.tool, self.tool.plan);
         self.copied_bytes.set(0);
-        let (cut, holders) = make_cut(tool).await?;
+        let before = self.after.map(|it| it.places.clone()).unwrap_or_default();
+        let follows = before.values().next().map_or(0, |(moment, _)| moment.cut);
+        let (cut, holders) = make_cut(tool, self.is_of_a_chain().then_some(follows)).await?;
+        let taken_ms = self.origin.began_ms + (tool.cluster.reach.now() - self.began).as_millis() as u64 + 1;
+        for &(Moment { cell, era, .. }, _) in before.values() {
+            ensure!(holders.iter().any(|it| (it.moment.cell, it.moment.era) == (cell, era)), ChainEnds(cell));
+        }
         let (mut shares, mut audit) = (Shares::new(holders), Audit::new(plan, &cut));
 
         let settled = shares.each(async |holders| {
@@ -196,11 +259,16 @@ impl<D: Dispatch, F: Folder> Copier<'_, D, F> {
                 .prepare(tool, Step::Settle { moment: holders.moment, salvage: plan.salvage })
                 .await?
             {
-                Answer::Settled { dealings, on_record } => Ok((dealings, on_record)),
+                Answer::Settled { dealings, on_record, index } => {
+                    Ok(((dealings, on_record), (holders.moment, index)))
+                }
                 _ => bail!(OTHER_BUILD),
             }
         });
-        let (dealings, on_record): (Vec<Dealings>, Vec<Vec<Key>>) = settled.await?.into_values().unzip();
+        let settled = settled.await?;
+        let places = settled.iter().map(|(&cell, &(_, place))| (cell, place)).collect();
+        let (dealings, on_record): (Vec<Dealings>, Vec<Vec<Key>>) =
+            settled.into_values().map(|it| it.0).unzip();
         audit.check_dealings(&dealings)?;
         let travellers = audit.note_travellers(on_record.into_iter().flatten());
 
@@ -216,7 +284,7 @@ impl<D: Dispatch, F: Folder> Copier<'_, D, F> {
             }
         });
         let taken = audit.check_owners(received.await?)?;
-        tool.cluster.reach.tell(&format!(
+        self.tell_progress(&format!(
             "the moment is taken, and {} nodes copy its {} cells",
             shares.0.len(),
             cut.cells.len()
@@ -225,38 +293,75 @@ impl<D: Dispatch, F: Folder> Copier<'_, D, F> {
         let even_bytes =
             (plan.bytes_per_s / STEPS_PER_S / shares.0.len().max(1) as u64).max(LEAST_STEP_BYTES);
         let (step_bytes, audit) = (even_bytes.min(plan.step_bytes as u64) as usize, RefCell::new(audit));
-        let copied = shares.each(async |holders| {
+        let copy_part = async |holders: &mut Holders, since: Option<Since>| {
             let selection =
-                Selection { except: taken[&holders.moment.cell].clone(), ..self.selection.clone() };
-            let last = loop {
+                Selection { except: taken[&holders.moment.cell].clone(), since, ..self.selection.clone() };
+            let mut last = loop {
                 holders.catch_up(tool).await?;
                 if let Some(last) = self.try_part(holders, selection.clone(), step_bytes).await? {
                     break last;
                 }
             };
-            last.doubts.into_iter().try_for_each(|doubt| audit.borrow_mut().doubt(doubt))?;
-            tool.cluster.reach.tell(&format!("cell {}: copied", holders.moment.cell));
-            holders.release(tool).await;
-            Ok((last.part, last.matches))
+            last.doubts.drain(..).try_for_each(|doubt| audit.borrow_mut().doubt(doubt))?;
+            anyhow::Ok(last)
+        };
+        let copied = shares.each(async |holders| {
+            let cell = holders.moment.cell;
+            // A cell that is new to the chain is copied whole.
+            let since = before.get(&cell).map(|&(moment, index)| Since::Changed { cut: moment.cut, index });
+            let is_done = since.is_none();
+            let last = copy_part(holders, since).await?;
+            self.tell_progress(&format!("cell {cell}: copied"));
+            if is_done {
+                self.release(holders).await;
+            }
+            Ok(last)
         });
-        let (mut parts, matches): (Vec<Part>, Vec<u64>) = copied.await?.into_values().unzip();
+        let copied = copied.await?;
+        // An object that has left a cell may have been in another since before the last layer.
+        let stayed = shares.each(async |holders| {
+            let cell = holders.moment.cell;
+            let Some(&(_, index)) = before.get(&cell) else { return Ok(None) };
+            let keys =
+                Vec::from_iter(copied.iter().filter(|it| *it.0 != cell).flat_map(|it| it.1.gone.clone()));
+            let since = (!keys.is_empty()).then_some(Since::UnchangedAmong { index, keys });
+            let part = if since.is_some() { Some(copy_part(holders, since).await?.part) } else { None };
+            self.release(holders).await;
+            Ok(part)
+        });
+        let mut parts =
+            Vec::from_iter(copied.values().map(|it| it.part).chain(stayed.await?.into_values().flatten()));
+        parts.retain(|part| self.after.is_none() || part.objects > 0);
         let audit = audit.into_inner();
-        if !audit.rescued.is_empty() {
-            parts.push(self.write_part(&audit.rescued).await?);
-        }
-        Ok((audit.into_manifest(parts).with_starts(cut.starts.clone()), matches.iter().sum()))
+        parts.extend(self.write_part(&audit.rescued, 1).await?);
+        let gone = BTreeSet::from_iter(copied.values().flat_map(|it| &it.gone));
+        let gone = Vec::from_iter(gone.into_iter().map(|key| (key.clone(), Bytes::new())));
+
+        let mut manifest = audit.into_manifest(self.origin.clone(), parts);
+        (manifest.starts, manifest.taken_ms) = (cut.starts.clone(), Some(taken_ms));
+        (manifest.after, manifest.gone) =
+            (self.after.map(|it| it.manifest.link()), self.write_part(&gone, KEYS_IN_A_FRAME).await?);
+        Ok(Made { manifest, matches: copied.values().map(|it| it.matches).sum(), places })
     }
 
-    /// For objects that are in no cell.
-    async fn write_part(&self, objects: &Objects) -> Result<Part> {
+    async fn release(&self, holders: &Holders) {
+        if self.is_of_a_chain() { holders.rest(self.tool).await } else { holders.release(self.tool).await }
+    }
+
+    /// For objects that are in no cell, if there are any.
+    async fn write_part(&self, objects: &Objects, in_a_frame: usize) -> Result<Option<Part>> {
+        if objects.is_empty() {
+            return Ok(None);
+        }
         let (mut part, mut frames) =
             (Part::new(self.parts_begun.replace(self.parts_begun.get() + 1)), Vec::new());
-        objects.chunks(1).for_each(|object| part.frame(object, &mut frames));
-        let cannot = || format!("cannot write {}", part.file());
-        let mut file = self.folder.create(&part.file()).await.with_context(cannot)?;
+        objects.chunks(in_a_frame).for_each(|objects| _ = part.frame(objects, &mut frames));
+        let name = part.file(self.prefix);
+        let cannot = || format!("cannot write {name}");
+        let mut file = self.folder.create(&name).await.with_context(cannot)?;
         file.append(frames.into()).await.with_context(cannot)?;
         file.finish().await.with_context(cannot)?;
-        Ok(part)
+        Ok(Some(part))
     }
 
     /// Counts a step's bytes, and waits until the rate allows for them.
@@ -265,7 +370,7 @@ impl<D: Dispatch, F: Folder> Copier<'_, D, F> {
         self.copied_bytes.update(|sum| sum + bytes);
         ensure!(
             self.copied_bytes.get() <= plan.max_bytes,
-            "these objects have more than {} MiB: give a longer prefix, or use the `export` command",
+            "these objects have more than {} MiB: give a longer prefix, or use the `export` command with an admin token or on a backup",
             plan.max_bytes >> 20
         );
         // The step itself took some of this time, so a little of the past may be used.
@@ -278,26 +383,27 @@ impl<D: Dispatch, F: Folder> Copier<'_, D, F> {
         Ok(())
     }
 
-    /// Has the first holder make the cell's part. Returns its last answer, with the doubts of all. `None` if it drops out.
+    /// Has the first holder make the cell's part. Returns its last answer, with the doubts and the gone keys of all. `None` if it drops out.
     async fn try_part(
         &self,
         holders: &mut Holders,
         selection: Selection,
         bytes: usize,
     ) -> Result<Option<Copied>> {
-        let (tool, plan) = (&self.tool, self.tool.plan);
+        let (tool, plan, prefix) = (self.tool, self.tool.plan, self.prefix.into());
         let part = self.parts_begun.replace(self.parts_begun.get() + 1);
-        let begin = Step::Begin { moment: holders.moment, part, selection, shared: plan.shared.clone() };
+        let begin =
+            Step::Begin { moment: holders.moment, prefix, part, selection, shared: plan.shared.clone() };
         if holders.ask_first(tool, begin).await?.is_none() {
             return Ok(None);
         }
-        let name = Part::new(part).file();
+        let name = Part::new(part).file(self.prefix);
         let cannot = || format!("cannot write {name}");
         let mut file = match plan.shared {
             None => Some(self.folder.create(&name).await.with_context(cannot)?),
             Some(_) => None,
         };
-        let (mut step, mut written, mut doubts) = (0, 0, Vec::new());
+        let (mut step, mut paced, mut doubts, mut gone) = (0, 0, Vec::new(), Vec::new());
         loop {
             let mut copied = match holders.ask_first(tool, Step::Copy { part, step, bytes }).await? {
                 Some(Answer::Copied(copied)) => copied,
@@ -305,18 +411,20 @@ impl<D: Dispatch, F: Folder> Copier<'_, D, F> {
                 None => return Ok(None),
             };
             doubts.append(&mut copied.doubts);
+            gone.append(&mut copied.gone);
             if let Some(file) = &mut file {
                 file.append(std::mem::take(&mut copied.frames)).await.with_context(cannot)?;
             }
-            self.pace(copied.part.bytes - written).await?;
-            (step, written) = (step + 1, copied.part.bytes);
+            self.pace(copied.plain_bytes - paced).await?;
+            (step, paced) = (step + 1, copied.plain_bytes);
             if copied.is_last {
                 if let Some(file) = file {
                     file.finish().await.with_context(cannot)?;
                 }
                 let size = self.folder.size(&name).await.with_context(|| format!("cannot find {name}"))?;
+                let written = copied.part.bytes;
                 ensure!(size == written, "{name} has {size} bytes, though {written} were written");
-                return Ok(Some(Copied { doubts, ..copied }));
+                return Ok(Some(Copied { doubts, gone, ..copied }));
             }
         }
     }

@@ -32,9 +32,13 @@ pub(crate) struct Cut {
     pub starts: Starts,
 }
 
-pub(crate) async fn make_cut(tool: &Tool<'_, impl Dispatch>) -> Result<(Cut, Vec<Holders>)> {
+/// See [`Step::Hold`](crate::call::Step::Hold) for `follows`.
+pub(crate) async fn make_cut(
+    tool: &Tool<'_, impl Dispatch>,
+    follows: Option<u64>,
+) -> Result<(Cut, Vec<Holders>)> {
     loop {
-        match try_cut(tool).await? {
+        match try_cut(tool, follows).await? {
             Some(cut) => return Ok(cut),
             None => tool.cluster.back_off().await,
         }
@@ -42,7 +46,10 @@ pub(crate) async fn make_cut(tool: &Tool<'_, impl Dispatch>) -> Result<(Cut, Vec
 }
 
 /// `None` if the cells have changed, or another backup has come between.
-async fn try_cut(tool: &Tool<'_, impl Dispatch>) -> Result<Option<(Cut, Vec<Holders>)>> {
+async fn try_cut(
+    tool: &Tool<'_, impl Dispatch>,
+    follows: Option<u64>,
+) -> Result<Option<(Cut, Vec<Holders>)>> {
     let Tool { cluster, plan, .. } = tool;
     let cells_now =
         || Vec::from_iter(cluster.cells().into_iter().filter(|cell| !plan.without.contains(cell)));
@@ -58,7 +65,7 @@ async fn try_cut(tool: &Tool<'_, impl Dispatch>) -> Result<Option<(Cut, Vec<Hold
     }
     let (cut, founders) = (before.values().map(|summary| summary.cut).max().unwrap_or(0) + 1, first.founders);
     let hold = |(&cell, summary): (&CellId, &Summary)| {
-        Holders::find(tool, Moment { cell, era: summary.era, cut, founders })
+        Holders::find(tool, Moment { cell, era: summary.era, cut, founders }, follows)
     };
     let holders = stream::iter(&before).map(hold).buffer_unordered(AT_ONCE).try_collect().await?;
     if cluster.order_all(&cells, Order::Cut(0)).await?.values().any(|summary| summary.cut >= cut) {

@@ -1,6 +1,9 @@
 //! A file as a run of frames of objects. Each has its length and a checksum before it, and is checked before it is decoded.
 //!
 //! Each checksum builds on the last, so frames cannot be dropped or swapped, and the last stands for the file.
+//! A frame is compressed by itself, if that makes it smaller.
+
+use std::io::Read;
 
 use anyhow::{Context, Result, ensure};
 use bytes::{Buf, Bytes};
@@ -12,7 +15,15 @@ use crate::Folder;
 
 /// A frame is closed once it is this large.
 pub(crate) const FULL_FRAME_BYTES: usize = 512 << 10;
+/// In one that has no values.
+pub(crate) const KEYS_IN_A_FRAME: usize = 4096;
 const HEADER_BYTES: usize = 16;
+/// A damaged length should not fill the memory.
+const MAX_FRAME_BYTES: u64 = 1 << 28;
+/// Nodes compress beside their players. Journal 380 has the other levels.
+const ZSTD_LEVEL: i32 = 1;
+/// No plain frame begins so: its first key would be longer than any is.
+const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
 /// A bucket takes tens of milliseconds for each read, however small.
 const READ_AHEAD_BYTES: u64 = 4 << 20;
 
@@ -33,21 +44,32 @@ impl Part {
         Part { number, objects: 0, bytes: 0, checksum: 0 }
     }
 
-    pub fn file(&self) -> String {
-        format!("{}.objects", self.number)
+    /// `prefix` is that of its layer.
+    pub fn file(&self, prefix: &str) -> String {
+        format!("{prefix}{}.objects", self.number)
     }
 
-    /// Adds the file's next frame to `frames`.
-    pub fn frame(&mut self, objects: &[(Key, Bytes)], frames: &mut Vec<u8>) {
-        let start = frames.len();
-        frames.extend([0; HEADER_BYTES]);
-        postcard::to_io(objects, &mut *frames).expect("objects are plain data");
-        let (header, body) = frames[start..].split_at_mut(HEADER_BYTES);
+    /// Adds the file's next frame to `frames`. Returns its size before it was compressed.
+    pub fn frame(&mut self, objects: &[(Key, Bytes)], frames: &mut Vec<u8>) -> u64 {
+        let plain = postcard::to_stdvec(objects).expect("objects are plain data");
+        let packed = zstd::bulk::compress(&plain, ZSTD_LEVEL).ok().filter(|it| it.len() < plain.len());
+        let body = packed.as_ref().unwrap_or(&plain);
         self.checksum = xxh3_64_with_seed(body, self.checksum);
-        header.copy_from_slice([body.len() as u64, self.checksum].map(u64::to_le_bytes).as_flattened());
-        self.bytes += (frames.len() - start) as u64;
+        frames.extend([body.len() as u64, self.checksum].map(u64::to_le_bytes).as_flattened());
+        frames.extend(body);
+        self.bytes += (HEADER_BYTES + body.len()) as u64;
         self.objects += objects.len() as u64;
+        (HEADER_BYTES + plain.len()) as u64
     }
+}
+
+fn unpack(body: Bytes) -> Option<Bytes> {
+    if !body.starts_with(&ZSTD_MAGIC) {
+        return Some(body);
+    }
+    let mut plain = Vec::new();
+    zstd::Decoder::with_buffer(&body[..]).ok()?.take(MAX_FRAME_BYTES).read_to_end(&mut plain).ok()?;
+    Some(plain.into())
 }
 
 /// A place between two frames.
@@ -59,17 +81,22 @@ pub struct Cursor {
 
 pub(crate) struct Reader<'a, F> {
     folder: &'a F,
+    name: String,
     part: Part,
     size: u64,
     pub at: Cursor,
+    /// Of the frames that it has read, as they were before they were compressed.
+    pub plain_bytes: u64,
     /// What has been fetched of the file from the cursor on.
     ahead: Bytes,
 }
 
 impl<'a, F: Folder> Reader<'a, F> {
-    pub async fn open(folder: &'a F, part: Part, at: Cursor) -> Result<Reader<'a, F>> {
-        let size = folder.size(&part.file()).await.with_context(|| format!("cannot read {}", part.file()));
-        Ok(Reader { folder, part, size: size.context(DAMAGED)?, at, ahead: Bytes::new() })
+    pub async fn open(folder: &'a F, prefix: &str, part: Part, at: Cursor) -> Result<Reader<'a, F>> {
+        let name = part.file(prefix);
+        let size =
+            folder.size(&name).await.with_context(|| format!("cannot read {name}")).context(DAMAGED)?;
+        Ok(Reader { folder, name, part, size, at, plain_bytes: 0, ahead: Bytes::new() })
     }
 
     /// `None` at the end of the file, if it is the whole of the part.
@@ -78,7 +105,7 @@ impl<'a, F: Folder> Reader<'a, F> {
     }
 
     async fn next(&mut self) -> Result<Option<Objects>> {
-        let name = self.part.file();
+        let name = self.name.clone();
         if self.at.offset == self.size {
             ensure!(
                 self.at.checksum == self.part.checksum,
@@ -88,20 +115,21 @@ impl<'a, F: Folder> Reader<'a, F> {
         }
         let mut header = self.take(HEADER_BYTES as u64).await?;
         let (length, checksum) = (header.get_u64_le(), header.get_u64_le());
-        // A damaged length should not fill the memory.
-        ensure!(length < 1 << 28, "{name} fails its checksum");
+        ensure!(length < MAX_FRAME_BYTES, "{name} fails its checksum");
         let body = self.take(length).await?;
         self.at.checksum = xxh3_64_with_seed(&body, self.at.checksum);
         ensure!(self.at.checksum == checksum, "{name} fails its checksum");
-        postcard::from_bytes(&body).map(Some).with_context(|| format!("{name} makes no sense"))
+        let plain = unpack(body).inspect(|it| self.plain_bytes += (HEADER_BYTES + it.len()) as u64);
+        let objects = plain.and_then(|it| postcard::from_bytes(&it).ok());
+        objects.map(Some).with_context(|| format!("{name} makes no sense"))
     }
 
     async fn take(&mut self, bytes: u64) -> Result<Bytes> {
-        let (name, start) = (self.part.file(), self.at.offset);
+        let (name, start) = (&self.name, self.at.offset);
         ensure!(start.saturating_add(bytes) <= self.size, "{name} is cut short");
         if (self.ahead.len() as u64) < bytes {
             let range = start + self.ahead.len() as u64..self.size.min(start + bytes + READ_AHEAD_BYTES);
-            let more = self.folder.read(&name, range).await.with_context(|| format!("cannot read {name}"))?;
+            let more = self.folder.read(name, range).await.with_context(|| format!("cannot read {name}"))?;
             self.ahead = [&self.ahead[..], &more].concat().into();
             ensure!(self.ahead.len() as u64 >= bytes, "{name} is cut short");
         }

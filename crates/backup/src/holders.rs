@@ -43,12 +43,17 @@ pub(crate) struct Holders {
 
 impl Holders {
     /// Asks every replica to hold the moment, until at least one does.
-    pub async fn find(tool: &Tool<'_, impl Dispatch>, moment: Moment) -> Result<Holders> {
+    pub async fn find(
+        tool: &Tool<'_, impl Dispatch>,
+        moment: Moment,
+        follows: Option<u64>,
+    ) -> Result<Holders> {
         let (Tool { cluster, caller, plan }, cell) = (tool, moment.cell);
         let began = cluster.reach.now();
         while cluster.has(cell) {
-            let hold =
-                async |node| (node, caller.step(node, cell.0, Step::Hold { moment, poll: plan.poll }).await);
+            let hold = async |node| {
+                (node, caller.step(node, cell.0, Step::Hold { moment, poll: plan.poll, follows }).await)
+            };
             let answers = join_all(cluster.replicas(cell).into_iter().map(hold)).await;
             let mut holders =
                 Holders { moment, nodes: VecDeque::new(), steps: Vec::new(), failure: None, vain_turns: 0 };
@@ -126,6 +131,15 @@ impl Holders {
     /// Lets them all go.
     pub async fn release(&self, tool: &Tool<'_, impl Dispatch>) {
         join_all(self.nodes.iter().map(|&(node, _)| tool.caller.end(node, self.moment.cell.0))).await;
+    }
+
+    /// The same, but their jobs stay for the chain's next cut.
+    pub async fn rest(&self, tool: &Tool<'_, impl Dispatch>) {
+        let cell = self.moment.cell;
+        join_all(
+            tool.cluster.replicas(cell).into_iter().map(|node| tool.caller.step(node, cell.0, Step::Rest)),
+        )
+        .await;
     }
 
     fn first(&mut self) -> Result<(NodeId, usize)> {

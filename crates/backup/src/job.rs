@@ -9,14 +9,13 @@ use futures_util::StreamExt;
 use futures_util::future::{Either, select};
 use unzoned_cell::flatten::Rerun;
 
-use crate::call::{Answer, Call, Copied, LEASE, Moment, Step, What};
+use crate::call::{Answer, Call, Copied, LEASE, Moment, Since, Step, What};
 use crate::claim;
-use crate::frames::Part;
 use crate::hold::{Hold, Progress};
 use crate::load::read_stretch;
 use crate::part::Packer;
 use crate::reach::Cluster;
-use crate::{Folder, NewFile, Reach, Site};
+use crate::{Folder, NewFile, Reach, Site, Written};
 
 /// How many tools a node works for at once. Each may hold a snapshot and some log of every replica.
 const MAX_RUNS: usize = 8;
@@ -53,6 +52,7 @@ impl Jobs {
             }
             What::Renew => jobs.values_mut().for_each(|job| _ = job.try_send(None)),
             What::End(which) => jobs.retain(|job, _| which.is_some_and(|which| which != *job)),
+            What::CutIsStored => {}
         }
         _ = asker.send(Answer::Done);
         (answer, None)
@@ -67,7 +67,8 @@ pub struct Job {
 impl Job {
     /// Returns when its tool has ended it, or has fallen silent. It reads the disk and replays logs, so give it a thread.
     pub async fn run<S: Site>(mut self, site: &S) {
-        let mut work = Work { site, run: self.run, hold: None, settled: None, folder: None };
+        let mut work =
+            Work { site, run: self.run, hold: None, settled: None, written: Vec::new(), folder: None };
         let clock = site.reach();
         let (mut last, mut heard_at) = ((0, Answer::Lost), clock.now());
         while clock.now() < heard_at + LEASE {
@@ -103,6 +104,8 @@ struct Work<'a, S: Site> {
     hold: Option<Hold<S::Snapshot>>,
     /// What the hold has become.
     settled: Option<Settled<S>>,
+    /// For a chain: what has been written since before the cuts with these numbers. The last is the hold's own.
+    written: Vec<(u64, S::Written)>,
     /// The backup that is being restored.
     folder: Option<S::Folder>,
 }
@@ -119,6 +122,7 @@ struct Settled<S: Site> {
 
 struct Writing<F> {
     packer: Packer,
+    name: String,
     file: Option<F>,
     /// The last step, and its answer.
     last: Option<(u64, Copied)>,
@@ -127,15 +131,34 @@ struct Writing<F> {
 impl<S: Site> Work<'_, S> {
     async fn take(&mut self, step: Step) -> Result<Answer> {
         match step {
-            Step::Hold { moment, poll } => {
+            Step::Hold { moment, poll, follows } => {
                 self.settled = None;
                 self.hold.take_if(|hold| hold.moment != moment);
+                let is_noted = self.written.last().is_some_and(|&(cut, _)| cut == moment.cut);
+                let written = match follows.filter(|_| !is_noted) {
+                    Some(follows) => Some((follows, self.site.note_written(moment.cell).await)),
+                    None => None,
+                };
+                // A hold that is older than the notes would not show that they are from before the cut.
+                self.hold.take_if(|_| written.is_some());
                 let hold = self.hold.get_or_insert_with(|| Hold::new(moment, poll, self.run));
                 Ok(match hold.look(self.site).await? {
                     Progress::NoSnapshot => Answer::Later,
-                    Progress::AwaitsCut | Progress::Whole => Answer::Done,
+                    Progress::AwaitsCut | Progress::Whole => {
+                        if let Some((follows, written)) = written {
+                            let last = std::mem::take(&mut self.written)
+                                .into_iter()
+                                .rfind(|&(cut, _)| cut <= follows);
+                            self.written.extend(last.into_iter().chain([(moment.cut, written)]));
+                        }
+                        Answer::Done
+                    }
                     Progress::Lost => Answer::Lost,
                 })
+            }
+            Step::Rest => {
+                (self.hold, self.settled) = (None, None);
+                Ok(Answer::Done)
             }
             Step::Settle { moment, salvage } => self.settle(moment, salvage).await,
             Step::Receive { moment, mail, travellers } => {
@@ -149,19 +172,27 @@ impl<S: Site> Work<'_, S> {
                 };
                 Ok(to_receive.get_or_insert_with(receive).clone())
             }
-            Step::Begin { moment, part, selection, shared } => {
-                let (site, run, packer, mut file) = (self.site, self.run, Packer::new(part, selection), None);
-                let Some(settled) = self.settled(moment).filter(|it| it.to_receive.is_some()) else {
-                    return Ok(Answer::Lost);
+            Step::Begin { moment, prefix, part, selection, shared } => {
+                let (site, run, mut file) = (self.site, self.run, None);
+                let written = match (&selection.since, self.written.first()) {
+                    (Some(Since::Changed { cut, .. }), Some((from, written))) if from <= cut => {
+                        written.keys().await
+                    }
+                    (Some(Since::Changed { .. }), _) => None,
+                    _ => Some(Vec::new()),
                 };
+                let settled = self.settled(moment).filter(|it| it.to_receive.is_some());
+                let Some((settled, written)) = settled.zip(written) else { return Ok(Answer::Lost) };
+                let packer = Packer::new(part, selection, &settled.rerun, written);
+                let name = packer.part.file(&prefix);
                 if let Some(place) = shared {
                     let folder = site.open(&place)?;
                     let unseen = || format!("it does not see the backup in {place}, as every node must");
                     claim::check(&folder, run).await.with_context(unseen)?;
-                    let created = folder.create(&packer.part.file()).await;
+                    let created = folder.create(&name).await;
                     file = Some(created.with_context(|| format!("it cannot write in {place}"))?);
                 }
-                settled.writing = Some(Writing { packer, file, last: None });
+                settled.writing = Some(Writing { packer, name, file, last: None });
                 Ok(Answer::Done)
             }
             Step::Copy { part, step, bytes } => self.copy(part, step, bytes).await,
@@ -193,7 +224,7 @@ impl<S: Site> Work<'_, S> {
             }
             let (snapshot, mut rerun) = hold.replay()?;
             let on_record = rerun.keys_on_record().take_while(|_| salvage).cloned().collect();
-            let to_settle = Answer::Settled { dealings: rerun.settle(), on_record };
+            let to_settle = Answer::Settled { index: rerun.index(), dealings: rerun.settle(), on_record };
             self.settled =
                 Some(Settled { moment, snapshot, rerun, to_settle, to_receive: None, writing: None });
         }
@@ -208,7 +239,7 @@ impl<S: Site> Work<'_, S> {
         };
         if step == writing.last.as_ref().map_or(0, |(last, _)| last + 1) {
             let mut copied = writing.packer.step(&settled.snapshot, &settled.rerun, bytes)?;
-            let cannot = || format!("it cannot write {}", Part::new(part).file());
+            let cannot = || format!("it cannot write {}", writing.name);
             if let Some(file) = &mut writing.file {
                 file.append(std::mem::take(&mut copied.frames)).await.with_context(cannot)?;
             }

@@ -1,4 +1,4 @@
-//! What an operator does about disasters: [`back_up`], [`restore`] and [`recover`]. [`export`] and [`list`] read
+//! What an operator does about disasters: [`back_up`], [`follow`], [`restore`] and [`recover`]. [`export`] and [`list`] read
 //! a part of the world as a backup reads all of it.
 //!
 //! Each is a procedure that an operator's *tool* runs. It questions replicas through a [`Reach`], and has the nodes do
@@ -20,6 +20,7 @@ mod claim;
 mod copy;
 mod cut;
 mod folder;
+mod follow;
 mod frames;
 mod hold;
 mod holders;
@@ -33,14 +34,19 @@ mod recover;
 mod restore;
 mod site;
 mod tears;
+mod time;
+mod timeline;
 
 pub use archive::{Archive, Manifest, Origin};
 pub use call::{Answer, Call, Dispatch, Keys};
 pub use copy::{Listing, back_up, export, list};
 pub use folder::{Bucket, Folder, InMemory, NewFile, Place};
+pub use follow::{Following, follow};
 pub use job::{Job, Jobs};
 pub use plan::Plan;
 pub use reach::Reach;
 pub use recover::{Verdict, Wreck, recover, release_accepted_losses, survey};
 pub use restore::{Restored, Source, restore};
-pub use site::{Site, Snapshot};
+pub use site::{Site, Snapshot, Written};
+pub use time::Time;
+pub use timeline::Timeline;

@@ -12,7 +12,7 @@ use crate::frames::{Cursor, Objects, Part, Reader};
 use crate::reach::Cluster;
 use crate::{Folder, Manifest, Reach};
 
-/// If the node that reads a part fails, another does this much again.
+/// If the node that reads a part fails, another does this much again. It counts what is not compressed.
 const STRETCH_BYTES: u64 = 32 << 20;
 /// A load is sent once it is this large.
 const FULL_LOAD_BYTES: usize = 256 << 10;
@@ -27,40 +27,37 @@ pub(crate) async fn read_stretch<R: Reach>(
     from: Cursor,
     into: Option<(&Cluster<'_, R>, u64)>,
 ) -> Result<Option<Cursor>> {
-    let reader = Reader::open(folder, part, from).await?;
-    let mut stretch = Stretch { reader, end: from.offset.saturating_add(STRETCH_BYTES), next: Some(from) };
-    let Some((cluster, backup)) = into else {
-        while stretch.read().await?.is_some() {}
-        return Ok(stretch.next);
+    let (mut reader, mut next) = (Reader::open(folder, "", part, from).await?, Some(from));
+    let mut read = async || {
+        if reader.plain_bytes >= STRETCH_BYTES {
+            return Ok(None);
+        }
+        let objects = reader.read().await?;
+        next = objects.is_some().then_some(reader.at);
+        Ok(objects)
     };
-    let batches = stream::try_unfold(Some((&mut stretch, Sorter::default())), async |state| {
-        let Some((stretch, mut sorter)) = state else { return anyhow::Ok(None) };
-        Ok(Some(match stretch.read().await? {
-            Some(objects) => (sorter.push(cluster, objects), Some((stretch, sorter))),
+    match into {
+        Some((cluster, backup)) => load_all(cluster, backup, read).await?,
+        None => while read().await?.is_some() {},
+    }
+    Ok(next)
+}
+
+/// Loads all that `read` gives, until that is `None`.
+pub(crate) async fn load_all<R: Reach>(
+    cluster: &Cluster<'_, R>,
+    backup: u64,
+    read: impl AsyncFnMut() -> Result<Option<Objects>>,
+) -> Result<()> {
+    let batches = stream::try_unfold(Some((read, Sorter::default())), async |state| {
+        let Some((mut read, mut sorter)) = state else { return anyhow::Ok(None) };
+        Ok(Some(match read().await? {
+            Some(objects) => (sorter.push(cluster, objects), Some((read, sorter))),
             None => (sorter.take_all(), None),
         }))
     });
     let loads = batches.map_ok(|loads| stream::iter(loads.into_iter().map(anyhow::Ok))).try_flatten();
-    loads.try_for_each_concurrent(LOADS_AT_ONCE, |load| send(cluster, backup, load)).await?;
-    Ok(stretch.next)
-}
-
-struct Stretch<'a, F> {
-    reader: Reader<'a, F>,
-    end: u64,
-    /// `None` once the part has ended.
-    next: Option<Cursor>,
-}
-
-impl<F: Folder> Stretch<'_, F> {
-    async fn read(&mut self) -> Result<Option<Objects>> {
-        if self.reader.at.offset >= self.end {
-            return Ok(None);
-        }
-        let objects = self.reader.read().await?;
-        self.next = objects.is_some().then_some(self.reader.at);
-        Ok(objects)
-    }
+    loads.try_for_each_concurrent(LOADS_AT_ONCE, |load| send(cluster, backup, load)).await
 }
 
 /// The loads in the making, by their home, with their sizes.

@@ -15,7 +15,7 @@ pub struct Plan {
     pub salvage: bool,
     /// With `salvage`: the cells of which nothing is left.
     pub without: Vec<CellId>,
-    /// The rate at which parts are written, by all nodes together.
+    /// The rate at which objects are copied, by all nodes together, before they are compressed.
     pub bytes_per_s: u64,
     /// The most that a node reads in one step.
     pub step_bytes: usize,

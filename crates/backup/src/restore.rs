@@ -18,7 +18,7 @@ use unzoned_cell::{Era, NodeId};
 
 use crate::call::{self, Answer, Caller, Load};
 use crate::frames::{Cursor, Part};
-use crate::load::{load_ancestor, read_stretch};
+use crate::load::{load_all, load_ancestor, read_stretch};
 use crate::reach::Cluster;
 use crate::{Archive, Dispatch, Folder, Manifest, Place};
 
@@ -29,7 +29,7 @@ const PARTS_AT_ONCE_ON_A_NODE: usize = 2;
 pub enum Source<'a, F> {
     /// The tool does.
     Here(&'a Archive<F>),
-    /// The nodes do, side by side. `run` must differ each time.
+    /// The nodes do, side by side, if it is a plain backup. `run` must differ each time.
     Shared { manifest: &'a Manifest, place: &'a Place, run: u64 },
 }
 
@@ -138,6 +138,11 @@ impl<D: Dispatch, F: Folder> Loader<'_, D, F> {
 }
 
 async fn load_here<D: Dispatch>(cluster: &Cluster<'_, D>, archive: &Archive<impl Folder>) -> Result<()> {
+    if !archive.is_plain() {
+        // Its parts must be read in order, the latest first.
+        let mut contents = archive.contents();
+        return load_all(cluster, archive.manifest.origin.id, async || contents.read().await).await;
+    }
     let load = async |part: &Part| {
         let mut next = Some(Cursor::default());
         while let Some(from) = next {

@@ -11,6 +11,7 @@ use crate::{Folder, Place, Reach};
 #[allow(async_fn_in_trait, reason = "a job runs on one thread")]
 pub trait Site {
     type Snapshot: Snapshot;
+    type Written: Written;
     type Folder: Folder;
 
     /// The rest of the cluster, and the clock. Its [`Reach::layout`] is the node's own.
@@ -19,6 +20,8 @@ pub trait Site {
     async fn ask_here(&self, cell: CellId, query: Query) -> Reply;
     /// An empty one, if the node has nothing of the cell.
     async fn snapshot(&self, cell: CellId) -> Self::Snapshot;
+    /// Begins to note the keys that the cell's checkpoints write.
+    async fn note_written(&self, cell: CellId) -> Self::Written;
     fn open(&self, place: &Place) -> Result<Self::Folder>;
 }
 
@@ -35,4 +38,11 @@ pub trait Snapshot {
         max_bytes: usize,
         is_wanted: &dyn Fn(&Key) -> bool,
     ) -> Result<Vec<(Key, Option<Stored>)>>;
+}
+
+/// What a replica's checkpoints have written since some moment.
+#[allow(async_fn_in_trait, reason = "a job runs on one thread")]
+pub trait Written {
+    /// Those of deleted objects too, and perhaps more. `None` if that is not known, as after the store has been replaced.
+    async fn keys(&self) -> Option<Vec<Key>>;
 }

@@ -1,16 +1,17 @@
 //! `/world` and `/query`: how `backup`, `restore` and `recover` get at this node's replicas.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Bytes;
-use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::extract::{DefaultBodyLimit, Extension, Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use unzoned_api::host::SaltedMap;
-use unzoned_cell::query::{Query, Reply};
+use unzoned_cell::query::{Order, Query, Reply};
 use unzoned_cell::{CellId, NodeId, Now, Replica};
 use unzoned_control::{ClusterId, ClusterMap, Control, Span};
 use unzoned_store::Store;
@@ -82,12 +83,16 @@ pub async fn ask_here(admin: &Admin, cell: CellId, query: Query, bytes: usize) -
 async fn query(
     State(admin): State<Arc<Admin>>,
     Path((cluster, node, cell)): Path<(u64, u16, u32)>,
+    Extension(caller): Extension<SocketAddr>,
     body: Bytes,
 ) -> Result<Vec<u8>, Refusal> {
     check_addressee(&admin, cluster, node)?;
     let router = admin.router.get().ok_or(NOT_JOINED)?;
     let query = Query::decode(&body)
         .ok_or((StatusCode::BAD_REQUEST, "That is no query: use the same build as the nodes.\n"))?;
+    if !matches!(query, Query::Look | Query::Stuck | Query::Order(Order::Cut(_))) {
+        tracing::info!("the admin port was asked by {caller} to POST /query/{cluster}/{node}/{cell}");
+    }
     if matches!(query, Query::Look)
         && router.board.roster.get().is_some_and(|it| !it.lock().hosts(CellId(cell)))
     {

@@ -48,6 +48,7 @@ pub use folder::{DAMAGED, create_folder, make_private};
 pub use identity::Identity;
 pub use lineage::{CaughtUp, DEFAULT_PROOF_DIR, Doubt, accept_loss, drop_proof};
 pub use objects::snapshot::Snapshot;
+pub use objects::written::WrittenKeys;
 pub use preserved::{PRESERVED, join_copies};
 pub use progress::Progress;
 pub use store::{Options, Stats, Store};

@@ -286,6 +286,11 @@ impl Store {
         Snapshot::new(&self.engines.objects, cell, self.alarm.clone())
     }
 
+    /// Begins to note the keys that the cell's checkpoints write.
+    pub fn note_written(&self, cell: CellId) -> crate::WrittenKeys {
+        self.engines.objects.written.begin(cell)
+    }
+
     /// The last state that was written to the cell's log.
     pub fn state(&self, cell: CellId) -> Option<Bytes> {
         self.engines.log.state(cell)

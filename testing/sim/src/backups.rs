@@ -1,8 +1,9 @@
 //! Backups that are taken in the storm, judged against the history, and restored into another storm.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::FutureExt;
 use serde::Deserialize;
 use tracing::info;
@@ -133,7 +134,7 @@ impl World {
         archive.expect("a finished backup is whole").manifest.objects()
     }
 
-    fn take_backup(&mut self) -> InMemory {
+    pub(crate) fn take_backup(&mut self) -> InMemory {
         let run = self.start_usual_backup();
         self.await_tool("backup", run)
     }
@@ -307,8 +308,23 @@ fn read(mark: Mark, key: &Key) -> Order {
     Order::new(mark, game::audit(mark, Ref::named(key)), &[])
 }
 
-/// The backup's lists. Those with minted names get deleted, so their absence says nothing.
+pub(crate) fn objects_in(archive: &Archive<InMemory>) -> BTreeMap<unzoned_api::Key, Bytes> {
+    let mut objects = BTreeMap::new();
+    let gather = |key: unzoned_api::Key, bytes| {
+        assert!(objects.insert(key.clone(), bytes).is_none(), "the backup has {key} twice");
+        Ok(())
+    };
+    archive.for_each(gather).now_or_never().expect("memory never waits").expect("a finished backup is whole");
+    objects
+}
+
 fn lists_in(folder: &InMemory, history: &History) -> Cut {
+    let archive = Archive::open(folder.clone()).now_or_never().expect("memory never waits");
+    lists_among(objects_in(&archive.expect("a finished backup is whole")), history)
+}
+
+/// A backup's lists. Those with minted names get deleted, so their absence says nothing.
+pub(crate) fn lists_among(objects: BTreeMap<unzoned_api::Key, Bytes>, history: &History) -> Cut {
     #[derive(Deserialize)]
     struct List {
         marks: Vec<Mark>,
@@ -318,16 +334,8 @@ fn lists_in(folder: &InMemory, history: &History) -> Cut {
     let tasks = history.tasks.iter();
     let used = tasks.flat_map(|task| task.intends.iter().chain(task.reads().iter().map(|read| &read.key)));
     let lists = used.filter(|key| !key.starts_with('~')).map(|key| (key.clone(), Vec::new())).collect();
-    let (mut cut, mut keys, mut children) = (Cut { began: 0, lists }, BTreeSet::new(), Vec::new());
-    let mut objects = Vec::new();
-    let gather = |key, bytes| {
-        objects.push((key, bytes));
-        Ok(())
-    };
-    let read = async { Archive::open(folder.clone()).await?.for_each(gather).await };
-    read.now_or_never().expect("memory never waits").expect("a finished backup is whole");
+    let (mut cut, mut children) = (Cut { began: 0, lists }, Vec::new());
     for (key, bytes) in objects {
-        assert!(keys.insert(key.clone()), "the backup has {key} twice");
         if key.kind() == "list" {
             let list: List = rmp_serde::from_slice(unzoned_api::host::Stored::of(&bytes).body)
                 .expect("a list is stored as a map");

@@ -28,6 +28,9 @@ pub struct Disk {
     pub preserved: BTreeMap<(CellId, String), Arc<Volume>>,
 }
 
+/// The keys that checkpoints have written, for a backup's job. The volume lets go of it when its objects are replaced.
+pub type Noted = Arc<std::sync::Mutex<std::collections::BTreeSet<Key>>>;
+
 /// One cell's part of a disk.
 #[derive(Default)]
 pub struct Volume {
@@ -35,6 +38,7 @@ pub struct Volume {
     pub longest_append: usize,
     /// No object reflects the log past this entry.
     pub last_checkpoint_begun: u64,
+    pub noted: Vec<Noted>,
     log: Log,
     checkpoint: Option<Checkpoint>,
     objects: BTreeMap<Key, Stored>,
@@ -240,6 +244,10 @@ impl Volume {
             }
             DiskRequest::Checkpoint(work) => {
                 self.last_checkpoint_begun = self.last_checkpoint_begun.max(work.index());
+                self.noted.retain(|it| Arc::strong_count(it) > 1);
+                for noted in self.noted.iter().filter(|_| job.merged == 0) {
+                    noted.lock().unwrap().extend(work.keys().cloned());
+                }
                 let left = work.keys().count() - job.merged;
                 if left > 0 {
                     let batch = 1 + dice.below(left);
@@ -270,6 +278,7 @@ impl Volume {
             DiskRequest::Install(checkpoint) => {
                 self.last_checkpoint_begun = checkpoint.index;
                 self.objects = std::mem::take(&mut self.staged);
+                self.noted.clear();
                 (self.checkpoint, self.storing) = (Some(checkpoint), false);
                 DiskReply::Installed
             }

@@ -3,19 +3,20 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use futures_channel::oneshot;
 use futures_util::future::{Either, pending, select};
 use unzoned_api::Key;
-use unzoned_backup::{Answer, Call, Dispatch, InMemory, Jobs, Place, Reach, Site, Snapshot};
+use unzoned_backup::{Answer, Call, Dispatch, InMemory, Jobs, Place, Reach, Site, Snapshot, Written};
 use unzoned_cell::disk::{Checkpoint, Stored};
 use unzoned_cell::query::{Query, Reply};
 use unzoned_cell::{CellId, Layout, NodeId};
 
 use crate::Cluster;
-use crate::disk::Volume;
+use crate::disk::{Noted, Volume};
 use crate::env::Life;
 use crate::tools::{TIMEOUT, Terminal, journey};
 
@@ -145,6 +146,7 @@ impl Reach for Process {
 
 impl Site for Process {
     type Snapshot = Frozen;
+    type Written = WrittenKeys;
     type Folder = InMemory;
 
     fn reach(&self) -> &impl Reach {
@@ -164,8 +166,27 @@ impl Site for Process {
         Frozen { checkpoint, objects }
     }
 
+    async fn note_written(&self, cell: CellId) -> WrittenKeys {
+        self.run_on().await;
+        let (node, ours) = (self.node, Noted::default());
+        let theirs = ours.clone();
+        let begin = move |cluster: &mut Cluster| {
+            cluster.node_mut(node).machine.disk.volumes.get_mut(&cell).map(|it| it.noted.push(theirs))
+        };
+        self.terminal.visit(begin).await;
+        WrittenKeys(ours)
+    }
+
     fn open(&self, place: &Place) -> Result<InMemory> {
         Ok(self.terminal.workshops().folders[place.to_string().parse::<usize>()?].clone())
+    }
+}
+
+struct WrittenKeys(Noted);
+
+impl Written for WrittenKeys {
+    async fn keys(&self) -> Option<Vec<Key>> {
+        (Arc::strong_count(&self.0) > 1).then(|| self.0.lock().unwrap().iter().cloned().collect())
     }
 }
 

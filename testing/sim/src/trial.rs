@@ -144,7 +144,7 @@ impl World {
         self.start_backups();
     }
 
-    fn storm(&mut self) {
+    pub(crate) fn storm(&mut self) {
         let setup = self.cluster.setup.clone();
         self.begin_storm();
         if setup.resumes_a_process {

@@ -164,6 +164,19 @@ fn the_first_seeds_with_backups_pass() {
 }
 
 #[test]
+fn each_cut_of_a_backup_that_follows_a_storm_is_a_moment_of_the_history_and_most_are_no_bases() {
+    let count = std::env::var("UNZONED_FOLLOW_SEEDS").map_or(4, |seeds| seeds.parse().unwrap());
+    let (mut layers, mut bases) = (0, 0);
+    for seed in first(count, &["backups", "reshaping-backups"]) {
+        println!("seed {seed}");
+        let stored = unzoned_sim::follow_a_storm(Setup::draw(seed));
+        (layers, bases) = (layers + stored.0, bases + stored.1);
+    }
+    println!("{bases} of {layers} layers are bases");
+    assert!(layers > 5 * bases, "{bases} of {layers} layers are bases");
+}
+
+#[test]
 fn the_first_seeds_with_plots_against_the_muster_pass() {
     all_pass(first(40, &["plots"]));
 }

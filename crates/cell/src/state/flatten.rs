@@ -140,13 +140,24 @@ impl Rerun {
         puzzles
     }
 
-    pub fn has_changed(&self, key: &Key) -> bool {
-        self.changes.contains_key(key)
+    /// The last entry that it has replayed.
+    pub fn index(&self) -> u64 {
+        self.index
+    }
+
+    /// `None` if the object is as in the checkpoint.
+    pub fn changes_of(&self, key: &Key) -> Option<&Changes> {
+        self.changes.get(key)
     }
 
     /// The objects that have changed since the checkpoint, by their positions from 0.
-    pub fn changed(&self, position: usize) -> Option<(&Key, &Changes)> {
-        self.changes.get_index(position)
+    pub fn changed(&self, position: usize) -> Option<&Key> {
+        self.changes.get_index(position).map(|(key, _)| key)
+    }
+
+    /// Those that this entry or a later one has changed.
+    pub fn changed_from(&self, index: u64) -> impl Iterator<Item = &Key> {
+        self.changes.iter().filter(move |(_, it)| it.last_index() >= index).map(|(key, _)| key)
     }
 
     /// The keys that the books have a record of. The others rest at home.

@@ -1,13 +1,14 @@
 //! `/job`: passes a tool's calls to its jobs, and gives each job a thread.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, UNIX_EPOCH};
 
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use tokio::time::timeout;
-use unzoned_backup::Answer;
+use unzoned_backup::{Answer, Call};
 
 use super::site::ThisNode;
 use crate::admin::Admin;
@@ -22,8 +23,11 @@ pub async fn serve(
     body: Bytes,
 ) -> Result<Vec<u8>, Refusal> {
     let (control, store) = check_addressee(&admin, cluster, node)?.clone();
-    let call = postcard::from_bytes(&body)
+    let call: Call = postcard::from_bytes(&body)
         .map_err(|_| (StatusCode::BAD_REQUEST, "That is no call: use the same build as the nodes.\n"))?;
+    if call.tells_of_a_stored_cut() {
+        admin.backups.last_cut_s.store(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(), Relaxed);
+    }
     let (answer, new) = admin.backups.jobs.lock().handle(call);
     let started = new.map_or(Ok(()), |job| {
         tracing::info!("a backup, a restore, a listing or an export has started a job here");

@@ -8,6 +8,7 @@ mod site;
 mod storage;
 mod transfer;
 
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Context;
@@ -29,6 +30,8 @@ const MAX_LISTINGS: usize = 2;
 
 pub struct Backups {
     jobs: Mutex<Jobs>,
+    /// When a `backup --follow` last said that it had stored a cut, in seconds since the Unix epoch. 0 if none has.
+    pub last_cut_s: AtomicU64,
     listings: Arc<Semaphore>,
     /// Serves the sockets and timers of all such threads. It starts with the first.
     runtime: OnceLock<std::io::Result<Arc<Runtime>>>,
@@ -38,6 +41,7 @@ impl Default for Backups {
     fn default() -> Backups {
         Backups {
             jobs: Mutex::default(),
+            last_cut_s: AtomicU64::new(0),
             listings: Semaphore::new(MAX_LISTINGS).into(),
             runtime: OnceLock::new(),
         }

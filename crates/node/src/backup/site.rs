@@ -7,12 +7,12 @@ use anyhow::Result;
 use tokio::runtime::Runtime;
 use tokio::time::timeout;
 use unzoned_api::Key;
-use unzoned_backup::{Place, Reach, Site, Snapshot};
+use unzoned_backup::{Place, Reach, Site, Snapshot, Written};
 use unzoned_cell::CellId;
 use unzoned_cell::disk::{Checkpoint, Stored};
 use unzoned_cell::query::{Query, Reply};
 use unzoned_control::Control;
-use unzoned_store::Store;
+use unzoned_store::{Store, WrittenKeys};
 
 use super::Storage;
 use crate::admin::Admin;
@@ -35,6 +35,7 @@ impl ThisNode {
 
 impl Site for ThisNode {
     type Snapshot = OfStore;
+    type Written = OfCheckpoints;
     type Folder = Storage;
 
     fn reach(&self) -> &impl Reach {
@@ -50,8 +51,20 @@ impl Site for ThisNode {
         OfStore(self.store.snapshot(cell))
     }
 
+    async fn note_written(&self, cell: CellId) -> OfCheckpoints {
+        OfCheckpoints(self.store.note_written(cell))
+    }
+
     fn open(&self, place: &Place) -> Result<Storage> {
         Storage::open(place)
+    }
+}
+
+pub struct OfCheckpoints(WrittenKeys);
+
+impl Written for OfCheckpoints {
+    async fn keys(&self) -> Option<Vec<Key>> {
+        self.0.read()
     }
 }
 

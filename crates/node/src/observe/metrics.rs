@@ -116,6 +116,11 @@ fn process(registry: &mut Registry, admin: &Admin, status: &NodeStatus) {
         "Scheduled tasks and hooks that get nowhere in this node's cells, counted up to 12",
         observer.history.lock().stuck() as u64,
     );
+    gauge(
+        "backup_cut_time_seconds",
+        "When `backup --follow` last stored a cut, since the Unix epoch, or 0 if this process has heard of none",
+        admin.backups.last_cut_s.load(std::sync::atomic::Ordering::Relaxed),
+    );
     if let Some(expires_s) = status.certificate_expires_s {
         gauge(
             "certificate_expiry_time_seconds",

@@ -108,15 +108,17 @@ impl Caller {
         .await
     }
 
-    async fn answer(&self, request: Request<Incoming>, lacks_tls: bool) -> Result<Response, Infallible> {
+    async fn answer(&self, mut request: Request<Incoming>, lacks_tls: bool) -> Result<Response, Infallible> {
+        request.extensions_mut().insert(self.address);
         let (method, path) = (request.method(), request.uri().path());
         let verdict = self.port.guard.judge(method, path, request.headers(), lacks_tls);
         if verdict == Verdict::Welcome {
             self.known.set();
-            // A recorder or a backup asks many times a second, and its route logs the first.
+            // A recorder or a backup asks many times a second, and its route logs the first. That of queries logs those that
+            // change something.
             if !method.is_safe()
                 && (method.as_str(), path) != ("POST", "/record")
-                && !path.starts_with("/job/")
+                && !["/job/", "/query/"].iter().any(|it| path.starts_with(it))
             {
                 info!("the admin port was asked by {} to {method} {path:.100}", self.address);
             }

@@ -129,6 +129,11 @@ impl Changes {
         self.steps.first().is_none_or(|&(_, kind, _)| kind == Kind::Patch)
     }
 
+    /// The entry of the last change, or 0 if there is none.
+    pub fn last_index(&self) -> u64 {
+        self.steps.last().map_or(0, |&(index, ..)| index)
+    }
+
     pub fn ends_in_patch(&self) -> bool {
         self.steps.last().is_some_and(|&(_, kind, _)| kind == Kind::Patch)
     }
