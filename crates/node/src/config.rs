@@ -188,6 +188,9 @@ pub struct NodeConfig {
     /// The admin port needs one of the tokens in this file, one on each line. Nodes show each other the first
     #[arg(long, env = "UNZONED_ADMIN_TOKEN_FILE", value_name = "FILE", help_heading = SECURITY)]
     pub admin_token_file: Option<PathBuf>,
+    /// Tokens that can read every object and change nothing: for the console, `top`, `inspect`, `list` and `export`
+    #[arg(long, env = "UNZONED_READ_TOKEN_FILE", value_name = "FILE", help_heading = SECURITY)]
+    pub read_token_file: Option<PathBuf>,
     /// Tokens that are good only for /metrics
     #[arg(long, env = "UNZONED_METRICS_TOKEN_FILE", value_name = "FILE", help_heading = SECURITY)]
     pub metrics_token_file: Option<PathBuf>,

@@ -12,6 +12,8 @@ use serde::de::{
     SeqAccess, VariantAccess, Visitor,
 };
 
+use super::Reading;
+pub use super::upgrades::Upgrades;
 use crate::Object;
 use crate::shape::Shape;
 
@@ -35,6 +37,8 @@ pub struct StoredType {
     pub keeps_unknown_fields: bool,
     /// What the type asks for at the end of a path. `None` if it cannot be led there.
     pub probe: fn(&[Step]) -> Option<Asked>,
+    /// Reads an object of any version, and encodes it again. `None` if that would drop a field, and for a task.
+    pub upgrade: fn(Reading<'_>) -> crate::Result<Option<Vec<u8>>>,
 }
 
 inventory::collect!(StoredType);
@@ -50,6 +54,7 @@ impl StoredType {
             defaulted: T::DEFAULTED,
             keeps_unknown_fields: !matches!(T::KEEPS, super::Keeps::Nothing),
             probe: probe::<T>,
+            upgrade: super::upgrades::upgrade::<T>,
         }
     }
 
@@ -63,6 +68,7 @@ impl StoredType {
             defaulted: &[],
             keeps_unknown_fields: false,
             probe: probe::<T>,
+            upgrade: |_| Ok(None),
         }
     }
 

@@ -1,4 +1,5 @@
-//! `/api/keys` and `/api/export`: the objects whose keys begin with a prefix. For the console, this node is the tool.
+//! `/api/keys` and `/api/export`: the objects whose keys begin with a prefix. For the console, and for a token that can
+//! only read, this node is the tool.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use crate::observe::{Refusal, not_joined};
 use crate::{Remote, json_line};
 
 const PAGE_KEYS: usize = 500;
+const MAX_PAGE_KEYS: usize = 10_000;
 /// As stored. All of it is in this node's memory, and then in the browser's.
 const MAX_EXPORT_BYTES: u64 = 16 << 20;
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -24,16 +26,25 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub struct Wanted {
     #[serde(default)]
     prefix: String,
+    /// In place of the prefix.
+    kind: Option<String>,
     after: Option<String>,
+    limit: Option<usize>,
+}
+
+impl Wanted {
+    fn keys(&self) -> Keys {
+        self.kind.clone().map_or_else(|| Keys::WithPrefix(self.prefix.clone()), Keys::OfKind)
+    }
 }
 
 pub async fn serve_keys(
     State(admin): State<Arc<Admin>>,
-    Query(Wanted { prefix, after }): Query<Wanted>,
+    Query(wanted): Query<Wanted>,
 ) -> Result<Json<Listing>, Refusal> {
-    let after = after.as_deref().map(Key::from);
+    let (after, limit) = (wanted.after.as_deref().map(Key::from), wanted.limit.unwrap_or(PAGE_KEYS));
     run_tool(&admin, async move |cluster, plan| {
-        list(cluster, &plan, Keys::WithPrefix(prefix), after, PAGE_KEYS).await.map(Json)
+        list(cluster, &plan, wanted.keys(), after, limit.min(MAX_PAGE_KEYS)).await.map(Json)
     })
     .await
 }
@@ -48,10 +59,7 @@ pub async fn serve_export(
             lines.extend([&json_line(&key, &bytes), "\n"]);
             Ok(())
         };
-        export(cluster, InMemory::default(), &plan, Keys::WithPrefix(wanted.prefix))
-            .await?
-            .for_each(add)
-            .await?;
+        export(cluster, InMemory::default(), &plan, wanted.keys()).await?.for_each(add).await?;
         Ok(lines)
     };
     run_tool(&admin, tool).await

@@ -54,6 +54,13 @@ pub struct Stored {
     pub value: Box<RawValue>,
 }
 
+impl Stored {
+    pub fn of(key: &Key, bytes: &bytes::Bytes) -> Stored {
+        let (version, value) = values::to_json(key, bytes);
+        Stored { bytes: bytes.len(), version, value }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Whereabouts {
     pub cell: CellId,
@@ -194,9 +201,6 @@ async fn find(admin: &Admin, Question { cell, key }: Question) -> Answer {
         copies: finding.copies,
         weight: finding.weight,
         pinned: finding.pinned,
-        stored: finding.value.map(|bytes| {
-            let (version, value) = values::to_json(&key, &bytes);
-            Stored { bytes: bytes.len(), version, value }
-        }),
+        stored: finding.value.map(|bytes| Stored::of(&key, &bytes)),
     })
 }

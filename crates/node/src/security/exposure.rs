@@ -52,6 +52,10 @@ fn check_files(config: &NodeConfig) -> anyhow::Result<()> {
         config.admin_token_file.is_some() || config.metrics_token_file.is_none(),
         "--metrics-token-file protects nothing by itself: pass --admin-token-file too"
     );
+    ensure!(
+        config.admin_token_file.is_some() || config.read_token_file.is_none(),
+        "--read-token-file protects nothing by itself: pass --admin-token-file too"
+    );
     let has_etcd_files = config.etcd_ca_file.is_some() || config.etcd_cert_file.is_some();
     ensure!(
         !has_etcd_files || config.etcd.iter().all(|url| url.starts_with("https://")),
@@ -147,7 +151,12 @@ mod tests {
 
     #[test]
     fn half_a_lock_is_refused_even_on_loopback() {
-        for flags in ["--node-cert-file a", "--metrics-token-file a", "--etcd localhost:1 --etcd-ca-file a"] {
+        for flags in [
+            "--node-cert-file a",
+            "--metrics-token-file a",
+            "--read-token-file a",
+            "--etcd localhost:1 --etcd-ca-file a",
+        ] {
             assert!(refusal(&format!("--insecure {flags}")).is_some(), "{flags}");
         }
     }

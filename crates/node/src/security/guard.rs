@@ -30,6 +30,7 @@ pub enum Verdict {
     NeedsTls,
     NeedsToken,
     MetricsOnly,
+    ReadOnly,
     OtherSite,
     OtherHost,
 }
@@ -41,6 +42,7 @@ pub struct Guard {
 
 struct Tokens {
     admin: Vec<String>,
+    read: Vec<String>,
     metrics: Vec<String>,
 }
 
@@ -50,15 +52,16 @@ pub fn token_lines(text: &str) -> anyhow::Result<Vec<String>> {
 }
 
 impl Tokens {
-    fn new(texts: Texts<'_>) -> anyhow::Result<Tokens> {
-        let [admin, metrics] = texts.map(|text| text.map_or(Ok(Vec::new()), token_lines));
-        Ok(Tokens { admin: admin?, metrics: metrics? })
+    fn new(texts: Texts<'_, 3>) -> anyhow::Result<Tokens> {
+        let [admin, read, metrics] = texts.map(|text| text.map_or(Ok(Vec::new()), token_lines));
+        Ok(Tokens { admin: admin?, read: read?, metrics: metrics? })
     }
 }
 
 impl Guard {
     pub fn new(config: &NodeConfig) -> anyhow::Result<Guard> {
-        let files = [config.admin_token_file.clone(), config.metrics_token_file.clone()];
+        let files =
+            [&config.admin_token_file, &config.read_token_file, &config.metrics_token_file].map(Clone::clone);
         let advertised = config.admin_advertise.as_deref().map(host_of);
         Ok(Guard { tokens: Renewed::start(files, Tokens::new)?, advertised })
     }
@@ -78,11 +81,13 @@ impl Guard {
         };
         let token = token_in(headers).unwrap_or_default();
         let is_among = |known: &[String]| known.iter().any(|it| it.as_bytes().ct_eq(&token).into());
-        match (is_among(&tokens.admin), is_among(&tokens.metrics)) {
-            (true, _) => Verdict::Welcome,
-            (false, true) if path == "/metrics" => Verdict::Welcome,
-            (false, true) => Verdict::MetricsOnly,
-            (false, false) => Verdict::NeedsToken,
+        match [&tokens.admin, &tokens.read, &tokens.metrics].map(|known| is_among(known)) {
+            [true, ..] => Verdict::Welcome,
+            [_, true, _] if only_reads(method, path) => Verdict::Welcome,
+            [_, true, _] => Verdict::ReadOnly,
+            [.., true] if path == "/metrics" => Verdict::Welcome,
+            [.., true] => Verdict::MetricsOnly,
+            [false, false, false] => Verdict::NeedsToken,
         }
     }
 
@@ -102,6 +107,9 @@ impl Verdict {
             Verdict::Probe | Verdict::Welcome => return None,
             Verdict::NeedsTls => "this port has TLS: use https://",
             Verdict::MetricsOnly => "that token is good only for /metrics",
+            Verdict::ReadOnly => {
+                "that token can only read: it is good for the console, `top`, `inspect`, `list` and `export`"
+            }
             Verdict::OtherSite => "a page from another site may not call the admin port",
             Verdict::OtherHost => {
                 "without --admin-token-file, this port answers only to an IP address, a private name, or the \
@@ -121,6 +129,18 @@ impl Verdict {
         } else {
             (StatusCode::FORBIDDEN, text).into_response()
         }
+    }
+}
+
+/// Not `/query` or `/job`, by which a tool also gives orders, and has nodes write to a place of its choice.
+fn only_reads(method: &Method, path: &str) -> bool {
+    match *method {
+        Method::GET | Method::HEAD => {
+            ["/", "/status", "/metrics", "/api/overview", "/api/object"].contains(&path)
+                || path.starts_with("/console/")
+        }
+        Method::POST => ["/api/keys", "/api/export"].contains(&path),
+        _ => false,
     }
 }
 
@@ -159,7 +179,11 @@ mod tests {
     use super::*;
 
     fn guard(has_tokens: bool) -> Guard {
-        let tokens = Tokens { admin: vec!["old".into(), "new".into()], metrics: vec!["scrape".into()] };
+        let tokens = Tokens {
+            admin: vec!["old".into(), "new".into()],
+            read: vec!["look".into()],
+            metrics: vec!["scrape".into()],
+        };
         Guard {
             tokens: has_tokens.then(|| Renewed::fixed(tokens)),
             advertised: Some("n1.example.com".into()),
@@ -220,6 +244,21 @@ mod tests {
         }
         for host in ["example.com:2", "127.0.0.1.example.com", "localhost.example.com"] {
             assert_eq!(verdict(host), OtherHost, "{host}");
+        }
+    }
+
+    #[test]
+    fn a_token_that_can_only_read_opens_nothing_that_changes_or_sends_anything() {
+        let verdict = |request| judge(&guard(true), &format!("{request} | authorization: Bearer look"));
+        for request in
+            ["GET /", "GET /console/views.js", "GET /api/object", "POST /api/export", "GET /metrics"]
+        {
+            assert_eq!(verdict(request), Welcome, "{request}");
+        }
+        for request in
+            ["POST /drain", "POST /query/1/1/0", "POST /job/1/1", "POST /record", "GET /map", "PUT /status"]
+        {
+            assert_eq!(verdict(request), ReadOnly, "{request}");
         }
     }
 }

@@ -6,7 +6,7 @@ use anyhow::{anyhow, ensure};
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use reqwest::StatusCode;
+use reqwest::{Method, StatusCode};
 use tokio::runtime::{Builder, Runtime};
 use unzoned_control::ClusterMap;
 use unzoned_control::local::{Addresses, SecretsFolder};
@@ -52,8 +52,27 @@ impl Admin {
         answers.iter().all(Result::is_err) && answers.iter().any(says_so)
     }
 
+    /// Whether some node takes the token for one that can only read.
+    pub fn may_only_read(&self, addresses: &[String]) -> bool {
+        let ask = async |admin: &String| {
+            let get = |page| self.client.send(self.client.get(admin, page).timeout(TIMEOUT));
+            matches!(get("world/version").await, Err(AdminError::Refused(_))) && get("status").await.is_ok()
+        };
+        self.runtime.block_on(join_all(addresses.iter().map(ask))).contains(&true)
+    }
+
     /// A page that any node can give, from the first that shows itself to be alive and has it.
     pub fn ask_any(&self, cluster: &Addresses, path: &str, query: &[(&str, &str)]) -> anyhow::Result<String> {
+        self.ask_any_by((Method::GET, LONG_TIMEOUT), cluster, path, query)
+    }
+
+    pub fn ask_any_by(
+        &self,
+        (method, patience): (Method, Duration),
+        cluster: &Addresses,
+        path: &str,
+        query: &[(&str, &str)],
+    ) -> anyhow::Result<String> {
         ensure!(!cluster.admin.is_empty(), "this needs a node's admin address, like http://host:7002");
         let client = &self.client;
         let probe = async |admin| (admin, client.send(client.get(admin, "healthz").timeout(TIMEOUT)).await);
@@ -61,7 +80,7 @@ impl Admin {
             let mut probes = FuturesUnordered::from_iter(cluster.admin.iter().map(String::as_str).map(probe));
             let (mut failure, mut asked) = (anyhow!("no node answers: is the cluster running?"), 0);
             while let Some((admin, alive)) = probes.next().await.filter(|_| asked < 3) {
-                let request = client.get(admin, path).query(query).timeout(LONG_TIMEOUT);
+                let request = client.request(method.clone(), admin, path).query(query).timeout(patience);
                 asked += u32::from(alive.is_ok());
                 match async {
                     alive?;

@@ -92,6 +92,10 @@ enum Command {
     Backup(disaster::Backup),
     /// Fill a new cluster from a backup, or check a backup
     Restore(disaster::Restore),
+    /// Print one object's values from cut to cut of a backup
+    History(disaster::History),
+    /// Print the objects of a backup that have changed between two times
+    Diff(disaster::Diff),
     /// Go on after cells have lost their majority for good. THIS MAY LOSE ACKNOWLEDGED TASKS
     Recover(disaster::Recover),
     /// Let a node go on without writes that its disk has lost. THIS MAY LOSE ACKNOWLEDGED TASKS
@@ -149,15 +153,17 @@ fn run(command: Command, logic: Handlers) -> anyhow::Result<()> {
         Command::NextTurn(turn) => turn.run(),
         Command::Record(record) => record.run(),
         Command::Top(top) => top.run(),
-        Command::Inspect(inspect) => inspect.run(),
-        Command::List(list) => list.run(),
-        Command::Export(export) => export.run(),
+        Command::Inspect(inspect) => inspect.run(&logic),
+        Command::List(list) => list.run(&logic),
+        Command::Export(export) => export.run(&logic),
         Command::Stuck(stuck) => stuck.run(),
         Command::Cancel(cancel) => cancel.run(),
         Command::Sweep(sweep) => sweep.run(),
         Command::DropIndex(index) => index.run(),
         Command::Backup(backup) => backup.run(),
         Command::Restore(restore) => restore.run(),
+        Command::History(history) => history.run(&logic),
+        Command::Diff(diff) => diff.run(&logic),
         Command::Recover(recover) => recover.run(),
         Command::Call(call) => call.run(&logic),
         Command::AcceptLoss(accept) => accept.run(),

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
+use reqwest::Method;
 use unzoned_control::local::Addresses;
 use unzoned_node::{AdminAccess, Remote};
 
@@ -42,6 +43,22 @@ impl Target {
             std::thread::sleep(POLL_INTERVAL);
         }
         Ok(())
+    }
+
+    pub fn may_only_read(&self, cluster: &str) -> bool {
+        let Ok(addresses) = cluster.parse::<Addresses>() else { return false };
+        Admin::new(&self.access, &addresses).is_ok_and(|admin| admin.may_only_read(&addresses.admin))
+    }
+
+    /// Has any one node do some work, and returns its answer.
+    pub fn post_to_any(&self, cluster: &str, path: &str, query: &[(&str, &str)]) -> anyhow::Result<String> {
+        let addresses = cluster.parse()?;
+        Admin::new(&self.access, &addresses)?.ask_any_by(
+            (Method::POST, self.patience()),
+            &addresses,
+            path,
+            query,
+        )
     }
 
     pub fn find(&self, cluster: &str) -> anyhow::Result<Remote> {

@@ -24,7 +24,7 @@ pub async fn restore(backup: &str, nodes: &str) -> Cluster {
 }
 
 /// Payments only move gold about.
-async fn total_gold(client: &Client) -> i64 {
+pub async fn total_gold(client: &Client) -> i64 {
     let mut total = 0;
     for wallet in 0..PLAYERS {
         total += call::<i64>(client, "gold", json!({"of": wallet})).await;

@@ -15,7 +15,7 @@ use super::delays::Delays;
 use super::drained;
 use super::process::{Census, Service, Started};
 use crate::cli::admin::Admin;
-use crate::cli::disaster::{Restoring, Whole};
+use crate::cli::disaster::{Found, Restoring};
 use crate::cli::folder::Folder;
 use crate::cli::notes::Relocation;
 use crate::cli::ports::Ports;
@@ -105,7 +105,7 @@ impl Up {
         file: &mut ClusterFile,
         folder: &Folder,
         is_new: bool,
-        backup: Option<&Whole>,
+        backup: Option<&Found>,
         started: &mut Vec<Started>,
     ) -> anyhow::Result<()> {
         if is_new {

@@ -1,11 +1,14 @@
-//! `backup`: one moment of a running world, in a folder or a bucket.
+//! `backup`: one moment of a running world, or with `--follow` one every few seconds, in a folder or a bucket.
+
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::value_parser;
-use unzoned_backup::{Manifest, Plan, Reach, back_up};
+use tokio::signal::unix::{SignalKind, signal};
+use unzoned_backup::{Following, Manifest, Plan, Reach, back_up, follow};
 use unzoned_cell::CellId;
-use unzoned_node::Storage;
+use unzoned_node::{Remote, Storage};
 
 use super::place::{S3, is_shared};
 use crate::cli::target::Target;
@@ -28,6 +31,15 @@ pub(in crate::cli) struct Backup {
     /// How fast all nodes together copy [default: 32, or 32 for each node if they write themselves]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     mib_per_s: Option<u32>,
+    /// Go on until SIGTERM, and store what has changed at a cut every few seconds. The folder may be an earlier run's
+    #[arg(long, conflicts_with = "salvage")]
+    follow: bool,
+    /// With --follow: the time between two cuts
+    #[arg(long, requires = "follow", default_value_t = 10, value_name = "SECONDS", value_parser = value_parser!(u32).range(1..))]
+    every_s: u32,
+    /// With --follow: delete what is older than this, such as 90m, 36h or 7d. At least the last three quarters of it stay
+    #[arg(long, requires = "follow", default_value = "7d", value_name = "TIME", value_parser = parse_duration)]
+    keep: Duration,
     /// Only when `recover` says so: take what can be had of a world whose cells disagree
     #[arg(long)]
     salvage: bool,
@@ -54,20 +66,57 @@ impl Backup {
             patience: self.target.patience(),
             ..Plan::new(remote.origin())
         };
+        let is_empty =
+            remote.run(folder.prepare()).with_context(|| format!("cannot use {place} as a folder"))?;
+        if self.follow {
+            let following = Following { every: Duration::from_secs(self.every_s.into()), keep: self.keep };
+            let outcome = remote.run(follow_until_stopped(&remote, &folder, &plan, following));
+            return outcome.with_context(|| format!("cannot follow the world into {place}"));
+        }
         ensure!(
-            remote.run(folder.prepare()).with_context(|| format!("cannot use {place} as a folder"))?,
+            is_empty,
             "{place} is not empty, and a backup never writes over anything: choose another --to"
         );
         let outcome = remote.run(back_up(&remote, &folder, &plan));
         let manifest = outcome.with_context(|| format!("no backup was made in {place}"))?;
-        say!("Backed up {} to {place} in {:.1?}", describe(&manifest), remote.now());
+        say!(
+            "Backed up {} to {place} in {:.1?}",
+            describe(manifest.objects(), manifest.bytes()),
+            remote.now()
+        );
         warn_of_doubts(&manifest);
         Ok(())
     }
 }
 
-pub(super) fn describe(manifest: &Manifest) -> String {
-    format!("{} objects ({})", manifest.objects(), ByteSize(manifest.bytes()))
+/// A cut that is under way is left unfinished, as by a kill.
+async fn follow_until_stopped(
+    remote: &Remote,
+    folder: &Storage,
+    plan: &Plan,
+    following: Following,
+) -> anyhow::Result<()> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    tokio::select! {
+        Err(error) = follow(remote, folder, plan, following, || remote.origin()) => Err(error),
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+    }
+}
+
+fn parse_duration(text: &str) -> Result<Duration, &'static str> {
+    let in_unit = |(unit, seconds): (char, u64)| {
+        Some(seconds * u64::from(text.strip_suffix(unit)?.parse::<u32>().ok()?))
+    };
+    let seconds = [('s', 1), ('m', 60), ('h', 3600), ('d', 86_400)].into_iter().find_map(in_unit);
+    seconds
+        .filter(|&it| it > 0)
+        .map(Duration::from_secs)
+        .ok_or("give a whole number above 0 and a unit, as in 45s, 90m, 36h or 7d")
+}
+
+pub(super) fn describe(objects: u64, bytes: u64) -> String {
+    format!("{objects} objects ({})", ByteSize(bytes))
 }
 
 pub(super) fn warn_of_doubts(manifest: &Manifest) {

@@ -1,10 +1,14 @@
-//! `backup`, `restore` and `recover`. What they do is in `unzoned-backup`, and here is what they say.
+//! `backup`, `restore`, `recover`, and the commands that read a backup. What they do is in `unzoned-backup`, and here is what they say.
 
 mod backup;
+mod past;
 mod place;
+mod reading;
 mod recover;
 mod restore;
 
 pub(super) use backup::Backup;
+pub(super) use past::{Diff, History};
+pub(super) use reading::{FromBackup, Reader};
 pub(super) use recover::Recover;
-pub(super) use restore::{Restore, Restoring, Whole};
+pub(super) use restore::{Found, Restore, Restoring};

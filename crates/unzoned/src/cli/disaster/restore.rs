@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use tokio::runtime::Builder;
-use unzoned_backup::{Archive, Manifest, Place, Restored, Source, restore};
+use unzoned_backup::{Archive, Place, Restored, Source, Time, restore};
 use unzoned_node::{Remote, Storage};
 
 use super::backup::{describe, warn_of_doubts};
@@ -22,6 +22,9 @@ pub(in crate::cli) struct Restore {
     /// The backup's folder, or s3://BUCKET/FOLDER
     #[arg(long, value_name = "DIR|URL")]
     from: String,
+    /// The last cut at or before this time, such as 2027-01-31T14:02:00Z [default: the last of all]
+    #[arg(long, value_name = "TIME")]
+    at: Option<Time>,
     /// Every node has that folder at the same path, and they read it side by side
     #[arg(long, conflicts_with = "check")]
     shared: bool,
@@ -41,21 +44,17 @@ impl Restore {
     pub fn run(self) -> anyhow::Result<()> {
         let (place, patience) = (self.s3.place(&self.from)?, self.target.patience());
         let Some(cluster) = self.cluster else {
-            let manifest = Whole::check(place)?.manifest;
-            say!("The backup is whole: {}", describe(&manifest));
-            warn_of_doubts(&manifest);
+            let backup = Found::at(place, self.at)?.checked()?;
+            say!("The backup is whole: {}", backup.describe());
+            warn_of_doubts(&backup.archive.manifest);
             return Ok(());
         };
-        let folder = Storage::open(&place)?;
+        let backup = Found::at(place, self.at)?;
         self.target.await_world(&cluster)?;
         let remote = self.target.find(&cluster)?;
-        let restored = if is_shared(&place, self.shared) {
-            let manifest = &remote.run(Manifest::read(&folder)).with_context(|| refused(&place))?;
-            load(&remote, &Source::Shared { manifest, place: &place, run: rand::random() }, patience)?
-        } else {
-            let archive = remote.run(Archive::open(folder)).with_context(|| refused(&place))?;
-            load(&remote, &Source::Here(&archive), patience)?
-        };
+        let is_shared = is_shared(&backup.place, self.shared) && backup.archive.is_plain();
+        let backup = if is_shared { backup } else { backup.checked()? };
+        let restored = backup.load(&remote, is_shared, patience)?;
         ensure!(
             restored == Restored::Now,
             "this backup has been restored here already, and the world is live"
@@ -70,13 +69,16 @@ pub(in crate::cli) struct Restoring {
     /// Make the new world from this backup
     #[arg(long, value_name = "BACKUP")]
     restore: Option<String>,
+    /// With --restore: the last cut at or before this time, such as 2027-01-31T14:02:00Z [default: the last of all]
+    #[arg(long, value_name = "TIME", requires = "restore")]
+    at: Option<Time>,
     #[command(flatten)]
     s3: S3,
 }
 
 impl Restoring {
-    /// The backup, if one is to be restored into the cluster's folder, and may be.
-    pub fn prepare(&self, dir: &Path, is_new: bool, game: &str) -> anyhow::Result<Option<Whole>> {
+    /// The backup, if one is to be restored into the cluster's folder, and may be. It has been read from end to end.
+    pub fn prepare(&self, dir: &Path, is_new: bool, game: &str) -> anyhow::Result<Option<Found>> {
         let (marker, shown) = (dir.join(MARKER), dir.display());
         let begun_with = fs::read_to_string(&marker).ok().filter(|_| !is_new);
         let Some(backup) = &self.restore else {
@@ -90,48 +92,73 @@ impl Restoring {
             is_new || begun_with.is_some(),
             "{shown} holds a world already, and a restore never writes over one: choose a new --dir"
         );
-        let backup = Whole::check(self.s3.place(backup)?)?;
-        backup.manifest.check_game(game)?;
+        let backup = Found::at(self.s3.place(backup)?, self.at)?.checked()?;
+        backup.archive.manifest.check_game(game)?;
         if is_new {
-            fs::write(&marker, backup.place.to_string())
+            // A folder that is being followed will have later cuts by then.
+            let at =
+                (!backup.archive.is_plain()).then(|| format!(" --at {}", backup.archive.manifest.taken()));
+            fs::write(&marker, format!("{}{}", backup.place, at.unwrap_or_default()))
                 .with_context(|| format!("cannot write {}", marker.display()))?;
         }
         Ok(Some(backup))
     }
 
     /// The cluster's nodes must have joined.
-    pub fn finish(dir: &Path, nodes: &[String], backup: &Whole, patience: Duration) -> anyhow::Result<()> {
-        let source = Source::Shared { manifest: &backup.manifest, place: &backup.place, run: rand::random() };
-        load(&Remote::find(Admin::of_folder(dir)?.client, nodes)?, &source, patience)?;
+    pub fn finish(dir: &Path, nodes: &[String], backup: &Found, patience: Duration) -> anyhow::Result<()> {
+        let remote = Remote::find(Admin::of_folder(dir)?.client, nodes)?;
+        backup.load(&remote, backup.archive.is_plain(), patience)?;
         Ok(fs::remove_file(dir.join(MARKER))?)
     }
 }
 
-/// A backup that has been read from end to end.
-pub(in crate::cli) struct Whole {
+/// One moment of a backup.
+pub(in crate::cli) struct Found {
     place: Place,
-    manifest: Manifest,
+    archive: Archive<Storage>,
+    objects: u64,
 }
 
-impl Whole {
-    fn check(place: Place) -> anyhow::Result<Whole> {
-        let runtime = Builder::new_current_thread().enable_all().build()?;
-        let archive =
-            runtime.block_on(Archive::open(Storage::open(&place)?)).with_context(|| refused(&place))?;
-        Ok(Whole { place, manifest: archive.manifest })
+impl Found {
+    fn at(place: Place, at: Option<Time>) -> anyhow::Result<Found> {
+        let archive = read(&place, async |folder| Archive::at(folder, at).await)?;
+        if !archive.is_plain() {
+            unzoned_node::remark!("Taking the cut of {}", archive.manifest.taken());
+        }
+        Ok(Found { place, objects: archive.manifest.objects(), archive })
+    }
+
+    /// Reads it from end to end.
+    fn checked(self) -> anyhow::Result<Found> {
+        let objects = read(&self.place, async |folder| self.archive.read_through(folder).check().await)?;
+        Ok(Found { objects, ..self })
+    }
+
+    fn describe(&self) -> String {
+        format!("{}, as of {}", describe(self.objects, self.archive.bytes()), self.archive.manifest.taken())
+    }
+
+    /// Unless `nodes_read` it, it must have been checked.
+    fn load(&self, remote: &Remote, nodes_read: bool, patience: Duration) -> anyhow::Result<Restored> {
+        let (manifest, place) = (&self.archive.manifest, &self.place);
+        manifest.check_game(&remote.game())?;
+        let archive = self.archive.read_through(Storage::open(place)?);
+        let source = if nodes_read {
+            Source::Shared { manifest, place, run: rand::random() }
+        } else {
+            Source::Here(&archive)
+        };
+        let restored = remote.run(restore(remote, &source, patience)).context("cannot restore")?;
+        if restored == Restored::Now {
+            say!("Restored {}. The world is open", self.describe());
+            warn_of_doubts(manifest);
+        }
+        Ok(restored)
     }
 }
 
-fn refused(place: &Place) -> String {
-    format!("the backup in {place} is refused")
-}
-
-fn load(remote: &Remote, source: &Source<'_, Storage>, patience: Duration) -> anyhow::Result<Restored> {
-    source.manifest().check_game(&remote.game())?;
-    let restored = remote.run(restore(remote, source, patience)).context("cannot restore")?;
-    if restored == Restored::Now {
-        say!("Restored {}. The world is open", describe(source.manifest()));
-        warn_of_doubts(source.manifest());
-    }
-    Ok(restored)
+/// A bucket's connections last only as long as their runtime, so each has a folder of its own.
+fn read<T>(place: &Place, work: impl AsyncFnOnce(Storage) -> anyhow::Result<T>) -> anyhow::Result<T> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(work(Storage::open(place)?)).with_context(|| format!("the backup in {place} is refused"))
 }

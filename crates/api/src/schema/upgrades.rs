@@ -1,0 +1,46 @@
+//! Reads stored objects as a task would, for tools that have bytes and no world.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use super::probe::StoredType;
+use super::{Reading, Stamp};
+use crate::{Handlers, Key, Object, Result, panics};
+
+/// The latest type of each kind of object in this program.
+pub struct Upgrades {
+    stamp: Stamp,
+    types: BTreeMap<&'static str, StoredType>,
+}
+
+impl Upgrades {
+    /// For this build of the game.
+    pub fn of(game: &Handlers) -> Upgrades {
+        let mut types = Vec::from_iter(StoredType::objects().filter(|it| !it.name.starts_with(['@', '$'])));
+        types.sort_by_key(|it| it.version);
+        let types = types.into_iter().map(|it| (it.name, it)).collect();
+        Upgrades { stamp: game.stamp, types }
+    }
+
+    /// The object as its latest type would store it, or else why that cannot read it. One of the runtime's, or of a kind that
+    /// has no type, stays as it is.
+    pub fn apply(&self, key: &Key, bytes: &Bytes) -> Result<Bytes, String> {
+        let Some(latest) = self.types.get(key.kind()) else {
+            return Ok(bytes.clone());
+        };
+        match panics::contain(latest.name, || (latest.upgrade)(Reading::new(bytes, self.stamp, key))) {
+            Ok(Some(body)) => Ok([&self.stamp.with_version(latest.version)[..], &body].concat().into()),
+            Ok(None) => Ok(bytes.clone()),
+            Err(error) => Err(error.into_rejection().message),
+        }
+    }
+}
+
+/// See [`StoredType::upgrade`].
+pub(super) fn upgrade<T: Object>(stored: Reading<'_>) -> Result<Option<Vec<u8>>> {
+    match stored.read::<T>()? {
+        (value, None) => stored.rewrite::<T, false>(&value).map(Some),
+        (_, Some(_)) => Ok(None),
+    }
+}
