@@ -319,7 +319,7 @@ impl Leader {
         let unread_for = self.unread.delay(cx.now.time);
         let congested = self.jobs.is_congested(cx, draft) || self.jobs.is_overrun() || unread_for > MAX_DELAY;
         let delay = self.jobs.delay(cx).max(cx.inbox_delay + unread_for);
-        self.peers.send(cx, self.placement.balance.load(delay, congested, stuck), dateline);
+        self.peers.send(cx, self.placement.load(delay, congested, stuck), dateline);
     }
 
     /// One that `is_quiescent` sweeps only when it is polled anyway.

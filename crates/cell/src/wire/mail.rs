@@ -41,7 +41,6 @@ pub(crate) struct Dateline {
 /// How busy a cell is.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Load {
-    /// A dear task counts as several.
     pub tasks_per_s: u32,
     /// How long work waits for its thread.
     pub delay: Duration,
@@ -54,6 +53,17 @@ pub(crate) struct Load {
     /// The share of its thread that each resting cell may fill.
     pub room: f32,
     pub crew: Crew,
+    /// The share of its time that its thread is in use, whatever for.
+    pub busy: f32,
+    pub anchor_kind: AnchorKind,
+}
+
+/// The kind of object that households follow. The greater of two is the later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct AnchorKind {
+    pub edition: u32,
+    /// A hash of its name, or zero if there is none.
+    pub tag: u16,
 }
 
 /// The cells that work: those up to `last`. The greater of two is the later.

@@ -8,6 +8,7 @@ use unzoned_api::Key;
 use super::lane::Lane;
 use super::results::{FirstWrite, Kinds};
 use crate::leader::gate::crowds::Measured;
+use crate::leader::placement::Finished;
 use crate::leader::run::alarms::note_stuck;
 use crate::leader::run::deeds::{Deed, Deeds, Sample};
 use crate::leader::run::outcome::Halt;
@@ -130,7 +131,8 @@ impl Dispatch<'_> {
                 took: sample.took + cx.config.task_overhead,
                 count,
             });
-            if let Some(to) = placement.handle_task(cx, objects.usage(), peers, caller, touched, count) {
+            let task = Finished { caller, touched, count, took: sample.took };
+            if let Some(to) = placement.handle_task(cx, objects.usage(), peers, task, &mut jobs.runner.rng) {
                 placement.send_away(sample.timers.iter().cloned(), to);
             }
         }

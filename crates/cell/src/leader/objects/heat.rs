@@ -12,10 +12,6 @@ const USES_PER_WEIGHT: f32 = 20.0;
 pub(crate) const HEAVY: f32 = 2.0;
 /// An object of this weight has a queue of tasks within moments of being lent.
 pub(crate) const HOT: f32 = 12.0;
-/// Two heavy objects belong in one cell if they are needed together this often, and in this share of the
-/// lighter one's uses. A busy place meets all its neighbours often, and still belongs with none of them.
-const OFTEN_PER_S: f32 = 8.0;
-const OFTEN_SHARE: f32 = 0.2;
 /// An object that changes users this often draws this much more, which outweighs a session and its player's object.
 const SHARED_PER_S: f32 = 0.5;
 const SHARED_DRAW: f32 = 1.5;
@@ -37,7 +33,6 @@ pub(crate) struct Heat {
     pub churn_per_s: f32,
     /// When it was last lent because another cell asked, and to whom.
     pub last_lent: Option<(Time, CellId)>,
-    lent_in_a_row: u8,
     pub kept_at: Option<Time>,
     /// When it was last used by the player that it is named after, with the session living here.
     pub attended_at: Option<Time>,
@@ -48,22 +43,42 @@ pub(crate) struct Heat {
     turns: f32,
     /// The cell that has used the object most of late, and by how many uses it leads all others together.
     suitor: Option<(CellId, u8)>,
-    /// For how many votes in a row it has had no rival.
-    pub unopposed: u8,
-    pub tie: Tie,
+    /// The anchor that it was last used with, or itself if it is heavy. Zero until a task here has used it.
+    pub with: Tag,
+    /// The share of its recent uses that also needed another heavy object.
+    pub tied: f32,
+    /// Only a session has any.
+    pub habits: Habits,
 }
 
-/// Some of a cell's objects that are used together. The number means nothing to another leader.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Group(pub u16);
+/// Stands for a key or a kind. Two may have the same, so it serves only for guesses.
+pub(crate) type Tag = u16;
 
-/// An object's place among the groups.
+/// What a session's tasks have been sharing with others.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Tie {
-    /// The group that it has founded, while it is heavy.
-    pub founded: Option<Group>,
-    /// The group that it is used with most, and by how many votes that leads all others together.
-    pub leading: Option<(Group, u8)>,
+pub(crate) struct Habits {
+    /// One object for each of a few kinds.
+    pub last: [Habit; 4],
+    /// For how many tasks in a row it has had no anchor of the world's kind.
+    pub adrift: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Habit {
+    pub kind: Tag,
+    pub object: Tag,
+    pub share: u8,
+}
+
+impl Habit {
+    /// Of the session's recent tasks.
+    pub fn share(self) -> f32 {
+        f32::from(self.share) / 256.0
+    }
+
+    pub fn set_share(&mut self, share: f32) {
+        self.share = (256.0 * share) as u8;
+    }
 }
 
 pub(crate) fn weight(uses_per_s: f32) -> f32 {
@@ -128,20 +143,10 @@ impl Heat {
         self.reads = (self.reads + count as f32).min(MOST_READS);
     }
 
-    /// A loan costs much more than a use. Counting it so makes an object that is pulled about stay put.
-    /// Returns how many in a row have gone to this cell.
-    pub fn note_asked_loan(&mut self, now: Time, to: CellId) -> u8 {
-        self.uses_per_s += if self.churn_per_s >= 3.0 { 2.0 } else { 0.0 };
+    pub fn note_asked_loan(&mut self, now: Time, to: CellId) {
         self.churn_per_s += 1.0;
         self.note_user(to);
-        let is_repeat = self.last_lent.replace((now, to)).is_some_and(|(_, last)| last == to);
-        self.lent_in_a_row = if is_repeat { self.lent_in_a_row.saturating_add(1) } else { 1 };
-        self.lent_in_a_row
-    }
-
-    /// Whether something that happens so many times a second is a large part of this object's life.
-    pub fn is_often(&self, now: Time, per_s: f32) -> bool {
-        per_s >= OFTEN_PER_S.max(OFTEN_SHARE * self.uses_per_s(now))
+        self.last_lent = Some((now, to));
     }
 
     pub fn was_kept_within(&self, now: Time, span: Duration) -> bool {
@@ -150,8 +155,7 @@ impl Heat {
 
     /// Whether this cell's tasks use it, and it has had more than one use in the last seconds.
     pub fn is_in_use(&self, now: Time) -> bool {
-        (self.tie.founded.is_some() || self.tie.leading.is_some())
-            && (self.reads + self.writes) * self.fading(now, MIX_SECONDS) > 1.0
+        self.with != 0 && (self.reads + self.writes) * self.fading(now, MIX_SECONDS) > 1.0
     }
 
     pub fn is_read_mostly(&self) -> bool {
@@ -161,8 +165,6 @@ impl Heat {
 
     /// Counts votes for `borrower`, or for the owner itself. Returns that cell's lead, if it is a borrower's.
     pub fn court(&mut self, borrower: Option<CellId>, votes: u8) -> u8 {
-        let is_again = borrower.is_some() && self.suitor.map(|(cell, _)| cell) == borrower;
-        self.unopposed = if is_again { self.unopposed.saturating_add(1) } else { 0 };
         self.suitor = match self.suitor {
             Some((cell, lead)) if Some(cell) == borrower => Some((cell, (lead + votes).min(16))),
             Some((cell, lead)) if lead > votes => Some((cell, lead - votes)),

@@ -1,6 +1,5 @@
-//! Measures a cell's load, and decides which of its groups should leave, and for where.
+//! Measures a cell's load, and decides whether some of it should leave, and for where.
 
-use std::cmp::Ordering;
 use std::time::Duration;
 
 use rand::Rng;
@@ -8,14 +7,11 @@ use rand::seq::IteratorRandom;
 
 use super::forecast::CROSSING;
 use super::gathering::Gathering;
-use super::groups::Groups;
 use super::load::{LoadMeter, Rate};
-use super::migration::Loads;
 use super::packing::{Packing, ROUND};
 use super::shedding::Shedding;
 use crate::leader::Context;
 use crate::leader::objects::Objects;
-use crate::leader::objects::heat::Group;
 use crate::leader::peers::Peers;
 use crate::wire::mail::{Hint, Load, Report};
 use crate::{CellId, Event, Stage, Time};
@@ -28,6 +24,9 @@ const SURGE_LASTS: Duration = Duration::from_secs(2);
 const BEHIND: Duration = Duration::from_millis(40);
 /// A cell that has written this lately, and has load, may be handing some over.
 const GIVES_FOR: Duration = Duration::from_secs(1);
+
+/// A resting cell with fewer tasks a second than this runs next to nothing.
+const DORMANT_PER_S: u32 = 500;
 
 /// A task that needs two cells logs about this many times as much as one that does not.
 const CROSSING_LOGS: f32 = 10.0;
@@ -44,13 +43,12 @@ const NEWCOMERS_FOR: Duration = Duration::from_secs(60);
 pub(crate) struct Balance {
     pub meter: LoadMeter,
     pub packing: Packing,
-    pub(super) groups: Groups,
-    shedding: Shedding,
-    /// While the cell rests.
+    /// The most tasks a second that an anchor has had in this round, with its households. They cannot be split.
+    largest_per_s: f32,
+    pub(super) shedding: Shedding,
+    /// While the cell rests or retires.
     gathering: Option<Gathering>,
-    /// How many cells worked in the last round.
-    working: usize,
-    /// Fewer do than there are nodes, and more could.
+    /// Fewer cells work than there are nodes, and more could.
     is_packed: bool,
     /// How many resting cells share this one's room.
     givers: usize,
@@ -112,51 +110,73 @@ impl Balance {
         self.is_packed
     }
 
-    /// Where a session or a timer of this group should go now.
-    pub(super) fn take_departure(&mut self, now: Time, group: Group) -> Option<CellId> {
-        self.groups.leaves_for(group).filter(|_| {
-            self.groups.has_founder(now, group)
-                || self.gathering.as_mut().is_none_or(Gathering::take_departure)
-        })
+    pub(super) fn note_anchor(&mut self, tasks_per_s: f32) {
+        self.largest_per_s = self.largest_per_s.max(tasks_per_s);
     }
 
-    /// For every mail.
-    pub fn load(&self, delay: Duration, congested: bool, stuck: bool) -> Load {
-        let (tasks_per_s, crew) = (self.meter.load() as u32, self.packing.crew());
-        // What the thread spends on loans is no reason to take less, since it ends once the load has come.
-        let room = self.packing.room(self.meter.work.per_s) / self.givers.max(1) as f32;
-        Load { tasks_per_s, delay, congested, stuck, room, crew, ..Load::default() }
+    /// Whether anything at all is to leave.
+    pub(super) fn gives_load_away(&self) -> bool {
+        self.gathering.as_ref().map_or(self.shedding.is_shedding(), Gathering::is_open)
     }
 
-    pub(super) fn loads<'a>(&'a self, peers: &'a Peers) -> Loads<'a> {
-        let is_behind = peers.lags.was_behind_of_late(peers.news().cell);
-        Loads {
-            ours: if is_behind { f32::INFINITY } else { self.meter.load() },
-            peers,
-            packing: &self.packing,
+    /// Whether everything is, however recently it has come.
+    pub(super) fn gives_all_away(&self) -> bool {
+        self.gathering.is_some()
+    }
+
+    /// Where something should go that has so many tasks a second, one of which has just taken this long.
+    pub(super) fn take(&mut self, tasks_per_s: f32, took: Duration, rng: &mut impl Rng) -> Option<CellId> {
+        let share = self.meter.share_of(tasks_per_s);
+        match &mut self.gathering {
+            Some(gathering) => gathering.take(share * self.meter.work.per_s),
+            None => self.shedding.take((share * self.meter.strain()).max(tasks_per_s * took.as_secs_f32()), rng),
         }
     }
 
-    /// Call it at each sweep.
+    /// Whether the cell rests and runs next to nothing, so that nothing is gained by leaving an object there.
+    pub(super) fn is_dormant(&self, peers: &Peers, cell: CellId) -> bool {
+        let theirs = || peers.heard(cell).map_or(0, |(_, load)| load.tasks_per_s);
+        let tasks_per_s = if cell == peers.news().cell { self.meter.tasks.per_s as u32 } else { theirs() };
+        !self.packing.works(cell) && tasks_per_s < DORMANT_PER_S
+    }
+
+    /// Whether load may move to that cell. If only one of the two works, it goes only towards that one, while it has room.
+    pub(super) fn may_move_to(&self, peers: &Peers, cell: CellId) -> bool {
+        let (here, works) = (peers.news().cell, self.packing.works(cell));
+        let has_room = || self.is_dormant(peers, here) || peers.heard(cell).is_some_and(|(_, it)| it.room > 0.0);
+        works == self.packing.works(here) || works && has_room()
+    }
+
+    /// For every mail.
+    pub(super) fn load(&self, delay: Duration, congested: bool, stuck: bool) -> Load {
+        let (tasks_per_s, crew) = (self.meter.tasks.per_s as u32, self.packing.crew());
+        // What the thread spends on loans is no reason to take less, since it ends once the load has come.
+        let room = self.packing.room(self.meter.work.per_s) / self.givers.max(1) as f32;
+        Load { tasks_per_s, delay, congested, stuck, room, crew, busy: self.meter.strain(), ..Load::default() }
+    }
+
+    /// Call it at each sweep. Returns whether a round has ended.
     pub(super) fn sweep(
         &mut self,
         cx: &mut Context,
         objects: &Objects,
         peers: &mut Peers,
         rng: &mut impl Rng,
-    ) {
+    ) -> bool {
         let now = cx.now.time;
-        if now - self.round_at >= ROUND {
+        let is_due = now - self.round_at >= ROUND;
+        if is_due {
             self.round(cx, objects, peers, rng);
         }
         if self.meter.is_surging() {
             self.surge_until = now + SURGE_LASTS;
         }
         match &mut self.gathering {
-            Some(gathering) if now < self.surge_until => gathering.pause(&mut self.groups),
-            Some(gathering) => gathering.plan(now, peers, &self.meter, &mut self.groups, rng),
-            None => self.shedding.shed(now, peers, &self.meter, &mut self.groups, rng),
+            Some(gathering) if now < self.surge_until => gathering.pause(),
+            Some(gathering) => gathering.listen(peers),
+            None => {}
         }
+        is_due
     }
 
     fn round(&mut self, cx: &mut Context, objects: &Objects, peers: &mut Peers, rng: &mut impl Rng) {
@@ -173,16 +193,12 @@ impl Balance {
         self.filling.add(filled.saturating_sub(std::mem::replace(&mut self.filled, filled)) as f32);
         self.filling.update_eagerly(seconds);
         let has_load = self.meter.tasks.per_s >= 1.0 || self.meter.work.per_s >= IDLE;
-        if has_load {
-            self.groups.update(now, seconds);
-        }
         self.packing.attend(cx, peers, has_load.then(|| self.report(cx, objects)));
+        self.largest_per_s = 0.0;
 
-        let is_retiring = cx.layout.stage(here) >= Some(Stage::Retiring);
-        let rests = !self.packing.works(here) && !is_retiring;
+        let rests = !self.packing.works(here) || cx.layout.stage(here) >= Some(Stage::Retiring);
         if rests != self.gathering.is_some() || rests && !has_load {
-            self.gathering = rests.then(Gathering::default);
-            self.groups.call_off();
+            (self.gathering, self.shedding) = (rests.then(Gathering::default), Shedding::default());
         }
         let gives = |cell: &CellId| {
             let has_load = |(at, load): (Time, Load)| now - at < GIVES_FOR && load.tasks_per_s > 0;
@@ -194,14 +210,9 @@ impl Balance {
         }
         let working = Vec::from_iter(self.packing.working(&cx.layout));
         self.is_packed = working.len() < cx.layout.nodes.len().min(cx.layout.open_cells().count());
-        match working.len().cmp(&std::mem::replace(&mut self.working, working.len())) {
-            Ordering::Greater => self.shedding.hurry(),
-            Ordering::Less => self.groups.call_off(),
-            Ordering::Equal => {}
-        }
         match &mut self.gathering {
             Some(gathering) => gathering.ask(now, &working, peers, rng),
-            None => self.shedding.look(now, (&cx.layout, &working, is_retiring), (peers, &self.meter), rng),
+            None => self.shedding.look(now, (self.meter.strain(), self.packing.pressed()), &working, peers, rng),
         }
     }
 
@@ -218,7 +229,7 @@ impl Balance {
         Report {
             tasks_per_s: pace * meter.tasks.per_s,
             crossings_per_s: pace * meter.crossings.per_s,
-            largest_group_per_s: pace * self.groups.largest(),
+            largest_group_per_s: pace * meter.tasks.per_s * meter.share_of(self.largest_per_s),
             work: demand * meter.work.per_s,
             strain: (strain - self.filling.per_s * FILLING.as_secs_f32()).max(strain / 2.0),
             is_unsettled: cx.now.time < self.behind_until

@@ -1,11 +1,7 @@
 //! How busy a cell is, over about the last half second.
 
-use std::time::Duration;
-
 use crate::Time;
 
-/// A task that costs its thread more than this counts as several, when cells compare their loads.
-const ORDINARY_TASK: Duration = Duration::from_micros(50);
 /// With less of a thread than this, a load is no surge, however new.
 const SURGE: f32 = 0.15;
 /// A thread that is slower than this has simply been paused.
@@ -15,7 +11,7 @@ const SLOWEST: f32 = 8.0;
 pub(crate) struct LoadMeter {
     pub tasks: Rate,
     pub refusals: Rate,
-    /// Tasks that would need another cell if each [group](super::groups) had a cell of its own.
+    /// Tasks that would need another cell if each [anchor](super::anchors) had a cell of its own.
     pub crossings: Rate,
     /// Objects that have come to stay.
     pub keeps: Rate,
@@ -28,6 +24,8 @@ pub(crate) struct LoadMeter {
     /// Its share awake over the last few sweeps, for whoever must not overshoot.
     pub awake_just_now: f32,
     work_just_now: f32,
+    /// The tasks a second, over as long as an object's heat remembers them.
+    tasks_of_late: f32,
     since: Time,
 }
 
@@ -75,14 +73,9 @@ impl LoadMeter {
         if self.work.per_s > 0.0 { (2.0 * self.work_just_now / self.work.per_s).min(1.0) } else { 1.0 }
     }
 
-    /// How many ordinary tasks each of this cell's counts as.
-    pub fn dearness(&self) -> f32 {
-        (self.work.per_s / self.tasks.per_s.max(1.0) / ORDINARY_TASK.as_secs_f32()).max(1.0)
-    }
-
-    /// In ordinary tasks a second.
-    pub fn load(&self) -> f32 {
-        self.tasks.per_s * self.dearness()
+    /// The share of the cell's tasks that an object has, by its heat.
+    pub fn share_of(&self, uses_per_s: f32) -> f32 {
+        (uses_per_s / self.tasks_of_late.max(1.0)).min(1.0)
     }
 
     /// The share of its time that the thread is in use.
@@ -108,8 +101,10 @@ impl LoadMeter {
                 starved,
                 awake_just_now,
                 work_just_now,
+                tasks_of_late,
                 since,
             } = self;
+            *tasks_of_late += (1.0 - (-seconds).exp()) * (tasks.count / seconds - *tasks_of_late);
             for (just_now, rate) in [(awake_just_now, &*awake), (work_just_now, &*work)] {
                 *just_now += (1.0 - (-10.0 * seconds).exp()) * (rate.count / seconds - *just_now);
             }

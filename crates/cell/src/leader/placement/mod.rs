@@ -8,22 +8,21 @@
 //! | where is an object, and can it be reached? | [`locations`], [`reach`]      |
 //! | what will a task need?                     | [`prefetch`], [`trail`]       |
 //! | what will a new player need?               | [`newcomers`]                 |
-//! | should an object or a session move?        | [`migration`], [`household`]  |
-//! | what belongs together?                     | [`groups`]                    |
+//! | what belongs together?                     | [`anchors`]                   |
+//! | what should move, and when?                | [`moves`], [`migration`]      |
 //! | how many cells should work?                | [`packing`], [`forecast`]     |
 //! | should this cell give up load?             | [`balance`]                   |
 
+mod anchors;
 mod balance;
 mod forecast;
 mod gathering;
-mod groups;
-mod household;
 mod load;
 mod locations;
 mod migration;
+mod moves;
 mod newcomers;
 mod packing;
-mod panel;
 mod prefetch;
 mod reach;
 mod sampling;
@@ -38,13 +37,13 @@ use smallvec::SmallVec;
 use unzoned_api::Key;
 use unzoned_api::host::{Access, Salted, SaltedMap};
 
+use self::anchors::Anchors;
 use self::balance::Balance;
-use self::groups::Used;
 use self::locations::Locations;
 pub(crate) use self::locations::MARGIN;
 pub(crate) use self::migration::Lending;
+pub(crate) use self::moves::Finished;
 use self::newcomers::Newcomers;
-pub(crate) use self::panel::FEW_CELLS;
 use self::prefetch::Prefetch;
 pub(crate) use self::prefetch::is_own;
 use self::reach::{Hearsay, Reach};
@@ -54,13 +53,15 @@ use super::Context;
 use super::objects::heat::{HEAVY, HOT};
 use super::objects::{Borrowed, Objects, Usage};
 use super::peers::Peers;
-use crate::request::SESSION_KIND;
 use crate::state::books::Tenure;
 use crate::wire::errand::Need;
-use crate::{CellId, Event, Time};
+use crate::wire::mail::Load;
+use crate::{CellId, Time};
 
 /// An object that has come is left in peace for this long, and a heavy one takes as long to show its weight.
 const SETTLING: Duration = Duration::from_secs(3);
+/// Among up to this many cells, the busy ones keep hearing from each other.
+pub(crate) const FEW_CELLS: usize = 32;
 const TALLY_INTERVAL: Duration = Duration::from_secs(1);
 /// An object of this size costs no more to keep than to return.
 const TINY_BYTES: usize = 256;
@@ -73,8 +74,18 @@ const DRIFT_BYTES_PER_S: f32 = (1 << 20) as f32;
 /// What follows a slot counts too, and may go faster for hours.
 const LONGEST_DRIFT_PAUSE: Duration = Duration::from_secs(300);
 
+/// An object that should go to another cell for good.
+#[derive(Debug)]
+pub(crate) struct Gift {
+    pub key: Key,
+    pub to: CellId,
+    /// It goes before the tasks that wait for it, since a full cell always has some.
+    pub insists: bool,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Placement {
+    anchors: Anchors,
     pub locations: Locations,
     pub prefetch: Prefetch,
     pub balance: Balance,
@@ -84,8 +95,8 @@ pub(crate) struct Placement {
     /// Our own objects that have been heavy of late.
     heavy: IndexSet<Key, Salted>,
     trails: Trails,
-    /// Objects that should go to another cell for good, until the broker takes them.
-    gifts: Vec<(Key, CellId)>,
+    /// Until the broker takes them.
+    gifts: Vec<Gift>,
     /// How often each object has been lent since the last tally.
     loans: SaltedMap<Key, u32>,
     most_lent: Option<(Key, u32)>,
@@ -147,7 +158,7 @@ impl Placement {
     }
 
     pub fn send_away(&mut self, keys: impl IntoIterator<Item = Key>, to: CellId) {
-        self.gifts.extend(keys.into_iter().map(|key| (key, to)));
+        self.gifts.extend(keys.into_iter().map(|key| Gift { key, to, insists: false }));
     }
 
     /// An object's size is known only once it has been read, so drift pays afterwards, with a pause.
@@ -160,19 +171,19 @@ impl Placement {
         self.drifted_until < now + Duration::from_secs(1)
     }
 
-    pub fn take_gifts(&mut self) -> impl Iterator<Item = (Key, CellId)> {
+    pub fn take_gifts(&mut self) -> impl Iterator<Item = Gift> {
         self.gifts.drain(..)
     }
 
-    /// The player's objects that should go along with the session.
-    pub fn belongings(&self, now: Time, objects: &Objects, player: &str) -> Vec<Key> {
-        household::belongings(now, objects, self.prefetch.own_kinds(), player, self.portable_bytes).collect()
+    /// For every mail.
+    pub fn load(&self, delay: Duration, congested: bool, stuck: bool) -> Load {
+        Load { anchor_kind: self.anchors.kind, ..self.balance.load(delay, congested, stuck) }
     }
 
     /// Whether this cell works, and all that it lacks is in dormant ones. It is then fetched, however heavy.
     pub fn draws_all(&self, now: Time, objects: &Objects, peers: &Peers, needs: &[Need]) -> bool {
         let is_dormant =
-            |key| self.balance.loads(peers).is_dormant(self.locations.locate(now, objects, key).owner);
+            |key| self.balance.is_dormant(peers, self.locations.locate(now, objects, key).owner);
         let is_here = |need: &Need| {
             objects.tenure(&need.key) == Tenure::Owned || objects.get(&need.key, need.access).is_some()
         };
@@ -206,95 +217,8 @@ impl Placement {
         if !loan.0.is_internal() {
             *self.loans.entry(loan.0.clone()).or_default() += 1;
         }
-        migration::should_give(now, objects, self.balance.loads(peers), loan, why, self.portable_bytes)
-    }
-
-    /// A task is leaving for a cell that has an object of this weight. Returns whether its session should stay there.
-    pub fn handle_departure(
-        &self,
-        now: Time,
-        mut objects: Usage,
-        peers: &Peers,
-        session: &Key,
-        to: (CellId, f32),
-    ) -> bool {
-        household::vote(now, &mut objects, self.balance.loads(peers), session, to, 1)
-    }
-
-    /// A task has finished, having used `touched`. The first is its anchor, whose use is counted once for each request.
-    /// It stands for `count` tasks. Returns where its timers should go, if its group is leaving.
-    pub fn handle_task(
-        &mut self,
-        cx: &mut Context,
-        mut objects: Usage,
-        peers: &Peers,
-        caller: &str,
-        touched: &[Need],
-        count: u8,
-    ) -> Option<CellId> {
-        self.balance.meter.tasks.add(count.into());
-        self.balance.meter.work.add(f32::from(count) * cx.config.task_overhead.as_secs_f32());
-        let (now, anchor, here) = (cx.now.time, &touched[0].key, objects.here());
-        let lives_here = objects.cached(anchor).is_some();
-        let user = if lives_here { here } else { self.locations.locate(now, &objects, anchor).owner };
-        let mut heaviest: Option<(CellId, f32)> = None;
-        let mut hottest: Option<(&Key, f32)> = None;
-        let (mut ours, mut has_borrowed) = (SmallVec::<[Used; 4]>::new(), false);
-        for Need { key, access, own, .. } in touched[1..].iter().filter(|need| !need.key.is_internal()) {
-            let Some((owner, weight)) = objects.note_use(now, key, *access, count) else {
-                continue;
-            };
-            if owner == here && weight >= HEAVY && !self.heavy.contains(key) {
-                self.heavy.insert(key.clone());
-            }
-            let draw = || objects.cached(key).map_or(weight, |entry| entry.heat.draw(now));
-            if owner == here && hottest.map_or_else(|| draw() >= HEAVY, |(_, most)| weight >= most) {
-                hottest = Some((key, weight));
-            }
-            if let Some(heat) = objects.heat_mut(key) {
-                heat.note_user(user);
-                heat.attended_at = if *own && lives_here { Some(now) } else { heat.attended_at };
-                ours.push(Used { key, weight, own: *own });
-            } else {
-                has_borrowed |=
-                    !own && objects.borrowed(key).is_some_and(|loan| !is_cold(cx, &objects, loan));
-            }
-            // A player who is on the move touches the old place and the new, and the new one is the news.
-            let rank = |(cell, weight): (CellId, f32)| (cell != here && weight >= HEAVY, weight);
-            if !own && heaviest.is_none_or(|most| rank((owner, weight)) > rank(most)) {
-                heaviest = Some((owner, weight));
-            }
-        }
-        if let Some((hottest, weight)) = hottest {
-            self.note_trail(cx, &objects, (hottest, weight), &touched[1..]);
-        }
-        let verdict = self.balance.groups.note_task(now, &mut objects, anchor, &ours, count);
-        self.balance.meter.crossings.add(f32::from(u8::from(verdict.crosses || has_borrowed) * count));
-
-        let loads = self.balance.loads(peers);
-        let drawn_to = heaviest
-            .filter(|&to| household::vote(now, &mut objects, loads, anchor, to, count))
-            .map(|(to, _)| to);
-        let leaves_for = drawn_to.or_else(|| self.balance.take_departure(now, verdict.group?));
-        if let Some(to) = leaves_for.filter(|_| anchor.kind() == SESSION_KIND) {
-            cx.counters.count(Event::HouseholdsMoved);
-            self.send_away(self.belongings(now, &objects, caller).into_iter().chain([anchor.clone()]), to);
-        }
-        self.shed(cx, &objects, &ours, leaves_for.is_some());
-        leaves_for
-    }
-
-    /// Sends away those of a task's objects whose groups are leaving. Light ones go only when their user `has_left`.
-    fn shed(&mut self, cx: &mut Context, objects: &Objects, used: &[Used], has_left: bool) {
-        for Used { key, .. } in used.iter().filter(|used| has_left || used.weight >= HEAVY) {
-            let heat = &objects.cached(key).expect("it is ours").heat;
-            let may_go = heat.tie.founded.is_some() || has_left && heat.attended_at.is_none();
-            let group = groups::group_of(heat.tie).filter(|_| may_go);
-            if let Some(to) = group.and_then(|group| self.balance.groups.leaves_for(group)) {
-                cx.counters.count(Event::ObjectsShed);
-                self.gifts.push(((*key).clone(), to));
-            }
-        }
+        migration::belongs_there(now, objects, loan, why, self.portable_bytes)
+            && (why == Lending::Gift || self.balance.may_move_to(peers, loan.1))
     }
 
     /// A loan that has been used is about to go back. Returns whether to keep the object instead.
@@ -336,7 +260,10 @@ impl Placement {
     /// Call it at each sweep.
     pub fn attend(&mut self, cx: &mut Context, objects: &Objects, peers: &mut Peers, rng: &mut impl Rng) {
         let now = cx.now.time;
-        self.balance.sweep(cx, objects, peers, rng);
+        if self.balance.sweep(cx, objects, peers, rng) {
+            let world = self.balance.packing.working(&cx.layout).count();
+            self.anchors.listen(now, peers, self.tasks_per_s(), world);
+        }
         if now - self.tallied_at >= TALLY_INTERVAL {
             self.tallied_at = now;
             cx.diary.note_loans(&self.loans);

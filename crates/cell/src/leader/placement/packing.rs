@@ -100,6 +100,11 @@ impl Packing {
         layout.open_cells().skip_while(move |&cell| cell < first)
     }
 
+    /// A cell whose thread is busier than this sheds load.
+    pub fn pressed(&self) -> f32 {
+        (self.aim.unwrap_or(0.6) * 7.0 / 6.0).min(0.9)
+    }
+
     /// The share of its thread that a cell has left.
     pub fn room(&self, strain: f32) -> f32 {
         (FULL * self.aim.unwrap_or(1.0) - strain).max(0.0)

@@ -10,7 +10,7 @@ use crate::wire::errand::{Need, Needs};
 const REGULAR: u32 = 32;
 /// One guess in this many leaves those keys out, or a task would never get far enough to show a change.
 const DOUBT_EVERY: u32 = 32;
-/// The most kinds and regular keys that are remembered for one task, and the most own kinds.
+/// The most kinds and regular keys that are remembered for one task.
 const MAX_HABITS: usize = 16;
 
 #[derive(Debug, Default)]
@@ -22,8 +22,6 @@ pub(crate) struct Prefetch {
     guesses: u32,
     /// By task name: the share of its recent remote reads that were declined.
     declined: SaltedMap<SmolStr, f32>,
-    /// The kinds of object that players have one of each, named after them.
-    own_kinds: Vec<SmolStr>,
 }
 
 pub(crate) fn is_own(call: &Call, key: &Key) -> bool {
@@ -39,10 +37,6 @@ struct Habit {
 }
 
 impl Prefetch {
-    pub fn own_kinds(&self) -> &[SmolStr] {
-        &self.own_kinds
-    }
-
     /// Whether the task usually goes on to an object that none of these is like.
     pub fn expects_more(&self, task: &str, needs: &[Need]) -> bool {
         let is_met =
@@ -94,12 +88,6 @@ impl Prefetch {
                 habit.access = habit.access.max(*access);
             } else if habits.len() < MAX_HABITS {
                 habits.push(Habit { kind: kind.into(), own, access: *access });
-                if own
-                    && self.own_kinds.len() < MAX_HABITS
-                    && !self.own_kinds.iter().any(|known| known == kind)
-                {
-                    self.own_kinds.push(kind.into());
-                }
             }
         }
     }

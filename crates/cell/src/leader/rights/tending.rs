@@ -14,7 +14,7 @@ use crate::leader::commit::SMALL_BYTES;
 use crate::leader::objects::Objects;
 use crate::leader::objects::heat::HEAVY;
 use crate::leader::peers::Peers;
-use crate::leader::placement::{Lending, Placement};
+use crate::leader::placement::{Gift, Lending, Placement};
 use crate::state::books::{LoanId, Tenure};
 use crate::wire::errand::Age;
 use crate::wire::mail::{Hint, Unnumbered, Want};
@@ -48,10 +48,10 @@ impl<D: Demands> Tending<'_, D> {
             broker.untended.extend(broker.later.pop().map(|Reverse((_, key))| key));
         }
         broker.untended.extend(self.placement.take_released());
-        for (key, to) in self.placement.take_gifts() {
-            let is_retiring = self.cx.layout.stage(self.objects.here()) >= Some(Stage::Retiring);
+        let is_retiring = self.cx.layout.stage(self.objects.here()) >= Some(Stage::Retiring);
+        for Gift { key, to, insists } in self.placement.take_gifts() {
             if is_retiring || broker.immovable.as_ref() != Some(&key) {
-                broker.give(now, key, to, is_retiring);
+                broker.give(now, key, to, insists || is_retiring);
             }
         }
         let chore = self.cx.stopwatch.started();

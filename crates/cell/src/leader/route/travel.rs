@@ -52,12 +52,8 @@ pub(crate) fn travel(here: &mut Tending<impl Demands>, mut job: Job, to: CellId,
         }
     }
     let anchor = job.errand.anchor().expect("only a job with an anchor travels");
-    let is_heading_home = job.needs.iter().any(|need| need.own && need.key == drawn_by.0);
-    let vote = (to, if is_heading_home { 1.0 } else { drawn_by.1 });
-    let moves = here.placement.handle_departure(now, here.objects.usage(), here.peers, anchor, vote);
-    here.cx.counters.add(Event::HouseholdsMoved, moves.into());
-    let player = job.needs.iter().find(|need| need.own && moves).map(|need| need.key.name());
-    let mut belongings = player.map_or(Vec::new(), |it| here.placement.belongings(now, here.objects, it));
+    let mut household =
+        here.placement.handle_departure(here.cx, here.objects.usage(), here.peers, (anchor, &job.needs), to);
     // A hot object's trail is there already.
     let expects_more = |task: &Task| here.placement.prefetch.expects_more(&task.name, &job.needs);
     if drawn_by.1 < HOT && job.errand.next_task().is_some_and(expects_more) {
@@ -75,12 +71,12 @@ pub(crate) fn travel(here: &mut Tending<impl Demands>, mut job: Job, to: CellId,
         let is_light = heat.weight(now) < HEAVY.max(drawn_by.1 / 4.0) || key.is_internal();
         if is_light && (*access == Access::Write || !heat.is_read_mostly()) {
             heat.note_uses(now, *access, 1);
-            let stays = belongings.extract_if(.., |own| own == key).count() > 0 || moves && key == anchor;
+            let stays = household.extract_if(.., |own| own == key).count() > 0;
             luggage.push((key, if stays { Lending::Gift } else { Lending::Carried }));
         }
     }
     let loans = here.lend_along(luggage, to);
-    here.placement.send_away(belongings, to);
+    here.placement.send_away(household, to);
     let Job { errand, age, needs, turn, path, .. } = job;
     let (travels, minted, retries) = (turn.travels + 1, turn.luck.minted, turn.story.retries);
     let visit =
