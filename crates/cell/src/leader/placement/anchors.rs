@@ -128,7 +128,7 @@ impl Anchors {
         for shared in used {
             let (kind, object) = (tag(shared.key.kind()), tag(shared.key.as_str()));
             let is_again = before.iter().any(|it| (it.kind, it.object) == (kind, object));
-            if teaches {
+            if teaches && before.iter().any(|it| it.kind == kind) {
                 self.count_use(kind, is_again, count.into());
             }
             let is_usual = kind == self.kind.tag;
@@ -179,7 +179,6 @@ impl Anchors {
         }
         let (again, uses) = of(self.kind.tag);
         (self.score, self.is_loyal) = (again / self.tasks, again > LOYAL * uses);
-        if std::env::var_os("TRACE_KINDS").is_some() { eprintln!("KIND {:?} {:.2} {:.2}", self.kind, self.score, again / uses); }
         self.scores.iter_mut().for_each(|it| (it.uses, it.again) = (it.uses * 0.875, it.again * 0.875));
         (self.tasks, self.unjudged) = (self.tasks * 0.875, 0);
     }
