@@ -120,7 +120,7 @@ impl Default for Config {
             entry_keys: 4096,
             max_waiting: 4096,
             gathering: 256,
-            portable_bytes: 16 << 10,
+            portable_bytes: 128 << 10,
             task_deadline: Duration::from_secs(5),
             session_ttl: Duration::from_secs(3600),
             alarms_in_memory: 16_384,

@@ -59,11 +59,20 @@ pub(crate) struct Anchors {
     own_kinds: Vec<SmolStr>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 struct Score {
     kind: Tag,
     uses: f32,
+    /// Those by players who had used the kind before, and those of them that were of the same object.
+    later: f32,
     again: f32,
+}
+
+impl Score {
+    /// A few uses say little, so it starts low.
+    fn loyalty(&self) -> f32 {
+        self.again / (self.later + 8.0)
+    }
 }
 
 /// The same in every cell, and never zero.
@@ -128,8 +137,8 @@ impl Anchors {
         for shared in used {
             let (kind, object) = (tag(shared.key.kind()), tag(shared.key.as_str()));
             let is_again = before.iter().any(|it| (it.kind, it.object) == (kind, object));
-            if teaches && before.iter().any(|it| it.kind == kind) {
-                self.count_use(kind, is_again, count.into());
+            if teaches {
+                self.count_use(kind, before.iter().any(|it| it.kind == kind).then_some(is_again), count.into());
             }
             let is_usual = kind == self.kind.tag;
             let weakest = || (0..before.len()).min_by_key(|&at| habits.last[at].share);
@@ -139,7 +148,7 @@ impl Anchors {
             let moves_on = is_usual && self.is_loyal && shared.is_written && !is_again;
             if (habit.kind, habit.object) == (kind, object) {
                 habit.set_share(habit.share() + latest);
-            } else if moves_on || habit.share() < LATEST && !has_changed {
+            } else if moves_on || habit.share() < 0.7 * LATEST && !has_changed {
                 (habit.kind, habit.object) = (kind, object);
                 habit.set_share(latest);
                 has_changed |= moves_on;
@@ -157,13 +166,15 @@ impl Anchors {
         anchor.or(favourite.filter(|_| self.kind.tag == 0 || habits.adrift >= ADRIFT))
     }
 
-    fn count_use(&mut self, kind: Tag, is_again: bool, count: f32) {
+    /// `is_again` is `None` for a player's first use of the kind.
+    fn count_use(&mut self, kind: Tag, is_again: Option<bool>, count: f32) {
         if self.scores.len() < MAX_KINDS && self.scores.iter().all(|it| it.kind != kind) {
-            self.scores.push(Score { kind, uses: 0.0, again: 0.0 });
+            self.scores.push(Score { kind, ..Score::default() });
         }
         if let Some(score) = self.scores.iter_mut().find(|it| it.kind == kind) {
             score.uses += count;
-            score.again += if is_again { count } else { 0.0 };
+            score.later += f32::from(is_again.is_some());
+            score.again += f32::from(is_again == Some(true));
         }
     }
 
@@ -172,15 +183,16 @@ impl Anchors {
         if self.unjudged < TASKS_TO_JUDGE {
             return;
         }
-        let of = |kind| self.scores.iter().find(|it| it.kind == kind).map_or((0.0, 0.0), |it| (it.again, it.uses));
-        let needed = (LEAST_SCORE * self.tasks).max(BETTER * of(self.kind.tag).0);
-        if let Some(best) = self.scores.iter().filter(|it| it.again > needed).max_by(|a, b| a.again.total_cmp(&b.again)) {
-            self.kind = AnchorKind { edition: self.kind.edition.saturating_add(1), tag: best.kind };
+        let worth = |it: &Score| it.loyalty() * it.uses / self.tasks;
+        let mut held = self.scores.iter().copied().find(|it| it.kind == self.kind.tag).unwrap_or_default();
+        let best = self.scores.iter().copied().max_by(|a, b| worth(a).total_cmp(&worth(b))).unwrap_or_default();
+        if worth(&best) > LEAST_SCORE.max(BETTER * worth(&held)) {
+            (held, self.kind) = (best, AnchorKind { edition: self.kind.edition.saturating_add(1), tag: best.kind });
         }
-        let (again, uses) = of(self.kind.tag);
-        (self.score, self.is_loyal) = (again / self.tasks, again > LOYAL * uses);
-        self.scores.iter_mut().for_each(|it| (it.uses, it.again) = (it.uses * 0.875, it.again * 0.875));
-        (self.tasks, self.unjudged) = (self.tasks * 0.875, 0);
+        (self.score, self.is_loyal) = (worth(&held), held.loyalty() > LOYAL);
+        let counts = self.scores.iter_mut().flat_map(|it| [&mut it.uses, &mut it.later, &mut it.again]);
+        counts.chain([&mut self.tasks]).for_each(|count| *count *= 0.875);
+        self.unjudged = 0;
     }
 }
 

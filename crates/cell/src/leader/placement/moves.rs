@@ -23,7 +23,7 @@ use crate::wire::errand::Need;
 use crate::{CellId, Event, Time};
 
 /// A household stays this long, so that a player on a border does not move it with every step.
-const HOUSEHOLD_RESTS: Duration = Duration::from_secs(2);
+const HOUSEHOLD_RESTS: Duration = Duration::from_millis(500);
 /// Heavy objects that are needed together in this share of their uses are shed only together.
 const TIED: f32 = 0.2;
 

@@ -51,7 +51,8 @@ impl Shedding {
         let all = ours + self.takers.iter().map(|(_, load)| load).sum::<f32>();
         (self.ours, self.mean) = (ours, all / (self.takers.len() + 1) as f32);
         // What is given to a dead cell is out of reach until that has a new leader.
-        self.takers.retain(|&(cell, load)| load < self.mean && peers.is_awake(now, cell));
+        let is_up = |cell| peers.heard(cell).is_some_and(|(at, load)| now - at < INTERVAL && !load.stuck);
+        self.takers.retain(|&(cell, load)| load < self.mean && is_up(cell));
         if ours <= pressed {
             self.allowance = 0.0;
             return;
@@ -61,6 +62,7 @@ impl Shedding {
         if now - self.shed_at >= INTERVAL && !self.takers.is_empty() {
             self.shed_at = now;
             self.allowance = if ours > UNEVEN * self.mean { (ours - self.mean) / 2.0 } else { 0.0 };
+            tracing::debug!(ours, self.mean, self.allowance, takers = self.takers.len(), "the cell is full");
         }
     }
 
