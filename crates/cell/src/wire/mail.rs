@@ -55,6 +55,8 @@ pub(crate) struct Load {
     pub crew: Crew,
     /// The share of its time that its thread is in use, whatever for.
     pub busy: f32,
+    /// The mean seconds that a handler takes there, which shows a slow host.
+    pub handler_s: f32,
     pub anchor_kind: AnchorKind,
 }
 

@@ -29,6 +29,8 @@ pub(crate) struct Heat {
     /// `None` until it is first used.
     pub last_used: Option<Time>,
     uses_per_s: f32,
+    /// It is taken to have this many at least, for the tasks that wait for it or for their slowness.
+    pressure_per_s: f32,
     /// How often it is lent because another cell asked.
     pub churn_per_s: f32,
     /// When it was last lent because another cell asked, and to whom.
@@ -91,7 +93,13 @@ impl Heat {
         Heat { last_used: Some(now), kept_at: Some(now), uses_per_s, writes: 1.0, ..Heat::default() }
     }
 
+    /// What its weight goes by.
     pub fn uses_per_s(&self, now: Time) -> f32 {
+        self.uses_per_s.max(self.pressure_per_s) * self.fading(now, 1.0)
+    }
+
+    /// The uses that it has really had.
+    pub fn tasks_per_s(&self, now: Time) -> f32 {
         self.uses_per_s * self.fading(now, 1.0)
     }
 
@@ -118,6 +126,7 @@ impl Heat {
         let quickly = fading.powi(MIX_SECONDS as i32);
         self.uses_per_s = self.uses_per_s * quickly + count as f32;
         self.churn_per_s *= quickly;
+        self.pressure_per_s *= quickly;
         (self.reads, self.writes, self.last_used) = (self.reads * fading, self.writes * fading, Some(now));
         self.turns *= fading;
         match access {
@@ -130,7 +139,7 @@ impl Heat {
     /// much as the number of jobs that wait with it.
     pub fn note_waiters(&mut self, now: Time, waiters: usize) {
         self.note_uses(now, Access::Read, 0);
-        self.uses_per_s = self.uses_per_s.max(USES_PER_WEIGHT * (waiters as f32 - HEAVY));
+        self.pressure_per_s = self.pressure_per_s.max(USES_PER_WEIGHT * (waiters as f32 - HEAVY));
     }
 
     /// Its tasks take much of the cell's time. If they are slow, they can never be so many that it would be [`HOT`] by its uses.

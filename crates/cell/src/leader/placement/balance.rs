@@ -129,7 +129,7 @@ impl Balance {
         let share = self.meter.share_of(tasks_per_s);
         match &mut self.gathering {
             Some(gathering) => gathering.take(share * self.meter.work.per_s),
-            None => self.shedding.take((share * self.meter.strain()).max(tasks_per_s * took.as_secs_f32()), rng),
+            None => self.shedding.take(share * self.meter.strain(), tasks_per_s * took.as_secs_f32(), rng),
         }
     }
 
@@ -152,7 +152,7 @@ impl Balance {
         let (tasks_per_s, crew) = (self.meter.tasks.per_s as u32, self.packing.crew());
         // What the thread spends on loans is no reason to take less, since it ends once the load has come.
         let room = self.packing.room(self.meter.work.per_s) / self.givers.max(1) as f32;
-        Load { tasks_per_s, delay, congested, stuck, room, crew, busy: self.meter.strain(), ..Load::default() }
+        Load { tasks_per_s, delay, congested, stuck, room, crew, busy: self.meter.strain(), handler_s: self.meter.handler_s(), ..Load::default() }
     }
 
     /// Call it at each sweep. Returns whether a round has ended.
@@ -212,7 +212,7 @@ impl Balance {
         self.is_packed = working.len() < cx.layout.nodes.len().min(cx.layout.open_cells().count());
         match &mut self.gathering {
             Some(gathering) => gathering.ask(now, &working, peers, rng),
-            None => self.shedding.look(now, (self.meter.strain(), self.packing.pressed()), &working, peers, rng),
+            None => self.shedding.look(now, (&self.meter, self.packing.pressed()), &working, peers, rng),
         }
     }
 

@@ -1,5 +1,7 @@
 //! How busy a cell is, over about the last half second.
 
+use std::time::Duration;
+
 use crate::Time;
 
 /// With less of a thread than this, a load is no surge, however new.
@@ -11,6 +13,8 @@ const SLOWEST: f32 = 8.0;
 pub(crate) struct LoadMeter {
     pub tasks: Rate,
     pub refusals: Rate,
+    /// The seconds that their handlers took.
+    handling: Rate,
     /// Tasks that would need another cell if each [anchor](super::anchors) had a cell of its own.
     pub crossings: Rate,
     /// Objects that have come to stay.
@@ -56,6 +60,18 @@ impl Rate {
 }
 
 impl LoadMeter {
+    /// The handler of each has taken so long.
+    pub fn note_tasks(&mut self, count: u8, took: Duration, overhead: Duration) {
+        self.tasks.add(count.into());
+        self.handling.add(f32::from(count) * took.as_secs_f32());
+        self.work.add(f32::from(count) * overhead.as_secs_f32());
+    }
+
+    /// The mean seconds that a handler takes here.
+    pub fn handler_s(&self) -> f32 {
+        self.handling.per_s / self.tasks.per_s.max(f32::MIN_POSITIVE)
+    }
+
     /// What is asked of the cell for each task that it finishes. A full cell finishes too little to tell its load, and
     /// refuses too much, since that comes again.
     pub fn demand(&self) -> f32 {
@@ -94,6 +110,7 @@ impl LoadMeter {
             let LoadMeter {
                 tasks,
                 refusals,
+                handling,
                 crossings,
                 keeps,
                 work,
@@ -108,7 +125,7 @@ impl LoadMeter {
             for (just_now, rate) in [(awake_just_now, &*awake), (work_just_now, &*work)] {
                 *just_now += (1.0 - (-10.0 * seconds).exp()) * (rate.count / seconds - *just_now);
             }
-            [tasks, refusals, crossings, keeps, work, awake, starved]
+            [tasks, refusals, handling, crossings, keeps, work, awake, starved]
                 .into_iter()
                 .for_each(|rate| rate.update(seconds));
             *since = now;

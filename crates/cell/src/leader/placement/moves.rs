@@ -51,8 +51,7 @@ impl Placement {
         rng: &mut impl Rng,
     ) -> Option<CellId> {
         let (now, here, session) = (cx.now.time, objects.here(), &task.touched[0].key);
-        self.balance.meter.tasks.add(task.count.into());
-        self.balance.meter.work.add(f32::from(task.count) * cx.config.task_overhead.as_secs_f32());
+        self.balance.meter.note_tasks(task.count, task.took, cx.config.task_overhead);
         let used = self.note_uses(cx, &mut objects, task);
         let (mut anchor, mut lives_with) = (None, None);
         let heat = objects.heat_mut(session).filter(|_| session.kind() == SESSION_KIND);
@@ -81,7 +80,7 @@ impl Placement {
         let heat = objects.heat_mut(session).filter(|it| is_household && self.has_rested(now, it, HOUSEHOLD_RESTS));
         let to = heat.and_then(|heat| {
             let may_go = is_loose && self.balance.gives_load_away();
-            follows.or_else(|| may_go.then(|| self.balance.take(heat.uses_per_s(now), task.took, rng))?)
+            follows.or_else(|| may_go.then(|| self.balance.take(heat.tasks_per_s(now), task.took, rng))?)
         });
         let Some(to) = to.filter(|&to| objects.draft.may_settle(to)) else { return shed.map(|(_, to)| to) };
         let household = self.leave(cx, &mut objects, session, task.caller);
@@ -166,7 +165,7 @@ impl Placement {
             }
             if shared.weight >= HEAVY {
                 heat.tied += (f32::from(is_joint) - heat.tied) / 32.0;
-                self.balance.note_anchor(heat.uses_per_s(now) * self.anchors.retinue(shared.key));
+                self.balance.note_anchor(heat.tasks_per_s(now) * self.anchors.retinue(shared.key));
             }
         }
         for need in task.touched.iter().take(1).chain(task.touched.iter().filter(|need| need.own)) {
@@ -207,7 +206,7 @@ impl Placement {
         if !is_whole || !self.has_rested(now, heat, SETTLING) {
             return None;
         }
-        let to = self.balance.take(heat.uses_per_s(now) * self.anchors.retinue(heaviest.key), took, rng)?;
+        let to = self.balance.take(heat.tasks_per_s(now) * self.anchors.retinue(heaviest.key), took, rng)?;
         leaving.into_iter().for_each(|key| self.shed(cx, objects, key, to));
         Some((heaviest.key, to))
     }

@@ -20,7 +20,7 @@ const REPORT_GAP: Duration = Duration::from_millis(2);
 /// A cell is full at this multiple of the share that packing aims at.
 const FULL: f32 = 1.4;
 /// A thread that is this busy hides how much more is wanted of it, so its load is taken for some times as much.
-const SATURATED: f32 = 0.95;
+pub(super) const SATURATED: f32 = 0.95;
 const HIDDEN_DEMAND: f32 = 4.0;
 /// A resting cell whose thread is this busy carries a part of the load.
 const LOADED: f32 = 0.1;

@@ -8,6 +8,9 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::{IndexedMutRandom, IndexedRandom};
 
+use super::SETTLING;
+use super::load::LoadMeter;
+use super::packing::SATURATED;
 use crate::leader::peers::Peers;
 use crate::wire::mail::Hint;
 use crate::{CellId, Time};
@@ -27,32 +30,44 @@ pub(crate) struct Shedding {
     shed_at: Time,
     ours: f32,
     mean: f32,
-    /// The cells below the mean, each with its load and what has been sent there.
-    takers: Vec<(CellId, f32)>,
+    takers: Vec<Taker>,
     allowance: f32,
 }
 
+/// A cell with less than the mean load.
+#[derive(Debug)]
+struct Taker {
+    cell: CellId,
+    /// With what has been sent there.
+    load: f32,
+    /// What our load would cost it, if it is clearly the faster. Otherwise one.
+    discount: f32,
+}
+
 impl Shedding {
-    /// Call it each round, with this cell's load, and the load from which it is `pressed`.
+    /// Call it each round, with the load from which this cell is `pressed`.
     pub fn look(
         &mut self,
         now: Time,
-        (ours, pressed): (f32, f32),
+        (meter, pressed): (&LoadMeter, f32),
         working: &[CellId],
         peers: &mut Peers,
         rng: &mut impl Rng,
     ) {
-        let here = peers.news().cell;
-        let load = |peers: &Peers, cell| {
-            peers.heard(cell).filter(|(at, _)| now - *at < 2 * INTERVAL).map(|(_, load)| (cell, load.busy))
-        };
+        let (here, ours) = (peers.news().cell, meter.strain());
         let others = || working.iter().copied().filter(|&cell| cell != here && !peers.is_quiet(now, cell));
-        self.takers = others().filter_map(|cell| load(peers, cell)).collect();
-        let all = ours + self.takers.iter().map(|(_, load)| load).sum::<f32>();
-        (self.ours, self.mean) = (ours, all / (self.takers.len() + 1) as f32);
+        let heard = others().filter_map(|cell| Some((cell, peers.heard(cell).filter(|it| now - it.0 < SETTLING)?)));
+        let (count, sum) = heard.clone().fold((0.0, 0.0), |(count, sum), (_, (_, it))| (count + 1.0, sum + it.busy));
+        let theirs = if count > 0.0 { sum / count } else { ours };
+        let mean = theirs + (ours - theirs) / working.len().max(1) as f32;
         // What is given to a dead cell is out of reach until that has a new leader.
-        let is_up = |cell| peers.heard(cell).is_some_and(|(at, load)| now - at < INTERVAL && !load.stuck);
-        self.takers.retain(|&(cell, load)| load < self.mean && is_up(cell));
+        let takers = heard.filter(|(_, (at, load))| load.busy < mean && now - *at < INTERVAL && !load.stuck);
+        let takers = takers.map(|(cell, (_, load))| {
+            // Its tasks may just be cheaper than ours, so only a part of the difference is believed.
+            let ratio = 2.0 * load.handler_s / meter.handler_s();
+            Taker { cell, load: load.busy, discount: if ratio > 0.0 { ratio.min(1.0) } else { 1.0 } }
+        });
+        (self.ours, self.mean, self.takers) = (ours, mean, takers.collect());
         if ours <= pressed {
             self.allowance = 0.0;
             return;
@@ -60,9 +75,10 @@ impl Shedding {
         let unheard = Vec::from_iter(others().filter(|&cell| peers.misses(now, cell)));
         unheard.choose_multiple(rng, ASKED).for_each(|&cell| peers.hint(cell, Hint::HowBusy));
         if now - self.shed_at >= INTERVAL && !self.takers.is_empty() {
-            self.shed_at = now;
-            self.allowance = if ours > UNEVEN * self.mean { (ours - self.mean) / 2.0 } else { 0.0 };
-            tracing::debug!(ours, self.mean, self.allowance, takers = self.takers.len(), "the cell is full");
+            // A saturated thread hides a part of its excess.
+            let share = if ours > SATURATED { 1.0 } else { 0.5 };
+            (self.shed_at, self.allowance) = (now, if ours > UNEVEN * mean { share * (ours - mean) } else { 0.0 });
+            tracing::debug!(ours, mean, self.allowance, takers = self.takers.len(), "the cell is full");
         }
     }
 
@@ -70,20 +86,20 @@ impl Shedding {
         self.allowance > 0.0
     }
 
-    /// Where something that `brings` so much load should go, if anywhere.
-    pub fn take(&mut self, brings: f32, rng: &mut impl Rng) -> Option<CellId> {
+    /// Where something should go, if anywhere, that `brings` so much load, and has handlers that take at least so much.
+    pub fn take(&mut self, brings: f32, handlers: f32, rng: &mut impl Rng) -> Option<CellId> {
         let (ours, mean) = (self.ours, self.mean);
-        let room = |&(_, theirs): &(CellId, f32)| (mean - theirs).max(0.0);
-        let (to, theirs) = self.takers.choose_weighted_mut(rng, room).ok()?;
-        (brings <= OF_THE_GAP * (ours - *theirs)).then(|| {
-            (self.ours, *theirs, self.allowance) = (ours - brings, *theirs + brings, self.allowance - brings);
-            *to
+        let taker = self.takers.choose_weighted_mut(rng, |it| (mean - it.load).max(0.0)).ok()?;
+        let (here, there) = (brings.max(handlers), (brings * taker.discount).max(handlers));
+        (there <= OF_THE_GAP * (ours - taker.load)).then(|| {
+            (self.ours, taker.load, self.allowance) = (ours - here, taker.load + there, self.allowance - here);
+            taker.cell
         })
     }
 
     /// Where an anchor should go that nobody follows yet, and that therefore costs little to move.
     pub fn place_new(&self, rng: &mut impl Rng) -> Option<CellId> {
-        let room = |&(_, theirs): &(CellId, f32)| (self.mean - theirs).max(0.0);
-        self.takers.choose_weighted(rng, room).ok().filter(|_| self.ours > self.mean).map(|(to, _)| *to)
+        let taker = self.takers.choose_weighted(rng, |it| (self.mean - it.load).max(0.0));
+        taker.ok().filter(|_| self.ours > self.mean).map(|it| it.cell)
     }
 }
