@@ -60,8 +60,6 @@ use crate::{CellId, Time};
 
 /// An object that has come is left in peace for this long, and a heavy one takes as long to show its weight.
 const SETTLING: Duration = Duration::from_secs(3);
-/// Among up to this many cells, the busy ones keep hearing from each other.
-pub(crate) const FEW_CELLS: usize = 32;
 const TALLY_INTERVAL: Duration = Duration::from_secs(1);
 /// An object of this size costs no more to keep than to return.
 const TINY_BYTES: usize = 256;
