@@ -63,5 +63,6 @@ pub(super) fn belongs_there(
         true => (HEAVY_LOAN, HEAVY_LOAN * if weight >= HOT { LEAD_TO_KEEP } else { 2 * LEAD_TO_KEEP }),
         false => (1, LEAD_TO_KEEP + (bytes / BYTES_PER_LEAD).min(13) as u8),
     };
-    bytes > 0 && heat.court(Some(to), votes) >= needed
+    // A key without an object costs a record away from its home. That is worth it only for a player who keeps needing it.
+    (bytes > 0 || follows) && heat.court(Some(to), votes) >= needed
 }

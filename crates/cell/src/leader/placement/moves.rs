@@ -228,7 +228,8 @@ impl Placement {
         cx.counters.count(Event::HouseholdsMoved);
         objects.heat_mut(session).expect("it lives here").kept_at = Some(now);
         let goes_along = |key: &Key| {
-            objects.size(key).is_some_and(|bytes| (1..=cx.config.portable_bytes).contains(&bytes))
+            let is_used = || objects.cached(key).is_some_and(|it| it.heat.attended_at.is_some());
+            objects.size(key).is_some_and(|bytes| bytes <= cx.config.portable_bytes && (bytes > 0 || is_used()))
                 && matches!(objects.tenure(key), Tenure::Owned | Tenure::Lent { .. })
                 && objects.holders(key).is_empty()
                 && objects.weight(now, key) < HOT
