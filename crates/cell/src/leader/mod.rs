@@ -261,7 +261,7 @@ impl Leader {
         self.dispatch(cx).sweep();
         self.upkeep.sweep(cx, &mut self.objects, &self.peers, &mut self.placement);
         self.placement.balance.note_delay(now, self.jobs.delay(cx));
-        self.placement.attend(cx, &self.objects, &mut self.peers, self.jobs.rng());
+        self.placement.attend(cx, self.objects.usage(), &mut self.peers, self.jobs.rng());
         self.mover.sweep(cx, &mut self.objects, &self.peers);
         if self.partings_due {
             for (cell, last) in parting::missing_receipts(&cx.layout, self.objects.draft.books()) {

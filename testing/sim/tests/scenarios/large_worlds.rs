@@ -14,7 +14,8 @@ fn play_large(cell: unzoned_cell::Config, scenario: impl Fn(&mut Stage)) {
 
 #[test]
 fn a_busy_cell_finds_idle_ones_that_have_never_written_to_it() {
-    play_large(Default::default(), |stage| {
+    let task_overhead = std::time::Duration::from_millis(1);
+    play_large(unzoned_cell::Config { task_overhead, ..Default::default() }, |stage| {
         let stalls =
             Vec::from_iter((0..10).map(|n| (stage.player_in(A), stage.list_in(A, &format!("stall{n}")))));
         for _ in 0..600 {

@@ -131,10 +131,8 @@ impl Dispatch<'_> {
                 took: sample.took + cx.config.task_overhead,
                 count,
             });
-            let task = Finished { caller, touched, count, took: sample.took };
-            if let Some(to) = placement.handle_task(cx, objects.usage(), peers, task, &mut jobs.runner.rng) {
-                placement.send_away(sample.timers.iter().cloned(), to);
-            }
+            let task = Finished { caller, touched, count, took: sample.took, timers: &sample.timers };
+            placement.handle_task(cx, objects.usage(), peers, task, &mut jobs.runner.rng);
         }
     }
 

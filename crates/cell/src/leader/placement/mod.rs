@@ -29,6 +29,7 @@ mod sampling;
 mod shedding;
 mod trail;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use indexmap::IndexSet;
@@ -43,6 +44,7 @@ use self::locations::Locations;
 pub(crate) use self::locations::MARGIN;
 pub(crate) use self::migration::Lending;
 pub(crate) use self::moves::Finished;
+use self::moves::Recent;
 use self::newcomers::Newcomers;
 use self::prefetch::Prefetch;
 pub(crate) use self::prefetch::is_own;
@@ -84,6 +86,7 @@ pub(crate) struct Gift {
 #[derive(Debug, Default)]
 pub(crate) struct Placement {
     anchors: Anchors,
+    recent: VecDeque<Recent>,
     pub locations: Locations,
     pub prefetch: Prefetch,
     pub balance: Balance,
@@ -256,12 +259,13 @@ impl Placement {
     }
 
     /// Call it at each sweep.
-    pub fn attend(&mut self, cx: &mut Context, objects: &Objects, peers: &mut Peers, rng: &mut impl Rng) {
+    pub fn attend(&mut self, cx: &mut Context, mut objects: Usage, peers: &mut Peers, rng: &mut impl Rng) {
         let now = cx.now.time;
-        if self.balance.sweep(cx, objects, peers, rng) {
+        if self.balance.sweep(cx, &objects, peers, rng) {
             let world = self.balance.packing.working(&cx.layout).count();
             self.anchors.listen(now, peers, self.tasks_per_s(), world);
         }
+        self.shed_recent(cx, &mut objects, rng);
         if now - self.tallied_at >= TALLY_INTERVAL {
             self.tallied_at = now;
             cx.diary.note_loans(&self.loans);

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use smallvec::SmallVec;
+use smol_str::SmolStr;
 use unzoned_api::Key;
 use unzoned_api::host::Access;
 
@@ -26,6 +27,7 @@ use crate::{CellId, Event, Time};
 const HOUSEHOLD_RESTS: Duration = Duration::from_millis(500);
 /// Heavy objects that are needed together in this share of their uses are shed only together.
 const TIED: f32 = 0.2;
+const RECENT_TASKS: usize = 64;
 
 /// A task that has finished here.
 #[derive(Clone, Copy)]
@@ -36,12 +38,23 @@ pub(crate) struct Finished<'a> {
     /// How many tasks it stands for.
     pub count: u8,
     pub took: Duration,
+    /// Those that it has set or renewed, which go where its objects go.
+    pub timers: &'a [Key],
+}
+
+/// What a task has used that could be shed. A full cell may finish hardly any more, so it must remember some.
+#[derive(Debug)]
+pub(super) struct Recent {
+    /// With its player, if it lives here.
+    session: Option<(Key, SmolStr)>,
+    shared: SmallVec<[Key; 2]>,
+    timers: Vec<Key>,
+    took: Duration,
 }
 
 type Used<'a> = SmallVec<[Shared<'a>; 4]>;
 
 impl Placement {
-    /// Returns where the task's timers should go, if what they work on is leaving.
     pub fn handle_task(
         &mut self,
         cx: &mut Context,
@@ -49,7 +62,7 @@ impl Placement {
         peers: &Peers,
         task: Finished,
         rng: &mut impl Rng,
-    ) -> Option<CellId> {
+    ) {
         let (now, here, session) = (cx.now.time, objects.here(), &task.touched[0].key);
         self.balance.meter.note_tasks(task.count, task.took, cx.config.task_overhead);
         let used = self.note_uses(cx, &mut objects, task);
@@ -69,23 +82,53 @@ impl Placement {
         let newborn = used.iter().find(is_new).map(|it| it.key);
         self.note_ties(cx, &mut objects, task, &used, centre);
 
-        let placed = newborn.and_then(|key| Some((key, self.balance.shedding.place_new(rng)?)));
-        placed.into_iter().for_each(|(key, to)| self.shed(cx, &mut objects, key, to));
-        let shed = placed.or_else(|| self.shed_shared(cx, &mut objects, &used, task.took, rng));
-        let follows = anchor.and_then(|anchor| match shed {
-            Some((key, to)) if key == anchor.key => Some(to),
-            _ => Some(anchor.owner).filter(|&to| to != here && self.balance.may_move_to(peers, to)),
+        if let Some((key, to)) = newborn.and_then(|key| Some((key, self.balance.shedding.place_new(rng)?))) {
+            self.shed(cx, &mut objects, [key.clone()], to);
+        } else if let Some(Shared { owner: to, .. }) = anchor.filter(|it| it.owner != here)
+            && self.may_follow(now, &objects, peers, session, to)
+        {
+            let household = self.leave(cx, &mut objects, session, task.caller);
+            self.send_away(household.into_iter().chain(task.timers.iter().cloned()), to);
+        }
+        if self.recent.len() == RECENT_TASKS {
+            self.recent.pop_front();
+        }
+        self.recent.push_back(Recent {
+            session: is_household.then(|| (session.clone(), task.caller.into())),
+            shared: used.iter().filter(|it| it.owner == here).map(|it| it.key.clone()).collect(),
+            timers: task.timers.to_vec(),
+            took: task.took,
         });
-        let is_loose = lives_with.is_none() || self.balance.gives_all_away();
-        let heat = objects.heat_mut(session).filter(|it| is_household && self.has_rested(now, it, HOUSEHOLD_RESTS));
-        let to = heat.and_then(|heat| {
-            let may_go = is_loose && self.balance.gives_load_away();
-            follows.or_else(|| may_go.then(|| self.balance.take(heat.tasks_per_s(now), task.took, rng))?)
-        });
-        let Some(to) = to.filter(|&to| objects.draft.may_settle(to)) else { return shed.map(|(_, to)| to) };
-        let household = self.leave(cx, &mut objects, session, task.caller);
-        self.send_away(household, to);
-        Some(to)
+        self.shed_recent(cx, &mut objects, rng);
+    }
+
+    /// If load is to leave, sends away what the latest tasks have used. Other households follow their anchors at the next use.
+    pub(super) fn shed_recent(&mut self, cx: &mut Context, objects: &mut Usage, rng: &mut impl Rng) {
+        if !self.balance.gives_load_away() {
+            return;
+        }
+        let (now, mut recent) = (cx.now.time, std::mem::take(&mut self.recent));
+        let mut gone = SmallVec::<[(Tag, CellId); 4]>::new();
+        for task in recent.iter_mut().rev() {
+            let Some((keys, to)) = self.pick_shared(now, objects, task, rng) else { continue };
+            gone.extend(keys.iter().map(|key| (tag(key.as_str()), to)));
+            self.shed(cx, objects, keys, to);
+            self.send_away(task.timers.drain(..), to);
+        }
+        for Recent { session, timers, took, .. } in recent.drain(..).rev() {
+            let Some((session, player)) = session else { continue };
+            let Some(heat) = objects.cached(&session).map(|it| &it.heat) else { continue };
+            let to = match self.anchors.anchor_of(&heat.habits) {
+                _ if !self.has_rested(now, heat, HOUSEHOLD_RESTS) => None,
+                Some(anchor) if !self.balance.gives_all_away() => gone.iter().find(|it| it.0 == anchor).map(|it| it.1),
+                _ => self.balance.take(heat.tasks_per_s(now), took, rng),
+            };
+            if let Some(to) = to.filter(|&to| objects.draft.may_settle(to)) {
+                let household = self.leave(cx, objects, &session, &player).into_iter().chain(timers);
+                self.gifts.extend(household.map(|key| Gift { key, to, insists: true }));
+            }
+        }
+        self.recent = recent;
     }
 
     /// A task is setting out for another cell. Returns its household, if that should stay there.
@@ -107,15 +150,21 @@ impl Placement {
                 used.push(Shared { key, owner: at.owner, weight: at.weight, is_written });
             }
         }
-        let may_go = objects.draft.may_settle(to) && self.balance.may_move_to(peers, to);
         let Some(heat) = objects.heat_mut(session).filter(|_| session.kind() == SESSION_KIND) else {
             return Vec::new();
         };
         let is_drawn = self.anchors.note_task(&mut heat.habits, &used, 1).is_some_and(|it| it.owner == to);
-        match may_go && (is_drawn || self.balance.is_emptying()) && self.has_rested(now, heat, HOUSEHOLD_RESTS) {
+        match (is_drawn || self.balance.is_emptying()) && self.may_follow(now, &objects, peers, session, to) {
             true => self.leave(cx, &mut objects, session, player.unwrap_or_default()),
             false => Vec::new(),
         }
+    }
+
+    /// An anchor's cell takes its households however busy it is, since they would cost it more as visitors.
+    fn may_follow(&self, now: Time, objects: &Objects, peers: &Peers, session: &Key, to: CellId) -> bool {
+        objects.cached(session).is_some_and(|it| self.has_rested(now, &it.heat, HOUSEHOLD_RESTS))
+            && objects.draft.may_settle(to)
+            && self.balance.may_move_to(peers, to)
     }
 
     /// Counts the task's uses of its objects. Returns those that others may use too.
@@ -155,7 +204,7 @@ impl Placement {
                 crosses |= objects.borrowed(shared.key).is_some_and(|loan| !is_cold(cx, objects, loan));
                 continue;
             };
-            if is_free(heat, shared) {
+            if is_free(heat, shared.weight) {
                 let own = tag(shared.key.as_str());
                 let is_anchor = shared.weight >= HEAVY || own == centre;
                 crosses |= centre != if is_anchor { own } else { heat.with } && heat.with != 0;
@@ -183,38 +232,35 @@ impl Placement {
             })
     }
 
-    /// If load is to leave, sends the heaviest of these away, with those that are tied to it. Its followers go at their next use.
-    fn shed_shared<'a>(
+    /// The heaviest of the task's objects, with those that are tied to it, and where they should go.
+    fn pick_shared(
         &mut self,
-        cx: &mut Context,
-        objects: &mut Usage,
-        used: &Used<'a>,
-        took: Duration,
+        now: Time,
+        objects: &Objects,
+        task: &Recent,
         rng: &mut impl Rng,
-    ) -> Option<(&'a Key, CellId)> {
-        if !self.balance.gives_load_away() {
-            return None;
-        }
-        let (now, all_go) = (cx.now.time, self.balance.gives_all_away());
-        let ours = used.iter().filter_map(|it| Some((it, &objects.cached(it.key)?.heat)));
-        let ours = ours.filter(|(it, heat)| is_free(heat, it));
-        let (heaviest, heat) = ours.clone().max_by(|a, b| a.0.weight.total_cmp(&b.0.weight))?;
-        let is_tied = |it: &Shared, heat: &Heat| it.weight >= HEAVY && heat.tied >= TIED;
-        let leaving = ours.filter(|(it, heat)| all_go || it.key == heaviest.key || is_tied(it, heat));
-        let leaving = SmallVec::<[&Key; 2]>::from_iter(leaving.map(|(it, _)| it.key));
-        let is_whole = all_go || !is_tied(heaviest, heat) || leaving.len() > 1;
+    ) -> Option<(SmallVec<[Key; 2]>, CellId)> {
+        let all_go = self.balance.gives_all_away();
+        let ours = task.shared.iter().filter_map(|key| Some((key, &objects.cached(key)?.heat)));
+        let ours = ours.filter(|(_, heat)| is_free(heat, heat.weight(now)));
+        let (heaviest, heat) = ours.clone().max_by(|a, b| a.1.weight(now).total_cmp(&b.1.weight(now)))?;
+        let is_tied = |heat: &Heat| heat.tied >= TIED && heat.weight(now) >= HEAVY;
+        let leaving = ours.filter(|&(key, heat)| all_go || key == heaviest || is_tied(heat));
+        let leaving = SmallVec::from_iter(leaving.map(|(key, _)| key.clone()));
+        let is_whole = all_go || !is_tied(heat) || leaving.len() > 1;
         if !is_whole || !self.has_rested(now, heat, SETTLING) {
             return None;
         }
-        let to = self.balance.take(heat.tasks_per_s(now) * self.anchors.retinue(heaviest.key), took, rng)?;
-        leaving.into_iter().for_each(|key| self.shed(cx, objects, key, to));
-        Some((heaviest.key, to))
+        let tasks_per_s = heat.tasks_per_s(now) * self.anchors.retinue(heaviest);
+        Some((leaving, self.balance.take(tasks_per_s, task.took, rng)?))
     }
 
-    fn shed(&mut self, cx: &mut Context, objects: &mut Usage, key: &Key, to: CellId) {
-        cx.counters.count(Event::ObjectsShed);
-        objects.heat_mut(key).expect("it is ours").kept_at = Some(cx.now.time);
-        self.gifts.push(Gift { key: key.clone(), to, insists: true });
+    fn shed(&mut self, cx: &mut Context, objects: &mut Usage, keys: impl IntoIterator<Item = Key>, to: CellId) {
+        for key in keys {
+            cx.counters.count(Event::ObjectsShed);
+            objects.heat_mut(&key).expect("it is ours").kept_at = Some(cx.now.time);
+            self.gifts.push(Gift { key, to, insists: true });
+        }
     }
 
     /// Whether it has neither come nor been sent away for so long. A cell that gives all away does not wait for that.
@@ -240,6 +286,6 @@ impl Placement {
 }
 
 /// A player's own object moves only with its household, unless it has become an attraction.
-fn is_free(heat: &Heat, shared: &Shared) -> bool {
-    heat.attended_at.is_none() || shared.weight >= HOT
+fn is_free(heat: &Heat, weight: f32) -> bool {
+    heat.attended_at.is_none() || weight >= HOT
 }

@@ -1,7 +1,7 @@
 //! A working cell whose thread is nearly full hands a part of its load to idler ones, at once.
 //!
 //! It pays for its own moves, so a gentle pace would keep it behind for longer. Each look allows half of the excess to go.
-//! That is spent on whatever the next tasks use, so the busiest anchors go first and nothing has to be listed.
+//! That is spent on whatever the latest tasks have used, so the busiest anchors go first and nothing has to be listed.
 
 use std::time::Duration;
 
@@ -88,7 +88,7 @@ impl Shedding {
 
     /// Where something should go, if anywhere, that `brings` so much load, and has handlers that take at least so much.
     pub fn take(&mut self, brings: f32, handlers: f32, rng: &mut impl Rng) -> Option<CellId> {
-        let (ours, mean) = (self.ours, self.mean);
+        let (ours, mean) = self.is_shedding().then_some((self.ours, self.mean))?;
         let taker = self.takers.choose_weighted_mut(rng, |it| (mean - it.load).max(0.0)).ok()?;
         let (here, there) = (brings.max(handlers), (brings * taker.discount).max(handlers));
         (there <= OF_THE_GAP * (ours - taker.load)).then(|| {
