@@ -13,10 +13,10 @@ use smol_str::SmolStr;
 use unzoned_api::Key;
 
 use super::SETTLING;
-use crate::leader::peers::Peers;
-use crate::{CellId, Time};
 use crate::leader::objects::heat::{HEAVY, Habit, Habits, Tag, weight};
+use crate::leader::peers::Peers;
 use crate::wire::mail::AnchorKind;
+use crate::{CellId, Time};
 
 /// The anchor kind must be used again in this share of all tasks.
 const LEAST_SCORE: f32 = 0.1;
@@ -84,7 +84,8 @@ impl Anchors {
     /// Takes in what the others' mail says. This cell has so many tasks a second, and so many `cells` work.
     pub(super) fn listen(&mut self, now: Time, peers: &Peers, ours_per_s: f32, cells: usize) {
         let (mut heard, mut tasks_per_s) = (1.0, ours_per_s);
-        for (_, load) in peers.known().filter_map(|cell| peers.heard(cell)).filter(|it| now - it.0 < SETTLING) {
+        for (_, load) in peers.known().filter_map(|cell| peers.heard(cell)).filter(|it| now - it.0 < SETTLING)
+        {
             (heard, tasks_per_s) = (heard + 1.0, tasks_per_s + load.tasks_per_s as f32);
             self.kind = self.kind.max(load.anchor_kind);
         }
@@ -138,7 +139,11 @@ impl Anchors {
             let (kind, object) = (tag(shared.key.kind()), tag(shared.key.as_str()));
             let is_again = before.iter().any(|it| (it.kind, it.object) == (kind, object));
             if teaches {
-                self.count_use(kind, before.iter().any(|it| it.kind == kind).then_some(is_again), count.into());
+                self.count_use(
+                    kind,
+                    before.iter().any(|it| it.kind == kind).then_some(is_again),
+                    count.into(),
+                );
             }
             let is_usual = kind == self.kind.tag;
             let weakest = || (0..before.len()).min_by_key(|&at| habits.last[at].share);
@@ -155,7 +160,10 @@ impl Anchors {
             }
             if moves_on || is_usual && is_again && !has_changed {
                 anchor = Some(*shared);
-            } else if is_again && habit.share() >= DEVOTED && favourite.is_none_or(|it| shared.weight > it.weight) {
+            } else if is_again
+                && habit.share() >= DEVOTED
+                && favourite.is_none_or(|it| shared.weight > it.weight)
+            {
                 favourite = Some(*shared);
             }
         }
@@ -185,9 +193,11 @@ impl Anchors {
         }
         let worth = |it: &Score| it.loyalty() * it.uses / self.tasks;
         let mut held = self.scores.iter().copied().find(|it| it.kind == self.kind.tag).unwrap_or_default();
-        let best = self.scores.iter().copied().max_by(|a, b| worth(a).total_cmp(&worth(b))).unwrap_or_default();
+        let best =
+            self.scores.iter().copied().max_by(|a, b| worth(a).total_cmp(&worth(b))).unwrap_or_default();
         if worth(&best) > LEAST_SCORE.max(BETTER * worth(&held)) {
-            (held, self.kind) = (best, AnchorKind { edition: self.kind.edition.saturating_add(1), tag: best.kind });
+            (held, self.kind) =
+                (best, AnchorKind { edition: self.kind.edition.saturating_add(1), tag: best.kind });
         }
         (self.score, self.is_loyal) = (worth(&held), held.loyalty() > LOYAL);
         let counts = self.scores.iter_mut().flat_map(|it| [&mut it.uses, &mut it.later, &mut it.again]);
@@ -223,7 +233,8 @@ mod tests {
     fn world() -> Anchors {
         let mut anchors = Anchors::default();
         anchors.set_world_rate(10_000.0);
-        Player(&mut anchors, Habits::default()).repeats(100, &[&["zone/1"], &[], &["vault/1"], &["zone/1"], &[]]);
+        Player(&mut anchors, Habits::default())
+            .repeats(100, &[&["zone/1"], &[], &["vault/1"], &["zone/1"], &[]]);
         anchors
     }
 
@@ -268,7 +279,15 @@ mod tests {
             Player(&mut anchors, Habits::default()).repeats(1000, round);
             anchors.kind.tag
         };
-        assert_eq!(kind_after(&[&["zone/1", "vault/1"], &["zone/1", "vault/1"], &["zone/1", "vault/1"], &["vault/1"]]), tag("zone"));
+        assert_eq!(
+            kind_after(&[
+                &["zone/1", "vault/1"],
+                &["zone/1", "vault/1"],
+                &["zone/1", "vault/1"],
+                &["vault/1"]
+            ]),
+            tag("zone")
+        );
         assert_eq!(kind_after(&[&["zone/1", "vault/1"], &["vault/1"]]), tag("vault"));
     }
 }

@@ -9,7 +9,7 @@ use super::forecast::CROSSING;
 use super::gathering::Gathering;
 use super::load::{LoadMeter, Rate};
 use super::packing::{Packing, ROUND};
-use super::shedding::Shedding;
+use super::shedding::{Shedding, UNEVEN};
 use crate::leader::Context;
 use crate::leader::objects::Objects;
 use crate::leader::peers::Peers;
@@ -140,10 +140,17 @@ impl Balance {
         !self.packing.works(cell) && tasks_per_s < DORMANT_PER_S
     }
 
+    /// Whether the cell is so much busier than this one that it would shed load.
+    pub(super) fn is_fuller(&self, peers: &Peers, cell: CellId) -> bool {
+        let least = self.packing.pressed().max(UNEVEN * self.meter.strain());
+        peers.heard(cell).is_some_and(|(_, load)| load.busy > least)
+    }
+
     /// Whether load may move to that cell. If only one of the two works, it goes only towards that one, while it has room.
     pub(super) fn may_move_to(&self, peers: &Peers, cell: CellId) -> bool {
         let (here, works) = (peers.news().cell, self.packing.works(cell));
-        let has_room = || self.is_dormant(peers, here) || peers.heard(cell).is_some_and(|(_, it)| it.room > 0.0);
+        let has_room =
+            || self.is_dormant(peers, here) || peers.heard(cell).is_some_and(|(_, it)| it.room > 0.0);
         works == self.packing.works(here) || works && has_room()
     }
 
@@ -152,7 +159,17 @@ impl Balance {
         let (tasks_per_s, crew) = (self.meter.tasks.per_s as u32, self.packing.crew());
         // What the thread spends on loans is no reason to take less, since it ends once the load has come.
         let room = self.packing.room(self.meter.work.per_s) / self.givers.max(1) as f32;
-        Load { tasks_per_s, delay, congested, stuck, room, crew, busy: self.meter.strain(), handler_s: self.meter.handler_s(), ..Load::default() }
+        Load {
+            tasks_per_s,
+            delay,
+            congested,
+            stuck,
+            room,
+            crew,
+            busy: self.meter.strain(),
+            handler_s: self.meter.handler_s(),
+            ..Load::default()
+        }
     }
 
     /// Call it at each sweep. Returns whether a round has ended.

@@ -1,4 +1,4 @@
-//! When an object that is lent should stay with its borrower. Load has no say in it: only its users have.
+//! When an object that is lent should stay with its borrower.
 
 use std::time::Duration;
 
@@ -14,6 +14,8 @@ use crate::{CellId, Time};
 /// [`BYTES_PER_LEAD`], since a keep logs the whole value.
 const LEAD_TO_KEEP: u8 = 2;
 const BYTES_PER_LEAD: usize = 2048;
+/// A full cell takes only an object that nobody else uses, since that costs it less to own than to borrow.
+const MAX_LEAD: u8 = 15;
 /// A heavy object is lent only to a heavier one, and tasks queue for it meanwhile. So each loan counts as this many uses,
 /// and two that are needed together in a fifth of the lighter one's uses come to have one owner.
 const HEAVY_LOAN: u8 = 4;
@@ -38,6 +40,7 @@ pub(super) fn belongs_there(
     (key, to): (&Key, CellId),
     why: Lending,
     portable_bytes: usize,
+    is_full_there: bool,
 ) -> bool {
     let bytes = objects.size(key).unwrap_or(0);
     let heat = objects.heat_mut(key).expect("only what is in memory is lent");
@@ -61,7 +64,8 @@ pub(super) fn belongs_there(
     }
     let (votes, needed) = match weight >= HEAVY {
         true => (HEAVY_LOAN, HEAVY_LOAN * if weight >= HOT { LEAD_TO_KEEP } else { 2 * LEAD_TO_KEEP }),
-        false => (1, LEAD_TO_KEEP + (bytes / BYTES_PER_LEAD).min(13) as u8),
+        false if is_full_there => (1, MAX_LEAD),
+        false => (1, (usize::from(LEAD_TO_KEEP) + bytes / BYTES_PER_LEAD).min(MAX_LEAD.into()) as u8),
     };
     // A key without an object costs a record away from its home. That is worth it only for a player who keeps needing it.
     (bytes > 0 || follows) && heat.court(Some(to), votes) >= needed

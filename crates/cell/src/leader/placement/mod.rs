@@ -183,8 +183,7 @@ impl Placement {
 
     /// Whether this cell works, and all that it lacks is in dormant ones. It is then fetched, however heavy.
     pub fn draws_all(&self, now: Time, objects: &Objects, peers: &Peers, needs: &[Need]) -> bool {
-        let is_dormant =
-            |key| self.balance.is_dormant(peers, self.locations.locate(now, objects, key).owner);
+        let is_dormant = |key| self.balance.is_dormant(peers, self.locations.locate(now, objects, key).owner);
         let is_here = |need: &Need| {
             objects.tenure(&need.key) == Tenure::Owned || objects.get(&need.key, need.access).is_some()
         };
@@ -218,8 +217,14 @@ impl Placement {
         if !loan.0.is_internal() {
             *self.loans.entry(loan.0.clone()).or_default() += 1;
         }
-        migration::belongs_there(now, objects, loan, why, self.portable_bytes)
-            && (why == Lending::Gift || self.balance.may_move_to(peers, loan.1))
+        migration::belongs_there(
+            now,
+            objects,
+            loan,
+            why,
+            self.portable_bytes,
+            self.balance.is_fuller(peers, loan.1),
+        ) && (why == Lending::Gift || self.balance.may_move_to(peers, loan.1))
     }
 
     /// A loan that has been used is about to go back. Returns whether to keep the object instead.

@@ -120,7 +120,9 @@ impl Placement {
             let Some(heat) = objects.cached(&session).map(|it| &it.heat) else { continue };
             let to = match self.anchors.anchor_of(&heat.habits) {
                 _ if !self.has_rested(now, heat, HOUSEHOLD_RESTS) => None,
-                Some(anchor) if !self.balance.gives_all_away() => gone.iter().find(|it| it.0 == anchor).map(|it| it.1),
+                Some(anchor) if !self.balance.gives_all_away() => {
+                    gone.iter().find(|it| it.0 == anchor).map(|it| it.1)
+                }
                 _ => self.balance.take(heat.tasks_per_s(now), took, rng),
             };
             if let Some(to) = to.filter(|&to| objects.draft.may_settle(to)) {
@@ -227,9 +229,9 @@ impl Placement {
     fn is_new_anchor(&self, now: Time, objects: &Objects, key: &Key) -> bool {
         key.name().starts_with('~')
             && self.anchors.is_of_anchor_kind(key)
-            && objects.cached(key).is_some_and(|it| {
-                it.heat.with == 0 && it.heat.kept_at.is_none() && now - it.since < ROUND
-            })
+            && objects
+                .cached(key)
+                .is_some_and(|it| it.heat.with == 0 && it.heat.kept_at.is_none() && now - it.since < ROUND)
     }
 
     /// The heaviest of the task's objects, with those that are tied to it, and where they should go.
@@ -255,7 +257,13 @@ impl Placement {
         Some((leaving, self.balance.take(tasks_per_s, task.took, rng)?))
     }
 
-    fn shed(&mut self, cx: &mut Context, objects: &mut Usage, keys: impl IntoIterator<Item = Key>, to: CellId) {
+    fn shed(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Usage,
+        keys: impl IntoIterator<Item = Key>,
+        to: CellId,
+    ) {
         for key in keys {
             cx.counters.count(Event::ObjectsShed);
             objects.heat_mut(&key).expect("it is ours").kept_at = Some(cx.now.time);
@@ -275,7 +283,9 @@ impl Placement {
         objects.heat_mut(session).expect("it lives here").kept_at = Some(now);
         let goes_along = |key: &Key| {
             let is_used = || objects.cached(key).is_some_and(|it| it.heat.attended_at.is_some());
-            objects.size(key).is_some_and(|bytes| bytes <= cx.config.portable_bytes && (bytes > 0 || is_used()))
+            objects
+                .size(key)
+                .is_some_and(|bytes| bytes <= cx.config.portable_bytes && (bytes > 0 || is_used()))
                 && matches!(objects.tenure(key), Tenure::Owned | Tenure::Lent { .. })
                 && objects.holders(key).is_empty()
                 && objects.weight(now, key) < HOT

@@ -18,7 +18,7 @@ use crate::{CellId, Time};
 /// The meters take about this long to show what the last move did.
 const INTERVAL: Duration = Duration::from_millis(400);
 /// A cell sheds only with so many times the mean load.
-const UNEVEN: f32 = 1.1;
+pub(super) const UNEVEN: f32 = 1.1;
 /// So many cells that have not written are asked for their load in each round. In a large world most never write.
 const ASKED: usize = 4;
 /// What moves may make up this much of the difference between two cells. So an object that fills its cell stays, and all else goes.
@@ -56,8 +56,10 @@ impl Shedding {
     ) {
         let (here, ours) = (peers.news().cell, meter.strain());
         let others = || working.iter().copied().filter(|&cell| cell != here && !peers.is_quiet(now, cell));
-        let heard = others().filter_map(|cell| Some((cell, peers.heard(cell).filter(|it| now - it.0 < SETTLING)?)));
-        let (count, sum) = heard.clone().fold((0.0, 0.0), |(count, sum), (_, (_, it))| (count + 1.0, sum + it.busy));
+        let heard =
+            others().filter_map(|cell| Some((cell, peers.heard(cell).filter(|it| now - it.0 < SETTLING)?)));
+        let (count, sum) =
+            heard.clone().fold((0.0, 0.0), |(count, sum), (_, (_, it))| (count + 1.0, sum + it.busy));
         let theirs = if count > 0.0 { sum / count } else { ours };
         let mean = theirs + (ours - theirs) / working.len().max(1) as f32;
         // What is given to a dead cell is out of reach until that has a new leader.
@@ -77,7 +79,8 @@ impl Shedding {
         if now - self.shed_at >= INTERVAL && !self.takers.is_empty() {
             // A saturated thread hides a part of its excess.
             let share = if ours > SATURATED { 1.0 } else { 0.5 };
-            (self.shed_at, self.allowance) = (now, if ours > UNEVEN * mean { share * (ours - mean) } else { 0.0 });
+            (self.shed_at, self.allowance) =
+                (now, if ours > UNEVEN * mean { share * (ours - mean) } else { 0.0 });
             tracing::debug!(ours, mean, self.allowance, takers = self.takers.len(), "the cell is full");
         }
     }
@@ -92,7 +95,8 @@ impl Shedding {
         let taker = self.takers.choose_weighted_mut(rng, |it| (mean - it.load).max(0.0)).ok()?;
         let (here, there) = (brings.max(handlers), (brings * taker.discount).max(handlers));
         (there <= OF_THE_GAP * (ours - taker.load)).then(|| {
-            (self.ours, taker.load, self.allowance) = (ours - here, taker.load + there, self.allowance - here);
+            (self.ours, taker.load, self.allowance) =
+                (ours - here, taker.load + there, self.allowance - here);
             taker.cell
         })
     }
