@@ -63,6 +63,7 @@ pub(crate) struct Habits {
     pub last: [Habit; 4],
     /// For how many tasks in a row it has had no anchor of the world's kind.
     pub adrift: u8,
+    pub has_had_anchor: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -118,7 +118,8 @@ impl Anchors {
 
     /// What the session lives with, if anything.
     pub(super) fn anchor_of(&self, habits: &Habits) -> Option<Tag> {
-        let is_usual = |it: &&Habit| it.kind == self.kind.tag && habits.adrift < ADRIFT;
+        let is_usual =
+            |it: &&Habit| it.kind == self.kind.tag && habits.has_had_anchor && habits.adrift < ADRIFT;
         let mut all = habits.last.iter().filter(|it| it.kind != 0);
         all.clone().find(is_usual).or_else(|| all.find(|it| it.share() >= DEVOTED / 2.0)).map(|it| it.object)
     }
@@ -167,6 +168,7 @@ impl Anchors {
                 favourite = Some(*shared);
             }
         }
+        habits.has_had_anchor |= anchor.is_some();
         habits.adrift = if anchor.is_some() { 0 } else { habits.adrift.saturating_add(teaches.into()) };
         if teaches {
             self.count_task(count.into());

@@ -10,15 +10,12 @@ use crate::leader::objects::Usage;
 use crate::leader::objects::heat::{HEAVY, HOT};
 use crate::{CellId, Time};
 
-/// A borrower keeps an object once it leads all other users by so many loans. A light one takes one more for each
-/// [`BYTES_PER_LEAD`], since a keep logs the whole value.
-const LEAD_TO_KEEP: u8 = 2;
+/// A borrower keeps an object once it leads all other users by so many votes. Fewer loans in a row go to one cell by chance.
+const LEAD_TO_KEEP: usize = 4;
+/// It takes one more for so many bytes, since a keep logs the whole value.
 const BYTES_PER_LEAD: usize = 2048;
 /// A full cell takes only an object that nobody else uses, since that costs it less to own than to borrow.
-const MAX_LEAD: u8 = 15;
-/// A heavy object is lent only to a heavier one, and tasks queue for it meanwhile. So each loan counts as this many uses,
-/// and two that are needed together in a fifth of the lighter one's uses come to have one owner.
-const HEAVY_LOAN: u8 = 4;
+const MAX_LEAD: usize = 16;
 /// How long a player's object is taken to be with its session, after a use or a move.
 const ATTENDED_FOR: Duration = Duration::from_secs(5);
 
@@ -62,11 +59,15 @@ pub(super) fn belongs_there(
             return false;
         }
     }
-    let (votes, needed) = match weight >= HEAVY {
-        true => (HEAVY_LOAN, HEAVY_LOAN * if weight >= HOT { LEAD_TO_KEEP } else { 2 * LEAD_TO_KEEP }),
-        false if is_full_there => (1, MAX_LEAD),
-        false => (1, (usize::from(LEAD_TO_KEEP) + bytes / BYTES_PER_LEAD).min(MAX_LEAD.into()) as u8),
+    // Each use by its owner is one vote against. A heavy object is lent only to a heavier one, and tasks queue for it meanwhile.
+    // So two that are needed together in a fifth of the lighter one's uses come to have one owner.
+    let (votes, needed) = match why {
+        _ if weight >= HOT => (4, MAX_LEAD / 2),
+        _ if weight >= HEAVY => (4, MAX_LEAD),
+        _ if is_full_there => (1, MAX_LEAD),
+        Lending::Carried => (2, LEAD_TO_KEEP + bytes / BYTES_PER_LEAD),
+        _ => (1, LEAD_TO_KEEP + bytes / BYTES_PER_LEAD),
     };
     // A key without an object costs a record away from its home. That is worth it only for a player who keeps needing it.
-    (bytes > 0 || follows) && heat.court(Some(to), votes) >= needed
+    (bytes > 0 || follows) && usize::from(heat.court(Some(to), votes)) >= needed.min(MAX_LEAD)
 }
