@@ -1,6 +1,6 @@
-# `renewals-fill-a-cell`: renewals of watches can keep a cell overloaded
+# `renewals-fill-a-cell`: renewals of watches could keep a cell overloaded
 
-**Open.** The simulator found it, in `slow-handlers+moves+talk+watchers+packed/21307131` on 7795c6e4. No answer was wrong.
+**Fixed.** The simulator found it, in `slow-handlers+moves+talk+watchers+packed/21307131` on 7795c6e4. No answer was wrong.
 
 ## How it showed
 
@@ -20,10 +20,21 @@ Two more runs have a load that outlasts the players, since the simulator leaves 
 - `overloads+talk+watchers+packed+large/55218571`, just after [the fix for refused asks](overloaded-watch-never-begins.md), had 50,000 watches on 3,900 connections. One cell began 550 a second, and had not reached them all after 100 s.
 - `overloads+moves+talk+packed+large/21295287`, on 7795c6e4, has no watchers, and a task was unanswered. Two thirds of its requests were keep-alives. It was not traced further.
 
-## What was tried
+## Fix
 
-Refused asks are now repeated seldom, which ends the part of such an overload that fed itself. No cure for the rest was built. It would give the rules a share of the thread while tasks wait, and watches would then lapse sooner.
+Asks to begin or renew a watch wait in a queue of their own, oldest first (`leader/gate/rulings.rs`). After the rules have had the thread for some time, they get none for as long, as was already so for views.
+Their wait is no part of the delay at which a cell refuses tasks. An ask that has waited for 800 ms is refused, and keeps its age when it comes back. That replaces the standby for refused asks.
+
+Before that, refused asks were only repeated more seldom, which ended the part of such an overload that fed itself.
+
+## What it costs
+
+Rules get half of the thread even in a cell with no tasks. If they need more, watches lapse until their turn comes.
+
+## What is left
+
+One slow rule still holds the thread for its own length. A rule that has had to wait for an object runs again outside the budget, once for each object. The two seeds with abandoned sessions were not run again.
 
 ## Test
 
-`known_bug_tasks_go_before_more_renewals_of_watches_than_a_cell_has_time_for`.
+`tasks_go_before_more_renewals_of_watches_than_a_cell_has_time_for` was an expected failure until this.

@@ -1,6 +1,6 @@
-# `resume-restarts-a-slow-task`: a slow task begins again at each resume, and may never end
+# `resume-restarts-a-slow-task`: a slow task began again at each resume, and might never end
 
-**Open.** The simulator found it, in `slow-handlers+moves+talk/21315503` on 7795c6e4. No answer was wrong, and nothing was lost.
+**Fixed.** The simulator found it, in `slow-handlers+moves+talk/21315503` on 7795c6e4. No answer was wrong, and nothing was lost.
 
 ## How it showed
 
@@ -38,8 +38,17 @@ These runs were in the simulator, on three nodes, with 530 ms for each attempt. 
 
 ## Fix
 
-None was tried. A new job could take over the old one's objects, minted keys and time.
+Once a task has taken a second and three attempts, its cell notes its time, minted keys and needs under its session (`leader/route/searches.rs`). A job of a later connection takes them over after its first attempt,
+if it has the same `seq`, name and arguments. The job itself still ends with its connection, so a superseded one runs nothing.
+
+## What it costs
+
+One more attempt for each resume. A task that goes on from a note sees the time of its first connection. A cell keeps 256 notes, each for twice the task deadline after its last attempt.
+
+## What is left
+
+A failover starts the search afresh, and so does a task that goes to another cell than last time, until that has a note too.
 
 ## Test
 
-`known_bug_a_slow_task_commits_though_no_connection_lasts_as_long_as_it_takes`, in the simulator's scenarios, closes the connection every 5 s. `a_slow_task_commits_on_a_connection_that_lasts` is the same without that.
+`a_slow_task_commits_though_no_connection_lasts_as_long_as_it_takes`, in the simulator's scenarios, closes the connection every 5 s, and was an expected failure until this. `a_slow_task_commits_on_a_connection_that_lasts` is the same without that.

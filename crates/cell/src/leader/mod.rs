@@ -47,7 +47,7 @@ use std::time::Duration;
 use unzoned_api::Key;
 use unzoned_api::host::Logic;
 
-use self::commit::{Draft, GroupCommit};
+use self::commit::{Draft, GroupCommit, MAX_UNCOMMITTED_BYTES};
 pub(crate) use self::context::Context;
 use self::inbox::Inbox;
 use self::objects::Objects;
@@ -166,7 +166,11 @@ impl Leader {
         while !self.mails.is_empty() {
             for _ in 0..inbox::prefetch(&self.objects, self.mails.iter()) {
                 let mail = self.mails.pop_front().expect("it has just been counted");
-                self.dispatch(cx).receive(mail);
+                // A leader that cannot commit must not run ahead without end. Letters are resent.
+                if self.objects.draft.uncommitted_bytes() <= 4 * MAX_UNCOMMITTED_BYTES {
+                    (cx.mail_toll)(mail.parcels.len(), mail.unnumbered.len());
+                    Inbox(self.dispatch(cx)).handle_mail(mail);
+                }
             }
         }
     }
@@ -245,7 +249,6 @@ impl Leader {
         }
         self.jobs.pace_arrivals(cx, self.placement.tasks_per_s(), self.group_commit.next_period(cx.now));
         self.run(cx, sweeps);
-        cx.stopwatch.rest();
         let has_work = self.jobs.has_work(&self.objects.draft);
         if self.group_commit.seal_if_due(cx.now, &mut self.objects.draft, has_work) {
             cx.counters.count(Event::Beats);
@@ -261,7 +264,6 @@ impl Leader {
             self.dispatch(cx).ring(sweeps);
         }
         self.mover.work(cx, &mut self.objects, &self.peers, &mut self.placement);
-        self.dispatch(cx).read_asks();
         self.dispatch(cx).work();
         let began = (cx.work_clock)();
         self.publisher.work(cx, &mut self.objects, &mut self.peers, &self.placement);
@@ -309,25 +311,24 @@ impl Leader {
         let draft = &self.objects.draft;
         let notes = draft.books().notes();
         let dateline = Dateline { cut: notes.cut, committed, last_era: notes.last_era() };
-        let mail_lag = self.jobs.unread.lag(cx.now.time, cx.inbox_delay);
+        let mail_lag = self.jobs.lag(cx);
         let load = self.placement.balance.load(
             self.jobs.delay(cx).max(mail_lag),
             self.jobs.is_congested(cx, draft),
             stuck,
         );
-        self.peers.send(cx, Load { mail_lag, credits: self.jobs.unread.credits(), ..load }, dateline);
+        self.peers.send(cx, Load { mail_lag, credits: self.jobs.asks.credits(), ..load }, dateline);
     }
 
     /// One that `is_quiescent` sweeps only when it is polled anyway.
     pub fn wake_at(&self, cx: &Context, is_quiescent: bool) -> Time {
         let draft = &self.objects.draft;
         let alarm = self.jobs.next_alarm(cx, draft).filter(|_| !orders::awaits_restore(cx, draft));
-        let jobs = (self.jobs.has_work(draft) || !self.jobs.unread.is_empty() || self.broker.is_behind())
-            .then_some(cx.now.time);
+        let jobs = (self.jobs.has_work(draft) || self.broker.is_behind()).then_some(cx.now.time);
         let loans = self.broker.wake_at().map(|at| at.max(self.listens_from(cx.now)));
         let pass = self.publisher.wake_at(&self.objects).map(|at| at.max(self.listens_from(cx.now)));
         let moves = self.mover.wake_at().map(|at| at.max(self.listens_from(cx.now)));
-        [alarm, jobs, self.jobs.next_batch(), loans, pass, moves, self.group_commit.wake_at(draft)]
+        [alarm, jobs, self.jobs.wake_at(cx, draft), loans, pass, moves, self.group_commit.wake_at(draft)]
             .into_iter()
             .flatten()
             .fold(if is_quiescent { Time(u64::MAX) } else { self.next_sweep }, Time::min)

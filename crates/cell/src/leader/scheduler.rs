@@ -1,7 +1,10 @@
 //! The jobs in a leader's hands, and which of them has the thread next.
+//!
+//! Each turn first finishes what is under way. New work then gets a slice of time for each of its sources: other cells, watchers,
+//! and the cell's own players and timers. So none of them starves, however much the others send.
 
 use super::gate::logins::Logins;
-use super::gate::standby::Standby;
+use super::gate::rulings::Rulings;
 use super::objects::Objects;
 use super::peers::Peers;
 use super::placement::Placement;
@@ -20,19 +23,20 @@ use super::commit::Draft;
 use crate::Time;
 use crate::leader::batch::Batches;
 use crate::leader::gate::arrivals::{Arrivals, OwnKinds};
+use crate::leader::gate::asks::Asks;
 use crate::leader::gate::crowds::{Crowds, HotSpots};
 use crate::leader::gate::departures::Departures;
-use crate::leader::gate::unread::Unread;
 use crate::leader::route::job::Job;
-use crate::leader::route::visitors::Visitor;
+use crate::leader::route::searches::Searches;
 use crate::leader::route::waiting::Waiting;
 use crate::leader::run::mint::Mint;
 use crate::leader::run::ringer::Ringer;
 use crate::wire::errand::Errand;
-use crate::wire::mail::Read;
 
 /// How many jobs are looked at before the replica attends to its other duties.
 const JOBS_AT_A_TIME: usize = 256;
+/// If jobs that are under way need more slices than this, each source of new work gets only one step.
+const FINISHING_SLICES: usize = 3;
 
 /// The jobs in a leader's hands. [`Dispatch`] moves them on.
 pub(crate) struct Scheduler {
@@ -50,11 +54,9 @@ pub(crate) struct Scheduler {
     pub itineraries: Itineraries,
     /// Jobs that have not come straight from a gateway and have yet to be tried, or are back for another turn.
     pub fresh: VecDeque<Box<Job>>,
-    pub visitors: VecDeque<Visitor>,
-    /// Other cells' tasks that only read.
-    pub reads: VecDeque<Read>,
-    pub unread: Unread,
-    pub standby: Standby,
+    pub asks: Asks,
+    pub rulings: Rulings,
+    pub searches: Searches,
     /// How many slices in a row have run out.
     pub full_slices: u8,
     /// Since when work has been waiting for the thread, without a break.
@@ -100,10 +102,9 @@ impl Scheduler {
             logins: Default::default(),
             itineraries: Default::default(),
             fresh: VecDeque::new(),
-            visitors: VecDeque::new(),
-            reads: VecDeque::new(),
-            unread: Unread::new(&cx.config),
-            standby: Default::default(),
+            asks: Asks::new(&cx.config),
+            rulings: Rulings::default(),
+            searches: Searches::default(),
             full_slices: 0,
             standing_since: None,
         }
@@ -121,8 +122,7 @@ impl Scheduler {
     pub fn has_work(&self, draft: &Draft) -> bool {
         let is_ready = !self.fresh.is_empty()
             || self.arrivals.since().is_some_and(|since| since <= self.arrivals_due)
-            || !self.reads.is_empty()
-            || !self.visitors.is_empty()
+            || self.asks.since().is_some()
             || !self.crowds.is_empty()
             || self.departures.has_due
             || self.waiting.woken_since().is_some();
@@ -138,8 +138,10 @@ impl Scheduler {
         }
     }
 
-    pub fn next_batch(&self) -> Option<Time> {
-        self.arrivals.since().filter(|&since| since > self.arrivals_due).map(|_| self.next_batch)
+    /// When work that is not due yet will be.
+    pub fn wake_at(&self, cx: &Context, draft: &Draft) -> Option<Time> {
+        let batch = self.arrivals.since().filter(|&since| since > self.arrivals_due).map(|_| self.next_batch);
+        batch.into_iter().chain(self.next_ruling(cx, draft)).min()
     }
 
     /// When the next alarm should ring, if there is time for it.
@@ -171,7 +173,7 @@ pub(crate) struct Dispatch<'a> {
 }
 
 impl Dispatch<'_> {
-    /// Works through some jobs. Those that have waited go first.
+    /// Works through some jobs.
     pub fn work(&mut self) {
         let now = self.cx.now.time;
         self.refuse_the_stale();
@@ -182,53 +184,57 @@ impl Dispatch<'_> {
             let born_us = login.born_us;
             self.attempt(Box::new(self.job(Errand::Request(login), born_us)));
         }
-        let mut done = 0;
-        while done < JOBS_AT_A_TIME {
-            let stopwatch = &self.cx.stopwatch;
-            if self.objects.draft.is_too_far_ahead()
-                || done > 0 && stopwatch.is_up() && (self.jobs.visitors.is_empty() || stopwatch.is_long_up())
-            {
-                break;
-            } else if let Some((since, id)) = self.jobs.waiting.poll_woken() {
-                let job = self.unpark(id);
-                match self.jobs.is_stale(now, &job, since) {
-                    true => self.refuse(&job.errand),
-                    false => self.review(job),
-                }
-            } else if let Some(job) = self.next_visitor() {
-                self.review(job);
-            } else if let Some(read) = self.jobs.reads.pop_front() {
-                self.serve_read(read);
-            } else if self.depart() {
-            } else if self.jobs.is_an_arrival_next() {
-                match self.jobs.arrivals.pop_left() {
-                    Some((since, request)) => {
-                        self.job_of_arrival(since, request).into_iter().for_each(|job| self.start(job))
-                    }
-                    None => done += self.run_batch(true).saturating_sub(1),
-                }
-            } else if let Some(job) = self.jobs.fresh.pop_front() {
-                self.start(job);
-            } else {
-                break;
-            }
-            self.objects.draft.seal_if_full();
-            done += 1;
-        }
+        let has_finished = (0..FINISHING_SLICES).any(|_| self.for_a_slice(Self::finish_next));
+        self.for_a_slice(|this| this.serve_ask().then_some(if has_finished { 1 } else { JOBS_AT_A_TIME }));
+        self.give_rulings();
+        self.for_a_slice(|this| {
+            this.start_next().map(|done| if has_finished { done } else { JOBS_AT_A_TIME })
+        });
         self.finish_boarding();
         self.jobs.full_slices =
             if self.cx.stopwatch.is_up() { self.jobs.full_slices.saturating_add(1) } else { 0 };
         self.jobs.departures.has_due = self.jobs.departures.next_cell(self.peers).is_some();
-        if self
-            .jobs
-            .standby
-            .peek()
-            .is_some_and(|it| !self.jobs.refuses(self.cx, &self.objects.draft, &it.errand))
-        {
-            self.jobs.standby.take().into_iter().for_each(|ask| self.admit(ask));
-        }
+        self.grant_credits();
         self.tending().tend_all();
         self.jobs.ringer.tidy(self.cx, self.objects, &self.jobs.runner.mint);
+    }
+
+    /// Takes steps, each of which says how many jobs it has dealt with, and at least one. Returns whether they have run out.
+    pub fn for_a_slice(&mut self, mut step: impl FnMut(&mut Self) -> Option<usize>) -> bool {
+        self.cx.stopwatch.start();
+        let mut done = 0;
+        while done < JOBS_AT_A_TIME
+            && !self.objects.draft.is_too_far_ahead()
+            && (done == 0 || !self.cx.stopwatch.is_up())
+        {
+            let Some(jobs) = step(self) else { return true };
+            self.objects.draft.seal_if_full();
+            done += jobs.max(1);
+        }
+        false
+    }
+
+    /// Looks at a job whose objects have changed hands, or that has got its credit.
+    fn finish_next(&mut self) -> Option<usize> {
+        let Some((since, id)) = self.jobs.waiting.poll_woken() else { return self.depart().then_some(1) };
+        let job = self.unpark(id);
+        match self.jobs.is_stale(self.cx.now.time, &job, since) {
+            true => self.refuse(&job.errand),
+            false => self.review(job),
+        }
+        Some(1)
+    }
+
+    fn start_next(&mut self) -> Option<usize> {
+        let job = if !self.jobs.is_an_arrival_next() {
+            Some(self.jobs.fresh.pop_front()?)
+        } else if let Some((since, request)) = self.jobs.arrivals.pop_left() {
+            self.job_of_arrival(since, request)
+        } else {
+            return Some(self.run_batch(true));
+        };
+        job.into_iter().for_each(|job| self.start(job));
+        Some(1)
     }
 
     pub fn tending(&mut self) -> Tending<'_, Waiting> {

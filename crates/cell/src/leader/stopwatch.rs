@@ -17,7 +17,6 @@ const CHORE: Duration = Duration::from_millis(10);
 pub(crate) struct Stopwatch {
     clock: Option<fn() -> Time>,
     up_at: Time,
-    at_work_since: Option<Time>,
 }
 
 impl Stopwatch {
@@ -36,30 +35,14 @@ impl Stopwatch {
         other
     }
 
-    /// Another, from now, that is up only when such a one [would be long up](Stopwatch::is_long_up).
+    /// Another, from now, that lasts three times as long.
     pub fn started_long(&self) -> Stopwatch {
         let other = self.started();
         Stopwatch { up_at: other.up_at + 2 * SLICE, ..other }
     }
 
-    /// The time since the first such call after the last [`Stopwatch::rest`].
-    pub fn at_work_for(&mut self) -> Duration {
-        self.clock
-            .map(|clock| clock())
-            .map_or(Duration::ZERO, |now| now - *self.at_work_since.get_or_insert(now))
-    }
-
-    pub fn rest(&mut self) {
-        self.at_work_since = None;
-    }
-
     pub fn is_up(&self) -> bool {
         self.clock.is_some_and(|clock| clock() >= self.up_at)
-    }
-
-    /// For work that would cost more if it were put off.
-    pub fn is_long_up(&self) -> bool {
-        self.clock.is_some_and(|clock| clock() >= self.up_at + 2 * SLICE)
     }
 
     /// For a chore, whose rest can wait for a later turn.

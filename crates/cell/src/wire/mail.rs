@@ -24,9 +24,6 @@ pub(crate) struct Mail {
     /// How often the sender has gone back to fill a gap.
     pub rewinds: u32,
     pub asks: Asks,
-    /// It has waited to be read, so what it says of its sender is old.
-    #[serde(skip)]
-    pub was_held: bool,
     /// Taken first, so that a task arrives after the loans that it brings.
     pub parcels: Vec<Parcel>,
     pub unnumbered: Vec<Unnumbered>,

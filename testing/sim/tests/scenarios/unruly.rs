@@ -350,10 +350,9 @@ fn a_slow_task_commits_on_a_connection_that_lasts() {
     assert!(commits_a_slow_task(None));
 }
 
-/// A known bug: `journal/bugs/resume-restarts-a-slow-task.md`.
+/// See `journal/bugs/resume-restarts-a-slow-task.md`.
 #[test]
-#[should_panic(expected = "each resume starts the task afresh")]
-fn known_bug_a_slow_task_commits_though_no_connection_lasts_as_long_as_it_takes() {
+fn a_slow_task_commits_though_no_connection_lasts_as_long_as_it_takes() {
     assert!(commits_a_slow_task(Some(5 * SECOND)), "each resume starts the task afresh");
 }
 

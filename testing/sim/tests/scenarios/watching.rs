@@ -37,10 +37,9 @@ fn a_watcher_keeps_up_with_an_object_that_goes_from_node_to_node() {
     });
 }
 
-/// A known bug: `journal/bugs/renewals-fill-a-cell.md`.
+/// See `journal/bugs/renewals-fill-a-cell.md`.
 #[test]
-#[should_panic(expected = "renewals keep a task waiting")]
-fn known_bug_tasks_go_before_more_renewals_of_watches_than_a_cell_has_time_for() {
+fn tasks_go_before_more_renewals_of_watches_than_a_cell_has_time_for() {
     let stage = &mut Stage::new(Setup { costs: Some(Costs::times(1)), ..Setup::quiet(0, 1, 1) });
     let player = stage.add_player(None);
     // For three accounts in ten, the rule reads an object, and so is asked every four seconds.

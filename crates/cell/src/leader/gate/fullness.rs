@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use unzoned_api::host::Access;
 
-use super::{BURST_DELAY, MAX_ARRIVED_BYTES, MAX_DELAY, TURN, is_stale, max_delay};
+use super::{BURST_DELAY, MAX_ARRIVED_BYTES, MAX_DELAY, SHORT_DELAY, is_stale, max_delay};
 use crate::Time;
 use crate::leader::Context;
 use crate::leader::commit::Draft;
@@ -24,8 +24,18 @@ impl Scheduler {
         self.is_fuller_than(cx, draft, cx.config.max_waiting)
     }
 
-    pub fn refuses(&self, cx: &Context, draft: &Draft, errand: &Errand) -> bool {
-        self.is_fuller_than(cx, draft, places_for(cx, errand))
+    /// Likewise, but one more place is kept for other work than watches, which could take every one.
+    pub fn refuses(&self, cx: &Context, draft: &Draft) -> bool {
+        self.is_fuller_than(cx, draft, cx.config.max_waiting + 1)
+    }
+
+    pub fn next_ruling(&self, cx: &Context, draft: &Draft) -> Option<Time> {
+        self.rulings.next_at().filter(|_| !self.is_out_of_room(cx, draft))
+    }
+
+    /// How long the next ask of another cell's has been waiting for the thread.
+    pub fn lag(&self, cx: &Context) -> Duration {
+        cx.inbox_delay + self.asks.since().map_or(Duration::ZERO, |since| cx.now.time - since)
     }
 
     /// How long the next job has been waiting for the thread.
@@ -35,7 +45,6 @@ impl Scheduler {
             .front()
             .map(|job| job.turn.since)
             .into_iter()
-            .chain(self.visitors.front().map(|it| it.job.turn.since))
             .chain(self.waiting.woken_since())
             .chain(self.arrivals.since());
         cx.inbox_delay + (cx.now.time - ready_since.min().unwrap_or(cx.now.time))
@@ -43,7 +52,7 @@ impl Scheduler {
 
     /// Call it at each sweep.
     pub fn note_delay(&mut self, cx: &Context) {
-        let is_standing = self.delay(cx) > 2 * TURN;
+        let is_standing = self.delay(cx) > SHORT_DELAY;
         self.standing_since = is_standing.then(|| self.standing_since.unwrap_or(cx.now.time));
     }
 
@@ -59,7 +68,7 @@ impl Scheduler {
             || cx.is_ahead_of_disk
     }
 
-    /// Whether other cells should send as little as they can, though the thread has time.
+    /// Whether there is no room for more work, even if the thread has time.
     pub fn is_out_of_room(&self, cx: &Context, draft: &Draft) -> bool {
         self.active() >= cx.config.max_waiting || draft.is_too_far_ahead() || cx.is_ahead_of_disk
     }
@@ -73,7 +82,7 @@ impl Scheduler {
     pub fn has_time_to_spare(&self, cx: &Context, draft: &Draft) -> bool {
         // Timers that have piled up would otherwise fill the queue, for as long as they last.
         let max_delay =
-            if self.ringer.late_ms > BURST_DELAY.as_millis() as u64 { 2 * TURN } else { MAX_DELAY };
+            if self.ringer.late_ms > BURST_DELAY.as_millis() as u64 { SHORT_DELAY } else { MAX_DELAY };
         (self.delay(cx) <= max_delay || !self.has_queue())
             && self.waiting.aside() < cx.config.max_waiting
             && !self.is_congested(cx, draft)
@@ -107,19 +116,10 @@ impl Scheduler {
     }
 
     pub fn active(&self) -> usize {
-        self.fresh.len()
-            + self.visitors.len()
-            + self.reads.len()
-            + self.waiting.len()
-            + self.batches.boarders()
+        self.fresh.len() + self.asks.visitors() + self.waiting.len() + self.batches.boarders()
             - self.waiting.stalled()
             - self.waiting.behind()
             - self.waiting.aside()
             - self.waiting.own_in_line()
     }
-}
-
-/// One more place is kept for other work than watches, which keep asking to be renewed, and could take every one.
-pub(super) fn places_for(cx: &Context, errand: &Errand) -> usize {
-    cx.config.max_waiting + usize::from(!errand.is_watch())
 }

@@ -1,6 +1,5 @@
 //! Takes work on, or refuses it.
 
-use super::fullness::places_for;
 use crate::leader::route::job::Job;
 use crate::leader::scheduler::Dispatch;
 use crate::leader::scheduler::Scheduler;
@@ -24,12 +23,11 @@ impl Dispatch<'_> {
         for request in requests.owned().filter(Request::is_job) {
             let (born_us, has_tasks) = (request.born_us, matches!(request.work, Work::Tasks { .. }));
             let errand = Errand::Request(request);
-            is_full = is_full || has_tasks && self.jobs.refuses(self.cx, &self.objects.draft, &errand);
+            is_full = is_full || has_tasks && self.jobs.refuses(self.cx, &self.objects.draft);
             if !(is_full && has_tasks) {
                 self.admit(Forward { born_us, errand, forwards: 0 });
             } else if let Some(errand) = self.merge(errand) {
-                self.placement.handle_refusal();
-                self.refuse(&errand);
+                self.turn_away(&errand);
             }
         }
     }
@@ -85,17 +83,18 @@ impl Dispatch<'_> {
     /// Takes on an errand that starts here, or one that is looking for its anchor.
     pub fn admit(&mut self, Forward { errand, born_us, forwards }: Forward) {
         let Some(errand) = self.merge(errand) else { return };
-        if self.jobs.refuses(self.cx, &self.objects.draft, &errand) {
-            return self.turn_away(Forward { errand, born_us, forwards });
+        let job = Box::new(Job { forwards, ..self.job(errand, born_us) });
+        let Some(job) = self.queue_if_watch(job) else { return };
+        match self.jobs.refuses(self.cx, &self.objects.draft) {
+            true => self.turn_away(&job.errand),
+            false => self.jobs.fresh.push_back(job),
         }
-        self.jobs.fresh.push_back(Box::new(Job { forwards, ..self.job(errand, born_us) }));
     }
 
     /// Refuses an errand for want of a place.
-    pub fn turn_away(&mut self, forward: Forward) {
+    fn turn_away(&mut self, errand: &Errand) {
         self.placement.handle_refusal();
-        self.refuse(&forward.errand);
-        self.jobs.standby.handle_refused(self.cx.now.wall_us, forward);
+        self.refuse(errand);
     }
 
     /// Takes on work of the cell's own.
@@ -120,16 +119,17 @@ impl Dispatch<'_> {
         }
     }
 
-    /// `None` if it is here already, or has been refused.
+    /// `None` if it is here already, waits apart, or has been refused.
     #[inline]
     pub fn job_of_arrival(&mut self, since: Time, request: Request) -> Option<Box<Job>> {
         let born_us = request.born_us;
         let errand = self.merge(Errand::Request(request))?;
-        if self.jobs.active() >= places_for(self.cx, &errand) {
-            self.turn_away(Forward { errand, born_us, forwards: 0 });
+        let job = self.queue_if_watch(Box::new(Job::new(since, errand, self.age(born_us))))?;
+        if self.jobs.active() > self.cx.config.max_waiting {
+            self.turn_away(&job.errand);
             return None;
         }
-        Some(Box::new(Job::new(since, errand, self.age(born_us))))
+        Some(job)
     }
 
     /// If a copy of this errand is waiting already, the newer of the two takes its place. Otherwise the errand

@@ -1,14 +1,14 @@
 //! What a cell takes on, in which order, and what it refuses.
 
 pub(super) mod arrivals;
+pub(super) mod asks;
 pub(super) mod crowds;
 pub(super) mod departures;
 mod fullness;
 mod header;
 mod intake;
 pub(super) mod logins;
-pub(super) mod standby;
-pub(super) mod unread;
+pub(super) mod rulings;
 
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ use crate::Time;
 
 /// How long a crowd may keep everybody else waiting for a cell's thread.
 const TURN: Duration = Duration::from_millis(5);
+/// Work that waits for no longer is in no queue.
+const SHORT_DELAY: Duration = Duration::from_millis(10);
 /// How long a request may wait in a queue that is standing.
 pub(crate) const MAX_DELAY: Duration = Duration::from_millis(150);
 /// A queue may be this long for [`BURST_LASTS`]. A cold start or a failover makes such a one, which drains sooner if nobody is refused.

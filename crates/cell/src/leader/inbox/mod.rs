@@ -5,6 +5,7 @@ mod letters;
 use smallvec::SmallVec;
 use unzoned_api::Key;
 
+use super::gate::asks::Ask;
 use super::objects::{Luggage, Objects};
 use super::scheduler::Dispatch;
 use crate::CellId;
@@ -72,9 +73,7 @@ impl Inbox<'_> {
         let Dispatch { cx, objects, peers, placement, broker, jobs } = &mut self.0;
         let now = cx.now.time;
         match hint {
-            // As if it were lost. What borrowers write comes back to this log, and to this node's memory.
-            Hint::Want(_) if cx.is_ahead_of_disk => {}
-            Hint::Want(want) => broker.handle_want(cx, objects, peers, placement, want),
+            Hint::Want(want) => self.0.queue_ask(from, Ask::Want(want)),
             Hint::Recall { key, loan: id, age } => {
                 let is_current = match objects.tenure(&key) {
                     Tenure::Borrowed { from: lender, loan, .. } => (lender, loan) == (from, id),
@@ -100,7 +99,7 @@ impl Inbox<'_> {
             Hint::Forward(forward) => self.0.admit(*forward),
             Hint::Announce { key, age } => self.0.tending().ask_ahead(&key, age),
             Hint::AlarmStuck(alarm) => self.0.put_off(alarm, self.0.objects.here()),
-            Hint::Read(read) => self.0.handle_read(*read),
+            Hint::Read(read) => self.0.queue_ask(from, Ask::Read(read)),
             Hint::ReadDeclined(ticket) => self.0.handle_read_answer(ticket, None),
             Hint::Gap { lacks, rewinds } => peers.handle_gap(cx, objects, from, lacks, rewinds),
             Hint::Sent { letter, rewinds } if objects.draft.books().taken_from(from) < letter => {

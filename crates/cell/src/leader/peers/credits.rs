@@ -15,7 +15,7 @@ pub(crate) const LEAST_CREDITS: u32 = 2;
 /// How long an answer may take from a cell that has no queue. It is longer than any cell lets a queue stand.
 pub(crate) const PATIENCE: Duration = Duration::from_millis(200);
 /// A cell may have died since it told of its queue, so no more of that than this is waited for.
-const LONGEST_LAG: Duration = Duration::from_secs(1);
+pub(super) const LONGEST_LAG: Duration = Duration::from_secs(1);
 
 /// The asks between this cell and one other.
 #[derive(Debug, Default)]
@@ -83,17 +83,21 @@ impl Peers {
         }
     }
 
-    pub fn note_unread(&mut self, from: CellId, asks: u64) {
-        self.peers.entry(from).or_default().account.unread += asks;
+    /// One more of the cell's asks waits here. Returns how many do.
+    pub fn note_unread(&mut self, from: CellId) -> u64 {
+        let unread = &mut self.peers.entry(from).or_default().account.unread;
+        *unread += 1;
+        *unread
     }
 
-    /// So many that were [unread](Peers::note_unread) have been read, or some as they came. If no other mail has told
-    /// the cell of half of its credits, one does now.
-    pub fn note_read(&mut self, from: CellId, asks: u64) {
+    /// One fewer does. If no other mail has told the cell of half of its credits, one does now.
+    pub fn note_read(&mut self, from: CellId) {
         let Some(peer) = self.peers.get_mut(&from) else { return };
         let Account { received, unread, told_read, .. } = &mut peer.account;
-        *unread = unread.saturating_sub(asks);
-        if 2 * received.unwrap_or(0).saturating_sub(*unread + *told_read) >= self.own.credits.into() {
+        *unread = unread.saturating_sub(1);
+        if 2 * received.unwrap_or(0).saturating_sub(*unread + *told_read)
+            >= self.own.credits.max(LEAST_CREDITS).into()
+        {
             self.send_receipt(from);
         }
     }
@@ -112,5 +116,72 @@ impl Peers {
     /// Whatever is sent again sooner than this would only make a late answer later still.
     pub fn patience(&self, cell: CellId) -> Duration {
         PATIENCE + 2 * self.lag_with(cell)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use unzoned_api::host::Access;
+
+    use super::*;
+    use crate::leader::testing::{A, B, Bench, C, x};
+    use crate::wire::errand::Age;
+    use crate::wire::mail::Want;
+
+    /// Sends wants for as long as there is credit, and returns how many.
+    fn ask(asker: &mut Bench, cell: CellId) -> usize {
+        let (access, age) = (Access::Write, Age::OLDEST);
+        let want = Want { key: x(), by: A, access, age, pull: 1.0, follows: false, hops: 0, tries: 0 };
+        let send = |_: &usize| {
+            let may = asker.peers.has_credit(cell);
+            if may {
+                asker.peers.take_credit(cell);
+                asker.peers.hint(cell, Hint::Want(want.clone()));
+            }
+            may
+        };
+        (0..100).take_while(send).count()
+    }
+
+    fn deliver(from: &mut Bench, to: &mut Bench) {
+        for (_, mail) in from.sent() {
+            to.peers.note_mail(to.cx.now.time, &mail);
+            (0..mail.count_asks()).for_each(|_| _ = to.peers.note_unread(mail.from.cell));
+        }
+    }
+
+    /// `B` has said that it grants nothing.
+    fn pair() -> (Bench, Bench) {
+        let (mut asker, mut reader) = (Bench::new(A), Bench::new(B));
+        reader.peers.send_receipt(A);
+        deliver(&mut reader, &mut asker);
+        (asker, reader)
+    }
+
+    #[test]
+    fn a_cell_always_has_two_credits_which_return_as_its_asks_are_read_and_are_not_those_of_other_cells() {
+        let (asker, reader) = &mut pair();
+        assert_eq!(ask(asker, B), 2);
+        deliver(asker, reader);
+        reader.peers.send_receipt(A);
+        deliver(reader, asker);
+        assert_eq!(ask(asker, B), 0);
+        reader.peers.note_read(A);
+        deliver(reader, asker);
+        assert_eq!([B, C].map(|cell| ask(asker, cell)), [1, 100]);
+    }
+
+    #[test]
+    fn the_credits_of_mail_that_is_lost_come_back() {
+        let (asker, reader) = &mut pair();
+        ask(asker, B);
+        drop(asker.sent());
+        asker.pass(PATIENCE.as_millis() as u64);
+        assert!(!asker.peers.has_credit(B));
+        asker.peers.ask_for_credit(asker.cx.now.time, B);
+        deliver(asker, reader);
+        reader.peers.send_receipt(A);
+        deliver(reader, asker);
+        assert_eq!(ask(asker, B), 2);
     }
 }

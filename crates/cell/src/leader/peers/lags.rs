@@ -14,7 +14,7 @@ pub(crate) struct Lags(BTreeMap<CellId, Time>);
 
 impl Lags {
     pub(super) fn note(&mut self, now: Time, cell: CellId, load: Load) {
-        if load.credits <= LEAST_CREDITS && !load.mail_lag.is_zero() {
+        if load.credits <= LEAST_CREDITS && load.mail_lag >= Duration::from_millis(10) {
             self.0.insert(cell, now);
         }
     }

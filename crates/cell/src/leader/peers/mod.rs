@@ -7,7 +7,7 @@ mod resending;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use self::credits::Account;
+use self::credits::{Account, LONGEST_LAG};
 pub(crate) use self::credits::{LEAST_CREDITS, PATIENCE};
 use self::lags::Lags;
 use super::Context;
@@ -208,15 +208,13 @@ impl Peers {
     pub fn note_mail(&mut self, now: Time, mail: &Mail) {
         let (from, patience) = (mail.from.cell, self.patience(mail.from.cell));
         let peer = self.peers.entry(from).or_default();
-        if !mail.was_held {
-            if !mail.load.stuck {
-                self.doubted.remove(&from);
-                self.suspected.entry(from).and_modify(|ground| *ground = None);
-            }
-            self.lags.note(now, from, mail.load);
-            peer.heard = Some((now, mail.load));
-            peer.account.note_mail(mail);
+        if !mail.load.stuck {
+            self.doubted.remove(&from);
+            self.suspected.entry(from).and_modify(|ground| *ground = None);
         }
+        self.lags.note(now, from, mail.load);
+        peer.heard = Some((now, mail.load));
+        peer.account.note_mail(mail);
         if mail.taken > peer.acknowledged {
             peer.acknowledged = mail.taken;
             peer.ignores_gaps_until = peer.ignores_gaps_until.min(now + resending::GAP_PAUSE);
@@ -336,7 +334,13 @@ impl Peers {
         self.free_unused_credits();
         let (mut unheard, mut most_probes, mut widest) = (BTreeSet::new(), 0, Ground::Hint);
         for (&cell, (probes, at)) in &mut self.doubted {
-            if now - *at >= cx.config.election_timeout / 3 {
+            // Probes that came faster than a slow cell reads them would be all that it read.
+            let lag = self
+                .peers
+                .get(&cell)
+                .and_then(|peer| peer.heard)
+                .map(|(_, load)| load.mail_lag.min(LONGEST_LAG));
+            if now - *at >= (cx.config.election_timeout / 3).max(lag.unwrap_or_default() / 2) {
                 if self
                     .peers
                     .get(&cell)
@@ -430,7 +434,6 @@ impl Peers {
                     taken,
                     rewinds,
                     asks: Default::default(),
-                    was_held: false,
                     parcels: some_parcels,
                     unnumbered: rest,
                 };

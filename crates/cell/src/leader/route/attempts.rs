@@ -6,6 +6,7 @@ use super::job::{Job, Phase, Remote, Turn};
 use crate::Event;
 use crate::leader::batch::Passenger;
 use crate::leader::gate::arrivals::Arrival;
+use crate::leader::gate::asks::Ask;
 use crate::leader::placement::is_own;
 use crate::leader::run::outcome::{Go, Halt, Lack, Outcome, Rest};
 use crate::leader::scheduler::Dispatch;
@@ -42,7 +43,7 @@ impl Dispatch<'_> {
             }
             (Passenger::Read(_), Some(Outcome { rest: None, .. })) => {}
             (Passenger::Read(read), Some(_)) => self.decline(read),
-            (Passenger::Read(read), None) => self.jobs.reads.push_back(read),
+            (Passenger::Read(read), None) => self.queue_ask(self.objects.here(), Ask::Read(Box::new(read))),
         }
     }
 
@@ -88,6 +89,7 @@ impl Dispatch<'_> {
             }
             (Halt::Needs(mut needs), _) => {
                 lack.into_iter().for_each(|lack| self.guess_the_rest(&mut job.turn, *lack, &mut needs));
+                self.jobs.searches.note_attempt(self.cx.now, &mut job, &mut needs);
                 self.wait_for(job, needs);
             }
         }

@@ -58,6 +58,8 @@ impl Dispatch<'_> {
             Vec::from_iter(hopeless.map(|(id, _)| id)).into_iter().for_each(|id| waiting.wake(now, id));
         }
         self.sweep_departures();
+        self.refuse_stale_watches();
+        self.jobs.searches.sweep(now, 2 * deadline);
         self.jobs.note_delay(self.cx);
         self.jobs.runner.hot_spots.sweep();
         for key in self.jobs.runner.hot_spots.keys() {

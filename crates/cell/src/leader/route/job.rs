@@ -76,7 +76,7 @@ pub(crate) struct Turn {
 
 /// What a handler gets from outside the world, besides its [dice](crate::leader::run::dice). It may name objects after these, and if each attempt got others,
 /// each would ask for an object that the last had not fetched.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Luck {
     /// The time stands still only once an attempt has been in vain, so that other tasks see a fresh one.
     pub now_ms: Option<u64>,

@@ -18,6 +18,7 @@ pub(super) mod itineraries;
 pub(super) mod job;
 mod moves;
 mod remote;
+pub(super) mod searches;
 mod travel;
 pub(super) mod visitors;
 pub(super) mod waiting;

@@ -8,8 +8,6 @@
 //! The task takes effect when the owner runs it. That is after the session's last task has run, and before its next.
 //! If it would write, or needs anything that the owner lacks, it is declined, and gathers its objects as any other does.
 
-use std::time::Duration;
-
 use rand::Rng;
 use unzoned_api::host::{Access, Origin};
 
@@ -24,8 +22,6 @@ use crate::wire::mail::{Hint, Read, ReadTicket};
 use crate::wire::path::Step;
 use crate::{CellId, Event};
 
-/// A read or its answer may be lost.
-const PATIENCE: Duration = Duration::from_millis(100);
 /// A read follows one guess of each cell's, and then goes by way of the home.
 const HOPS_BY_GUESS: u8 = 1;
 const MAX_HOPS: u8 = 4;
@@ -35,8 +31,11 @@ impl Dispatch<'_> {
     pub fn read_remotely(&mut self, mut job: Box<Job>) -> Option<Box<Job>> {
         let Some((to, read)) = self.plan_read(&job) else { return Some(job) };
         let now = self.cx.now.time;
-        job.turn.remote =
-            Remote::Sent { ticket: read.ticket.number, until: now + PATIENCE, task: read.name.clone() };
+        job.turn.remote = Remote::Sent {
+            ticket: read.ticket.number,
+            until: now + self.peers.patience(to),
+            task: read.name.clone(),
+        };
         job.turn.story.note_wait(&read.key);
         job.turn.waited = true;
         job.path.enter(now, Step::Waiting);
@@ -80,24 +79,17 @@ impl Dispatch<'_> {
 
     /// Another cell's task wants to read here, or is looking for the owner.
     pub fn handle_read(&mut self, read: Read) {
-        let (now, draft) = (self.cx.now.time, &self.objects.draft);
+        let now = self.cx.now.time;
         if !matches!(self.objects.tenure(&read.key), Tenure::Elsewhere { .. }) {
-            return match self.jobs.is_congested(self.cx, draft) {
-                true => self.decline(read),
-                false => self.jobs.reads.push_back(read),
-            };
+            // What is read this often should be copied instead.
+            let is_popular = self.objects.cached(&read.key).is_some_and(|entry| entry.heat.is_read_mostly());
+            return if is_popular { self.decline(read) } else { self.board(Passenger::Read(read)) };
         }
         let reach = self.placement.reach(now, self.objects, self.peers);
         match reach.whom_to_ask(&read.key, read.hops < HOPS_BY_GUESS).filter(|_| read.hops < MAX_HOPS) {
             Some(to) => self.peers.hint(to, Hint::Read(Box::new(Read { hops: read.hops + 1, ..read }))),
             None => self.decline(read),
         }
-    }
-
-    pub fn serve_read(&mut self, read: Read) {
-        // What is read this often should be copied instead.
-        let is_popular = self.objects.cached(&read.key).is_some_and(|entry| entry.heat.is_read_mostly());
-        if is_popular { self.decline(read) } else { self.board(Passenger::Read(read)) }
     }
 
     pub fn decline(&mut self, Read { by, ticket, key, .. }: Read) {

@@ -1,6 +1,7 @@
 //! Jobs that come from other cells, behind their loans.
 
 use crate::CellId;
+use crate::leader::gate::asks::Ask;
 use crate::leader::objects::Luggage;
 use crate::leader::route::job::Job;
 use crate::leader::scheduler::Dispatch;
@@ -10,7 +11,7 @@ use crate::wire::path::Step;
 
 /// It pins nothing while it waits for the thread. Most run once, and their luggage goes straight back.
 pub(crate) struct Visitor {
-    pub job: Box<Job>,
+    job: Box<Job>,
     luggage: Option<Luggage>,
 }
 
@@ -18,16 +19,15 @@ impl Dispatch<'_> {
     /// Its loans are on the books.
     pub fn handle_visit(&mut self, from: CellId, visit: Visit, luggage: Option<Luggage>) {
         match self.welcome(from, visit) {
-            Some(job) => self.jobs.visitors.push_back(Visitor { job, luggage }),
+            Some(job) => self.queue_ask(from, Ask::Visitor(Visitor { job, luggage })),
             None => self.broker.luggage.extend(luggage),
         }
     }
 
     /// It must have run, or have pinned what it needs, before the broker's next turn.
-    pub fn next_visitor(&mut self) -> Option<Box<Job>> {
-        let Visitor { job, luggage } = self.jobs.visitors.pop_front()?;
+    pub fn receive(&mut self, Visitor { job, luggage }: Visitor) {
         self.broker.luggage.extend(luggage);
-        Some(job)
+        self.review(job);
     }
 
     fn welcome(&mut self, from: CellId, visit: Visit) -> Option<Box<Job>> {

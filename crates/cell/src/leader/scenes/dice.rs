@@ -262,7 +262,7 @@ fn a_remote_read_is_given_no_name_twice() {
     let ((game, names), key) = (forging(), Key::from("x/~0.1"));
     let (ticket, (name, args, caller)) = (ReadTicket { session: key.clone(), number: 1 }, Default::default());
     let read = Read { by: B, ticket, key, hops: 0, name, args, caller, origin: Origin::Player, seed: 1 };
-    lead(&mut Bench::new(A), &game, 1, |it| it.0.serve_read(read));
+    lead(&mut Bench::new(A), &game, 1, |it| it.0.board(crate::leader::batch::Passenger::Read(read)));
     assert_all_differ(&names.lock());
 }
 

@@ -8,7 +8,7 @@ use unzoned_api::Key;
 use unzoned_api::host::Access;
 use unzoned_api::host::{Call, Effects, Host, TIMER_KIND, Timer, Value};
 
-use crate::leader::testing::{A, B, Bench, Game, clock, work_for, x};
+use crate::leader::testing::{A, Bench, Game, clock, work_for, x};
 use crate::request::{Connection, Identity, Request, SESSION_KIND, Work};
 use crate::state::books::{Alarm, Note, Op};
 use crate::state::session::Session;
@@ -24,58 +24,34 @@ fn a_recovered_cell_mints_other_names_than_a_lost_leader_that_began_at_the_same_
     assert_eq!(std::collections::BTreeSet::from(names).len(), 3);
 }
 
-#[test]
-fn another_cells_alarm_has_a_place_in_a_cell_that_is_full_of_watches() {
-    let Bench { mut cx, objects, .. } = Bench::new(A);
-    cx.config.max_waiting = 0;
-    let jobs = Scheduler::new(&cx, &objects.draft, Arc::new(unzoned_api::Handlers::new()), 1);
-    let connection = Connection { gateway: GatewayId { node: NodeId(1), shard: 0 }, number: 1 };
-    let watch = Request { connection, ticket: 1, born_us: 0, work: Work::Watch { session: x(), key: x() } };
-    let alarm = Errand::Alarm { alarm: Alarm { due_ms: 0, key: x() }, set_by: B, is_early: false };
-    assert_eq!(
-        [Errand::Request(watch), alarm].map(|it| jobs.refuses(&cx, &objects.draft, &it)),
-        [true, false]
-    );
+/// Each waits for the disk, and so keeps its place.
+fn watch(number: u64, born_us: u64) -> Request {
+    let connection = Connection { gateway: GatewayId { node: NodeId(1), shard: 0 }, number };
+    let work = Work::Watch { session: Key::new(SESSION_KIND, &format!("~0.{number}")), key: x() };
+    Request { connection, ticket: 1, born_us, work }
 }
 
 #[test]
-fn the_oldest_watch_that_a_full_cell_has_refused_gets_the_next_free_place() {
-    let Bench { cx, objects, peers } = &mut Bench::owner("no session");
-    cx.config.max_waiting = 1;
-    let jobs = &mut Scheduler::new(cx, &objects.draft, Arc::new(unzoned_api::Handlers::new()), 1);
-    let (placement, broker) = (&mut Default::default(), &mut Default::default());
-    let mut dispatch = Dispatch { cx, objects, peers, placement, broker, jobs };
-    for (number, born_us) in [(1, 10_000_000), (2, 5_000_000), (3, 2_000_000), (4, 7_000_000)] {
-        let connection = Connection { gateway: GatewayId { node: NodeId(1), shard: 0 }, number };
-        let ask = Request { connection, ticket: 1, born_us, work: Work::Watch { session: x(), key: x() } };
-        dispatch.admit(crate::wire::mail::Forward { errand: Errand::Request(ask), born_us, forwards: 0 });
-    }
-    dispatch.work();
-    assert_eq!(Vec::from_iter(jobs.fresh.iter().map(|job| job.age.born_us)), [2_000_000]);
-}
-
-#[test]
-fn an_old_watch_is_kept_for_the_next_place_also_if_the_cell_has_filled_up_since_it_came() {
+fn the_oldest_watch_gets_the_next_free_place_and_watches_leave_one_for_other_work() {
     let Bench { cx, objects, peers } = &mut Bench::new(A);
     cx.config.max_waiting = 1;
     let jobs = &mut Scheduler::new(cx, &objects.draft, Arc::new(unzoned_api::Handlers::new()), 1);
     let (placement, broker) = (&mut Default::default(), &mut Default::default());
     let mut dispatch = Dispatch { cx, objects, peers, placement, broker, jobs };
-    let gateway = GatewayId { node: NodeId(1), shard: 0 };
-    let mut requests = crate::request::Requests::new(gateway);
-    for number in [1, 2] {
-        // It waits for the disk.
-        let work = Work::Watch { session: Key::new(SESSION_KIND, "~0.1"), key: x() };
-        requests.push(&Request {
-            connection: Connection { gateway, number },
-            ticket: 1,
-            born_us: number,
-            work,
-        });
-    }
+    let mut requests = crate::request::Requests::new(GatewayId { node: NodeId(1), shard: 0 });
+    [(1, 9), (2, 5), (3, 2), (2, 5), (4, 7)]
+        .into_iter()
+        .for_each(|(number, age)| requests.push(&watch(number, age)));
     dispatch.handle_requests(requests);
-    dispatch.work();
-    assert_eq!(jobs.standby.peek().map(|ask| ask.born_us), Some(2));
+    let served = std::iter::from_fn(|| {
+        (0..3).for_each(|_| dispatch.work());
+        assert!(
+            dispatch.jobs.waiting.len() <= 1 && !dispatch.jobs.refuses(dispatch.cx, &dispatch.objects.draft)
+        );
+        let (id, _) = dispatch.jobs.waiting.iter().next()?;
+        Some(dispatch.unpark(id).age.born_us)
+    });
+    assert_eq!(Vec::from_iter(served), [2, 5, 7, 9]);
 }
 
 #[test]
