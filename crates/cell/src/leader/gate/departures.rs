@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 use unzoned_api::Key;
 
-use super::max_delay;
+use super::{BURST_LASTS, max_delay};
 use crate::leader::objects::heat::HOT;
 use crate::leader::peers::Peers;
 use crate::leader::route::job::{Job, Phase};
 use crate::leader::route::waiting::JobId;
-use crate::leader::scheduler::Dispatch;
+use crate::leader::scheduler::{Dispatch, Scheduler};
 use crate::state::books::Tenure;
 use crate::wire::errand::{Errand, Need};
 use crate::wire::path::Step;
@@ -71,7 +71,8 @@ impl Departures {
 }
 
 impl Dispatch<'_> {
-    /// Hands the job back if it may ask for what it lacks. One that holds a loan or a reservation overdraws, since others wait for it.
+    /// Hands the job back if it may ask for what it lacks. Credit is needed only to start: one that is under way overdraws, since
+    /// others may wait for it, and what it has found would change while it waited.
     pub fn take_credit(&mut self, mut job: Box<Job>, has_turn: bool) -> Option<Box<Job>> {
         let (now, objects) = (self.cx.now.time, &*self.objects);
         let (mut heaviest, mut short, mut holds_a_loan) = (None::<(CellId, &Key, f32)>, None, false);
@@ -91,8 +92,8 @@ impl Dispatch<'_> {
             }
         }
         let is_gathering = matches!(job.turn.phase, Phase::Gathering { .. });
-        let must_go =
-            has_turn || holds_a_loan || job.turn.travels > 0 || job.turn.is_reserving() || !is_gathering;
+        let is_under_way = holds_a_loan || job.turn.travels > 0 || job.turn.story.retries > 1;
+        let must_go = has_turn || is_under_way || !is_gathering;
         let Some((cell, key, weight)) = short.filter(|&(cell, ..)| !must_go && !self.peers.is_silent(cell))
         else {
             short.or(heaviest).into_iter().for_each(|(cell, ..)| self.peers.take_credit(cell));
@@ -131,13 +132,18 @@ impl Dispatch<'_> {
     /// Refuses those that have waited too long. An election is no overload, so they wait for its end.
     pub fn sweep_departures(&mut self) {
         let (now, deadline, mut stale) = (self.cx.now.time, self.cx.config.task_deadline, Vec::new());
-        self.jobs.departures.lines.retain(|&cell, lines| {
+        let oldest_us = self.cx.now.wall_us.saturating_sub(BURST_LASTS.as_micros() as u64);
+        let Scheduler { departures, waiting, .. } = &mut *self.jobs;
+        departures.lines.retain(|&cell, lines| {
             self.peers.ask_for_credit(now, cell);
             let is_awake = self.peers.is_awake(now, cell);
             lines.retain_mut(|Line { purpose, began, jobs }| {
-                let limit =
-                    if is_awake && *purpose != Purpose::Own { max_delay(now, *began) } else { deadline };
-                stale.extend(std::iter::from_fn(|| jobs.pop_front_if(|(since, _)| now - *since >= limit)));
+                let is_stale = |&mut (since, id): &mut (Time, JobId)| match is_awake && *purpose != Purpose::Own {
+                    // Few players make only a short line, however far behind they are.
+                    true => now - since >= max_delay(now, *began) || waiting.age_of(id).born_us < oldest_us,
+                    false => now - since >= deadline,
+                };
+                stale.extend(std::iter::from_fn(|| jobs.pop_front_if(is_stale)));
                 !jobs.is_empty()
             });
             !lines.is_empty()

@@ -174,6 +174,10 @@ impl Waiting {
         job
     }
 
+    pub fn age_of(&self, id: JobId) -> Age {
+        self.jobs[&id].job.age
+    }
+
     /// All but those that have been set aside.
     pub fn iter(&self) -> impl Iterator<Item = (JobId, &Job)> {
         self.jobs.iter().filter(|(_, parked)| !parked.is_aside).map(|(&id, parked)| (id, &*parked.job))
