@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use super::Peers;
-use crate::wire::mail::{Asks, Hint, Mail};
+use crate::wire::mail::{Asks, Hint, Load, Mail};
 use crate::{CellId, Time};
 
 /// A cell grants no fewer, so that nobody has to ask before asking.
@@ -105,6 +105,17 @@ impl Peers {
     /// The most asks that any one cell has waiting here.
     pub fn most_unread(&self) -> u64 {
         self.peers.values().map(|peer| peer.account.unread).max().unwrap_or(0)
+    }
+
+    pub(super) fn note_load(&mut self, now: Time, load: Load) {
+        if load.credits <= LEAST_CREDITS && load.mail_lag >= PATIENCE / 4 {
+            self.swamped_at = Some(now);
+        }
+    }
+
+    /// Whether a late object may only be waiting its turn somewhere. Its way can lead through any cell.
+    pub fn is_any_swamped(&self, now: Time) -> bool {
+        self.swamped_at.is_some_and(|at| now - at < LONGEST_LAG)
     }
 
     /// How long a message to the cell, and then its answer, would wait to be read.

@@ -1,7 +1,6 @@
 //! The leader's dealings with other nodes: it packs mail, resends letters, and knows who is answering.
 
 mod credits;
-mod lags;
 mod resending;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +8,6 @@ use std::time::Duration;
 
 use self::credits::{Account, LONGEST_LAG};
 pub(crate) use self::credits::{LEAST_CREDITS, PATIENCE};
-use self::lags::Lags;
 use super::Context;
 use super::commit::{Draft, Released, Replies};
 use super::objects::Objects;
@@ -37,7 +35,8 @@ const FULL_PACKET_BYTES: usize = 2 << 20;
 
 #[derive(Debug)]
 pub(crate) struct Peers {
-    pub lags: Lags,
+    /// When any cell, this one included, last said that it had more asks than it could read.
+    swamped_at: Option<Time>,
     here: LeaderNews,
     /// This cell's, as it last told the others.
     own: Load,
@@ -113,9 +112,20 @@ impl Peers {
         );
         let (routes, peers) = (cx.routes.fork(seed), BTreeMap::from_iter(peers));
         let unsettled = peers.keys().copied().collect();
-        let (lags, own, debtors, doubted, suspected, bags, responses) = Default::default();
-        let mut peers =
-            Peers { lags, here, own, debtors, routes, peers, unsettled, doubted, suspected, bags, responses };
+        let (swamped_at, own, debtors, doubted, suspected, bags, responses) = Default::default();
+        let mut peers = Peers {
+            swamped_at,
+            here,
+            own,
+            debtors,
+            routes,
+            peers,
+            unsettled,
+            doubted,
+            suspected,
+            bags,
+            responses,
+        };
         peers.suspect_the_lost(cx, None);
         peers
     }
@@ -206,13 +216,13 @@ impl Peers {
     }
 
     pub fn note_mail(&mut self, now: Time, mail: &Mail) {
+        self.note_load(now, mail.load);
         let (from, patience) = (mail.from.cell, self.patience(mail.from.cell));
         let peer = self.peers.entry(from).or_default();
         if !mail.load.stuck {
             self.doubted.remove(&from);
             self.suspected.entry(from).and_modify(|ground| *ground = None);
         }
-        self.lags.note(now, from, mail.load);
         peer.heard = Some((now, mail.load));
         peer.account.note_mail(mail);
         if mail.taken > peer.acknowledged {
@@ -330,7 +340,6 @@ impl Peers {
     /// Probes the cells that we doubt, resends letters that are overdue, and sends the receipts that found no mail to go with.
     pub fn sweep(&mut self, cx: &mut Context, objects: &Objects) {
         let now = cx.now.time;
-        self.lags.sweep(now);
         self.free_unused_credits();
         let (mut unheard, mut most_probes, mut widest) = (BTreeSet::new(), 0, Ground::Hint);
         for (&cell, (probes, at)) in &mut self.doubted {
@@ -411,7 +420,7 @@ impl Peers {
     pub fn send(&mut self, cx: &mut Context, load: Load, dateline: Dateline) {
         let from = self.here.leader;
         self.own = load;
-        self.lags.note(cx.now.time, self.here.cell, load);
+        self.note_load(cx.now.time, load);
         while let Some((cell, Bag { mut parcels, mut unnumbered })) = self.bags.pop_first() {
             if cx.layout.is_gone(cell) {
                 self.peers.remove(&cell);

@@ -2,7 +2,7 @@
 //!
 //! It works one key at a time: [`Tending`] looks at the cell's right to the key and at who wants it,
 //! and takes the next step. The oldest job wins every conflict, so there is no deadlock. Hints may be lost,
-//! so whatever is still wanted is tended again on each sweep.
+//! so whatever is still wanted is tended again from time to time.
 
 mod backlog;
 mod tending;
@@ -28,6 +28,8 @@ use crate::wire::errand::Age;
 use crate::wire::mail::{Hint, Want};
 use crate::{CellId, Time};
 
+/// All keys are tended again more seldom the more there are, or that would cost most when there is least time.
+const ROUND_PER_KEY: Duration = Duration::from_micros(20);
 /// A want follows locations for this many hops, and then goes by way of the home.
 const HOPS_BY_GUESS: u8 = 2;
 const MAX_HOPS: u8 = 8;
@@ -68,6 +70,7 @@ pub(crate) struct Broker {
     pub immovable: Option<Key>,
     /// There was no time to tend them all.
     is_behind: bool,
+    next_round: Time,
     /// Keys to tend at a later time, soonest first.
     later: BinaryHeap<Reverse<(Time, Key)>>,
 }
@@ -208,8 +211,9 @@ impl Broker {
         self.asked.retain(|key, asked| {
             now - asked.at < PATIENCE || demands.is_pinned(key) || self.wants.contains_key(key)
         });
-        if !self.is_behind {
+        if !self.is_behind && now >= self.next_round {
             self.untended.extend(self.wants.keys().chain(demands.pinned_keys()).cloned());
+            self.next_round = now + (ROUND_PER_KEY * self.untended.len() as u32).min(PATIENCE);
         }
     }
 

@@ -3,7 +3,6 @@
 use super::job::{Job, Phase};
 use crate::Event;
 use crate::leader::scheduler::Dispatch;
-use crate::state::books::Tenure;
 use crate::wire::errand::{Errand, Need};
 
 /// As a multiple of [`Config::max_waiting`](crate::Config): how many jobs may wait on silent cells.
@@ -42,7 +41,7 @@ impl Dispatch<'_> {
             } else if is_late(&job) && job.turn.blame_handler(now) {
                 job.needs.clear();
                 self.park_awake(job);
-            } else if self.waits_for_mail_to_be_read(&job) {
+            } else if self.peers.is_any_swamped(now) {
                 self.refuse(&job.errand);
             } else {
                 self.give_up(job);
@@ -67,19 +66,5 @@ impl Dispatch<'_> {
         }
         self.broker.immovable = self.jobs.runner.hot_spots.heaviest().cloned();
         self.broker.sweep(now, self.objects, self.peers, &self.jobs.waiting);
-    }
-
-    /// Then its objects are not out of reach, however late they are.
-    pub fn waits_for_mail_to_be_read(&self, job: &Job) -> bool {
-        let (is_behind, objects) = (|cell| self.peers.lags.was_behind_of_late(cell), &*self.objects);
-        let mut lacking = job.needs.iter().filter(|need| objects.get(&need.key, need.access).is_none());
-        is_behind(objects.here())
-            || lacking.any(|Need { key, .. }| match objects.tenure(key) {
-                Tenure::Lent { to, .. } => is_behind(to),
-                Tenure::Elsewhere { .. } => {
-                    is_behind(self.placement.locations.whom_to_ask(self.cx.now.time, objects, key, true))
-                }
-                _ => objects.holders(key).iter().any(|holder| is_behind(holder.cell)),
-            })
     }
 }
