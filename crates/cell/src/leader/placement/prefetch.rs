@@ -99,7 +99,7 @@ impl Prefetch {
             .iter()
             .filter(|habit| habit.own)
             .map(|habit| (Key::new(&habit.kind, call.caller), habit.access));
-        let referred = references.into_iter().map(|key| {
+        let referred = references.iter().cloned().map(|key| {
             let habit = habits.iter().find(|habit| !habit.own && habit.kind == key.kind());
             (key, habit.map_or(Access::Read, |habit| habit.access))
         });
@@ -109,6 +109,8 @@ impl Prefetch {
             .into_iter()
             .flatten()
             .filter(|(.., times)| *times >= REGULAR)
+            // Most have named the same boss, but this one says for itself which it means.
+            .filter(|(key, ..)| references.iter().all(|named| named.kind() != key.kind()))
             .map(|(key, access, _)| (key.clone(), *access));
         for (key, access) in own.chain(referred).chain(regulars).take(unzoned_api::host::MAX_OBJECTS) {
             if needs.iter().all(|need| need.key != key) {
