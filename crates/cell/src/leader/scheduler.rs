@@ -1,7 +1,8 @@
 //! The jobs in a leader's hands, and which of them has the thread next.
 //!
 //! Each turn first finishes what is under way. New work then gets a slice of time for each of its sources: other cells, watchers,
-//! and the cell's own players and timers. So none of them starves, however much the others send.
+//! and the cell's own players and timers. The last get half as much time as all before them, so they do not starve however much
+//! mail there is.
 
 use super::gate::logins::Logins;
 use super::gate::rulings::Rulings;
@@ -13,13 +14,14 @@ use super::route::itineraries::Itineraries;
 use crate::wire::errand::Age;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use unzoned_api::host::{Logic, Patience};
 
 use super::Context;
-use super::commit::Draft;
+use super::commit::{Draft, PERIOD};
 use crate::Time;
 use crate::leader::batch::Batches;
 use crate::leader::gate::arrivals::{Arrivals, OwnKinds};
@@ -35,8 +37,6 @@ use crate::wire::errand::Errand;
 
 /// How many jobs are looked at before the replica attends to its other duties.
 const JOBS_AT_A_TIME: usize = 256;
-/// If jobs that are under way need more slices than this, each source of new work gets only one step.
-const FINISHING_SLICES: usize = 3;
 
 /// The jobs in a leader's hands. [`Dispatch`] moves them on.
 pub(crate) struct Scheduler {
@@ -184,12 +184,12 @@ impl Dispatch<'_> {
             let born_us = login.born_us;
             self.attempt(Box::new(self.job(Errand::Request(login), born_us)));
         }
-        let has_finished = (0..FINISHING_SLICES).any(|_| self.for_a_slice(Self::finish_next));
-        self.for_a_slice(|this| this.serve_ask().then_some(if has_finished { 1 } else { JOBS_AT_A_TIME }));
+        let spent = |this: &Self| this.cx.fresh_time() - now;
+        let on_mail = spent(self);
+        self.for_a_while(on_mail + PERIOD, Self::finish_next);
+        self.for_a_while(on_mail / 2, |this| this.serve_ask().then_some(1));
         self.give_rulings();
-        self.for_a_slice(|this| {
-            this.start_next().map(|done| if has_finished { done } else { JOBS_AT_A_TIME })
-        });
+        self.for_a_while(spent(self) / 2, Self::start_next);
         self.finish_boarding();
         self.jobs.full_slices =
             if self.cx.stopwatch.is_up() { self.jobs.full_slices.saturating_add(1) } else { 0 };
@@ -199,19 +199,21 @@ impl Dispatch<'_> {
         self.jobs.ringer.tidy(self.cx, self.objects, &self.jobs.runner.mint);
     }
 
-    /// Takes steps, each of which says how many jobs it has dealt with, and at least one. Returns whether they have run out.
-    pub fn for_a_slice(&mut self, mut step: impl FnMut(&mut Self) -> Option<usize>) -> bool {
+    /// Takes steps until they run out, for whole slices, and for no less than this. Each says how many jobs it has dealt with.
+    pub fn for_a_while(&mut self, least: Duration, mut step: impl FnMut(&mut Self) -> Option<usize>) {
+        let (until, mut done) = (self.cx.fresh_time() + least, 0);
         self.cx.stopwatch.start();
-        let mut done = 0;
-        while done < JOBS_AT_A_TIME
-            && !self.objects.draft.is_too_far_ahead()
-            && (done == 0 || !self.cx.stopwatch.is_up())
+        while !self.objects.draft.is_too_far_ahead()
+            && let Some(jobs) = step(self)
         {
-            let Some(jobs) = step(self) else { return true };
             self.objects.draft.seal_if_full();
             done += jobs.max(1);
+            if self.cx.stopwatch.is_up() && self.cx.fresh_time() < until && done < JOBS_AT_A_TIME {
+                self.cx.stopwatch.start();
+            } else if self.cx.stopwatch.is_up() || done >= JOBS_AT_A_TIME {
+                break;
+            }
         }
-        false
     }
 
     /// Looks at a job whose objects have changed hands, or that has got its credit.

@@ -188,7 +188,7 @@ pub(crate) enum Hint {
         lacks: LetterNo,
         rewinds: u32,
     },
-    /// Stands in for a letter that is overdue, and too large to send again unless it is known to be lost.
+    /// Stands in for a letter that is overdue. That is sent again only once it is known to be lost.
     Sent {
         letter: LetterNo,
         rewinds: u32,

@@ -100,7 +100,9 @@ impl Scheduler {
     /// arrivals, and are in no crowd. So they are refused well before everybody would be.
     pub fn holds_up_others(&self, cx: &Context, job: &Job) -> bool {
         let spots = &self.runner.hot_spots;
-        let is_hot = |need: &Need| need.access == Access::Write && spots.keys().any(|key| *key == need.key);
+        let is_hot = |need: &Need| {
+            need.sure && need.access == Access::Write && spots.keys().any(|key| *key == need.key)
+        };
         self.full_slices >= FULL_SLICES
             && job.needs.iter().any(is_hot)
             && job.errand.next_task().is_some()

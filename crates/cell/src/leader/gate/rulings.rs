@@ -4,6 +4,7 @@
 //! would refuse them in no order. An ask keeps its age when it is refused and sent again, so none starves.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::BURST_DELAY;
 use crate::Time;
@@ -47,7 +48,7 @@ impl Dispatch<'_> {
         }
         self.finish_boarding();
         let began = (self.cx.work_clock)();
-        self.for_a_slice(|this| {
+        self.for_a_while(Duration::ZERO, |this| {
             let has_place = !this.jobs.is_out_of_room(this.cx, &this.objects.draft);
             let (_, job) = has_place.then(|| this.jobs.rulings.queue.pop_first())??;
             this.start(job);

@@ -262,6 +262,12 @@ impl Peers {
         }
     }
 
+    /// Likewise. Until it answers, it is dead or has yet to read the first, so a probe does all that a repeat could.
+    pub fn is_worth_asking_again(&mut self, now: Time, cell: CellId) -> bool {
+        self.doubt(now, cell);
+        self.heard(cell).is_some_and(|(at, _)| now - at < self.patience(cell))
+    }
+
     /// The teller's fellows may be dead. Then so is any cell that needs them, which may have nobody left to say so.
     pub fn handle_leaderless(&mut self, cx: &Context, (cell, teller): (CellId, NodeId), lasted: Duration) {
         self.suspected.retain(|_, ground| ground.is_some());
@@ -338,7 +344,7 @@ impl Peers {
     }
 
     /// Probes the cells that we doubt, resends letters that are overdue, and sends the receipts that found no mail to go with.
-    pub fn sweep(&mut self, cx: &mut Context, objects: &Objects) {
+    pub fn sweep(&mut self, cx: &mut Context, _: &Objects) {
         let now = cx.now.time;
         self.free_unused_credits();
         let (mut unheard, mut most_probes, mut widest) = (BTreeSet::new(), 0, Ground::Hint);
@@ -364,7 +370,7 @@ impl Peers {
                     unheard.extend(cx.layout.replicas(cell));
                     most_probes = most_probes.max(*probes);
                 }
-                // A letter goes along, so that whichever replica answers has had it.
+                // The last letter's number goes along, so that whichever replica answers can say what it lacks.
                 let unanswered = self.peers.get_mut(&cell).and_then(|peer| peer.unanswered.as_mut());
                 unanswered
                     .filter(|_| *probes <= PROBES_TO_SILENCE)
@@ -391,7 +397,7 @@ impl Peers {
             if now - since >= PATIENCE {
                 self.doubt(now, cell);
             }
-            self.remind(cx, objects, cell);
+            self.remind(now, cell);
         }
     }
 
@@ -483,14 +489,16 @@ mod tests {
     }
 
     #[test]
-    fn a_letter_waits_for_its_commit_and_is_resent_while_it_is_unanswered() {
+    fn a_letter_waits_for_its_commit_and_its_number_is_sent_again_while_it_is_unanswered() {
         let mut owner = Bench::owner("value");
         owner.objects.lend(&mut owner.cx, &x(), B, false);
         assert_eq!(letters(&mut owner), 0);
         owner.commit();
         assert_eq!([letters(&mut owner), letters(&mut owner)], [1, 0]);
         owner.pass(PATIENCE.as_millis() as u64);
-        assert_eq!(letters(&mut owner), 1);
+        let (_, mail) = owner.sent().remove(0);
+        assert!(mail.parcels.is_empty());
+        assert!(matches!(mail.unnumbered[0], Unnumbered::Hint(Hint::Sent { letter: LetterNo(1), .. })));
     }
 
     #[test]

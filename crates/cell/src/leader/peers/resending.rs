@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use super::{FULL_PACKET_BYTES, LAST_RESEND, PATIENCE, Peer, Peers};
 use crate::leader::Context;
-use crate::leader::commit::SMALL_BYTES;
 use crate::leader::objects::Objects;
 use crate::state::books::LetterNo;
 use crate::wire::mail::{Hint, Parcel};
@@ -39,16 +38,15 @@ impl Peers {
         self.rewind(cx, objects, to, LetterNo(0));
     }
 
-    /// A cell that is only slow must not be sent everything again. It gets the last letter, or if that is large, its number.
-    /// One that lacks letters then says so.
-    pub(super) fn remind(&mut self, cx: &mut Context, objects: &Objects, to: CellId) {
-        let Peer { sent: letter, rewinds, .. } = self.peers[&to];
-        let again = self.repack(cx.now.time, objects, to, letter);
-        if again.iter().any(|parcel| parcel.size() > SMALL_BYTES) {
-            self.hint(to, Hint::Sent { letter, rewinds });
-        } else {
-            self.put_first(cx, to, again);
-        }
+    /// A cell that is only slow must be sent nothing again. It gets the last letter's number, and says so if it lacks any.
+    pub(super) fn remind(&mut self, now: Time, to: CellId) {
+        let patience = self.patience(to);
+        let Some(Peer { unanswered: Some(unanswered), sent, rewinds, .. }) = self.peers.get_mut(&to) else {
+            return;
+        };
+        unanswered.resend_at = now + (now - unanswered.since).min(LAST_RESEND).max(patience);
+        let sent = Hint::Sent { letter: *sent, rewinds: *rewinds };
+        self.hint(to, sent);
     }
 
     fn rewind(&mut self, cx: &mut Context, objects: &Objects, to: CellId, first: LetterNo) {

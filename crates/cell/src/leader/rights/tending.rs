@@ -239,11 +239,11 @@ impl<D: Demands> Tending<'_, D> {
         if before.is_some_and(|before| before.age <= age) && !is_overdue {
             return;
         }
+        if is_overdue && !self.peers.is_worth_asking_again(now, to) {
+            return;
+        }
         let asked = Asked { at: now, of: to, age, access: Access::Write, tries: 0, refused_at: None };
         self.broker.asked.insert(key.clone(), asked);
-        if is_overdue {
-            self.peers.doubt(now, to);
-        }
         self.cx.counters.count(Event::LoansRecalled);
         self.cx.counters.add(Event::RecallsRepeated, is_overdue.into());
         // A recall that overtook its loan would be ignored.
@@ -324,15 +324,16 @@ impl<D: Demands> Tending<'_, D> {
         if covered && overdue.is_none() {
             return;
         }
-        if let Some(overdue) = overdue {
-            self.peers.doubt(now, overdue.of);
-        }
+        let unheard = overdue.map(|it| it.of).filter(|&of| !self.peers.is_worth_asking_again(now, of));
         // Either the location or the home may be the one that is dead, so they take turns.
         let tries = before.map_or(0, |before| before.tries.wrapping_add(overdue.is_some().into()));
         let by_guess = tries.is_multiple_of(2) || before.is_some_and(|it| it.refused_at.is_some());
         let reach = self.placement.reach(now, self.objects, self.peers);
         let ask = |by_guess| reach.whom_to_ask(&key, by_guess);
         let Some(of) = ask(by_guess).or_else(|| ask(true)) else { return };
+        if covered && unheard == Some(of) {
+            return;
+        }
         // The job has heard what the object weighs, and is still here.
         let pull = before.and_then(|before| before.refused_at).map_or(pull, |weight| pull.max(1.25 * weight));
         self.broker.asked.insert(key.clone(), Asked { at: now, of, age, access, tries, refused_at: None });
@@ -417,16 +418,22 @@ mod tests {
     }
 
     #[test]
-    fn a_want_counts_as_repeated_only_when_it_is_sent_again() {
+    fn a_want_is_repeated_only_when_it_is_overdue_at_a_cell_that_answers() {
         let Bench { cx, objects, peers } = &mut Bench::new(B);
         let (broker, placement) = (&mut Broker::default(), &mut Placement::default());
-        let repeats = [Duration::ZERO, PATIENCE / 2, PATIENCE / 2].map(|pause| {
+        let mut home = Bench::new(A);
+        home.peers.send_receipt(B);
+        let (_, mail) = home.sent().remove(0);
+        let half = PATIENCE / 2;
+        let steps = [(Duration::ZERO, true), (half, true), (half, true), (2 * PATIENCE, false), (half, true)];
+        let repeats = steps.map(|(pause, is_heard)| {
             cx.now.time = cx.now.time + pause;
+            is_heard.then(|| peers.note_mail(cx.now.time, &mail));
             broker.touch(x());
             Tending { cx, objects, peers, placement, broker, demands: &Waiter(Some(1)) }.tend_all();
             cx.counters.get(Event::WantsRepeated)
         });
-        assert_eq!(repeats, [0, 0, 1]);
+        assert_eq!(repeats, [0, 0, 1, 1, 2]);
     }
 
     #[test]
