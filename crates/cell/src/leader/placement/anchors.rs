@@ -201,7 +201,9 @@ impl Anchors {
             (held, self.kind) =
                 (best, AnchorKind { edition: self.kind.edition.saturating_add(1), tag: best.kind });
         }
-        (self.score, self.is_loyal) = (worth(&held), held.loyalty() > LOYAL);
+        // A new object of a kind that players own is most likely a stranger's.
+        let is_owned = self.own_kinds.iter().any(|kind| tag(kind) == held.kind);
+        (self.score, self.is_loyal) = (worth(&held), held.loyalty() > LOYAL && !is_owned);
         let counts = self.scores.iter_mut().flat_map(|it| [&mut it.uses, &mut it.later, &mut it.again]);
         counts.chain([&mut self.tasks]).for_each(|count| *count *= 0.875);
         self.unjudged = 0;
