@@ -29,13 +29,13 @@ pub(crate) struct Mail {
     pub unnumbered: Vec<Unnumbered>,
 }
 
-/// How many [asks](Unnumbered::is_ask) have passed between two leaders.
+/// How many [asks](Unnumbered::is_ask) have passed between two leaders. The counts wrap round.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Asks {
     /// By this mail's sender, with those in it.
-    pub sent: u64,
+    pub sent: u32,
     /// Of the receiver's, by its own count. `None` if no mail of its has come.
-    pub read: Option<u64>,
+    pub read: Option<u32>,
 }
 
 /// What each mail says of its sender's log.
@@ -263,8 +263,8 @@ pub(crate) struct Visit {
 }
 
 impl Mail {
-    pub fn count_asks(&self) -> u64 {
-        self.unnumbered.iter().filter(|it| it.is_ask()).count() as u64
+    pub fn count_asks(&self) -> u32 {
+        self.unnumbered.iter().filter(|it| it.is_ask()).count() as u32
     }
 
     /// Only who sent it, and whether it asks for an answer. Even the receipt is left out: the requests that it overtook

@@ -30,7 +30,7 @@ pub(crate) struct Asks {
     granted_at: Time,
     /// Since then: the shortest wait of any ask, and the most that one cell has had here.
     least_wait: Option<Duration>,
-    most_of_one: u64,
+    most_of_one: u32,
 }
 
 impl Asks {
@@ -97,7 +97,7 @@ impl Dispatch<'_> {
         }
         let credits = if asks.least_wait.take().is_some_and(|wait| wait > SHORT_DELAY) || is_out_of_room {
             // Credits that nobody uses would take long to shrink.
-            (asks.most_of_one.max(self.peers.most_unread()).min(asks.credits.into()) * 3 / 4) as u32
+            asks.most_of_one.max(self.peers.most_unread()).min(asks.credits) * 3 / 4
         } else {
             asks.credits.saturating_add(asks.credits.div_ceil(4))
         };

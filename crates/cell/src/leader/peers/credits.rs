@@ -20,16 +20,16 @@ pub(super) const LONGEST_LAG: Duration = Duration::from_secs(1);
 /// The asks between this cell and one other.
 #[derive(Debug, Default)]
 pub(super) struct Account {
-    sent: u64,
+    sent: u32,
     /// How many of those it has read, by its word.
-    read: u64,
+    read: u32,
     /// Credits that jobs have taken since the last sweep, for asks that have not left yet.
-    taken: u64,
+    taken: u32,
     mailed_at: Time,
     /// How many it has sent, by its last mail. `None` if none has come.
-    received: Option<u64>,
-    unread: u64,
-    told_read: u64,
+    received: Option<u32>,
+    unread: u32,
+    told_read: u32,
 }
 
 impl Account {
@@ -44,21 +44,25 @@ impl Account {
     }
 
     /// For a mail with so many asks.
-    pub fn stamp(&mut self, now: Time, asks: u64) -> Asks {
-        (self.sent, self.taken, self.mailed_at) = (self.sent + asks, self.taken.saturating_sub(asks), now);
-        let read = self.received.map(|received| received.saturating_sub(self.unread));
+    pub fn stamp(&mut self, now: Time, asks: u32) -> Asks {
+        (self.sent, self.taken, self.mailed_at) =
+            (self.sent.wrapping_add(asks), self.taken.saturating_sub(asks), now);
+        let read = self.received.map(|received| received.wrapping_sub(self.unread));
         self.told_read = read.unwrap_or(0);
         Asks { sent: self.sent, read }
     }
+}
+
+/// By how much one count is ahead of another. A word that was meant for an earlier leader can put it behind.
+fn ahead(count: u32, of: u32) -> u32 {
+    count.wrapping_sub(of).cast_signed().max(0).cast_unsigned()
 }
 
 impl Peers {
     pub fn has_credit(&self, cell: CellId) -> bool {
         self.peers.get(&cell).is_none_or(|peer| {
             let Account { sent, read, taken, .. } = peer.account;
-            peer.heard.is_none_or(|(_, load)| {
-                sent.saturating_sub(read) + taken < load.credits.max(LEAST_CREDITS).into()
-            })
+            peer.heard.is_none_or(|(_, load)| ahead(sent, read) + taken < load.credits.max(LEAST_CREDITS))
         })
     }
 
@@ -84,7 +88,7 @@ impl Peers {
     }
 
     /// One more of the cell's asks waits here. Returns how many do.
-    pub fn note_unread(&mut self, from: CellId) -> u64 {
+    pub fn note_unread(&mut self, from: CellId) -> u32 {
         let unread = &mut self.peers.entry(from).or_default().account.unread;
         *unread += 1;
         *unread
@@ -95,15 +99,15 @@ impl Peers {
         let Some(peer) = self.peers.get_mut(&from) else { return };
         let Account { received, unread, told_read, .. } = &mut peer.account;
         *unread = unread.saturating_sub(1);
-        if 2 * received.unwrap_or(0).saturating_sub(*unread + *told_read)
-            >= self.own.credits.max(LEAST_CREDITS).into()
+        if 2 * ahead(received.unwrap_or(0), told_read.wrapping_add(*unread))
+            >= self.own.credits.max(LEAST_CREDITS)
         {
             self.send_receipt(from);
         }
     }
 
     /// The most asks that any one cell has waiting here.
-    pub fn most_unread(&self) -> u64 {
+    pub fn most_unread(&self) -> u32 {
         self.peers.values().map(|peer| peer.account.unread).max().unwrap_or(0)
     }
 

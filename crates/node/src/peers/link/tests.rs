@@ -257,7 +257,8 @@ fn probe(to: NodeId) -> Packet {
     let zero = json!({"secs": 0, "nanos": 0});
     let load = json!({
         "tasks_per_s": 0, "delay": zero, "mail_lag": zero, "credits": 2, "congested": false, "stuck": false,
-        "room": 0, "crew": {"edition": 0, "last": 0},
+        "room": 0, "crew": {"edition": 0, "last": 0}, "busy": 0, "handler_s": 0,
+        "anchor_kind": {"edition": 0, "tag": 0},
     });
     let mail = json!({
         "from": LeaderNews { cell: CellId(0), leader: SENDER, term: 1 }, "load": load,
