@@ -14,7 +14,7 @@ Receipts and returns waited behind new work, and timers repeated wants, recalls 
 | `gate/departures.rs` | A job without credit waits at home with no pins. Each hot object has a line, and a cell's lines take turns. A job that is under way overdraws | A window for each hot object, with a controller of its own |
 | `scheduler.rs` | Jobs that are under way go first. Asks, watches and the cell's own work then each get a slice, and the last gets half as long as all before it | Fixed slices of 2.1 ms for mail and 0.7 for jobs |
 | `gate/mod.rs` | A queue may be 800 ms long until it has stood for 3 s, and then 150 | 75, 150, 200 and 225 ms |
-| `Peers::patience` | Nothing is repeated before 200 ms and twice both cells' lags, nor to a cell that has not answered since. A late letter's number is sent, and never the letter | Timers of 30, 100 and 150 ms, and `stride` |
+| `Peers::patience` | Nothing is repeated before 200 ms and twice both cells' lags, nor to a cell that has not answered since. A late letter's number is sent, and the letter only with probes of other replicas | Timers of 30, 100 and 150 ms, and `stride` |
 | the gateway's `limiter.rs` | It leaves waits for other cells out. It acts after 3 s, or after 300 ms if a second's work has piled up. Resends wait for four times the latency, and not two | Three slow windows of the whole wait |
 
 A home that has no credit for an object's owner does not pass a want on. It answers with the location, and the job then waits for a credit of its own. Without that, wants would reach a slow cell by way of every home.

@@ -344,7 +344,7 @@ impl Peers {
     }
 
     /// Probes the cells that we doubt, resends letters that are overdue, and sends the receipts that found no mail to go with.
-    pub fn sweep(&mut self, cx: &mut Context, _: &Objects) {
+    pub fn sweep(&mut self, cx: &mut Context, objects: &Objects) {
         let now = cx.now.time;
         self.free_unused_credits();
         let (mut unheard, mut most_probes, mut widest) = (BTreeSet::new(), 0, Ground::Hint);
@@ -370,7 +370,7 @@ impl Peers {
                     unheard.extend(cx.layout.replicas(cell));
                     most_probes = most_probes.max(*probes);
                 }
-                // The last letter's number goes along, so that whichever replica answers can say what it lacks.
+                // A letter goes along, so that whichever replica answers has had it.
                 let unanswered = self.peers.get_mut(&cell).and_then(|peer| peer.unanswered.as_mut());
                 unanswered
                     .filter(|_| *probes <= PROBES_TO_SILENCE)
@@ -394,10 +394,10 @@ impl Peers {
             !peer.is_settled()
         });
         for (cell, since) in overdue {
+            self.remind(cx, objects, cell);
             if now - since >= PATIENCE {
                 self.doubt(now, cell);
             }
-            self.remind(now, cell);
         }
     }
 

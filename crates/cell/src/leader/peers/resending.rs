@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use super::{FULL_PACKET_BYTES, LAST_RESEND, PATIENCE, Peer, Peers};
+use super::{FULL_PACKET_BYTES, LAST_RESEND, Peer, Peers};
 use crate::leader::Context;
+use crate::leader::commit::SMALL_BYTES;
 use crate::leader::objects::Objects;
 use crate::state::books::LetterNo;
 use crate::wire::mail::{Hint, Parcel};
@@ -39,14 +40,16 @@ impl Peers {
     }
 
     /// A cell that is only slow must be sent nothing again. It gets the last letter's number, and says so if it lacks any.
-    pub(super) fn remind(&mut self, now: Time, to: CellId) {
-        let patience = self.patience(to);
-        let Some(Peer { unanswered: Some(unanswered), sent, rewinds, .. }) = self.peers.get_mut(&to) else {
-            return;
-        };
-        unanswered.resend_at = now + (now - unanswered.since).min(LAST_RESEND).max(patience);
-        let sent = Hint::Sent { letter: *sent, rewinds: *rewinds };
-        self.hint(to, sent);
+    /// But while probes try its other replicas, those get that letter, if it is small.
+    pub(super) fn remind(&mut self, cx: &mut Context, objects: &Objects, to: CellId) {
+        let Peer { sent: letter, rewinds, .. } = self.peers[&to];
+        let tries_others = self.doubted.contains_key(&to) && cx.layout.replicas(to).len() > 1;
+        let again = self.repack(cx.now.time, objects, to, if tries_others { letter } else { letter.next() });
+        if again.is_empty() || again.iter().any(|parcel| parcel.size() > SMALL_BYTES) {
+            self.hint(to, Hint::Sent { letter, rewinds });
+        } else {
+            self.put_first(cx, to, again);
+        }
     }
 
     fn rewind(&mut self, cx: &mut Context, objects: &Objects, to: CellId, first: LetterNo) {
@@ -61,11 +64,12 @@ impl Peers {
 
     /// The letters from `first` on that have left and are unacknowledged. The wait for their receipt begins again.
     fn repack(&mut self, now: Time, objects: &Objects, to: CellId, first: LetterNo) -> Vec<Parcel> {
+        let patience = self.patience(to);
         let Some(Peer { unanswered: Some(unanswered), sent, .. }) = self.peers.get_mut(&to) else {
             return Vec::new();
         };
         let channel = objects.draft.books().channel(to).expect("letters were posted to it");
-        unanswered.resend_at = now + (now - unanswered.since).clamp(PATIENCE, LAST_RESEND);
+        unanswered.resend_at = now + (now - unanswered.since).min(LAST_RESEND).max(patience);
         let fresh = self.bags.get(&to).and_then(|bag| bag.parcels.first());
         let before = fresh.map_or(sent.next(), |parcel| parcel.number);
         let letters = channel.unacknowledged().filter(|(number, _)| (first..before).contains(number));
