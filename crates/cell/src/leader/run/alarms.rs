@@ -19,7 +19,7 @@ use crate::query::Step;
 use crate::request::SESSION_KIND;
 use crate::state::books::{Alarm, Ring};
 use crate::state::session::Session;
-use crate::wire::errand::Needs;
+use crate::wire::errand::{Need, Needs};
 use crate::wire::mail::Unnumbered;
 use crate::{CellId, Event, Stuck};
 
@@ -139,7 +139,9 @@ pub(crate) fn begin(serving: &mut Serving) -> Result<(), Needs> {
         }
         serving.require(&key, Access::Write)?;
         // A restored world's handler ran before the backup. So one write opens all of it, unless it has indexes to check.
-        let has_handler = !is_restored || serving.require(&Key::from(INDEXES_KEY), Access::Read)?.is_some();
+        let with_world = |needs| [needs, vec![Need::sure(&key, Access::Write)]].concat();
+        let has_handler = !is_restored
+            || serving.require(&Key::from(INDEXES_KEY), Access::Read).map_err(with_world)?.is_some();
         if has_handler && !open_world(serving, &key, if is_restored { RESTORED } else { "" })? {
             return Ok(());
         }
