@@ -133,7 +133,7 @@ impl Default for Config {
             linger: Duration::from_millis(20),
             busy_tasks_per_s: 600.0,
             pack_to: Some(0.6),
-            thread_work: Duration::from_micros(200),
+            thread_work: Duration::from_micros(400),
             lane_tasks: 24,
             task_overhead: Duration::from_nanos(300),
             keeps_diary: true,

@@ -90,9 +90,9 @@ impl Batches {
         }
     }
 
-    /// Whether a period's tasks together would be enough for a few threads.
+    /// Whether a period's tasks together would often be enough for a second thread.
     pub fn is_worth_waiting_for(&self, cx: &Context, tasks_per_s: f32) -> bool {
-        self.sizing.work_of(tasks_per_s * PERIOD.as_secs_f32()) >= 3.0 * cx.config.thread_work.as_secs_f32()
+        self.sizing.work_of(tasks_per_s * PERIOD.as_secs_f32()) >= 1.5 * cx.config.thread_work.as_secs_f32()
             && self.threads(cx) > 1
     }
 }

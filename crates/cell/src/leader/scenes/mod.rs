@@ -7,6 +7,7 @@ mod gaps;
 mod heirs;
 mod lanes;
 mod lines;
+mod luggage;
 mod places;
 mod players;
 
