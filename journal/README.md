@@ -206,6 +206,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [320](320-instruments-for-a-spread-world.md) Instruments for a spread world: followers, counted time, a ramp and a slow node
 - [321](321-other-games-before-anchors.md) Other games, before anchors
 - [323](323-lanes-in-any-order.md) The simulator runs the node's inbox, and lanes in any order
+- [350](350-credits-between-cells.md) Credits between cells, and refusing only for a queue that stands
 - [324](324-slow-and-full-cells.md) Scenarios of slow and full cells
 - [325](325-tests-that-hang-on-luck.md) Which scenarios hang on their seeds' luck
 - [74](74-seeing-inside.md) Seeing inside, without paying for it
