@@ -24,21 +24,18 @@ pub(crate) struct Mail {
     /// How often the sender has gone back to fill a gap.
     pub rewinds: u32,
     pub asks: Asks,
-    /// It has waited to be read, so what it says of its sender is old.
-    #[serde(skip)]
-    pub was_held: bool,
     /// Taken first, so that a task arrives after the loans that it brings.
     pub parcels: Vec<Parcel>,
     pub unnumbered: Vec<Unnumbered>,
 }
 
-/// How many [asks](Unnumbered::is_ask) have passed between two leaders.
+/// How many [asks](Unnumbered::is_ask) have passed between two leaders. The counts wrap round.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Asks {
     /// By this mail's sender, with those in it.
-    pub sent: u64,
+    pub sent: u32,
     /// Of the receiver's, by its own count. `None` if no mail of its has come.
-    pub read: Option<u64>,
+    pub read: Option<u32>,
 }
 
 /// What each mail says of its sender's log.
@@ -54,7 +51,6 @@ pub(crate) struct Dateline {
 /// How busy a cell is.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Load {
-    /// A dear task counts as several.
     pub tasks_per_s: u32,
     /// How long work waits for its thread.
     pub delay: Duration,
@@ -69,6 +65,19 @@ pub(crate) struct Load {
     /// The share of its thread that each resting cell may fill.
     pub room: f32,
     pub crew: Crew,
+    /// The share of its time that its thread is in use, whatever for.
+    pub busy: f32,
+    /// The mean seconds that a handler takes there, which shows a slow host.
+    pub handler_s: f32,
+    pub anchor_kind: AnchorKind,
+}
+
+/// The kind of object that households follow. The greater of two is the later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct AnchorKind {
+    pub edition: u32,
+    /// A hash of its name, or zero if there is none.
+    pub tag: u16,
 }
 
 /// The cells that work: those up to `last`. The greater of two is the later.
@@ -179,7 +188,7 @@ pub(crate) enum Hint {
         lacks: LetterNo,
         rewinds: u32,
     },
-    /// Stands in for a letter that is overdue, and too large to send again unless it is known to be lost.
+    /// Stands in for a letter that is overdue. That is sent again only once it is known to be lost.
     Sent {
         letter: LetterNo,
         rewinds: u32,
@@ -254,8 +263,8 @@ pub(crate) struct Visit {
 }
 
 impl Mail {
-    pub fn count_asks(&self) -> u64 {
-        self.unnumbered.iter().filter(|it| it.is_ask()).count() as u64
+    pub fn count_asks(&self) -> u32 {
+        self.unnumbered.iter().filter(|it| it.is_ask()).count() as u32
     }
 
     /// Only who sent it, and whether it asks for an answer. Even the receipt is left out: the requests that it overtook
