@@ -110,6 +110,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [79](79-seats-that-move.md) A muster of seats that have moved
 - [72](72-a-backup-is-a-cut.md) A backup is a cut, flattened when it is taken
 - [195](195-cut-first-and-copy-later.md) A backup cuts first, and copies later
+- [380](380-following-a-world.md) A backup follows the world by changed objects
 - [73](73-going-on-from-survivors.md) Going on from survivors
 - [75](75-a-closed-door.md) A certificate names a cluster, and the map knows who signs
 - [76](76-versions.md) Versions for builds that do not exist yet
