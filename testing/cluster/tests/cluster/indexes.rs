@@ -19,8 +19,6 @@ fn built_as(build: &str, program: Program) -> Program {
 
 async fn start(cluster: &Cluster, build: &str, flags: &[&str]) {
     built_as(build, cluster.up_command(flags)).succeeds().await;
-    // It finds all running, and claims their ports.
-    cluster.up(&[]).await;
 }
 
 fn operate(cluster: &Cluster, words: &[&str]) -> Program {
