@@ -118,6 +118,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [305](305-a-device-for-a-pod.md) Passing the generation counter into a pod
 - [330](330-attempts-on-the-cures-for-old-state.md) Attempts to break the cures for old state
 - [331](331-testing-the-cures-for-games.md) An independent test of the cures for events, keys, sweeps and erasure
+- [332](332-one-way-to-run-tested.md) One way to run a handler, tested independently
 - [333](333-the-evidence-checked.md) The evidence of a loss, checked
 - [190](190-the-map-as-changes.md) The map is kept in etcd as changes
 - [191](191-planning-in-few-rounds.md) Joins, leads and restarts in a few rounds
@@ -140,6 +141,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [111](111-suspicions.md) Suspicions from reading, and what became of each
 - [112](112-the-first-cases-again.md) The review's own reproductions, on 06d371e
 - [165](165-tests-side-by-side.md) Tests side by side
+- [376](376-thirty-minutes-of-ci.md) Thirty minutes of CI
 - [166](166-long-simulator-runs.md) Long runs of the simulator, and names for its seeds
 - [167](167-runs-of-the-independent-check.md) Runs of the independent check
 - [168](168-runs-of-faults-fuzzers-and-overload.md) Runs of the fault tests, the fuzzers and the overload tool
@@ -152,6 +154,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [176](176-splits-that-made-it-worse.md) Splits that made it worse
 - [175](175-a-visit-in-one-letter.md) A visit in one letter
 - [326](326-one-way-to-run.md) One way to run a handler
+- [340](340-the-beat-is-the-batch.md) The beat is the batch, and what a task really costs its leader
 - [176](176-logins-wait-for-their-objects.md) Logins wait for their objects
 - [220](220-crowds-queue-apart.md) Crowds queue apart
 - [221](221-storms-that-fed-themselves.md) Storms that fed themselves
@@ -203,6 +206,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [320](320-instruments-for-a-spread-world.md) Instruments for a spread world: followers, counted time, a ramp and a slow node
 - [321](321-other-games-before-anchors.md) Other games, before anchors
 - [323](323-lanes-in-any-order.md) The simulator runs the node's inbox, and lanes in any order
+- [350](350-credits-between-cells.md) Credits between cells, and refusing only for a queue that stands
 - [324](324-slow-and-full-cells.md) Scenarios of slow and full cells
 - [325](325-tests-that-hang-on-luck.md) Which scenarios hang on their seeds' luck
 - [74](74-seeing-inside.md) Seeing inside, without paying for it
@@ -225,3 +229,6 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [251](251-full-size-on-separate-machines.md) Full size on forty servers, and its collapse
 - [252](252-storms-and-faults-measured.md) Storms and faults, measured
 - [253](253-the-headline-figures.md) The headline figures, beside 4caf4877 and Aeron Cluster
+- [360](360-what-a-task-costs-outside-its-leader.md) What a task costs outside its leader
+- [361](361-the-late-second.md) The late second: deleted logs, fresh memory and stolen time
+- [362](362-twelve-servers.md) Twelve servers

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use super::Peers;
-use crate::wire::mail::{Asks, Hint, Mail};
+use crate::wire::mail::{Asks, Hint, Load, Mail};
 use crate::{CellId, Time};
 
 /// A cell grants no fewer, so that nobody has to ask before asking.
@@ -15,21 +15,21 @@ pub(crate) const LEAST_CREDITS: u32 = 2;
 /// How long an answer may take from a cell that has no queue. It is longer than any cell lets a queue stand.
 pub(crate) const PATIENCE: Duration = Duration::from_millis(200);
 /// A cell may have died since it told of its queue, so no more of that than this is waited for.
-const LONGEST_LAG: Duration = Duration::from_secs(1);
+pub(super) const LONGEST_LAG: Duration = Duration::from_secs(1);
 
 /// The asks between this cell and one other.
 #[derive(Debug, Default)]
 pub(super) struct Account {
-    sent: u64,
+    sent: u32,
     /// How many of those it has read, by its word.
-    read: u64,
+    read: u32,
     /// Credits that jobs have taken since the last sweep, for asks that have not left yet.
-    taken: u64,
+    taken: u32,
     mailed_at: Time,
     /// How many it has sent, by its last mail. `None` if none has come.
-    received: Option<u64>,
-    unread: u64,
-    told_read: u64,
+    received: Option<u32>,
+    unread: u32,
+    told_read: u32,
 }
 
 impl Account {
@@ -44,21 +44,25 @@ impl Account {
     }
 
     /// For a mail with so many asks.
-    pub fn stamp(&mut self, now: Time, asks: u64) -> Asks {
-        (self.sent, self.taken, self.mailed_at) = (self.sent + asks, self.taken.saturating_sub(asks), now);
-        let read = self.received.map(|received| received.saturating_sub(self.unread));
+    pub fn stamp(&mut self, now: Time, asks: u32) -> Asks {
+        (self.sent, self.taken, self.mailed_at) =
+            (self.sent.wrapping_add(asks), self.taken.saturating_sub(asks), now);
+        let read = self.received.map(|received| received.wrapping_sub(self.unread));
         self.told_read = read.unwrap_or(0);
         Asks { sent: self.sent, read }
     }
+}
+
+/// By how much one count is ahead of another. A word that was meant for an earlier leader can put it behind.
+fn ahead(count: u32, of: u32) -> u32 {
+    count.wrapping_sub(of).cast_signed().max(0).cast_unsigned()
 }
 
 impl Peers {
     pub fn has_credit(&self, cell: CellId) -> bool {
         self.peers.get(&cell).is_none_or(|peer| {
             let Account { sent, read, taken, .. } = peer.account;
-            peer.heard.is_none_or(|(_, load)| {
-                sent.saturating_sub(read) + taken < load.credits.max(LEAST_CREDITS).into()
-            })
+            peer.heard.is_none_or(|(_, load)| ahead(sent, read) + taken < load.credits.max(LEAST_CREDITS))
         })
     }
 
@@ -83,24 +87,39 @@ impl Peers {
         }
     }
 
-    pub fn note_unread(&mut self, from: CellId, asks: u64) {
-        self.peers.entry(from).or_default().account.unread += asks;
+    /// One more of the cell's asks waits here. Returns how many do.
+    pub fn note_unread(&mut self, from: CellId) -> u32 {
+        let unread = &mut self.peers.entry(from).or_default().account.unread;
+        *unread += 1;
+        *unread
     }
 
-    /// So many that were [unread](Peers::note_unread) have been read, or some as they came. If no other mail has told
-    /// the cell of half of its credits, one does now.
-    pub fn note_read(&mut self, from: CellId, asks: u64) {
+    /// One fewer does. If no other mail has told the cell of half of its credits, one does now.
+    pub fn note_read(&mut self, from: CellId) {
         let Some(peer) = self.peers.get_mut(&from) else { return };
         let Account { received, unread, told_read, .. } = &mut peer.account;
-        *unread = unread.saturating_sub(asks);
-        if 2 * received.unwrap_or(0).saturating_sub(*unread + *told_read) >= self.own.credits.into() {
+        *unread = unread.saturating_sub(1);
+        if 2 * ahead(received.unwrap_or(0), told_read.wrapping_add(*unread))
+            >= self.own.credits.max(LEAST_CREDITS)
+        {
             self.send_receipt(from);
         }
     }
 
     /// The most asks that any one cell has waiting here.
-    pub fn most_unread(&self) -> u64 {
+    pub fn most_unread(&self) -> u32 {
         self.peers.values().map(|peer| peer.account.unread).max().unwrap_or(0)
+    }
+
+    pub(super) fn note_load(&mut self, now: Time, load: Load) {
+        if load.credits <= LEAST_CREDITS && load.mail_lag >= PATIENCE / 4 {
+            self.swamped_at = Some(now);
+        }
+    }
+
+    /// Whether a late object may only be waiting its turn somewhere. Its way can lead through any cell.
+    pub fn is_any_swamped(&self, now: Time) -> bool {
+        self.swamped_at.is_some_and(|at| now - at < LONGEST_LAG)
     }
 
     /// How long a message to the cell, and then its answer, would wait to be read.
@@ -112,5 +131,72 @@ impl Peers {
     /// Whatever is sent again sooner than this would only make a late answer later still.
     pub fn patience(&self, cell: CellId) -> Duration {
         PATIENCE + 2 * self.lag_with(cell)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use unzoned_api::host::Access;
+
+    use super::*;
+    use crate::leader::testing::{A, B, Bench, C, x};
+    use crate::wire::errand::Age;
+    use crate::wire::mail::Want;
+
+    /// Sends wants for as long as there is credit, and returns how many.
+    fn ask(asker: &mut Bench, cell: CellId) -> usize {
+        let (access, age) = (Access::Write, Age::OLDEST);
+        let want = Want { key: x(), by: A, access, age, pull: 1.0, follows: false, hops: 0, tries: 0 };
+        let send = |_: &usize| {
+            let may = asker.peers.has_credit(cell);
+            if may {
+                asker.peers.take_credit(cell);
+                asker.peers.hint(cell, Hint::Want(want.clone()));
+            }
+            may
+        };
+        (0..100).take_while(send).count()
+    }
+
+    fn deliver(from: &mut Bench, to: &mut Bench) {
+        for (_, mail) in from.sent() {
+            to.peers.note_mail(to.cx.now.time, &mail);
+            (0..mail.count_asks()).for_each(|_| _ = to.peers.note_unread(mail.from.cell));
+        }
+    }
+
+    /// `B` has said that it grants nothing.
+    fn pair() -> (Bench, Bench) {
+        let (mut asker, mut reader) = (Bench::new(A), Bench::new(B));
+        reader.peers.send_receipt(A);
+        deliver(&mut reader, &mut asker);
+        (asker, reader)
+    }
+
+    #[test]
+    fn a_cell_always_has_two_credits_which_return_as_its_asks_are_read_and_are_not_those_of_other_cells() {
+        let (asker, reader) = &mut pair();
+        assert_eq!(ask(asker, B), 2);
+        deliver(asker, reader);
+        reader.peers.send_receipt(A);
+        deliver(reader, asker);
+        assert_eq!(ask(asker, B), 0);
+        reader.peers.note_read(A);
+        deliver(reader, asker);
+        assert_eq!([B, C].map(|cell| ask(asker, cell)), [1, 100]);
+    }
+
+    #[test]
+    fn the_credits_of_mail_that_is_lost_come_back() {
+        let (asker, reader) = &mut pair();
+        ask(asker, B);
+        drop(asker.sent());
+        asker.pass(PATIENCE.as_millis() as u64);
+        assert!(!asker.peers.has_credit(B));
+        asker.peers.ask_for_credit(asker.cx.now.time, B);
+        deliver(asker, reader);
+        reader.peers.send_receipt(A);
+        deliver(reader, asker);
+        assert_eq!(ask(asker, B), 2);
     }
 }
