@@ -52,7 +52,14 @@ To fill an index is a sweep whose first step lists the index. A task that read t
 
 A sweep that runs inside the cluster, with no command, would need cells to list their keys as part of a task. That is work in the leader, and was left out.
 
-## A slip that was caught by reading
+## Evidence
+
+The simulator's `indexes::` compares queries with scans while nodes crash, pause, are cut off and come back with either of two builds, and an operator fills and drops a unique index. 20 seeds passed, and CI runs three.
+Those three find each of these faults when it is planted: an older build that ignores an index which it lacks, an answer from an index that is still being filled, no check for duplicates, and changes that are not followed during a fill.
+
+## Slips
+
+To open a restored world now takes two objects, and at first each miss named only its own. With a cache of a few hundred bytes, each evicted the other for ever. The seed `reshaping-backups/59` found that, after the scenarios of backups had passed.
 
 A new world's trees first had minted parts in their names. If `on_new_world` then inserted an object, it asked for a root in another cell, and its next attempt could mint another name. Those trees are now named after their indexes alone.
 
