@@ -81,7 +81,7 @@ impl Links {
         used.iter()
             .filter(|(.., writes_itself)| *writes_itself)
             .for_each(|(_, outbox, _)| outbox.flush_now());
-        if !used.is_empty() && self.sends.fetch_add(1, Relaxed).is_multiple_of(SENDS_PER_TIMING) {
+        if !used.is_empty() {
             self.time_the_reader();
         }
         dropped
@@ -89,8 +89,12 @@ impl Links {
 
     /// A task waits for that thread as long as a packet that arrived now would.
     fn time_the_reader(&self) {
-        let (waits, since) = (self.board.waits.clone(), clock::time());
-        self.reader.get().map(|reader| reader.spawn(async move { waits.record(Wait::Reader, since) }));
+        if let Some(reader) = self.reader.get()
+            && self.sends.fetch_add(1, Relaxed).is_multiple_of(SENDS_PER_TIMING)
+        {
+            let (waits, since) = (self.board.waits.clone(), clock::time());
+            reader.spawn(async move { waits.record(Wait::Reader, since) });
+        }
     }
 
     fn push_sign_of_life(&self, outbox: &Outbox, packet: &Packet) {
