@@ -28,6 +28,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [188](188-limits-for-a-packed-cell.md) Limits for a packed cell, and the cost of an idle one
 - [230](230-idle-cells.md) Idle cells quiesce
 - [231](231-a-shorter-failover.md) A shorter failover
+- [365](365-a-leader-that-is-ready.md) A leader that is ready
 
 ## Handlers
 

@@ -18,7 +18,10 @@ A resting cell hands a new session to a working one (`Balance::take_newcomer`), 
 
 ## Fix
 
-None was tried. A working cell that puts logins off could take no newcomers for a while.
+One was tried, and is not enough: [a cell that has put a login off reports no room for 10 s](../366-no-room-after-a-put-off-login.patch). Resting cells then made the sessions themselves, but 21 of the test's 24 players still waited.
+Each login went to the working cell all the same, as a visitor with its session, and was put off there.
+
+So a login must also not travel to such a cell. That needs a flag of its own in `Load`: a cell that is merely full has no room either, and logins should still go to its hot objects.
 
 ## Test
 

@@ -149,6 +149,8 @@ impl Overlay {
     }
 
     /// The warm objects, with all that has been pushed. They are kept no longer.
+    ///
+    /// A follower files late. So a new leader must call this before it reads anything here.
     pub fn take_warm(&mut self) -> Warm {
         self.file_all();
         self.unread = None;
