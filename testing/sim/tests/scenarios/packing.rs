@@ -75,8 +75,9 @@ fn known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six() {
         let crowd = crowd(stage, 48, 4);
         play_for(stage, &crowd, 5, 100);
         play_for(stage, &crowd, 7, 800);
-        let spread = loads(stage);
-        assert!(spread.len() < 6, "three cells are enough for {spread:?}");
+        let works = |&cell: &CellId| stage.cluster.leader(cell).is_some_and(|(_, status)| !status.rests);
+        let working = stage.cluster.layout().cell_ids().filter(works).count();
+        assert!(working < 6, "three cells are enough for {:?}", loads(stage));
     });
 }
 

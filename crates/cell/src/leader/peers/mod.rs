@@ -1,15 +1,13 @@
 //! The leader's dealings with other nodes: it packs mail, resends letters, and knows who is answering.
 
 mod credits;
-mod lags;
 mod resending;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use self::credits::Account;
+use self::credits::{Account, LONGEST_LAG};
 pub(crate) use self::credits::{LEAST_CREDITS, PATIENCE};
-use self::lags::Lags;
 use super::Context;
 use super::commit::{Draft, Released, Replies};
 use super::objects::Objects;
@@ -37,7 +35,8 @@ const FULL_PACKET_BYTES: usize = 2 << 20;
 
 #[derive(Debug)]
 pub(crate) struct Peers {
-    pub lags: Lags,
+    /// When any cell, this one included, last said that it had more asks than it could read.
+    swamped_at: Option<Time>,
     here: LeaderNews,
     /// This cell's, as it last told the others.
     own: Load,
@@ -113,9 +112,20 @@ impl Peers {
         );
         let (routes, peers) = (cx.routes.fork(seed), BTreeMap::from_iter(peers));
         let unsettled = peers.keys().copied().collect();
-        let (lags, own, debtors, doubted, suspected, bags, responses) = Default::default();
-        let mut peers =
-            Peers { lags, here, own, debtors, routes, peers, unsettled, doubted, suspected, bags, responses };
+        let (swamped_at, own, debtors, doubted, suspected, bags, responses) = Default::default();
+        let mut peers = Peers {
+            swamped_at,
+            here,
+            own,
+            debtors,
+            routes,
+            peers,
+            unsettled,
+            doubted,
+            suspected,
+            bags,
+            responses,
+        };
         peers.suspect_the_lost(cx, None);
         peers
     }
@@ -206,17 +216,15 @@ impl Peers {
     }
 
     pub fn note_mail(&mut self, now: Time, mail: &Mail) {
+        self.note_load(now, mail.load);
         let (from, patience) = (mail.from.cell, self.patience(mail.from.cell));
         let peer = self.peers.entry(from).or_default();
-        if !mail.was_held {
-            if !mail.load.stuck {
-                self.doubted.remove(&from);
-                self.suspected.entry(from).and_modify(|ground| *ground = None);
-            }
-            self.lags.note(now, from, mail.load);
-            peer.heard = Some((now, mail.load));
-            peer.account.note_mail(mail);
+        if !mail.load.stuck {
+            self.doubted.remove(&from);
+            self.suspected.entry(from).and_modify(|ground| *ground = None);
         }
+        peer.heard = Some((now, mail.load));
+        peer.account.note_mail(mail);
         if mail.taken > peer.acknowledged {
             peer.acknowledged = mail.taken;
             peer.ignores_gaps_until = peer.ignores_gaps_until.min(now + resending::GAP_PAUSE);
@@ -252,6 +260,12 @@ impl Peers {
         if !self.is_awake(now, cell) && cell != self.here.cell && !self.routes.layout().is_gone(cell) {
             self.doubted.entry(cell).or_insert((0, now));
         }
+    }
+
+    /// Likewise. Until it answers, it is dead or has yet to read the first, so a probe does all that a repeat could.
+    pub fn is_worth_asking_again(&mut self, now: Time, cell: CellId) -> bool {
+        self.doubt(now, cell);
+        self.heard(cell).is_some_and(|(at, _)| now - at < self.patience(cell))
     }
 
     /// The teller's fellows may be dead. Then so is any cell that needs them, which may have nobody left to say so.
@@ -332,11 +346,16 @@ impl Peers {
     /// Probes the cells that we doubt, resends letters that are overdue, and sends the receipts that found no mail to go with.
     pub fn sweep(&mut self, cx: &mut Context, objects: &Objects) {
         let now = cx.now.time;
-        self.lags.sweep(now);
         self.free_unused_credits();
         let (mut unheard, mut most_probes, mut widest) = (BTreeSet::new(), 0, Ground::Hint);
         for (&cell, (probes, at)) in &mut self.doubted {
-            if now - *at >= cx.config.election_timeout / 3 {
+            // Probes that came faster than a slow cell reads them would be all that it read.
+            let lag = self
+                .peers
+                .get(&cell)
+                .and_then(|peer| peer.heard)
+                .map(|(_, load)| load.mail_lag.min(LONGEST_LAG));
+            if now - *at >= (cx.config.election_timeout / 3).max(lag.unwrap_or_default() / 2) {
                 if self
                     .peers
                     .get(&cell)
@@ -375,10 +394,10 @@ impl Peers {
             !peer.is_settled()
         });
         for (cell, since) in overdue {
+            self.remind(cx, objects, cell);
             if now - since >= PATIENCE {
                 self.doubt(now, cell);
             }
-            self.remind(cx, objects, cell);
         }
     }
 
@@ -407,7 +426,7 @@ impl Peers {
     pub fn send(&mut self, cx: &mut Context, load: Load, dateline: Dateline) {
         let from = self.here.leader;
         self.own = load;
-        self.lags.note(cx.now.time, self.here.cell, load);
+        self.note_load(cx.now.time, load);
         while let Some((cell, Bag { mut parcels, mut unnumbered })) = self.bags.pop_first() {
             if cx.layout.is_gone(cell) {
                 self.peers.remove(&cell);
@@ -430,7 +449,6 @@ impl Peers {
                     taken,
                     rewinds,
                     asks: Default::default(),
-                    was_held: false,
                     parcels: some_parcels,
                     unnumbered: rest,
                 };
@@ -471,14 +489,16 @@ mod tests {
     }
 
     #[test]
-    fn a_letter_waits_for_its_commit_and_is_resent_while_it_is_unanswered() {
+    fn a_letter_waits_for_its_commit_and_its_number_is_sent_again_while_it_is_unanswered() {
         let mut owner = Bench::owner("value");
         owner.objects.lend(&mut owner.cx, &x(), B, false);
         assert_eq!(letters(&mut owner), 0);
         owner.commit();
         assert_eq!([letters(&mut owner), letters(&mut owner)], [1, 0]);
         owner.pass(PATIENCE.as_millis() as u64);
-        assert_eq!(letters(&mut owner), 1);
+        let (_, mail) = owner.sent().remove(0);
+        assert!(mail.parcels.is_empty());
+        assert!(matches!(mail.unnumbered[0], Unnumbered::Hint(Hint::Sent { letter: LetterNo(1), .. })));
     }
 
     #[test]
