@@ -3,7 +3,7 @@
 //! To look costs a sixth of a small task. So above a rate that is ample for every guess, one task stands for several.
 
 /// About this many tasks a second are looked at, or up to twice as many.
-const AMPLE_PER_S: f32 = 10_000.0;
+const AMPLE_PER_S: f32 = 2_500.0;
 /// With more, an object that is used once would pass for a heavy one.
 const MAX_SHARE: u32 = 16;
 
@@ -31,7 +31,7 @@ mod tests {
 
     #[test]
     fn the_tasks_that_are_looked_at_stand_for_all_at_any_rate() {
-        for (rate, share) in [(0.0, 1), (19_000.0, 1), (20_000.0, 2), (1e7, 16)] {
+        for (rate, share) in [(0.0, 1), (4_900.0, 1), (5_000.0, 2), (1e7, 16)] {
             let mut sampling = Sampling::default();
             sampling.set_rate(rate);
             let counts = Vec::from_iter(
