@@ -1,7 +1,11 @@
 //! The jobs in a leader's hands, and which of them has the thread next.
+//!
+//! Each turn first finishes what is under way. New work then gets a slice of time for each of its sources: other cells, watchers,
+//! and the cell's own players and timers. The last get half as much time as all before them, so they do not starve however much
+//! mail there is.
 
 use super::gate::logins::Logins;
-use super::gate::standby::Standby;
+use super::gate::rulings::Rulings;
 use super::objects::Objects;
 use super::peers::Peers;
 use super::placement::Placement;
@@ -10,26 +14,26 @@ use super::route::itineraries::Itineraries;
 use crate::wire::errand::Age;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use unzoned_api::host::{Logic, Patience};
 
 use super::Context;
-use super::commit::Draft;
+use super::commit::{Draft, PERIOD};
 use crate::Time;
 use crate::leader::batch::Batches;
 use crate::leader::gate::arrivals::{Arrivals, OwnKinds};
+use crate::leader::gate::asks::Asks;
 use crate::leader::gate::crowds::{Crowds, HotSpots};
 use crate::leader::gate::departures::Departures;
-use crate::leader::gate::unread::Unread;
 use crate::leader::route::job::Job;
-use crate::leader::route::visitors::Visitor;
+use crate::leader::route::searches::Searches;
 use crate::leader::route::waiting::Waiting;
 use crate::leader::run::mint::Mint;
 use crate::leader::run::ringer::Ringer;
 use crate::wire::errand::Errand;
-use crate::wire::mail::Read;
 
 /// How many jobs are looked at before the replica attends to its other duties.
 const JOBS_AT_A_TIME: usize = 256;
@@ -50,11 +54,9 @@ pub(crate) struct Scheduler {
     pub itineraries: Itineraries,
     /// Jobs that have not come straight from a gateway and have yet to be tried, or are back for another turn.
     pub fresh: VecDeque<Box<Job>>,
-    pub visitors: VecDeque<Visitor>,
-    /// Other cells' tasks that only read.
-    pub reads: VecDeque<Read>,
-    pub unread: Unread,
-    pub standby: Standby,
+    pub asks: Asks,
+    pub rulings: Rulings,
+    pub searches: Searches,
     /// How many slices in a row have run out.
     pub full_slices: u8,
     /// Since when work has been waiting for the thread, without a break.
@@ -100,10 +102,9 @@ impl Scheduler {
             logins: Default::default(),
             itineraries: Default::default(),
             fresh: VecDeque::new(),
-            visitors: VecDeque::new(),
-            reads: VecDeque::new(),
-            unread: Unread::new(&cx.config),
-            standby: Default::default(),
+            asks: Asks::new(&cx.config),
+            rulings: Rulings::default(),
+            searches: Searches::default(),
             full_slices: 0,
             standing_since: None,
         }
@@ -121,8 +122,7 @@ impl Scheduler {
     pub fn has_work(&self, draft: &Draft) -> bool {
         let is_ready = !self.fresh.is_empty()
             || self.arrivals.since().is_some_and(|since| since <= self.arrivals_due)
-            || !self.reads.is_empty()
-            || !self.visitors.is_empty()
+            || self.asks.since().is_some()
             || !self.crowds.is_empty()
             || self.departures.has_due
             || self.waiting.woken_since().is_some();
@@ -138,8 +138,10 @@ impl Scheduler {
         }
     }
 
-    pub fn next_batch(&self) -> Option<Time> {
-        self.arrivals.since().filter(|&since| since > self.arrivals_due).map(|_| self.next_batch)
+    /// When work that is not due yet will be.
+    pub fn wake_at(&self, cx: &Context, draft: &Draft) -> Option<Time> {
+        let batch = self.arrivals.since().filter(|&since| since > self.arrivals_due).map(|_| self.next_batch);
+        batch.into_iter().chain(self.next_ruling(cx, draft)).min()
     }
 
     /// When the next alarm should ring, if there is time for it.
@@ -171,7 +173,7 @@ pub(crate) struct Dispatch<'a> {
 }
 
 impl Dispatch<'_> {
-    /// Works through some jobs. Those that have waited go first.
+    /// Works through some jobs.
     pub fn work(&mut self) {
         let now = self.cx.now.time;
         self.refuse_the_stale();
@@ -182,53 +184,59 @@ impl Dispatch<'_> {
             let born_us = login.born_us;
             self.attempt(Box::new(self.job(Errand::Request(login), born_us)));
         }
-        let mut done = 0;
-        while done < JOBS_AT_A_TIME {
-            let stopwatch = &self.cx.stopwatch;
-            if self.objects.draft.is_too_far_ahead()
-                || done > 0 && stopwatch.is_up() && (self.jobs.visitors.is_empty() || stopwatch.is_long_up())
-            {
-                break;
-            } else if let Some((since, id)) = self.jobs.waiting.poll_woken() {
-                let job = self.unpark(id);
-                match self.jobs.is_stale(now, &job, since) {
-                    true => self.refuse(&job.errand),
-                    false => self.review(job),
-                }
-            } else if let Some(job) = self.next_visitor() {
-                self.review(job);
-            } else if let Some(read) = self.jobs.reads.pop_front() {
-                self.serve_read(read);
-            } else if self.depart() {
-            } else if self.jobs.is_an_arrival_next() {
-                match self.jobs.arrivals.pop_left() {
-                    Some((since, request)) => {
-                        self.job_of_arrival(since, request).into_iter().for_each(|job| self.start(job))
-                    }
-                    None => done += self.run_batch(true).saturating_sub(1),
-                }
-            } else if let Some(job) = self.jobs.fresh.pop_front() {
-                self.start(job);
-            } else {
-                break;
-            }
-            self.objects.draft.seal_if_full();
-            done += 1;
-        }
+        let spent = |this: &Self| this.cx.fresh_time() - now;
+        let on_mail = spent(self);
+        self.for_a_while(on_mail + PERIOD, Self::finish_next);
+        self.for_a_while(on_mail / 2, |this| this.serve_ask().then_some(1));
+        self.give_rulings();
+        self.for_a_while(spent(self) / 2, Self::start_next);
         self.finish_boarding();
         self.jobs.full_slices =
             if self.cx.stopwatch.is_up() { self.jobs.full_slices.saturating_add(1) } else { 0 };
         self.jobs.departures.has_due = self.jobs.departures.next_cell(self.peers).is_some();
-        if self
-            .jobs
-            .standby
-            .peek()
-            .is_some_and(|it| !self.jobs.refuses(self.cx, &self.objects.draft, &it.errand))
-        {
-            self.jobs.standby.take().into_iter().for_each(|ask| self.admit(ask));
-        }
+        self.grant_credits();
         self.tending().tend_all();
         self.jobs.ringer.tidy(self.cx, self.objects, &self.jobs.runner.mint);
+    }
+
+    /// Takes steps until they run out, for whole slices, and for no less than this. Each says how many jobs it has dealt with.
+    pub fn for_a_while(&mut self, least: Duration, mut step: impl FnMut(&mut Self) -> Option<usize>) {
+        let (until, mut done) = (self.cx.fresh_time() + least, 0);
+        self.cx.stopwatch.start();
+        while !self.objects.draft.is_too_far_ahead()
+            && let Some(jobs) = step(self)
+        {
+            self.objects.draft.seal_if_full();
+            done += jobs.max(1);
+            if self.cx.stopwatch.is_up() && self.cx.fresh_time() < until && done < JOBS_AT_A_TIME {
+                self.cx.stopwatch.start();
+            } else if self.cx.stopwatch.is_up() || done >= JOBS_AT_A_TIME {
+                break;
+            }
+        }
+    }
+
+    /// Looks at a job whose objects have changed hands, or that has got its credit.
+    fn finish_next(&mut self) -> Option<usize> {
+        let Some((since, id)) = self.jobs.waiting.poll_woken() else { return self.depart().then_some(1) };
+        let job = self.unpark(id);
+        match self.jobs.is_stale(self.cx.now.time, &job, since) {
+            true => self.refuse(&job.errand),
+            false => self.review(job),
+        }
+        Some(1)
+    }
+
+    fn start_next(&mut self) -> Option<usize> {
+        let job = if !self.jobs.is_an_arrival_next() {
+            Some(self.jobs.fresh.pop_front()?)
+        } else if let Some((since, request)) = self.jobs.arrivals.pop_left() {
+            self.job_of_arrival(since, request)
+        } else {
+            return Some(self.run_batch(true));
+        };
+        job.into_iter().for_each(|job| self.start(job));
+        Some(1)
     }
 
     pub fn tending(&mut self) -> Tending<'_, Waiting> {
