@@ -198,6 +198,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [107](107-the-tail-of-a-bid.md) The tail of a bid: shared objects stay, and tasks announce themselves
 - [108](108-remote-reads.md) A task that only reads takes no loan
 - [109](109-two-ideas-that-lost.md) Two ideas that lost: a warm start, and leaders that leave a stalling machine
+- [370](370-one-rule-for-sick-machines.md) One rule for sick machines
 
 ## Measuring
 

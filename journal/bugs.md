@@ -53,6 +53,10 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 | bug | how it showed |
 |---|---|
+| [rebuild-fills-a-disk](bugs/rebuild-fills-a-disk.md) | One death filled another node's disk, and cells lost their majority |
+| [space-stays-after-growth](bugs/space-stays-after-growth.md) | A node that gave most of its objects away kept their space |
+| [lossy-node-keeps-its-lead](bugs/lossy-node-keeps-its-lead.md) | A leader that lost 2% of its packets kept the whole world outside the tick |
+| [lead-returns-to-a-broken-link](bugs/lead-returns-to-a-broken-link.md) | A node with a wrong MTU was handed the lead again and again |
 | [renewals-fill-a-cell](bugs/renewals-fill-a-cell.md) | Slow rules for watches kept a cell overloaded, and its tasks waited |
 | [resume-restarts-a-slow-task](bugs/resume-restarts-a-slow-task.md) | A task that searched for longer than a connection lasted never ended |
 | [snapshot-again-and-again](bugs/snapshot-again-and-again.md) | A replica whose install took over 1.2 s pulled one snapshot after another, and never caught up |
