@@ -1,6 +1,6 @@
 # `one-slow-cell-holds-all-down`: one slow cell lowers the commits of a whole spread world
 
-**Open.** It showed on twelve servers, and [the simulator has it too](../324-slow-and-full-cells.md). No answer is wrong.
+**Open.** It showed on twelve servers, and [the simulator has it too](../324-slow-and-full-cells.md). No answer is wrong. Credits and balancing by time have cured a part of it.
 
 ## How it showed
 
@@ -23,13 +23,30 @@ A raider who waited for the boss kept its own object from others for up to 2 s. 
 
 ## Cause
 
-By reading, and not traced. A cell's load leaves out its loans, so one that drowns in them sheds nothing. Others repeat their requests before it says that it is full, and its receipts and returns wait behind those.
+A cell's load left out its loans, so one that drowned in them shed nothing. Others repeated their requests before it said that it was full, and its receipts and returns waited behind those.
 A session keeps its order, so each player who needs that cell once then waits for it with all of its tasks.
 
 ## What was tried
 
-Nothing since [the cure for the collapse](collapse-at-full-size.md), which these runs have.
+[Credits between cells](../350-credits-between-cells.md), and balancing by the thread's time. A raid now holds up nobody else, no bystander is refused in any of these scenarios, and commits no longer fall as an overload lasts. With both, by seed:
+
+| cells | start | commits a second | tasks told `busy` | `unavailable` |
+|--:|---|--:|--:|--:|
+| 40 | settled | 1,038, 945, 1,046 | 187, 151, 60 | 0 |
+| 40 | cold | 1,094, 997, 996 | 20, 15, 38 | 0 |
+| 400 | settled, 10 times slower | 1,030, 1,066 | 0 | 22, 44 |
+| 400 | cold | 1,069 | 10 | 0 |
+
+## What is left
+
+We counted what the slow cell of 40 reads. It stays full of about 50 wants, 20 recalls and 20 letters a second, finishes one or two tasks, and has shed 2 objects and 10 households after six seconds.
+Its peers are all down to two credits, but 39 times two asks are two seconds of its work. Its turns take a second, since it reads all of its mail before it writes any. Among 400 that probably makes it seem silent, which would explain `unavailable`.
+
+**The settled world of 400 did keep up with credits alone,** while mail was still read for only 2 ms of each turn, and a queue was refused at 150 ms. It fell behind again with the tolerance for bursts, and further with the later changes.
+So try that limit on reading again, and a tolerance that ends at once for a cell whose credits are at their least.
+
+A bid that needs a full cell may still hear nothing for 2 s.
 
 ## Tests
 
-The five `known_bug_` tests in `testing/sim/tests/scenarios/slow_cells.rs`, and the three in `full_cells.rs`.
+The five `known_bug_` tests in `testing/sim/tests/scenarios/slow_cells.rs`, and the one in `full_cells.rs`.
