@@ -50,5 +50,5 @@ Both times include the end of the node's first ten seconds. In the simulator, a 
 
 - A processor that is evenly slower, as when it is too hot, is never late. Timing a fixed piece of work would see it, but also sees idle cores that have lowered their clocks. That was not tried.
 - If all machines lose over 24% of their time to one ailment, none can be four times worse.
-- A node keeps its own record, so one that is restarted whenever it leads [gets the lead back](bugs/lead-returns-to-a-broken-link.md#what-is-left).
+- A node keeps its own record, so one that is restarted whenever it leads [gets the lead back](bugs/some-sick-nodes-are-not-shunned.md).
 - Under a load that makes any leader sick, the lead moves twice before it stays.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use unzoned_cell::{Event, NodeId};
-use unzoned_sim::{Cut, Fault, MS, Micros, SECOND, Setup};
+use unzoned_sim::{Costs, Cut, Fault, MS, Micros, SECOND, Setup};
 
 use crate::stage::{A, C, Stage, play, play_on};
 
@@ -106,5 +106,37 @@ fn a_shunned_leader_whose_entries_do_not_get_through_makes_way_without_a_handove
         assert!(!leads(stage, node));
         stage.apply(Fault::Heal(appends));
         stage.await_answer(mark);
+    });
+}
+
+/// A known bug, as is the next: `journal/bugs/some-sick-nodes-are-not-shunned.md`.
+#[test]
+#[should_panic(expected = "it is handed the lead after every start")]
+fn known_bug_a_node_that_dies_whenever_it_leads_is_soon_left_without_a_lead() {
+    play(3, 3, |stage| {
+        let node = stage.leader(A);
+        let leads_again = |_: &u32| {
+            stage.apply(Fault::Crash(node));
+            stage.run_for(SECOND);
+            stage.apply(Fault::Start(node));
+            stage.run_for(15 * SECOND);
+            leads(stage, node)
+        };
+        assert!((0..5).filter(leads_again).count() < 5, "it is handed the lead after every start");
+    });
+}
+
+#[test]
+#[should_panic(expected = "it keeps its lead")]
+fn known_bug_a_leader_whose_processor_is_evenly_slow_hands_over() {
+    let setup = |seed| Setup { costs: Some(Costs::default()), ..Setup::quiet(seed, 3, 3) };
+    play_on(setup, |stage| {
+        let (node, player, list) = (stage.leader(A), stage.player_in(A), stage.list_in(A, "x"));
+        stage.apply(Fault::Costs(node, Costs::times(1000)));
+        let end = stage.now() + 20 * SECOND;
+        while stage.now() < end {
+            stage.commit(player, &[&list], &[]);
+        }
+        assert!(!leads(stage, node), "it keeps its lead");
     });
 }
