@@ -315,7 +315,12 @@ impl Leader {
         let mail_lag = self.jobs.lag(cx);
         let load =
             self.placement.load(self.jobs.delay(cx).max(mail_lag), self.jobs.is_congested(cx, draft), stuck);
-        self.peers.send(cx, Load { mail_lag, credits: self.jobs.asks.credits(), ..load }, dateline);
+        let shuns_newcomers = cx.now.time < cx.shuns_newcomers_until;
+        self.peers.send(
+            cx,
+            Load { shuns_newcomers, mail_lag, credits: self.jobs.asks.credits(), ..load },
+            dateline,
+        );
     }
 
     /// One that `is_quiescent` sweeps only when it is polled anyway.

@@ -62,6 +62,8 @@ pub(crate) struct Load {
     pub congested: bool,
     /// It has a leader, but cannot commit, as when a follower that it needs has a disk that hangs.
     pub stuck: bool,
+    /// It has lately put a login off, so logins are not to go there.
+    pub shuns_newcomers: bool,
     /// The share of its thread that each resting cell may fill.
     pub room: f32,
     pub crew: Crew,

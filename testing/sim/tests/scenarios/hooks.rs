@@ -230,10 +230,8 @@ fn players_log_in_at_the_nodes_that_can_run_the_hook_if_all_cells_work() {
     log_in_during_a_rollout(false);
 }
 
-/// A known bug: `journal/bugs/put-off-login-still-times-out.md`.
 #[test]
-#[should_panic(expected = "players wait for the cell that has put off")]
-fn known_bug_players_log_in_at_the_nodes_that_can_run_the_hook_though_their_cells_rest() {
+fn players_log_in_at_the_nodes_that_can_run_the_hook_though_their_cells_rest() {
     log_in_during_a_rollout(true);
 }
 

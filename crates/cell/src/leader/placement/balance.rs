@@ -99,7 +99,7 @@ impl Balance {
             peers.hint(to, Hint::HowBusy);
         }
         let share = NEWCOMERS_FOR.mul_f32(cx.layout.cells.len() as f32 / NEWCOMERS);
-        let has_room = peers.heard(to).is_some_and(|(_, load)| load.room > 0.0);
+        let has_room = peers.heard(to).is_some_and(|(_, load)| load.room > 0.0 && !load.shuns_newcomers);
         (has_room && peers.is_awake(now, to) && self.newcomers_until < now + NEWCOMERS_FOR).then(|| {
             self.newcomers_until = self.newcomers_until.max(now) + share * u32::from(!is_resent);
             to

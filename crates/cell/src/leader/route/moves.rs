@@ -187,7 +187,10 @@ impl Dispatch<'_> {
         // What a job takes along is out of reach while its host is down, so the host must be seen to be up.
         let is_up =
             |cell| self.peers.is_awake(now, cell) && self.peers.may_lend_to(now, &self.objects.draft, cell);
-        match reckoning.better.filter(|(to, ..)| may_travel && !is_ready && is_up(*to)) {
+        // A login's hook runs in its first resume.
+        let is_resume = matches!(job.errand, Errand::Request(Request { work: Work::Resume { .. }, .. }));
+        let is_shunned = |cell| is_resume && self.peers.heard(cell).is_some_and(|(_, it)| it.shuns_newcomers);
+        match reckoning.better.filter(|(to, ..)| may_travel && !is_ready && is_up(*to) && !is_shunned(*to)) {
             Some(better) => self.set_out(*job, better),
             None => {
                 for need in job.needs.iter().filter(|need| self.objects.get(&need.key, need.access).is_none())

@@ -42,6 +42,9 @@ const NOTICE_INTERVAL: Duration = Duration::from_millis(100);
 const TIME_TO_CONFIRM: Duration = Duration::from_secs(10);
 /// A session whose login is put off is given up after this, so that its client opens another, perhaps under another build.
 const TIME_TO_LOG_IN: Duration = Duration::from_secs(2);
+/// A cell that has put a login off says so, and the others keep their new sessions and logins. It may then get none that
+/// would show it to be well again, so that lapses.
+const NEWCOMERS_SHUNNED_FOR: Duration = Duration::from_secs(10);
 /// A leader whose node is stopping leaves a quiet session for its successor, who looks again after this.
 const STAY_WHILE_STOPPING: Duration = Duration::from_secs(1);
 
@@ -67,6 +70,9 @@ pub(crate) fn arrive(
             let answer = run(serving, key, session, Hook::Login);
             if matches!(answer, Err(Halt::PutOff)) && session.presence == Presence::Arriving {
                 expire_soon(serving, key, session);
+                serving.txn.remark(|cx| cx.shuns_newcomers_until = cx.now.time + NEWCOMERS_SHUNNED_FOR);
+            } else if answer.is_ok() {
+                serving.txn.remark(|cx| cx.shuns_newcomers_until = cx.now.time);
             }
             if let Err(rejection) = answer? {
                 serving.txn.count(Event::LoginsRefused);
