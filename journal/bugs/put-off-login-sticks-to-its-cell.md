@@ -20,7 +20,7 @@ If one had logged in unheard, the game's diary still shows an expiry that came t
 
 ## What is left
 
-A resting cell hands the new session back to the working one, so with packed placement logins can still fail: [put-off-login-still-times-out](put-off-login-still-times-out.md).
+A resting cell handed the new session back to the working one, so with packed placement logins could still fail: [put-off-login-still-times-out](put-off-login-still-times-out.md).
 
 ## What it cost
 

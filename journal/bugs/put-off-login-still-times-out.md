@@ -1,6 +1,6 @@
-# `put-off-login-still-times-out`: resting cells hand every login to the one node that cannot run it
+# `put-off-login-still-times-out`: resting cells handed every login to the one node that could not run it
 
-**Open.** Found by an AI model that tested the system and had not written it, on 011b373f. It is what is left of [put-off-login-sticks-to-its-cell](put-off-login-sticks-to-its-cell.md). No answer was wrong, and nothing was lost.
+Found by an AI model that tested the system and had not written it, on 011b373f. It was what was left of [put-off-login-sticks-to-its-cell](put-off-login-sticks-to-its-cell.md). No answer was wrong, and nothing was lost.
 
 ## How it showed
 
@@ -18,12 +18,16 @@ A resting cell hands a new session to a working one (`Balance::take_newcomer`), 
 
 ## Fix
 
-One was tried, and is not enough: [a cell that has put a login off reports no room for 10 s](../366-no-room-after-a-put-off-login.patch). Resting cells then made the sessions themselves, but 21 of the test's 24 players still waited.
-Each login went to the working cell all the same, as a visitor with its session, and was put off there.
+A cell that has put a login off says so in its `Load`, until a login succeeds there or 10 s have passed. Meanwhile resting cells make new sessions themselves, and no resume travels to that cell: its objects are borrowed.
 
-So a login must also not travel to such a cell. That needs a flag of its own in `Load`: a cell that is merely full has no room either, and logins should still go to its hot objects.
+The first attempt was to [report no room](../366-no-room-after-a-put-off-login.patch). Resting cells then made the sessions, but 21 of the test's 24 players still waited: each login went to the working cell as a visitor, and was put off there.
+A cell that is merely full has no room either, and logins should still go to its hot objects. So it took a flag.
+
+## What it costs, and what is left
+
+A byte in each mail. Every 10 s some logins try that cell again, and lose about 2 s. A player who is connected to that node itself must still try another.
+One whose own login is always put off can raise the flag, until the next login succeeds there. New players then start in resting cells, and are gathered later. It was not run on real nodes.
 
 ## Test
 
-`known_bug_players_log_in_at_the_nodes_that_can_run_the_hook_though_their_cells_rest`, in the simulator's scenarios, has the working cell's leader refuse hooks. Of 24 players who connect only to the other two nodes, 22 still wait after 30 s.
-`players_log_in_at_the_nodes_that_can_run_the_hook_if_all_cells_work` is the same with even placement, and none waits.
+`players_log_in_at_the_nodes_that_can_run_the_hook_though_their_cells_rest`, in the simulator's scenarios, has the working cell's leader refuse hooks. Without the fix, 22 of 24 players who connect only to the other two nodes still wait after 30 s.
