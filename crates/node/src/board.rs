@@ -22,7 +22,8 @@ pub struct Board {
     /// The node has been told to stop, and is handing over first.
     pub stopping: AtomicBool,
     pub stalls: Stalls,
-    pub hiccups: Mutex<unzoned_host::Hiccups>,
+    pub space: Mutex<Option<unzoned_control::Space>>,
+    pub checkup: Mutex<unzoned_host::Checkup>,
     pub reach: Mutex<unzoned_host::Reach>,
     /// How many cells the node leads.
     pub leaders: AtomicUsize,
@@ -45,6 +46,10 @@ pub struct Board {
 }
 
 impl Board {
+    pub fn is_disk_full(&self) -> bool {
+        self.space.lock().as_ref().is_some_and(|space| space.room_bytes == 0)
+    }
+
     /// For rare events. Frequent ones are counted by their own thread, and posted through a [`Tally`].
     pub fn count(&self, name: &'static str) {
         *self.counters.lock().entry(name).or_default() += 1;

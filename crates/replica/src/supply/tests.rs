@@ -62,10 +62,9 @@ fn keep_for_a_slow_replica(count: u64, bytes: usize, has_pulled_in_vain: bool) -
         may_wait: true,
         world_opened: true,
         stopping: false,
-        lagging: false,
         keeps_lead: false,
         is_warm: true,
-        hiccups: None,
+        fitness: None,
         released: Default::default(),
     };
     let (mut log, mut supply, mut disk) = (Log::default(), Supply::default(), Vec::new());
