@@ -7,6 +7,7 @@ use unzoned_api::host::{
     Access, Call, Effects, Host, LIST_REPEAT, Logic, Missing, Origin, Rejection, Repeat, Timer, Value,
     is_builtin,
 };
+use unzoned_api::outside::calls;
 use unzoned_api::{Key, code};
 
 use super::attempt::Attempt;
@@ -128,9 +129,13 @@ pub(crate) fn run(serving: &mut Serving, task: Assignment) -> Result<Finished, N
 
     if count > 0 || result.is_err() {
         note_own(&call, attempt.touched());
-        let touched = first..serving.txn.deeds.touched.len();
+        // Placement is not told of an outside call or its timer, so it never gives them to a cell that may be dying.
+        let is_call = |key: &Key| key.kind() == calls::KIND;
+        let is_step = attempt.touched().get(1).is_some_and(|need| is_call(&need.key));
+        let touched = first..if is_step { first + 1 } else { serving.txn.deeds.touched.len() };
         let sample = sample(serving, &task, (count, took), touched, result.as_ref().err());
-        let set = result.iter().flat_map(|effects| &effects.alarms).map(|(key, _)| key);
+        let effects = result.iter().filter(|effects| !effects.writes.iter().any(|(key, _)| is_call(key)));
+        let set = effects.flat_map(|effects| &effects.alarms).map(|(key, _)| key);
         sample
             .timers
             .extend(set.chain(task.timer.and_then(|timer| timer.period_ms).map(|_| anchor)).cloned());
