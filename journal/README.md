@@ -28,6 +28,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [188](188-limits-for-a-packed-cell.md) Limits for a packed cell, and the cost of an idle one
 - [230](230-idle-cells.md) Idle cells quiesce
 - [231](231-a-shorter-failover.md) A shorter failover
+- [365](365-a-leader-that-is-ready.md) A leader that is ready
 
 ## Handlers
 
@@ -110,6 +111,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [79](79-seats-that-move.md) A muster of seats that have moved
 - [72](72-a-backup-is-a-cut.md) A backup is a cut, flattened when it is taken
 - [195](195-cut-first-and-copy-later.md) A backup cuts first, and copies later
+- [380](380-following-a-world.md) A backup follows the world by changed objects
 - [73](73-going-on-from-survivors.md) Going on from survivors
 - [75](75-a-closed-door.md) A certificate names a cluster, and the map knows who signs
 - [76](76-versions.md) Versions for builds that do not exist yet
@@ -206,6 +208,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [320](320-instruments-for-a-spread-world.md) Instruments for a spread world: followers, counted time, a ramp and a slow node
 - [321](321-other-games-before-anchors.md) Other games, before anchors
 - [323](323-lanes-in-any-order.md) The simulator runs the node's inbox, and lanes in any order
+- [350](350-credits-between-cells.md) Credits between cells, and refusing only for a queue that stands
 - [324](324-slow-and-full-cells.md) Scenarios of slow and full cells
 - [325](325-tests-that-hang-on-luck.md) Which scenarios hang on their seeds' luck
 - [74](74-seeing-inside.md) Seeing inside, without paying for it

@@ -6,7 +6,7 @@ use std::ops::Range;
 use unzoned_api::Key;
 use unzoned_cell::CellId;
 use unzoned_check::Answer;
-use unzoned_sim::{Costs, Errand, Fault, Latency, MS, Micros, SECOND, Setup};
+use unzoned_sim::{Costs, Errand, Fault, Latency, MS, Micros, SECOND, Setup, Tally};
 
 use crate::stage::{A, B, C, Stage};
 
@@ -73,11 +73,9 @@ fn assert_overloaded(stage: &Stage, players: &[usize], stretch: Range<Micros>) {
     assert!(tally.refused > 0, "the scenario overloads nothing: {tally:?}");
 }
 
-/// A known bug: `journal/bugs/one-slow-cell-holds-all-down.md`.
-#[test]
-#[should_panic(expected = "the auction stalls")]
-fn known_bug_an_auction_goes_on_though_some_who_are_outbid_are_in_a_cell_that_is_full() {
-    play_slowly_on(0..12, |stage| {
+/// Plays an auction, some of whose bidders are in a cell that is full. It must go on, with no bid given up.
+fn play_auction(seeds: Range<u64>, judge: impl Fn(&[Tally])) {
+    play_slowly_on(seeds, |stage| {
         let lot = stage.cluster.layout().home(&Key::new("list", "lot-0"));
         let full = cells_but(lot)[0];
         let (flood, bidders) = (players_in(stage, &[lot], 30), players_in(stage, &cells_but(full), 8));
@@ -90,9 +88,24 @@ fn known_bug_an_auction_goes_on_though_some_who_are_outbid_are_in_a_cell_that_is
         assert_overloaded(stage, &flood, stretches[0].start..stage.now());
         let tallies = stretches.map(|it| stage.tally(&bidders, it));
         assert!(
-            tallies.iter().all(|it| it.committed > 0 && it.unavailable == 0 && it.longest_silence < SECOND),
-            "the auction stalls: {tallies:?}"
+            tallies.iter().all(|it| it.committed > 0 && it.unavailable == 0),
+            "the auction stops: {tallies:?}"
         );
+        judge(&tallies);
+    });
+}
+
+#[test]
+fn an_auction_goes_on_though_some_who_are_outbid_are_in_a_cell_that_is_full() {
+    play_auction(0..3, |_| ());
+}
+
+/// A known bug: `journal/bugs/one-slow-cell-holds-all-down.md`.
+#[test]
+#[should_panic(expected = "the auction stalls")]
+fn known_bug_no_bid_hears_nothing_for_a_second_though_some_who_are_outbid_are_in_a_cell_that_is_full() {
+    play_auction(0..12, |tallies| {
+        assert!(tallies.iter().all(|it| it.longest_silence < SECOND), "the auction stalls: {tallies:?}")
     });
 }
 
@@ -139,9 +152,14 @@ fn a_raid_on_a_boss_has_nobody_refused_who_needs_other_objects_of_its_cell() {
 #[test]
 fn an_object_that_is_offered_twice_what_it_can_do_commits_on_and_refuses_the_rest_soon() {
     play_slowly(|stage| {
+        let trader = stage.player_in(A);
         let raiders = raid(stage);
         let [first, last] = [(); 2].map(|()| stage.stretch(5 * SECOND));
         assert_overloaded(stage, &raiders, last.clone());
+        // A raider who waits must not keep its own objects from others.
+        let (pouch, began) = (stage.list_in(A, &format!("pouch-{}", raiders[0])), stage.now());
+        stage.commit(trader, &[], &[&pouch]);
+        assert!(stage.now() - began < 2 * SECOND, "a raider holds its pouch for {} µs", stage.now() - began);
         let [first, last] = [first, last].map(|it| stage.tally(&raiders, it));
         assert!(10 * last.committed >= 7 * first.committed, "commits fall from {first:?} to {last:?}");
         assert!(

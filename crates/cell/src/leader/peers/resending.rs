@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{FULL_PACKET_BYTES, LAST_RESEND, PATIENCE, Peer, Peers};
+use super::{FULL_PACKET_BYTES, LAST_RESEND, Peer, Peers};
 use crate::leader::Context;
 use crate::leader::commit::SMALL_BYTES;
 use crate::leader::objects::Objects;
@@ -39,12 +39,13 @@ impl Peers {
         self.rewind(cx, objects, to, LetterNo(0));
     }
 
-    /// A cell that is only slow must not be sent everything again. It gets the last letter, or if that is large, its number.
-    /// One that lacks letters then says so.
+    /// A cell that is only slow must be sent nothing again. It gets the last letter's number, and says so if it lacks any.
+    /// But while probes try its other replicas, those get that letter, if it is small.
     pub(super) fn remind(&mut self, cx: &mut Context, objects: &Objects, to: CellId) {
         let Peer { sent: letter, rewinds, .. } = self.peers[&to];
-        let again = self.repack(cx.now.time, objects, to, letter);
-        if again.iter().any(|parcel| parcel.size() > SMALL_BYTES) {
+        let tries_others = self.doubted.contains_key(&to) && cx.layout.replicas(to).len() > 1;
+        let again = self.repack(cx.now.time, objects, to, if tries_others { letter } else { letter.next() });
+        if again.is_empty() || again.iter().any(|parcel| parcel.size() > SMALL_BYTES) {
             self.hint(to, Hint::Sent { letter, rewinds });
         } else {
             self.put_first(cx, to, again);
@@ -63,11 +64,12 @@ impl Peers {
 
     /// The letters from `first` on that have left and are unacknowledged. The wait for their receipt begins again.
     fn repack(&mut self, now: Time, objects: &Objects, to: CellId, first: LetterNo) -> Vec<Parcel> {
+        let patience = self.patience(to);
         let Some(Peer { unanswered: Some(unanswered), sent, .. }) = self.peers.get_mut(&to) else {
             return Vec::new();
         };
         let channel = objects.draft.books().channel(to).expect("letters were posted to it");
-        unanswered.resend_at = now + (now - unanswered.since).clamp(PATIENCE, LAST_RESEND);
+        unanswered.resend_at = now + (now - unanswered.since).min(LAST_RESEND).max(patience);
         let fresh = self.bags.get(&to).and_then(|bag| bag.parcels.first());
         let before = fresh.map_or(sent.next(), |parcel| parcel.number);
         let letters = channel.unacknowledged().filter(|(number, _)| (first..before).contains(number));
