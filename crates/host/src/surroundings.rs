@@ -1,6 +1,6 @@
 //! What a replica is told of the node that it runs on.
 
-use unzoned_cell::Replica;
+use unzoned_cell::{Fitness, Replica};
 
 /// Read the fields in this order, so that no lineage is taken up without the loss that ended the last.
 #[derive(Clone, Copy, Debug)]
@@ -11,7 +11,8 @@ pub struct Surroundings {
     pub etcd_contact: Option<u64>,
     pub is_stopping: bool,
     pub is_stalled: bool,
-    pub hiccups: Option<usize>,
+    pub is_disk_full: bool,
+    pub fitness: Option<Fitness>,
 }
 
 impl Surroundings {
@@ -23,7 +24,8 @@ impl Surroundings {
         replica.set_accepted_loss(self.has_accepted_loss);
         replica.set_etcd_contact(self.etcd_contact);
         replica.set_stalled(self.is_stalled);
-        replica.set_hiccups(self.hiccups);
+        replica.set_disk_full(self.is_disk_full);
+        replica.set_fitness(self.fitness);
         if self.is_stopping {
             replica.set_stopping();
         }

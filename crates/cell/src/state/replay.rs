@@ -11,13 +11,17 @@ use unzoned_api::Key;
 use crate::Time;
 use crate::disk::{Damaged, DiskRequest, Entry, Garbage};
 use crate::state::books::{Books, Effect, Op};
-use crate::state::overlay::{STEP_BYTES, Unfiled};
+use crate::state::overlay::{Change, ChangeRef, STEP_BYTES, Unfiled};
 
 /// Little enough that a leader's next beat is not held up for long.
 const BATCH_BYTES: usize = 96 << 10;
 /// So many are decoded before any is entered, so that their waits for the books' records overlap.
 const STEPS_AT_A_TIME: usize = 96;
 const MAX_DELAY: Duration = Duration::from_millis(20);
+/// A deletion logs a few bytes, and gives its object's space back only in a checkpoint. So it waits no longer than this for
+/// one. Many share the wait, down to the least.
+const LONGEST_WAIT: Duration = Duration::from_secs(600);
+const LEAST_WAIT: Duration = Duration::from_secs(20);
 
 #[derive(Debug, Default)]
 pub(crate) struct Replay {
@@ -27,6 +31,8 @@ pub(crate) struct Replay {
     /// Each with the index of its entry.
     steps: Vec<(u64, Step)>,
     changes: Vec<(u64, Unfiled)>,
+    /// Since a checkpoint last began: how many objects were deleted or given away, and when the first was.
+    deletions: (u32, Time),
 }
 
 #[derive(Debug)]
@@ -46,6 +52,15 @@ impl Replay {
         self.bytes >= BATCH_BYTES || !self.entries.is_empty() && now - self.entered_at >= MAX_DELAY
     }
 
+    pub fn has_space_to_free(&self, now: Time) -> bool {
+        let (count, since) = self.deletions;
+        count > 0 && now - since >= (LONGEST_WAIT / count).max(LEAST_WAIT)
+    }
+
+    pub fn note_checkpoint(&mut self) {
+        self.deletions.0 = 0;
+    }
+
     /// The last index up to which all is entered, if Raft has handed over all up to `applied`.
     pub fn entered(&self, applied: u64) -> u64 {
         self.entries.first().map_or(applied, |entry| entry.index - 1)
@@ -59,10 +74,13 @@ impl Replay {
         disk: &mut Vec<DiskRequest>,
     ) -> Result<&mut Vec<(u64, Unfiled)>, Damaged> {
         (self.bytes, self.entered_at) = (0, now);
+        if self.deletions.0 == 0 {
+            self.deletions.1 = now;
+        }
         for Entry { index, data, .. } in std::mem::take(&mut self.entries) {
             let mut ops = Op::in_entry(&data)?;
             while !ops.is_empty() {
-                self.steps.push((index, Step::decode(&data, &mut ops)?));
+                self.steps.push((index, Step::decode(&data, &mut ops, &mut self.deletions.0)?));
                 if self.steps.len() == STEPS_AT_A_TIME {
                     self.take_steps(books, disk);
                 }
@@ -85,7 +103,10 @@ impl Replay {
                     self.changes.push((index, Unfiled::Writes(writes)))
                 }
                 Step::Op(op) => books.replay(op, &mut |effect| match effect {
-                    Effect::Changed(key, change) => self.changes.push((index, Unfiled::One(key, change))),
+                    Effect::Changed(key, change) => {
+                        self.deletions.0 += u32::from(matches!(change, Change::Delete));
+                        self.changes.push((index, Unfiled::One(key, change)));
+                    }
                     Effect::Discarded(titles) => disk.push(DiskRequest::Free(Garbage::new(titles))),
                     _ => {}
                 }),
@@ -96,9 +117,13 @@ impl Replay {
 
 impl Step {
     /// Takes it off `ops`, which are a part of `entry`.
-    fn decode(entry: &Bytes, ops: &mut &[u8]) -> Result<Step, Damaged> {
+    fn decode(entry: &Bytes, ops: &mut &[u8], deletions: &mut u32) -> Result<Step, Damaged> {
         let start = *ops;
-        while start.len() - ops.len() < STEP_BYTES && Op::decode_write(ops).is_some() {}
+        while start.len() - ops.len() < STEP_BYTES
+            && let Some((_, change)) = Op::decode_write(ops)
+        {
+            *deletions += u32::from(matches!(change, ChangeRef::Delete));
+        }
         match start.len() - ops.len() {
             0 => Op::decode(ops).map(Step::Op),
             length => Ok(Step::Writes(entry.slice_ref(&start[..length]))),

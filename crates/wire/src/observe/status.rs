@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 
-use crate::{CellId, Census, NodeId, Objection, Petition, Roll, Run, Time};
+use crate::{CellId, Census, Fitness, NodeId, Objection, Petition, Roll, Run, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -75,6 +75,9 @@ pub struct Status {
     #[serde(skip)]
     pub new_holder: Option<u64>,
     pub applied: u64,
+    /// The log since its last checkpoint.
+    #[serde(skip)]
+    pub unmerged_bytes: usize,
     /// Whether the cell knows that the world's first handler has run. Until then it opens no sessions.
     pub begun: bool,
     /// It leads a cell that has gone on over an accepted loss, and is held until its node has compared it with the others.
@@ -82,9 +85,15 @@ pub struct Status {
     pub awaits_comparison: bool,
     /// It leads, and is about to pass that on.
     pub is_handing_over: bool,
-    /// Its machine keeps stalling, and its leader's does not.
+    /// Its disk is often too far behind for it to take on tasks.
     #[serde(skip)]
-    pub is_unsteady: bool,
+    pub is_often_ahead_of_disk: bool,
+    /// It leads, and some of its entries have yet to commit.
+    #[serde(skip)]
+    pub has_uncommitted: bool,
+    /// What the nodes that it hears from say of themselves.
+    #[serde(skip)]
+    pub fellows: Vec<(NodeId, Fitness)>,
     /// From a leader that is at work.
     pub estate: Option<Estate>,
     /// Why the replica cannot go on by itself, if an operator should know.
