@@ -33,6 +33,9 @@ The node that was hit had 127,000 to 174,000 objects, of which 140,000 were warm
 | 2. With the predecessor's rate | 206 | 2,300 | over 3,000 | 96,533 | 80 |
 | 3. With warmth in elections, quicker warming, split votes, rows built on nine threads, and admission that bears a burst | 305 | 600 | 700 | 0 | 80 to 115 |
 
+**The last step was not timed:** the rows that a leader takes whole, and the followers' prefetching. Build 3 meets the target for a pause, refuses nobody, and misses those for a kill, a handover and calm play.
+That step should take about 80 ms off each outage, and twice that off the time to be back. It may raise or lower the cost in calm play. The boss's node was not tried.
+
 - **The rate, by itself** (1 and 2): the new leader's first 50 ms committed 207,000 tasks a second and not 130,000, and the late tasks of a handover fell from 35,710 to 22,746.
 - **Warmth:** in 1 and 2 the kill and the pause were both won by the node that had returned 8 s before, with 63,000 to 79,000 objects. It committed 13,000 to 43,000 a second for half a second. In 3 every winner had all 140,000, and committed 200,000.
   The returned node won the kill there too, so that gain is the quicker warming's. The rank was seen to work only in the simulator.
