@@ -42,8 +42,8 @@ use unzoned_api::Key;
 use unzoned_wire::disk::{self, Checkpoint, Damaged, DiskRequest, Recovered, Stored};
 use unzoned_wire::query::{self, Decree};
 use unzoned_wire::{
-    Counters, Era, Event, NodeId, Objection, Origin, Petition, Position, Role, Roll, Time, Uptime, Wish,
-    planted, position,
+    Counters, Era, Event, Fitness, NodeId, Objection, Origin, Petition, Position, Role, Roll, Time, Uptime,
+    Wish, planted, position,
 };
 
 pub use self::config::Config;
@@ -65,6 +65,9 @@ use self::snapshot::Download;
 use self::steward::{Steward, Survey};
 use self::supply::Supply;
 
+/// In election timeouts: long enough for the others to miss a leader, and for two elections.
+const SILENT_FOR: u32 = 4;
+
 /// Something that the group needs of its leader, between two of the leader's own entries.
 #[derive(Debug)]
 pub enum Chore {
@@ -82,11 +85,19 @@ pub struct Replication {
     disk: Vec<DiskRequest>,
     next_tick: Time,
     quiescence: Quiescence,
-    leaders_hiccups: Option<usize>,
+    /// What the last heartbeat said of its sender's node.
+    leaders_fitness: Option<(NodeId, Fitness)>,
     /// The store is writing a checkpoint, and cannot take a snapshot meanwhile.
     checkpointing: bool,
     /// Spilled entries have been asked of the disk.
     is_reading_log: bool,
+    /// See [`Replication::make_way_if_shunned`].
+    silent_until: Time,
+    /// Its disk had nothing of the cell when it started.
+    is_newcomer: bool,
+    /// The disk is down to its reserve. A replica that is being built, or needs a snapshot, then waits for room.
+    is_disk_full: bool,
+    waits_for_room: bool,
     restart: Restart,
 }
 
@@ -102,6 +113,10 @@ impl Replication {
         // What was read back may never have been synced. This makes sure of it before we vouch for it.
         group.save_state();
         Ok(Replication {
+            is_newcomer: group.last_index() == 0,
+            silent_until: Time(0),
+            is_disk_full: false,
+            waits_for_room: false,
             group,
             steward: Steward::default(),
             standing: Standing::default(),
@@ -111,7 +126,7 @@ impl Replication {
             disk: Vec::new(),
             next_tick: Time(0),
             quiescence: Quiescence::default(),
-            leaders_hiccups: None,
+            leaders_fitness: None,
             checkpointing: false,
             is_reading_log: false,
             restart: Restart::default(),
@@ -152,7 +167,6 @@ impl Replication {
             }
             Message::Staging => self.supply.handle_staging(setting.now, from),
             Message::Stopping => self.steward.note_stopping(setting.now, from),
-            Message::Lagging => self.steward.note_lagging(setting.now, from),
             Message::Chunk { ticket, objects, reflects, is_urgent } => {
                 self.disk.extend(self.download.handle_chunk(
                     setting.now,
@@ -180,7 +194,8 @@ impl Replication {
             self.standing.note(now, setting.config.election_timeout, self.group.id, counted);
         }
         if message.get_msg_type() == MessageType::MsgHeartbeat && message.term >= self.group.term() {
-            self.leaders_hiccups = annex.condition.and_then(|it| it.hiccups);
+            self.leaders_fitness =
+                annex.condition.and_then(|it| Some((ReplicaId(message.from).node(), it.fitness?)));
             self.group.step(now, message, annex);
             if annex.is_quiescent && self.group.leader_heard_at == Some(now) {
                 self.group.leader_heard_at = Some(now + quiescence::interval(setting.config));
@@ -190,7 +205,17 @@ impl Replication {
         if let Some(condition) = annex.condition {
             self.steward.note_condition(ReplicaId(message.from), condition);
         }
-        if message.get_msg_type() != MessageType::MsgSnapshot || !self.group.needs(&message) {
+        let is_snapshot = message.get_msg_type() == MessageType::MsgSnapshot && self.group.needs(&message);
+        let is_being_built = || {
+            self.is_newcomer
+                && !self.group.has_caught_up()
+                && !self.group.membership().voters.contains(&self.group.id)
+        };
+        if self.is_disk_full && (is_snapshot || !message.entries.is_empty() && is_being_built()) {
+            self.waits_for_room = true;
+            return;
+        }
+        if !is_snapshot {
             return self.group.step(now, message, annex);
         }
         if self.defence().keeps_its_branch(setting, ReplicaId(message.from).node()) {
@@ -274,6 +299,11 @@ impl Replication {
         self.group.has_accepted_loss = has_accepted_loss;
     }
 
+    pub fn set_disk_full(&mut self, is_disk_full: bool) {
+        self.is_disk_full = is_disk_full;
+        self.waits_for_room &= is_disk_full;
+    }
+
     /// Returns whether that is news.
     pub fn set_etcd_contact(&mut self, contact: Option<u64>) -> bool {
         self.group.vigil.set_contact(contact)
@@ -319,12 +349,15 @@ impl Replication {
     /// Runs timeouts, and returns what the leader should see to.
     pub fn tick(&mut self, setting: &Setting) -> Option<Chore> {
         let Setting { now, wish, config, .. } = *setting;
-        if setting.stopping || setting.lagging || self.is_quiescent() && !self.group.is_in_office() {
+        if setting.stopping || self.is_quiescent() && !self.group.is_in_office() {
             self.rouse(now);
         }
         self.group.is_founded_for_good = setting.world_opened;
         let leader = self.leader_heard(setting);
-        self.download.abandon_unless(|offer| self.group.needs(offer));
+        self.download.abandon_unless(|offer| self.group.needs(offer) && !self.is_disk_full);
+        if self.is_store_free() {
+            self.disk.extend(self.download.poll_clearing());
+        }
         let still_stands = |offer: &eraftpb::Message| leader == Some(ReplicaId(offer.from).node());
         if let Some(pull) = self.download.poll_pull(now, config.election_timeout, still_stands) {
             self.defence().show_log_before_it_is_replaced(setting);
@@ -393,7 +426,6 @@ impl Replication {
                 self.group.pass_on_unused_lead(now);
             }
             let plea = setting.stopping.then_some(Message::Stopping);
-            let plea = plea.or(setting.lagging.then_some(Message::Lagging));
             self.group.outbox.extend(self.group.leader().zip(plea));
             return None;
         }
@@ -436,6 +468,24 @@ impl Replication {
         self.group.transfer_leadership(to, now + wait);
     }
 
+    /// For a leader that commits nothing, and so cannot hand over. If better nodes can elect one of themselves, it keeps
+    /// silent until they have. To Raft, those packets are lost.
+    pub fn make_way_if_shunned(&mut self, setting: &Setting) {
+        let Some(own) = setting.fitness.filter(|it| it.is_shunned && setting.now >= self.silent_until) else {
+            return;
+        };
+        let is_better = |id: ReplicaId| {
+            self.steward
+                .fellows(setting, &self.group)
+                .any(|(node, its)| node == id.node() && own.yields_to(its))
+                && self.group.silent_for(setting.now, id) <= setting.config.election_timeout
+        };
+        if self.group.membership().is_quorum(is_better) {
+            tracing::warn!("it is shunned and commits nothing, so it lets the others elect a leader");
+            self.silent_until = setting.now + SILENT_FOR * setting.config.election_timeout;
+        }
+    }
+
     pub fn advance(&mut self, committed: &mut Vec<Committed>) -> Result<(), Damaged> {
         self.group.advance(committed)
     }
@@ -468,7 +518,8 @@ impl Replication {
             let stands = message.get_msg_type() == MessageType::MsgRequestPreVote;
             let waits = (helps_to_commit(message) || stands) && setting.is_unrecorded(&self.group);
             // A voter that a muster did without has no floor, so a candidate must keep to its own.
-            may_go && !waits && !self.group.is_below_floor(message)
+            let is_silenced = setting.now < self.silent_until && !is_answer(message);
+            may_go && !waits && !is_silenced && !self.group.is_below_floor(message)
         });
         messages.iter_mut().for_each(|(_, message)| self.tell_standing(setting, message));
         messages
@@ -476,14 +527,14 @@ impl Replication {
 
     fn tell_standing(
         &self,
-        &Setting { now, wish, config, is_warm, hiccups, .. }: &Setting,
+        &Setting { now, wish, config, is_warm, fitness, .. }: &Setting,
         message: &mut Message,
     ) {
         let is_heartbeat = message.is_heartbeat();
         let (Message::Raft(message, annex), true) = (message, is_heartbeat) else { return };
         let sync_ms = self.group.writer.times.usual().as_millis().try_into().unwrap_or(u16::MAX);
         annex.condition =
-            Some(Condition { is_settled: !self.group.vigil.awaits_a_leader(), is_warm, hiccups, sync_ms });
+            Some(Condition { is_settled: !self.group.vigil.awaits_a_leader(), is_warm, fitness, sync_ms });
         if message.get_msg_type() == MessageType::MsgHeartbeat && self.group.is_in_office() {
             let survey = Survey { now, group: &self.group, wish, election_timeout: config.election_timeout };
             annex.is_quiescent = self.is_quiescent();

@@ -6,9 +6,8 @@ use super::position::Position;
 use super::quiescence::Phase;
 use super::restart::is_leaderless;
 use super::setting::Setting;
-use super::steward::is_much_less_steady;
 use crate::query::Looks;
-use crate::{Era, NodeId, Objection, Petition, Role, Roll, Time, Wish};
+use crate::{Era, Fitness, NodeId, Objection, Petition, Role, Roll, Time, Wish};
 
 impl Replication {
     /// The term in which this replica leads and may propose, if it does.
@@ -27,9 +26,10 @@ impl Replication {
         self.quiescence.phase != Phase::Awake
     }
 
-    /// Whether this follower's machine stalls so much more than its leader's that it would give up a lead.
-    pub fn is_unsteady(&self, setting: &Setting) -> bool {
-        !self.group.is_leader() && is_much_less_steady(setting.hiccups, self.leaders_hiccups)
+    /// See [`Status::fellows`](unzoned_wire::Status::fellows).
+    pub fn fellows(&self, setting: &Setting) -> Vec<(NodeId, Fitness)> {
+        let leader = self.leaders_fitness.filter(|&(node, _)| self.leader_heard(setting) == Some(node));
+        self.steward.fellows(setting, &self.group).chain(leader).collect()
     }
 
     pub fn term(&self) -> u64 {
@@ -171,7 +171,8 @@ impl Replication {
     }
 
     pub fn trouble(&self) -> Option<String> {
-        self.restart.trouble()
+        let full = || "its disk is nearly full, so it does not catch up: make room on it".into();
+        self.restart.trouble().or_else(|| self.waits_for_room.then(full))
     }
 
     /// Whether nothing would be lost with this replica's data, or an operator has given it up.

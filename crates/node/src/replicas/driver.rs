@@ -220,7 +220,8 @@ impl Driver {
             etcd_contact: control.contact(),
             is_stopping: router.board.stopping.load(Relaxed),
             is_stalled: router.board.stalls.any(),
-            hiccups: router.board.hiccups.lock().count(),
+            is_disk_full: router.board.is_disk_full(),
+            fitness: router.board.checkup.lock().findings().fitness,
         }
     }
 
