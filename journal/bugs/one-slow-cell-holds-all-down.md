@@ -28,24 +28,8 @@ A session keeps its order, so each player who needs that cell once then waits fo
 
 ## What was tried
 
-[Credits between cells](../350-credits-between-cells.md), and balancing by the thread's time. A raid now holds up nobody else, no bystander is refused in any of these scenarios, and commits no longer fall as an overload lasts. With both, by seed:
-
-| cells | start | commits a second | tasks told `busy` | `unavailable` |
-|--:|---|--:|--:|--:|
-| 40 | settled | 1,038, 945, 1,046 | 187, 151, 60 | 0 |
-| 40 | cold | 1,094, 997, 996 | 20, 15, 38 | 0 |
-| 400 | settled, 10 times slower | 1,030, 1,066 | 0 | 22, 44 |
-| 400 | cold | 1,069 | 10 | 0 |
-
-## What is left
-
-We counted what the slow cell of 40 reads. It stays full of about 50 wants, 20 recalls and 20 letters a second, finishes one or two tasks, and has shed 2 objects and 10 households after six seconds.
-Its peers are all down to two credits, but 39 times two asks are two seconds of its work. Its turns take a second, since it reads all of its mail before it writes any. Among 400 that probably makes it seem silent, which would explain `unavailable`.
-
-**The settled world of 400 did keep up with credits alone,** while mail was still read for only 2 ms of each turn, and a queue was refused at 150 ms. It fell behind again with the tolerance for bursts, and further with the later changes.
-So try that limit on reading again, and a tolerance that ends at once for a cell whose credits are at their least.
-
-A bid that needs a full cell may still hear nothing for 2 s.
+[Credits](../350-credits-between-cells.md), and [shedding by the thread's time](../355-anchors-and-thread-time.md). The raids no longer hold up bystanders, and in `cells --waits` a host that is 2.5 times slower has room again within seconds.
+Of 40 cells with one five times slower, about 950 tasks a second commit, of 1,200. A trace shows that cell sending its households away four seconds late, and then staying full of wants for objects whose home it is. No move takes those away.
 
 ## Tests
 

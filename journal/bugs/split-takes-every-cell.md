@@ -17,4 +17,4 @@ But `a_growing_load_is_split_between_rooms_and_gathers_again_when_it_shrinks` th
 
 ## Test
 
-`known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six`, in `testing/sim/tests/scenarios/packing.rs`.
+`known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six`, in `testing/sim/tests/scenarios/packing.rs`. It counts the cells that work. It once counted those with any load, but a cell now stops shedding when it has room, so some of the six may get none.
