@@ -37,6 +37,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
 | [erasure-misses-untracked-data](bugs/erasure-misses-untracked-data.md#what-is-left) | `known_bug_an_erasure_does_not_end_while_a_message_from_a_build_without_tracking_is_kept`, `known_bug_an_erasure_does_not_end_while_a_session_from_a_build_without_tracking_is_kept`, `known_bug_an_erasure_does_not_end_while_an_id_that_format_8_stored_without_tracking_is_kept`, `known_bug_an_erasure_does_not_end_while_an_event_that_format_8_stored_without_tracking_is_kept` |
 | [changed-key-hides-entries](bugs/changed-key-hides-entries.md#what-is-left) | `known_bug_a_sorted_map_refuses_an_order_that_has_moved_only_one_real_key`, `known_bug_a_newer_variant_holds_up_no_other_key_in_a_hashed_map_without_samples` |
+| [some-sick-nodes-are-not-shunned](bugs/some-sick-nodes-are-not-shunned.md) | `known_bug_a_node_that_dies_whenever_it_leads_is_soon_left_without_a_lead`, `known_bug_a_leader_whose_processor_is_evenly_slow_hands_over` |
 
 **Suspected, and not reproduced.** The page that is named says more.
 
