@@ -65,6 +65,9 @@ A new world's trees first had minted parts in their names. If `on_new_world` the
 
 ## What is left
 
+- **Nothing has been timed.** By hand, the auction house held 4,100 tasks a second within the tick, and the aim is 20,000 with a million listings. Begin with
+  `bench/market.sh --listings 1000000 --per-s 5000,10000,15000,20000`, then add `--ending 30000`, and compare `UP='--cells-per-node 1'`. The load has so far run only inside its test, and not from that script.
+  The first suspects are the last leaf of `by_end`, which every sale writes, and the three descents of each edit: to prefetch, to look and to put.
 - `status` does not show sweeps: `sweep` without a name does. `versions`, `export --current` and the export of a collection's entries are not built.
 - An index cannot be made anew while it goes on answering, so a version that changes an indexed field's meaning pauses its queries.
 - A `SortedMap` still has the fast codec for ten types of key only. Generic code cannot ask whether a type has one, so the cure is a bound on the key, which would break games.
