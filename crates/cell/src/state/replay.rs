@@ -31,8 +31,10 @@ pub(crate) struct Replay {
     /// Each with the index of its entry.
     steps: Vec<(u64, Step)>,
     changes: Vec<(u64, Unfiled)>,
-    /// Since a checkpoint last began: how many objects were deleted or given away, and when the first was.
+    /// Since a checkpoint last began: how many objects were deleted or given away, and since when they wait.
     deletions: (u32, Time),
+    /// The log that has come during that wait.
+    waited_bytes: usize,
 }
 
 #[derive(Debug)]
@@ -52,7 +54,11 @@ impl Replay {
         self.bytes >= BATCH_BYTES || !self.entries.is_empty() && now - self.entered_at >= MAX_DELAY
     }
 
-    pub fn has_space_to_free(&self, now: Time) -> bool {
+    /// A cell that logs `busy_bytes` meanwhile will soon write a checkpoint anyway, so the wait then begins again.
+    pub fn has_space_to_free(&mut self, now: Time, busy_bytes: usize) -> bool {
+        if self.waited_bytes >= busy_bytes {
+            (self.deletions.1, self.waited_bytes) = (now, 0);
+        }
         let (count, since) = self.deletions;
         count > 0 && now - since >= (LONGEST_WAIT / count).max(LEAST_WAIT)
     }
@@ -73,10 +79,11 @@ impl Replay {
         books: &mut Books,
         disk: &mut Vec<DiskRequest>,
     ) -> Result<&mut Vec<(u64, Unfiled)>, Damaged> {
-        (self.bytes, self.entered_at) = (0, now);
         if self.deletions.0 == 0 {
-            self.deletions.1 = now;
+            (self.deletions.1, self.waited_bytes) = (now, 0);
         }
+        self.waited_bytes += std::mem::take(&mut self.bytes);
+        self.entered_at = now;
         for Entry { index, data, .. } in std::mem::take(&mut self.entries) {
             let mut ops = Op::in_entry(&data)?;
             while !ops.is_empty() {
@@ -128,5 +135,22 @@ impl Step {
             0 => Op::decode(ops).map(Step::Op),
             length => Ok(Step::Writes(entry.slice_ref(&start[..length]))),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn deletions_bring_on_a_checkpoint_only_once_the_cell_has_been_quiet_for_a_while() {
+        let mut replay = Replay { deletions: (100, Time(0)), ..Replay::default() };
+        let first_due_s = (1..1000).find(|&second| {
+            let now = Time(second * 1_000_000);
+            replay.bytes = if second <= 100 { 10 } else { 1 };
+            replay.enter(now, &mut Books::default(), &mut Vec::new()).unwrap();
+            replay.has_space_to_free(now, 100)
+        });
+        assert_eq!(first_due_s, Some(120));
     }
 }
