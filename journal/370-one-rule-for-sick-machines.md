@@ -46,9 +46,23 @@ Three real nodes in network namespaces, 60 players at the two sound ones, one ru
 
 Both times include the end of the node's first ten seconds. In the simulator, a leader that is frozen for 7 ms at a time hands over within 2 s.
 
+A second run of each: at 2% and at 5% the lead moved as soon as the node's first ten seconds were over, and at 2% the slowest 1% took 20 ms, against 17 with no fault.
+With the wrong MTU the node was shunned only for its elections, 16 s after the world had opened and about ten after the break. From 20 s on, no task waited over 0.4 s.
+In those runs, and in four with other faults, no sound node was shunned.
+
+A real leader was also stopped for 70% of the time, twice each way, with the same players:
+
+| each stop lasts | it read | the lead moved after |
+|---|---|---|
+| 7 ms | 27 and 28% | 3.1 and 2.9 s |
+| 2.8 ms | 15 and 7% | **not within 15 s,** of which it limped for ten |
+
+So the measure reads far too little. A wake-up counts only if it is 2 ms late beyond its wait for a core, and few are after so short a stop.
+Nothing was measured on a quiet machine, or at 100,000 tasks a second. So it is not known how soon players are back within the tick there, what the probes cost, or whether a leader's own load at its peak gets it shunned.
+
 ## What is left
 
-- A processor that is evenly slower, as when it is too hot, is never late. Timing a fixed piece of work would see it, but also sees idle cores that have lowered their clocks. That was not tried.
+- A processor that is evenly slower, as when it is too hot or is taken away in very short slices, is seldom late. Timing a fixed piece of work would see it, but also sees idle cores that have lowered their clocks. That was not tried.
 - If all machines lose over 24% of their time to one ailment, none can be four times worse.
 - A node keeps its own record, so one that is restarted whenever it leads [gets the lead back](bugs/some-sick-nodes-are-not-shunned.md).
 - Under a load that makes any leader sick, the lead moves twice before it stays.

@@ -18,7 +18,7 @@ It also copied the whole cell to `preserved/` twice, with a false alarm.
 - A replica stops pulling a snapshot as soon as Raft would not take it.
 
 With that, the same run installed three snapshots for three cells, and was still not ready after 120 s. Its log's files were so small that each write began another, and so took four syncs, or 2.8 s.
-The replica stayed 3 to 5 s behind, and one counted as caught up only within 3 s. That limit is now three of its own writes, if those take longer.
+The replica stayed 3 to 5 s behind, and one counted as caught up only within 3 s. That limit is now three of its own writes, if those take longer. The run is then ready after 52 s, with three snapshots and no copy.
 
 ## What it cost
 

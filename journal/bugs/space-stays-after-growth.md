@@ -14,7 +14,7 @@ A replica counts the deletions that it has entered since its last checkpoint (`s
 The wait begins again whenever the cell has logged an eighth of a checkpoint, since each move in a spread world is a deletion, and a busy cell writes checkpoints anyway.
 To count their bytes would be exact, but a follower does not know them without reading the store.
 
-The same run now goes from 418 MB to under 70% within the minute. It was at 250 when the script stopped looking.
+The same run now goes from about 420 MB to under 70% within the minute. It was at 250 and at 176 when the script stopped looking.
 
 ## What it cost
 
