@@ -44,12 +44,12 @@ So most of the way from 87 to 43 is more tasks in a beat, and that takes a cheap
 | No lanes: the leader runs every handler | **148 to 157 against 170 to 175** | commits took 0.7 to 5.6 ms less. But the leader was about 87% busy, and tasks were refused in some turns | see below |
 | One lane beside the leader | 153 against 170 | likewise | |
 
-The rows down to "one turn", but for the appends, compare separate runs, of which that one had 13% stolen. The others took turns.
+The rows down to "one turn", but for the appends, compare separate runs, of which that one had 13% stolen. The three runs of the first row also had some of the next rows' changes. The others took turns.
 
 **Wrong guesses.** We expected a leader's four turns in a beat to be worth cutting. But at this load it sleeps once in a beat, so there is no wake-up to save. We also expected many packets for each pair of nodes.
-There were 1.6 writes, since a leader's mail already shares a write with its appends. To get to one, a letter must wait for the beat after its commit, and a slow task has five letters in a row.
+There were 1.6 writes, since a leader's mail already shares a write with its appends. To get to one, a letter must wait for the beat after its commit, and a slow task has several letters in a row.
 
-**Lanes take 33 µs to relieve the leader of 11,** when a batch has 30 tasks. At 60,000 a second they are seldom called, and take 8.6.
+**Lanes take 33 µs to relieve the leader of 11,** when a batch has 30 tasks. At 60,000 a second they are seldom called, and take 8.6. So a lane is now called only for more work.
 
 **A move takes 330 µs of the door and a greeter,** in four wake-ups. Forwarding takes about as much, so moves stay for [their 3 ms](181-moves-still-pay.md). This was one run, without TLS. With TLS [the greeters took 11 µs a task](226-longer-rounds.md), so `--no-player-moves` should then be the cheaper.
 

@@ -27,6 +27,7 @@ A script deleted four files of 36 MB beside a thread that synced, three times ea
 | in steps of 1 MiB | 1,600 to 2,500 | 220 to 321 | 5.9, 6.0, 6.6 |
 
 So a deleted file now stays open, and is cut down in steps: `store/src/log/shrinking.rs`. The folder is synced first, or a power cut could bring back half a file. To write over old files would spare the disk more, but [then players' bytes lie past the log's end](../crates/store/src/log/survey.rs).
+**The cure was timed only by that script.** No cluster has been run with it and without it, so we cannot say that the late seconds are gone.
 Files of objects still go at once, one at a time. So do the log's files from before a restart, which are not open for writing.
 
 ## 2. Fresh memory
@@ -50,4 +51,4 @@ It costs 0.8 µs a task then, and 280 MB at each busy node. A node that logs und
 
 With 4% stolen, leaders had 221 long turns in 20 s, and spent half of that time without a core. With 0.2% they had one. No table's growth showed.
 
-Even a second without any stall had a p99 of 47 to 52 ms. A slow task has about six commits in a row, and a commit took 7 ms where its round trip and sync take 4.5.
+Even a second without any stall had a p99 of 47 to 52 ms. That is as long as seven commits, and a commit took 7 ms where its round trip and sync take 4.5.
