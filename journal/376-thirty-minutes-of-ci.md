@@ -30,4 +30,7 @@ The program has 311 stored types, and each is decoded in a quick and a careful w
 |---|---|
 | Erase the types in the careful pass | It would take out up to half of the copies, for games too. Not built: it rewrites the code that guards stored data |
 | No optimisation for this program | Cargo has profiles for packages, and not for their tests |
-| **`changed_keys` as a program of its own** | Chosen. Each of its types of key makes two stored types, so by a rough count it has 40% of them. It saves waiting and no CPU, and was not timed |
+| **`changed_keys` as a program of its own** | Chosen. Each of its types of key makes two stored types, so by a rough count it has 40% of them. It saves waiting and no CPU |
+
+**That was not enough.** In the next whole build, `handlers` was still the last compiler to run: over 25 CPU-minutes, and over 8:26 on a busy machine. It is still the build's long pole.
+The next steps are to split off the tests of changing types, or to erase the careful pass's types.

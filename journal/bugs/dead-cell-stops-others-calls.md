@@ -77,7 +77,7 @@ A log of every step showed a second fault in those starved clusters. A step wait
 
 **That was not all.** On a less starved machine the test then failed 2 times of 16. A trace of every loan (`--log info,placement=trace`) showed 919 calls *given* to other cells in four runs. The steps had tied the calls to the node's sessions,
 and placement moved them along, now and then to a cell that had just lost its majority. We had read only the ways in which a call is asked for. So that may also have been the 1 failure of 32.
-**Now placement is told of no call and of no call's timer** (`run/runner.rs`). The same trace then showed no call given or asked for. Only the test on real nodes covers this.
+**Now placement is told of no call and of no call's timer** (`run/runner.rs`). The same trace then showed no call given or asked for. Only the test on real nodes covers this. It then passed 49 times of 49, with up to four clusters on three busy cores.
 
 `a_call_is_tried_again_though_the_cell_of_the_session_that_claims_it_dies` failed before. `a_session_stays_free_for_other_calls_when_it_claims_one_whose_cell_is_dead` pins the last row.
 
