@@ -484,6 +484,7 @@ write the change checks it. These verdicts come from reading the changes to test
 
 | commit | change | verdict |
 |---|---|---|
+| `3b109915` | The test of calls beside dead cells demands again that those from the moment of the deaths are sent while the cells are dead. A round in which under a tenth commit within 10 s is followed by another, and it waits for all voters before it picks its pair. | **Stricter about calls. The floor was wrong,** since [it measured the machine](bugs/dead-cell-stops-others-calls.md#the-failure-in-ci-was-probably-a-port). This is its author's own verdict. |
 | `370b202` | `fairness.rs` no longer spares a node whose vote a muster took. | **Stricter.** It takes back the last row above, and seed 80482 passes because of [the cure](bugs/muster-takes-an-absent-vote.md). |
 | `370b202` | In `founding.rs`, the test of emptied disks takes holders, and that of votes sorts the voters. In `membership.rs`, a voter that is off the roll leaves in a joint step. | **Overtaken by the fixes, and as strict.** The first has the same four cases and verdicts. The last used to pin [a bug](bugs/two-voters.md). |
 | `370b202` | The simulator's `check_roll` excuses a roll that is doubted. | **Sound.** By reading, a roll is doubted only after etcd has lost data, which no older seed does. |
