@@ -36,6 +36,23 @@ One run each of `cells --waits --counted --shrunk`, which repeats exactly. The l
 
 In the simulator, a raid on a boss no longer has bystanders refused, and a raider who waits no longer holds its objects.
 
+## On real nodes
+
+`bench/spread.py cold --seconds 10` and `surge --warm-up 6 --seconds 30`: six nodes and 20,000 players on one quiet machine of 32 cores, without LTO. 6fc2ca1e and 86262d7b ran in turn, and every run passed its check.
+The second also has visitors in batches, anchors and the node's new sending, so this does not single out credits.
+
+| | 6fc2ca1e | 86262d7b |
+|---|--:|--:|
+| cold, at 100,000 a second: commits a second | 78,626, 99,586, 98,836 | 99,742, 96,621, 98,427 |
+| tasks refused | 229,920, 139,928, 125,490 | 87,563, 120,659, 115,368 |
+| refusals end after, s | over 10, 8, over 10 | 5, 9, 8 |
+| offered 480,000 a second for 20 s: commits a second | 79,766, 85,906, 87,472 | 91,775, 95,444, 95,605 |
+| refusals end after the surge, s | over 10 in all | 8, 5, 5 |
+
+**Neither aim is met.** A cold start was to refuse nobody and be within the tick after 3 s, and the tick was to be back 2 s after a surge. No run was within the tick in any of those ten seconds.
+The usual 100,000 a second seem to be about all that this world can commit there, so little is left to drain a backlog with. We did not measure its capacity, nor which rule refused.
+The benchmark's cold start has threads that are 60% busy once settled. A tolerance of three seconds suits that, and not this.
+
 ## What went wrong on the way
 
 - **Credits alone lowered commits under an even overload,** by 8%, and made a boss's bystanders four times slower. The old window for a hot object shrank with the host's whole delay, which had protected the host's own players by accident.
@@ -50,4 +67,5 @@ In the simulator, a raid on a boss no longer has bystanders refused, and a raide
 - **Deadlines are still found by sweeps.** A heap would cost a push for each park in the calm, to save two passes over a few thousand jobs in a backlog. The dear part was that each sweep tended every pinned key. That now happens once in 20 µs for each key. Neither was measured.
 - **There is not one queue.** Crowds, logins and the backlog of large values keep theirs.
 - **Two credits for each peer are too many for a very slow cell.** With 39 peers they are two seconds of its work. See [the bug](bugs/one-slow-cell-holds-all-down.md).
+- **The code is no shorter.** Admission, peers, the scheduler, waiting and watches had 3,222 lines and 55 constants without their tests, and had 3,269 and 44 after this. A mail still has `congested`, for objects that follow their slots, and `delay`, which nothing reads.
 - No planted bug removes a rule of credits. Their guards are the tests in `peers/credits.rs` and the scenarios in `full_cells.rs`.
