@@ -11,7 +11,7 @@ We believed that the cost was misses of the cache, and that one batch for each b
 
 | step | what went |
 |---|---|
-| A visitor's letter is entered in the books as it comes. The visitor waits like any job, and its *luggage* is safe from recalls until it has run. What it alone has needed goes back in one letter, by `Op::ReturnTogether` | Hosting: loans that were not on the books yet, with the rule that nothing else may be logged meanwhile. No mail has to wait whole behind a visitor, so credits need one queue |
+| A visitor's letter is entered in the books as it comes. The visitor waits like any job, and its *luggage* is safe from recalls until it has run. What it alone has needed goes back in one letter, by `Op::ReturnTogether` | Hosting: loans that were not on the books yet, with the rule that nothing else may be logged meanwhile. No mail has to wait whole behind a visitor, so [credits](350-credits-between-cells.md) need one queue |
 | Woken jobs, visitors and reads *board*, without pins, and run with the beat's requests. So visitors get lanes | `run_now`, and parking a job only to wait for a batch |
 | A job's first run is on the snapshot even if its task is contended, so that its loans are decoded outside the turn | |
 | The books' tables are flat: one line of places, and one piece of records. A lookup can be begun ahead | Two pointers in each lookup, and two more for a title |
