@@ -13,6 +13,7 @@ use unzoned_client::{Call, Client};
 use unzoned_e2e::payments::Payments;
 use unzoned_e2e::{Cluster, Crash, Program, Socket, until};
 
+use crate::backups::text_of_a_backup;
 use crate::{call, is_unavailable, rejection};
 
 const SHOP: &str = env!("CARGO_BIN_EXE_shop");
@@ -30,11 +31,7 @@ async fn export(cluster: &Cluster, kind: &str) -> String {
 }
 
 async fn is_in_a_backup(cluster: &Cluster, text: &str) -> bool {
-    let to = cluster.dir().join("backup");
-    _ = std::fs::remove_dir_all(&to);
-    cluster.command(&["backup", "--cluster", "DIR", "--to", to.to_str().unwrap()]).succeeds().await;
-    let mut files = std::fs::read_dir(to).unwrap().map(|file| std::fs::read(file.unwrap().path()).unwrap());
-    files.any(|file| String::from_utf8_lossy(&file).contains(text))
+    text_of_a_backup(cluster).await.contains(text)
 }
 
 #[tokio::test]

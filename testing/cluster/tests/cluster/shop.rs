@@ -77,21 +77,17 @@ async fn an_erasure_goes_on_through_a_failover_and_a_later_backup_has_no_trace_o
     for key in ["annabel", "her secret"] {
         call::<()>(&annabel, "report", json!({"key": key, "from": 0, "count": 300, "commits": true})).await;
     }
-    let is_in_backup = async |name: &str| {
-        let to = cluster.dir().join(name).display().to_string();
-        cluster.command(&["backup", "--cluster", "DIR", "--to", &to]).succeeds().await;
-        let files =
-            std::fs::read_dir(to).unwrap().flat_map(|file| std::fs::read(file.unwrap().path()).unwrap());
-        let text = String::from_utf8_lossy(&Vec::from_iter(files)).into_owned();
+    let is_in_backup = async || {
+        let text = crate::backups::text_of_a_backup(&cluster).await;
         ["annabel", "her secret", "bob: hello"].map(|words| text.contains(words))
     };
-    assert_eq!(is_in_backup("before").await, [true; 3]);
+    assert_eq!(is_in_backup().await, [true; 3]);
 
     call::<()>(&op, "erase", json!({"account": "annabel"})).await;
     cluster.kill(0).await;
     until("the erasure", async || !call::<bool>(&op, "is_being_erased", json!({"account": "annabel"})).await)
         .await;
-    assert_eq!(is_in_backup("after").await, [false, false, true]);
+    assert_eq!(is_in_backup().await, [false, false, true]);
     assert_eq!(note(&cluster.client(1, "annabel").await, 7, "new").await, ("new".into(), 1));
 }
 
