@@ -118,7 +118,8 @@ if [[ ${1:-} == --promises ]]; then
         { ((EUID == 0)) && { apt-get update -qq || true; } && apt-get install -y -qq $packages >/dev/null; } ||
         fail "the check from outside needs root, and these packages: $packages"
     export PYTHONPATH="$tools/python"
-    python3 -c 'import msgpack' 2>/dev/null || python3 -m pip install --quiet --target "$tools/python" 'msgpack==1.*' ||
+    python3 -c 'import msgpack, zstandard' 2>/dev/null ||
+        python3 -m pip install --quiet --upgrade --target "$tools/python" 'msgpack==1.*' 'zstandard==0.*' ||
         fail "the check from outside needs Python 3.11, with pip"
 fi
 

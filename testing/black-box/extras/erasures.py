@@ -11,12 +11,26 @@ import re
 import tempfile
 import time
 
+import zstandard
+
 from client import BROKEN, Connection, Unrecorded, within
 from extras.base import Extra, first
 from fleet import run
 
 IDS = 12
 PLACES = "id reply channel sent inbox dossier event timer rumour".split()
+
+
+def unpacked(path: pathlib.Path) -> bytes:
+    """A backup's file, and then each of its compressed frames as it was. A frame follows its length and its checksum."""
+    data = path.read_bytes()
+    at, parts = 0, [data]
+    while path.suffix == ".objects" and at < len(data):
+        end = at + 16 + int.from_bytes(data[at:at + 8], "little")
+        if data.startswith(zstandard.FRAME_HEADER, at + 16):
+            parts.append(zstandard.decompress(data[at + 16:end]))
+        at = end
+    return b"".join(parts)
 
 
 class Players(Extra):
@@ -81,7 +95,7 @@ class Players(Extra):
             if status:
                 raise RuntimeError(f"the backup failed: {said}")
             pattern = rf"mortal\d+x|secret\d+x(?:{'|'.join(PLACES)})".encode()
-            traces = {it.decode() for path in pathlib.Path(folder).iterdir() for it in re.findall(pattern, path.read_bytes())}
+            traces = {it.decode() for path in pathlib.Path(folder).iterdir() for it in re.findall(pattern, unpacked(path))}
         self.record.add("traces", None, sorted(traces))
         return traces
 
