@@ -15,6 +15,8 @@ use crate::world::PATIENCE;
 const KEY_BYTES: u64 = 1024;
 /// For how long after the last move a cell that is closing counts as still moving.
 const CLOSING: u64 = 2 * SECOND;
+/// How long after that a replica may take to leave its node. It catches up, gets its vote, and waits for its turn to lead.
+const LEAVING: u64 = 8 * SECOND;
 
 impl World {
     pub(crate) fn reshape_under_load(&mut self) {
@@ -48,7 +50,16 @@ impl World {
             let is_closing = map.cells.values().any(|wish| wish.stage == Stage::Closing)
                 && self.now() - moving_at.get() < CLOSING;
             let is_moving = (!map.moves.is_empty() || is_closing) && self.cluster.unwell(true).is_none();
-            assert!(is_moving && self.now() < end, "no progress: {obstacle}{}", self.describe());
+            // The planner moves a drained node's last replicas only once the slots have gone. All must be well soon after.
+            let is_leaving = map.moves.is_empty() && map.cells.values().any(|wish| !wish.leaving.is_empty());
+            if is_leaving && !is_moving {
+                end = end.min(moving_at.get() + LEAVING);
+            }
+            assert!(
+                (is_moving || is_leaving) && self.now() < end,
+                "no progress: {obstacle}{}",
+                self.describe()
+            );
         }
     }
 
