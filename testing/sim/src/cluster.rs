@@ -198,6 +198,15 @@ impl Cluster {
 
     /// The same, whatever the world's shape. A newborn cell gets no slots while others are moving.
     pub(crate) fn unwell(&self, is_moving: bool) -> Option<String> {
+        self.unwell_but_for(is_moving, |_| false)
+    }
+
+    /// The same, but a cell that `is_reseating` need only have a leader.
+    pub(crate) fn unwell_but_for(
+        &self,
+        is_moving: bool,
+        is_reseating: impl Fn(CellId) -> bool,
+    ) -> Option<String> {
         let layout = self.layout();
         let mut leaders =
             Vec::from_iter(self.statuses().map(|(_, it)| it).filter(|it| it.role == Role::Leader));
@@ -220,7 +229,8 @@ impl Cluster {
             // While a dead node has a seat, the planner gives a newborn cell no slots.
             let awaits_slots = layout.stage(cell) < Some(Stage::Open) && (dead_has_seat || is_moving);
             let well = (status.begun || awaits_slots) && seats.iter().all(is_well) && has_no_extras;
-            (!well).then(|| format!("cell {cell} should be on {seats:?}, but its leader says {status:?}"))
+            (!well && !is_reseating(cell))
+                .then(|| format!("cell {cell} should be on {seats:?}, but its leader says {status:?}"))
         })
     }
 

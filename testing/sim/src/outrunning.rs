@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tracing::info;
-use unzoned_cell::{CellId, Event, NodeId, Stage};
+use unzoned_cell::{CellId, Event, NodeId, Stage, Wish};
 
 use crate::World;
 use crate::disk::Volume;
@@ -31,10 +31,12 @@ impl World {
     pub fn settle(&mut self) {
         let (start, before) = (self.now(), self.resettled());
         let (mut end, moving_at) = (start + PATIENCE, Cell::new(start));
+        let (leaves, has_left_early) = (|wish: &Wish| !wish.leaving.is_empty(), Cell::new(false));
         loop {
             self.run_while(50 * MS, |world| {
                 if !world.cluster.etcd.map.moves.is_empty() {
                     moving_at.set(world.now());
+                    has_left_early.set(world.cluster.etcd.map.cells.values().any(leaves));
                 }
                 world.cluster.unhealthy().filter(|_| world.now() < end)
             });
@@ -51,7 +53,13 @@ impl World {
                 && self.now() - moving_at.get() < CLOSING;
             let is_moving = (!map.moves.is_empty() || is_closing) && self.cluster.unwell(true).is_none();
             // The planner moves a drained node's last replicas only once the slots have gone. All must be well soon after.
-            let is_leaving = map.moves.is_empty() && map.cells.values().any(|wish| !wish.leaving.is_empty());
+            let is_leaving = map.moves.is_empty()
+                && !has_left_early.get()
+                && map.cells.values().any(leaves)
+                && self
+                    .cluster
+                    .unwell_but_for(true, |cell| map.cells.get(&cell).is_some_and(leaves))
+                    .is_none();
             if is_leaving && !is_moving {
                 end = end.min(moving_at.get() + LEAVING);
             }
