@@ -11,6 +11,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [busy-after-going-back](bugs/busy-after-going-back.md) | `known_bug_a_gateway_that_has_gone_back_says_no_busy_to_a_task_that_it_has_sent_and_forgotten` |
 | [resumed-recording](bugs/resumed-recording.md) | `known_bug_a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `known_bug_a_cell_outlives_a_death_and_a_reboot_at_once`, `known_bug_a_cell_outlives_the_death_of_its_stand_in_in_the_middle_of_their_muster`, `known_bug_a_cell_outlives_a_death_though_the_stand_in_restarts_before_word_of_the_founding`, `known_bug_five_replicas_outlive_two_deaths_though_only_some_join_a_second_muster` |
+| [old-majority-excuses-itself](bugs/old-majority-excuses-itself.md#what-is-left) | `known_bug_a_node_of_an_old_majority_is_marked_when_a_witness_returns_though_it_has_got_an_empty_disk`, `known_bug_a_node_of_an_old_majority_is_marked_when_a_witness_returns_though_it_has_caught_up_without_etcd`, `known_bug_an_old_folder_that_joins_its_like_on_their_old_notes_is_marked_when_a_witness_returns` |
 | [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `known_bug_a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe` |
 | [old-etcd-condemns-upgraded-disks](bugs/old-etcd-condemns-upgraded-disks.md#what-remains) | `known_bug_a_folder_is_served_if_it_is_upgraded_on_a_machine_that_it_had_left`, `known_bug_a_folder_is_served_if_it_returns_after_its_upgrade_to_a_machine_that_it_had_left` |
 | [map-misleads-an-upgrade](bugs/map-misleads-an-upgrade.md#what-is-left) | `known_bug_a_folder_that_has_lost_its_earlier_map_is_served_when_an_earlier_etcd_is_restored` |
@@ -460,7 +461,8 @@ write the change checks it. These verdicts come from reading the changes to test
 | `trial.rs`, `audit` | A list of over 40,000 marks is read in pieces. Seed 2750030067 had one that was too long for a reply. | **The old test was wrong, and the new one is as strict.** The pieces are checked against a digest that one task took. The check of a restored world has no such way out, and stops with a message if it meets such a list. |
 | `sim/src/outrunning.rs`, `settle` | While slots are moving, the simulator gives back the time that the seed's own `move_bytes_per_s` has cost. Seed 9000030328 has to move some 50,000 objects at 305 a second, and had 100 s. | **The old test was wrong, and the first replacement was gentler than it had to be.** It excused every obstacle while a move was pending, and added up the time of movers that run side by side. As the checking model asked, every cell must now be well after 100 s, but for a newborn one that waits for slots, and only the busiest replica's time is given back. A second AI model found that the first form of that still added up a node's cells. |
 | `sim/src/outrunning.rs`, `settle` | A cell that is closing counts as still moving, for 2 s after the last move. | **The old test was wrong, and the first replacement was gentler than it had to be.** It looks again each time the time that it has given back runs out. In seed 9000030328 one such look fell 0.1 s after the last slot had moved, while the cell was closing, and failed the run with time still left. The first replacement also gave that time to a cell that had hung in closing since long before. The checking model added the 2 s, and the seed passes. A second AI model agrees. One that passes that look gets all the time that is left, as it would have 2 s earlier. |
-| `sim/src/outrunning.rs`, `settle` | If a replica began to leave its node after the last move, its cell has a leader and all others are well, it may take until 8 s after that move. | **The old test was wrong in the same way.** In `plots/30328` the slots moved from 45 s to 118.4 s, at the seed's own rate, and the planner then began to move the drained node's last replica. The first look fell at 120.3 s. Two seconds sooner it would have given back all that time. The limit of time in all is unchanged. A second reader found the first replacement too gentle, since it excused every cell, and this is its tightening |
+| `sim/src/outrunning.rs`, `settle` | If a replica began to leave its node after the last move, its cell has a leader and all others are well, it may take until 8 s after that move. | **The old test was wrong in the same way.** In `plots/30328` the slots moved from 45 s to 118.4 s, at the seed's own rate, and the planner then began to move the drained node's last replica. The first look fell at 120.3 s. Two seconds sooner it would have given back all that time. The limit of time in all is unchanged. A second reader found the first replacement too gentle, since it excused every cell, and this is its tightening. A third model found that sound: a world with no move, a leave that began earlier and any other unwell cell still fail at the first look |
+| The planted `SkipFloor` | The scenario's writer resumes at the end, and only a wrong `next` counts as noticing the bug again. | **As strict as at first.** For a while any verdict of durability counted too. That verdict was of the same lost entry: the reader saw it gone, while the writer still sat on a connection that the power cut had not closed, and so had not been told a `next`. The model that traced this also made the change |
 | `a_task_that_trails_a_late_resume_twice_does_not_run` | It moved from the gateway's transcripts to the simulator. | **The old test was wrong, and the new one is as strict.** The old one played the cell, took the late resume, and then demanded `busy` for the very bytes that an honest client sends after `busy`: no gateway that serves such a client could pass. The new one has real cells, the same two copies, a clock that is ahead and three mixes of numbers, and demands that the task never runs. That was read. |
 | TypeScript, "watchers that keep joining" | The third watcher joins after the second has had a value. | **The old test was wrong, and the new one is as strict, with one more beside it.** It expected a fresh start for each newcomer at once, which is what starved the others. All must see what they had to before. The case of three that join at once had been lost, and the checking model added "watchers that join at once share a start". |
 | `outrunning.rs`, `BATCHES_PER_S` | 40, and not 10. | **The old figure no longer described the mover, and the new one is stricter:** the excuse is harder to earn. |

@@ -40,3 +40,4 @@ In `store/tests/losses.rs`, `an_old_folder_that_its_like_have_taken_in_again_is_
 
 As in 92b0118b, a node of the old majority is excused if it gets an empty disk, or reboots and catches up while etcd is out of reach. That is just how a sound group mends it.
 So it is if the old majority began on old notes, with no muster, before this node's copy was started or before the upgrade.
+The empty disk, the lack of etcd and the old notes each have an expected failure in `store/tests/losses.rs`.

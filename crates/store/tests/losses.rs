@@ -565,6 +565,52 @@ fn an_old_folder_that_was_marked_or_could_not_ask_etcd_is_mended_by_a_group_that
     }
 }
 
+/// A known bug: `journal/bugs/old-majority-excuses-itself.md`.
+#[test]
+#[should_panic(expected = "the loss goes unnoticed")]
+fn known_bug_a_node_of_an_old_majority_is_marked_when_a_witness_returns_though_it_has_got_an_empty_disk() {
+    let machine = Machine::new();
+    let [early, witnessed] = go_back(&machine);
+    muster_elsewhere();
+    reboot(&machine);
+    machine.put_back(&Image::default());
+    run_after(&machine, &early, 1);
+    assert!(shows_a_loss_after_a_reboot(&machine, &witnessed), "the loss goes unnoticed");
+}
+
+/// A known bug, of the same page.
+#[test]
+#[should_panic(expected = "the loss goes unnoticed")]
+fn known_bug_a_node_of_an_old_majority_is_marked_when_a_witness_returns_though_it_has_caught_up_without_etcd()
+{
+    let machine = Machine::new();
+    let [early, witnessed] = go_back(&machine);
+    muster_elsewhere();
+    reboot(&machine);
+    run_after(&machine, &early, 1);
+    reboot(&machine);
+    let node = Node::with(Options { awaits_check: true, ..machine.options() }).unwrap();
+    go_on(&node, 1);
+    catch_up(&node, false);
+    drop(node);
+    assert!(shows_a_loss_after_a_reboot(&machine, &witnessed), "the loss goes unnoticed");
+}
+
+/// A known bug, of the same page. The others have gone back to machines that they had left, and serve with no muster.
+#[test]
+#[should_panic(expected = "the loss goes unnoticed")]
+fn known_bug_an_old_folder_that_joins_its_like_on_their_old_notes_is_marked_when_a_witness_returns() {
+    let (other, other_moved, machine) = (Machine::new(), Machine::new(), Machine::new());
+    let others_early = run_after(&other, &None, 1);
+    let others_witnessed = run_after(&other_moved, &others_early, 1);
+    let [early, witnessed] = go_back(&machine);
+    run_after(&other, &others_early, 1);
+    reboot(&machine);
+    run_after(&machine, &early, 1);
+    assert!(shows_a_loss_after_a_reboot(&other, &others_witnessed), "the group is not one of old disks");
+    assert!(shows_a_loss_after_a_reboot(&machine, &witnessed), "the loss goes unnoticed");
+}
+
 /// Catches up in that founding of cell 1, whose log ends in `term`. Returns what etcd then has.
 fn run_in(founding: u32, term: u64, machine: &Machine, witnessed: &Option<Milestone>) -> Option<Milestone> {
     let node = machine.start();

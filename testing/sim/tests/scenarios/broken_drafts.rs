@@ -128,6 +128,10 @@ pub fn an_entry_outlives_a_replica_that_acknowledged_it_late_and_then_lost_it() 
             stage.cut(Cut { only: Some("Raft".into()), ..Cut::between(&[leader], &[forgetful, behind]) });
             stage.apply(Fault::Start(leader));
             stage.run_for(5 * SECOND);
+
+            // The power cut has closed no connection, so the writer would not ask by itself.
+            stage.move_player(writer, behind);
+            stage.run_for(SECOND);
         });
     }
 }

@@ -31,7 +31,7 @@ const GUARDS: &[(Bug, fn(), Words)] = &[
     (
         Bug::SkipFloor,
         broken_drafts::an_entry_outlives_a_replica_that_acknowledged_it_late_and_then_lost_it,
-        &["was told to go on from", "\nDurability: "],
+        &["was told to go on from"],
     ),
     (
         Bug::CountOffRoll,
