@@ -13,6 +13,7 @@ from pathlib import Path
 import gauges
 import table
 from lockstep import Lockstep
+from plan import DOWN_FOR_S
 
 SCRIPTS = Path(__file__).resolve().parent
 # Where scripts/tools.sh puts an etcd that is not installed.
@@ -66,7 +67,10 @@ class Machine:
         self.step("nodes", self.is_server, self.start_nodes)
         self.step("seeding", is_loader, self.script, "seed.sh", self.loader, *size)
         start_s = int(self.step("scheduling", self.is_first, time.time)[0]) + login_s
-        row["machines"] = dict(zip(plan.hosts, self.step("playing", True, self.play, start_s)))
+        faults, totals = zip(*self.step("playing", True, self.play, start_s))
+        row["machines"] = dict(zip(plan.hosts, totals))
+        for fault in filter(None, faults):
+            self.step("recovery", is_loader, self.script, "recovery.sh", self.loader, start_s, *fault)
         self.step("resting", self.is_first, gauges.await_rest, plan)
         self.step("auditing", is_loader, self.audit)
         try:
@@ -145,13 +149,26 @@ class Machine:
         self.script("ready.sh", self.index)
 
     def play(self, start_s):
-        plan = self.plan
+        """Returns the times of this machine's fault, if it had one, and its totals."""
+        plan, fault = self.plan, None
         timed_from_s = start_s + plan.warm_up
         with gauges.Watch(self.host, plan.admin_ports if self.is_server else [], timed_from_s, plan.seconds) as watch:
             if self.loader is not None:
                 self.script("play.sh", self.loader, start_s, "--scenario", plan.scenario, "--warm-up", plan.warm_up,
-                            "--seconds", plan.seconds, "--storm-rate", plan.storm_rate)
-            return watch.finish()
+                            "--seconds", plan.seconds, "--storm-rate", plan.storm_rate,
+                            *(["--ramp", plan.ramp] if plan.ramp else []))
+            elif plan.kill_at and self.host == plan.server_hosts[-1]:
+                fault = self.crash(timed_from_s + plan.kill_at)
+            return fault, watch.finish()
+
+    def crash(self, at_s: float) -> tuple[float, float]:
+        """Returns when this server's nodes were killed, and when they were started again."""
+        time.sleep(max(0, at_s - time.time()))
+        killed_at_s = float(self.script("signal.sh", self.index, "KILL"))
+        time.sleep(DOWN_FOR_S)
+        back_at_s = round(time.time(), 3)
+        self.start_nodes()
+        return killed_at_s, back_at_s
 
     def audit(self):
         self.script("audit.sh", self.loader, "after")

@@ -10,6 +10,8 @@ TASKS_PER_PLAYER_PER_S = 5
 RATE_IN_A_BURST = 3.25
 STORMS = {"boss", "auction", "thrash", "roaming", "celebrities", "fickle", "untidy"}
 BURSTS = {"bursts", "untidy"}
+# How long a killed server stays down.
+DOWN_FOR_S = 10
 
 
 @dataclass
@@ -50,6 +52,8 @@ class Plan:
     shrunk: bool
     warm_up: int
     seconds: int
+    ramp: int | None
+    kill_at: int | None
     storm_rate: int
     seed: int
     login_s: int

@@ -22,7 +22,7 @@ from pathlib import Path
 import remote
 from lockstep import OutOfStep
 from machine import Machine
-from plan import Build, Plan
+from plan import DOWN_FOR_S, Build, Plan
 
 # On rented machines, one loader's network gave out at about three times this.
 TASKS_PER_LOADER_PER_S = 20_000
@@ -72,6 +72,9 @@ def command_line():
     add("--shrunk", action="store_true", help="make each offline account about 1 KB, and not 20")
     add("--warm-up", type=int, default=30, metavar="S", help="[30]")
     add("--seconds", type=positive, default=60, metavar="S", help="the timed part [60]")
+    add("--ramp", type=positive, metavar="S", help="players come in evenly over this long, and not all at once")
+    add("--kill-at", type=positive, metavar="S",
+        help=f"kill the last server's nodes this far into the timed part, and start them again after {DOWN_FOR_S} s")
     add("--storm-rate", type=positive, default=30_000, metavar="N", help="the tasks a second that a storm adds [30000]")
     add("--seed", type=int, default=1, metavar="K", help="of each build's first run. The next has one more [1]")
     add("--login-s", type=positive, metavar="S", help="how long the players have to log in [8, and 1 for each 4,000]")
@@ -91,6 +94,8 @@ def main():
     if len(plan.loader_hosts) < needed:
         parser.error(f"up to {plan.most_tasks_per_s:,.0f} tasks a second need {needed} loaders, to keep each below "
                      f"{args.loader_limit:,}, and --hosts leaves {len(plan.loader_hosts)}: add machines at its end")
+    if plan.kill_at and (plan.servers < 3 or plan.kill_at + DOWN_FOR_S >= plan.seconds):
+        parser.error(f"--kill-at needs three servers, and over {DOWN_FOR_S} s of --seconds after it")
     if len(set(plan.hosts)) < len(plan.hosts) or len({it.name for it in builds}) < len(builds):
         parser.error("a host or a build's name is given twice")
     if args.via is None and not 0 <= args.index < len(plan.hosts):

@@ -11,7 +11,8 @@ FOREVER_MS = 3_600_000
 LEGEND = """\
 Waits are in ms. CPU, packets, writes and bytes are for each task, and the last three are between nodes. The round trip,
 the sync and the commit are means, and so are a packet's waits in nodes: handoff, outbox, reader and inbox.
-Stolen time is the servers' mean and their worst, and then the worst loader's."""
+Stolen time is the servers' mean and their worst, and then the worst loader's. The floor's busy tasks are those that
+it never answered."""
 
 
 def figure(value, digits=0):
@@ -23,7 +24,8 @@ def report_of_waits(waits: list[list[int]], seconds: int) -> dict[str, float]:
     micros, counts = zip(*sorted(waits))
     so_far = list(accumulate(counts))
     p50_ms, p99_ms = (micros[bisect_left(so_far, share * so_far[-1])] / 1000 for share in (0.5, 0.99))
-    return {"committed_per_s": so_far[-1] / seconds, "p50_ms": p50_ms, "p99_ms": p99_ms}
+    unanswered = sum(count for wait_us, count in waits if wait_us >= 1000 * FOREVER_MS)
+    return {"committed_per_s": (so_far[-1] - unanswered) / seconds, "refused": unanswered, "p50_ms": p50_ms, "p99_ms": p99_ms}
 
 
 def cells(plan, row):
@@ -58,6 +60,7 @@ def cells(plan, row):
         "busy": figure(report.get("refused")),
         "CPU µs": figure(report.get("server_cpu_us_per_task")),
         "max/mean": figure(max(cpu) / mean(cpu) if any(cpu) else None, 2),
+        "waited": figure(report.get("per_commit", {}).get("crossings"), 2),
         "packets": figure(report.get("peer_packets_per_task"), 2),
         "writes": figure(report.get("peer_writes_per_task"), 2),
         "bytes": figure(report.get("peer_bytes_per_task")),
@@ -70,6 +73,13 @@ def cells(plan, row):
     }
 
 
+def recovery(run: str, outage: dict) -> str:
+    took_ms = outage["time_to_recover_ms"]
+    refused = sum(outage[group]["refused"] + outage[group]["unavailable"] for group in ("affected", "others"))
+    back = "never got back within the tick" if took_ms is None else f"was back within the tick after {took_ms:,} ms"
+    return f"{run} lost a server, and {back}. Its players waited {figure(outage['affected']['max_ms'])} ms at most, and {refused:,} tasks were refused."
+
+
 def text(plan, rows):
     """In Markdown, and aligned for a terminal."""
     body = [cells(plan, row) for row in rows]
@@ -79,6 +89,7 @@ def text(plan, rows):
     title = (f"{plan.scenario}, {plan.players:,} players, {plan.seconds} s timed after {plan.warm_up} s. "
              f"Servers: {plan.servers}. Loaders: {len(plan.loader_hosts)}. Seeds from {plan.seed}.")
     notes = [f"{row['run']} failed at {row['failure']}" for row in rows if "failure" in row]
+    notes += [recovery(row["run"], row["report"]["recovery"]) for row in rows if row.get("report", {}).get("recovery")]
     notes += [f"{row['run']} had simulated delays: {row['report']['simulated']}."
               for row in rows if row.get("report", {}).get("simulated")]
     return "\n\n".join([title, "\n".join(lines), LEGEND, *notes]) + "\n"

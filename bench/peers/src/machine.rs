@@ -125,6 +125,10 @@ impl Waits {
         self.0.len()
     }
 
+    pub fn shorter_than(&self, wait: Duration) -> u64 {
+        self.0.count_between(0, self.0.lowest_equivalent(wait.as_micros() as u64).saturating_sub(1))
+    }
+
     pub fn ms_at(&self, quantile: f64) -> f64 {
         self.0.value_at_quantile(quantile) as f64 / 1e3
     }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 
 use super::Ring;
-use super::players::TASKS_PER_PLAYER_PER_S;
+use super::players::{FOREVER, TASKS_PER_PLAYER_PER_S};
 use crate::interrupt;
 use crate::machine::{Waits, data_folder, seconds, servers_cpu_us};
 use crate::servers::Process;
@@ -75,12 +75,13 @@ pub fn measure(&Args { nodes, players, seconds, warm_up, ref under }: &Args) -> 
     for line in hear_all()? {
         waits.absorb(serde_json::from_str(&line)?);
     }
-    let (offered, rate) =
-        (players as f64 * TASKS_PER_PLAYER_PER_S, waits.len() as f64 / seconds.as_secs_f64());
-    let cpu_us = after_us.saturating_sub(before_us) as f64 / 0.98 / waits.len().max(1) as f64;
+    let answered = waits.shorter_than(FOREVER);
+    let (offered, rate) = (players as f64 * TASKS_PER_PLAYER_PER_S, answered as f64 / seconds.as_secs_f64());
+    let cpu_us = after_us.saturating_sub(before_us) as f64 / 0.98 / answered.max(1) as f64;
     let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|quantile| waits.ms_at(quantile));
     println!(
-        "floor P={players} N={nodes}; {rate:.0}/s of {offered:.0}; p50/99/99.9 {p50:.1}/{p99:.1}/{p999:.1}; {cpu_us:.1}us"
+        "floor P={players} N={nodes}; {rate:.0}/s of {offered:.0}; p50/99/99.9 {p50:.1}/{p99:.1}/{p999:.1}; {cpu_us:.1}us; {} unanswered",
+        waits.len() - answered
     );
     Ok(())
 }

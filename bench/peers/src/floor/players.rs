@@ -2,6 +2,7 @@
 //! it was due.
 //!
 //! It prints a line once it is connected, starts when it is sent one, and ends by printing its waits as JSON.
+//! A timed task that is never answered counts as a wait of [`FOREVER`].
 
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::ops::Range;
@@ -20,6 +21,8 @@ pub const TASKS_PER_PLAYER_PER_S: f64 = 5.0;
 /// The sleep between looks at the clock and the sockets. It is part of every wait.
 const NAP: Duration = Duration::from_micros(200);
 const PATIENCE: Duration = Duration::from_secs(10);
+/// As in the reports of `tidefall-load`.
+pub const FOREVER: Duration = Duration::from_secs(3600);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -54,20 +57,20 @@ fn send_on_time(connections: &mut Connections, players: usize, timed: Range<Dura
     let mean_gap = Duration::from_secs_f64(1.0 / TASKS_PER_PLAYER_PER_S / players as f64);
     let (began, mut random, mut request) = (Instant::now(), rand::rng(), [0; Game::REQUEST_BYTES]);
     let (mut due, mut unanswered, mut waits) = (Duration::ZERO, 0u64, Waits::default());
-    while due < timed.end || unanswered > 0 {
+    while due < timed.end || (unanswered > 0 && began.elapsed() < timed.end + PATIENCE) {
         let now = began.elapsed();
-        ensure!(now < timed.end + PATIENCE, "the floor never answered {unanswered} tasks");
         while due < now.min(timed.end) {
             request[..8].copy_from_slice(&(due.as_nanos() as u64).to_le_bytes());
             connections.send(random.random_range(0..players), &request);
-            (due, unanswered) = (due + mean_gap.mul_f64(random.sample(Exp1)), unanswered + 1);
+            unanswered += u64::from(timed.contains(&due));
+            due += mean_gap.mul_f64(random.sample(Exp1));
         }
         connections.receive(Some(Duration::ZERO), |_, bytes| {
             let (answers, rest) = bytes.as_chunks::<{ Game::ANSWER_BYTES }>();
             for due in answers.iter().map(|it| Duration::from_nanos(u64::from_le_bytes(it.as_chunks().0[0])))
             {
-                unanswered -= 1;
                 if timed.contains(&due) {
+                    unanswered -= 1;
                     waits.add(began.elapsed() - due);
                 }
             }
@@ -75,5 +78,6 @@ fn send_on_time(connections: &mut Connections, players: usize, timed: Range<Dura
         })?;
         thread::sleep(NAP);
     }
+    (0..unanswered).for_each(|_| waits.add(FOREVER));
     Ok(waits)
 }
