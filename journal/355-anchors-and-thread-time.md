@@ -75,5 +75,4 @@ The model had a rest of two seconds, against players on a border. No load here g
 - A borrower still keeps what it has used six times in one loan, and `Broker::immovable` still guards an object of slow handlers. Neither was tried without.
 - Packing is as it was. It [takes every cell](bugs/split-takes-every-cell.md) for a sudden load, and does not split a full cell of `peak`.
 - `placement/` and `heat.rs` have 2,520 lines without their tests, where they had 2,526, and 86 constants for 93.
-- [Two tests](355-tests-of-other-games.patch) would hold the four other games and a slow host to these counts. Their figures were checked by hand on the last column's build, but they have not been run.
 - None of the figures here is from real nodes.

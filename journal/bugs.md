@@ -54,6 +54,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 | bug | how it showed |
 |---|---|
+| [namesakes](bugs/namesakes.md) | Twice as many tasks of a spread world waited for another cell as had to |
 | [put-off-login-still-times-out](bugs/put-off-login-still-times-out.md) | In a rollout, resting cells handed every login to the one node that could not run it |
 | [rebuild-fills-a-disk](bugs/rebuild-fills-a-disk.md) | One death filled another node's disk, and cells lost their majority |
 | [space-stays-after-growth](bugs/space-stays-after-growth.md) | A node that gave most of its objects away kept their space |

@@ -3,12 +3,12 @@
 use std::process::Command;
 
 fn run(flags: &str) -> String {
-    let small = "--waits --counted --shrunk --counters --cells 3 --players 300 --warm-up 1 --seconds 2";
-    let output = Command::new(env!("CARGO_BIN_EXE_cells"))
-        .args(small.split(' '))
-        .args(flags.split_whitespace())
-        .output()
-        .unwrap();
+    run_sized("--players 300 --warm-up 1", flags)
+}
+
+fn run_sized(size: &str, flags: &str) -> String {
+    let flags = ["--waits --counted --shrunk --counters --cells 3 --seconds 2", size, flags].join(" ");
+    let output = Command::new(env!("CARGO_BIN_EXE_cells")).args(flags.split_whitespace()).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap()
 }
@@ -50,6 +50,29 @@ fn each_other_game_plays_across_cells_and_rejects_nothing() {
             "{game}: {output}"
         );
     }
+}
+
+#[test]
+fn players_come_to_live_with_their_match_their_guild_their_zone_or_their_tile() {
+    for (game, most) in [("matches", 0.025), ("guilds", 0.06), ("city", 0.05), ("meadow", 0.1)] {
+        let output = run_sized("--players 600 --warm-up 4", &format!("--game {game}"));
+        assert!(figure(&output, "tasks_waited", 1) < most, "{game}: {output}");
+    }
+}
+
+/// Sectors and players are both numbered. See journal/bugs/namesakes.md.
+#[test]
+fn hardly_more_tasks_of_peak_wait_than_must() {
+    let output = run_sized("--players 1500 --warm-up 6", "");
+    assert!(figure(&output, "tasks_waited", 1) < 0.155, "{output}");
+}
+
+#[test]
+fn a_cell_whose_host_has_become_slow_sheds_until_it_has_room() {
+    let output =
+        run_sized("--players 1000 --warm-up 7", "--cpu-scale 4 --slow-cell 3 --slow-from 3 --settle 2");
+    let busiest = |second| figure(&output, second, 6);
+    assert!(busiest("3") > 80.0 && busiest("8") < 80.0, "{output}");
 }
 
 #[test]

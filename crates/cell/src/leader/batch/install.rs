@@ -98,7 +98,9 @@ impl Dispatch<'_> {
                 Deed::OpenSheet(sheet) => open_sheet(draft, &sheet),
                 Deed::Begun => draft.record(Op::Begun),
                 Deed::FalseStart => jobs.runner.false_starts += 1,
-                Deed::Sample(nth) => self.note_sample(&samples[nth], &touched[samples[nth].touched.clone()]),
+                Deed::Sample(nth) => {
+                    self.note_sample(&samples[nth], &mut touched[samples[nth].touched.clone()])
+                }
                 Deed::Used(key, access, count) => _ = objects.note_use(now, &key, access, count),
                 Deed::Newcomer(account) if placement.balance.packing.works_alone(draft.here()) => {
                     placement.newcomers.push(account)
@@ -113,8 +115,9 @@ impl Dispatch<'_> {
         }
     }
 
-    fn note_sample(&mut self, sample: &Sample, touched: &[Need]) {
+    fn note_sample(&mut self, sample: &Sample, touched: &mut [Need]) {
         let Dispatch { cx, objects, peers, placement, jobs, .. } = self;
+        placement.sift(touched);
         let &Sample { ref name, is_made_up, ref caller, ref anchor, born_us, count, ref rejection, .. } =
             sample;
         let heading = Heading { name, is_made_up, caller, anchor, born_us };

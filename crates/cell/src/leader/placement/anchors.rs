@@ -9,10 +9,10 @@
 use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
-use smol_str::SmolStr;
 use unzoned_api::Key;
 
 use super::SETTLING;
+use super::belongings::{Belongings, MAX_KINDS};
 use crate::leader::objects::heat::{HEAVY, Habit, Habits, Tag, weight};
 use crate::leader::peers::Peers;
 use crate::wire::mail::AnchorKind;
@@ -28,7 +28,6 @@ const LOYAL: f32 = 0.67;
 const CROWD: f32 = 0.05;
 /// The kinds are judged each time that so many tasks have been seen, and an eighth of all that is known is then forgotten.
 const TASKS_TO_JUDGE: u32 = 128;
-const MAX_KINDS: usize = 32;
 /// How much a session's latest task counts among its recent ones.
 const LATEST: f32 = 0.125;
 /// An object of another kind is followed if it has this share of them.
@@ -55,8 +54,7 @@ pub(crate) struct Anchors {
     tasks: f32,
     unjudged: u32,
     crowd_weight: f32,
-    /// The kinds of object that players have one of each, named after them.
-    own_kinds: Vec<SmolStr>,
+    pub(super) belongings: Belongings,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -94,17 +92,6 @@ impl Anchors {
 
     fn set_world_rate(&mut self, tasks_per_s: f32) {
         self.crowd_weight = weight(CROWD * tasks_per_s).max(HEAVY);
-    }
-
-    pub(super) fn own_kinds(&self) -> &[SmolStr] {
-        &self.own_kinds
-    }
-
-    pub(super) fn note_own(&mut self, key: &Key) {
-        let kind = key.kind();
-        if self.own_kinds.len() < MAX_KINDS && !self.own_kinds.iter().any(|known| known == kind) {
-            self.own_kinds.push(kind.into());
-        }
     }
 
     pub(super) fn is_of_anchor_kind(&self, key: &Key) -> bool {
@@ -202,7 +189,7 @@ impl Anchors {
                 (best, AnchorKind { edition: self.kind.edition.saturating_add(1), tag: best.kind });
         }
         // A new object of a kind that players own is most likely a stranger's.
-        let is_owned = self.own_kinds.iter().any(|kind| tag(kind) == held.kind);
+        let is_owned = self.belongings.kinds().any(|kind| tag(kind) == held.kind);
         (self.score, self.is_loyal) = (worth(&held), held.loyalty() > LOYAL && !is_owned);
         let counts = self.scores.iter_mut().flat_map(|it| [&mut it.uses, &mut it.later, &mut it.again]);
         counts.chain([&mut self.tasks]).for_each(|count| *count *= 0.875);

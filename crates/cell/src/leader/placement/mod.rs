@@ -8,13 +8,14 @@
 //! | where is an object, and can it be reached? | [`locations`], [`reach`]      |
 //! | what will a task need?                     | [`prefetch`], [`trail`]       |
 //! | what will a new player need?               | [`newcomers`]                 |
-//! | what belongs together?                     | [`anchors`]                   |
+//! | what belongs together?                     | [`belongings`], [`anchors`]   |
 //! | what should move, and when?                | [`moves`], [`migration`]      |
 //! | how many cells should work?                | [`packing`], [`forecast`]     |
 //! | should this cell give up load?             | [`balance`]                   |
 
 mod anchors;
 mod balance;
+mod belongings;
 mod forecast;
 mod gathering;
 mod load;
@@ -36,7 +37,7 @@ use indexmap::IndexSet;
 use rand::Rng;
 use smallvec::SmallVec;
 use unzoned_api::Key;
-use unzoned_api::host::{Access, Salted, SaltedMap};
+use unzoned_api::host::{Access, Call, Salted, SaltedMap};
 
 use self::anchors::Anchors;
 use self::balance::Balance;
@@ -56,7 +57,7 @@ use super::objects::heat::{HEAVY, HOT};
 use super::objects::{Borrowed, Objects, Usage};
 use super::peers::Peers;
 use crate::state::books::Tenure;
-use crate::wire::errand::Need;
+use crate::wire::errand::{Need, Needs};
 use crate::wire::mail::Load;
 use crate::{CellId, Time};
 
@@ -133,6 +134,21 @@ impl Placement {
 
     pub fn reach<'a>(&'a self, now: Time, objects: &'a Objects, peers: &'a Peers) -> Reach<'a> {
         Reach { now, objects, peers, locations: &self.locations, hearsay: &self.hearsay }
+    }
+
+    /// Of the needs that have their caller's name, leaves marked as its own only those that really are.
+    pub fn sift(&mut self, needs: &mut [Need]) {
+        self.anchors.belongings.sift(needs);
+    }
+
+    /// An attempt has shown these needs. With the `references` in its arguments, adds what it will probably need besides.
+    pub fn handle_attempt(&mut self, call: &Call, references: Option<Vec<Key>>, needs: &mut Needs) {
+        self.sift(needs);
+        self.prefetch.learn(call.name, needs, false);
+        if let Some(references) = references {
+            self.prefetch.guess(call, references, needs);
+            self.sift(needs);
+        }
     }
 
     /// Until when the object should stay for a hot object's next task, at most.

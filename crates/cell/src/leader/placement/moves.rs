@@ -146,7 +146,6 @@ impl Placement {
         for Need { key, access, own, .. } in needs.iter().filter(|need| !need.key.is_internal()) {
             let (at, is_written) = (self.locations.locate(now, &objects, key), *access == Access::Write);
             if *own {
-                self.anchors.note_own(key);
                 player = Some(key.name());
             } else if is_written || !at.read_mostly {
                 used.push(Shared { key, owner: at.owner, weight: at.weight, is_written });
@@ -177,9 +176,7 @@ impl Placement {
         let (mut used, mut hottest) = (Used::new(), None::<(&Key, f32)>);
         for Need { key, access, own, .. } in task.touched[1..].iter().filter(|need| !need.key.is_internal()) {
             let Some((owner, weight)) = objects.note_use(now, key, *access, task.count) else { continue };
-            if *own {
-                self.anchors.note_own(key);
-            } else {
+            if !own {
                 used.push(Shared { key, owner, weight, is_written: *access == Access::Write });
             }
             let Some(heat) = objects.heat_mut(key) else { continue };
@@ -290,7 +287,7 @@ impl Placement {
                 && objects.holders(key).is_empty()
                 && objects.weight(now, key) < HOT
         };
-        let belongings = self.anchors.own_kinds().iter().map(|kind| Key::new(kind, player));
+        let belongings = self.anchors.belongings.kinds().map(|kind| Key::new(kind, player));
         belongings.filter(goes_along).chain([session.clone()]).collect()
     }
 }

@@ -117,8 +117,7 @@ impl Dispatch<'_> {
         }
         // No handler runs, so only the names matter.
         let call = Call { name, args: &[], caller, origin: Origin::Player, now_ms, seed: 0 };
-        self.placement.prefetch.learn(name, needs, false);
-        references.into_iter().for_each(|references| self.placement.prefetch.guess(&call, references, needs));
+        self.placement.handle_attempt(&call, references, needs);
         if let Some(key) = quota.filter(|key| needs.iter().all(|need| need.key != *key)) {
             needs.push(Need { own: is_own(&call, &key), key, access: Access::Write, sure: false });
         }
