@@ -157,10 +157,10 @@ fn a_move_asks_the_cell_that_it_names_and_a_nearly_full_gateway_sends_it_back() 
 }
 
 #[test]
-fn nobody_is_told_to_move_for_a_second_after_a_cell_has_refused_a_task() {
+fn a_player_is_told_to_move_though_cells_are_refusing_tasks() {
     let mut scene = Scene::one_player();
     scene.play(&[0], 2000);
     scene.gateway.handle_message(at_ms(2000), ConnectionId(0), task(scene.seq + 1, scene.seq));
     scene.respond(0, Outcome::Busy { seq: scene.seq + 1 });
-    assert_eq!(scene.play(&[1], 3000), [(3000, "b 1".into())]);
+    assert_eq!(scene.play(&[1], 3000), [(2200, "b 1".into())]);
 }
