@@ -46,6 +46,7 @@ mod hooks;
 pub mod host;
 pub mod indexes;
 mod key;
+pub mod live;
 mod mend;
 mod nesting;
 mod numbering;
@@ -106,7 +107,7 @@ pub mod prelude {
     pub use crate::indexes::{Cursor, Found};
     pub use crate::schema_trait::*;
     pub use crate::space::{Eye, Looks, Space, Spot};
-    pub use crate::{Bytes, Leaving, Object, Ref, Result, Task as _, TimerHandle, Tx, reject, watch};
+    pub use crate::{Bytes, Leaving, Object, Ref, Result, Task as _, TimerHandle, Tx, live, reject, watch};
 }
 
 /// For the macros' output only.

@@ -33,6 +33,12 @@ pub trait Task: Serialize + DeserializeOwned + 'static {
         None
     }
 
+    /// As the tuple that [`Handler`] names.
+    #[doc(hidden)]
+    fn into_arguments(self) -> Box<dyn std::any::Any> {
+        Box::new(())
+    }
+
     /// Makes a sum overflow. `#[task]` has this compiled in the task's own crate, with that crate's settings.
     #[doc(hidden)]
     fn overflow() {}

@@ -27,7 +27,7 @@ use serde::Serialize;
 use crate::host::{Call, Effects, Host, MAX_NAME_BYTES, Origin, Permit, ViewId};
 use crate::shape::Shape;
 use crate::space::{Eye, Reaches, Space};
-use crate::{Handlers, Key, Object, Ref, Result, Tx, code, reject};
+use crate::{Handlers, Key, Object, Ref, Result, Tx, code, live, reject};
 
 /// A rule that lets in everybody who has logged in.
 pub fn anyone<T: Object>(_: &Tx<'_>, _: &Ref<T>) -> Result<bool> {
@@ -111,6 +111,9 @@ impl Views {
     /// For [`Origin::Watcher`] and [`Origin::View`]. A view is `forbidden` only if its id is not this process's.
     pub fn attempt(&self, handlers: &Handlers, call: &Call<'_>, host: &mut dyn Host) -> Result<Effects> {
         let key = Key::from(&*String::from_utf8_lossy(call.args));
+        if let Some(outcome) = live::attempt(handlers, call, host, (&key, ViewId(self.first_id))) {
+            return outcome;
+        }
         let Origin::View(id) = call.origin else { return self.choose(handlers, call, host, &key) };
         let (_, view) = self.with_ids(key.kind()).find(|it| it.0 == id).ok_or_else(|| {
             reject!(code = code::FORBIDDEN, "another process has given this permit to watch {key}")
@@ -141,20 +144,35 @@ impl Views {
         if key.name().len() > MAX_NAME_BYTES {
             return Err(reject!(code = code::BAD_NAME, "a name may have at most {MAX_NAME_BYTES} bytes"));
         }
-        let effects = Tx::attempt(handlers, call, host, |tx| {
+        ask_rules(handlers, call, host, key, |tx| {
             for (id, view) in self.with_ids(kind) {
                 if (view.rule)(tx, key)? {
-                    return Ok(Permit { view: id, is_fickle: tx.is_fickle.get() });
+                    return Ok(Some(id));
                 }
             }
-            Err(reject!(code = code::FORBIDDEN, "the game does not let this account watch {key}"))
-        })?;
-        if !effects.writes.is_empty() {
-            return Err(reject!(
-                code = code::FORBIDDEN,
-                "the rule for watching `{kind}` tried to change the world: a rule may only read"
-            ));
-        }
-        Ok(effects)
+            Ok(None)
+        })
     }
+}
+
+/// The reply is a [`Permit`] for the view that `rules` give, if they give one.
+pub(crate) fn ask_rules(
+    handlers: &Handlers,
+    call: &Call<'_>,
+    host: &mut dyn Host,
+    key: &Key,
+    rules: impl FnOnce(&Tx<'_>) -> Result<Option<ViewId>>,
+) -> Result<Effects> {
+    let effects = Tx::attempt(handlers, call, host, |tx| match rules(tx)? {
+        Some(view) => Ok(Permit { view, is_fickle: tx.is_fickle.get() }),
+        None => Err(reject!(code = code::FORBIDDEN, "the game does not let this account watch {key}")),
+    })?;
+    if !effects.writes.is_empty() {
+        return Err(reject!(
+            code = code::FORBIDDEN,
+            "the rule for watching `{}` tried to change the world: a rule may only read",
+            key.kind()
+        ));
+    }
+    Ok(effects)
 }

@@ -165,6 +165,15 @@ impl Client {
         Watch::start(self, key)
     }
 
+    /// Watches what the live query with this name replies. `args` are as for [`Client::call`], but JSON must be able to carry them.
+    pub fn live<R: DeserializeOwned + Serialize, A: Serialize + ?Sized>(
+        &self,
+        name: &str,
+        args: &A,
+    ) -> Result<crate::Live<R>, Error> {
+        crate::Live::start(self, &crate::live_key(name, args)?)
+    }
+
     /// Watches what the account sees of a space. A player may name only its own account.
     pub fn near(&self, space: &str, account: &str) -> Result<crate::Near, Error> {
         crate::Near::start(self, space, account)

@@ -130,6 +130,13 @@ impl Audiences {
         audience.flat_map(|it| it.watchers.keys().map(|&who| (who, it.key.clone()))).collect()
     }
 
+    /// Those that an update of this round is recent enough for.
+    pub fn members_as_of(&self, id: SubscriptionId, round: Round) -> Vec<(ConnectionId, Key)> {
+        let mut members = self.members(id);
+        members.retain(|(who, _)| self.all[&id].watchers[who].needs <= round);
+        members
+    }
+
     pub fn handle_value(&mut self, now: Time, id: SubscriptionId, round: Round, value: Option<Bytes>) {
         let Some(audience) = self.all.get_mut(&id) else { return };
         // A change that the view hides must not give itself away by a message.

@@ -46,8 +46,12 @@ pub struct Config {
     pub total_bytes: usize,
     /// The most objects that one connection may watch.
     pub connection_watches: usize,
-    /// The same, for all connections together.
+    /// The same, for all connections together. The objects that live queries have read are held to it too, by themselves.
     pub total_watches: usize,
+    /// How many of one connection's watches may be of live queries. A player chooses the arguments, so each may need its own runs.
+    pub connection_queries: usize,
+    /// How many gateways of this node, numbered from 0, share their runs of live queries.
+    pub shards: u16,
     /// How often the rules are asked again about a watcher, if they read any object. More than the default changes nothing.
     pub watch_recheck: Duration,
     /// The least that the limit on unanswered tasks can shrink to.
@@ -81,6 +85,8 @@ impl Default for Config {
             total_bytes: 256 << 20,
             connection_watches: 256,
             total_watches: 1 << 20,
+            connection_queries: 8,
+            shards: 1,
             watch_recheck: Duration::from_secs(4),
             min_in_flight: 256,
             max_in_flight: 32_768,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use unzoned_api::Key;
-use unzoned_api::host::SaltedMap;
+use unzoned_api::host::{SaltedMap, live_query_of};
 use unzoned_wire::feed::{
     Content, LEASE, Lens, NODE_WINDOW_BYTES, Order, Orders, Push, Round, SubscriptionId, Update,
 };
@@ -14,6 +14,7 @@ use unzoned_wire::{CellId, GatewayId, Layout, Now, Time};
 
 use crate::Event;
 use crate::context::Context;
+use crate::live::{Wish, Wishes};
 use crate::names::salt;
 
 /// An idle feed is renewed this often. The answer shows whether its last push was lost.
@@ -35,6 +36,8 @@ pub(crate) struct Feeds {
     last_name: u64,
     /// The next batch has this round, or a higher one.
     round: Round,
+    /// The subscriptions to live queries, which are not with cells.
+    pub wishes: Wishes,
 }
 
 struct Subscription {
@@ -65,26 +68,34 @@ struct Feed {
 }
 
 impl Feeds {
-    pub fn new(gateway: GatewayId, seed: u64) -> Feeds {
-        let (subscriptions, feeds) = Default::default();
-        Feeds { gateway, subscriptions, feeds, last_id: 0, last_name: seed, round: Round(1) }
+    pub fn new(gateway: GatewayId, shards: u16, seed: u64) -> Feeds {
+        let ((subscriptions, feeds), wishes) = (Default::default(), Wishes::new(gateway.shard, shards));
+        Feeds { gateway, subscriptions, feeds, last_id: 0, last_name: seed, round: Round(1), wishes }
     }
 
     /// The search begins at `cell`: the key's home, or where the object was last heard of.
     pub fn subscribe(&mut self, key: Key, lens: Lens, cell: CellId) -> SubscriptionId {
         self.last_id += 1;
         let id = SubscriptionId(self.last_id);
-        self.place(id, Subscription { key, lens, cell, since: self.round });
+        match lens {
+            Lens::View(view) if live_query_of(&key).is_some() => {
+                self.wishes.add(id, Wish { key, view, cell })
+            }
+            _ => self.place(id, Subscription { key, lens, cell, since: self.round }),
+        }
         id
     }
 
     /// Asks for an update whether or not anything has changed. Those of the returned round, and of later ones,
     /// are no older than this moment.
     pub fn refresh(&mut self, id: SubscriptionId) -> Round {
+        let round = self.round;
         if let Some(cell) = self.subscriptions.get(&id).map(|subscription| subscription.cell) {
             self.feed(cell).untold.insert(id);
+        } else if self.wishes.refresh(id, round) {
+            self.round = Round(round.0 + 1);
         }
-        self.round
+        round
     }
 
     /// Updates of this round, and of later ones, are newer than all that have come so far.
@@ -93,7 +104,9 @@ impl Feeds {
     }
 
     pub fn cancel(&mut self, id: SubscriptionId) {
-        self.take(id);
+        if self.take(id).is_none() {
+            self.wishes.cancel(id);
+        }
     }
 
     fn place(&mut self, id: SubscriptionId, subscription: Subscription) {
@@ -162,7 +175,7 @@ impl Feeds {
             let counts = self.subscriptions.get(&id).is_some_and(|it| it.cell == cell && it.since <= round);
             let Content::Moved(to) = *content else { return counts };
             let Some(subscription) = counts.then(|| self.take(id)).flatten() else { return false };
-            let is_view = subscription.lens != Lens::Stored;
+            let is_view = matches!(subscription.lens, Lens::View(_));
             self.place(id, Subscription { cell: to, since: self.round, ..subscription });
             is_view
         });

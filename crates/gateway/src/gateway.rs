@@ -22,6 +22,7 @@ use crate::feeds::Feeds;
 use crate::leaving::{self, Leaving};
 use crate::limiter::Limiter;
 use crate::listeners::Listeners;
+use crate::live::{Body, Note, Runner};
 use crate::moves::{self, Addresses, Moves};
 use crate::names::Names;
 use crate::pause::Pause;
@@ -48,7 +49,10 @@ pub struct Gateway {
     feeds: Feeds,
     watches: Watches,
     listeners: Listeners,
-    /// When those three next have something to do.
+    live: Runner,
+    /// For the node's other gateways.
+    notes: Vec<(u16, Note)>,
+    /// When feeds, watches, listeners or live queries next have something to do.
     push_at: Option<Time>,
 }
 
@@ -66,7 +70,7 @@ impl Gateway {
         authenticator: Box<dyn Authenticator>,
         seed: u64,
     ) -> Gateway {
-        let mut rng = StdRng::seed_from_u64(seed);
+        let (mut rng, shards) = (StdRng::seed_from_u64(seed), config.shards);
         let context = Context {
             eras: Default::default(),
             cells: Cells::new(id.node, layout, config.unreachable_after, rng.random()),
@@ -95,9 +99,11 @@ impl Gateway {
             discretion: Discretion::default(),
             farewells: Farewells::default(),
             moves: Moves::new(id.node),
-            feeds: Feeds::new(id, rng.random()),
+            feeds: Feeds::new(id, shards, rng.random()),
             watches: Watches::default(),
             listeners: Listeners::default(),
+            live: Runner::new(id, rng.random()),
+            notes: Vec::new(),
             push_at: None,
         }
     }
@@ -262,10 +268,20 @@ impl Gateway {
                     for update in feeds.handle_push(now.time, from, *push, context) {
                         match self.listeners.has(update.id) {
                             true => self.listeners.handle_update(update, feeds, context),
+                            false if self.live.follows(update.id) => {
+                                self.live.handle_update(now.time, from.0, update)
+                            }
                             false => self.watches.handle_update(now.time, update, feeds, context),
                         }
                     }
                 }
+                Outcome::Ran(run) => self.live.handle_run(
+                    now.time,
+                    (response.session_at, response.connection),
+                    *run,
+                    feeds,
+                    context,
+                ),
                 _ if is_anothers() => {}
                 // It closed during its login. A farewell that was sent then could have overtaken the resume.
                 Outcome::Opened { session, heartbeat: Some(_), .. }
@@ -310,6 +326,28 @@ impl Gateway {
         }
     }
 
+    /// From the [`Output`] of another gateway of this node.
+    pub fn handle_note(&mut self, now: Now, Note { from, body }: Note) {
+        match body {
+            Body::Want(id, wish, round) => self.live.handle_want(now.time, (from, id), wish, round),
+            Body::Cancel(id) => self.live.handle_cancel((from, id), &mut self.feeds),
+            Body::Update(update) => {
+                self.watches.handle_update(now.time, update, &mut self.feeds, &mut self.context)
+            }
+        }
+    }
+
+    /// Reads those that this gateway has written to itself, and has the others sent.
+    fn pass_notes(&mut self, now: Now) {
+        while !self.feeds.wishes.notes.is_empty() || !self.live.notes.is_empty() {
+            let notes = [&mut self.feeds.wishes.notes, &mut self.live.notes].map(std::mem::take);
+            for (to, body) in notes.into_iter().flatten() {
+                let note = Note { from: self.id.shard, body };
+                if to == self.id.shard { self.handle_note(now, note) } else { self.notes.push((to, note)) }
+            }
+        }
+    }
+
     pub fn handle_news(&mut self, now: Now, news: LeaderNews) {
         if self.context.cells.learn(now.time, news) {
             self.new_terms.push(news.cell);
@@ -321,6 +359,7 @@ impl Gateway {
     pub fn poll(&mut self, now: Now, output: &mut Output) -> Option<Time> {
         self.run_due(now);
         self.context.cells.flush(&mut output.packets);
+        output.notes.append(&mut self.notes);
         for (id, what) in &mut self.context.clients {
             let is_operator = || self.connections.get(id).is_some_and(|it| it.connection.is_operator());
             if let ToClient::Message(message) = what {
@@ -359,6 +398,7 @@ impl Gateway {
             let cells = std::mem::take(&mut self.new_terms);
             cells.iter().for_each(|&cell| self.feeds.restart(cell));
             self.watches.ask_again(now.time);
+            self.live.handle_new_terms(now.time, &cells);
             for id in self.schedule.flying() {
                 self.with(now, id, |connection, context| {
                     connection.handle_new_terms(now.time, &cells, context)
@@ -376,11 +416,13 @@ impl Gateway {
             self.connections.get_mut(&id).into_iter().for_each(|it| it.place.clear_due());
             self.with(now, id, |connection, context| connection.poll(now, context));
         }
+        self.pass_notes(now);
+        let live_at = self.live.poll(now, &mut self.context);
         let asker = |id| self.connections.get(&id)?.connection.asker();
         let watches_at = self.watches.poll(now, asker, &mut self.feeds, &mut self.context);
         let listeners_at = self.listeners.poll(now.time, &mut self.feeds, &mut self.context);
         let feeds_at = self.feeds.poll(now, &mut self.context);
-        self.push_at = [watches_at, listeners_at, feeds_at].into_iter().flatten().min();
+        self.push_at = [watches_at, listeners_at, live_at, feeds_at].into_iter().flatten().min();
     }
 
     /// The longest pause that `busy` now asks for. It is long while refusals are many.

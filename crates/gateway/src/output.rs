@@ -3,6 +3,8 @@
 use unzoned_protocol::ServerMessage;
 use unzoned_wire::ToCell;
 
+use crate::Note;
+
 /// The driver's name for a connection. It must not repeat in one gateway's life, nor reach 2^40: use a counter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
@@ -14,6 +16,8 @@ pub struct Output {
     /// To be carried out in order, and without gaps: a driver that cannot deliver a message must close
     /// the connection.
     pub clients: Vec<(ConnectionId, ToClient)>,
+    /// Each for the gateway of this node that has this number. There are none unless [`Config::shards`](crate::Config) is set.
+    pub notes: Vec<(u16, Note)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

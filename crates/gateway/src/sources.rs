@@ -169,6 +169,6 @@ pub(crate) fn stored_after(content: Content, before: &Bytes) -> Option<Bytes> {
     match content {
         Content::Shown(stored) => Some(stored.unwrap_or_default()),
         Content::Edited(delta) => delta.apply(before).ok().map(Bytes::from),
-        Content::Failed(_) | Content::Moved(_) | Content::OtherBuild(_) => None,
+        Content::Failed(_) | Content::Moved(_) | Content::OtherBuild(_) | Content::Digest(_) => None,
     }
 }

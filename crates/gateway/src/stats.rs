@@ -65,6 +65,8 @@ pub enum Event {
     ChangesSent,
     /// A watch was refused, or ended against its client's will.
     WatchesRefused,
+    /// A cell ran a live query, for all of this node's watchers of it.
+    LiveQueriesRun,
     /// A message, or news of a join or a leave, went to a listener.
     DeliveriesSent,
     /// A listener was told that it had missed something.

@@ -77,6 +77,10 @@ pub fn expand(options: TokenStream, mut handler: ItemFn) -> Result<TokenStream> 
                     }
                 }
 
+                fn into_arguments(self) -> ::std::boxed::Box<dyn ::core::any::Any> {
+                    ::std::boxed::Box::new((#(self.#names,)*))
+                }
+
                 fn overflow() {
                     ::std::hint::black_box(::std::hint::black_box(255_u8) + 1);
                 }

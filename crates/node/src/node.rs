@@ -359,6 +359,7 @@ fn gateway(
         answer_deadline: default.answer_deadline.max(cell.task_deadline + Duration::from_secs(3)),
         moves: default.moves.filter(|_| !config.no_player_moves),
         reaches: logic.reaches(),
+        shards: shards as u16,
         ..default
     };
     let id = GatewayId { node: control.id(), shard };

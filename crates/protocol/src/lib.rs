@@ -7,6 +7,7 @@ mod delivery;
 mod encoding;
 mod fields;
 mod frame;
+pub mod live;
 mod message;
 pub mod near;
 mod payload;

@@ -113,6 +113,17 @@ impl Game {
         Game(self.0.watch(rule, view))
     }
 
+    /// Lets players watch what a task that only reads would reply. `rule` is asked about each watcher, and is given the
+    /// arguments as a tuple. See [`live`](crate::live).
+    #[track_caller]
+    pub fn live_query<A: 'static>(
+        self,
+        rule: impl Fn(&Tx<'_>, &A) -> Result<bool> + Send + Sync + 'static,
+        handler: impl Handler<A>,
+    ) -> Game {
+        Game(self.0.live_query(rule, handler))
+    }
+
     /// Lets each player watch what its own eye sees of the space. See [`space`](crate::space).
     #[track_caller]
     pub fn space<L>(self, space: unzoned_api::space::Space<L>) -> Game {

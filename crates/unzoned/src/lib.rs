@@ -93,6 +93,7 @@
 //! | do something later, or again and again | [`Tx::schedule_after`], [`Tx::schedule_every`] |
 //! | keep a leaderboard, a market or a queue | [`collections`] |
 //! | show objects to players as they change | [`watch`](mod@watch) |
+//! | find objects by their fields, and show a list as it changes | [`indexes`], [`live`] |
 //! | send messages to one player or to many | [`Tx::send_to`], [`Tx::join`], [`Tx::send`] |
 //! | know when players come and go | [`Game::on_login`], [`Game::on_leave`] |
 //! | change a type that is already stored | [`Object`](trait@Object) |

@@ -8,6 +8,7 @@ use unzoned::prelude::*;
 
 pub const FIRST_GOLD: u64 = 1_000_000_000;
 pub const FIRST_GOODS: u64 = 1_000_000;
+pub const CHEAPEST: usize = 10;
 const LONGEST_MS: u64 = 48 * 3_600_000;
 /// Each takes a leaf of every index and a trader, and players wait while the task runs.
 const ENDED_PER_TASK: usize = 50;
@@ -38,6 +39,8 @@ pub fn game() -> Game {
         .task(search)
         .task(mine)
         .task(ending_soon)
+        .live_query(live::anyone, cheapest)
+        .live_query(|tx, (seller,)| Ok(*seller == me(tx)), lots_of)
         .scheduled(expire)
         .on_new_world(|tx| tx.tick_every(Duration::from_millis(250), expire()).map(drop))
 }
@@ -112,6 +115,16 @@ pub fn mine(tx: &mut Tx, after: Option<Cursor>, limit: usize) -> Result<Found<Li
 #[task]
 pub fn ending_soon(tx: &mut Tx, after: Option<Cursor>, limit: usize) -> Result<Found<Listing>> {
     Listing::by_end().after(after).page(tx, limit)
+}
+
+#[task]
+pub fn cheapest(tx: &Tx, kind: u32) -> Result<Found<Listing>> {
+    Listing::by_price().prefix(kind).page(tx, CHEAPEST)
+}
+
+#[task]
+pub fn lots_of(tx: &Tx, seller: Ref<Trader>) -> Result<Found<Listing>> {
+    Listing::by_seller().prefix(seller).page(tx, 50)
 }
 
 /// One timer ends all lots. So however many end together, few tasks are ever due.

@@ -9,7 +9,7 @@ use unzoned_api::host::Logic;
 use unzoned_backup::{Keys, Listing, Origin, Plan, list};
 use unzoned_cell::NodeId;
 use unzoned_client::session::{Action, Session};
-use unzoned_client::{Answer, Error, Timeouts};
+use unzoned_client::{Answer, Error, Sight, Timeouts};
 
 use crate::backups::ENDLESS;
 use crate::lines::{Down, LineId, Up};
@@ -18,6 +18,8 @@ use crate::{Cluster, Setup, World};
 pub struct Guest {
     pub session: Session,
     pub answers: VecDeque<Answer>,
+    /// Of its watches, each with its key.
+    pub sights: VecDeque<(String, Sight)>,
     pub ending: Option<Error>,
     /// The one that it last dialled.
     pub node: Option<NodeId>,
@@ -72,10 +74,8 @@ impl World {
         let number = self.add_player(None);
         self.players[number].vanish();
         let session = Session::new(token.into(), Timeouts::default(), number as u64);
-        self.guests.insert(
-            number,
-            Guest { session, answers: VecDeque::new(), ending: None, node: None, line: None, life: 0 },
-        );
+        let (answers, sights, ending, node, line, life) = Default::default();
+        self.guests.insert(number, Guest { session, answers, sights, ending, node, line, life });
         number
     }
 
@@ -107,6 +107,7 @@ impl World {
                     }
                     (Action::Send(message), Some(line)) => lines.send_up(env, line, Up::Message(message)),
                     (Action::Answer { answer, .. }, _) => guest.answers.push_back(answer),
+                    (Action::Changed { key, sight }, _) => guest.sights.push_back((key.into(), sight)),
                     (Action::End(error), _) => guest.ending = Some(error),
                     _ => {}
                 }

@@ -98,7 +98,11 @@ impl Connection {
             Outcome::Alive if asked.is_some() => {
                 self.flight.iter_mut().for_each(|flight| flight.progressed_at = now.time)
             }
-            Outcome::Busy { .. } | Outcome::Alive | Outcome::Verdict(_) | Outcome::Push(_) => {}
+            Outcome::Busy { .. }
+            | Outcome::Alive
+            | Outcome::Verdict(_)
+            | Outcome::Push(_)
+            | Outcome::Ran(_) => {}
             Outcome::Superseded { highest } => {
                 context.counters.count(Event::Errors);
                 context.say(self.id, ServerMessage::Superseded { highest });

@@ -134,7 +134,7 @@ impl Scene {
             let work = match request.work {
                 Work::Open { .. } => "open".into(),
                 Work::Watch { .. } | Work::WatchHere { .. } => "watch".into(),
-                Work::Orders(_) => "orders".into(),
+                Work::Orders(_) | Work::Query { .. } => "orders".into(),
                 Work::Resume { .. } => "resume".into(),
                 Work::Drop { .. } => "drop".into(),
                 Work::Logout { .. } => "logout".into(),

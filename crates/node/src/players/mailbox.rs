@@ -8,7 +8,7 @@ use smol_str::SmolStr;
 use unzoned_cell::Layout;
 use unzoned_cell::packet::LeaderNews;
 use unzoned_cell::request::Responses;
-use unzoned_gateway::{Addresses, ConnectionId, Verdict};
+use unzoned_gateway::{Addresses, ConnectionId, Note, Verdict};
 
 use super::Arrival;
 use crate::login::Seat;
@@ -22,6 +22,7 @@ pub enum Mail {
     Connection(Arrival),
     Verdict(ConnectionId, Verdict, Option<Seat<SmolStr>>),
     Responses(Responses),
+    Note(Note),
     News(LeaderNews),
     Layout(Arc<Layout>),
     Addresses(Addresses),
@@ -62,6 +63,11 @@ impl Mailbox {
     pub fn push_responses(&self, responses: Responses, bytes: usize) -> bool {
         let bytes = bytes + size_of::<Mail>();
         self.push(Mail::Responses(responses), Some(bytes))
+    }
+
+    /// Each subscription to a live query has at most one a tick.
+    pub fn push_note(&self, note: Note) {
+        self.push(Mail::Note(note), None);
     }
 
     pub fn push_news(&self, news: LeaderNews) {

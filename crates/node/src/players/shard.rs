@@ -139,6 +139,10 @@ impl Shard {
         self.read(now);
         self.poll_at = self.gateway.poll(now, &mut self.output);
         packets.extend(self.output.packets.drain(..).map(Packet::from));
+        self.output
+            .notes
+            .drain(..)
+            .for_each(|(to, note)| self.router.gateways[usize::from(to)].push_note(note));
         Ok(())
     }
 
@@ -216,6 +220,7 @@ impl Shard {
                 }
             }
             Mail::Responses(responses) => self.gateway.handle_responses(now, responses),
+            Mail::Note(note) => self.gateway.handle_note(now, note),
             Mail::News(news) => self.gateway.handle_news(now, news),
             Mail::Layout(layout) => self.gateway.set_layout(layout),
             Mail::Addresses(addresses) => self.gateway.set_addresses(addresses),

@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use unzoned_api::host::{Origin, Permit, Rejection};
 use unzoned_api::space::{Member, Space};
-use unzoned_api::{Leaving, Object, Ref, Task};
+use unzoned_api::{Bytes, Key, Leaving, Object, Ref, Task};
 
 use super::sessions::Session;
 use super::stage::{Order, Stage};
@@ -73,16 +73,40 @@ impl Player {
     /// ```
     #[track_caller]
     pub fn watch<V: DeserializeOwned>(&self, object: &Ref<impl Object>) -> Result<Option<V>, Rejection> {
-        let (stage, key) = (self.connected(), object.key());
+        let key = object.key();
+        let exists = self.connected().state.shelf.objects.contains_key(key);
+        Ok(self.look(key, exists)?.map(|shown| decode(&format!("watch {}", key.kind()), &shown)))
+    }
+
+    /// What a watch of the [live query](crate::live) would show this player now.
+    #[track_caller]
+    pub fn live<T: Task<Reply: DeserializeOwned>>(&self, query: T) -> Result<T::Reply, Rejection> {
+        self.live_by_name(T::NAME, &query)
+    }
+
+    /// The same, as [`call_by_name`](Player::call_by_name) is to `call`.
+    #[track_caller]
+    pub fn live_by_name<R: DeserializeOwned>(
+        &self,
+        name: &str,
+        args: &impl Serialize,
+    ) -> Result<R, Rejection> {
+        let key = match unzoned_client::live_key(name, args) {
+            Ok(key) => Key::from(&*key),
+            Err(error) => panic!("`{name}` cannot be watched: {error}"),
+        };
+        Ok(decode(name, &self.look(&key, true)?.expect("it has been run")))
+    }
+
+    /// Asks the rules, and then runs the view, if there is anything to show.
+    #[track_caller]
+    fn look(&self, key: &Key, exists: bool) -> Result<Option<Bytes>, Rejection> {
+        let stage = self.connected();
         let name = format!("watch {}", key.kind());
         let origin = Origin::Watcher { operator: self.session.operator };
         let rules = Order { origin, ..self.session.task(&name, key.as_str().as_bytes()) };
         let view = Permit::from_reply(&stage.look(rules)?).expect("the rules name a view").view;
-        if !stage.state.shelf.objects.contains_key(key) {
-            return Ok(None);
-        }
-        let shown = stage.look(Order { origin: Origin::View(view), caller: "", ..rules })?;
-        Ok(Some(decode(&name, &shown)))
+        exists.then(|| stage.look(Order { origin: Origin::View(view), caller: "", ..rules })).transpose()
     }
 
     /// What a watch of the space would show this player now, by id. It is `forbidden` if the game has not registered the space.

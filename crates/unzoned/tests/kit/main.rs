@@ -8,6 +8,7 @@ mod erasure;
 mod events;
 mod ids;
 mod indexes;
+mod live;
 mod mend;
 mod messages;
 mod names;

@@ -22,7 +22,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
-use unzoned_api::host::{Rejection, ViewId};
+use unzoned_api::host::{Rejection, Value, ViewId};
 
 use crate::CellId;
 pub use crate::disk::Delta;
@@ -37,6 +37,8 @@ pub const WINDOW_BYTES: usize = 512 << 10;
 pub const NODE_WINDOW_BYTES: usize = 2 * WINDOW_BYTES;
 /// The cells that one node leads share that link too. If they are many, each gets a part of this instead.
 pub const LINK_WINDOW_BYTES: usize = 8 * NODE_WINDOW_BYTES;
+/// The most objects that a live query may read. Each is a subscription.
+pub const MAX_LIVE_READS: usize = 512;
 
 /// A gateway's name for one of its subscriptions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -53,6 +55,19 @@ pub enum Lens {
     View(ViewId),
     /// The stored bytes, whole at first in each round, and then as edits. It is never shown to a client.
     Stored,
+    /// Only enough to tell whether it has changed.
+    Digest,
+}
+
+/// Of an object's stored bytes, or of its absence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest(pub u64);
+
+impl Digest {
+    /// With the world's `secret`, so that no player can make up a change that goes unnoticed.
+    pub fn of(secret: u128, value: &Option<Value>) -> Digest {
+        Digest(value.as_ref().map_or(0, |it| xxhash_rust::xxh3::xxh3_64_with_seed(it.bytes(), secret as u64)))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -108,6 +123,22 @@ pub enum Content {
     /// The view is another process's, which may have another build or other settings.
     /// This cell shows only what [its own rules](crate::request::Work::WatchHere) allow.
     OtherBuild(CellId),
+    Digest(Digest),
+}
+
+/// What has come of running a live query.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Run {
+    Replied {
+        reply: Bytes,
+        /// All that the reply depends on, each key once.
+        reads: Vec<(Key, Digest)>,
+    },
+    Failed(Rejection),
+    /// As [`Content::OtherBuild`].
+    OtherBuild,
+    /// It has not run. Try again later.
+    Busy,
 }
 
 /// What the game's rules say about one watcher of one object.
@@ -130,7 +161,7 @@ impl Update {
             Content::Shown(shown) => shown.as_ref().map_or(0, Bytes::len),
             Content::Edited(delta) => delta.len(),
             Content::Failed(rejection) => rejection.message.len(),
-            Content::Moved(_) | Content::OtherBuild(_) => 0,
+            Content::Moved(_) | Content::OtherBuild(_) | Content::Digest(_) => 0,
         }
     }
 }

@@ -11,12 +11,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use unzoned_api::Key;
-use unzoned_api::host::Rejection;
 pub use unzoned_api::host::SESSION_KIND;
+use unzoned_api::host::{Rejection, ViewId};
 
 pub use super::args::Args;
 pub use super::batch::{Committed, Header, RequestRef, Requests, ResponseRef, Responses, TaskRef, Tasks};
-use crate::feed::{Orders, Push, Verdict};
+use crate::feed::{Orders, Push, Run, Verdict};
 use crate::{CellId, GatewayId, Path};
 
 /// A session with this many answers unacknowledged runs no more tasks.
@@ -75,6 +75,9 @@ pub enum Work {
     Orders(Orders),
     /// As `Watch`, but judged by the build of the very cell that is asked, which does without the session.
     WatchHere { session: Key, key: Key, identity: Box<Identity> },
+    /// Runs a live query in the very cell that is asked. Answered by `Ran`. The gateway's name for the run stands in for
+    /// the connection's number.
+    Query { key: Key, view: ViewId },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -145,6 +148,7 @@ pub enum Outcome {
     Verdict(Verdict),
     /// Also sent unasked. `session_at` is the cell that sends it.
     Push(Box<Push>),
+    Ran(Box<Run>),
 }
 
 impl Request {
@@ -178,6 +182,7 @@ impl Request {
         match &self.work {
             Work::Tasks { tasks, .. } => Outcome::Busy { seq: tasks.front().map_or(0, |task| task.seq) },
             Work::Watch { .. } | Work::WatchHere { .. } => Outcome::Verdict(Verdict::Busy),
+            Work::Query { .. } => Outcome::Ran(Box::new(Run::Busy)),
             _ => Outcome::Busy { seq: 0 },
         }
     }

@@ -23,6 +23,7 @@ mod instants;
 mod lanes;
 mod large_worlds;
 mod late_founding;
+mod live;
 mod lone_voter;
 mod lost_disks;
 mod moves;

@@ -7,6 +7,7 @@ pub(super) mod alarms;
 mod attempt;
 pub(super) mod deeds;
 pub(super) mod dice;
+mod live;
 pub(super) mod mint;
 pub(super) mod order;
 pub(super) mod outcome;

@@ -12,7 +12,7 @@ use super::outcome::{Go, Halt};
 use super::runner::{self, Assignment, Finished};
 use super::scene::Scene;
 use super::txn::Txn;
-use super::{presence, rules};
+use super::{live, presence, rules};
 use crate::leader::Stopwatch;
 use crate::leader::commit::Released;
 use crate::leader::route::job::{Phase, Turn};
@@ -70,6 +70,11 @@ impl Serving<'_> {
             Work::WatchHere { session, key, identity } => {
                 let verdict = rules::judge(self, session, identity, key, &[])?;
                 self.respond(asker, here, Outcome::Verdict(verdict));
+                return Ok(());
+            }
+            Work::Query { key, view } => {
+                let run = live::run(self, key, *view)?;
+                self.respond(asker, here, Outcome::Ran(run.into()));
                 return Ok(());
             }
             Work::Watch { session, key } => {

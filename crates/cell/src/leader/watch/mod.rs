@@ -24,7 +24,7 @@ use super::peers::Peers;
 use super::placement::Placement;
 use super::stopwatch::Stopwatch;
 use crate::feed::{
-    Content, Delta, LEASE, LINK_WINDOW_BYTES, Lens, NODE_WINDOW_BYTES, Order, Orders, Push, Round,
+    Content, Delta, Digest, LEASE, LINK_WINDOW_BYTES, Lens, NODE_WINDOW_BYTES, Order, Orders, Push, Round,
     SubscriptionId, TICK, Update, WINDOW_BYTES,
 };
 use crate::planted::{self, Bug};
@@ -314,6 +314,7 @@ impl Publisher {
                     ((Lens::View(view), _), _) => views::show(cx, here, &*self.logic, key, view, value),
                     ((Lens::Stored, true), Some((old, new))) => Content::Edited(Delta::between(old, new)),
                     ((Lens::Stored, _), _) => Content::Shown(stored.cloned()),
+                    ((Lens::Digest, _), _) => Content::Digest(Digest::of(cx.config.secret, value)),
                 };
                 shown.push((way, content));
                 shown.len() - 1

@@ -1,0 +1,140 @@
+//! Live queries: a client watches what a task that only reads would reply, such as the ten cheapest swords.
+//!
+//! A query is a function of its arguments and the world, so one run serves all who watch it with the same arguments. Its
+//! *rule* is asked about each watcher, and is given those arguments as a tuple. `docs/live-queries.md` specifies every case.
+//!
+//! ```
+//! use unzoned_api::prelude::*;
+//!
+//! #[derive(Object, Codec, Clone)]
+//! #[index(by_price = (kind, price), by_seller = seller)]
+//! struct Listing { kind: u32, price: u64, seller: String }
+//!
+//! #[task]
+//! fn cheapest(tx: &Tx, kind: u32) -> Result<Found<Listing>> {
+//!     Listing::by_price().prefix(kind).page(tx, 10)
+//! }
+//!
+//! #[task]
+//! fn lots_of(tx: &Tx, seller: String) -> Result<Found<Listing>> {
+//!     Listing::by_seller().prefix(seller).page(tx, 50)
+//! }
+//!
+//! let game = unzoned_api::Handlers::new()
+//!     .indexes::<Listing>()
+//!     .live_query(live::anyone, cheapest)
+//!     .live_query(|tx, (seller,)| Ok(seller == tx.caller()), lots_of);
+//! ```
+
+use std::collections::BTreeMap;
+
+use crate::host::{Call, Effects, Host, OTHER_PROCESS, Origin, ViewId, live_query_of};
+use crate::shape::Signature;
+use crate::{Handler, Handlers, Key, Result, Task, Tx, code, encoding, guessable, reject, watch};
+
+/// A rule that lets in everybody who has logged in.
+pub fn anyone<Arguments>(_: &Tx<'_>, _: &Arguments) -> Result<bool> {
+    Ok(true)
+}
+
+/// A rule that lets in operators.
+pub fn operators<Arguments>(tx: &Tx<'_>, _: &Arguments) -> Result<bool> {
+    Ok(tx.is_operator())
+}
+
+type Rule = dyn Fn(&Tx<'_>, &[u8]) -> Result<bool> + Send + Sync;
+
+#[derive(Default)]
+struct Queries(BTreeMap<&'static str, Query>);
+
+struct Query {
+    rule: Box<Rule>,
+    run: fn(&Handlers, &Call<'_>, &mut dyn Host, &[u8]) -> Result<Effects>,
+    signature: fn() -> Signature,
+}
+
+impl Handlers {
+    /// Lets those whom `rule` lets in watch what the task would reply. See [`live`](crate::live).
+    #[track_caller]
+    pub fn live_query<A: 'static, H: Handler<A>>(
+        mut self,
+        rule: impl Fn(&Tx<'_>, &A) -> Result<bool> + Send + Sync + 'static,
+        _handler: H,
+    ) -> Handlers {
+        let name = H::Task::NAME;
+        assert!(!name.contains('/'), "the name of the live query `{name}` may not have a slash");
+        let rule = move |tx: &Tx<'_>, args: &[u8]| {
+            let decode = || encoding::decode_arguments::<H::Task>(args);
+            let task = if tx.is_operator() { decode() } else { guessable::without_handles(name, decode) }?;
+            let arguments = task.into_arguments();
+            rule(tx, arguments.downcast_ref().expect("a live query is a function marked `#[task]`"))
+        };
+        let query = Query { rule: Box::new(rule), run: run::<H::Task>, signature: H::Task::signature };
+        assert!(
+            self.registry_mut::<Queries>().0.insert(name, query).is_none(),
+            "the live query `{name}` is registered twice: let one rule say who may watch it"
+        );
+        self
+    }
+
+    /// In alphabetical order.
+    pub fn live_queries(&self) -> impl Iterator<Item = (&'static str, Signature)> {
+        let queries = self.registry::<Queries>().into_iter().flat_map(|it| &it.0);
+        queries.map(|(&name, query)| (name, (query.signature)()))
+    }
+}
+
+/// For [`Origin::Watcher`] and [`Origin::View`], or `None` if the key is not a query's. `ours` is this process's permit.
+pub(crate) fn attempt(
+    handlers: &Handlers,
+    call: &Call<'_>,
+    host: &mut dyn Host,
+    (key, ours): (&Key, ViewId),
+) -> Option<Result<Effects>> {
+    let name = live_query_of(key)?;
+    let query = handlers.registry::<Queries>().and_then(|it| it.0.get(name));
+    Some(match (call.origin, query) {
+        (Origin::View(view), Some(query)) if view == ours => {
+            arguments(key).and_then(|args| (query.run)(handlers, call, host, &args))
+        }
+        (Origin::View(_), _) => Err(reject!(code = OTHER_PROCESS, "another process has given this permit")),
+        (_, Some(query)) => watch::ask_rules(handlers, call, host, key, |tx| {
+            Ok((query.rule)(tx, &arguments(key)?)?.then_some(ours))
+        }),
+        (_, None) => Err(reject!(
+            code = code::FORBIDDEN,
+            "the game has no live query `{name}`: it adds one with `.live_query(rule, task)`"
+        )),
+    })
+}
+
+/// As MessagePack, which is what a JSON client's arguments for a task become too.
+fn arguments(key: &Key) -> Result<Vec<u8>> {
+    let json = if key.name().is_empty() { "{}" } else { key.name() };
+    let value: rmpv::Value = serde_json::from_str(json).map_err(|why| {
+        reject!(code = code::BAD_ARGUMENTS, "a live query's key ends in its arguments, as JSON: {why}")
+    })?;
+    Ok(rmp_serde::to_vec(&value).expect("JSON is plain data"))
+}
+
+fn run<T: Task>(handlers: &Handlers, call: &Call<'_>, host: &mut dyn Host, args: &[u8]) -> Result<Effects> {
+    let name = T::NAME;
+    let effects = Tx::attempt(handlers, call, host, |tx| {
+        let reply = encoding::decode_arguments::<T>(args)?.run(tx);
+        if tx.is_fickle.get() {
+            return Err(reject!(
+                code = code::FORBIDDEN,
+                "the live query `{name}` asked for the caller, the time or a random number, but all watchers share one \
+                 run: make it an argument, and let the rule check that"
+            ));
+        }
+        reply
+    })?;
+    if !effects.writes.is_empty() {
+        return Err(reject!(
+            code = code::FORBIDDEN,
+            "the live query `{name}` tried to change the world: it may only read"
+        ));
+    }
+    Ok(effects)
+}

@@ -1,0 +1,42 @@
+//! Runs a live query for a gateway, and says what it has read. The cell keeps nothing of it.
+
+use unzoned_api::host::{Access, Call, OTHER_PROCESS, Origin, Rejection, ViewId};
+use unzoned_api::{Key, code};
+
+use super::attempt::Attempt;
+use super::deeds::Deed;
+use super::serving::Serving;
+use crate::feed::{Digest, MAX_LIVE_READS, Run, call_name};
+use crate::wire::errand::Needs;
+
+pub(super) fn run(serving: &mut Serving, key: &Key, view: ViewId) -> Result<Run, Needs> {
+    let Serving { scene, logic, txn, go, .. } = serving;
+    let (name, args, now_ms) = (&call_name(key), key.as_str().as_bytes(), scene.now.wall_ms());
+    let call = Call { name, args, caller: "", origin: Origin::View(view), now_ms, seed: 0 };
+    let mut attempt = Attempt::new(txn, &mut go.minted, &[]);
+    let result = logic.run(&call, &mut attempt);
+    let (missed, has_paused, touched) = (attempt.missed, attempt.has_paused, attempt.into_touched());
+    if missed {
+        go.has_paused = Some(has_paused);
+        return Err(touched);
+    }
+    Ok(match result {
+        Err(why) if why.code == OTHER_PROCESS => Run::OtherBuild,
+        Err(why) => Run::Failed(why),
+        Ok(_) if touched.len() > MAX_LIVE_READS => Run::Failed(Rejection::new(
+            code::TOO_LARGE,
+            format!(
+                "a live query may read {MAX_LIVE_READS} objects, and this one has read {}",
+                touched.len()
+            ),
+        )),
+        Ok(effects) => {
+            let reads = touched.into_iter().map(|need| {
+                let value = txn.get(&need.key, Access::Read).expect("the run has just read it");
+                txn.deed(Deed::Used(need.key.clone(), Access::Read, 1));
+                (need.key, Digest::of(scene.config.secret, &value))
+            });
+            Run::Replied { reply: effects.reply, reads: reads.collect() }
+        }
+    })
+}

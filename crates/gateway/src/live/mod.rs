@@ -1,0 +1,83 @@
+//! Live queries. To its watchers a query is like an object: they are an audience, with one subscription.
+//!
+//! That subscription is not with a cell, but with the one gateway of this node that *runs* the query for all of them.
+//!
+//! ```text
+//!   audience ── Want, round 7 ──> runner ── Work::Query ────────> a cell      at most once a tick, one at a time
+//!            <─ Update, round 7 ─        <─ the reply, and a digest of each object that it has read
+//!                                        <─ feeds: those objects' digests     if one differs, it runs again
+//! ```
+//!
+//! An update of round R is from a run that was sent after the `Want` of round R had come, just as in a
+//! [feed](unzoned_wire::feed). Each run is sent after the last was answered, so none sees an older world.
+
+mod inputs;
+mod runner;
+
+use unzoned_api::Key;
+use unzoned_api::host::{SaltedMap, ViewId};
+use unzoned_wire::CellId;
+use unzoned_wire::feed::{Round, SubscriptionId, Update};
+
+pub(crate) use self::runner::Runner;
+
+/// What one gateway tells another of its node. The driver must deliver each, in order.
+#[derive(Debug)]
+pub struct Note {
+    pub(crate) from: u16,
+    pub(crate) body: Body,
+}
+
+#[derive(Debug)]
+pub(crate) enum Body {
+    /// Answered by an update of this round, even if the subscription exists and nothing has changed.
+    Want(SubscriptionId, Wish, Round),
+    Cancel(SubscriptionId),
+    Update(Update),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Wish {
+    pub key: Key,
+    pub view: ViewId,
+    /// Whose rules have allowed it.
+    pub cell: CellId,
+}
+
+/// The audiences' end.
+pub(crate) struct Wishes {
+    all: SaltedMap<SubscriptionId, Wish>,
+    /// The gateways among which the node's queries are dealt out.
+    runners: std::ops::Range<u16>,
+    /// Each with the gateway that it is for.
+    pub notes: Vec<(u16, Body)>,
+}
+
+impl Wishes {
+    pub fn new(shard: u16, shards: u16) -> Wishes {
+        let runners = if shard < shards { 0..shards } else { shard..shard.saturating_add(1) };
+        Wishes { all: SaltedMap::default(), runners, notes: Vec::new() }
+    }
+
+    /// Nothing is asked for until it is refreshed.
+    pub fn add(&mut self, id: SubscriptionId, wish: Wish) {
+        self.all.insert(id, wish);
+    }
+
+    /// False if the subscription is not a query's.
+    pub fn refresh(&mut self, id: SubscriptionId, round: Round) -> bool {
+        let Some(wish) = self.all.get(&id) else { return false };
+        self.notes.push((self.runner_of(&wish.key), Body::Want(id, wish.clone(), round)));
+        true
+    }
+
+    pub fn cancel(&mut self, id: SubscriptionId) {
+        if let Some(wish) = self.all.remove(&id) {
+            self.notes.push((self.runner_of(&wish.key), Body::Cancel(id)));
+        }
+    }
+
+    fn runner_of(&self, key: &Key) -> u16 {
+        self.runners.start + (key.slot().0 as usize % self.runners.len().max(1)) as u16
+    }
+}

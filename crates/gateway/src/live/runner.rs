@@ -1,0 +1,270 @@
+//! Has the queries run that are this gateway's to run: when somebody new wants one, and when what it read has changed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use unzoned_api::host::{Rejection, SaltedMap, ViewId};
+use unzoned_api::{Bytes, Key};
+use unzoned_protocol::code;
+use unzoned_wire::feed::{Content, Round, Run, SubscriptionId, TICK, Update};
+use unzoned_wire::request::{Connection, Request, Work};
+use unzoned_wire::{CellId, GatewayId, Now, Time};
+
+use super::inputs::Inputs;
+use super::{Body, Wish};
+use crate::Event;
+use crate::context::Context;
+use crate::feeds::Feeds;
+use crate::names::salt;
+
+/// A query runs where its objects change, since the others can be copied there. It moves once so many changes in a row
+/// have been in one other cell. Not sooner, because that cell's rules must then be asked about every watcher.
+const MOVE_AFTER_CHANGES: u8 = 8;
+/// A query that has run within this time is in a good place, and draws its new watchers there.
+const RECENT: Duration = Duration::from_secs(1);
+/// A run that is unanswered for this long is tried in another cell. A task would have been given up by then.
+const MOVE_AFTER_SILENCE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct QueryId(u64);
+
+/// A gateway of this node, and its name for the subscription.
+type Subscriber = (u16, SubscriptionId);
+
+pub(crate) struct Runner {
+    gateway: GatewayId,
+    ids: BTreeMap<(Key, ViewId), QueryId>,
+    queries: SaltedMap<QueryId, Query>,
+    subscribers: SaltedMap<Subscriber, QueryId>,
+    /// By the number that stands in for a connection's.
+    flights: SaltedMap<u64, QueryId>,
+    /// At most one for each query.
+    alarms: BTreeSet<(Time, QueryId)>,
+    inputs: Inputs,
+    last_id: u64,
+    /// Starts at random.
+    last_number: u64,
+    /// Each with the gateway that it is for.
+    pub notes: Vec<(u16, Body)>,
+}
+
+struct Query {
+    key: Key,
+    view: ViewId,
+    cell: CellId,
+    /// Another cell, and how many changes in a row have been there.
+    rival: Option<(CellId, u8)>,
+    subscribers: BTreeMap<Subscriber, Rounds>,
+    /// That of the last run, unless it failed.
+    reply: Option<Bytes>,
+    answered_at: Option<Time>,
+    flight: Option<Flight>,
+    alarm: Option<Time>,
+}
+
+#[derive(Default)]
+struct Rounds {
+    wanted: Round,
+    /// What was wanted when the last run was sent.
+    sent: Option<Round>,
+    answered: Option<Round>,
+}
+
+/// One run. Any copy's answer will do, since all were sent after the last run was answered.
+struct Flight {
+    number: u64,
+    born_us: u64,
+    copies: u32,
+    send_at: Time,
+    /// When the last copy was sent, unless it has met `busy` or a change of leader.
+    unanswered_since: Option<Time>,
+    /// When it came to this cell, or that last said `busy`.
+    heard_at: Time,
+}
+
+impl Runner {
+    pub fn new(gateway: GatewayId, seed: u64) -> Runner {
+        let (ids, queries, subscribers, flights, alarms, inputs, last_id, notes) = Default::default();
+        Runner {
+            gateway,
+            ids,
+            queries,
+            subscribers,
+            flights,
+            alarms,
+            inputs,
+            last_id,
+            last_number: seed,
+            notes,
+        }
+    }
+
+    pub fn follows(&self, id: SubscriptionId) -> bool {
+        self.inputs.has(id)
+    }
+
+    pub fn handle_want(&mut self, now: Time, who: Subscriber, wish: Wish, round: Round) {
+        let id = self.ids.get(&(wish.key.clone(), wish.view)).copied().unwrap_or_else(|| self.add(now, wish));
+        self.subscribers.insert(who, id);
+        self.query(id).subscribers.entry(who).or_default().wanted = round;
+        self.wake(now, id);
+    }
+
+    fn add(&mut self, now: Time, Wish { key, view, cell }: Wish) -> QueryId {
+        let namesakes = self.ids.range((key.clone(), ViewId(0))..=(key.clone(), ViewId(u32::MAX)));
+        let is_lively =
+            |it: &&Query| it.reply.is_some() && it.answered_at.is_some_and(|at| now - at < RECENT);
+        let cell = namesakes.map(|(_, id)| &self.queries[id]).find(is_lively).map_or(cell, |it| it.cell);
+        self.last_id += 1;
+        let (id, (rival, subscribers, reply, answered_at, flight, alarm)) =
+            (QueryId(self.last_id), Default::default());
+        self.ids.insert((key.clone(), view), id);
+        self.queries
+            .insert(id, Query { key, view, cell, rival, subscribers, reply, answered_at, flight, alarm });
+        id
+    }
+
+    pub fn handle_cancel(&mut self, who: Subscriber, feeds: &mut Feeds) {
+        let Some(id) = self.subscribers.remove(&who) else { return };
+        let subscribers = &mut self.query(id).subscribers;
+        subscribers.remove(&who);
+        if subscribers.is_empty() {
+            let Query { key, view, cell, flight, alarm, .. } = self.queries.remove(&id).expect("it is there");
+            self.ids.remove(&(key, view));
+            flight.into_iter().for_each(|flight| _ = self.flights.remove(&flight.number));
+            alarm.into_iter().for_each(|at| _ = self.alarms.remove(&(at, id)));
+            self.inputs.set(id, Vec::new(), cell, feeds);
+        }
+    }
+
+    pub fn handle_update(&mut self, now: Time, from: CellId, update: Update) {
+        let Content::Digest(digest) = update.content else { return };
+        for id in self.inputs.handle_digest(update.id, digest) {
+            let query = self.query(id);
+            let earlier = query.rival.filter(|&(cell, _)| cell == from).map_or(0, |(_, changes)| changes);
+            query.rival = (from != query.cell).then_some((from, earlier.saturating_add(1)));
+            self.wake(now, id);
+        }
+    }
+
+    pub fn handle_run(
+        &mut self,
+        now: Time,
+        (cell, number): (CellId, u64),
+        run: Run,
+        feeds: &mut Feeds,
+        context: &mut Context,
+    ) {
+        let Some(&id) = self.flights.get(&number) else { return };
+        context.cells.reached(now, cell);
+        let (content, reads) = match run {
+            Run::Busy => {
+                let flight = self.query(id).flight.as_mut().expect("a number goes with its flight");
+                (flight.unanswered_since, flight.heard_at) = (None, now);
+                return;
+            }
+            Run::Replied { reads, .. }
+                if self.inputs.reads_besides(id) + reads.len() > context.config.total_watches =>
+            {
+                let message = "this node has as many live queries as it can; try later, or at another node";
+                (Content::Failed(Rejection::new(code::TOO_MANY_WATCHES, message)), Vec::new())
+            }
+            Run::Replied { reply, reads } => (Content::Shown(Some(reply)), reads),
+            Run::Failed(why) => (Content::Failed(why), Vec::new()),
+            Run::OtherBuild => (Content::OtherBuild(cell), Vec::new()),
+        };
+        context.counters.count(Event::LiveQueriesRun);
+        self.flights.remove(&number);
+        self.inputs.set(id, reads, cell, feeds);
+        let query = self.queries.get_mut(&id).expect("a flight goes with its query");
+        let reply = if let Content::Shown(reply) = &content { reply.clone() } else { None };
+        let is_news = reply.is_none() || reply != query.reply;
+        (query.reply, query.answered_at, query.flight) = (reply, Some(now), None);
+        for (&(shard, id), rounds) in &mut query.subscribers {
+            if let Some(round) = rounds.sent.filter(|_| is_news || rounds.answered != rounds.sent) {
+                rounds.answered = Some(round);
+                self.notes.push((shard, Body::Update(Update { id, round, content: content.clone() })));
+            }
+        }
+        self.wake(now, id);
+    }
+
+    /// These cells have new leaders.
+    pub fn handle_new_terms(&mut self, now: Time, cells: &[CellId]) {
+        for id in Vec::from_iter(self.flights.values().copied()) {
+            let Query { cell, flight: Some(flight), .. } = self.query(id) else { continue };
+            if cells.contains(cell) {
+                (flight.send_at, flight.unanswered_since) = (now, None);
+                self.wake(now, id);
+            }
+        }
+    }
+
+    fn query(&mut self, id: QueryId) -> &mut Query {
+        self.queries.get_mut(&id).expect("a query's id goes with it")
+    }
+
+    /// Has the query looked at as soon as it may be sent.
+    fn wake(&mut self, now: Time, id: QueryId) {
+        let query = self.query(id);
+        // From the answer, so that no reply has to wait for its watchers' tick as well.
+        let rested_at = query.answered_at.map_or(now, |at| at + TICK);
+        let at = query.flight.as_ref().map_or(rested_at, |flight| flight.send_at);
+        if let Some(other) = query.alarm.replace(at) {
+            self.alarms.remove(&(other, id));
+        }
+        self.alarms.insert((at, id));
+    }
+
+    /// Sends the runs that are due, and says when more may be.
+    pub fn poll(&mut self, now: Now, context: &mut Context) -> Option<Time> {
+        while let Some(&(_, id)) = self.alarms.first().filter(|(at, _)| *at <= now.time) {
+            self.alarms.pop_first();
+            let query = self.queries.get_mut(&id).expect("an alarm goes with its query");
+            query.alarm = None;
+            if query.flight.is_none() {
+                let is_owed = query.subscribers.values().any(|it| it.answered != Some(it.wanted));
+                if !is_owed && !self.inputs.have_changed(id) {
+                    continue;
+                }
+                // After a snapshot's return it must not get the number of a run that its machine has forgotten.
+                self.last_number = self.last_number.wrapping_add(1 + u64::from(salt(now) as u32));
+                self.flights.insert(self.last_number, id);
+                query.launch(now, self.last_number);
+            }
+            query.send(now.time, self.gateway, context);
+            self.wake(now.time, id);
+        }
+        self.alarms.first().map(|&(at, _)| at)
+    }
+}
+
+impl Query {
+    fn launch(&mut self, now: Now, number: u64) {
+        self.subscribers.values_mut().for_each(|rounds| rounds.sent = Some(rounds.wanted));
+        if let Some((cell, _)) = self.rival.take_if(|(_, changes)| *changes >= MOVE_AFTER_CHANGES) {
+            self.cell = cell;
+        }
+        let (born_us, now) = (now.wall_us, now.time);
+        self.flight =
+            Some(Flight { number, born_us, copies: 0, send_at: now, unanswered_since: None, heard_at: now });
+    }
+
+    fn send(&mut self, now: Time, gateway: GatewayId, context: &mut Context) {
+        let flight = self.flight.as_mut().expect("it has been launched");
+        if let Some(sent_at) = flight.unanswered_since.replace(now) {
+            context.cells.doubt(now, self.cell, sent_at);
+        }
+        if now - flight.heard_at >= MOVE_AFTER_SILENCE {
+            (self.cell, flight.heard_at) = (context.cells.for_new_session(now, Some(self.cell)), now);
+        }
+        self.cell = context.cells.or_home(self.cell, &self.key);
+        let (connection, work) = (
+            Connection { gateway, number: flight.number },
+            Work::Query { key: self.key.clone(), view: self.view },
+        );
+        context.cells.send(self.cell, Request { connection, ticket: 0, born_us: flight.born_us, work });
+        flight.send_at = now + context.resend_after() * (1 << flight.copies.min(2));
+        flight.copies += 1;
+    }
+}

@@ -1,0 +1,250 @@
+//! Live queries at two gateways of one node, with the test in the place of the cells.
+
+use std::collections::BTreeMap;
+
+use unzoned_api::Key;
+use unzoned_api::host::{Rejection, ViewId};
+use unzoned_protocol::{ClientMessage, ServerMessage};
+use unzoned_wire::feed::{Content, Digest, Order, Push, Round, Run, SubscriptionId, Update, Verdict};
+use unzoned_wire::request::{Outcome, Request, Response, SESSION_KIND, Work};
+use unzoned_wire::{CellId, GatewayId, NodeId};
+
+use super::{at_ms, layout};
+use crate::{Config, ConnectionId, DevTokens, Gateway, Output, ToClient};
+
+const QUERY: &str = "@live:cheapest/{}";
+
+/// The query reads one object, and replies with its value. Each cell is in a process of its own.
+struct Scene {
+    gateways: [Gateway; 2],
+    now_ms: u64,
+    value: u8,
+    /// The cell that has the object.
+    owner: u32,
+    /// By gateway and cell.
+    feeds: BTreeMap<(usize, u32), Feed>,
+    /// The cell of each.
+    runs: Vec<u32>,
+    /// While this is some, the answers to runs wait here.
+    held: Option<Vec<(usize, Response)>>,
+    said: Vec<String>,
+}
+
+#[derive(Default)]
+struct Feed {
+    name: u64,
+    pushes: u64,
+    taken: Round,
+    subscriptions: BTreeMap<SubscriptionId, Round>,
+}
+
+impl Scene {
+    fn new(watchers: u64) -> Scene {
+        let gateways = [0, 1].map(|shard| {
+            let (id, config) =
+                (GatewayId { node: NodeId(0), shard }, Config { shards: 2, ..Config::default() });
+            Gateway::new(id, config, layout(true), Box::new(DevTokens), shard.into())
+        });
+        let (feeds, runs, held, said) = Default::default();
+        let mut scene = Scene { gateways, now_ms: 1000, value: 1, owner: 0, feeds, runs, held, said };
+        (1..=watchers).for_each(|id| scene.join(id));
+        scene
+    }
+
+    fn join(&mut self, id: u64) {
+        self.gateways[id as usize % 2].handle_connected(at_ms(self.now_ms), ConnectionId(id));
+        self.say(id, ClientMessage::Open { token: format!("dev:{id}"), moves: false, confirms: false });
+        self.say(id, ClientMessage::Watch { key: QUERY.into() });
+    }
+
+    fn say(&mut self, id: u64, message: ClientMessage) {
+        self.gateways[id as usize % 2].handle_message(at_ms(self.now_ms), ConnectionId(id), message);
+    }
+
+    /// Returns what watchers have been sent meanwhile, such as `1:7 2:7`.
+    fn pass(&mut self, ms: u64) -> String {
+        for _ in 0..ms {
+            self.now_ms += 1;
+            (0..2).for_each(|shard| self.poll(shard));
+        }
+        self.said.sort();
+        std::mem::take(&mut self.said).join(" ")
+    }
+
+    fn poll(&mut self, shard: usize) {
+        let (now, mut output) = (at_ms(self.now_ms), Output::default());
+        while let requests @ [_, ..] = &self.gateways[shard].take_requests(now)[..] {
+            requests.iter().cloned().for_each(|(cell, request)| self.serve(shard, cell.0, request));
+        }
+        self.gateways[shard].poll(now, &mut output);
+        output.notes.into_iter().for_each(|(to, note)| self.gateways[usize::from(to)].handle_note(now, note));
+        self.said.extend(output.clients.into_iter().filter_map(|(ConnectionId(id), said)| match said {
+            ToClient::Message(ServerMessage::Changed { value, .. }) => Some(format!("{id}:{}", value?[0])),
+            ToClient::Message(ServerMessage::WatchEnded { code, .. }) => Some(format!("{id}:{code}")),
+            _ => None,
+        }));
+    }
+
+    fn serve(&mut self, shard: usize, cell: u32, request: Request) {
+        let outcome = match request.work.clone() {
+            Work::Watch { .. } | Work::WatchHere { .. } => {
+                Outcome::Verdict(Verdict::Allowed { view: ViewId(cell), may_lapse: false })
+            }
+            Work::Query { view, .. } => {
+                self.runs.push(cell);
+                Outcome::Ran(Box::new(match self.value {
+                    _ if view != ViewId(cell) => Run::OtherBuild,
+                    0 => Run::Failed(Rejection::new("not_found", "")),
+                    value => Run::Replied {
+                        reply: vec![value].into(),
+                        reads: vec![("lot/1".into(), self.digest())],
+                    },
+                }))
+            }
+            Work::Orders(orders) => {
+                let feed = self.feeds.entry((shard, cell)).or_default();
+                if feed.name != request.connection.number {
+                    *feed = Feed { name: request.connection.number, ..Feed::default() };
+                }
+                feed.taken = orders.round;
+                for order in orders.orders {
+                    match order {
+                        Order::Subscribe { id, .. } => feed.subscriptions.insert(id, orders.round),
+                        Order::Cancel(id) => feed.subscriptions.remove(&id),
+                    };
+                }
+                return self.push(shard, cell);
+            }
+            _ => Outcome::Opened {
+                session: Key::new(SESSION_KIND, "~0.1"),
+                epoch: 1,
+                next: 1,
+                heartbeat: None,
+            },
+        };
+        let response = request.response(CellId(cell), outcome);
+        match &mut self.held {
+            Some(held) if matches!(response.outcome, Outcome::Ran(_)) => held.push((shard, response)),
+            _ => self.gateways[shard].handle_responses(at_ms(self.now_ms), vec![response]),
+        }
+    }
+
+    fn digest(&self) -> Digest {
+        Digest(self.value.into())
+    }
+
+    fn push(&mut self, shard: usize, cell: u32) {
+        let content = if cell == self.owner {
+            Content::Digest(self.digest())
+        } else {
+            Content::Moved(CellId(self.owner))
+        };
+        let feed = self.feeds.get_mut(&(shard, cell)).unwrap();
+        let update = |(&id, &round)| Update { id, round, content: content.clone() };
+        let updates = feed.subscriptions.iter().map(update).collect();
+        feed.subscriptions.retain(|_, _| cell == self.owner);
+        feed.pushes += 1;
+        let push = Push { incarnation: 1, number: feed.pushes, taken: feed.taken, eras: Vec::new(), updates };
+        let (connection, outcome) = (feed.name, Outcome::Push(push.into()));
+        let response =
+            Response { connection, ticket: 0, session_at: CellId(cell), outcome, path: Default::default() };
+        self.gateways[shard].handle_responses(at_ms(self.now_ms), vec![response]);
+    }
+
+    fn write(&mut self, value: u8) {
+        self.value = value;
+        Vec::from_iter(self.feeds.keys().copied())
+            .into_iter()
+            .for_each(|(shard, cell)| self.push(shard, cell));
+    }
+
+    fn release(&mut self) {
+        for (shard, response) in self.held.take().unwrap() {
+            self.gateways[shard].handle_responses(at_ms(self.now_ms), vec![response]);
+        }
+    }
+}
+
+#[test]
+fn one_run_serves_all_of_a_nodes_watchers_at_most_once_a_tick_and_only_after_a_change() {
+    let mut scene = Scene::new(4);
+    assert_eq!(scene.pass(2000), "1:1 2:1 3:1 4:1");
+    scene.runs.clear();
+    scene.write(2);
+    assert_eq!(scene.pass(3), "1:2 2:2 3:2 4:2");
+    for value in 3..=9 {
+        scene.write(value);
+        assert_eq!(scene.pass(5), "");
+    }
+    assert_eq!(scene.pass(15), "1:9 2:9 3:9 4:9");
+    assert_eq!((&*scene.pass(5000), scene.runs.len()), ("", 2));
+}
+
+#[test]
+fn a_change_between_a_run_and_its_subscriptions_is_shown() {
+    let mut scene = Scene::new(1);
+    scene.held = Some(Vec::new());
+    scene.pass(10);
+    scene.write(2);
+    scene.release();
+    assert_eq!(scene.pass(100), "1:1 1:2");
+}
+
+#[test]
+fn a_newcomer_gets_neither_the_reply_nor_the_failure_of_a_run_from_before_it_came() {
+    for (value, said) in [(2, "1:2 1:3 2:3"), (0, "1:not_found 2:3")] {
+        let mut scene = Scene::new(1);
+        scene.pass(100);
+        scene.held = Some(Vec::new());
+        scene.write(value);
+        scene.pass(10);
+        scene.write(3);
+        scene.join(2);
+        scene.pass(10);
+        scene.release();
+        assert_eq!(scene.pass(100), said);
+    }
+}
+
+#[test]
+fn a_late_answer_to_a_copy_of_an_earlier_run_takes_nobody_back() {
+    let mut scene = Scene::new(1);
+    scene.held = Some(Vec::new());
+    scene.pass(10);
+    let late = scene.held.take();
+    scene.write(2);
+    assert_eq!(scene.pass(1000), "1:2");
+    scene.held = late;
+    scene.release();
+    assert_eq!(scene.pass(100), "");
+}
+
+#[test]
+fn a_query_moves_to_the_cell_where_its_objects_change_and_draws_newcomers_there() {
+    let mut scene = Scene::new(1);
+    scene.pass(100);
+    scene.owner = 2;
+    for value in 2..20 {
+        scene.write(value);
+        assert_eq!(scene.pass(70), format!("1:{value}"));
+    }
+    scene.runs.clear();
+    scene.join(2);
+    assert_eq!((&*scene.pass(200), &scene.runs[..]), ("2:19", &[2, 2][..]));
+}
+
+#[test]
+fn a_query_that_nobody_watches_follows_nothing() {
+    let mut scene = Scene::new(2);
+    scene.pass(100);
+    (1..=2).for_each(|id| scene.say(id, ClientMessage::Unwatch { key: QUERY.into() }));
+    scene.pass(10);
+    assert!(scene.feeds.values().all(|feed| feed.subscriptions.is_empty()));
+}
+
+#[test]
+fn a_connection_may_watch_only_a_few_live_queries() {
+    let mut scene = Scene::new(1);
+    (1..=8).for_each(|it| scene.say(1, ClientMessage::Watch { key: format!("@live:other/{it}") }));
+    assert_eq!(scene.pass(100), format!("{}1:too_many_watches", "1:1 ".repeat(8)));
+}

@@ -1,0 +1,82 @@
+//! What a live query may do, and who may watch it.
+
+use serde_json::json;
+use unzoned::prelude::*;
+use unzoned::testing::World;
+
+#[derive(Object, Codec, Clone)]
+#[index(by_owner = (owner, worth))]
+struct Gem {
+    owner: String,
+    worth: u64,
+}
+
+#[task]
+fn dig(tx: &mut Tx, worth: u64) -> Result<()> {
+    tx.insert(Gem { owner: tx.caller().into(), worth }).map(drop)
+}
+
+#[task]
+fn best_of(tx: &Tx, owner: String, count: usize) -> Result<Vec<u64>> {
+    Ok(Gem::by_owner().prefix(owner).rev().page(tx, count)?.entries.iter().map(|(_, it)| it.worth).collect())
+}
+
+#[task]
+fn misbehave(tx: &Tx, how: u8) -> Result<()> {
+    match how {
+        0 => _ = tx.caller(),
+        1 => _ = tx.is_operator(),
+        2 => _ = tx.now_ms(),
+        3 => _ = tx.rng(),
+        4 => _ = tx.insert(Gem { owner: "nobody".into(), worth: 1 })?,
+        _ => return Err(reject!(code = "closed", "come back tomorrow")),
+    }
+    Ok(())
+}
+
+#[task]
+fn length(tx: &Tx, queue: Queue<u8>) -> Result<bool> {
+    queue.is_empty(tx)
+}
+
+fn world() -> World {
+    let game = Game::new().indexes::<Gem>().task(dig);
+    let game = game.live_query(|tx, (owner, _)| Ok(owner == tx.caller()), best_of);
+    World::new(game.live_query(live::anyone, misbehave).live_query(live::anyone, length))
+}
+
+#[test]
+fn a_live_query_is_shown_to_those_whom_its_rule_lets_have_these_arguments() {
+    let world = world();
+    let [ann, bob] = ["ann", "bob"].map(|name| world.player(name));
+    assert_eq!(ann.live(best_of("ann".into(), 2)), Ok(vec![]));
+    [5, 9, 7].into_iter().for_each(|worth| ann.call(dig(worth)).unwrap());
+    assert_eq!(ann.live(best_of("ann".into(), 2)), Ok(vec![9, 7]));
+    assert_eq!(bob.live(best_of("ann".into(), 2)).unwrap_err().code, "forbidden");
+}
+
+#[test]
+fn a_live_query_is_no_task_and_a_task_is_no_live_query() {
+    let ann = world().player("ann");
+    assert_eq!(ann.call(best_of("bob".into(), 2)).unwrap_err().code, "unknown_task");
+    assert!(ann.live(dig(1)).unwrap_err().message.contains("no live query `dig`"));
+}
+
+#[test]
+fn a_live_query_that_writes_or_depends_on_more_than_the_world_is_refused_with_the_reason() {
+    let ann = world().player("ann");
+    for (how, reason) in (0..).zip(["share one run"; 4].into_iter().chain(["may only read", "tomorrow"])) {
+        let why = ann.live(misbehave(how)).unwrap_err();
+        assert!(why.message.contains(reason), "{how}: {why}");
+    }
+}
+
+#[test]
+fn a_live_querys_arguments_are_checked_as_a_tasks_are() {
+    let ann = world().player("ann");
+    let code = |name, args| ann.live_by_name::<()>(name, &args).unwrap_err().code;
+    assert_eq!(code("best_of", json!({"owner": "ann"})), "bad_arguments");
+    assert_eq!(code("best_of", json!(["ann", 2])), "bad_arguments");
+    assert_eq!(code("best_of", json!({"owner": "ann", "count": 999})), "too_large");
+    assert_eq!(code("length", json!({"queue": Queue::<u8>::named("secret")})), "forbidden");
+}
