@@ -17,7 +17,7 @@ pub struct Config {
     /// it is done, a leader answers `busy`, starts no timers and lends nothing, and a follower takes no entries.
     /// A leader does the same while this much waits behind one write to its log.
     pub max_backlog_bytes: usize,
-    /// From this many bytes at once, a leader has its committed changes filed on another thread.
+    /// With over this many bytes at once, a replica has its committed entries filed on another thread.
     pub file_apart_bytes: usize,
     /// How much log is kept from before the checkpoint, for replicas that are a little behind.
     pub retained_log_bytes: usize,

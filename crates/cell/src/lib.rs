@@ -14,11 +14,11 @@ mod wire;
 mod workers;
 
 pub use config::Config;
+pub use leader::warm::Room;
 pub use observe::{finding, page};
-pub use replica::{Output, Replica};
+pub use replica::{Filing, Output, Replica};
 pub use state::flatten;
 pub use state::format::check_readable;
-pub use state::overlay::{Filing, Room};
 use unzoned_replica as replication;
 use unzoned_wire::encoding;
 pub use unzoned_wire::{

@@ -96,22 +96,24 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    /// The replica must have applied its whole log, which ends at `last_index`.
+    /// The replica must have filed its whole log, which ends at `last_index`.
     pub fn new(
         cx: &mut Context,
         here: LeaderNews,
+        (books, warm): (Books, warm::Warm),
         last_index: u64,
         logic: Arc<dyn Logic>,
         seed: u64,
     ) -> Leader {
         let now = cx.now.time;
-        let mut draft = Draft::new(cx.layout.clone(), cx.committed_books.clone(), last_index);
+        let peers = Peers::new(cx, &books, here, seed);
+        let mut draft = Draft::new(cx.layout.clone(), books, last_index);
         let jobs = Scheduler::new(cx, &draft, logic.clone(), seed);
         orders::note_birth(cx, &mut draft);
         Leader {
             group_commit: GroupCommit::default(),
-            objects: Objects::new(cx, draft, seed),
-            peers: Peers::new(cx, here, seed),
+            objects: Objects::new(cx, draft, warm, seed),
+            peers,
             placement: Placement::new(cx, logic.kinds()),
             broker: Broker::default(),
             upkeep: Upkeep::new(now),

@@ -77,9 +77,11 @@ impl Bench {
         let layout =
             Arc::new(Layout::founded(Vec::new(), (1..=3).map(|node| vec![NodeId(node)]).collect(), true));
         let now = Now { time: Time(10_000_000), wall_us: 10_000_000 };
-        let mut cx = Context::new(now, Config::default(), layout.clone(), Books::new(cell, 3));
-        let peers = Peers::new(&cx, LeaderNews { cell, leader: layout.replicas(cell)[0], term: 2 }, 1);
-        let objects = Objects::new(&mut cx, Draft::new(layout, Books::new(cell, 3), 0), 1);
+        let mut cx = Context::new(now, Config::default(), layout.clone(), cell);
+        let books = Books::new(cell, 3);
+        let peers =
+            Peers::new(&cx, &books, LeaderNews { cell, leader: layout.replicas(cell)[0], term: 2 }, 1);
+        let objects = Objects::new(&mut cx, Draft::new(layout, books, 0), Default::default(), 1);
         Bench { cx, objects, peers }
     }
 

@@ -27,7 +27,9 @@ impl Replica {
     pub(super) fn cells_to_tell(&self) -> Vec<CellId> {
         match self.tells_all() {
             true => self.cx.layout.cell_ids().collect(),
-            false => self.cx.committed_books.channels().map(|(cell, _)| cell).chain([self.cell]).collect(),
+            false => {
+                self.ledger.read(|books| books.channels().map(|(cell, _)| cell).chain([self.cell]).collect())
+            }
         }
     }
 

@@ -5,7 +5,7 @@ use crate::leader::Leader;
 use crate::leader::operate::orders;
 use crate::query::{Order, Query, Reply, Summary};
 use crate::replication::Setting;
-use crate::state::books::{Note, Op};
+use crate::state::books::{Books, Note, Op};
 use crate::{Era, Now, Stage};
 
 /// More tools than this at once are told to come back later.
@@ -61,8 +61,7 @@ impl Replica {
             Query::Bookmark { era, .. } | Query::Tail { era, .. } if era < here => Some(Reply::Gone),
             Query::Bookmark { era, .. } | Query::Tail { era, .. } if era > here => None,
             Query::Bookmark { reader, after, .. } => {
-                let index = self.replay.entered(self.replication.applied().index);
-                let cut = self.cx.committed_books.notes().cut;
+                let (index, cut) = self.ledger.read(|books| (self.filed(), books.notes().cut));
                 let checkpoint = self.replication.set_bookmark(setting!(self), reader, after);
                 checkpoint.map(|checkpoint| Reply::Reached {
                     checkpoint,
@@ -104,13 +103,12 @@ impl Replica {
 
     /// Answers the orders that are in the books and the overlay, and those that may never be.
     pub(super) fn answer_orders(&mut self) {
-        let (entered, in_office) =
-            (self.replay.entered(self.replication.applied().index), self.replication.term_in_office());
-        let is_over = |it: &Committing| Some(it.term) != in_office || it.index <= entered;
+        let (filed, in_office) = (self.filed(), self.replication.term_in_office());
+        let is_over = |it: &Committing| Some(it.term) != in_office || it.index <= filed;
         while let Some(at) = self.queries.committing.iter().position(is_over) {
             let Committing { ticket, term, .. } = self.queries.committing.swap_remove(at);
             let reply = if Some(term) == in_office {
-                Reply::Done(Box::new(self.summary(entered)))
+                Reply::Done(Box::new(self.ledger.read(|books| self.summary(books))))
             } else {
                 self.later()
             };
@@ -121,8 +119,7 @@ impl Replica {
     /// Whether the cell has been founded again from survivors that have not been shown to fit the world, or mail has
     /// shown that it does not.
     pub(super) fn is_held(&self) -> bool {
-        Era::of(self.replication.term()) > self.cx.committed_books.notes().released
-            || self.unexplained().is_some()
+        Era::of(self.replication.term()) > self.ledger.released() || self.unexplained().is_some()
     }
 
     fn is_held_here(&self) -> bool {
@@ -152,10 +149,9 @@ impl Replica {
         self.is_held_here().then(|| words.into())
     }
 
-    fn summary(&self, index: u64) -> Summary {
-        let books = &self.cx.committed_books;
+    fn summary(&self, books: &Books) -> Summary {
         Summary {
-            index,
+            index: self.filed(),
             era: Era::of(self.replication.term()),
             is_settled: books.notes().of(books.here()).era >= Era::of(self.replication.term()),
             eras: books.notes().eras().iter().copied().collect(),

@@ -1,4 +1,4 @@
-//! Keeps a follower ready to lead. It asks its leader which objects are in use, and has the overlay keep those warm.
+//! Keeps a follower ready to lead. It asks its leader which objects are in use, and has the ledger keep those warm.
 //!
 //! ```text
 //!   ask for some keys ──> the store reads those that it lacks ──> ask for the next ... the lap ends ──> rest
@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use unzoned_api::Key;
 
+use super::ledger::Ledger;
 use crate::Time;
 use crate::disk::DiskRequest;
 use crate::state::overlay::Overlay;
@@ -106,7 +107,7 @@ impl Standby {
     pub fn handle_keys(
         &mut self,
         progress: Progress,
-        overlay: &mut Overlay,
+        (ledger, overlay): (&mut Ledger, &Overlay),
         (asked, next): (usize, Option<usize>),
         keys: Vec<Key>,
     ) -> Option<DiskRequest> {
@@ -115,17 +116,17 @@ impl Standby {
             return None;
         }
         self.step = Step::Reading { next };
-        let read = overlay.name_warm(progress.0, keys);
+        let read = ledger.name_warm(progress.0, overlay, keys);
         if read.is_none() {
-            self.handle_warmed(progress, overlay);
+            self.handle_warmed(progress, ledger);
         }
         read
     }
 
-    pub fn handle_warmed(&mut self, (now, applied): Progress, overlay: &mut Overlay) {
+    pub fn handle_warmed(&mut self, (now, applied): Progress, ledger: &mut Ledger) {
         let Step::Reading { next } = self.step else { return };
         if next.is_none() {
-            let objects = overlay.end_lap();
+            let objects = ledger.end_lap();
             if !std::mem::replace(&mut self.is_warm, true) {
                 tracing::debug!(objects, "ready to lead");
             }
@@ -143,21 +144,22 @@ mod tests {
 
     #[test]
     fn a_lap_counts_only_if_nothing_has_replaced_the_objects_since_it_began() {
-        let (mut standby, overlay, later) = (Standby::default(), &mut Overlay::default(), Time(0) + REST);
-        overlay.set_room(crate::Room::new(1000));
+        let (mut standby, overlay, later) = (Standby::default(), &Overlay::default(), Time(0) + REST);
+        let new_ledger = || Ledger::new(Default::default(), overlay, crate::Room::new(1000));
+        let ledger = &mut new_ledger();
         let mut answer = |standby: &mut Standby| {
-            standby.handle_keys((Time(0), 7), overlay, (0, None), vec!["x".into()]).is_some()
+            standby.handle_keys((Time(0), 7), (ledger, overlay), (0, None), vec!["x".into()]).is_some()
         };
         assert!(answer(&mut standby));
         assert!(!answer(&mut standby), "the store is asked one thing at a time");
         standby.handle_snapshot();
-        standby.handle_warmed((Time(0), 7), &mut Overlay::default());
+        standby.handle_warmed((Time(0), 7), &mut new_ledger());
         assert_eq!((standby.is_warm(), standby.poll_question(later, 7)), (false, None));
         assert!(!answer(&mut standby), "the store may still have the old objects");
         standby.handle_installed();
         assert_eq!(standby.poll_question(later, 7), Some(0));
         assert!(answer(&mut standby));
-        standby.handle_warmed((later, 7), overlay);
+        standby.handle_warmed((later, 7), ledger);
         assert!(standby.is_warm());
         assert_eq!([7, 8].map(|applied| standby.poll_question(later + REST, applied)), [None, Some(0)]);
     }

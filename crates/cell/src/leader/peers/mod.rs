@@ -13,7 +13,7 @@ use super::commit::{Draft, Released, Replies};
 use super::objects::Objects;
 use crate::packet::{Body, CellMessage, Input, LeaderNews, Packet};
 use crate::request::Request;
-use crate::state::books::LetterNo;
+use crate::state::books::{Books, LetterNo};
 use crate::wire::mail::{Dateline, Hint, Load, Mail, Parcel, Unnumbered};
 use crate::{CellId, Event, GatewayId, Layout, NodeId, Routes, Stage, Time, Wish};
 
@@ -101,15 +101,13 @@ struct Bag {
 }
 
 impl Peers {
-    pub fn new(cx: &Context, here: LeaderNews, seed: u64) -> Peers {
+    pub fn new(cx: &Context, books: &Books, here: LeaderNews, seed: u64) -> Peers {
         let now = cx.now.time;
-        let peers = cx.committed_books.channels().filter(|&(cell, _)| !cx.layout.is_gone(cell)).map(
-            |(cell, channel)| {
-                let (sent, acknowledged) = (channel.last_posted(), channel.acknowledged);
-                let unanswered = (acknowledged < sent).then_some(Unanswered { since: now, resend_at: now });
-                (cell, Peer { sent, acknowledged, unanswered, taken: channel.taken, ..Peer::default() })
-            },
-        );
+        let peers = books.channels().filter(|&(cell, _)| !cx.layout.is_gone(cell)).map(|(cell, channel)| {
+            let (sent, acknowledged) = (channel.last_posted(), channel.acknowledged);
+            let unanswered = (acknowledged < sent).then_some(Unanswered { since: now, resend_at: now });
+            (cell, Peer { sent, acknowledged, unanswered, taken: channel.taken, ..Peer::default() })
+        });
         let (routes, peers) = (cx.routes.fork(seed), BTreeMap::from_iter(peers));
         let unsettled = peers.keys().copied().collect();
         let (swamped_at, own, debtors, doubted, suspected, bags, responses) = Default::default();

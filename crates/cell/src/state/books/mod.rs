@@ -33,7 +33,7 @@ pub(crate) use self::homes::{Departure, Handover, Stamp, Titles};
 pub(crate) use self::notes::{Note, Notes};
 pub(crate) use self::op::{Alarm, Letter, LetterNo, LoanId, Loans, Op, Returned, Ring};
 use self::table::{Lookup, Table};
-use crate::disk::Damaged;
+use crate::disk::{Damaged, Encode};
 use crate::planted::{self, Bug};
 use crate::state::format::{self, FORMAT};
 use crate::state::overlay::Change;
@@ -534,6 +534,12 @@ impl Books {
             entry.swap_remove();
         }
         result
+    }
+}
+
+impl Encode for Books {
+    fn encode(&self) -> Bytes {
+        Books::encode(self)
     }
 }
 

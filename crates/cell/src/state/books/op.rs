@@ -318,15 +318,12 @@ impl Op {
         append(entry, &(WRITE, key, change));
     }
 
-    /// Takes the first op off an entry, if it is a whole [`Op::Write`]. The key is text.
+    /// Takes the first op off an entry, if it is a whole [`Op::Write`].
     #[inline]
-    pub fn decode_write<'a>(entry: &mut &'a [u8]) -> Option<(&'a [u8], ChangeRef<'a>)> {
-        let ((key, change), rest): ((&[u8], _), _) =
-            postcard::take_from_bytes(entry.strip_prefix(&[WRITE])?).ok()?;
-        (key.is_ascii() || str::from_utf8(key).is_ok()).then(|| {
-            *entry = rest;
-            (key, change)
-        })
+    pub fn decode_write<'a>(entry: &mut &'a [u8]) -> Option<(&'a str, ChangeRef<'a>)> {
+        let (write, rest) = postcard::take_from_bytes(entry.strip_prefix(&[WRITE])?).ok()?;
+        *entry = rest;
+        Some(write)
     }
 
     /// The log entry with these encoded ops. Unless it is empty, its first byte is its format.

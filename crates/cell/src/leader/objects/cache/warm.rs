@@ -105,8 +105,8 @@ impl Warm {
         }
     }
 
-    /// Takes a change to each of these keys, with the index of its entry.
-    pub fn follow(&mut self, keys: &[Key], changes: &[(u64, ChangeRef)]) {
+    /// Takes a change to each of these keys, from the entry with this index.
+    pub fn follow(&mut self, index: u64, keys: &[Key], changes: &[ChangeRef]) {
         if self.notes.is_empty() {
             return;
         }
@@ -114,7 +114,7 @@ impl Warm {
             found.iter().flatten().for_each(|&(at, _)| unzoned_api::host::prefetch(&self.notes[at]));
             prefetch_values(found)
         });
-        for (key, &(index, change)) in keys.iter().zip(changes) {
+        for (key, &change) in keys.iter().zip(changes) {
             if let Some(at) = self.rows.get_index_of(key).filter(|&at| index > self.notes[at].stamp) {
                 self.apply(at, change);
             }
@@ -215,7 +215,7 @@ mod tests {
         let (mut first, mut second) = (Warm::new(room.clone()), Warm::new(room.clone()));
         assert!(keep(&mut first, "a", 1, &[0; 1000]) && keep(&mut first, "b", 1, &[0; 1000]));
         assert!(!keep(&mut second, "a", 1, &[0; 1000]));
-        first.follow(&["a".into()], &[(2, ChangeRef::Put(&[0; 2000]))]);
+        first.follow(2, &["a".into()], &[ChangeRef::Put(&[0; 2000])]);
         assert!(!first.renew(Time(0), &"a".into()), "it has outgrown the room");
         assert!(keep(&mut second, "a", 1, &[0; 1000]));
         second.fill(&mut Cache::new(0), |_| true);
@@ -240,7 +240,7 @@ mod tests {
         assert!(keep(&mut warm, "x", 5, b"ab") && keep(&mut warm, "misfit", 5, b""));
         for (index, old, new) in [(5, "a", "ab"), (6, "ab", "abc"), (6, "abc", "abcd")] {
             let delta = Delta::between(old.as_bytes(), new.as_bytes());
-            warm.follow(&["x", "misfit"].map(Key::from), &[(index, ChangeRef::Patch(delta.as_bytes())); 2]);
+            warm.follow(index, &["x", "misfit"].map(Key::from), &[ChangeRef::Patch(delta.as_bytes()); 2]);
         }
         assert_eq!((warm.len(), warm.bytes_of("x")), (1, Some(&b"abcd"[..])));
     }
@@ -249,7 +249,7 @@ mod tests {
     fn a_new_leader_takes_no_key_that_has_left_and_counts_what_the_rest_cost() {
         let (mut warm, mut cache) = (Warm::new(Room::new(3000)), Cache::new(0));
         assert!(["left", "deleted", "x"].iter().all(|key| keep(&mut warm, key, 1, b"abc")));
-        warm.follow(&["left", "deleted"].map(Key::from), &[(2, ChangeRef::Delete); 2]);
+        warm.follow(2, &["left", "deleted"].map(Key::from), &[ChangeRef::Delete; 2]);
         warm.fill(&mut cache, |key| key.as_str() != "left");
         assert_eq!(Vec::from_iter(cache.keys().map(Key::as_str)), ["x", "deleted"]);
         assert_eq!(cache.bytes(), cache.entries.values().map(Entry::cost).sum::<usize>());
