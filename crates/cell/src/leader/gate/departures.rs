@@ -10,6 +10,7 @@ use unzoned_api::Key;
 use super::{BURST_LASTS, max_delay};
 use crate::leader::objects::heat::HOT;
 use crate::leader::peers::Peers;
+use crate::leader::placement::Sighting;
 use crate::leader::route::job::{Job, Phase};
 use crate::leader::route::waiting::JobId;
 use crate::leader::scheduler::{Dispatch, Scheduler};
@@ -73,16 +74,20 @@ impl Departures {
 impl Dispatch<'_> {
     /// Hands the job back if it may ask for what it lacks. Credit is needed only to start: one that is under way overdraws, since
     /// others may wait for it, and what it has found would change while it waited.
-    pub fn take_credit(&mut self, mut job: Box<Job>, has_turn: bool) -> Option<Box<Job>> {
-        let (now, objects) = (self.cx.now.time, &*self.objects);
+    pub fn take_credit(
+        &mut self,
+        mut job: Box<Job>,
+        sightings: &[Sighting],
+        has_turn: bool,
+    ) -> Option<Box<Job>> {
+        let now = self.cx.now.time;
         let (mut heaviest, mut short, mut holds_a_loan) = (None::<(CellId, &Key, f32)>, None, false);
-        for Need { key, access, .. } in &job.needs {
-            match objects.tenure(key) {
+        for (Need { key, .. }, &Sighting { tenure, is_at_hand, location, .. }) in
+            job.needs.iter().zip(sightings)
+        {
+            match tenure {
                 Tenure::Borrowed { .. } => holds_a_loan = true,
-                Tenure::Elsewhere { .. }
-                    if objects.get(key, *access).is_none() && !self.broker.awaits(key) =>
-                {
-                    let location = self.placement.locations.locate(now, objects, key);
+                Tenure::Elsewhere { .. } if !is_at_hand && !self.broker.awaits(key) => {
                     let best = if self.peers.has_credit(location.owner) { &mut heaviest } else { &mut short };
                     if best.is_none_or(|(.., weight)| location.weight > weight) {
                         *best = Some((location.owner, key, location.weight));

@@ -7,8 +7,8 @@ use unzoned_api::Key;
 use unzoned_api::host::{Access, SaltedMap};
 
 use super::SETTLING;
-use crate::leader::objects::Objects;
 use crate::leader::objects::heat::HOT;
+use crate::leader::objects::{Entry, Objects};
 use crate::state::books::Tenure;
 use crate::wire::errand::Need;
 use crate::wire::mail::Location;
@@ -23,6 +23,16 @@ pub(crate) const MARGIN: f32 = 0.5;
 pub(crate) struct Locations {
     newer: SaltedMap<Key, Location>,
     older: SaltedMap<Key, Location>,
+}
+
+/// What this cell knows or believes of one of a job's needs. Each is looked up once, for all that decides on the job.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Sighting {
+    pub tenure: Tenure,
+    pub is_cached: bool,
+    /// A task could use it now, but for reservations.
+    pub is_at_hand: bool,
+    pub location: Location,
 }
 
 /// Where a task's needs are.
@@ -55,14 +65,38 @@ impl Locations {
 
     /// What this cell knows or believes of an object.
     pub fn locate(&self, now: Time, objects: &Objects, key: &Key) -> Location {
+        let cached = objects.cached(key);
+        self.locate_by(now, objects, key, (objects.tenure_of(key, cached), cached))
+    }
+
+    pub fn sight(&self, now: Time, objects: &Objects, Need { key, access, .. }: &Need) -> Sighting {
+        let cached = objects.cached(key);
+        let tenure = objects.tenure_of(key, cached);
+        let may_be_at_hand = *access == Access::Read || !matches!(tenure, Tenure::Elsewhere { .. });
+        Sighting {
+            tenure,
+            is_cached: cached.is_some(),
+            is_at_hand: may_be_at_hand && objects.get_of(key, cached, *access).is_some(),
+            location: self.locate_by(now, objects, key, (tenure, cached)),
+        }
+    }
+
+    #[inline]
+    fn locate_by(
+        &self,
+        now: Time,
+        objects: &Objects,
+        key: &Key,
+        (tenure, cached): (Tenure, Option<&Entry>),
+    ) -> Location {
         let (draft, here) = (&objects.draft, objects.draft.here());
         let unseen = |owner| Location { owner, weight: 1.0, read_mostly: false };
         let seen = || self.newer.get(key).or_else(|| self.older.get(key)).copied();
-        match objects.tenure(key) {
+        match tenure {
             Tenure::Owned | Tenure::Lent { .. } => Location {
                 owner: here,
-                weight: objects.cached(key).map_or(1.0, |entry| entry.heat.draw(now)),
-                read_mostly: objects.cached(key).is_some_and(|entry| entry.heat.is_read_mostly()),
+                weight: cached.map_or(1.0, |entry| entry.heat.draw(now)),
+                read_mostly: cached.is_some_and(|entry| entry.heat.is_read_mostly()),
             },
             Tenure::Borrowed { from, .. } => Location { weight: objects.weight(now, key), ..unseen(from) },
             Tenure::Elsewhere { owner: Some(owner) } if owner != here => {
@@ -78,21 +112,25 @@ impl Locations {
     pub fn whom_to_ask(&self, now: Time, objects: &Objects, key: &Key, by_guess: bool) -> CellId {
         match objects.tenure(key) {
             Tenure::Elsewhere { owner: None } if !by_guess => objects.draft.home(key),
-            _ => self.locate(now, objects, key).owner,
+            tenure => self.locate_by(now, objects, key, (tenure, None)).owner,
         }
     }
 
     /// Unless the task `has_travelled`, a session and its objects that an earlier task brought count at their home.
-    pub fn reckon(&self, now: Time, objects: &Objects, needs: &[Need], has_travelled: bool) -> Reckoning {
+    pub fn reckon(
+        objects: &Objects,
+        needs: &[Need],
+        sightings: &[Sighting],
+        has_travelled: bool,
+    ) -> Reckoning {
         let here = objects.draft.here();
         let (mut weight_here, mut needs_other_cells) = (0.0, false);
         let mut others: SmallVec<[(CellId, f32, &Key, f32); 4]> = SmallVec::new();
-        for Need { key, access, own, .. } in needs {
-            let Location { owner, weight, read_mostly } = self.locate(now, objects, key);
+        for (Need { key, access, own, .. }, sighting) in needs.iter().zip(sightings) {
+            let Sighting { tenure, is_at_hand: at_hand, location, .. } = *sighting;
+            let Location { owner, weight, read_mostly } = location;
             // The player's own objects go where the session goes, so they hold a task back less than others do.
             let weight = if *own { weight / 2.0 } else { weight };
-            let tenure = objects.tenure(key);
-            let at_hand = objects.get(key, *access).is_some();
             needs_other_cells |= !at_hand && (tenure != Tenure::Owned || !objects.holders(key).is_empty());
             if *access == Access::Read
                 && (read_mostly || at_hand && matches!(tenure, Tenure::Elsewhere { .. }))
@@ -147,7 +185,8 @@ mod tests {
             let mut locations = Locations::default();
             locations.note(far.clone(), Location { owner: B, weight, read_mostly });
             let needs = [Need::sure(&x(), Access::Write), Need::sure(&far, Access::Read)];
-            locations.reckon(cx.now.time, &objects, &needs, false).better.map(|(cell, ..)| cell)
+            let sightings = needs.each_ref().map(|need| locations.sight(cx.now.time, &objects, need));
+            Locations::reckon(&objects, &needs, &sightings, false).better.map(|(cell, ..)| cell)
         };
         assert_eq!([drawn_to(1.0, false), drawn_to(5.0, false), drawn_to(5.0, true)], [None, Some(B), None]);
     }

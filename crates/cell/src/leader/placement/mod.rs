@@ -41,8 +41,7 @@ use unzoned_api::host::{Access, Call, Salted, SaltedMap};
 
 use self::anchors::Anchors;
 use self::balance::Balance;
-use self::locations::Locations;
-pub(crate) use self::locations::MARGIN;
+pub(crate) use self::locations::{Locations, MARGIN, Sighting};
 pub(crate) use self::migration::Lending;
 pub(crate) use self::moves::Finished;
 use self::moves::Recent;

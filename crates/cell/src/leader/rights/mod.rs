@@ -29,7 +29,7 @@ use crate::wire::mail::{Hint, Want};
 use crate::{CellId, Time};
 
 /// All keys are tended again more seldom the more there are, or that would cost most when there is least time.
-const ROUND_PER_KEY: Duration = Duration::from_micros(20);
+const ROUND_PER_KEY: Duration = Duration::from_micros(80);
 /// A want follows locations for this many hops, and then goes by way of the home.
 const HOPS_BY_GUESS: u8 = 2;
 const MAX_HOPS: u8 = 8;

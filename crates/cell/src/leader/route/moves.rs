@@ -2,6 +2,7 @@
 
 use crate::leader::scheduler::Dispatch;
 use rand::Rng;
+use smallvec::SmallVec;
 use unzoned_api::Key;
 use unzoned_api::host::Access;
 
@@ -9,6 +10,7 @@ use super::job::{Job, Phase, Remote};
 use super::travel::travel;
 use super::waiting::JobId;
 use crate::leader::objects::heat::HOT;
+use crate::leader::placement::{Locations, Sighting};
 use crate::leader::run::alarms;
 use crate::request::{Request, Work};
 use crate::state::books::{Alarm, Tenure};
@@ -149,24 +151,25 @@ impl Dispatch<'_> {
             self.cx.counters.count(Event::CrowdsRefused);
             return self.refuse(&job.errand);
         }
-        let Some(job) = self.take_credit(job, has_turn) else { return };
-        let Some(mut job) = self.read_remotely(job) else { return };
-        if let Some(call) =
-            job.call().filter(|it| matches!(self.objects.tenure(it), Tenure::Elsewhere { .. }))
-        {
+        let sight = |need| self.placement.locations.sight(now, self.objects, need);
+        let mut sightings = SmallVec::<[_; 8]>::from_iter(job.needs.iter().map(sight));
+        let Some(job) = self.take_credit(job, &sightings, has_turn) else { return };
+        let Some(mut job) = self.read_remotely(job, &sightings) else { return };
+        if let Some(call) = job.call().filter(|_| matches!(sightings[1].tenure, Tenure::Elsewhere { .. })) {
             return self.send_to_call(call.clone(), job);
         }
-        for need in &mut job.needs {
-            match self.objects.tenure(&need.key) {
-                Tenure::Owned => _ = self.objects.load(self.cx, &need.key),
+        for (need, sighting) in job.needs.iter_mut().zip(&mut sightings) {
+            match sighting.tenure {
+                Tenure::Owned if !sighting.is_cached => _ = self.objects.load(self.cx, &need.key),
                 Tenure::Elsewhere { .. } if need.access == Access::Read && job.turn.shuns_copies() => {
                     self.cx.counters.count(Event::CopiesShunned);
                     need.access = Access::Write;
                 }
-                _ => {}
+                _ => continue,
             }
+            *sighting = self.placement.locations.sight(now, self.objects, need);
         }
-        let reckoning = self.placement.locations.reckon(now, self.objects, &job.needs, job.turn.travels > 0);
+        let reckoning = Locations::reckon(self.objects, &job.needs, &sightings, job.turn.travels > 0);
         job.lives_here = job.errand.anchor().is_some_and(|anchor| self.objects.cached(anchor).is_some())
             && !self.placement.balance.is_emptying();
         job.turn.waited |= reckoning.needs_other_cells;
@@ -183,7 +186,8 @@ impl Dispatch<'_> {
         let least_pull = if may_travel_to_hot { HOT } else { f32::MAX };
         job.pull = if may_travel { reckoning.weight_here } else { reckoning.weight_here.max(least_pull) };
 
-        let is_ready = self.is_ready(&job);
+        let lacks = |(need, it): (&Need, &Sighting)| !it.is_at_hand && job.turn.waits_for(need);
+        let is_ready = !job.needs.iter().zip(&sightings).any(lacks) && self.is_ready(&job);
         // What a job takes along is out of reach while its host is down, so the host must be seen to be up.
         let is_up =
             |cell| self.peers.is_awake(now, cell) && self.peers.may_lend_to(now, &self.objects.draft, cell);
@@ -193,13 +197,13 @@ impl Dispatch<'_> {
         match reckoning.better.filter(|(to, ..)| may_travel && !is_ready && is_up(*to) && !is_shunned(*to)) {
             Some(better) => self.set_out(*job, better),
             None => {
-                for need in job.needs.iter().filter(|need| self.objects.get(&need.key, need.access).is_none())
-                {
+                for (need, _) in job.needs.iter().zip(&sightings).filter(|(_, it)| !it.is_at_hand) {
                     job.turn.story.note_wait(&need.key);
                     self.broker.touch(need.key.clone());
                 }
-                for Need { key, .. } in job.needs.iter().filter(|need| !need.key.is_internal()) {
-                    let waiters = self.jobs.waiting.pins_on(key);
+                for (Need { key, .. }, Sighting { is_cached, .. }) in job.needs.iter().zip(sightings) {
+                    let waiters =
+                        if is_cached && !key.is_internal() { self.jobs.waiting.pins_on(key) } else { 0 };
                     if let Some(heat) = (waiters > 1).then(|| self.objects.heat_mut(key)).flatten() {
                         heat.note_waiters(now, waiters);
                     }

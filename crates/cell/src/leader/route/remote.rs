@@ -13,6 +13,7 @@ use unzoned_api::host::{Access, Origin};
 
 use super::job::{Job, Phase, Remote};
 use crate::leader::batch::Passenger;
+use crate::leader::placement::Sighting;
 use crate::leader::run::dice::Throw;
 use crate::leader::scheduler::Dispatch;
 use crate::request::{Answer, Identity};
@@ -28,8 +29,8 @@ const MAX_HOPS: u8 = 4;
 
 impl Dispatch<'_> {
     /// Sends the job's task to the cell that has what it reads, or hands the job back.
-    pub fn read_remotely(&mut self, mut job: Box<Job>) -> Option<Box<Job>> {
-        let Some((to, read)) = self.plan_read(&job) else { return Some(job) };
+    pub fn read_remotely(&mut self, mut job: Box<Job>, sightings: &[Sighting]) -> Option<Box<Job>> {
+        let Some((to, read)) = self.plan_read(&job, sightings) else { return Some(job) };
         let now = self.cx.now.time;
         job.turn.remote = Remote::Sent {
             ticket: read.ticket.number,
@@ -45,19 +46,25 @@ impl Dispatch<'_> {
         None
     }
 
-    fn plan_read(&mut self, Job { errand, needs, turn, .. }: &Job) -> Option<(CellId, Read)> {
+    fn plan_read(
+        &mut self,
+        Job { errand, needs, turn, .. }: &Job,
+        sightings: &[Sighting],
+    ) -> Option<(CellId, Read)> {
         let Remote::Untried(Some(Identity { account, operator })) = &turn.remote else { return None };
         let task = errand.next_task().filter(|task| Some(task.seq) == turn.seq && task.id.is_none())?;
         let (now, objects) = (self.cx.now.time, &*self.objects);
-        let is_ours = |need: &Need| !matches!(objects.tenure(&need.key), Tenure::Elsewhere { .. });
         let (Need { key: session, .. }, rest) = needs.split_first()?;
-        let key = &rest.iter().find(|need| objects.get(&need.key, need.access).is_none())?.key;
+        let mut rest = rest.iter().zip(&sightings[1..]);
+        let (Need { key, .. }, lacking) = rest.clone().find(|(_, it)| !it.is_at_hand)?;
         let may_go = matches!(turn.phase, Phase::Gathering { .. })
             && errand.anchor() == Some(session)
-            && objects.tenure(session) == Tenure::Owned
-            && rest.iter().all(|need| need.access == Access::Read && !is_ours(need))
-            && !self.placement.locations.locate(now, objects, key).read_mostly;
-        let to = self.placement.reach(now, objects, self.peers).whom_to_ask(key, true).filter(|_| may_go)?;
+            && sightings[0].tenure == Tenure::Owned
+            && rest.all(|(need, it)| {
+                need.access == Access::Read && matches!(it.tenure, Tenure::Elsewhere { .. })
+            })
+            && !lacking.location.read_mostly;
+        let to = may_go.then(|| self.placement.reach(now, objects, self.peers).whom_to_ask(key, true))??;
         if !self.peers.is_awake(now, to) || !self.placement.prefetch.may_read_remotely(&task.name) {
             return None;
         }

@@ -6,7 +6,10 @@
 //! as far as the next that has one, so a line of any length costs a few attempts for each job.
 
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry::Occupied;
+use std::ops::Index;
 
+use slab::Slab;
 use smallvec::SmallVec;
 use unzoned_api::Key;
 use unzoned_api::host::{Access, SaltedMap, Value};
@@ -17,19 +20,65 @@ use crate::leader::objects::Objects;
 use crate::leader::rights::{Demand, Demands};
 use crate::wire::errand::{Age, Errand, ErrandId, Need};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct JobId(u64);
+/// Those that were parked earlier are the lesser.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct JobId {
+    number: u64,
+    slot: usize,
+}
+
+impl JobId {
+    const FIRST: JobId = JobId { number: 0, slot: 0 };
+    const LAST: JobId = JobId { number: u64::MAX, slot: 0 };
+}
+
+/// A slot is used again, so it is checked against the number.
+#[derive(Debug, Default)]
+struct Jobs {
+    slots: Slab<Parked>,
+    parked: u64,
+}
+
+impl Jobs {
+    fn next_id(&self) -> JobId {
+        JobId { number: self.parked + 1, slot: self.slots.vacant_key() }
+    }
+
+    fn insert(&mut self, job: Box<Job>) -> &mut Parked {
+        self.parked += 1;
+        let (number, pull) = (self.parked, job.pull);
+        let (woken, reserves, is_aside, is_own_in_line) = Default::default();
+        let slot = self.slots.insert(Parked { job, number, pull, woken, reserves, is_aside, is_own_in_line });
+        &mut self.slots[slot]
+    }
+
+    fn get_mut(&mut self, id: JobId) -> Option<&mut Parked> {
+        self.slots.get_mut(id.slot).filter(|it| it.number == id.number)
+    }
+
+    fn remove(&mut self, id: JobId) -> Parked {
+        self.get_mut(id).expect("only a waiting job is taken");
+        self.slots.remove(id.slot)
+    }
+}
+
+impl Index<JobId> for Jobs {
+    type Output = Parked;
+
+    fn index(&self, id: JobId) -> &Parked {
+        self.slots.get(id.slot).filter(|it| it.number == id.number).expect("the job is waiting")
+    }
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Waiting {
-    jobs: SaltedMap<JobId, Parked>,
+    jobs: Jobs,
     by_errand: SaltedMap<ErrandId, JobId>,
     pins: SaltedMap<Key, Pins>,
     /// The jobs whose objects have changed hands, and since when.
     woken: VecDeque<(Time, JobId)>,
     /// The reservations of jobs that have been taken out, which have ended unless those have been parked again.
     released: Vec<(Time, Key, Age)>,
-    next_id: u64,
     stalled: usize,
     behind: usize,
     reserving: usize,
@@ -40,6 +89,9 @@ pub(crate) struct Waiting {
 #[derive(Debug)]
 struct Parked {
     job: Box<Job>,
+    number: u64,
+    /// The job's, which the broker asks for too often to wait for the job's own memory.
+    pull: f32,
     woken: bool,
     reserves: bool,
     /// It has no pins, and nothing wakes it.
@@ -89,7 +141,7 @@ impl Pins {
 
 impl Waiting {
     pub fn len(&self) -> usize {
-        self.jobs.len()
+        self.jobs.slots.len()
     }
 
     /// How many wait for something that does not seem to be coming.
@@ -113,17 +165,17 @@ impl Waiting {
     }
 
     pub fn park(&mut self, job: Box<Job>) -> JobId {
-        self.next_id += 1;
         // Two reservations of one age would hold each other up.
         let is_tied = |need: &Need| {
             self.pins.get(&need.key).filter(|pins| pins.reservations > 0).is_some_and(|pins| {
-                let mut same_age =
-                    pins.queue[pins.place(job.age, JobId(0))..].iter().take_while(|pin| pin.age == job.age);
+                let mut same_age = pins.queue[pins.place(job.age, JobId::FIRST)..]
+                    .iter()
+                    .take_while(|pin| pin.age == job.age);
                 same_age.any(|pin| pin.reserves)
             })
         };
         let (id, reserving) =
-            (JobId(self.next_id), job.turn.is_reserving() && !job.needs.iter().any(is_tied));
+            (self.jobs.next_id(), job.turn.is_reserving() && !job.needs.iter().any(is_tied));
         for need in &job.needs {
             let (reserves, follows) = (reserving && need.sure, need.own && job.lives_here);
             let pin = Pin { age: job.age, job: id, access: need.access, reserves, follows };
@@ -137,32 +189,32 @@ impl Waiting {
             && !matches!(job.errand, Errand::Request(_))
             && self.is_in_line(id, &job);
         self.own_in_line += usize::from(is_own_in_line);
-        self.jobs
-            .insert(id, Parked { job, woken: false, reserves: reserving, is_aside: false, is_own_in_line });
+        let parked = self.jobs.insert(job);
+        (parked.reserves, parked.is_own_in_line) = (reserving, is_own_in_line);
         id
     }
 
     /// Keeps a job that is gathering only so that its copies are known for such. Whoever does this must take it out again.
     pub fn set_aside(&mut self, job: Box<Job>) -> JobId {
-        (self.next_id, self.aside) = (self.next_id + 1, self.aside + 1);
-        let id = JobId(self.next_id);
+        let id = self.jobs.next_id();
+        self.aside += 1;
         self.by_errand.insert(job.errand.id(), id);
-        self.jobs
-            .insert(id, Parked { job, woken: false, reserves: false, is_aside: true, is_own_in_line: false });
+        self.jobs.insert(job).is_aside = true;
         id
     }
 
     /// Takes a job out, and drops its pins. Those that its reservations held up are woken, unless it is parked again first.
     pub fn take(&mut self, now: Time, id: JobId) -> Box<Job> {
-        let Parked { job, is_aside, is_own_in_line, reserves: reserving, .. } =
-            self.jobs.remove(&id).expect("only a waiting job is taken");
+        let Parked { job, is_aside, is_own_in_line, reserves: reserving, .. } = self.jobs.remove(id);
         self.aside -= usize::from(is_aside);
         self.own_in_line -= usize::from(is_own_in_line);
         for need in job.needs.iter().filter(|_| !is_aside) {
-            let pins = self.pins.get_mut(&need.key).expect("its pins are on record, each key once");
-            pins.remove(job.age, id);
-            if pins.queue.is_empty() {
-                self.pins.remove(&need.key);
+            let Occupied(mut pins) = self.pins.entry(need.key.clone()) else {
+                unreachable!("its pins are on record, each key once")
+            };
+            pins.get_mut().remove(job.age, id);
+            if pins.get().queue.is_empty() {
+                pins.remove();
             } else if reserving && need.sure {
                 self.released.push((now, need.key.clone(), job.age));
             }
@@ -175,12 +227,13 @@ impl Waiting {
     }
 
     pub fn age_of(&self, id: JobId) -> Age {
-        self.jobs[&id].job.age
+        self.jobs[id].job.age
     }
 
     /// All but those that have been set aside.
     pub fn iter(&self) -> impl Iterator<Item = (JobId, &Job)> {
-        self.jobs.iter().filter(|(_, parked)| !parked.is_aside).map(|(&id, parked)| (id, &*parked.job))
+        let pinning = self.jobs.slots.iter().filter(|(_, parked)| !parked.is_aside);
+        pinning.map(|(slot, parked)| (JobId { number: parked.number, slot }, &*parked.job))
     }
 
     /// How many jobs need the key.
@@ -195,7 +248,7 @@ impl Waiting {
     /// The copy of this errand that is waiting already.
     pub fn copy_of(&mut self, errand: &Errand) -> Option<&mut Errand> {
         let id = self.by_errand.get(&errand.id())?;
-        Some(&mut self.jobs.get_mut(id).expect("errands are on record with their jobs").job.errand)
+        Some(&mut self.jobs.get_mut(*id).expect("errands are on record with their jobs").job.errand)
     }
 
     /// The object, if a job of this age may use it so right now.
@@ -228,7 +281,7 @@ impl Waiting {
 
     /// How many jobs would be in line before this one, which is not parked.
     pub fn line_before(&self, job: &Job) -> usize {
-        self.reserved_needs(job).map(|key| self.pins[key].place(job.age, JobId(u64::MAX))).max().unwrap_or(0)
+        self.reserved_needs(job).map(|key| self.pins[key].place(job.age, JobId::LAST)).max().unwrap_or(0)
     }
 
     fn reserved_needs<'a>(&self, job: &'a Job) -> impl Iterator<Item = &'a Key> {
@@ -245,7 +298,7 @@ impl Waiting {
             if next.is_some_and(|next| next.age <= age) {
                 continue;
             }
-            let held_up = pins.queue[pins.place(age, JobId(0))..].iter();
+            let held_up = pins.queue[pins.place(age, JobId::FIRST)..].iter();
             let free = held_up.take_while(|pin| next.is_none_or(|next| pin.age < next.age)).chain(next);
             for pin in free.filter(|pin| pin.access == Access::Write) {
                 wake(&mut self.jobs, &mut self.woken, since, pin.job);
@@ -255,7 +308,7 @@ impl Waiting {
 
     pub fn note_copy_lost(&mut self, key: &Key) {
         for pin in self.pins.get(key).into_iter().flat_map(|pins| &pins.queue) {
-            let turn = &mut self.jobs.get_mut(&pin.job).expect("only a waiting job has pins").job.turn;
+            let turn = &mut self.jobs.get_mut(pin.job).expect("only a waiting job has pins").job.turn;
             turn.copies_lost = turn.copies_lost.saturating_add(1);
         }
     }
@@ -274,20 +327,20 @@ impl Waiting {
     /// The jobs that have pinned the key and are `chosen`, oldest first.
     pub fn pinning(&self, key: &Key, chosen: impl Fn(&Job) -> bool) -> impl Iterator<Item = JobId> {
         let pins = self.pins.get(key).into_iter().flat_map(|pins| &pins.queue);
-        pins.map(|pin| pin.job).filter(move |id| chosen(&self.jobs[id].job))
+        pins.map(|pin| pin.job).filter(move |&id| chosen(&self.jobs[id].job))
     }
 
     /// Wakes the first job that has pinned the key and is `chosen`.
     pub fn wake_one(&mut self, now: Time, key: &Key, chosen: impl Fn(&Job) -> bool) -> Option<&mut Turn> {
         let id = self.pinning(key, chosen).next()?;
         self.wake(now, id);
-        self.jobs.get_mut(&id).map(|parked| &mut parked.job.turn)
+        self.jobs.get_mut(id).map(|parked| &mut parked.job.turn)
     }
 
     /// Wakes the jobs that wait for an earlier task of this session.
     pub fn wake_behind(&mut self, now: Time, session: &Key) {
         for pin in self.pins.get(session).into_iter().flat_map(|pins| &pins.queue) {
-            if self.jobs[&pin.job].job.turn.phase == Phase::Behind {
+            if self.jobs[pin.job].job.turn.phase == Phase::Behind {
                 wake(&mut self.jobs, &mut self.woken, now, pin.job);
             }
         }
@@ -298,7 +351,7 @@ impl Waiting {
         self.wake_the_released();
         loop {
             let (since, id) = self.woken.pop_front()?;
-            if let Some(parked) = self.jobs.get_mut(&id) {
+            if let Some(parked) = self.jobs.get_mut(id) {
                 parked.woken = false;
                 return Some((since, id));
             }
@@ -320,8 +373,8 @@ impl Demands for Waiting {
         let pins = self.pins.get(key)?;
         let Pin { age: oldest, job, follows, .. } = pins.queue[0];
         let access = if pins.writers == 0 { Access::Read } else { Access::Write };
-        let Parked { job, woken, .. } = &self.jobs[&job];
-        Some(Demand { oldest, pull: job.pull, undecided: *woken, access, follows })
+        let Parked { pull, woken, .. } = self.jobs[job];
+        Some(Demand { oldest, pull, undecided: woken, access, follows })
     }
 
     fn is_pinned(&self, key: &Key) -> bool {
@@ -333,8 +386,8 @@ impl Demands for Waiting {
     }
 }
 
-fn wake(jobs: &mut SaltedMap<JobId, Parked>, woken: &mut VecDeque<(Time, JobId)>, now: Time, id: JobId) {
-    let parked = jobs.get_mut(&id).expect("only a waiting job is woken");
+fn wake(jobs: &mut Jobs, woken: &mut VecDeque<(Time, JobId)>, now: Time, id: JobId) {
+    let parked = jobs.get_mut(id).expect("only a waiting job is woken");
     if !std::mem::replace(&mut parked.woken, true) {
         woken.push_back((now, id));
     }
@@ -376,7 +429,8 @@ mod tests {
             Some(born_us)
         });
         assert_eq!(Vec::from_iter(looks.take(5)), [1]);
-        waiting.take(Time(0), JobId(waiting.next_id));
+        let (older, _) = waiting.iter().find(|(id, _)| *id != younger).unwrap();
+        waiting.take(Time(0), older);
         assert_eq!(waiting.poll_woken(), Some((Time(0), younger)));
     }
 }
