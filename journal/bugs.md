@@ -58,6 +58,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [put-off-login-still-times-out](bugs/put-off-login-still-times-out.md) | In a rollout, resting cells handed every login to the one node that could not run it |
 | [rebuild-fills-a-disk](bugs/rebuild-fills-a-disk.md) | One death filled another node's disk, and cells lost their majority |
 | [space-stays-after-growth](bugs/space-stays-after-growth.md) | A node that gave most of its objects away kept their space |
+| [load-gets-sound-nodes-shunned](bugs/load-gets-sound-nodes-shunned.md) | Under load a third of twelve sound servers were shunned, and commits fell by two fifths |
 | [lossy-node-keeps-its-lead](bugs/lossy-node-keeps-its-lead.md) | A leader that lost 2% of its packets kept the whole world outside the tick |
 | [lead-returns-to-a-broken-link](bugs/lead-returns-to-a-broken-link.md) | A node with a wrong MTU was handed the lead again and again |
 | [renewals-fill-a-cell](bugs/renewals-fill-a-cell.md) | Slow rules for watches kept a cell overloaded, and its tasks waited |

@@ -12,8 +12,9 @@ use super::meter::{Meter, Reading};
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// Enough that one of them is sound, and few enough for a cluster of any size.
 const PROBED: usize = 3;
-/// An echo is late if it takes this much longer than the link's quickest. So distance is no ailment.
-const LATE: Duration = Duration::from_millis(20);
+/// An echo is late if it takes this much longer than the link's quickest. So distance is no ailment, and nor is the queue of
+/// tens of milliseconds behind a busy node's own bytes. A link that is too narrow has a longer one, and a lost packet takes 200 ms.
+const LATE: Duration = Duration::from_millis(100);
 /// One stall counts for no more, however long it is. A cut that has healed says nothing of the future.
 const LONGEST_STALL: Duration = Duration::from_millis(250);
 /// A link that has been silent for so long says nothing of this end.

@@ -3,6 +3,8 @@
 //!
 //! Time is lost to a few [ailments](Ailment), each of which is compared by itself. All nodes measure themselves alike, whether
 //! they lead or follow, so nothing moves while all are equally bad.
+//!
+//! Fellows that are busy themselves would do worse with another lead, and be shunned in their turn. So beside them it takes more.
 
 mod falls;
 mod links;
@@ -35,6 +37,8 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 const ACTIVE_FOR: Duration = Duration::from_secs(3);
 /// Behind a leader that is this busy, probes wait for the node's own work, and would on any other node.
 const OVERLOADED_PERCENT: u64 = 90;
+/// For each percent that its fellows are busy, a node must lose this many more thousandths to an ailment that comes with load.
+const MARGIN_PER_BUSY_PERCENT: u16 = 4;
 
 #[derive(Debug, Default)]
 pub struct Checkup {
@@ -109,12 +113,20 @@ impl Checkup {
             probed_s: age_s(self.links.probed_since()),
             is_shunned: false,
             is_crowded: busy >= 2 && busy >= 2 * share(),
+            busy_percent: leaders().map(|it| it.busy_percent.min(100) as u8).max().unwrap_or(0),
         };
         let fellows = BTreeMap::from_iter(replicas.iter().flat_map(|it| it.fellows.iter().copied()));
         let usual = Ailment::ALL.map(|ailment| usual(&fellows, fitness, ailment).filter(|_| is_known));
-        let is_worse = |lost: LostTime, at: usize| usual[at].is_some_and(|it| lost.is_clearly_more_than(it));
+        let their_busy_percent = median(fellows.values().map(|it| it.busy_percent)).unwrap_or(0);
+        let is_worse = |lost: LostTime, at: usize| {
+            let margin = MARGIN_PER_BUSY_PERCENT * u16::from(their_busy_percent);
+            let borne = if Ailment::ALL[at].comes_with_load() { margin } else { 0 };
+            usual[at].is_some_and(|it| LostTime(lost.0.saturating_sub(borne)).is_clearly_more_than(it))
+        };
         for (at, ailment) in Ailment::ALL.into_iter().enumerate() {
-            let goes_on = |it: Shunning| it.ailment == ailment && it.goes_on(now, lost[at], usual[at]);
+            // If they are busy and fare as badly, they need this node back.
+            let successors = usual[at].filter(|_| u64::from(their_busy_percent) < BUSY_PERCENT);
+            let goes_on = |it: Shunning| it.ailment == ailment && it.goes_on(now, lost[at], successors);
             if is_worse(lost[at], at) || self.shunning.is_some_and(goes_on) {
                 Shunning::renew(&mut self.shunning, now, ailment, lost[at].max(readings[at].just_now));
             }
@@ -165,12 +177,16 @@ impl Checkup {
     }
 }
 
-/// The fellows' median, or the better of two. By the best of many, most nodes would be shunned.
 fn usual(fellows: &BTreeMap<NodeId, Fitness>, own: Fitness, ailment: Ailment) -> Option<LostTime> {
     let comparable = fellows.values().filter(|it| it.has_measured_as_long_as(own, ailment));
-    let mut lost = Vec::from_iter(comparable.map(|it| it.lost[ailment as usize]));
-    let middle = lost.len().checked_sub(1)? / 2;
-    Some(*lost.select_nth_unstable(middle).1)
+    median(comparable.map(|it| it.lost[ailment as usize]))
+}
+
+/// Or the less of two. By the best of many, most nodes would be shunned.
+fn median<T: Ord + Copy>(all: impl Iterator<Item = T>) -> Option<T> {
+    let mut all = Vec::from_iter(all);
+    let middle = all.len().checked_sub(1)? / 2;
+    Some(*all.select_nth_unstable(middle).1)
 }
 
 #[cfg(test)]

@@ -199,3 +199,41 @@ fn a_fellow_that_has_only_just_begun_to_measure_makes_nobody_look_bad() {
     patient.live(60, |_| (ms(5), ZERO), |at, _| stalling(at));
     assert_eq!(patient.shunned_for(), None);
 }
+
+#[test]
+fn a_queue_of_tens_of_milliseconds_on_all_links_is_no_ailment_and_one_of_hundreds_is() {
+    for (queue_ms, shunned_for) in [(45, None), (200, Some(Ailment::Links))] {
+        let mut patient = Patient::beside([0, 0]);
+        patient.live(60, |_| (ZERO, ZERO), |_, _| ms(queue_ms));
+        assert_eq!(patient.shunned_for(), shunned_for);
+    }
+}
+
+#[test]
+fn beside_busy_fellows_only_a_grave_ailment_of_the_processor_costs_a_node_its_leads() {
+    let cases = [([0, 70], 200, true), ([60, 70], 200, false), ([60, 70], 1000, true)];
+    for (busy_percents, frozen_ms_a_second, is_shunned) in cases {
+        let mut patient = Patient::beside([0, 0]);
+        patient
+            .status
+            .fellows
+            .iter_mut()
+            .zip(busy_percents)
+            .for_each(|((_, it), busy)| it.busy_percent = busy);
+        let wake = |now: Time| (if now.0 / 1000 % 1000 < frozen_ms_a_second { ms(5) } else { ZERO }, ZERO);
+        patient.live(60, wake, |_, _| ms(2));
+        assert_eq!(patient.shunned_for().is_some(), is_shunned, "{busy_percents:?}, {frozen_ms_a_second}");
+    }
+}
+
+#[test]
+fn a_node_stays_away_while_its_successors_fare_as_badly_unless_they_are_all_busy() {
+    for (busy_percent, shunned_s) in [(0, 600.0..700.0), (60, 30.0..35.0)] {
+        let mut patient = Patient::beside([0, 0]);
+        patient.freeze_often(60);
+        for (_, fellow) in &mut patient.status.fellows {
+            (fellow.lost[0], fellow.busy_percent) = (LostTime(400), busy_percent);
+        }
+        assert!(shunned_s.contains(&patient.rest(1000)));
+    }
+}

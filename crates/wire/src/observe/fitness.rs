@@ -27,6 +27,11 @@ impl Ailment {
         }
     }
 
+    /// Whether a sound machine shows it too under a heavy load, and more so the more it leads.
+    pub fn comes_with_load(self) -> bool {
+        matches!(self, Ailment::Processor | Ailment::Links)
+    }
+
     /// For operators, after the node's name.
     pub fn remark(self) -> String {
         let reason = match self {
@@ -51,6 +56,9 @@ pub struct Fitness {
     pub is_shunned: bool,
     /// It has so many busy leaders that it takes none from a shunned node.
     pub is_crowded: bool,
+    /// That of its busiest leader's thread.
+    #[serde(default)]
+    pub busy_percent: u8,
 }
 
 impl Fitness {
