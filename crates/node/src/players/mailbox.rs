@@ -1,16 +1,18 @@
 //! What other threads have for one gateway. They wake it only if it sleeps.
 
 use std::sync::Arc;
+use std::thread::{self, Thread};
 
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
 use smol_str::SmolStr;
-use unzoned_cell::Layout;
 use unzoned_cell::packet::LeaderNews;
 use unzoned_cell::request::Responses;
+use unzoned_cell::{Layout, Time};
 use unzoned_gateway::{Addresses, ConnectionId, Note, Verdict};
 
 use super::Arrival;
+use crate::clock;
 use crate::login::Seat;
 
 /// With this much waiting, responses are dropped. The gateway asks again.
@@ -41,6 +43,8 @@ struct State {
     mail: Vec<Mail>,
     bytes: usize,
     asleep: bool,
+    /// Its thread is parked between two rounds, and wants mail that comes before this time.
+    parked: Option<(Thread, Time)>,
 }
 
 impl Mailbox {
@@ -103,7 +107,9 @@ impl Mailbox {
         state.bytes += bytes.unwrap_or(0);
         state.mail.push(mail);
         let asleep = std::mem::take(&mut state.asleep);
+        let parked = state.parked.take();
         drop(state);
+        parked.filter(|(_, until)| clock::time() < *until).inspect(|(thread, _)| thread.unpark());
         if asleep {
             self.wake();
         }
@@ -121,10 +127,17 @@ impl Mailbox {
         state.asleep
     }
 
+    /// Whether there is any. If not, the first to come before `until` unparks this thread.
+    pub(super) fn expect_mail(&self, until: Time) -> bool {
+        let mut state = self.state.lock();
+        state.parked = state.mail.is_empty().then(|| (thread::current(), until));
+        state.parked.is_none()
+    }
+
     /// Moves all mail into `batch`.
     pub(super) fn take(&self, batch: &mut Vec<Mail>) {
         let mut state = self.state.lock();
         batch.append(&mut state.mail);
-        (state.bytes, state.asleep) = (0, false);
+        (state.bytes, state.asleep, state.parked) = (0, false, None);
     }
 }

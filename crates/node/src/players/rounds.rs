@@ -2,7 +2,9 @@
 //!
 //! Each round that has tasks makes an entry, which costs the cluster two dozen wake-ups and three syncs whatever its
 //! size. So rounds are long, unless clients send only as they are answered: those would get less done.
+//! An answer makes no entry, so it need not wait for the next round.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use unzoned_cell::{Now, Time};
@@ -42,6 +44,11 @@ pub fn end(began: Now, round: Duration, connections: usize, are_eager: bool) -> 
         CROWD.. => began.time + round,
         _ => began.time,
     }
+}
+
+/// When answers are worth a turn of their own: not so soon after the last one that few have come, nor just before the next round.
+pub fn for_answers(last_turn: Time, round_ends: Time, round: Duration) -> Range<Time> {
+    last_turn + round..Time(round_ends.0.saturating_sub(round.as_micros() as u64 / 2))
 }
 
 #[cfg(test)]

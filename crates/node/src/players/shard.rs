@@ -1,4 +1,4 @@
-//! A gateway with its sockets. In each round every connection gets at most one turn to read, and one write.
+//! A gateway with its sockets. In each round every connection gets at most one turn to read. Answers also leave in between.
 
 use std::collections::VecDeque;
 use std::io::ErrorKind;
@@ -125,18 +125,22 @@ impl Shard {
         }
     }
 
-    /// The first half of a round: takes in all that has come, and adds the gateway's packets to `packets`.
-    pub(super) fn gather(&mut self, packets: &mut Vec<Packet>) -> anyhow::Result<()> {
-        match self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
-            Err(error) if error.kind() == ErrorKind::Interrupted => {}
-            polled => polled.context("cannot look at players' sockets")?,
+    /// The first half of a turn: takes in the mail, and what players have sent if it `reads`. Adds the gateway's packets to `packets`.
+    pub(super) fn gather(&mut self, reads: bool, packets: &mut Vec<Packet>) -> anyhow::Result<()> {
+        match reads.then(|| self.poll.poll(&mut self.events, Some(Duration::ZERO))) {
+            Some(Err(error)) if error.kind() != ErrorKind::Interrupted => {
+                return Err(error).context("cannot look at players' sockets");
+            }
+            _ => {}
         }
         let (now, mut mail) = (clock::now(), std::mem::take(&mut self.mail));
         self.mailbox().take(&mut mail);
         mail.drain(..).for_each(|mail| self.handle_mail(now, mail));
         (self.mail, self.has_caught_up) = (mail, false);
-        self.handle_events(now);
-        self.read(now);
+        if reads {
+            self.handle_events(now);
+            self.read(now);
+        }
         self.poll_at = self.gateway.poll(now, &mut self.output);
         packets.extend(self.output.packets.drain(..).map(Packet::from));
         self.output
@@ -199,7 +203,7 @@ impl Shard {
         self.number.into()
     }
 
-    fn mailbox(&self) -> &Mailbox {
+    pub(super) fn mailbox(&self) -> &Mailbox {
         &self.router.gateways[self.number()]
     }
 

@@ -6,6 +6,7 @@
 //!
 //! A thread that works always has the gateway of its own number, and is woken through that one's mailbox.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
@@ -14,7 +15,7 @@ use std::time::Duration;
 use anyhow::Context;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
-use unzoned_cell::{Now, Time};
+use unzoned_cell::Time;
 
 use super::{Shard, rounds};
 use crate::board::POST_INTERVAL;
@@ -89,7 +90,8 @@ impl Slot {
 impl Worker {
     /// Returns only if the operating system fails it.
     fn run(&mut self) -> anyhow::Result<()> {
-        let (mut packets, mut post_at) = (Vec::new(), clock::time());
+        let (mut packets, mut post_at, mut reads) = (Vec::new(), clock::time(), true);
+        let mut round_ends = post_at;
         loop {
             if self.shards.is_empty() {
                 self.shards.push(self.handed.recv()?);
@@ -98,7 +100,7 @@ impl Worker {
             self.shards.extend(self.handed.try_iter());
 
             let began = clock::now();
-            self.shards.iter_mut().try_for_each(|shard| shard.gather(&mut packets))?;
+            self.shards.iter_mut().try_for_each(|shard| shard.gather(reads, &mut packets))?;
             self.pool.router.send(&mut packets, Sender::Other);
             let now = clock::now();
             self.shards.iter_mut().for_each(|shard| shard.answer(now));
@@ -108,7 +110,12 @@ impl Worker {
             }
 
             self.balance(began.time, clock::time());
-            self.rest(began, post_at)?;
+            if reads {
+                let connections = self.shards.iter().map(Shard::connections).sum();
+                let are_eager = self.shards.iter().any(Shard::has_eager_clients);
+                round_ends = rounds::end(began, self.pool.round, connections, are_eager);
+            }
+            reads = self.rest(began.time, round_ends, post_at)?;
         }
     }
 
@@ -143,16 +150,17 @@ impl Worker {
         }
     }
 
-    /// Returns when the next round is due.
-    fn rest(&mut self, began: Now, post_at: Time) -> anyhow::Result<()> {
-        // This round may have taken the wake-up that came with them.
+    /// Returns when the next turn is due, and says whether that begins a round.
+    fn rest(&mut self, began: Time, round_ends: Time, post_at: Time) -> anyhow::Result<bool> {
+        // This turn may have taken the wake-up that came with them.
         self.shards.extend(self.handed.try_iter());
-        if self.shards.is_empty() || self.shards.iter().any(|shard| shard.has_input(began.time)) {
-            return Ok(());
+        if self.shards.is_empty() || self.shards.iter().any(|shard| shard.has_input(began)) {
+            return Ok(true);
         }
-        let connections = self.shards.iter().map(Shard::connections).sum();
-        let are_eager = self.shards.iter().any(Shard::has_eager_clients);
-        thread::sleep(rounds::end(began, self.pool.round, connections, are_eager) - clock::time());
+        if self.await_answers(rounds::for_answers(began, round_ends, self.pool.round), round_ends) {
+            return Ok(false);
+        }
+        thread::sleep(round_ends - clock::time());
         let now = clock::time();
         if self.shards.iter().all(|shard| shard.doze(now)) {
             let timeout = self.shards.iter().filter_map(Shard::wake_at).fold(post_at, Time::min) - now;
@@ -163,7 +171,19 @@ impl Worker {
                 Err(error) => return Err(error).context("cannot wait for players' sockets"),
             }
         }
-        Ok(())
+        Ok(true)
+    }
+
+    /// Returns true within the `window` if there is mail by then.
+    fn await_answers(&self, window: Range<Time>, round_ends: Time) -> bool {
+        while clock::time().max(window.start) < window.end {
+            if self.shards.iter().any(|shard| shard.mailbox().expect_mail(window.end)) {
+                thread::sleep(window.start - clock::time());
+                return true;
+            }
+            thread::park_timeout(round_ends - clock::time());
+        }
+        false
     }
 }
 
