@@ -34,5 +34,6 @@ impl SpawnOwn for Builder {
 
 /// It runs on the thread that drives it, and starts others only for work that blocks.
 pub fn runtime() -> std::io::Result<Runtime> {
-    tokio::runtime::Builder::new_current_thread().on_thread_start(adopt).enable_all().build()
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.on_thread_start(adopt).on_thread_park(crate::moderation::rest_if_thick).enable_all().build()
 }

@@ -24,11 +24,11 @@ use super::succession::Succession;
 use super::{Links, isolation, relay};
 use crate::births::Decoded;
 use crate::clock::Throttle;
-use crate::process;
 use crate::rollout::Rollout;
 use crate::router::Router;
 use crate::runaway::Bans;
 use crate::security::{self, Known, Lobby};
+use crate::{moderation, process};
 
 /// One receipt covers all that arrives in this long.
 pub const RECEIPT_DELAY: Duration = Duration::from_millis(100);
@@ -195,6 +195,7 @@ async fn read_frames(
                 return Ok(());
             },
         }
+        moderation::note_read();
         heard.store(true, Relaxed);
         *was_used = true;
         if !accord.is_same_build {
