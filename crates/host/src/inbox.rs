@@ -87,10 +87,18 @@ impl<I: From<(NodeId, CellMessage)>> Inbox<I> {
         self.ordinary.front().map(|queued| queued.since)
     }
 
-    /// Appends every urgent input, and then some ordinary ones.
-    pub fn take(&mut self, batch: &mut Vec<I>) {
+    pub fn urgent(&self) -> &[I] {
+        &self.urgent
+    }
+
+    pub fn take_urgent(&mut self, batch: &mut Vec<I>) {
         batch.append(&mut self.urgent);
         self.urgent_bytes = 0;
+    }
+
+    /// Appends every urgent input, and then some ordinary ones.
+    pub fn take(&mut self, batch: &mut Vec<I>) {
+        self.take_urgent(batch);
         let mut taken = 0;
         while taken < BATCH_BYTES
             && let Some(Queued { from, message, bytes, .. }) = self.ordinary.pop_front()

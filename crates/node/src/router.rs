@@ -24,12 +24,34 @@ pub struct Router {
 impl Router {
     /// Sends and removes all of `packets`.
     pub fn send(&self, packets: &mut Vec<Packet>, sender: Sender) {
-        if self.links.send(packets.iter().filter(|packet| packet.to != self.id), sender) > 0 {
-            self.board.count("packets_dropped_outbound");
-        }
-        for packet in packets.drain(..).filter(|packet| packet.to == self.id) {
-            let bytes = packet.size();
-            self.deliver(packet, bytes);
+        self.send_merging(packets, sender, || None);
+    }
+
+    /// The same, but after each write it asks for `more`. Those share the writes that are left, and replication goes ahead.
+    pub fn send_merging(
+        &self,
+        packets: &mut Vec<Packet>,
+        sender: Sender,
+        more: impl Fn() -> Option<Vec<Packet>>,
+    ) {
+        let mut writes = self.links.writes(sender);
+        loop {
+            let mut has_dropped = false;
+            for packet in packets.drain(..) {
+                if packet.to == self.id {
+                    let bytes = packet.size();
+                    self.deliver(packet, bytes);
+                } else {
+                    has_dropped |= !writes.add(&packet);
+                }
+            }
+            if has_dropped {
+                self.board.count("packets_dropped_outbound");
+            }
+            if !writes.make_next() {
+                return;
+            }
+            packets.extend(more().into_iter().flatten());
         }
     }
 
@@ -42,8 +64,9 @@ impl Router {
     pub fn deliver(&self, packet: Packet, bytes: usize) {
         let fitted = match packet.body {
             Body::Cell { cell, message } => {
-                let replicas = self.replicas.read();
-                replicas.get(&cell).is_none_or(|inbox| inbox.push_message(packet.from, message, bytes))
+                // Not under the lock, since this thread may take the replica's turn.
+                let inbox = self.replicas.read().get(&cell).cloned();
+                inbox.is_none_or(|inbox| inbox.push_message(packet.from, message, bytes))
             }
             Body::Gateway { shard, responses } => {
                 let mailbox = self.gateways.get(usize::from(shard));

@@ -237,6 +237,14 @@ impl Replication {
         !self.checkpointing && self.group.writer.is_settled() && !self.group.has_snapshot_to_take()
     }
 
+    /// Whether another leads, and nothing but entries is on its way to this one's disk.
+    pub fn only_follows(&self) -> bool {
+        self.group.leader().is_some_and(|leader| leader != self.group.id.node())
+            && self.group.writer.is_settled()
+            && !self.group.has_snapshot_to_take()
+            && !self.download.is_active()
+    }
+
     pub fn handle_suspicion(&mut self, setting: &Setting, node: NodeId, counters: &mut Counters) {
         if self.group.leader() == Some(node) && !self.group.is_leader() {
             counters.count(Event::LeadersSuspected);

@@ -24,14 +24,6 @@ impl Disk {
             open.queues.push(Caller { port: self.port.clone(), _busy: open.busy.clone() }, request);
         }
     }
-
-    /// Says that all that follows from the last [`DiskReply::Appended`] has been submitted. Otherwise the next
-    /// sync waits a moment, in case this replica has more for it.
-    pub fn end_turn(&self) {
-        if let Some(open) = &*self.port.open.read_recursive() {
-            open.queues.turns.take(self.port.cell);
-        }
-    }
 }
 
 impl Drop for Disk {

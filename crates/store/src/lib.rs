@@ -38,7 +38,6 @@ mod record;
 mod scrub;
 mod sectors;
 mod store;
-mod turns;
 mod upgrade;
 mod workers;
 

@@ -1,6 +1,6 @@
 //! The store's threads. Each kind of work has its own, so that a quick request never waits for a slow one.
 //!
-//! The queues have no limit of their own: a replica has one write of each kind outstanding at most, and
+//! The queues have no limit of their own: a replica has few writes outstanding, and
 //! its loads are bounded by the tasks that it admits.
 
 use std::convert::Infallible;
@@ -23,7 +23,6 @@ use crate::log::Change;
 use crate::preserved::preserve;
 use crate::progress::{self, Progress};
 use crate::scrub::Scrub;
-use crate::turns::Turns;
 use crate::{Fault, Options};
 
 /// A reader with more loads waiting holds its answers back for this long, and wakes each cell once for all.
@@ -66,17 +65,12 @@ pub(crate) struct Queues {
     garbage: Sender<Garbage>,
     chores: Chores,
     _open: Sender<Infallible>,
-    pub(crate) turns: Arc<Turns>,
 }
 
 impl Queues {
     pub(crate) fn push(&self, caller: Caller, request: DiskRequest) {
         match request {
-            DiskRequest::Append(append) => {
-                let cell = caller.cell();
-                send(&self.log, caller, Change::Append(append));
-                self.turns.take(cell);
-            }
+            DiskRequest::Append(append) => send(&self.log, caller, Change::Append(append)),
             DiskRequest::Truncate { before } => send(&self.log, caller, Change::Truncate { before }),
             DiskRequest::ReadLog { indexes, max_bytes } => {
                 send(&self.scans, caller, Read::Log { indexes, max_bytes })
@@ -151,25 +145,14 @@ pub(crate) fn start(
     let (garbage, to_free) = unbounded();
     let (_open, closed) = bounded(0);
     let (scrub, closed_for_scrub) = (Scrub::new(options), closed.clone());
-    let queues = Queues {
-        log,
-        loads,
-        scans,
-        warmings,
-        writes,
-        copies,
-        garbage,
-        chores: Chores(chores),
-        _open,
-        turns: Arc::default(),
-    };
+    let queues =
+        Queues { log, loads, scans, warmings, writes, copies, garbage, chores: Chores(chores), _open };
 
-    let (after_log, turns) = (queues.chores.clone(), queues.turns.clone());
+    let after_log = queues.chores.clone();
     let for_copies = options.clone();
     let mut threads = vec![
-        worker.spawn("store-log", Some("writing the log"), move |worker| {
-            worker.append(&changes, &turns, &after_log)
-        })?,
+        worker
+            .spawn("store-log", Some("writing the log"), move |worker| worker.append(&changes, &after_log))?,
         worker.spawn("store-preserve", Some("copying a replica"), move |worker| {
             worker.preserve(&waiting_copies, &for_copies)
         })?,
@@ -218,17 +201,11 @@ impl Worker {
     }
 
     /// Group commit: whatever arrived during the last sync shares the next write and the next sync.
-    fn append(
-        &self,
-        changes: &Receiver<(Caller, Change)>,
-        turns: &Turns,
-        chores: &Chores,
-    ) -> Result<(), Fault> {
+    fn append(&self, changes: &Receiver<(Caller, Change)>, chores: &Chores) -> Result<(), Fault> {
         let log = &self.engines.log;
-        let (mut group, mut turns_end) = (Vec::new(), Instant::now());
+        let mut group = Vec::new();
         for first in changes {
             progress::advance();
-            turns.wait(turns_end);
             let mut bytes = 0;
             for (caller, change) in iter::once(first).chain(changes.try_iter()) {
                 bytes += change.bytes();
@@ -237,10 +214,8 @@ impl Worker {
                     break;
                 }
             }
-            let began = Instant::now();
             self.alarm.guard(|| log.write(group.iter().map(|(caller, change)| (caller.cell(), change))))?;
             group.retain(|(_, change)| matches!(change, Change::Append(_)));
-            turns_end = turns.offer(group.iter().map(|(caller, _)| caller.cell()), began.elapsed());
             group.drain(..).try_for_each(|(caller, _)| self.reply(caller, DiskReply::Appended))?;
             if log.wants_purge() {
                 chores.wake();

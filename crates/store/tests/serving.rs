@@ -182,6 +182,28 @@ fn a_reset_drops_the_entries_and_keeps_the_state() {
 }
 
 #[test]
+fn one_replicas_appends_that_share_a_sync_are_each_answered_and_all_kept() {
+    let dir = tempdir().unwrap();
+    let node = Node::with(options(dir.path())).unwrap();
+    let (gate, held) = bounded(0);
+    let (blocker, _) =
+        node.store.recover(CellId(99), move |_| (0..2).for_each(|_| gate.send(()).unwrap())).unwrap();
+    let replica = node.replica(1).unwrap();
+    blocker.submit(append(1..=1, 1));
+    held.recv().unwrap();
+    replica.disk.submit(append(1..=2, 1));
+    replica.disk.submit(append(3..=3, 1));
+    replica.disk.submit(DiskRequest::Truncate { before: 2 });
+    replica.disk.submit(append(4..=6, 2));
+    held.recv().unwrap();
+
+    assert!((0..3).all(|_| matches!(replica.replies.recv(), Ok(DiskReply::Appended))));
+    drop((replica, blocker, node));
+    let kept = Node::with(options(dir.path())).unwrap().replica(1).unwrap().recovered.entries;
+    assert_eq!(kept, [entries(2..=3, 1), entries(4..=6, 2)].concat());
+}
+
+#[test]
 fn appends_that_wait_together_share_one_sync() {
     let dir = tempdir().unwrap();
     let node = Node::with(Options { log_bytes: 1 << 30, ..options(dir.path()) }).unwrap();

@@ -63,6 +63,18 @@ enum LogWrite {
     Truncate { before: u64 },
 }
 
+impl LogWrite {
+    fn append(&self) -> Option<&Append> {
+        if let LogWrite::Append(append) = self { Some(append) } else { None }
+    }
+}
+
+fn only_lengthens(last: &Append, next: &Append) -> bool {
+    let ends = last.entries.last().zip(next.entries.first());
+    [last, next].iter().all(|it| !it.reset && it.state.is_none())
+        && ends.is_some_and(|(last, next)| last.index + 1 == next.index)
+}
+
 /// A request that is being served.
 pub struct Job {
     /// The run of the replica that asked.
@@ -190,8 +202,9 @@ impl Volume {
             }
             DiskRequest::Free(_) => return None,
             DiskRequest::Append(append) => {
-                let outstanding = self.unsynced.iter().any(|write| matches!(write, LogWrite::Append(_)));
-                assert!(!outstanding, "a replica has two appends outstanding");
+                let outstanding = self.unsynced.iter().rev().find_map(LogWrite::append);
+                let follows = outstanding.is_none_or(|last| only_lengthens(last, &append));
+                assert!(follows, "a replica has two appends outstanding that do more than lengthen its log");
                 self.longest_append = self.longest_append.max(append.entries.len());
                 self.unsynced.push_back(LogWrite::Append(append));
                 None

@@ -62,15 +62,18 @@ impl Ledger {
         queue.entries.push_back(entry);
     }
 
+    pub fn is_due(&self, now: Time) -> bool {
+        let queue = self.filing.queue();
+        let is_idle = queue.entries.is_empty() && queue.bases.is_empty();
+        !is_idle && (self.fresh_bytes >= BATCH_BYTES || now - self.attended_at >= MAX_DELAY)
+    }
+
     /// Files what is queued, if that is due. If over `apart_bytes` have come since the last time, it returns that work instead.
     pub fn attend(&mut self, now: Time, apart_bytes: usize) -> Option<Filing> {
-        let queue = self.filing.queue();
-        let (is_idle, has_room) =
-            (queue.entries.is_empty() && queue.bases.is_empty(), queue.entry_bytes < MAX_UNFILED_BYTES);
-        drop(queue);
-        if self.fresh_bytes < BATCH_BYTES && now - self.attended_at < MAX_DELAY || is_idle {
+        if !self.is_due(now) {
             return None;
         }
+        let has_room = self.filing.queue().entry_bytes < MAX_UNFILED_BYTES;
         self.attended_at = now;
         if std::mem::take(&mut self.fresh_bytes) > apart_bytes && has_room {
             return Some(self.filing.clone());

@@ -121,6 +121,11 @@ impl CellMessage {
         matches!(self.0, Message::Replication(_) | Message::Excuse | Message::LeaderLost)
     }
 
+    /// Whether it has entries of the log for a follower.
+    pub fn brings_entries(&self) -> bool {
+        matches!(&self.0, Message::Replication(message) if message.brings_entries())
+    }
+
     /// Or the answer to one, or an excuse for one. It is short, and a leader is deposed if it is late.
     pub fn is_heartbeat(&self) -> bool {
         matches!(&self.0, Message::Replication(message) if message.is_heartbeat())

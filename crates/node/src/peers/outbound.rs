@@ -1,6 +1,7 @@
 //! Puts each packet in the outbox for its node, and starts a link to empty it.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
@@ -55,36 +56,55 @@ pub struct Links {
     board: Arc<Board>,
 }
 
+/// The writes that one thread owes to the links that it has queued packets for: one for each, and replication's first.
+pub struct Writes<'a> {
+    links: &'a Links,
+    sender: Sender,
+    /// Each says whether it has replication's packets.
+    due: VecDeque<(NodeId, Arc<Outbox>, bool)>,
+}
+
+impl Writes<'_> {
+    /// False if the packet was dropped at once. It may still be later.
+    pub fn add(&mut self, packet: &Packet) -> bool {
+        let mut at = self.due.iter().position(|(to, ..)| *to == packet.to).unwrap_or_else(|| {
+            self.due.push_back((packet.to, self.links.outbox(packet.to), false));
+            self.due.len() - 1
+        });
+        if !self.due[at].2 && matches!(&packet.body, Body::Cell { message, .. } if message.is_replication()) {
+            let (to, outbox, _) = self.due.remove(at).expect("it has just been found");
+            outbox.is_vital.store(true, Relaxed);
+            at = self.due.partition_point(|&(.., has_replication)| has_replication);
+            self.due.insert(at, (to, outbox, true));
+        }
+        let outbox = &self.due[at].1;
+        self.links.push_sign_of_life(outbox, packet);
+        self.links.push(outbox, packet)
+    }
+
+    /// False if none was left.
+    pub fn make_next(&mut self) -> bool {
+        let Some((_, outbox, has_replication)) = self.due.pop_front() else { return false };
+        if has_replication || self.sender == Sender::Other {
+            outbox.flush_now()
+        } else {
+            outbox.flush()
+        }
+        if self.due.is_empty() {
+            self.links.time_the_reader();
+        }
+        true
+    }
+}
+
 impl Links {
     pub fn new(caller: Caller, reactor: Handle, board: Arc<Board>) -> Links {
         let ((births, reader, sends, outboxes), doubted) = (Default::default(), broadcast::Sender::new(64));
         Links { births, caller: caller.into(), doubted, reader, sends, reactor, outboxes, board }
     }
 
-    /// Sends packets, with one write for each link. Returns how many were dropped at once. More may be later.
-    pub fn send<'a>(&self, packets: impl IntoIterator<Item = &'a Packet>, sender: Sender) -> usize {
-        let (mut dropped, mut used) = (0, Vec::<(NodeId, Arc<Outbox>, bool)>::new());
-        for packet in packets {
-            let at = used.iter().position(|(to, ..)| *to == packet.to).unwrap_or_else(|| {
-                used.push((packet.to, self.outbox(packet.to), sender == Sender::Other));
-                used.len() - 1
-            });
-            let (_, outbox, writes_itself) = &mut used[at];
-            if matches!(&packet.body, Body::Cell { message, .. } if message.is_replication()) {
-                *writes_itself = true;
-                outbox.is_vital.store(true, Relaxed);
-            }
-            self.push_sign_of_life(outbox, packet);
-            dropped += usize::from(!self.push(outbox, packet));
-        }
-        used.iter().filter(|(.., writes_itself)| !writes_itself).for_each(|(_, outbox, _)| outbox.flush());
-        used.iter()
-            .filter(|(.., writes_itself)| *writes_itself)
-            .for_each(|(_, outbox, _)| outbox.flush_now());
-        if !used.is_empty() {
-            self.time_the_reader();
-        }
-        dropped
+    pub fn writes(&self, sender: Sender) -> Writes<'_> {
+        Writes { links: self, sender, due: VecDeque::new() }
     }
 
     /// A task waits for that thread as long as a packet that arrived now would.

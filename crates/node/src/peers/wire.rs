@@ -116,8 +116,13 @@ impl State {
         let Some(unsent) = &mut self.unsent else { return Poll::Ready(Ok(())) };
         unzoned_control::generation::check();
         while !unsent.is_empty() {
-            let parts = Vec::from_iter(unsent.iter().map(|piece| IoSlice::new(piece)));
-            let mut written = ready!(Pin::new(&mut self.stream).poll_write_vectored(cx, &parts))?;
+            let stream = Pin::new(&mut self.stream);
+            // A vectored write takes the long way, through the layer for files.
+            let mut written = ready!(match unsent.len() {
+                1 => stream.poll_write(cx, &unsent[0]),
+                _ =>
+                    stream.poll_write_vectored(cx, &Vec::from_iter(unsent.iter().map(|it| IoSlice::new(it)))),
+            })?;
             if written == 0 {
                 return Poll::Ready(Err(ErrorKind::WriteZero.into()));
             }

@@ -6,14 +6,16 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tracing::{info, warn};
-use unzoned_cell::disk::{Damaged, DiskReply};
-use unzoned_cell::{CellId, Filing, Layout, Output, Replica, Role, Status, Time};
+use unzoned_cell::disk::Damaged;
+use unzoned_cell::{CellId, Filing, Layout, Replica, Role, Status, Time};
 use unzoned_host::{Fate, Roster, Surroundings, keeps_its_lead};
-use unzoned_store::{Disk, Progress};
+use unzoned_store::Progress;
 
 use super::Shared;
 use super::excuses::Turn;
+use super::hosted::{Hold, Hosted, Leave};
 use super::inbox::{Inbox, Input};
+use super::outlet::Outlet;
 use super::pool::Pool;
 use super::questions::Questions;
 use super::stage::Stage;
@@ -21,11 +23,9 @@ use super::watched::Watched;
 use crate::births::Label;
 use crate::board::{POST_INTERVAL, Tally};
 use crate::clock;
-use crate::peers::Sender;
 use crate::priority;
 use crate::queries::Askers;
 use crate::runaway::Probe;
-use crate::waits::Wait;
 
 /// A thread that wakes this late was paused, and the threads that read its sockets with it.
 const PAUSE: Duration = Duration::from_millis(150);
@@ -35,8 +35,10 @@ const GRACE: Duration = Duration::from_millis(20);
 const LASTING: Duration = Duration::from_secs(2);
 /// A cell that works has this many times the cache of one that rests.
 const WORKING_SHARES: usize = 8;
-/// A leader whose thread is this busy has its packets sent by another, which delays each by a wake-up.
+/// A leader whose thread is this busy has its packets sent by another.
 const SENDS_APART_FROM_PERCENT: u64 = 50;
+/// On a node with more, the threads that read the links and write the log would be held up by all their brief turns.
+const BRIEF_TURNS_UP_TO_REPLICAS: usize = 24;
 /// How often the diary is read.
 const PAGE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -67,6 +69,9 @@ impl Driver {
         let ending = Label::peel(cell, &mut recovered).and_then(|label| {
             let mut replica =
                 Replica::new(clock::now(), id, cell, seed, config, layout, guard.clone(), recovered)?;
+            replica.set_warm_room(shared.warm_room.clone());
+            replica.set_stopwatch(clock::time);
+            replica.set_work_clock(clock::time);
             let (shared, threads, watched) =
                 (shared.clone(), shared.config.handler_threads().into(), self.threads.clone());
             replica.set_workers(Box::new(Pool {
@@ -77,7 +82,8 @@ impl Driver {
                 watched,
                 started: Default::default(),
             }));
-            self.drive(replica, &disk, label)
+            let outlet = Outlet::new(cell, self.shared.router.clone(), disk, label);
+            self.drive(Hold::new(replica, outlet, self.shared.clone(), &self.inbox))
         });
         self.progress.rest();
         if ending.is_err() {
@@ -91,47 +97,39 @@ impl Driver {
     }
 
     /// Returns when the replica is dismissed.
-    fn drive(&mut self, mut replica: Replica, disk: &Disk, mut label: Label) -> Result<Status, Damaged> {
-        let (mut batch, mut output) = (Vec::new(), Output::default());
+    fn drive(&mut self, hold: Hold) -> Result<Status, Damaged> {
+        let mut allows_brief_turns = false;
         let mut tally = Tally::default();
         let mut complaint = Complaint::default();
         let (mut questions, mut turn_at) = (Questions::default(), clock::time());
         let (mut askers, mut starvation) = (Askers::default(), clock::Starvation::default());
-        let (router, mut is_busy) = (self.shared.router.clone(), false);
-        let sending = Stage::new(format!("send-{}", self.cell), move |(mut packets, since)| {
-            router.send(&mut packets, Sender::Other);
-            router.board.waits.record(Wait::Handoff, since);
-        });
         let filing = Stage::new(format!("file-{}", self.cell), |filing: Filing| filing.run());
         let freeing = Stage::new(format!("free-{}", self.cell), drop);
-        replica.set_warm_room(self.shared.warm_room.clone());
-        replica.set_stopwatch(clock::time);
-        replica.set_work_clock(clock::time);
         let mut post_at = clock::time();
         let (mut wake_at, mut listens_from) = (post_at, post_at);
         loop {
             let asleep_at = clock::time();
             self.inbox.wait(wake_at - asleep_at, listens_from - asleep_at);
-            let mut now = clock::now();
-            if now.time - wake_at.max(asleep_at) > PAUSE {
+            if clock::time() - wake_at.max(asleep_at) > PAUSE {
                 std::thread::sleep(GRACE);
-                now = clock::now();
             }
 
+            let Hosted { replica, outlet, batch, output, leave, refuted_lineage } = &mut *hold.lock();
+            let now = clock::now();
             self.turn.set(replica.is_elected().then_some(now.time));
-            let oldest = self.inbox.take(&mut batch, &self.shared.router.board.waits).unwrap_or(now.time);
+            let oldest = self.inbox.take(batch, &self.shared.router.board.waits).unwrap_or(now.time);
             replica.set_inbox_delay(now.time - oldest);
-            self.surroundings().tell(&mut replica);
-            let has_turn = batch.iter().any(|input| matches!(input, Input::Disk(DiskReply::Appended)));
+            let surroundings = self.surroundings();
+            surroundings.tell(replica);
             for input in batch.drain(..) {
                 match input {
                     Input::Message(from, message) => replica.handle_message(now, from, message),
-                    Input::Surroundings => {}
+                    Input::Surroundings | Input::Leftovers => {}
                     Input::News(news) => replica.handle_news(now, news),
                     Input::Suspicion(node) => replica.handle_suspicion(node),
                     Input::Disk(reply) => replica.handle_disk(now, reply)?,
-                    Input::Inspect(key, asker) => questions.ask(&mut replica, key, asker),
-                    Input::Query(asked) => askers.ask(now, &mut replica, asked),
+                    Input::Inspect(key, asker) => questions.ask(replica, key, asker),
+                    Input::Query(asked) => askers.ask(now, replica, asked),
                     Input::Layout(layout) => {
                         self.layout = layout.clone();
                         replica.set_secret(self.secret());
@@ -139,23 +137,11 @@ impl Driver {
                     }
                 }
             }
-            if let Some(lineage) = replica.take_refuted_lineage() {
+            for lineage in refuted_lineage.take().into_iter().chain(replica.take_refuted_lineage()) {
                 // If that fails, the store has stopped the node.
                 drop(self.shared.store.withdraw(lineage));
             }
-            let poll_at = replica.poll(now, &mut output);
-            for mut request in output.disk.drain(..) {
-                label.attach(&self.shared.router.links.births, &mut request);
-                disk.submit(request);
-            }
-            if has_turn {
-                disk.end_turn();
-            }
-            if !output.packets.is_empty() && (is_busy || !sending.is_idle()) {
-                sending.push((std::mem::take(&mut output.packets), clock::time()));
-            } else {
-                self.shared.router.send(&mut output.packets, Sender::Replica);
-            }
+            let poll_at = replica.poll_in_stages(now, output, |output| outlet.send(output));
             output.filing.take().filter(|_| filing.is_idle()).into_iter().for_each(|it| filing.push(it));
             output.former_leader.take().into_iter().for_each(|it| freeing.push(it));
             output.findings.drain(..).for_each(|finding| questions.answer(finding));
@@ -191,7 +177,8 @@ impl Driver {
                 if status.role != Role::Leader {
                     priority::go_first(false);
                 }
-                is_busy = status.busy_percent >= SENDS_APART_FROM_PERCENT;
+                allows_brief_turns = self.shared.router.replicas.read().len() <= BRIEF_TURNS_UP_TO_REPLICAS;
+                outlet.is_busy = status.busy_percent >= SENDS_APART_FROM_PERCENT;
                 complaint.observe(now.time, status.trouble.as_deref());
                 self.post(status);
             }
@@ -203,6 +190,7 @@ impl Driver {
             }
             self.turn.set(None);
             (wake_at, listens_from) = (poll_at, replica.listens_from(now));
+            *leave = allows_brief_turns.then_some(Leave { until: wake_at, lineage: surroundings.lineage });
         }
     }
 

@@ -1,6 +1,6 @@
 //! The lock and the wake-ups around a replica's [queue of inputs](unzoned_host::Inbox).
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
@@ -22,10 +22,23 @@ pub enum Input {
     Suspicion(NodeId),
     /// They have changed. They are read with every batch, which a quiescent replica seldom has.
     Surroundings,
+    /// A brief turn has left work for the replica's own thread.
+    Leftovers,
     Disk(DiskReply),
     Layout(Arc<Layout>),
     Inspect(Key, oneshot::Sender<Finding>),
     Query(Asked),
+}
+
+impl Input {
+    /// Whether a follower needs only a [brief turn](super::hosted) for it.
+    fn is_routine(&self) -> bool {
+        match self {
+            Input::Message(_, message) => message.brings_entries(),
+            Input::Disk(reply) => matches!(reply, DiskReply::Appended),
+            _ => false,
+        }
+    }
 }
 
 impl From<(NodeId, CellMessage)> for Input {
@@ -34,10 +47,14 @@ impl From<(NodeId, CellMessage)> for Input {
     }
 }
 
+/// Takes a brief turn on the caller's thread, if it can, and says whether it did.
+pub type BriefTurn = Box<dyn Fn(&Inbox) -> bool + Send + Sync>;
+
 #[derive(Default)]
 pub struct Inbox {
     shared: Mutex<Shared>,
     arrival: Condvar,
+    pub(super) brief_turn: OnceLock<BriefTurn>,
 }
 
 #[derive(Default)]
@@ -52,7 +69,7 @@ struct Shared {
 impl Inbox {
     /// False if the message was dropped.
     pub fn push_message(&self, from: NodeId, message: CellMessage, bytes: usize) -> bool {
-        let now = clock::time();
+        let (now, is_routine) = (clock::time(), message.brings_entries());
         let mut shared = self.shared.lock();
         let (lane, deaf) = (shared.lanes.push_message(now, from, message, bytes), shared.deaf);
         if matches!(lane, Ok(Lane::Urgent)) {
@@ -60,7 +77,7 @@ impl Inbox {
         }
         drop(shared);
         if lane.as_ref().is_ok_and(|&lane| lane == Lane::Urgent || !deaf) {
-            self.arrival.notify_one();
+            self.announce(is_routine);
         }
         lane.is_ok()
     }
@@ -86,8 +103,15 @@ impl Inbox {
 
     /// For inputs that nobody would send again. The replica itself bounds how many there can be.
     pub fn push_certain(&self, input: Input) {
+        let is_routine = input.is_routine();
         self.shared.lock().lanes.push_certain(input);
-        self.arrival.notify_one();
+        self.announce(is_routine);
+    }
+
+    fn announce(&self, is_routine: bool) {
+        if !(is_routine && self.brief_turn.get().is_some_and(|take| take(self))) {
+            self.arrival.notify_one();
+        }
     }
 
     fn push_urgent(&self, input: Input, bytes: usize) {
@@ -105,6 +129,17 @@ impl Inbox {
             let timeout = if shared.deaf { timeout.min(deaf_for) } else { timeout };
             self.arrival.wait_for(&mut shared, timeout);
         }
+    }
+
+    /// Appends the urgent inputs if all of them are routine, and says whether they were. So none overtakes another.
+    pub fn take_routine(&self, batch: &mut Vec<Input>, waits: &Waits) -> bool {
+        let Shared { lanes, urgent_since, .. } = &mut *self.shared.lock();
+        let are_routine = lanes.urgent().iter().all(Input::is_routine);
+        if are_routine {
+            urgent_since.take().inspect(|&since| waits.record(Wait::Inbox, since));
+            lanes.take_urgent(batch);
+        }
+        are_routine
     }
 
     /// Appends the next batch. Returns when the oldest of its ordinary messages was queued.

@@ -17,9 +17,13 @@ const STACK_BYTES: usize = 256 << 20;
 
 pub struct Stage<T>(Arc<Shared<T>>);
 
+/// Takes the next item, if one is queued.
+pub type More<'a, T> = &'a dyn Fn() -> Option<T>;
+type Work<T> = dyn Fn(T, More<T>) + Send + Sync;
+
 struct Shared<T> {
     name: String,
-    work: Box<dyn Fn(T) + Send + Sync>,
+    work: Box<Work<T>>,
     state: Mutex<State<T>>,
     change: Condvar,
 }
@@ -32,6 +36,11 @@ struct State<T> {
 
 impl<T: Send + 'static> Stage<T> {
     pub fn new(name: String, work: impl Fn(T) + Send + Sync + 'static) -> Stage<T> {
+        Stage::merging(name, move |item, _| work(item))
+    }
+
+    /// For work that can take in later items as it goes.
+    pub fn merging(name: String, work: impl Fn(T, More<T>) + Send + Sync + 'static) -> Stage<T> {
         let state = Mutex::new(State { queue: VecDeque::new(), has_thread: false, is_working: false });
         Stage(Arc::new(Shared { name, work: Box::new(work), state, change: Condvar::new() }))
     }
@@ -54,7 +63,7 @@ impl<T: Send + 'static> Stage<T> {
         };
         state.has_thread = state.has_thread || spawn().is_ok();
         if !state.has_thread {
-            return (self.0.work)(item);
+            return (self.0.work)(item, &|| None);
         }
         state.queue.push_back(item);
         drop(state);
@@ -71,11 +80,16 @@ impl<T> Shared<T> {
             state.is_working = true;
             MutexGuard::unlocked(&mut state, || {
                 self.change.notify_all();
-                (self.work)(item)
+                (self.work)(item, &|| self.pop())
             });
             state.is_working = false;
         }
         state.has_thread = false;
+    }
+
+    fn pop(&self) -> Option<T> {
+        let item = self.state.lock().queue.pop_front();
+        item.inspect(|_| _ = self.change.notify_all())
     }
 }
 

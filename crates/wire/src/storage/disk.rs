@@ -1,8 +1,9 @@
 //! What a replica asks of its disk: a log, and a store of objects with a checkpoint.
 //!
 //! Requests of different kinds may be served in any order and at the same time, except that `Append` and
-//! `Truncate` keep their order. A replica has at most one `Append` outstanding, and at most one of
-//! `Checkpoint`, `Stage`, `Install` and `Preserve`. There is no error reply: a node whose disk fails stops.
+//! `Truncate` keep their order. A replica has several `Append`s outstanding only if each has nothing but entries, which
+//! follow those of the last. It has at most one of `Checkpoint`, `Stage`, `Install` and `Preserve`.
+//! There is no error reply: a node whose disk fails stops.
 
 use std::num::NonZeroU32;
 use std::ops::Range;

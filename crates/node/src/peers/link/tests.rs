@@ -49,8 +49,15 @@ impl Stage {
 
     fn send(&self) {
         let news = LeaderNews { cell: CellId(0), leader: SENDER, term: 1 };
-        self.links
-            .send([&Packet { from: SENDER, to: self.nodes[0].0, body: Body::News(news) }], Sender::Replica);
+        self.send_all([&Packet { from: SENDER, to: self.nodes[0].0, body: Body::News(news) }]);
+    }
+
+    /// Returns how many were dropped at once.
+    fn send_all<'a>(&self, packets: impl IntoIterator<Item = &'a Packet>) -> usize {
+        let mut writes = self.links.writes(Sender::Replica);
+        let dropped = packets.into_iter().filter(|packet| !writes.add(packet)).count();
+        while writes.make_next() {}
+        dropped
     }
 
     async fn accept(&self, node: usize) -> TcpStream {
@@ -233,7 +240,7 @@ async fn a_packet_of_any_length_arrives_whole() {
     // On a slow machine the sender may give a connection up, and with it the packet.
     let received = loop {
         let stage = Stage::new(1).await;
-        assert_eq!(stage.links.send([&packet], Sender::Replica), 0, "it was dropped");
+        assert_eq!(stage.send_all([&packet]), 0, "it was dropped");
         let (mut stream, mut reader) = (stage.accept(0).await, frame::Reader::default());
         let receive = async {
             hello::hear(&mut stream, &stage.card, packet.to).await.ok()?;
@@ -274,7 +281,7 @@ fn probe(to: NodeId) -> Packet {
 #[tokio::test]
 async fn mail_behind_a_backlog_sends_only_its_probe_ahead_under_a_postmark_of_its_own() {
     let stage = Stage::new(1).await;
-    stage.links.send(std::iter::repeat_n(&probe(stage.nodes[0].0), 20_000), Sender::Replica);
+    stage.send_all(std::iter::repeat_n(&probe(stage.nodes[0].0), 20_000));
     let (mut stream, mut reader) = (stage.accept(0).await, Reader::default());
     stage.greet(&mut stream).await;
     let first = loop {
