@@ -19,18 +19,26 @@ A root keeps made-up keys, which each build must order and encode alike. Real ke
 
 `crates/api/tests/changed_keys/main.rs`. Of its first 15 tests, 12 failed before the fix, and the other 3 are changes that must go on working. `format8_maps.msgpack` was written by the `api` crate of 92b0118b.
 
+## A second attempt
+
+Two cases were left, each with an expected failure. Both tests are now ordinary ones.
+
+**An order that moves only a few real keys.** A key that is not found is now also looked for where a derived `Ord` would have put it, which serde can tell. If it is there, the task is `wrong_type`. That needs nothing stored, so it covers format 8, and it never refuses wrongly, since it has found the key.
+It is done only for a key with a part of the game's own, whose samples are in the derived order. It costs a miss or an insertion one encoding for each comparison of a second search, which ends in the same leaf unless the order differs.
+
+**A newer variant in a `Map` without samples.** A key that is found has the very bytes that were asked for, so `get` serves it whatever lies near it.
+An answer that a key is absent is still refused, since a leaf with a newer variant and one with a renamed variant can have the same bytes. So is a write, after which the leaf would pass for this build's. Those are refusals, and no wrong answers.
+
 ## What is left
 
-A change that treats all made-up keys as before, and leaves the nodes that a task reads in order, is not seen. It takes a hand-written `Ord` or `Serialize` that changes for a few values only,
-or a map that format 8 wrote and that has not been changed since. `known_bug_a_sorted_map_refuses_an_order_that_has_moved_only_one_real_key` has such a case.
-Only reading every node would show it, which no task may do.
+**The family is not closed, and no check within a task can close it.** If a new `Ord` moves one key into a range, that key lies in a leaf which the range has no reason to read. `known_bug_a_range_refuses_an_order_that_has_moved_only_one_real_key_into_it` has such a case.
+A lookup can still miss if the old order was hand-written too, or if the key holds a tagged or untagged enum, and so has no samples. So can one in a `Map`, if a hand-written `Serialize` changes for a few values.
 
-A key has no samples if it holds a tagged or untagged enum, or a part that refuses all that is made up. Its sorted map is checked only by real keys.
-Its `Map` cannot tell a newer variant from a renamed one, so after a rollback one such key makes the other keys of its leaf `wrong_type`. So does a small `Map` with over 4 KiB of samples:
-`known_bug_a_newer_variant_holds_up_no_other_key_in_a_hashed_map_without_samples`.
-
-A leaf with a newer variant and one with a renamed variant can have the same bytes, so an answer that a key is absent must be refused for both. A key that is found could be served, but only to read it: after a write the leaf would be this build's, and be checked no more.
-That was not built, since the leaf's writers would still be refused.
+| a cure for all | why not. None was built |
+|---|---|
+| Each build reads the whole map before it trusts it | A task may touch 1,024 objects. Every release would stop every large map until a sweep had passed, and a sweep does not know a map's type |
+| A second tree, by hash, that says which keys exist | It doubles each insertion, and does nothing for ranges |
+| The stored bytes decide the order, and `Ord` does not | It closes the family, but refuses `Reverse` and every hand-written order, which 92b0118b allows |
 
 ## Attempts to break it
 

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::MAX_KEY_BYTES;
 use super::hashed::HASH_BYTES;
 use super::node::Sortable;
+use super::plain_order::plainly;
 use super::sampler::samples;
 use crate::schema::{Reading, Stamp, Writer};
 use crate::{Storable, encoding, panics};
@@ -40,6 +41,7 @@ pub(super) struct KeyType {
     /// Reads a key, and encodes it again.
     rewrite: fn(&[u8]) -> Option<Vec<u8>>,
     compare: fn(&[u8], &[u8]) -> Option<Ordering>,
+    may_hide_its_order: fn() -> bool,
 }
 
 /// A root's samples fit the type.
@@ -48,6 +50,8 @@ pub(super) struct Fit {
     pub more_samples: Option<Bytes>,
     /// They show all of the type.
     pub is_whole: bool,
+    /// The type orders them as a derived `Ord` would, but may have one of its own that treats a few real keys otherwise.
+    pub may_hide_its_order: bool,
 }
 
 /// An error says what the type does with the stored keys.
@@ -62,6 +66,7 @@ impl KeyType {
                 samples: || encoded_samples::<K>(write_sorted),
                 rewrite: |key| write_sorted(&read_sorted::<K>(key)?),
                 compare: |one, other| Some(read_sorted::<K>(one)?.cmp(&read_sorted(other)?)),
+                may_hide_its_order: may_hide_its_order::<K>,
             }
         }
     }
@@ -74,6 +79,7 @@ impl KeyType {
                 samples: || encoded_samples::<K>(write),
                 rewrite: |key| write(&rmp_serde::from_slice::<K>(key).ok()?),
                 compare: |one, other| Some(one.cmp(other)),
+                may_hide_its_order: || false,
             }
         }
     }
@@ -121,18 +127,20 @@ impl KeyType {
         }
         let (own, is_whole) = panics::attempt(|| Some((self.samples)())).unwrap_or_default();
         let is_whole = is_whole && !stored.is_empty();
+        let may_hide_its_order = panics::attempt(|| Some((self.may_hide_its_order)())).unwrap_or(false);
+        let fit = Fit { more_samples: None, is_whole, may_hide_its_order };
         match self.merge(&known, own) {
-            Some(all) if all.len() == known.len() => Ok(Fit { more_samples: None, is_whole }),
+            Some(all) if all.len() == known.len() => Ok(fit),
             // An older build only lacks some, and a newer one only has more. To do both looks like a rename.
             // But it may well combine what both have in other ways.
             Some(all) if known.len() < stored.len() => {
                 match leaves(&all).is_subset(&(&leaves(&stored) | &leaves(&known))) {
-                    true => Ok(Fit { more_samples: None, is_whole }),
+                    true => Ok(fit),
                     false => Err(OTHER_VALUES),
                 }
             }
-            Some(all) => Ok(Fit { more_samples: Some(join(&all)), is_whole }),
-            None => Ok(Fit { more_samples: None, is_whole: false }),
+            Some(all) => Ok(Fit { more_samples: Some(join(&all)), ..fit }),
+            None => Ok(Fit { is_whole: false, ..fit }),
         }
     }
 
@@ -151,6 +159,18 @@ impl KeyType {
     fn is_ascending(&self, keys: &[Vec<u8>]) -> bool {
         keys.is_sorted_by(|one, next| panics::attempt(|| (self.compare)(one, next)) == Some(Ordering::Less))
     }
+}
+
+/// See [`Fit::may_hide_its_order`]. The order of a type that has no part of the game's cannot have changed unseen.
+fn may_hide_its_order<K: Sortable>() -> bool {
+    let paths = type_name::<K>().split(|it: char| !it.is_alphanumeric() && !"_:".contains(it));
+    let mut crates = paths.filter_map(|path| Some(path.split_once("::")?.0));
+    if crates.all(|it| ["core", "alloc", "bytes"].contains(&it)) {
+        return false;
+    }
+    let mut samples = samples::<K>().0;
+    samples.sort();
+    !samples.is_empty() && samples.iter().map(plainly).is_sorted()
 }
 
 /// Each plain value in these keys, with the way to it.

@@ -13,6 +13,7 @@ mod key_set;
 mod key_type;
 mod map;
 mod node;
+mod plain_order;
 mod queue;
 mod ranked_map;
 mod sampler;

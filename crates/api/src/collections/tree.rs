@@ -8,7 +8,7 @@
 //! account, stays nowhere.
 
 use std::any::Any;
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -16,6 +16,7 @@ use bytes::Bytes;
 use super::handle::{self, Capacity, Handle, Keys};
 use super::key_type::{Fit, KeyType, OTHER_ORDER};
 use super::node::{Node, Sortable};
+use super::plain_order::plainly;
 use crate::host::Access;
 use crate::tx::not_found;
 use crate::{Error, Key, ReadGuard, Ref, Result, Tx, code, reject};
@@ -38,6 +39,8 @@ pub(super) struct Tree<'t, 'a, K> {
     key_type: Option<&'static KeyType>,
     /// Set once the root's samples have been found to fit that type.
     fit: OnceCell<Rc<Fit>>,
+    /// While a `Map` is searched for a key that is only read. One that is found has the very bytes, whatever lies near it.
+    is_peeking: Cell<bool>,
 }
 
 /// The way down to a node.
@@ -60,6 +63,7 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
                 Keys::Fixed => None,
             },
             fit: OnceCell::new(),
+            is_peeking: Cell::new(false),
         }
     }
 
@@ -139,7 +143,23 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
 
     /// To encode a leaf's keys again costs more than to decode the leaf, so a `Map` relies on samples where it can.
     fn checks_real_keys(&self) -> bool {
-        self.key_type.is_some_and(|it| !it.is_hashed || self.fit.get().is_some_and(|fit| !fit.is_whole))
+        let is_in_doubt = || !self.is_peeking.get() && self.fit.get().is_some_and(|fit| !fit.is_whole);
+        self.key_type.is_some_and(|it| !it.is_hashed || is_in_doubt())
+    }
+
+    /// The key was not found. Fails if it lies where a derived `Ord` would have put it, which is usually the same leaf.
+    fn check_plain_place(&self, key: &K) -> Result<()> {
+        let Some(key_type) = self.key_type.filter(|_| self.fit.get().is_some_and(|it| it.may_hide_its_order))
+        else {
+            return Ok(());
+        };
+        let plain = plainly(key);
+        let place_in = |node: &Node<K>| node.keys.partition_point(|it| plainly(it) <= plain);
+        let leaf = self.read(&self.descend(place_in)?.expect("it has a root").node, Access::Read)?;
+        match leaf.keys[..place_in(&leaf)].last().is_some_and(|it| it.cmp(key).is_eq()) {
+            true => self.tx.note_misfit(Err(self.misfit(key_type, OTHER_ORDER))),
+            false => Ok(()),
+        }
     }
 
     #[cold]
@@ -176,11 +196,21 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
     }
 
     pub fn get(&self, key: &K) -> Result<Option<Bytes>> {
-        let Some(path) = self.descend(|branch| branch.child_for(key))? else { return Ok(None) };
-        match self.read(&path.node, Access::Read)?.value(key) {
-            None => self.check_ends().map(|()| None),
-            value => Ok(value.cloned()),
+        let find = || {
+            let Some(path) = self.descend(|branch| branch.child_for(key))? else { return Ok(None) };
+            self.read(&path.node, Access::Read).map(|leaf| Some(leaf.value(key).cloned()))
+        };
+        self.is_peeking.set(true);
+        let found = find();
+        self.is_peeking.set(false);
+        match found? {
+            Some(None) => {}
+            found => return Ok(found.flatten()),
         }
+        if self.key_type.is_some_and(|it| it.is_hashed) && self.checks_real_keys() {
+            find()?;
+        }
+        self.check_ends().and_then(|()| self.check_plain_place(key)).map(|()| None)
     }
 
     /// As `get`, but fetches the leaf for writing. To ask for one and then the other could take two trips.
@@ -188,6 +218,9 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
         let Some(path) = self.descend(|branch| branch.child_for(key))? else { return Ok(None) };
         let value = self.read(&path.node, Access::Write)?.value(key).cloned();
         self.check_ends()?;
+        if value.is_none() {
+            self.check_plain_place(key)?;
+        }
         // Earlier releases left removed keys as bounds.
         self.tighten(&path)?;
         Ok(value)

@@ -102,7 +102,7 @@ fn check<Old: Key, New: Key>(kind: Kind, is_found: bool, key: impl Fn(u8) -> (Ol
 macro_rules! metals {
     ($new:ident, $gold:ident) => {
         |n| {
-            let at = usize::from(n % 3);
+            let at = usize::from(u8::rem_euclid(n, 3));
             let old = [Metal::Gold, Metal::Copper, Metal::Silver][at].clone();
             ((old, n), ([$new::$gold, $new::Copper, $new::Silver][at].clone(), n))
         }
@@ -372,29 +372,57 @@ fn maps_of_format_8_refuse_a_changed_key_by_their_real_ones() {
     }
 }
 
-#[test]
-fn known_bug_a_sorted_map_refuses_an_order_that_has_moved_only_one_real_key() {
-    #[derive(Serialize, Deserialize, Clone, PartialEq, Eq)]
-    struct Moved(Metal, u8);
-    impl Ord for Moved {
-        fn cmp(&self, other: &Moved) -> Ordering {
-            let place = |it: &Moved| (it.0 == Metal::Silver && it.1 == 17, it.0.clone(), it.1);
-            place(self).cmp(&place(other))
-        }
+/// Its order is the derived one, but for one key.
+#[derive(Serialize, Deserialize, Clone, PartialEq, Eq, Debug)]
+struct Moved(Metal, u8);
+
+impl Ord for Moved {
+    fn cmp(&self, other: &Moved) -> Ordering {
+        let place = |it: &Moved| (it.0 == Metal::Silver && it.1 == 17, it.0.clone(), it.1);
+        place(self).cmp(&place(other))
     }
-    impl PartialOrd for Moved {
-        fn partial_cmp(&self, other: &Moved) -> Option<Ordering> {
-            Some(self.cmp(other))
-        }
+}
+
+impl PartialOrd for Moved {
+    fn partial_cmp(&self, other: &Moved) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
-    assert_eq!(get(&mut format8(), Sorted, (Metal::Silver, 17)), Ok(Some(7)));
-    assert_eq!(get(&mut format8(), Sorted, Moved(Metal::Silver, 17)), Ok(None), "the bug is fixed");
 }
 
 #[test]
-fn known_bug_a_newer_variant_holds_up_no_other_key_in_a_hashed_map_without_samples() {
+fn a_sorted_map_refuses_an_order_that_has_moved_only_one_real_key() {
+    let metal = metals!(More, Gold);
+    for mut world in [format8(), filled(Sorted, (0..40u8).map(|n| metal(n).0))] {
+        assert_eq!(get(&mut world, Sorted, (Metal::Silver, 17)), Ok(Some(7)));
+        assert_rejected(get(&mut world, Sorted, Moved(Metal::Silver, 17)), "wrong_type", "another order");
+        assert_rejected(insert(&mut world, Sorted, Moved(Metal::Silver, 17)), "wrong_type", "another order");
+    }
+}
+
+#[test]
+fn a_sorted_map_that_has_always_had_an_order_of_its_own_is_not_refused() {
+    let keys = || (0..40).flat_map(|n| [Metal::Silver, Metal::Gold].map(|it| Moved(it, n)));
+    let mut world = filled(Sorted, keys());
+    keys().for_each(|key| assert_eq!(get(&mut world, Sorted, key), Ok(Some(7))));
+    assert_eq!(get(&mut world, Sorted, Moved(Metal::Silver, 99)), Ok(None));
+}
+
+/// `journal/bugs/changed-key-hides-entries.md`.
+#[test]
+#[should_panic(expected = "the range lacks the key")]
+fn known_bug_a_range_refuses_an_order_that_has_moved_only_one_real_key_into_it() {
+    let page =
+        deploy::<Moved>(&mut format8()).eval(|tx| sorted().range(Moved(Metal::Gold, 99)..).page(tx, 9));
+    assert!(page.is_err() || page.is_ok_and(|it| it.entries.len() == 1), "the range lacks the key");
+}
+
+#[test]
+fn a_newer_variant_holds_up_no_read_of_another_key_in_a_hashed_map_without_samples() {
     parts! { #[serde(tag = "is")] enum Tagged { At { x: u8 } } }
+    let key = |metal| (metal, Tagged::At { x: 1 });
     let mut world = filled(Hashed, [More::Copper, More::Mithril].map(|it| (it, Tagged::At { x: 1 })));
-    let found = get(&mut world, Hashed, (Metal::Copper, Tagged::At { x: 1 }));
-    assert_rejected(found, "wrong_type", "cannot read all of them");
+    assert_eq!(get(&mut world, Hashed, key(Metal::Copper)), Ok(Some(7)));
+    // The strange key may be that one under an older name, and a write would have the object pass for this build's.
+    assert_rejected(get(&mut world, Hashed, key(Metal::Gold)), "wrong_type", "cannot read all of them");
+    assert_rejected(insert(&mut world, Hashed, key(Metal::Copper)), "wrong_type", "cannot read all of them");
 }
