@@ -36,8 +36,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [snapshot-run-mints-other-names](bugs/snapshot-run-mints-other-names.md) | `known_bug_a_task_that_runs_again_in_its_turn_gets_the_same_minted_names` |
 | [prefetch-stalls-on-a-shared-link](bugs/prefetch-stalls-on-a-shared-link.md) | [`prefetch-stalls-on-a-shared-link.py`](../testing/open-bugs/cases/prefetch-stalls-on-a-shared-link.py) |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
-| [erasure-misses-untracked-data](bugs/erasure-misses-untracked-data.md#what-is-left) | `known_bug_an_erasure_does_not_end_while_a_message_from_a_build_without_tracking_is_kept`, `known_bug_an_erasure_does_not_end_while_a_session_from_a_build_without_tracking_is_kept`, `known_bug_an_erasure_does_not_end_while_an_id_that_format_8_stored_without_tracking_is_kept`, `known_bug_an_erasure_does_not_end_while_an_event_that_format_8_stored_without_tracking_is_kept` |
-| [changed-key-hides-entries](bugs/changed-key-hides-entries.md#what-is-left) | `known_bug_a_sorted_map_refuses_an_order_that_has_moved_only_one_real_key`, `known_bug_a_newer_variant_holds_up_no_other_key_in_a_hashed_map_without_samples` |
+| [changed-key-hides-entries](bugs/changed-key-hides-entries.md#what-is-left) | `known_bug_a_range_refuses_an_order_that_has_moved_only_one_real_key_into_it` |
+| [dead-cell-stops-others-calls](bugs/dead-cell-stops-others-calls.md#a-step-runs-in-its-calls-cell) | `known_bug_a_call_is_tried_again_though_a_cell_dies_that_has_borrowed_it_for_an_erasure` |
 | [some-sick-nodes-are-not-shunned](bugs/some-sick-nodes-are-not-shunned.md) | `known_bug_a_node_that_dies_whenever_it_leads_is_soon_left_without_a_lead`, `known_bug_a_leader_whose_processor_is_evenly_slow_hands_over` |
 
 **Suspected, and not reproduced.** The page that is named says more.
@@ -84,7 +84,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [events-lost-in-a-pipe](bugs/events-lost-in-a-pipe.md) | `events` deleted what it had printed into a pipe, though nobody had read it. So it did for a deleted file, and it spoilt the event after a cut line |
 | [mend-empties-a-lookalike](bugs/mend-empties-a-lookalike.md) | After `mend`, a repeat of a game's task got an empty batch of events as its reply |
 | [later-backup-hides-messages](bugs/later-backup-hides-messages.md#without-a-trail) | A listener without a trail missed a newer backup's messages, with `missed` 0 |
-| [erasure-misses-untracked-data](bugs/erasure-misses-untracked-data.md) | An erasure ended without the account's ids, timers and events from before tracking |
+| [erasure-misses-untracked-data](bugs/erasure-misses-untracked-data.md) | An erasure ended without the account's sessions, ids, timers, messages and events from before tracking |
 | [console-contradicts-itself](bugs/console-contradicts-itself.md) | The console said "healthy" beside a median of 6 s, and "99% within 10 s" of 79% |
 | [orderly-stop-loses-sessions](bugs/orderly-stop-loses-sessions.md) | `cluster down` lost 128 of 300 sessions, and `kill -9` none |
 | [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md#the-cure) | A slow clock hid a return to an old disk, or had a new one marked |

@@ -81,7 +81,8 @@ and placement moved them along, now and then to a cell that had just lost its ma
 
 `a_call_is_tried_again_though_the_cell_of_the_session_that_claims_it_dies` failed before. `a_session_stays_free_for_other_calls_when_it_claims_one_whose_cell_is_dead` pins the last row.
 
-**What is left.** A step that is caught in a session whose cell dies is sent again after 10 to 20 s. A call still waits for a dead cell to which an erasure or an operator's task has borrowed it.
+**What is left.** A step that is caught in a session whose cell dies is sent again after 10 to 20 s. A call still waits for a dead cell to which an erasure or an operator's task has borrowed it, like any other object. `known_bug_a_call_is_tried_again_though_a_cell_dies_that_has_borrowed_it_for_an_erasure` is expected to fail.
+An erasure could set a timer for each call, which would run in the call's cell. But that step writes the account's list and usage too, and the erasure would need a wait for all of them. It was not built.
 
 ## The failure in CI was probably a port
 

@@ -1,6 +1,6 @@
 # `erasure-misses-untracked-data`: an erasure ended as a success, though it had missed data
 
-**Open for messages and sessions.** The manual admitted it, and an AI model that sorted the open bugs of 92b0118b counted it as one.
+The manual admitted it, and an AI model that sorted the open bugs of 92b0118b counted it as one.
 
 ## How it showed
 
@@ -12,41 +12,35 @@ An erasure goes by the account's lists. A build without tracking keeps none, and
 
 ## Fix
 
-Every build already writes `$usage/ACCOUNT` with each timer and each id, for the quotas. So the evidence needs no further object:
+**An erasure goes on only if the world says that its lists are whole.** That is one object, `@tracked`, and it is right for three reasons:
 
-- **Timers and calls.** The usage counts them exactly. If it has any once the list is empty, those are unlisted. This holds for older formats too.
-- **Ids.** A build without tracking counts them in the usage, and `track-ids` counts them off.
-- **Events** always name their player now. An erasure searches every part anyway, so it finds them.
+- It is made with a world that is founded with tracking, or by `track-accounts`, after that has visited every session, id and timer.
+- It is made only once all nodes track. From then on the cluster refuses any other build, by the rule that indexes have. With `--track-accounts` an older build tracks too, so a release can still be undone.
+- A build without tracking that restores a backup deletes it.
 
-An erasure that would miss something is stuck, and `stuck` gives the command to run. It waits before the events, since an unlisted timer can still run as the account, and emit or send more.
-A recovery can lose an id and keep its count. `mend` of the usage is the operator's word for that.
+A message from a build without tracking has the very bytes of one that the game itself sent, and so has such an event of format 8. Nobody can tell whose they are, so the operator must choose: `--unsigned forget` or `keep`.
+Format 9 gives the game's own events an empty name, so only older ones can hold an erasure up.
 
 | option | why not |
 |---|---|
-| A mark for a world that has always tracked, and else all erasures wait for `track-ids` | No world of 92b0118b has it, so the upgrade would stop the erasures of games that never ran without tracking. It also misses a release that is rolled back to one without |
-| A mark that `on_new_world` leaves in a build without tracking | It misses all existing worlds, and that rollback |
-| A mark that each node without tracking writes at its start | One minute of such a build would stop every account's erasure. And the operator's word would be all that ends it, with nothing checked |
-
-None of these three was built.
+| Count each account's unlisted ids in its `$usage`, and wait while there are any | It was the first fix, and is now deleted. It left messages, sessions and all of format 8, each with an expected failure |
+| Count messages and sessions there too | Every message and login of a game without tracking would need another object, whose cell may be dead. That is just what [held up outside calls](dead-cell-stops-others-calls.md#it-came-back) |
+| A mark alone | It misses a release that is rolled back to one without tracking. That was the objection to a mark, until indexes brought a way to shut such a build out |
+| A mark that each node without tracking deletes at its start | The node would have to wait for that object's cell, or store data first |
 
 ## What it costs
 
-In a game without tracking, an event holds its player's name, and an account that has ever used an id keeps a usage of a few bytes. An erasure with timers takes one more step.
+No world of 92b0118b has the mark, so each that tracks accounts needs the command once, though it may always have tracked. Tracking cannot be turned off again, except by a restore. An erasure reads one more object.
+An account that has used an id without tracking no longer keeps a usage for good.
 
-## What is left
-
-**Messages.** A message's task writes no object of its sender's, so there is no place for the evidence. To write one makes every message of a game without tracking need another object, whose cell may be dead. That is just what [held up outside calls](dead-cell-stops-others-calls.md#it-came-back).
-Listing them by a timer instead costs a task for most messages of a busy channel. Neither was built. `known_bug_an_erasure_does_not_end_while_a_message_from_a_build_without_tracking_is_kept` is expected to fail.
-
-**Sessions.** One that a build without tracking opened, and that has not resumed since, is on no list and in no usage. It keeps the account's name and its last replies until it expires, after an hour by default.
-An independent test found that in all 15 accounts that had not logged out. The test above logs out first. Evidence would take another object in every login, as for messages, and was not built.
-`known_bug_an_erasure_does_not_end_while_a_session_from_a_build_without_tracking_is_kept` is expected to fail.
-
-**Ids and events that format 8 or earlier stored without tracking** left no evidence. Listing such an id also counts off a newer one, so an erasure that goes on in the middle of `track-ids` can miss the rest.
-Such an event has the very bytes of one that an operator or a timer emitted, which an erasure must spare. Such an id's usage has those of an account whose ids have all been listed. So only an operator's word could end a wait for either, which is the first option above.
-`known_bug_an_erasure_does_not_end_while_an_id_that_format_8_stored_without_tracking_is_kept` restores what 92b0118b stored, and is expected to fail. So is its twin for an event.
-Others' events that have the account's name as their key stay, unless the game says `erase_events_by_key`. That is meant: the key may be a market's.
+The command cannot find one thing: the reply to a read with an `id`, whose events format 8 stored without tracking. It goes when that id expires.
 
 ## Tests
 
-`an_erasure_is_stuck_while_its_account_has_an_id_or_a_timer_that_is_on_no_list`, on a real node, and `an_erasure_finds_the_events_that_its_account_emitted_in_a_build_without_tracking`. Both failed without the fix.
+These were the expected failures, and now go on to the erasure's end. The one for an event used to have an operator's event stand in for an old one, and now plants the old bytes.
+
+- `an_erasure_does_not_end_while_a_message_from_a_build_without_tracking_is_kept`, and its twin for an event of format 8, in the test kit.
+- `an_erasure_does_not_end_while_a_session_an_id_or_a_timer_from_a_build_without_tracking_is_kept`, on a real node.
+- `an_erasure_does_not_end_while_an_id_that_format_8_stored_without_tracking_is_kept`, on what 92b0118b stored.
+
+New are `a_backup_that_a_build_without_tracking_restores_is_no_longer_taken_to_be_tracked` and `a_build_without_tracking_is_refused_unless_it_goes_on_tracking_and_an_erasure_finds_what_it_read`.

@@ -28,6 +28,7 @@ const ALL: &[Builtin] = &[
         let timer = it.host.task_id();
         it.run(|tx, account: String| timer.map_or(Ok(()), |timer| tx.unlist_timer(&account, &timer)))
     }),
+    (accounts::TRACK_ACCOUNTS, FromOperator, |it| it.run(accounts::track_accounts)),
     (accounts::TRACK_IDS, FromOperator, |it| it.run(accounts::track_ids)),
     (calls::DUE, Scheduled(EndsCall), |it| it.run(calls::fall_due)),
     (calls::CLAIM, FromNode, |it| it.run(calls::claim)),

@@ -12,8 +12,8 @@ use crate::accounts::Accounts;
 use crate::events::Topics;
 use crate::hooks::{self, Hooks};
 use crate::host::{
-    CANCEL_TASK, Call, Effects, HookSet, Host, Logic, MAX_OBJECTS, Misfits, Origin, Patience, RESTORED,
-    Rejection, Stamp, Start, Stored, is_private, unheeded_in_backup,
+    CANCEL_TASK, Call, Effects, HookSet, Host, INDEXES_KEY, Logic, MAX_OBJECTS, Misfits, Origin, Patience,
+    RESTORED, Rejection, Stamp, Start, Stored, is_private, unheeded_in_backup,
 };
 use crate::outside::{Services, calls};
 use crate::schema::probe::StoredType;
@@ -334,9 +334,12 @@ impl Handlers {
     }
 
     fn open_world(&self, tx: &mut Tx<'_>, is_restored: bool) -> Result<()> {
+        tx.open_tracking(is_restored)?;
         match &self.upkeep {
             Some(upkeep) => (upkeep.open_world)(tx, is_restored)?,
-            None if is_restored => return Err(unheeded_in_backup("a kind")),
+            None if is_restored && tx.stored(&INDEXES_KEY.into())?.is_some() => {
+                return Err(unheeded_in_backup("a kind"));
+            }
             None => {}
         }
         self.new_world.as_ref().filter(|_| !is_restored).map_or(Ok(()), |run| run(tx))

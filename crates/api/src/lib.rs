@@ -73,7 +73,7 @@ mod value;
 pub mod watch;
 
 /// A field of raw bytes. Unlike `Vec<u8>` it is stored as one MessagePack `bin`, and cloned without a copy.
-pub use accounts::ERASED;
+pub use accounts::{ERASED, Unsigned};
 pub use bytes::Bytes;
 pub use error::{Error, Result, code};
 pub use handlers::Handlers;

@@ -8,7 +8,7 @@ use smol_str::SmolStr;
 
 use crate::channels::{self, Channel};
 use crate::collections::given_name;
-use crate::host::{Access, SESSION_KIND, USAGE_KIND};
+use crate::host::{Access, SESSION_KIND};
 use crate::outside::calls;
 use crate::space::Eye;
 use crate::{Key, Need, Object, Ref, Result, Tx, accounts, code, events, reject};
@@ -21,7 +21,7 @@ pub const MEND: &str = "$mend";
 type Mender = fn(&Tx<'_>, &Key, &[SmolStr]) -> Result<()>;
 
 /// One task mends many objects, so what takes many steps is left to a timer. A collection goes by its [`given_name`].
-const MENDERS: [(&str, Mender); 11] = [
+const MENDERS: [(&str, Mender); 10] = [
     (accounts::KIND, |tx, key, _| accounts::mend(tx, key.name())),
     (calls::KIND, |tx, key, _| calls::mend(tx, key.name())),
     (Channel::KIND, |tx, key, _| tx.mend_channel(key.name())),
@@ -33,7 +33,6 @@ const MENDERS: [(&str, Mender); 11] = [
     (events::PART_KIND, |tx, key, _| events::mend_part(tx, key.name())),
     (accounts::OPERATOR_ID_KIND, events::mend_read_id),
     (SESSION_KIND, events::mend_session),
-    (USAGE_KIND, |tx, key, _| accounts::mend_usage(tx, key)),
     (EYES, |tx, key, _| match tx.exists(Ref::<Eye>::from_key(key.clone()))? {
         true => tx.track_eye(key, true),
         false => Ok(()),

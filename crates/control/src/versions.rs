@@ -192,9 +192,15 @@ impl Terms {
             ));
         }
         // A tool has no id, and changes no object.
-        let lacking =
-            Vec::from_iter(self.indexed_kinds.difference(&build.indexed_kinds).map(|it| &**it)).join(",");
-        if !lacking.is_empty() && !build.id.is_empty() {
+        let lacking = self.indexed_kinds.difference(&build.indexed_kinds).filter(|_| !build.id.is_empty());
+        let lacking = Vec::from_iter(lacking.map(|it| &**it));
+        if lacking.contains(&unzoned_api::host::TRACKED_KIND) {
+            return Err("it tracks accounts, and erasures would miss what this build stores. Add `.track_accounts()` \
+                        to the game, or pass --track-accounts"
+                .into());
+        }
+        let lacking = lacking.join(",");
+        if !lacking.is_empty() {
             return Err(format!(
                 "it may have indexes of {lacking}, which this build would leave stale. Run a build that has them, or \
                  give them up with `drop-index` and pass --had-indexes {lacking}"

@@ -79,6 +79,9 @@ pub struct NodeConfig {
     #[arg(long, env = "UNZONED_HAD_INDEXES", value_name = "KINDS", value_delimiter = ',')]
     #[serde(deserialize_with = "names")]
     pub had_indexes: Vec<String>,
+    /// After a rollback: go on tracking accounts, though this build does not ask for that
+    #[arg(long, env = "UNZONED_TRACK_ACCOUNTS")]
+    pub track_accounts: bool,
     /// The game's name. A world refuses any other than its own [default: the crate of the first task]
     #[arg(long, env = "UNZONED_GAME", value_name = "NAME")]
     pub game: Option<String>,

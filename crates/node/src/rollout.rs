@@ -26,7 +26,8 @@ pub fn this_build(config: &NodeConfig, logic: &dyn Logic) -> Build {
     let hash = || format!("{:08x}", crate::program::hash());
     let game = config.game.clone().unwrap_or_else(|| logic.game().into());
     let id = config.build.clone().unwrap_or_else(hash);
-    let indexed_kinds = logic.indexed_kinds().iter().cloned().collect();
+    let tracked = logic.hooks().tracks_accounts().then(|| unzoned_api::host::TRACKED_KIND.into());
+    let indexed_kinds = logic.indexed_kinds().iter().cloned().chain(tracked).collect();
     Build { game, id, drops_fields: logic.drops_fields(), indexed_kinds, ..Build::default() }
 }
 

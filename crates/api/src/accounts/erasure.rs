@@ -142,7 +142,7 @@ impl Stage {
         let (name, settings) = (account.name(), &tx.handlers.accounts);
         match self {
             Stage::Timers if !tx.erase_timers(name, terms)? => {
-                tx.check_all_is_listed(name)?;
+                tx.check_lists_are_whole(name)?;
                 *self = Stage::Events { search: Search::begin(tx, name)?, since_ms: tx.now_ms() };
             }
             Stage::Events { search, since_ms } => {

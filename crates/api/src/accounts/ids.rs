@@ -1,7 +1,5 @@
 //! An account's list of ids for tasks, and their expiry. The id itself is an object that holds the task's reply.
 
-use std::collections::BTreeMap;
-
 use serde::Deserialize;
 use smol_str::SmolStr;
 
@@ -11,6 +9,7 @@ use crate::host::{Access, TIMER_KIND, is_player};
 use crate::outside::calls;
 use crate::{Key, Need, Ref, Result, Tx, code, events, reject};
 
+pub(super) const ID_KIND: &str = "$id";
 pub(crate) const OPERATOR_ID_KIND: &str = "$operator_id";
 pub(crate) const EXPIRE_IDS: &str = "$expire_ids";
 /// The task by which an operator lists ids and timers from before the game tracked accounts. It takes their objects' `keys`.
@@ -22,14 +21,17 @@ const UNDATED: u64 = u64::MAX;
 
 /// The object that remembers one of an account's own ids for a task.
 pub fn key_of_id(account: &str, is_operator: bool, id: &str) -> Key {
-    Key::new(if is_operator { OPERATOR_ID_KIND } else { "$id" }, &format!("{}:{account}:{id}", account.len()))
+    Key::new(
+        if is_operator { OPERATOR_ID_KIND } else { ID_KIND },
+        &format!("{}:{account}:{id}", account.len()),
+    )
 }
 
 /// The reverse of [`key_of_id`].
 pub(crate) fn owner_of(key: &Key) -> Option<&str> {
     let (length, rest) = key.name().split_once(':')?;
     let (account, id) = rest.split_at_checked(length.parse().ok()?)?;
-    (key_of_id(account, key.kind() != "$id", id.get(1..)?) == *key).then_some(account)
+    (key_of_id(account, key.kind() != ID_KIND, id.get(1..)?) == *key).then_some(account)
 }
 
 /// By their keys, so none is listed twice. Each has the start of its period, by the account's [`IdClock`], and the period
@@ -156,7 +158,10 @@ pub(crate) struct Untracked {
 
 /// The handler of [`TRACK_IDS`].
 pub(crate) fn track_ids(tx: &mut Tx<'_>, Untracked { keys }: Untracked) -> Result<()> {
-    tx.check_tracked(TRACK_IDS)?;
+    tx.check_tracked(TRACK_IDS).and_then(|()| list_ids_and_timers(tx, &keys))
+}
+
+pub(super) fn list_ids_and_timers(tx: &Tx<'_>, keys: &[Key]) -> Result<()> {
     let (timers, ids): (Vec<_>, Vec<_>) = keys.iter().partition(|key| key.kind() == TIMER_KIND);
     let no_id = |key| reject!(code = code::BAD_ARGUMENTS, "{key} is neither a task's id nor a timer");
     let owners = ids.iter().map(|key| owner_of(key).ok_or_else(|| no_id(key))).collect::<Result<Vec<_>>>()?;
@@ -168,14 +173,12 @@ pub(crate) fn track_ids(tx: &mut Tx<'_>, Untracked { keys }: Untracked) -> Resul
             None => {}
         }
     }
-    let mut newly_listed = BTreeMap::<&str, u64>::new();
     for (key, owner) in ids.into_iter().zip(owners) {
         if ids_of(owner).contains_key(tx, &key.as_str().into())? {
             tx.wind_id_clock(owner)?;
         } else if tx.exists(Ref::<super::Account>::from_key(key.clone()))? {
             tx.track_id(owner, key)?;
-            *newly_listed.entry(owner).or_default() += 1;
         }
     }
-    newly_listed.into_iter().try_for_each(|(owner, ids)| tx.count_as_listed(owner, ids))
+    Ok(())
 }

@@ -19,7 +19,7 @@ mod ids;
 mod sessions;
 mod terms;
 mod timers;
-mod unlisted;
+mod tracking;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -34,8 +34,8 @@ pub use self::sessions::Ending;
 pub(crate) use self::sessions::{END_SESSION, UNLIST_SESSIONS, unlist_sessions};
 use self::terms::Terms;
 pub(crate) use self::timers::UNLIST_TIMER;
-pub use self::unlisted::Holdings;
-pub(crate) use self::unlisted::mend_usage;
+pub(crate) use self::tracking::track_accounts;
+pub use self::tracking::{TRACK_ACCOUNTS, TRACKED_KIND, Tracking, Unsigned, WHOLE_KEY};
 use crate::host::{Call, Origin, is_player};
 use crate::timers::whole_ms;
 use crate::{Handler, Handlers, Key, Name, Object, Ref, Result, Task, TimerHandle, Tx, code, reject};
@@ -168,6 +168,11 @@ impl Tx<'_> {
             _ = if is_open { eyes.insert(eye.kind().into()) } else { eyes.remove(eye.kind()) };
             Ok(())
         })
+    }
+
+    /// Whether no build without tracking runs, or ever can.
+    fn all_track_accounts(&self) -> bool {
+        self.handlers.accounts.are_tracked && self.all_nodes_heed(TRACKED_KIND)
     }
 
     /// Whether this build keeps lists for the account.

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Account;
-use crate::host::{Access, Hook, Logic, SESSION_KIND, Timer};
+use crate::host::{Access, Hook, Logic, Origin, SESSION_KIND, Timer};
 use crate::{Key, Name, Need, Ref, Result, Tx, code, reject};
 
 pub(crate) const END_SESSION: &str = "$end_session";
@@ -50,7 +50,12 @@ impl Tx<'_> {
                 "the reason for ending sessions may have at most {MAX_REASON_BYTES} bytes"
             ));
         }
-        self.try_read(account)?.map_or(Ok(0), |account| self.end_all(&account, reason))
+        let Some(mut account) = self.try_read(account)?.as_deref().cloned() else { return Ok(0) };
+        // One from before tracking may have been listed before it logs in.
+        if self.call.origin == Origin::Hook(Hook::Login) {
+            account.sessions.retain(|name| name.as_bytes() != self.call.args);
+        }
+        self.end_all(&account, reason)
     }
 
     pub(super) fn end_all(&self, account: &Account, reason: &str) -> Result<usize> {
@@ -80,6 +85,18 @@ impl Tx<'_> {
         })
     }
 
+    /// For one that a build without tracking may have opened.
+    pub(super) fn list_session(&self, session: &Key) -> Result<()> {
+        let Some(account) = self.account_of(session)?.filter(|it| self.tracks(it)) else { return Ok(()) };
+        self.update_account(&Ref::named(account), |account| {
+            if !account.sessions.iter().any(|name| name == session.name()) {
+                self.make_room(account)?;
+                account.sessions.push(session.name().into());
+            }
+            Ok(())
+        })
+    }
+
     /// For an operator. Deletes the session with no hook, and says whether there was one.
     pub(crate) fn cancel_session(&self, session: &str) -> Result<bool> {
         let key = Key::new(SESSION_KIND, session);
@@ -96,6 +113,10 @@ impl Tx<'_> {
         if account.is_being_erased {
             return Err(reject!("this account is being erased: try again in a moment"));
         }
+        self.make_room(account)
+    }
+
+    fn make_room(&self, account: &mut Account) -> Result<()> {
         if account.sessions.len() >= MAX_SESSIONS {
             self.unlist_the_gone(account)?;
         }

@@ -127,13 +127,24 @@ impl<T: Entry> Log<T> {
 
     /// Takes back all of the account's messages.
     pub(super) fn unsend(&mut self, account: &str) -> Result<()> {
-        let (mut entries, mut senders, mut kept) = (self.window()?.kept, self.senders.to_vec(), Vec::new());
         let its = repeat_n(Sender::of(account), self.newer_senders.unwrap_or(0));
-        let its = its.chain(repeat(Sender::of_format_7(account)));
-        for ((entry, mark), sender) in
-            entries.iter_mut().rev().zip(senders.rchunks_exact_mut(SENDER_BYTES)).zip(its)
-        {
-            if *mark == sender.0 {
+        self.unsend_marked(its.chain(repeat(Sender::of_format_7(account))))
+    }
+
+    /// Takes back all messages that have no sender.
+    pub(super) fn unsend_unsigned(&mut self) -> Result<()> {
+        self.unsend_marked(repeat(Sender::default()))
+    }
+
+    /// `unwanted` has a mark for each entry, from the last one back.
+    fn unsend_marked(&mut self, unwanted: impl Iterator<Item = Sender>) -> Result<()> {
+        let (mut entries, mut senders, mut kept) = (self.window()?.kept, self.senders.to_vec(), Vec::new());
+        let mut marks = senders.rchunks_exact_mut(SENDER_BYTES);
+        for (entry, unwanted) in entries.iter_mut().rev().zip(unwanted) {
+            let mut none = Sender::default().0;
+            let mark = marks.next().unwrap_or(&mut none);
+            // A join or a leave has no bytes.
+            if *mark == unwanted.0 && entry.bytes() > 0 {
                 mark.fill(0);
                 self.bytes -= std::mem::replace(entry, T::unsent()).bytes();
             }

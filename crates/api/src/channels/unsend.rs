@@ -64,6 +64,17 @@ impl Tx<'_> {
         }
         places.is_empty(self)
     }
+
+    /// Takes back the messages of a channel or an inbox that name no sender.
+    pub(crate) fn unsend_unsigned(&self, place: &Key) -> Result<()> {
+        if place.kind() == Inbox::KIND {
+            self.try_write(Ref::<Inbox>::from_key(place.clone()))?
+                .map_or(Ok(()), |mut it| it.log.unsend_unsigned())
+        } else {
+            self.try_write(Ref::<Channel>::from_key(place.clone()))?
+                .map_or(Ok(()), |mut it| it.log.unsend_unsigned())
+        }
+    }
 }
 
 /// The handler of [`MEND_PLACES`]. Earlier releases left erased accounts as bounds in the list's tree. An update raises the

@@ -13,7 +13,7 @@ use super::outbox::outbox_of;
 use super::parts::{Emitter, Record, part_of, stored_topics};
 use crate::collections::{MAX_PAGE_ENTRIES, SortedMap};
 use crate::host::is_player;
-use crate::{Result, Storable, TimerHandle, Tx};
+use crate::{Result, Storable, TimerHandle, Tx, Unsigned, code, reject};
 
 /// Each may take a leaf, its neighbour and their branches.
 const REMOVALS_PER_STEP: usize = 256;
@@ -53,19 +53,16 @@ pub(crate) enum Found {
 }
 
 impl Tx<'_> {
-    /// The caller is about to emit an event with this key. Returns what the event keeps of it, if it is a player.
+    /// The caller is about to emit an event with this key. Returns what the event keeps of it: its name, if it is a player.
     /// A build without tracking lists nothing, but a later one still finds the event in its part.
     pub(super) fn track_emitter(&self, key: &str) -> Result<Option<Emitter>> {
-        if !is_player(self.caller()) {
-            return Ok(None);
-        }
         if self.tracks(self.caller())
             && key != self.caller()
             && !keys_of(self.caller()).contains_key(self, &key.into())?
         {
             self.list_key(self.caller(), key.into())?;
         }
-        Ok(Some(Emitter::Named(self.caller().into())))
+        Ok(Some(Emitter::Named(if is_player(self.caller()) { self.caller().into() } else { String::new() })))
     }
 
     fn list_key(&self, account: &str, key: String) -> Result<()> {
@@ -126,7 +123,15 @@ impl Search {
         let keys = keys_of(account);
         let topic_if_its = |topic: &String, record: &Record| {
             let is_its_key = record.0 == account && topics.get(topic) == Some(&true);
-            (is_its_key || is_by(record, account)).then(|| topic.clone())
+            let is_its = is_its_key || is_by(record, account);
+            if !is_its && record.3.is_none() && tx.unsigned()? == Some(Unsigned::Forget) {
+                return Err(reject!(
+                    code = code::UNFINISHED,
+                    "the topic `{topic}` has events of an earlier release that name no account, so the erasure of \
+                     {account:?} could miss its own: have all readers read them"
+                ));
+            }
+            Ok(is_its.then(|| topic.clone()))
         };
         let found;
         if let Some((key, timer)) = keys.range(..).page(tx, 1)?.entries.pop() {
@@ -162,12 +167,17 @@ impl Search {
         &mut self,
         tx: &Tx<'_>,
         events: &SortedMap<u64, V>,
-        topic_if_its: impl Fn(&V) -> Option<String>,
+        topic_if_its: impl Fn(&V) -> Result<Option<String>>,
         may_remove: bool,
     ) -> Result<Found> {
         let page = events.range(..).after(self.after).page(tx, MAX_PAGE_ENTRIES)?;
-        let (its, mut topics): (Vec<_>, Vec<_>) =
-            page.entries.iter().filter_map(|(place, it)| Some((*place, topic_if_its(it)?))).unzip();
+        let (mut its, mut topics) = (Vec::new(), Vec::new());
+        for (place, event) in &page.entries {
+            if let Some(topic) = topic_if_its(event)? {
+                its.push(*place);
+                topics.push(topic);
+            }
+        }
         if let Some(topic) = topics.pop().filter(|_| !may_remove) {
             return Ok(Found::Unread { topic });
         }

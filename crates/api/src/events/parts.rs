@@ -14,7 +14,8 @@ pub(crate) const PART_KIND: &str = "@topic";
 pub(crate) const TRIM: &str = "$trim_events";
 const DELETIONS_PER_STEP: usize = 256;
 
-/// An event's key, time and body, and its player. Up to format 8, only a build with tracking stored that.
+/// An event's key, time and body, and its player, whose name is empty if it has none.
+/// Format 8 stored `None` for that, and for every player in a build without tracking.
 pub(super) type Record = (String, u64, Bytes, Option<Emitter>);
 
 /// The account whose task emitted an event.

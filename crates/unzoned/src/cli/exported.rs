@@ -11,7 +11,7 @@ use unzoned_client::{Client, Error};
 use super::login::Login;
 
 /// Each may be another account's, whose list has to be fetched.
-const KEYS_PER_TASK: usize = 32;
+pub(super) const KEYS_PER_TASK: usize = 32;
 const BOM: &[u8] = "\u{feff}".as_bytes();
 
 #[derive(clap::Args)]
@@ -73,13 +73,13 @@ impl WithExported {
 }
 
 /// Sends the keys one at a time if their objects are too much for one task, as a few full sessions are.
-async fn send(
+pub(super) async fn send<K>(
     client: &Client,
     task: &str,
-    args: impl Fn(&[String]) -> Value,
-    keys: &[String],
+    args: impl Fn(&[K]) -> Value,
+    keys: &[K],
 ) -> Result<(), Error> {
-    let call = async |keys: &[String]| client.call::<(), _>(task, &args(keys)).await;
+    let call = async |keys: &[K]| client.call::<(), _>(task, &args(keys)).await;
     match call(keys).await {
         Err(Error::Rejected(rejection)) if rejection.code == code::TOO_LARGE => {
             for key in keys.chunks(1) {

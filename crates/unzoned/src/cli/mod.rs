@@ -32,6 +32,7 @@ mod sweep;
 mod target;
 mod token;
 mod top;
+mod tracking;
 mod turn;
 mod types;
 mod watch;
@@ -108,7 +109,9 @@ enum Command {
     Watch(watch::Watch),
     /// Give a topic's events to a file or a program as lines of JSON, from where a reader left off
     Events(events::Events),
-    /// Let older ids expire and be erased. It reads what `export --kind '$id'` prints
+    /// Let erasures find what was stored before the world tracked accounts, as an operator
+    TrackAccounts(tracking::TrackAccounts),
+    /// Let older ids expire. It reads what `export --kind '$id'` prints
     TrackIds(exported::WithExported),
     /// Take up the runtime's own work, where an earlier release has lost it. It reads what `export` prints
     Mend(exported::Mend),
@@ -169,6 +172,7 @@ fn run(command: Command, logic: Handlers) -> anyhow::Result<()> {
         Command::AcceptLoss(accept) => accept.run(),
         Command::Watch(watch) => watch.run(),
         Command::Events(events) => events.run(),
+        Command::TrackAccounts(track) => track.run(),
         Command::TrackIds(exported) => exported.track_ids(),
         Command::Mend(mend) => mend.run(),
         Command::Token(token) => token.run(),
@@ -182,6 +186,7 @@ fn run_node(config: NodeConfig, logic: Handlers) -> anyhow::Result<()> {
     let logic = release::drop_fields(logic, &config.drop_fields)?;
     let kinds = config.had_indexes.iter().map(|it| it.trim()).filter(|it| !it.is_empty());
     let logic = kinds.fold(logic, Handlers::had_indexes);
+    let logic = if config.track_accounts { logic.track_accounts() } else { logic };
     unzoned_node::run(config, Arc::new(logic))
 }
 

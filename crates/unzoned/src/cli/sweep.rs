@@ -16,7 +16,7 @@ use super::output::{self, printable_key, table};
 use super::target::Target;
 
 /// Each list takes a pass over the kind.
-const KEYS_PER_LIST: usize = 500_000;
+pub(super) const KEYS_PER_LIST: usize = 500_000;
 /// Players wait for a task that has their objects, so it is kept short.
 const KEYS_PER_TASK: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);

@@ -47,6 +47,7 @@ mod sessions;
 mod shelf;
 mod stage;
 mod sweeps;
+mod tracking;
 mod world;
 
 pub use ear::{Delivery, Ear};

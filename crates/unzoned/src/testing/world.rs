@@ -249,6 +249,10 @@ impl World {
                 "the world has had indexes of `{kind}`, and this build has none: add `.had_indexes({kind:?})`"
             );
         }
+        // A cluster lets such a build in only until all nodes have tracked accounts, and so before their lists are whole.
+        if !game.hooks().tracks_accounts() {
+            stage.state.shelf.write(unzoned_api::host::WHOLE_KEY.into(), None);
+        }
         stage.deploys += 1;
         stage.game = game.built_as(Some(Stamp::default().build + stage.deploys));
         stage.state.shelf.objects.values_mut().for_each(|value| *value = Value::new(value.bytes().clone()));

@@ -213,7 +213,7 @@ fn ids_from_before_tracking_are_erased_once_an_operator_has_listed_them() {
         world.operator("op").call_by_name::<()>("$track_ids", &serde_json::json!({"keys": keys}))
     };
     assert_eq!(track(vec!["customer/1:a:b".into()]).unwrap_err().code, "bad_arguments");
-    track(world.traces_of("bel:a:1")).unwrap();
+    world.track_accounts(unzoned::Unsigned::Keep);
     world.player("anna:bel").call(quit()).unwrap();
     world.advance(SECOND);
     assert_eq!(world.traces_of("bel:a:1"), [""; 0]);

@@ -70,8 +70,7 @@ fn large_timers_from_before_tracking_are_erased_once_an_operator_has_listed_them
     (0..12).for_each(|_| annabel.call(carry("x".repeat(900_000))).unwrap());
     annabel.log_out();
     world.deploy(Game::new().track_accounts().task(carry).task(quit));
-    let keys = serde_json::json!({"keys": world.traces_of("carry")});
-    world.operator("op").call_by_name::<()>("$track_ids", &keys).unwrap();
+    world.track_accounts(unzoned::Unsigned::Keep);
     world.player("annabel").call(quit()).unwrap();
     world.advance(SECOND);
     assert_eq!((world.traces_of("annabel").len(), world.traces_of("carry").len()), (0, 12));

@@ -21,6 +21,7 @@ fn an_eye_that_is_on_no_list_and_in_no_space_is_erased_once_it_has_been_mended()
         world.run(|tx| TOWN.set_eye(tx, account, Eye::new((0, 0), 1))).unwrap();
     }
     world.deploy(Game::new().track_accounts());
+    world.track_accounts(unzoned::Unsigned::Keep);
     mend(&world, &["@eye:town/annabel", "@eye:town/robert", "@eye:town/nobody"]);
     world.run(|tx| tx.erase_account("annabel")).unwrap();
     world.advance(SECOND);

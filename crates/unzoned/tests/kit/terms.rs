@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde_json::json;
+use unzoned::Unsigned;
 use unzoned::events::{Batch, READ, Read};
 use unzoned::outside::{Request, Service};
 use unzoned::prelude::*;
@@ -93,37 +94,59 @@ fn an_erasure_finds_the_events_that_its_account_emitted_in_a_build_without_track
     let world = World::new(Game::new().task(report).topic("sales", &["warehouse"]));
     ["annabel", "robert"].into_iter().for_each(|account| sell(&world, account, "market", 2));
     world.deploy(read_by(&["warehouse"]));
+    world.run(|tx| tx.emit("sales", "market", &0)).unwrap();
+    world.track_accounts(Unsigned::Forget);
     erase(&world, "annabel");
     world.advance(HOUR);
-    assert_eq!((world.traces_of("annabel").len(), sales(&world, "warehouse")), (0, 2));
+    assert_eq!((world.traces_of("annabel").len(), sales(&world, "warehouse")), (0, 3));
 }
 
-/// A known bug: `journal/bugs/erasure-misses-untracked-data.md`.
-#[test]
-#[should_panic(expected = "the erasure has ended without her message")]
-fn known_bug_an_erasure_does_not_end_while_a_message_from_a_build_without_tracking_is_kept() {
-    let world = World::new(Game::new().task(say));
-    world.player("robert").call(say("inn".into(), "hello".into())).unwrap();
-    world.player("annabel").call(say("inn".into(), "her secret".into())).unwrap();
-    world.deploy(plain());
-    erase(&world, "annabel");
+fn is_being_erased(world: &World, account: &str) -> bool {
     world.advance(HOUR);
-    let is_honest =
-        world.traces_of("her secret").is_empty() || world.run(|tx| tx.is_being_erased("annabel")).unwrap();
-    assert!(is_honest, "the erasure has ended without her message");
+    world.run(|tx| tx.is_being_erased(account)).unwrap()
 }
 
-/// The same page. Without tracking, format 8 stored a player's event with no emitter, as every format stores this one.
 #[test]
-#[should_panic(expected = "the erasure has ended without her event")]
-fn known_bug_an_erasure_does_not_end_while_an_event_that_format_8_stored_without_tracking_is_kept() {
-    let world = World::new(read_by(&["warehouse"]));
-    world.run(|tx| tx.emit("sales", "market", &"her secret")).unwrap();
+fn an_erasure_does_not_end_while_a_message_from_a_build_without_tracking_is_kept() {
+    for unsigned in [Unsigned::Forget, Unsigned::Keep] {
+        let world = World::new(Game::new().task(say).task(whisper));
+        let (robert, annabel) = (world.player("robert"), world.player("annabel"));
+        robert.call(say("inn".into(), "hello".into())).unwrap();
+        annabel.call(say("inn".into(), "her secret".into())).unwrap();
+        annabel.call(whisper("robert".into(), "her secret".into())).unwrap();
+        world.deploy(plain());
+        robert.call(say("inn".into(), "sealed".into())).unwrap();
+        erase(&world, "annabel");
+        assert!(is_being_erased(&world, "annabel"), "the erasure has ended without her message");
+        assert!(world.take_unheard()[0].rejection.message.contains("`track-accounts`"));
+
+        world.track_accounts(unsigned);
+        assert!(!is_being_erased(&world, "annabel"));
+        let kept = if unsigned == Unsigned::Keep { 2 } else { 0 };
+        assert_eq!([world.traces_of("her secret").len(), world.traces_of("sealed").len()], [kept, 1]);
+        assert_eq!(world.run(|tx| tx.channels_of("robert")).unwrap(), ["inn"]);
+    }
+}
+
+#[task]
+fn whisper(tx: &mut Tx, to: String, words: String) -> Result<()> {
+    tx.send_to(to, &words)
+}
+
+#[test]
+fn an_erasure_does_not_end_while_an_event_that_format_8_stored_without_tracking_is_kept() {
+    let world = World::new(Game::new().task(report).topic("sales", &["warehouse"]));
+    sell(&world, "annabel", "market", 1);
+    let part = world.traces_of("market").pop().unwrap();
+    let unsigned = rmp_serde::to_vec(&("market", 0, Bytes::from_static(&[7]), ())).unwrap();
+    world.plant_raw(&part, &json!({"height": 0, "keys": [1], "values": [unsigned], "children": []}));
+    world.deploy(read_by(&["warehouse"]));
     erase(&world, "annabel");
-    world.advance(HOUR);
-    let is_honest =
-        world.traces_of("her secret").is_empty() || world.run(|tx| tx.is_being_erased("annabel")).unwrap();
-    assert!(is_honest, "the erasure has ended without her event");
+    assert!(is_being_erased(&world, "annabel"), "the erasure has ended without her event");
+    world.track_accounts(Unsigned::Forget);
+    assert!(is_being_erased(&world, "annabel"), "the erasure has ended without her event");
+    assert_eq!(sales(&world, "warehouse"), 1);
+    assert!(!is_being_erased(&world, "annabel"));
 }
 
 #[test]
@@ -179,6 +202,7 @@ fn an_erasure_waits_for_a_build_that_has_the_on_erase_with_which_it_began() {
         assert!(world.take_unheard().iter().map(|it| &it.rejection.code).eq(["outdated"]));
         world.deploy(forgetful());
         assert!(world.try_player("annabel").is_err());
+        world.track_accounts(Unsigned::Keep);
         world.advance(SECOND);
         assert_eq!(world.traces_of("annabel"), [""; 0]);
     }
@@ -294,6 +318,8 @@ fn an_erasure_finds_a_call_that_a_build_without_tracking_has_tried_again() {
     world.deploy(with_worries(Game::new().task(brood)));
     world.advance(30 * SECOND);
     world.deploy(tracking());
+    // With no visit, which would list the call anyway.
+    world.operator("op").call_by_name::<()>("$track_accounts", &json!({"end": "keep"})).unwrap();
     assert_eq!(world.traces_of("her secret").len(), 1);
     erase(&world, "annabel");
     world.advance(SECOND);

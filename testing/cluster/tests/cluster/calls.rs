@@ -275,10 +275,10 @@ async fn an_erasure_finds_a_batch_that_a_reader_got_by_repeating_an_id() {
 }
 
 #[tokio::test]
-async fn an_erasure_finds_a_batch_that_was_read_in_a_build_without_tracking() {
+async fn a_build_without_tracking_is_refused_unless_it_goes_on_tracking_and_an_erasure_finds_what_it_read() {
     let cluster = Cluster::new(SHOP);
-    let start_with = async |variable| {
-        let up = cluster.up_command(&["--nodes", "1", "--cells-per-node", "2"]);
+    let start_with = async |variable, flags: &[&str]| {
+        let up = cluster.up_command(&[&["--nodes", "1", "--cells-per-node", "2"], flags].concat());
         up.env(variable, Some("1")).succeeds().await;
         Client::open(cluster.options(0, "dev-operator:reader")).await.unwrap()
     };
@@ -288,11 +288,13 @@ async fn an_erasure_finds_a_batch_that_was_read_in_a_build_without_tracking() {
         until("the event", async || events().await != json!([])).await;
         cluster.down().await;
     };
-    let (reader, account) = (start_with("SHOP_KEYED").await, "stall of annabel");
+    let (reader, account) = (start_with("SHOP_KEYED", &[]).await, "stall of annabel");
     call::<()>(&reader, "report", json!({"key": account, "from": 0, "count": 1, "commits": true})).await;
     read_and_stop(reader).await;
-    read_and_stop(start_with("SHOP_UNTRACKED").await).await;
-    start_with("SHOP_KEYED").await;
+    let untracked = Program::new(cluster.node(0).command).env("SHOP_UNTRACKED", Some("1"));
+    untracked.fails_saying(&["--track-accounts"]).await;
+    read_and_stop(start_with("SHOP_UNTRACKED", &["--", "--track-accounts"]).await).await;
+    start_with("SHOP_KEYED", &[]).await;
     erase(&cluster, account).await;
     assert!(!is_in_a_backup(&cluster, account).await, "a session has the event");
 }

@@ -216,6 +216,7 @@ async fn a_world_that_begins_to_track_accounts_can_erase_its_older_sessions_and_
     let pipe =
         Program::new(["sh", "-c", script, env!("CARGO_BIN_EXE_shop"), cluster.dir().to_str().unwrap()]);
     assert!(pipe.succeeds().await.contains("Tracked 2 ids"));
+    track_accounts(&cluster, "keep").await;
     let (op, account) = (operator(&cluster).await, json!({"account": "ann"}));
     call::<()>(&op, "erase", account.clone()).await;
     until("the erasure", async || !call::<bool>(&op, "is_being_erased", account.clone()).await).await;
@@ -223,16 +224,37 @@ async fn a_world_that_begins_to_track_accounts_can_erase_its_older_sessions_and_
     assert_eq!(note(&cluster.client(1, "ann").await, 7, "new").await, ("new".into(), 1));
 }
 
+/// Has the account erased, and waits until that is stuck for want of `track-accounts`.
+pub async fn begin_erasure(cluster: &Cluster, op: &Client, account: &str) {
+    call::<()>(op, "erase", json!({"account": account})).await;
+    until("the erasure to be stuck", async || {
+        let is_under_way = call::<bool>(op, "is_being_erased", json!({"account": account})).await;
+        assert!(is_under_way, "the erasure of {account} has ended without what is on no list");
+        let listed = cluster.command(&["stuck", "--cluster", "DIR"]).prints().await;
+        listed.lines().any(|line| line.contains(&format!("{account:?}")) && line.contains("track-accounts"))
+    })
+    .await;
+}
+
+pub async fn end_erasure(op: &Client, account: &str) {
+    until("the erasure", async || !call::<bool>(op, "is_being_erased", json!({"account": account})).await)
+        .await;
+}
+
+pub async fn track_accounts(cluster: &Cluster, unsigned: &str) {
+    cluster
+        .command(&["track-accounts", "--cluster", "DIR", "--as", "op", "--unsigned", unsigned])
+        .succeeds()
+        .await;
+}
+
 #[tokio::test]
-async fn an_erasure_is_stuck_while_its_account_has_an_id_or_a_timer_that_is_on_no_list() {
+async fn an_erasure_does_not_end_while_a_session_an_id_or_a_timer_from_a_build_without_tracking_is_kept() {
     let cluster = Cluster::new(env!("CARGO_BIN_EXE_shop"));
     cluster.up_command(&["--nodes", "1"]).env("SHOP_UNTRACKED", Some("1")).succeeds().await;
-    for (account, task, ids) in [
-        ("annabel", "count", &[1, 2][..]),
-        ("bertrand", "pong_later", &[]),
-        ("cynthia", "count", &[]),
-        ("dorothy", "count", &[1]),
-    ] {
+    for (account, task, ids) in
+        [("annabel", "count", &[1, 2][..]), ("bertrand", "pong_later", &[]), ("dorothy", "count", &[1])]
+    {
         let client = cluster.client(0, account).await;
         call::<()>(&client, task, json!({})).await;
         for &id in ids {
@@ -240,60 +262,33 @@ async fn an_erasure_is_stuck_while_its_account_has_an_id_or_a_timer_that_is_on_n
         }
         client.log_out().await.unwrap();
     }
-    cluster.down().await;
-    cluster.up(&[]).await;
-    let op = Client::open(cluster.options(0, "dev-operator:op")).await.unwrap();
-    let is_being_erased =
-        async |account| call::<bool>(&op, "is_being_erased", json!({"account": account})).await;
-    for account in ["annabel", "bertrand", "cynthia", "dorothy"] {
-        call::<()>(&op, "erase", json!({"account": account})).await;
-    }
-    until("the erasure that misses nothing", async || !is_being_erased("cynthia").await).await;
-    for (account, kind) in [("annabel", "$id"), ("bertrand", "$timer"), ("dorothy", "$id")] {
-        until("the erasure to be stuck", async || {
-            assert!(is_being_erased(account).await, "the erasure of {account} has ended without its {kind}");
-            let listed = cluster.command(&["stuck", "--cluster", "DIR"]).prints().await;
-            listed.lines().any(|line| line.contains(account) && line.contains(&format!("for '{kind}'")))
-        })
-        .await;
-    }
-
-    // As if a recovery had lost Dorothy's id.
-    let script = r#"for kind in '$id' '$timer'; do
-        "$0" export --cluster "$1" --kind $kind | grep -v dorothy | "$0" track-ids --cluster "$1" --as op || exit
-    done
-    echo '{"key": "$usage/dorothy"}' | "$0" mend --cluster "$1" --as op"#;
-    Program::new(["sh", "-c", script, env!("CARGO_BIN_EXE_shop"), cluster.dir().to_str().unwrap()])
-        .succeeds()
-        .await;
-    for account in ["annabel", "bertrand", "dorothy"] {
-        until("the erasure", async || !is_being_erased(account).await).await;
-    }
-    let left = cluster.command(&["export", "--cluster", "DIR", "--prefix", "$"]).succeeds().await;
-    assert!(left.contains("dorothy") && !left.contains("annabel") && !left.contains("bertrand"), "{left}");
-}
-
-/// A known bug: `journal/bugs/erasure-misses-untracked-data.md`.
-#[tokio::test]
-#[should_panic(expected = "the erasure has ended without her session")]
-async fn known_bug_an_erasure_does_not_end_while_a_session_from_a_build_without_tracking_is_kept() {
-    let cluster = Cluster::new(env!("CARGO_BIN_EXE_shop"));
-    cluster.up_command(&["--nodes", "1"]).env("SHOP_UNTRACKED", Some("1")).succeeds().await;
-    let (mut socket, _) = Socket::open(&cluster.node(0).url, "dev:annabel").await;
+    let (mut socket, _) = Socket::open(&cluster.node(0).url, "dev:cynthia").await;
     assert_eq!(socket.task(1, "count", json!({})).await["type"], "committed");
     drop(socket);
     cluster.down().await;
     cluster.up(&[]).await;
-    let (op, account) =
-        (Client::open(cluster.options(0, "dev-operator:op")).await.unwrap(), json!({"account": "annabel"}));
-    call::<()>(&op, "erase", account.clone()).await;
-    until("the erasure to end or be stuck", async || {
-        if !call::<bool>(&op, "is_being_erased", account.clone()).await {
-            let left = cluster.command(&["export", "--cluster", "DIR", "--kind", "$s"]).succeeds().await;
-            assert!(!left.contains("annabel"), "the erasure has ended without her session: {left}");
-            return true;
-        }
-        cluster.command(&["stuck", "--cluster", "DIR"]).prints().await.contains("annabel")
-    })
-    .await;
+
+    let op = Client::open(cluster.options(0, "dev-operator:op")).await.unwrap();
+    let erased = ["annabel", "bertrand", "cynthia"];
+    for account in erased {
+        begin_erasure(&cluster, &op, account).await;
+    }
+    track_accounts(&cluster, "forget").await;
+    for account in erased {
+        end_erasure(&op, account).await;
+    }
+    let left = cluster.command(&["export", "--cluster", "DIR", "--prefix", "$"]).succeeds().await;
+    assert!(left.contains("dorothy") && !erased.iter().any(|it| left.contains(it)), "{left}");
+}
+
+#[tokio::test]
+async fn a_backup_that_a_build_without_tracking_restores_is_no_longer_taken_to_be_tracked() {
+    let (old, new) = (Cluster::new(env!("CARGO_BIN_EXE_shop")), Cluster::new(env!("CARGO_BIN_EXE_shop")));
+    old.up(&["--nodes", "1"]).await;
+    let backup = old.dir().join("backup").display().to_string();
+    old.command(&["backup", "--cluster", "DIR", "--to", &backup]).succeeds().await;
+    new.up_command(&["--nodes", "1", "--restore", &backup]).env("SHOP_UNTRACKED", Some("1")).succeeds().await;
+    new.down().await;
+    new.up(&[]).await;
+    begin_erasure(&new, &Client::open(new.options(0, "dev-operator:op")).await.unwrap(), "annabel").await;
 }

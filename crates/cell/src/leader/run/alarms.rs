@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use unzoned_api::Key;
-use unzoned_api::host::{Access, INDEXES_KEY, Origin, RESTORED, Rejection, Timer, Value};
+use unzoned_api::host::{Access, Origin, RESTORED, Rejection, Timer, Value};
 
 use super::deeds::Deed;
 use super::outcome::Halt;
@@ -19,7 +19,7 @@ use crate::query::Step;
 use crate::request::SESSION_KIND;
 use crate::state::books::{Alarm, Ring};
 use crate::state::session::Session;
-use crate::wire::errand::{Need, Needs};
+use crate::wire::errand::Needs;
 use crate::wire::mail::Unnumbered;
 use crate::{CellId, Event, Stuck};
 
@@ -138,11 +138,8 @@ pub(crate) fn begin(serving: &mut Serving) -> Result<(), Needs> {
             return Ok(());
         }
         serving.require(&key, Access::Write)?;
-        // A restored world's handler ran before the backup. So one write opens all of it, unless it has indexes to check.
-        let with_world = |needs| [needs, vec![Need::sure(&key, Access::Write)]].concat();
-        let has_handler = !is_restored
-            || serving.require(&Key::from(INDEXES_KEY), Access::Read).map_err(with_world)?.is_some();
-        if has_handler && !open_world(serving, &key, if is_restored { RESTORED } else { "" })? {
+        // A restored world's own handler ran before the backup, and only the runtime's part runs again.
+        if !open_world(serving, &key, if is_restored { RESTORED } else { "" })? {
             return Ok(());
         }
         serving.txn.put(&key, Some(Value::new(Bytes::new())));

@@ -1,10 +1,9 @@
 //! One attempt at a task: the cell as a handler sees it. It changes nothing, and only notes what is touched.
 
 use unzoned_api::Key;
-use unzoned_api::host::{Access, Holdings, Host, Missing, Value};
+use unzoned_api::host::{Access, Host, Missing, Value};
 
 use super::mint::is_unclaimed;
-use super::quota;
 use super::txn::Txn;
 use crate::request::Seq;
 use crate::state::session::Session;
@@ -114,14 +113,6 @@ impl Host for Attempt<'_, '_> {
 
     fn operators_replies_in(&self, session: &Value) -> Option<Vec<(Seq, bytes::Bytes)>> {
         Some(Session::from_value(session).filter(|it| it.identity.operator)?.replies().collect())
-    }
-
-    fn holdings_in(&self, usage: &Value) -> Option<Holdings> {
-        quota::holdings_in(usage)
-    }
-
-    fn with_ids_listed(&self, usage: &Value, ids: u64) -> Option<Value> {
-        quota::with_ids_listed(usage, ids)
     }
 
     fn without_answers(&self, session: &Value, seqs: &[Seq]) -> Option<Value> {

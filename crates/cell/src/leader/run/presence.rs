@@ -133,7 +133,10 @@ pub(crate) fn end_if_ordered(serving: &mut Serving, anchor: &Key, timer: &Timer)
     let Some(Ending { session: key, reason }) = Ending::of(timer) else { return Ok(()) };
     let both = |_| [anchor, &key].into_iter().map(|key| Need::sure(key, Access::Write)).collect::<Needs>();
     let session = serving.require(&key, Access::Write).map_err(both)?.as_ref().and_then(Session::from_value);
-    if let Some(mut session) =
+    // One from before the game had hooks has no connection since, and no hook to run.
+    if let Some(session) = session.as_ref().filter(|it| it.presence == Presence::Ignored) {
+        _ = leave(serving, &key, session, Leaving::Ended);
+    } else if let Some(mut session) =
         session.filter(|it| matches!(it.presence, Presence::Present | Presence::Dropped))
     {
         serving.notify(session.connection, Outcome::Refused { message: reason.clone() });

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 use unzoned_api::host::{
-    Access, Effects, Holdings, Host, Missing, Rejection, TIMER_KIND, Timer, USAGE_KIND, Value, is_player,
+    Access, Effects, Host, Missing, Rejection, TIMER_KIND, Timer, USAGE_KIND, Value, is_player,
 };
 use unzoned_api::{Key, code};
 
@@ -29,39 +29,23 @@ struct Usage {
     /// Format 5 lacked it, so it is stored after the rest, unless it is 0.
     #[serde(skip)]
     dead_alarms_that_day: u64,
-    /// Those that a build without tracking has stored, and that are still on no list. It follows in the same way.
-    #[serde(skip)]
-    unlisted_ids: u64,
 }
 
 impl Usage {
     fn from_value(value: &Value) -> Option<Usage> {
         let (usage, rest) = postcard::take_from_bytes(value.bytes()).ok()?;
-        let (dead_alarms_that_day, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-        Some(Usage { dead_alarms_that_day, unlisted_ids: postcard::from_bytes(rest).unwrap_or(0), ..usage })
+        Some(Usage { dead_alarms_that_day: postcard::from_bytes(rest).unwrap_or(0), ..usage })
     }
 
     /// `None` if it counts nothing.
     fn to_value(&self) -> Option<Value> {
-        let bytes = match (self.timers, self.ids_that_day, self.dead_alarms_that_day, self.unlisted_ids) {
-            (0, 0, 0, 0) => return None,
-            (_, _, 0, 0) => postcard::to_stdvec(self),
-            (_, _, dead_alarms, 0) => postcard::to_stdvec(&(self, dead_alarms)),
-            (_, _, dead_alarms, unlisted_ids) => postcard::to_stdvec(&(self, dead_alarms, unlisted_ids)),
+        let bytes = match (self.timers, self.ids_that_day, self.dead_alarms_that_day) {
+            (0, 0, 0) => return None,
+            (_, _, 0) => postcard::to_stdvec(self),
+            (_, _, dead_alarms) => postcard::to_stdvec(&(self, dead_alarms)),
         };
         Some(Value::new(bytes.expect("it is plain data").into()))
     }
-}
-
-/// See [`Host::holdings_in`].
-pub(super) fn holdings_in(usage: &Value) -> Option<Holdings> {
-    Usage::from_value(usage).map(|it| Holdings { has_timers: it.timers > 0, unlisted_ids: it.unlisted_ids })
-}
-
-/// See [`Host::with_ids_listed`].
-pub(super) fn with_ids_listed(usage: &Value, ids: u64) -> Option<Value> {
-    let usage = Usage::from_value(usage)?;
-    Usage { unlisted_ids: usage.unlisted_ids.saturating_sub(ids), ..usage }.to_value()
 }
 
 /// What one task adds to each account's usage.
@@ -74,7 +58,6 @@ struct Line {
     timers: i64,
     sets_timers: bool,
     ids: u64,
-    unlisted_ids: u64,
     dead_alarms: u64,
 }
 
@@ -122,10 +105,8 @@ impl Bill {
         self.line(&timer.caller).timers += sign * units(timer.held_bytes()) as i64;
     }
 
-    pub fn add_id(&mut self, account: &str, reply: &[u8], is_listed: bool) {
-        let line = self.line(account);
-        line.ids += units(reply.len());
-        line.unlisted_ids += u64::from(!is_listed);
+    pub fn add_id(&mut self, account: &str, reply: &[u8]) {
+        self.line(account).ids += units(reply.len());
     }
 
     fn line(&mut self, account: &str) -> &mut Line {
@@ -169,13 +150,7 @@ impl Line {
         let usage = if day == before.day + 1 && (ids_that_day, dead_alarms_that_day) == (0, 0) {
             Usage { timers, ..before }
         } else {
-            Usage {
-                timers,
-                day,
-                ids_that_day,
-                dead_alarms_that_day,
-                unlisted_ids: before.unlisted_ids + self.unlisted_ids,
-            }
+            Usage { timers, day, ids_that_day, dead_alarms_that_day }
         };
         let Some(config) = limits else { return Ok(usage) };
         if self.timers > 0 && timers > config.account_timers {
@@ -225,17 +200,6 @@ mod tests {
         assert_eq!(usage, Usage { timers: 3, day: 9, ids_that_day: 5, ..Usage::default() });
         usage.dead_alarms_that_day = 300;
         assert_eq!(Usage::from_value(&usage.to_value().unwrap()), Some(usage));
-    }
-
-    #[test]
-    fn ids_that_are_on_no_list_stay_counted_on_later_days_until_they_are_listed() {
-        let line = Line { ids: 2, unlisted_ids: 2, ..Line::default() };
-        let usage = line.charge(Usage::default(), None, 3).unwrap();
-        let later =
-            Line { timers: -1, ..Line::default() }.charge(usage, None, 9).unwrap().to_value().unwrap();
-        assert_eq!(holdings_in(&later), Some(Holdings { has_timers: false, unlisted_ids: 2 }));
-        assert_eq!(with_ids_listed(&later, 1).and_then(|it| holdings_in(&it)).unwrap().unlisted_ids, 1);
-        assert!(with_ids_listed(&later, 3).is_none());
     }
 
     #[test]

@@ -98,7 +98,7 @@ pub(crate) fn run(serving: &mut Serving, task: Assignment) -> Result<Finished, N
     let lacks_objects = attempt.missed;
     attempt.touched()[before..].iter_mut().for_each(|need| need.sure = !lacks_id);
     let charged =
-        (!lacks_id && !lacks_objects).then(|| charge(logic, &task, new_id.is_some(), result, &mut attempt));
+        (!lacks_id && !lacks_objects).then(|| charge(&task, new_id.is_some(), result, &mut attempt));
     let Some(Ok((result, receipts))) = charged else {
         let (has_paused, mut needs) = (attempt.has_paused, attempt.into_touched());
         note_own(&call, &mut needs);
@@ -225,7 +225,6 @@ fn clear_alarm_of(txn: &mut Txn, key: &Key) {
 
 /// Counts what the task leaves behind against the quotas, which may turn it into a rejection.
 fn charge(
-    logic: &dyn Logic,
     task: &Assignment,
     has_new_id: bool,
     result: Result<Effects, Rejection>,
@@ -239,7 +238,7 @@ fn charge(
     if let Ok(effects) = &result {
         bill.add_timers(effects, scene.now.wall_ms(), attempt, |it, alarm| it.txn.has_alarm(alarm))?;
         if has_new_id {
-            bill.add_id(task.caller, &effects.reply, logic.hooks().tracks_accounts());
+            bill.add_id(task.caller, &effects.reply);
         }
     }
     let is_used_up = |timer: &&Timer| match &result {
@@ -254,7 +253,7 @@ fn charge(
         Ok(receipts) => Ok((result, receipts)),
         Err(rejection) => {
             attempt.txn.count(Event::TasksOverQuota);
-            charge(logic, task, has_new_id, Err(rejection), attempt)
+            charge(task, has_new_id, Err(rejection), attempt)
         }
     }
 }

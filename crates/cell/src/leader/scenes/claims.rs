@@ -19,11 +19,16 @@ fn pending_call() -> Key {
     Key::new("@call", "~2000.1")
 }
 
-/// [`A`] dies with a claim under way. Returns whether the call's timer, in [`B`], is given the call within a minute.
-fn is_tried_again(hears_the_claim: bool) -> bool {
+const ERASE: &str = "erase";
+
+/// [`A`] dies with a task under way. Returns whether the call's timer, in [`B`], is given the call within a minute.
+fn is_tried_again(task: &'static str, hears_the_task: bool) -> bool {
     let is_tried = Arc::new(AtomicBool::new(false));
     let noted = is_tried.clone();
     let game: Arc<dyn Logic> = Arc::new(Game(move |call: &Call, host: &mut dyn Host| {
+        if call.name == ERASE {
+            (0..8).for_each(|n| _ = host.get(&Key::new("@timers", &format!("~0.{n}")), Access::Write));
+        }
         let has_call = host.get(&pending_call(), Access::Write).is_ok();
         noted.fetch_or(has_call && call.origin == Origin::Timer, Ordering::Relaxed);
         Ok(Effects::default())
@@ -36,9 +41,9 @@ fn is_tried_again(hears_the_claim: bool) -> bool {
     living.commit();
     lead(&mut living, &game, 1, |owner| {
         lead(&mut Bench::new(A), &game, 1, |dying| {
-            send(dying, (1, 1, CLAIM, b""));
+            send(dying, (1, 1, task, b""));
             let last_words = mail_of(dying, &mut Vec::new());
-            last_words.into_iter().filter(|_| hears_the_claim).for_each(|mail| owner.handle_mail(mail));
+            last_words.into_iter().filter(|_| hears_the_task).for_each(|mail| owner.handle_mail(mail));
         });
         mail_of(owner, &mut Vec::new());
         owner.0.enqueue(Errand::Alarm { alarm: Alarm { due_ms, key }, set_by: B, is_early: false }, 0);
@@ -54,8 +59,16 @@ fn is_tried_again(hears_the_claim: bool) -> bool {
 
 #[test]
 fn a_call_is_tried_again_though_the_cell_of_the_session_that_claims_it_dies() {
-    assert!(is_tried_again(false), "the timer does not run even without a claim");
-    assert!(is_tried_again(true), "the call waits for the dead cell");
+    assert!(is_tried_again(CLAIM, false), "the timer does not run even without a claim");
+    assert!(is_tried_again(CLAIM, true), "the call waits for the dead cell");
+}
+
+/// A known bug: `journal/bugs/dead-cell-stops-others-calls.md`. Like an erasure, the task has other objects, and then the call.
+#[test]
+#[should_panic(expected = "the call waits for the dead cell")]
+fn known_bug_a_call_is_tried_again_though_a_cell_dies_that_has_borrowed_it_for_an_erasure() {
+    assert!(is_tried_again(ERASE, false), "the timer does not run even without an erasure");
+    assert!(is_tried_again(ERASE, true), "the call waits for the dead cell");
 }
 
 #[test]

@@ -176,25 +176,17 @@ async fn a_backup_of_format_8_that_was_taken_with_loans_in_flight_has_no_half_of
     assert_payments_are_whole(&cluster, &facts, Way::Backup).await;
 }
 
-/// A known bug: `journal/bugs/erasure-misses-untracked-data.md`.
-///
 /// 92b0118b backed up a game without tracking, whose account 1 had used an id. The fixture has only the runtime's objects of that.
 #[tokio::test]
-#[should_panic(expected = "the erasure has ended without the id")]
-async fn known_bug_an_erasure_does_not_end_while_an_id_that_format_8_stored_without_tracking_is_kept() {
+async fn an_erasure_does_not_end_while_an_id_that_format_8_stored_without_tracking_is_kept() {
     let cluster = Cluster::new(env!("CARGO_BIN_EXE_shop"));
     let backup = unpack(&cluster, &PACKED.replace(".tar.gz", "-untracked.tar.gz")).await;
     cluster.up(&["--nodes", "1", "--restore", backup.to_str().unwrap(), "--", "--game", "tidefall"]).await;
-    let (op, account) =
-        (Client::open(cluster.options(0, "dev-operator:op")).await.unwrap(), json!({"account": "1"}));
-    call::<()>(&op, "erase", account.clone()).await;
-    until("the erasure to end or be stuck", async || {
-        if !call::<bool>(&op, "is_being_erased", account.clone()).await {
-            let left = cluster.command(&["export", "--cluster", "DIR", "--kind", "$id"]).succeeds().await;
-            assert!(!left.contains("secret-id"), "the erasure has ended without the id: {left}");
-            return true;
-        }
-        cluster.command(&["stuck", "--cluster", "DIR"]).prints().await.contains("track-ids")
-    })
-    .await;
+    let op = Client::open(cluster.options(0, "dev-operator:op")).await.unwrap();
+    let ids = async || cluster.command(&["export", "--cluster", "DIR", "--kind", "$id"]).succeeds().await;
+    crate::shop::begin_erasure(&cluster, &op, "1").await;
+    assert!(ids().await.contains("secret-id"));
+    crate::shop::track_accounts(&cluster, "forget").await;
+    crate::shop::end_erasure(&op, "1").await;
+    assert!(!ids().await.contains("secret-id"));
 }

@@ -53,6 +53,7 @@ pub async fn unread(cluster: &Cluster, reader: &str) -> Vec<Value> {
 /// All but the events.
 pub async fn assert_accounts_are_whole(cluster: &Cluster, session: &Value) {
     let op = Client::open(cluster.options(2, "dev-operator:op")).await.unwrap();
+    crate::shop::track_accounts(cluster, "keep").await;
     until("the erasure", async || !call::<bool>(&op, "is_being_erased", json!({"account": "evelyn"})).await)
         .await;
     until("the timer", async || call::<Vec<String>>(&op, "restockers", json!({})).await == ["ann"]).await;
