@@ -16,7 +16,7 @@ use unzoned_api::Key;
 use unzoned_api::channels::Starts;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::frames::{Cursor, Objects, Part, Reader};
+use crate::frames::{Cursor, Framer, Objects, Part, Reader};
 use crate::{Folder, InMemory, Time, Timeline};
 
 /// Raise it when the files change, or the encoding of a session, a timer, a collection or a channel does.
@@ -57,6 +57,9 @@ pub struct Manifest {
     /// For a cut: keys without values. Their objects have been deleted, unless one of its parts has them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) gone: Option<Part>,
+    /// For a layer that was [folded](crate::fold) from others: the cut whose moment it has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    stands_for: Option<Link>,
     /// Of this manifest with 0 here.
     checksum: u64,
 }
@@ -75,7 +78,7 @@ impl Manifest {
         parts: Vec<Part>,
         doubts: Option<Vec<String>>,
     ) -> Manifest {
-        let (starts, taken_ms, after, gone, checksum) = Default::default();
+        let (starts, taken_ms, after, gone, stands_for, checksum) = Default::default();
         Manifest {
             format: FORMAT,
             origin,
@@ -86,12 +89,23 @@ impl Manifest {
             taken_ms,
             after,
             gone,
+            stands_for,
             checksum,
         }
     }
 
     pub(crate) fn link(&self) -> Link {
-        Link { began_ms: self.origin.began_ms, checksum: self.reckon() }
+        self.stands_for.unwrap_or_else(|| Link { began_ms: self.origin.began_ms, checksum: self.reckon() })
+    }
+
+    /// The same moment, as these files have it.
+    pub(crate) fn folded(&self, after: Option<Link>, parts: Vec<Part>, gone: Option<Part>) -> Manifest {
+        Manifest { after, parts, gone, stands_for: Some(self.link()), ..self.clone() }
+    }
+
+    /// Whether it was made of other layers, and not copied from the world.
+    pub fn is_folded(&self) -> bool {
+        self.stands_for.is_some()
     }
 
     /// Whether it has only what has changed since another.
@@ -113,11 +127,12 @@ impl Manifest {
     #[doc(hidden)]
     pub fn for_tests(folder: &InMemory, frames: &[Vec<(Key, Bytes)>]) -> Manifest {
         let part = |number: u32| {
-            let (mut part, mut file) = (Part::new(number), Vec::new());
-            part.frame(&[(Key::new("part", &number.to_string()), Bytes::new())], &mut file);
-            frames.iter().for_each(|objects| _ = part.frame(objects, &mut file));
-            folder.0.borrow_mut().insert(part.file(""), file);
-            Part { objects: 0, ..part }
+            let (mut framer, mut file) = (Framer::new(number), Vec::new());
+            framer.frame(&[(Key::new("part", &number.to_string()), Bytes::new())], &mut file);
+            frames.iter().for_each(|objects| _ = framer.frame(objects, &mut file));
+            framer.close(&mut file);
+            folder.0.borrow_mut().insert(framer.part.file(""), file);
+            Part { objects: 0, ..framer.part }
         };
         let origin = Origin { game: "chess".into(), ..Origin::default() };
         let manifest = Manifest::new(origin, 1, vec![part(0), part(7)], None);
@@ -263,7 +278,7 @@ impl<F: Folder> Archive<F> {
         Ok(())
     }
 
-    /// One object's value. It reads as far as it must.
+    /// One object's value. It reads only the parts' indexes, and the frames that those name.
     pub async fn get(&self, key: &Key) -> Result<Option<Bytes>> {
         self.find(key).await.map(Option::flatten)
     }
@@ -271,13 +286,7 @@ impl<F: Folder> Archive<F> {
     /// `None` if no layer says anything of it.
     pub(crate) async fn find(&self, key: &Key) -> Result<Option<Option<Bytes>>> {
         for (layer, part) in self.parts() {
-            let (mut reader, mut found) =
-                (Reader::open(&self.folder, &layer.prefix, part, Cursor::default()).await?, None);
-            // Only its end shows that a file is the one which the manifest means.
-            while let Some(objects) = reader.read().await? {
-                found = found.or(objects.into_iter().find(|it| it.0 == *key));
-            }
-            if let Some((_, bytes)) = found {
+            if let Some(bytes) = part.find(&self.folder, &layer.prefix, key).await? {
                 return Ok(Some((layer.manifest.gone != Some(part)).then_some(bytes)));
             }
         }
@@ -297,6 +306,7 @@ impl<F: Folder> Archive<F> {
             left: self.parts().rev().collect(),
             reader: None,
             decided: HashSet::new(),
+            read_bytes: 0,
         }
     }
 }
@@ -309,11 +319,18 @@ pub(crate) struct Contents<'a, F> {
     reader: Option<Reader<'a, F>>,
     /// The keys of the cuts so far.
     decided: HashSet<Key>,
+    /// Of all keys and values so far, whether or not they were the latest.
+    pub read_bytes: u64,
 }
 
 impl<F: Folder> Contents<'_, F> {
     /// `None` at the end.
     pub async fn read(&mut self) -> Result<Option<Objects>> {
+        Ok(self.read_any().await?.map(|(objects, are_gone)| if are_gone { Vec::new() } else { objects }))
+    }
+
+    /// The same, but also the keys whose objects have been deleted. It says whether these are such.
+    pub async fn read_any(&mut self) -> Result<Option<(Objects, bool)>> {
         while let Some(&(Layer { prefix, manifest }, part)) = self.left.last() {
             let reader = match &mut self.reader {
                 Some(reader) => reader,
@@ -323,11 +340,13 @@ impl<F: Folder> Contents<'_, F> {
                 (self.reader, _) = (None, self.left.pop());
                 continue;
             };
+            self.read_bytes +=
+                objects.iter().map(|(key, it)| (key.as_str().len() + it.len()) as u64).sum::<u64>();
             objects.retain(|(key, _)| match manifest.after {
-                Some(_) => self.decided.insert(key.clone()) && manifest.gone != Some(part),
+                Some(_) => self.decided.insert(key.clone()),
                 None => !self.decided.contains(key),
             });
-            return Ok(Some(objects));
+            return Ok(Some((objects, manifest.gone == Some(part))));
         }
         Ok(None)
     }
@@ -351,7 +370,7 @@ mod tests {
     #[test]
     fn a_backup_is_compressed_and_reads_back_whole() {
         let archive = Archive::open(backup()).now_or_never().unwrap().unwrap();
-        assert!(archive.bytes() < 400, "it has {} bytes", archive.bytes());
+        assert!(archive.bytes() < 600, "it has {} bytes", archive.bytes());
         assert_eq!(archive.get(&fleet().0).now_or_never().unwrap().unwrap(), Some(fleet().1));
     }
 

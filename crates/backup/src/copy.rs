@@ -19,7 +19,7 @@ use crate::audit::Audit;
 use crate::call::{Answer, Caller, Copied, Keys, Moment, Page, Selection, Since, Step};
 use crate::claim;
 use crate::cut::make_cut;
-use crate::frames::{KEYS_IN_A_FRAME, Objects, Part};
+use crate::frames::{Objects, Part, Writer, check_size};
 use crate::holders::{Holders, MomentLost, NoRoom, Tool};
 use crate::reach::Cluster;
 use crate::{Archive, Dispatch, Folder, InMemory, Manifest, NewFile, Origin, Plan};
@@ -333,14 +333,14 @@ impl<'a, D: Dispatch, F: Folder> Copier<'a, D, F> {
             Vec::from_iter(copied.values().map(|it| it.part).chain(stayed.await?.into_values().flatten()));
         parts.retain(|part| self.after.is_none() || part.objects > 0);
         let audit = audit.into_inner();
-        parts.extend(self.write_part(&audit.rescued, 1).await?);
+        parts.extend(self.write_part(audit.rescued.clone()).await?);
         let gone = BTreeSet::from_iter(copied.values().flat_map(|it| &it.gone));
         let gone = Vec::from_iter(gone.into_iter().map(|key| (key.clone(), Bytes::new())));
 
         let mut manifest = audit.into_manifest(self.origin.clone(), parts);
         (manifest.starts, manifest.taken_ms) = (cut.starts.clone(), Some(taken_ms));
         (manifest.after, manifest.gone) =
-            (self.after.map(|it| it.manifest.link()), self.write_part(&gone, KEYS_IN_A_FRAME).await?);
+            (self.after.map(|it| it.manifest.link()), self.write_part(gone).await?);
         Ok(Made { manifest, matches: copied.values().map(|it| it.matches).sum(), places })
     }
 
@@ -349,19 +349,14 @@ impl<'a, D: Dispatch, F: Folder> Copier<'a, D, F> {
     }
 
     /// For objects that are in no cell, if there are any.
-    async fn write_part(&self, objects: &Objects, in_a_frame: usize) -> Result<Option<Part>> {
+    async fn write_part(&self, objects: Objects) -> Result<Option<Part>> {
         if objects.is_empty() {
             return Ok(None);
         }
-        let (mut part, mut frames) =
-            (Part::new(self.parts_begun.replace(self.parts_begun.get() + 1)), Vec::new());
-        objects.chunks(in_a_frame).for_each(|objects| _ = part.frame(objects, &mut frames));
-        let name = part.file(self.prefix);
-        let cannot = || format!("cannot write {name}");
-        let mut file = self.folder.create(&name).await.with_context(cannot)?;
-        file.append(frames.into()).await.with_context(cannot)?;
-        file.finish().await.with_context(cannot)?;
-        Ok(Some(part))
+        let number = self.parts_begun.replace(self.parts_begun.get() + 1);
+        let mut writer = Writer::create(self.folder, self.prefix, number).await?;
+        writer.push(objects).await?;
+        writer.finish(self.folder).await.map(Some)
     }
 
     /// Counts a step's bytes, and waits until the rate allows for them.
@@ -421,9 +416,7 @@ impl<'a, D: Dispatch, F: Folder> Copier<'a, D, F> {
                 if let Some(file) = file {
                     file.finish().await.with_context(cannot)?;
                 }
-                let size = self.folder.size(&name).await.with_context(|| format!("cannot find {name}"))?;
-                let written = copied.part.bytes;
-                ensure!(size == written, "{name} has {size} bytes, though {written} were written");
+                check_size(self.folder, &name, copied.part).await?;
                 return Ok(Some(Copied { doubts, gone, ..copied }));
             }
         }

@@ -175,8 +175,8 @@ impl<S: Site> Work<'_, S> {
             Step::Begin { moment, prefix, part, selection, shared } => {
                 let (site, run, mut file) = (self.site, self.run, None);
                 let written = match (&selection.since, self.written.first()) {
-                    (Some(Since::Changed { cut, .. }), Some((from, written))) if from <= cut => {
-                        written.keys().await
+                    (Some(Since::Changed { cut, index }), Some((from, written))) if from <= cut => {
+                        written.keys(*index).await
                     }
                     (Some(Since::Changed { .. }), _) => None,
                     _ => Some(Vec::new()),
@@ -184,7 +184,7 @@ impl<S: Site> Work<'_, S> {
                 let settled = self.settled(moment).filter(|it| it.to_receive.is_some());
                 let Some((settled, written)) = settled.zip(written) else { return Ok(Answer::Lost) };
                 let packer = Packer::new(part, selection, &settled.rerun, written);
-                let name = packer.part.file(&prefix);
+                let name = packer.framer.part.file(&prefix);
                 if let Some(place) = shared {
                     let folder = site.open(&place)?;
                     let unseen = || format!("it does not see the backup in {place}, as every node must");
@@ -234,7 +234,7 @@ impl<S: Site> Work<'_, S> {
     /// After a failure the part is given up, so that no file can have a gap.
     async fn copy(&mut self, part: u32, step: u64, bytes: usize) -> Result<Answer> {
         let Some(settled) = &mut self.settled else { return Ok(Answer::Lost) };
-        let Some(mut writing) = settled.writing.take_if(|it| it.packer.part.number == part) else {
+        let Some(mut writing) = settled.writing.take_if(|it| it.packer.framer.part.number == part) else {
             return Ok(Answer::Lost);
         };
         if step == writing.last.as_ref().map_or(0, |(last, _)| last + 1) {

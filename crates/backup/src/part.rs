@@ -11,10 +11,10 @@ use unzoned_cell::flatten::Rerun;
 
 use crate::Snapshot;
 use crate::call::{Copied, Selection, Since};
-use crate::frames::{FULL_FRAME_BYTES, KEYS_IN_A_FRAME, Objects, Part};
+use crate::frames::{FULL_FRAME_BYTES, Framer, KEYS_IN_A_FRAME, Objects};
 
 pub(crate) struct Packer {
-    pub part: Part,
+    pub framer: Framer,
     selection: Selection,
     next: Next,
     matches: u64,
@@ -56,7 +56,17 @@ impl Packer {
         listed.sort_unstable_by(|one, other| other.cmp(one));
         listed.dedup();
         let (matches, least, gone, plain_bytes, doubts) = Default::default();
-        Packer { part: Part::new(number), selection, next, matches, least, listed, gone, plain_bytes, doubts }
+        Packer {
+            framer: Framer::new(number),
+            selection,
+            next,
+            matches,
+            least,
+            listed,
+            gone,
+            plain_bytes,
+            doubts,
+        }
     }
 
     /// Gets through about this many bytes, whether or not they are selected.
@@ -71,12 +81,15 @@ impl Packer {
                 Next::Listed => self.listed(snapshot, rerun, bytes)?,
                 Next::Nothing => break,
             };
-            if !objects.is_empty() || self.next == Next::Nothing {
-                self.plain_bytes += self.part.frame(&objects, &mut frames);
+            if !objects.is_empty() {
+                self.plain_bytes += self.framer.frame(&objects, &mut frames);
+            }
+            if self.next == Next::Nothing {
+                self.framer.close(&mut frames);
             }
         }
         let (doubts, is_last) = (std::mem::take(&mut self.doubts), self.next == Next::Nothing);
-        let Packer { part, matches, plain_bytes, .. } = *self;
+        let Packer { framer: Framer { part, .. }, matches, plain_bytes, .. } = *self;
         Ok(Copied {
             part,
             matches,

@@ -49,6 +49,13 @@ pub enum Restored {
     Earlier,
 }
 
+/// The [id](crate::Origin::id) of the backup that a restore has begun to load here, if one has.
+pub async fn restore_begun(reach: &impl Dispatch, patience: Duration) -> Result<Option<u64>> {
+    let cluster = Cluster::find(reach, patience).await?;
+    let looks = cluster.order_all(&cluster.cells(), Order::Cut(0)).await?;
+    Ok(looks.values().find_map(|summary| Some(summary.restore?.backup)))
+}
+
 /// Returns when the world has begun. `patience` is how long a cell may stay out of reach.
 pub async fn restore(
     reach: &impl Dispatch,

@@ -43,6 +43,6 @@ pub trait Snapshot {
 /// What a replica's checkpoints have written since some moment.
 #[allow(async_fn_in_trait, reason = "a job runs on one thread")]
 pub trait Written {
-    /// Those of deleted objects too, and perhaps more. `None` if that is not known, as after the store has been replaced.
-    async fn keys(&self) -> Option<Vec<Key>>;
+    /// Those that this entry or a later one has changed or deleted. `None` if that is not known, as after the store has been replaced.
+    async fn keys(&self, from_index: u64) -> Option<Vec<Key>>;
 }

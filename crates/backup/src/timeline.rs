@@ -1,42 +1,61 @@
 //! The moments that a folder holds. A plain backup has one. A folder that [follows](crate::follow) a world has *chains*.
 //!
-//! A chain is a *base*, which is a whole backup, and *cuts*, each with what has changed since the one before. Both are
-//! *layers*. The names of a layer's files begin with the times of its base and of itself, so one listing finds them all.
+//! A chain is a *base*, which is a whole backup, and *cuts*, each with what has changed since the one before. All are
+//! *layers*, as is a [fold](crate::fold), which stands for several. The names of a layer's files begin with its time and its
+//! kind, so one listing finds them all.
 
 use std::io::ErrorKind;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use unzoned_api::Key;
 
 use crate::archive::{Layer, MANIFEST};
 use crate::time::Time;
 use crate::{Archive, Folder, Manifest};
 
-/// Names a layer of a chain, by when each began. Names are in the order of their layers' times.
+/// A bucket takes tens of milliseconds for each read.
+const LAYERS_AT_ONCE: usize = 32;
+
+/// Names a layer of a chain, by when it began. Of the layers that have one moment, the last is the quickest to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Name {
     pub ms: u64,
-    pub base_ms: u64,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Kind {
+    Cut,
+    /// It has what several cuts have changed.
+    Fold,
+    /// From the world, or folded from an earlier one and its cuts.
+    Base,
 }
 
 impl Name {
     pub fn prefix(self) -> String {
-        format!("{}-{}-", self.base_ms, self.ms)
+        let kind = match self.kind {
+            Kind::Cut => "cut",
+            Kind::Fold => "fold",
+            Kind::Base => "base",
+        };
+        format!("{}-{kind}-", self.ms)
     }
 
     /// With the rest of the file's name.
     pub fn of(file: &str) -> Option<(Name, &str)> {
-        let (base_ms, rest) = file.split_once('-')?;
-        let name = Name { ms: rest.split_once('-')?.0.parse().ok()?, base_ms: base_ms.parse().ok()? };
-        Some((name, file.strip_prefix(&name.prefix())?))
+        let ms = file.split_once('-')?.0.parse().ok()?;
+        let names = [Kind::Cut, Kind::Fold, Kind::Base].map(|kind| Name { ms, kind });
+        names.into_iter().find_map(|name| Some((name, file.strip_prefix(&name.prefix())?)))
     }
 
     pub async fn read(self, folder: &impl Folder) -> Result<Layer> {
         let prefix = self.prefix();
         let manifest = Manifest::read_in(folder, &prefix).await?;
         let is_as_named =
-            manifest.origin.began_ms == self.ms && manifest.after.is_none() == (self.ms == self.base_ms);
+            manifest.origin.began_ms == self.ms && manifest.is_a_cut() == (self.kind != Kind::Base);
         ensure!(is_as_named, "it is damaged: {prefix}{MANIFEST} is of another cut");
         Ok(Layer { prefix, manifest })
     }
@@ -69,6 +88,15 @@ impl<'a, F: Folder> Timeline<'a, F> {
         Ok(Timeline { folder, names: layers_among(&files) })
     }
 
+    /// The time of the cut or the base that has this [id](crate::Origin::id).
+    pub async fn time_of(&self, id: u64) -> Result<Option<Time>> {
+        let layers =
+            stream::iter(self.names.iter().rev()).map(|name| name.read(self.folder)).buffered(LAYERS_AT_ONCE);
+        let mut found =
+            std::pin::pin!(layers.try_filter(|it| std::future::ready(it.manifest.origin.id == id)));
+        Ok(found.try_next().await?.map(|it| it.manifest.taken()))
+    }
+
     /// The layers that make up the last moment at or before `at`, the latest first. It reads none of their parts.
     pub(crate) async fn layers_at(&self, at: Option<Time>) -> Result<Vec<Layer>> {
         let is_in_time = |layer: &Layer| at.is_none_or(|at| layer.manifest.taken() <= at);
@@ -85,7 +113,7 @@ impl<'a, F: Folder> Timeline<'a, F> {
             let layer = name.read(self.folder).await?;
             if is_in_time(&layer) {
                 self.check_next(name, at).await?;
-                return self.down_to_the_base(name, layer).await;
+                return self.down_to_the_base(layer).await;
             }
         }
         let first = self.names[0].read(self.folder).await?.manifest.taken();
@@ -94,7 +122,7 @@ impl<'a, F: Folder> Timeline<'a, F> {
 
     /// Refuses a time for which the chain once had a later cut than this.
     async fn check_next(&self, name: Name, at: Option<Time>) -> Result<()> {
-        let Some(next) = self.names.iter().find(|it| it.base_ms == name.base_ms && it.ms > name.ms) else {
+        let Some(next) = self.names.iter().find(|it| it.ms > name.ms) else {
             return Ok(());
         };
         let before = next.read(self.folder).await?.manifest.after.map_or(0, |it| it.began_ms);
@@ -102,11 +130,12 @@ impl<'a, F: Folder> Timeline<'a, F> {
         Ok(())
     }
 
-    async fn down_to_the_base(&self, name: Name, layer: Layer) -> Result<Vec<Layer>> {
+    async fn down_to_the_base(&self, layer: Layer) -> Result<Vec<Layer>> {
         let mut layers = vec![layer];
         while let Some(link) = layers.last().and_then(|it| it.manifest.after) {
-            let before = Name { ms: link.began_ms, ..name };
-            ensure!(self.names.binary_search(&before).is_ok(), gap_at(before.ms));
+            let so_far = &self.names[..self.names.partition_point(|it| it.ms <= link.began_ms)];
+            let before =
+                so_far.last().filter(|it| it.ms == link.began_ms).with_context(|| gap_at(link.began_ms))?;
             let layer = before.read(self.folder).await?;
             ensure!(
                 layer.manifest.link() == link,
@@ -133,20 +162,32 @@ impl<'a, F: Folder> Timeline<'a, F> {
         let (mut last, mut value) = (first.manifest.clone(), first.find(key).await?.flatten());
         ensure!(until.is_none_or(|until| last.taken() <= until), "the history would end before it begins");
         each(last.taken(), value.as_ref())?;
-        let began_ms = last.origin.began_ms;
-        for name in self.names.iter().filter(|name| name.ms > began_ms) {
+        let is_in_span =
+            |name: &&Name| name.ms > last.origin.began_ms && until.is_none_or(|it| name.ms <= it.0);
+        let mut names = Vec::from_iter(self.names.iter().filter(is_in_span).copied());
+        // A cut has fewer keys than what stands for it.
+        names.dedup_by_key(|name| name.ms);
+        let look = async |name: Name| {
             let layer = name.read(self.folder).await?;
+            anyhow::Ok((Archive::of(self.folder, vec![layer.clone()]).find(key).await?, layer))
+        };
+        let mut looks = std::pin::pin!(stream::iter(names).map(look).buffered(LAYERS_AT_ONCE));
+        while let Some((found, layer)) = looks.try_next().await? {
             let (manifest, follows) = (layer.manifest.clone(), layer.manifest.after == Some(last.link()));
             if until.is_some_and(|until| manifest.taken() > until) {
                 break;
             }
-            // Two chains take turns while the later one's base is being copied. Cuts that overlap are in no known order.
-            if !follows && name.ms < last.taken().0 {
+            // Two commands may have written here for a moment. Cuts that overlap are in no known order.
+            if !follows && manifest.origin.began_ms < last.taken().0 {
                 continue;
             }
-            let layers = if follows { vec![layer] } else { self.down_to_the_base(*name, layer).await? };
-            let found = Archive::of(self.folder, layers).find(key).await?;
-            let now = if follows { found.unwrap_or(value.clone()) } else { found.flatten() };
+            let now = match follows {
+                true => found.unwrap_or(value.clone()),
+                false if manifest.is_a_cut() => {
+                    Archive::of(self.folder, self.down_to_the_base(layer).await?).get(key).await?
+                }
+                false => found.flatten(),
+            };
             if now != value {
                 each(manifest.taken(), now.as_ref())?;
             }

@@ -29,7 +29,7 @@ pub struct Disk {
 }
 
 /// The keys that checkpoints have written, for a backup's job. The volume lets go of it when its objects are replaced.
-pub type Noted = Arc<std::sync::Mutex<std::collections::BTreeSet<Key>>>;
+pub type Noted = Arc<std::sync::Mutex<BTreeMap<Key, u64>>>;
 
 /// One cell's part of a disk.
 #[derive(Default)]
@@ -264,7 +264,10 @@ impl Volume {
                 self.last_checkpoint_begun = self.last_checkpoint_begun.max(work.index());
                 self.noted.retain(|it| Arc::strong_count(it) > 1);
                 for noted in self.noted.iter().filter(|_| job.merged == 0) {
-                    noted.lock().unwrap().extend(work.keys().cloned());
+                    noted
+                        .lock()
+                        .unwrap()
+                        .extend(work.last_changes().map(|(key, index)| (key.clone(), index)));
                 }
                 let left = work.keys().count() - job.merged;
                 if left > 0 {

@@ -16,8 +16,8 @@ use crate::{Setup, World};
 /// Each takes a pass over the history.
 const CUTS_JUDGED: usize = 8;
 
-/// Panics on a failure. Returns how many layers were stored, and how many of those are bases.
-pub fn follow_a_storm(setup: Setup) -> (usize, usize) {
+/// Panics on a failure. Returns how many layers were copied from the world, how many of those are bases, and how many were folded.
+pub fn follow_a_storm(setup: Setup) -> (usize, usize, usize) {
     let (is_shared, every_ms) = (setup.seed.is_multiple_of(2), 100 + setup.seed % 7 * 100);
     let (mut world, folder) = (World::new(setup), InMemory::default());
     let files = folder.clone();
@@ -32,7 +32,8 @@ pub fn follow_a_storm(setup: Setup) -> (usize, usize) {
             step_bytes: 4000,
             ..Plan::new(origin())
         };
-        let following = Following { every: Duration::from_millis(every_ms), keep: 24 * ENDLESS };
+        let following =
+            Following { every: Duration::from_millis(every_ms), keep: 24 * ENDLESS, unfolded_bytes: 0 };
         follow(&terminal, &files, &plan, following, origin).await
     });
     world.storm();
@@ -49,22 +50,31 @@ pub fn follow_a_storm(setup: Setup) -> (usize, usize) {
         assert_eq!(cut.get(key), after.get(key), "the last cut has another {key} than the world");
     }
 
-    let history = world.history();
+    let (history, unfolded) = (world.history(), InMemory(std::rc::Rc::new((*folder.0).clone())));
+    unfolded.0.borrow_mut().retain(|name, text| manifest_in(name, text).is_none_or(|it| !it.is_folded()));
+    let folded = folder.0.borrow().len() - unfolded.0.borrow().len();
     for manifest in all.iter().step_by(all.len().div_ceil(CUTS_JUDGED)) {
-        let lists = lists_among(objects_at(&folder, Some(manifest)), &history);
+        let objects = objects_at(&folder, Some(manifest));
+        assert!(objects == objects_at(&unfolded, Some(manifest)), "a fold has other objects than its cuts");
+        let lists = lists_among(objects, &history);
         // Two layers that begin in one millisecond are named after two.
         let began = manifest.origin.began_ms.saturating_sub(1) * MS;
         unzoned_check::cut::check(&history, &Cut { began, ..lists })
             .unwrap_or_else(|anomaly| panic!("{anomaly}"));
     }
-    (all.len(), all.iter().filter(|it| !it.is_a_cut()).count())
+    (all.len(), all.iter().filter(|it| !it.is_a_cut()).count(), folded)
 }
 
+fn manifest_in(name: &str, text: &[u8]) -> Option<Manifest> {
+    name.ends_with("backup.json").then(|| serde_json::from_slice(text).expect("it is whole"))
+}
+
+/// Of the layers that were copied from the world.
 fn manifests(folder: &InMemory) -> Vec<Manifest> {
     let files = folder.0.borrow();
-    let texts = files.iter().filter(|(name, _)| name.ends_with("backup.json"));
-    let mut all =
-        Vec::from_iter(texts.map(|(_, text)| serde_json::from_slice::<Manifest>(text).expect("it is whole")));
+    let mut all = Vec::from_iter(
+        files.iter().filter_map(|(name, text)| manifest_in(name, text)).filter(|it| !it.is_folded()),
+    );
     all.sort_by_key(|it| it.origin.began_ms);
     all
 }

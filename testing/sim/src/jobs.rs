@@ -185,8 +185,10 @@ impl Site for Process {
 struct WrittenKeys(Noted);
 
 impl Written for WrittenKeys {
-    async fn keys(&self) -> Option<Vec<Key>> {
-        (Arc::strong_count(&self.0) > 1).then(|| self.0.lock().unwrap().iter().cloned().collect())
+    async fn keys(&self, from_index: u64) -> Option<Vec<Key>> {
+        let noted = self.0.lock().unwrap();
+        let later = noted.iter().filter(|it| *it.1 >= from_index).map(|it| it.0.clone());
+        (Arc::strong_count(&self.0) > 1).then(|| later.collect())
     }
 }
 

@@ -166,13 +166,14 @@ fn the_first_seeds_with_backups_pass() {
 #[test]
 fn each_cut_of_a_backup_that_follows_a_storm_is_a_moment_of_the_history_and_most_are_no_bases() {
     let count = std::env::var("UNZONED_FOLLOW_SEEDS").map_or(4, |seeds| seeds.parse().unwrap());
-    let (mut layers, mut bases) = (0, 0);
+    let (mut layers, mut bases, mut folds) = (0, 0, 0);
     for seed in first(count, &["backups", "reshaping-backups"]) {
         println!("seed {seed}");
         let stored = unzoned_sim::follow_a_storm(Setup::draw(seed));
-        (layers, bases) = (layers + stored.0, bases + stored.1);
+        (layers, bases, folds) = (layers + stored.0, bases + stored.1, folds + stored.2);
     }
-    println!("{bases} of {layers} layers are bases");
+    println!("{bases} of {layers} layers are bases, and {folds} more were folded");
+    assert!(folds > 0, "nothing was folded");
     assert!(layers > 5 * bases, "{bases} of {layers} layers are bases");
 }
 

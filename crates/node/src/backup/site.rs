@@ -63,8 +63,8 @@ impl Site for ThisNode {
 pub struct OfCheckpoints(WrittenKeys);
 
 impl Written for OfCheckpoints {
-    async fn keys(&self) -> Option<Vec<Key>> {
-        self.0.read()
+    async fn keys(&self, from_index: u64) -> Option<Vec<Key>> {
+        self.0.read(from_index)
     }
 }
 

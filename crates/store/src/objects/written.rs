@@ -1,22 +1,22 @@
 //! Which of a cell's objects its checkpoints have written since some moment. A backup that follows the world copies only those.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use unzoned_api::Key;
 use unzoned_wire::CellId;
 
-/// `None` once all of the objects have been replaced or erased.
-type Keys = Mutex<Option<HashSet<Key>>>;
+/// Each with the entry of its last change. `None` once all of the objects have been replaced or erased.
+type Keys = Mutex<Option<HashMap<Key, u64>>>;
 
 /// The keys of every checkpoint that has begun since this was made. It grows until it is dropped.
 pub struct WrittenKeys(Arc<Keys>);
 
 impl WrittenKeys {
-    /// `None` if any object may have changed.
-    pub fn read(&self) -> Option<Vec<Key>> {
-        Some(self.0.lock().as_ref()?.iter().cloned().collect())
+    /// Those that this entry or a later one has changed. `None` if any object may have changed.
+    pub fn read(&self, from_index: u64) -> Option<Vec<Key>> {
+        Some(self.0.lock().as_ref()?.iter().filter(|it| *it.1 >= from_index).map(|it| it.0.clone()).collect())
     }
 }
 
@@ -25,7 +25,7 @@ pub(crate) struct Written(Mutex<Vec<(CellId, Weak<Keys>)>>);
 
 impl Written {
     pub(crate) fn begin(&self, cell: CellId) -> WrittenKeys {
-        let (keys, mut all) = (Arc::new(Mutex::new(Some(HashSet::new()))), self.0.lock());
+        let (keys, mut all) = (Arc::new(Mutex::new(Some(HashMap::new()))), self.0.lock());
         all.retain(|(_, keys)| keys.strong_count() > 0);
         all.push((cell, Arc::downgrade(&keys)));
         WrittenKeys(keys)
@@ -36,9 +36,11 @@ impl Written {
     }
 
     /// Call it before they are written.
-    pub(super) fn note<'a, I: Iterator<Item = &'a Key>>(&self, cell: CellId, written: impl Fn() -> I) {
+    pub(super) fn note<'a, I: Iterator<Item = (&'a Key, u64)>>(&self, cell: CellId, written: impl Fn() -> I) {
         for keys in self.of(cell) {
-            keys.lock().iter_mut().for_each(|keys| keys.extend(written().cloned()));
+            keys.lock()
+                .iter_mut()
+                .for_each(|keys| keys.extend(written().map(|(key, index)| (key.clone(), index))));
         }
     }
 

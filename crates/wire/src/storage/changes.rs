@@ -73,7 +73,7 @@ impl From<ChangeRef<'_>> for Change {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Step<'a> {
     #[serde(with = "postcard::fixint::le")]
-    index: u64,
+    pub index: u64,
     kind: Kind,
     #[serde(with = "serde_bytes")]
     pub bytes: &'a [u8],

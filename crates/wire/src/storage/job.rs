@@ -78,6 +78,11 @@ impl CheckpointJob {
         self.objects.keys()
     }
 
+    /// The same, each with the entry of its last change.
+    pub fn last_changes(&self) -> impl Iterator<Item = (&Key, u64)> {
+        self.objects.last_changes()
+    }
+
     /// Makes [`CheckpointJob::changes`] quicker for these keys, if they are few.
     pub fn prefetch(&self, keys: &[&Key]) {
         self.objects.prefetch(keys);

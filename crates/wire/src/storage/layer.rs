@@ -78,6 +78,16 @@ impl Layer {
         self.latest.keys()
     }
 
+    /// Each key, with the entry of its last change.
+    pub fn last_changes(&self) -> impl Iterator<Item = (&Key, u64)> {
+        self.latest.iter().map(|(key, &number)| (key, self.step(self.records[number as usize]).index))
+    }
+
+    fn step(&self, Record { page, offset, .. }: Record) -> Step<'_> {
+        postcard::from_bytes(&self.pages[page as usize][offset as usize..])
+            .expect("the layer wrote this record")
+    }
+
     /// Brings these keys' records into the processor's cache. It follows all of their chains at once, so the waits overlap.
     pub fn prefetch(&self, keys: &[&Key]) {
         let mut chains = Vec::from_iter(keys.iter().filter_map(|&key| self.latest.get(key).copied()));
@@ -95,11 +105,9 @@ impl Layer {
     pub fn read(&self, key: &Key, changes: &mut Changes) {
         assert!(self.unlinked.is_empty(), "a read would miss the last changes");
         let (mut next, mut steps) = (self.latest.get(key).copied().unwrap_or(NONE), Vec::new());
-        while let Some(&Record { page, offset, earlier }) = self.records.get(next as usize) {
-            let step: Step = postcard::from_bytes(&self.pages[page as usize][offset as usize..])
-                .expect("the layer wrote this record");
-            steps.push(step);
-            next = earlier;
+        while let Some(&record) = self.records.get(next as usize) {
+            steps.push(self.step(record));
+            next = record.earlier;
         }
         steps.reverse();
         changes.extend(&steps);

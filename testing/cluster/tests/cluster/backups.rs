@@ -199,19 +199,21 @@ pub async fn text_of_a_backup(cluster: &Cluster) -> String {
     let to = cluster.dir().join("backup");
     _ = std::fs::remove_dir_all(&to);
     cluster.command(&["backup", "--cluster", "DIR", "--to", to.to_str().unwrap()]).succeeds().await;
-    let mut all = Vec::new();
-    for file in std::fs::read_dir(to).unwrap().map(|it| it.unwrap().path()) {
-        let bytes = std::fs::read(&file).unwrap();
-        let mut frames = if file.extension().is_some_and(|it| it == "objects") { &bytes[..] } else { &[] };
-        // Each has its length and its checksum before it.
-        while let Some(header) = frames.split_off(..16) {
-            let length = u64::from_le_bytes(header[..8].try_into().unwrap());
-            let frame = frames.split_off(..length as usize).unwrap();
-            if frame.starts_with(&zstd::zstd_safe::MAGICNUMBER.to_le_bytes()) {
-                all.extend(zstd::decode_all(frame).unwrap());
-            }
+    std::fs::read_dir(to).unwrap().map(|it| text_of(&it.unwrap().path())).collect()
+}
+
+/// A backup's file, with its frames unpacked. It may be being written or deleted.
+pub fn text_of(file: &std::path::Path) -> String {
+    let (bytes, mut all) = (std::fs::read(file).unwrap_or_default(), Vec::new());
+    let mut frames = if file.extension().is_some_and(|it| it == "objects") { &bytes[..] } else { &[] };
+    // Each has its length and its checksum before it.
+    while let Some(header) = frames.split_off(..16)
+        && let Some(frame) = frames.split_off(..usize::from_le_bytes(header[..8].try_into().unwrap()))
+    {
+        if frame.starts_with(&zstd::zstd_safe::MAGICNUMBER.to_le_bytes()) {
+            all.extend(zstd::decode_all(frame).unwrap());
         }
-        all.extend(bytes);
     }
+    all.extend(&bytes);
     String::from_utf8_lossy(&all).into_owned()
 }

@@ -95,6 +95,32 @@ async fn a_backup_in_a_bucket_is_restored_on_other_nodes() {
 }
 
 #[tokio::test]
+async fn a_world_is_followed_into_a_bucket_which_is_folded_pruned_searched_and_restored() {
+    let (minio, old, new) =
+        (Minio::start().await, cluster(&["--cells-per-node", "1"]).await, Cluster::new(TESTBED));
+    let run = |words: &[&str]| minio.admit(old.command(words));
+    let follow = ["backup", "--cluster", "DIR", "--to", URL, "--follow", "--every-s", "1", "--keep", "6s"];
+    let mut follower = run(&follow).start(&old.log("follower"));
+    old.until_logged("follower", "stored the base").await;
+    let log = || fs::read_to_string(old.log("follower")).unwrap();
+    let first = log().split_once("the base of ").unwrap().1.split_once(": ").unwrap().0.to_owned();
+    fill(&old, 20).await;
+    old.kill(2).await;
+    append(&old.client(0, 1).await, "m", 8).await;
+    until("the last entry to be stored, and the first base to go", async || {
+        run(&["inspect", "list/m", "--from", URL]).prints().await.contains("entries")
+            && run(&["inspect", "$world", "--from", URL, "--at", &first]).prints().await.is_empty()
+    })
+    .await;
+    follower.kill().await.unwrap();
+    run(&["inspect", "$world", "--from", URL, "--at", &first]).fails_saying(&["nothing that early"]).await;
+    assert!(log().contains("folded a new base"), "{}", log());
+    assert!(run(&["history", "list/m", "--from", URL]).succeeds().await.contains("[8]"));
+    minio.admit(new.up_command(&["--nodes", "1", "--restore", URL])).succeeds().await;
+    assert_restored(&new, 20).await;
+}
+
+#[tokio::test]
 async fn a_backup_goes_to_its_endpoint_whatever_proxy_the_environment_names() {
     let (minio, cluster) = (Minio::start().await, Cluster::new(TESTBED));
     let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use unzoned_client::Client;
 use unzoned_e2e::{Cluster, Program, Running, until};
 
-use crate::backups::{back_up, total_gold};
+use crate::backups::{back_up, text_of, total_gold};
 use crate::load::Load;
 use crate::observing::{metrics, sample};
 use crate::{ARCHIVE, append, call, cluster, entries};
@@ -28,7 +28,7 @@ fn layers(cluster: &Cluster) -> Vec<(PathBuf, Value)> {
     all
 }
 
-fn base_of(path: &std::path::Path) -> String {
+fn time_of(path: &std::path::Path) -> String {
     path.file_name().unwrap().to_str().unwrap().split('-').next().unwrap().into()
 }
 
@@ -92,6 +92,18 @@ async fn a_world_that_is_followed_through_a_failover_is_read_and_restored_as_of_
 }
 
 #[tokio::test]
+async fn a_restore_that_is_run_again_goes_on_with_its_own_cut_though_the_folder_has_later_ones() {
+    let (old, new) = (cluster(&["--nodes", "1"]).await, Cluster::new(crate::TESTBED));
+    let (_follower, cuts) = (follow(&old, &[]), old.dir().join("cuts").display().to_string());
+    next_cut(&old).await;
+    new.up(&["--nodes", "1", "--restore", &cuts]).await;
+    next_cut(&old).await;
+    new.command(&["restore", "--from", &cuts, "--cluster", "DIR"])
+        .fails_saying(&["restored here already"])
+        .await;
+}
+
+#[tokio::test]
 async fn a_time_with_no_cut_a_gap_and_a_damaged_file_are_refused() {
     let cluster = cluster(&["--nodes", "1"]).await;
     let (mut follower, client, mut times) =
@@ -135,7 +147,7 @@ async fn a_follower_that_is_started_again_takes_the_folder_over_and_deletes_what
     let cluster = cluster(&["--nodes", "1"]).await;
     let mut first = follow(&cluster, &[]);
     next_cut(&cluster).await;
-    let oldest = base_of(&layers(&cluster)[0].0);
+    let oldest = time_of(&layers(&cluster)[0].0);
     let mut second = follow(&cluster, &["--keep", "2s"]);
     until("the first to give way", async || first.try_wait().unwrap().is_some()).await;
     cluster.until_logged("follower", "has taken the folder over").await;
@@ -143,8 +155,8 @@ async fn a_follower_that_is_started_again_takes_the_folder_over_and_deletes_what
     let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis().to_string();
     until("all from before to go", async || {
         let mut files =
-            fs::read_dir(cluster.dir().join("cuts")).unwrap().map(|it| base_of(&it.unwrap().path()));
-        files.all(|base| base != oldest && base > now_ms)
+            fs::read_dir(cluster.dir().join("cuts")).unwrap().map(|it| time_of(&it.unwrap().path()));
+        files.all(|time| time != oldest && time > now_ms)
     })
     .await;
     second.kill().await.unwrap();
@@ -156,6 +168,66 @@ async fn a_follower_that_is_started_again_takes_the_folder_over_and_deletes_what
     let cuts = cluster.dir().join("cuts");
     let theirs = other.command(&["backup", "--cluster", "DIR", "--follow", "--to", cuts.to_str().unwrap()]);
     theirs.fails_saying(&["another world"]).await;
+}
+
+/// Those that have this text, in a key or in a value.
+fn files_with(cluster: &Cluster, text: &str) -> Vec<PathBuf> {
+    let files = fs::read_dir(cluster.dir().join("cuts")).unwrap().map(|it| it.unwrap().path());
+    files.filter(|file| text_of(file).contains(text)).collect()
+}
+
+#[tokio::test]
+async fn an_erased_account_leaves_the_folder_by_folding_and_no_late_checkpoint_brings_its_name_back() {
+    let cluster = Cluster::new(env!("CARGO_BIN_EXE_shop"));
+    cluster.up(&["--nodes", "1", "--cells-per-node", "1", "--", "--checkpoint-after", "1MiB"]).await;
+    let (annabel, robert) = (cluster.client(0, "annabel").await, cluster.client(0, "robert").await);
+    call::<Value>(&annabel, "note", json!({"text": "her secret"})).await;
+    let _follower = follow(&cluster, &["--keep", "4s"]);
+    next_cut(&cluster).await;
+    assert!(!files_with(&cluster, "her secret").is_empty());
+    let op = Client::open(cluster.options(0, "dev-operator:op")).await.unwrap();
+    call::<()>(&op, "erase", json!({"account": "annabel"})).await;
+    crate::shop::end_erasure(&op, "annabel").await;
+    op.log_out().await.unwrap();
+    next_cut(&cluster).await;
+    let is_gone = || ["annabel", "her secret"].iter().all(|text| files_with(&cluster, text).is_empty());
+    until("her to be gone from every file", async || is_gone()).await;
+
+    let checkpoints = async || sample(&metrics(&cluster, 0).await, "checkpoints_total");
+    assert_eq!(checkpoints().await, Some(0.0));
+    for n in 0..30 {
+        call::<Value>(&robert, "note", json!({"text": n.to_string().repeat(50_000)})).await;
+    }
+    until("a checkpoint", async || checkpoints().await > Some(0.0)).await;
+    for _ in 0..2 {
+        next_cut(&cluster).await;
+        assert!(is_gone(), "{:?}", files_with(&cluster, "annabel"));
+    }
+    let log = fs::read_to_string(cluster.log("follower")).unwrap();
+    assert!(log.contains("folded a new base") && log.matches("stored the base").count() == 1, "{log}");
+}
+
+#[tokio::test]
+async fn a_chain_that_is_found_damaged_when_it_is_folded_is_followed_by_a_new_base() {
+    let cluster = cluster(&["--nodes", "1"]).await;
+    append(&cluster.client(0, "ann").await, "l", 7).await;
+    let _follower = follow(&cluster, &["--keep", "16s"]);
+    until("a new base", async || {
+        let log = fs::read_to_string(cluster.log("follower")).unwrap();
+        // Whichever the next fold will read.
+        let base = layers(&cluster).into_iter().rfind(|(_, it)| it["after"].is_null());
+        if let Some((path, manifest)) =
+            base.filter(|_| !fs::read_to_string(cluster.log("follower")).unwrap().contains("cannot fold"))
+        {
+            let part = format!("{}.objects", manifest["parts"][0]["cell"]);
+            fs::write(path.to_str().unwrap().replace("backup.json", &part), "damage").unwrap();
+        }
+        log.split_once("cannot fold old cuts").is_some_and(|(_, later)| later.contains("stored the base"))
+    })
+    .await;
+    let kept =
+        lines(cluster.command(&["export", "--from", "DIR/cuts", "--kind", "list", "--prefix", "l"])).await;
+    assert_eq!(kept[0]["value"]["entries"], json!([7]));
 }
 
 #[tokio::test]

@@ -69,7 +69,7 @@ impl Backup {
         let is_empty =
             remote.run(folder.prepare()).with_context(|| format!("cannot use {place} as a folder"))?;
         if self.follow {
-            let following = Following { every: Duration::from_secs(self.every_s.into()), keep: self.keep };
+            let following = Following::new(Duration::from_secs(self.every_s.into()), self.keep);
             let outcome = remote.run(follow_until_stopped(&remote, &folder, &plan, following));
             return outcome.with_context(|| format!("cannot follow the world into {place}"));
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use tokio::runtime::Builder;
-use unzoned_backup::{Archive, Place, Restored, Source, Time, restore};
+use unzoned_backup::{Archive, Place, Restored, Source, Time, Timeline, restore, restore_begun};
 use unzoned_node::{Remote, Storage};
 
 use super::backup::{describe, warn_of_doubts};
@@ -44,7 +44,7 @@ impl Restore {
     pub fn run(self) -> anyhow::Result<()> {
         let (place, patience) = (self.s3.place(&self.from)?, self.target.patience());
         let Some(cluster) = self.cluster else {
-            let backup = Found::at(place, self.at)?.checked()?;
+            let backup = Found::at(place, self.at).inspect(Found::tell)?.checked()?;
             say!("The backup is whole: {}", backup.describe());
             warn_of_doubts(&backup.archive.manifest);
             return Ok(());
@@ -52,6 +52,11 @@ impl Restore {
         let backup = Found::at(place, self.at)?;
         self.target.await_world(&cluster)?;
         let remote = self.target.find(&cluster)?;
+        // A folder that is being followed has later cuts than when an earlier run of this command began.
+        let is_open = self.at.is_none() && !backup.archive.is_plain();
+        let begun = if is_open { remote.run(restore_begun(&remote, patience))? } else { None };
+        let backup = backup.or_that_with(begun)?;
+        backup.tell();
         let is_shared = is_shared(&backup.place, self.shared) && backup.archive.is_plain();
         let backup = if is_shared { backup } else { backup.checked()? };
         let restored = backup.load(&remote, is_shared, patience)?;
@@ -92,7 +97,7 @@ impl Restoring {
             is_new || begun_with.is_some(),
             "{shown} holds a world already, and a restore never writes over one: choose a new --dir"
         );
-        let backup = Found::at(self.s3.place(backup)?, self.at)?.checked()?;
+        let backup = Found::at(self.s3.place(backup)?, self.at).inspect(Found::tell)?.checked()?;
         backup.archive.manifest.check_game(game)?;
         if is_new {
             // A folder that is being followed will have later cuts by then.
@@ -122,10 +127,22 @@ pub(in crate::cli) struct Found {
 impl Found {
     fn at(place: Place, at: Option<Time>) -> anyhow::Result<Found> {
         let archive = read(&place, async |folder| Archive::at(folder, at).await)?;
-        if !archive.is_plain() {
-            unzoned_node::remark!("Taking the cut of {}", archive.manifest.taken());
-        }
         Ok(Found { place, objects: archive.manifest.objects(), archive })
+    }
+
+    /// The moment of the same folder that has this id, if there is one.
+    fn or_that_with(self, id: Option<u64>) -> anyhow::Result<Found> {
+        let Some(id) = id else { return Ok(self) };
+        match read(&self.place, async |folder| Timeline::read(&folder).await?.time_of(id).await)? {
+            Some(time) => Found::at(self.place, Some(time)),
+            None => Ok(self),
+        }
+    }
+
+    fn tell(&self) {
+        if !self.archive.is_plain() {
+            unzoned_node::remark!("Taking the cut of {}", self.archive.manifest.taken());
+        }
     }
 
     /// Reads it from end to end.

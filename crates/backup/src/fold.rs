@@ -1,0 +1,180 @@
+//! Makes one layer of several, with no help from the cluster. If the oldest is a base, so is the new one.
+//!
+//! It *stands for* the latest of them: it has that cut's moment, and whatever follows the cut follows it too.
+
+use anyhow::Result;
+
+use crate::archive::Layer;
+use crate::frames::{Part, Writer};
+use crate::timeline::{Kind, Name};
+use crate::{Archive, Folder};
+
+/// A bucket's file has a limit, and so may what is lost with one.
+const FULL_PART_BYTES: u64 = 1 << 30;
+
+/// The latest of the `layers` is first. `pace` is told of the bytes that have been read. The manifest is not yet published.
+pub(crate) async fn fold<F: Folder>(
+    folder: &F,
+    layers: Vec<Layer>,
+    pace: impl AsyncFn(u64),
+) -> Result<Layer> {
+    let after = layers.last().and_then(|it| it.manifest.after);
+    let archive = Archive::of(folder, layers);
+    let kind = if after.is_some() { Kind::Fold } else { Kind::Base };
+    let (prefix, mut parts) = (Name { ms: archive.manifest.origin.began_ms, kind }.prefix(), Vec::new());
+    let write = async {
+        let (mut contents, mut gone) = (archive.contents(), Vec::new());
+        let mut writer = Writer::create(folder, &prefix, 0).await?;
+        while let Some((objects, are_gone)) = contents.read_any().await? {
+            pace(std::mem::take(&mut contents.read_bytes)).await;
+            if are_gone {
+                // A base does not even keep the names.
+                gone.extend(objects.into_iter().filter(|_| after.is_some()));
+                continue;
+            } else if writer.bytes() >= FULL_PART_BYTES {
+                parts.push(writer.finish(folder).await?);
+                writer = Writer::create(folder, &prefix, parts.len() as u32).await?;
+            }
+            writer.push(objects).await?;
+        }
+        parts.push(writer.finish(folder).await?);
+        if gone.is_empty() {
+            return anyhow::Ok(None);
+        }
+        let mut writer = Writer::create(folder, &prefix, parts.len() as u32).await?;
+        writer.push(gone).await?;
+        writer.finish(folder).await.map(Some)
+    };
+    match write.await {
+        Ok(gone) => Ok(Layer { manifest: archive.manifest.folded(after, parts, gone), prefix }),
+        Err(error) => {
+            for number in 0..=parts.len() as u32 {
+                // No manifest names it, so one that stays only takes room.
+                _ = folder.remove(&Part::new(number).file(&prefix)).await;
+            }
+            Err(error)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use bytes::Bytes;
+    use futures_util::FutureExt;
+    use unzoned_api::Key;
+    use xxhash_rust::xxh3::xxh3_128;
+
+    use super::*;
+    use crate::{InMemory, Manifest, Origin, Time, Timeline};
+
+    type World = BTreeMap<Key, Bytes>;
+
+    fn now<T>(work: impl Future<Output = Result<T>>) -> T {
+        work.now_or_never().expect("memory never waits").unwrap()
+    }
+
+    fn ship(number: u64) -> Key {
+        Key::new("ship", &number.to_string())
+    }
+
+    /// A base of several frames at the time 10, and a cut every 10 ms. Returns them and each one's world, the oldest first.
+    fn chain(folder: &InMemory) -> (Vec<Layer>, Vec<World>) {
+        let (mut layers, mut worlds, mut world) = (Vec::<Layer>::new(), Vec::new(), World::new());
+        for turn in 1..=6 {
+            let noise = |n: u64| {
+                (0..64)
+                    .flat_map(move |it| xxh3_128(&[n, turn, it].map(u64::to_le_bytes).concat()).to_le_bytes())
+            };
+            let changed = (0..1500).filter(|n| n % turn == 0).map(|n| (ship(n), Bytes::from_iter(noise(n))));
+            let gone = (0..1500).filter(|n| turn > 1 && n % (turn + 1) == 0).map(|n| (ship(n), Bytes::new()));
+            let (changed, gone) = (Vec::from_iter(changed), Vec::from_iter(gone));
+            gone.iter().for_each(|(key, _)| _ = world.remove(key));
+            world.extend(changed.clone());
+            let prefix = Name { ms: 10 * turn, kind: if turn > 1 { Kind::Cut } else { Kind::Base } }.prefix();
+            let write = |number, objects| {
+                let mut writer = now(Writer::create(folder, &prefix, number));
+                now(writer.push(objects));
+                now(writer.finish(folder))
+            };
+            let origin = Origin { began_ms: 10 * turn, ..Origin::default() };
+            let mut manifest = Manifest::new(origin, 1, vec![write(0, changed)], None);
+            (manifest.after, manifest.gone) =
+                layers.last().map(|it| (it.manifest.link(), write(1, gone))).unzip();
+            now(manifest.publish(folder, &prefix));
+            layers.push(Layer { prefix, manifest });
+            worlds.push(world.clone());
+        }
+        (layers, worlds)
+    }
+
+    fn fold_up(folder: &InMemory, oldest_first: &[Layer]) -> Layer {
+        let layer = now(fold(folder, oldest_first.iter().rev().cloned().collect(), async |_| ()));
+        now(layer.manifest.publish(folder, &layer.prefix));
+        layer
+    }
+
+    /// By reading all of it, and by its indexes.
+    fn assert_has(folder: &InMemory, worlds: &[World], moments: std::ops::Range<usize>) {
+        for at in moments.clone() {
+            let (archive, mut found) =
+                (now(Archive::at(folder, Some(Time(10 * at as u64 + 10)))), World::new());
+            now(archive.for_each(|key, bytes| {
+                assert!(found.insert(key, bytes).is_none());
+                Ok(())
+            }));
+            assert!(found == worlds[at], "at {at}");
+        }
+        for key in [0, 1, 3, 4, 15, 35, 1499, 1500].map(ship) {
+            let (mut history, mut expected) =
+                (Vec::new(), Vec::from_iter(worlds[moments.clone()].iter().map(|it| it.get(&key).cloned())));
+            let timeline = now(Timeline::read(folder));
+            now(timeline.history(&key, (None, None), |_, value| {
+                history.push(value.cloned());
+                Ok(())
+            }));
+            expected.dedup();
+            assert!(history == expected, "of {key}");
+        }
+    }
+
+    #[test]
+    fn every_moment_is_the_same_once_cuts_have_been_folded_and_the_layers_before_a_new_base_deleted() {
+        let folder = InMemory::default();
+        let (layers, worlds) = chain(&folder);
+        assert_has(&folder, &worlds, 0..6);
+        let fold = fold_up(&folder, &layers[1..4]);
+        assert_has(&folder, &worlds, 0..6);
+        let base = fold_up(&folder, &[layers[0].clone(), fold, layers[4].clone()]);
+        assert_has(&folder, &worlds, 0..6);
+        assert_eq!((base.manifest.objects(), base.manifest.gone), (worlds[4].len() as u64, None));
+        folder.0.borrow_mut().retain(|name, _| name.starts_with("50-base") || name.starts_with("60-"));
+        assert_has(&folder, &worlds, 4..6);
+    }
+
+    #[test]
+    fn a_damaged_cut_is_not_folded_and_leaves_nothing_behind() {
+        let folder = InMemory::default();
+        let (layers, _) = chain(&folder);
+        folder.0.borrow_mut().get_mut("20-cut-0.objects").unwrap()[100] ^= 1;
+        let outcome = fold(&folder, layers.into_iter().rev().collect(), async |_| ()).now_or_never().unwrap();
+        assert!(outcome.is_err() && !folder.0.borrow().keys().any(|name| name.starts_with("60-base")));
+    }
+
+    #[test]
+    fn a_key_is_found_by_its_own_frame_and_never_wrongly_whatever_is_damaged() {
+        let folder = InMemory::default();
+        let (_, worlds) = chain(&folder);
+        let size = folder.0.borrow()["10-base-0.objects"].len();
+        let flip = |at: usize| folder.0.borrow_mut().get_mut("10-base-0.objects").unwrap()[at] ^= 1;
+        let is_found = |at| {
+            flip(at);
+            let found = now(Archive::at(&folder, Some(Time(10)))).get(&ship(1)).now_or_never().unwrap();
+            flip(at);
+            found.is_ok_and(|it| it.as_ref().eq(&worlds[0].get(&ship(1))) || panic!("a wrong answer"))
+        };
+        // Its own frame, another, the hashes, and their length.
+        assert_eq!([100, size / 2, size - 3000, size - 8].map(is_found), [false, true, false, false]);
+    }
+}
