@@ -71,6 +71,18 @@ impl<K: Serialize, V> Page<K, V> {
     }
 }
 
+/// The key of the collection or the index that this object is a part of, unless it has that one's name itself.
+#[doc(hidden)]
+pub fn collection_of(key: &crate::Key, value: &crate::host::Value) -> Option<crate::Key> {
+    #[derive(Deserialize)]
+    struct Part {
+        of: Option<crate::Key>,
+    }
+
+    let bytes = [node::KIND, queue::SEGMENT_KIND].contains(&key.kind()).then(|| value.bytes())?;
+    rmp_serde::from_slice::<Part>(crate::host::Stored::of(bytes).body).ok()?.of
+}
+
 /// A text that the Rust type takes, if it is a collection.
 pub(crate) fn sample_handle(rust: &str) -> Option<String> {
     let kind = match crate::shape::bare_name(rust.strip_prefix(module_path!())?) {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::handle::{Capacity, weight};
 use crate::codec::{Changes, Codec, Input, Proof, Prover, Sink, around};
-use crate::{Object, Ref};
+use crate::{Key, Object, Ref};
 
 /// What a tree can be sorted by.
 pub(super) trait Sortable: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static {}
@@ -32,9 +32,12 @@ pub(super) struct Node<K> {
     /// Only a root has any. See [`key_type`](super::key_type).
     #[serde(default, skip_serializing_if = "Bytes::is_empty")]
     pub samples: Bytes,
+    /// The root, for operators. Any other node has it, unless an earlier release was the last to change it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub of: Option<Key>,
 }
 
-/// The derive cannot leave a field out. Without `samples`, a node is just what format 8 has stored, and keeps its fast path.
+/// The derive cannot leave a field out. Without the last two, a node is just what format 8 has stored, and keeps its fast path.
 macro_rules! impl_codec {
     ($($field:ident $name:literal)*) => {
         impl<K: Sortable + Codec> Codec for Node<K> {
@@ -42,36 +45,41 @@ macro_rules! impl_codec {
 
             #[inline]
             fn encode<S: Sink>(&self, sink: &mut S) {
-                sink.put(if self.samples.is_empty() { FIVE_FIELDS } else { SIX_FIELDS });
+                sink.put(&[FIVE_FIELDS[0] + u8::from(!self.samples.is_empty()) + u8::from(self.of.is_some())]);
                 $(sink.put($name); self.$field.encode(sink);)*
                 if !self.samples.is_empty() {
                     sink.put(SAMPLES);
                     self.samples.encode(sink);
                 }
+                if self.of.is_some() {
+                    sink.put(OF);
+                    self.of.encode(sink);
+                }
             }
 
             #[inline]
             fn decode(input: &mut Input<'_>) -> Option<Self> {
-                let has_samples = input.expect(FIVE_FIELDS).is_none();
-                if has_samples {
+                let has_sixth = input.expect(FIVE_FIELDS).is_none();
+                if has_sixth {
                     input.expect(SIX_FIELDS)?;
                 }
                 $(input.expect($name)?; let $field = Codec::decode(input)?;)*
-                let samples = match has_samples {
-                    true => input.expect(SAMPLES).and_then(|()| Bytes::decode(input)).filter(|it| !it.is_empty())?,
-                    false => Bytes::new(),
+                let (samples, of) = match has_sixth {
+                    true if input.expect(OF).is_some() => (Bytes::new(), Some(<Key as Codec>::decode(input)?)),
+                    true => (input.expect(SAMPLES).and_then(|()| Bytes::decode(input)).filter(|it| !it.is_empty())?, None),
+                    false => (Bytes::new(), None),
                 };
-                Some(Node { $($field,)* samples })
+                Some(Node { $($field,)* samples, of })
             }
 
             #[inline]
             fn is_same(&self, other: &Self) -> bool {
-                $(self.$field.is_same(&other.$field) &&)* self.samples.is_same(&other.samples)
+                $(self.$field.is_same(&other.$field) &&)* self.samples.is_same(&other.samples) && self.of == other.of
             }
 
             #[inline]
             fn compare(&self, old: &Self, changes: &mut Changes) {
-                if self.samples.is_empty() != old.samples.is_empty() {
+                if self.samples.is_empty() != old.samples.is_empty() || self.of.is_some() != old.of.is_some() {
                     return changes.replace(old, self);
                 }
                 changes.keep(FIVE_FIELDS.len());
@@ -79,6 +87,10 @@ macro_rules! impl_codec {
                 if !self.samples.is_empty() {
                     changes.keep(SAMPLES.len());
                     self.samples.compare(&old.samples, changes);
+                }
+                if self.of.is_some() {
+                    changes.keep(OF.len());
+                    self.of.compare(&old.of, changes);
                 }
             }
         }
@@ -88,13 +100,15 @@ macro_rules! impl_codec {
 const FIVE_FIELDS: &[u8; 1] = b"\x85";
 const SIX_FIELDS: &[u8; 1] = b"\x86";
 const SAMPLES: &[u8; 8] = b"\xa7samples";
+const OF: &[u8; 3] = b"\xa2of";
+pub(super) const KIND: &str = "@node";
 
 impl_codec!(height b"\xa6height" keys b"\xa4keys" values b"\xa6values" children b"\xa8children" counts b"\xa6counts");
 
 /// A root has its collection's kind instead, so no handle can lead into the middle of a tree.
 #[diagnostic::do_not_recommend]
 impl<K: Sortable> Object for Node<K> {
-    const KIND: &'static str = "@node";
+    const KIND: &'static str = KIND;
 
     /// Generic code cannot ask whether `K` has a codec, so the usual keys are listed. A `Map`'s are `Bytes`.
     #[inline]
@@ -110,8 +124,8 @@ impl<K: Sortable> Object for Node<K> {
 
 impl<K: Sortable> Node<K> {
     pub fn empty() -> Node<K> {
-        let (keys, values, children, counts, samples) = Default::default();
-        Node { height: 0, keys, values, children, counts, samples }
+        let (keys, values, children, counts, samples, of) = Default::default();
+        Node { height: 0, keys, values, children, counts, samples, of }
     }
 
     pub fn is_leaf(&self) -> bool {

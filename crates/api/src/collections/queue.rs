@@ -18,6 +18,7 @@ use crate::codec::{Proof, Prover};
 use crate::{Codec, Key, Object, Ref, Result, Storable, Tx, WriteGuard};
 
 pub(super) const KIND: &str = "@queue";
+pub(super) const SEGMENT_KIND: &str = "@segment";
 const FRONT_KIND: &str = "@front";
 /// How many segments one step of clearing deletes. Each is found only by reading the one before.
 const SEGMENTS_PER_STEP: usize = 32;
@@ -70,11 +71,14 @@ impl Object for End {
 struct Segment {
     values: VecDeque<Bytes>,
     next: Option<Ref<Segment>>,
+    /// The queue, for operators.
+    #[serde(default)]
+    of: Option<Key>,
 }
 
 #[diagnostic::do_not_recommend]
 impl Object for Segment {
-    const KIND: &'static str = "@segment";
+    const KIND: &'static str = SEGMENT_KIND;
 
     #[inline]
     fn proof() -> Option<Proof<Self>> {
@@ -97,7 +101,11 @@ impl<V: Storable> Queue<V> {
         let mut back = write_or_create(tx, &back)?;
         if back.values.iter().map(weight).sum::<usize>() >= self.handle.capacity.weight {
             let previous = back.last.as_ref().map(|last| tx.write(last)).transpose()?;
-            let sealed = tx.insert(Segment { values: std::mem::take(&mut back.values), next: None })?;
+            let sealed = tx.insert(Segment {
+                values: std::mem::take(&mut back.values),
+                next: None,
+                of: Some(self.handle.key.clone()),
+            })?;
             match previous {
                 Some(mut previous) => previous.next = Some(sealed.clone()),
                 None => back.first = Some(sealed.clone()),
@@ -198,7 +206,7 @@ impl<V: Storable> Queue<V> {
         }
         let mut end = tx.write(&front)?;
         if let Some(first) = end.first.clone().filter(|_| end.values.is_empty()) {
-            let Segment { values, next } = Segment::clone(&*tx.write(&first)?);
+            let Segment { values, next, .. } = Segment::clone(&*tx.write(&first)?);
             tx.delete(first)?;
             (end.values, end.first) = (values, next);
         }

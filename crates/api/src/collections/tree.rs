@@ -241,6 +241,9 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
             return if root.is_empty() { Ok(()) } else { self.tx.put(self.root.key(), root) };
         };
         let mut leaf = self.tx.write(&path.node)?;
+        if leaf.of.is_none() && !path.above.is_empty() {
+            leaf.of = Some(self.root.key().clone());
+        }
         let removes_least = value.is_none() && leaf.keys.binary_search(key) == Ok(0);
         let (before, has_shrunk) = (leaf.keys.len(), leaf.put(key, value));
         self.count(&path.above, leaf.keys.len() as i64 - before as i64)?;
@@ -370,10 +373,14 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
         self.mend_root()
     }
 
+    fn insert(&self, node: Node<K>) -> Result<Ref<Node<K>>> {
+        self.tx.insert(Node { of: Some(self.root.key().clone()), ..node })
+    }
+
     fn split(&self, parent: &Ref<Node<K>>, place: usize) -> Result<()> {
         let mut parent = self.tx.write(parent)?;
         let (bound, upper) = self.tx.write(&parent.children[place])?.split();
-        parent.link_after(place, bound, self.tx.insert(upper)?);
+        parent.link_after(place, bound, self.insert(upper)?);
         for place in [place, place + 1] {
             let half = self.tx.read(&parent.children[place])?;
             parent.recount(place, &half);
@@ -412,13 +419,13 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
             {
                 root.counts = vec![lower, upper];
             }
-            root.children = vec![self.tx.insert(lower)?, self.tx.insert(upper)?];
+            root.children = vec![self.insert(lower)?, self.insert(upper)?];
         }
         while let [only] = &root.children[..] {
             self.tx.prefetch([only.for_write()])?;
             let child = self.tx.read(only)?;
             self.tx.delete(only)?;
-            *root = Node { samples: root.samples.clone(), ..Node::clone(&child) };
+            *root = Node { samples: root.samples.clone(), of: None, ..Node::clone(&child) };
         }
         if !root.is_empty() {
             return Ok(());

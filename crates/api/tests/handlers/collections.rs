@@ -281,3 +281,26 @@ fn a_client_that_turns_pages_gets_past_a_key_that_is_none() {
         assert!(seen.iter().eq(&clans), "way {way} with {limit} at a time gave {seen:?}");
     }
 }
+
+#[test]
+fn every_minted_part_of_a_collection_names_it() {
+    let mut world = World::default();
+    for n in 0..50u64 {
+        let add = move |tx: &Tx| {
+            Queue::named("mail").with_tiny_objects().push(tx, n)?;
+            SortedMap::named("scores").with_tiny_objects().insert(tx, &n, n)
+        };
+        world.eval(add).unwrap();
+    }
+    let named = |(key, value): (&unzoned_api::Key, _)| {
+        (key.kind().to_owned(), unzoned_api::host::collection_of(key, value).map(|it| it.to_string()))
+    };
+    let found = std::collections::BTreeSet::from_iter(world.objects.iter().map(named));
+    let expected = [
+        ("@node", Some("@sorted/scores")),
+        ("@queue", None),
+        ("@segment", Some("@queue/mail")),
+        ("@sorted", None),
+    ];
+    assert_eq!(found, expected.map(|(kind, of)| (kind.to_owned(), of.map(String::from))).into());
+}

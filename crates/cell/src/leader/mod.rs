@@ -409,6 +409,7 @@ impl Leader {
 
     pub fn note_heat(&self, cx: &mut Context) {
         self.placement.note_heat(cx, &self.objects);
+        cx.diary.note_collections(|key| self.objects.collection_of(key));
     }
 
     pub fn most_moved(&self) -> Option<(Key, u32)> {

@@ -15,6 +15,10 @@ use crate::{CellId, Stuck};
 pub struct Page {
     /// Tasks that have finished, by name.
     pub tasks: BTreeMap<SmolStr, TaskCounts>,
+    /// The time that they cover, once the pages of several moments have been merged.
+    pub span_s: u64,
+    /// One for each name.
+    pub longest_runs: Vec<Tale>,
     pub slowest: Vec<Tale>,
     pub most_retried: Vec<Tale>,
     pub hottest: Vec<HotObject>,
@@ -22,6 +26,8 @@ pub struct Page {
     /// The heaviest objects that were given to another cell for good.
     pub gifts: Vec<Gift>,
     pub stuck: Vec<Stuck>,
+    /// For the objects above that are parts of a collection, its key.
+    pub collections: BTreeMap<Key, Key>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +39,10 @@ pub struct TaskCounts {
     /// Tasks that had such an attempt, and the sum of their [`Tale::took_us`].
     pub waits: u64,
     pub wait_us: u64,
+    /// The time of all their handlers' attempts. Like the next, it is reckoned from a sample if they are many.
+    pub run_ns: u64,
+    /// The sum of all their times before the last attempt began.
+    pub delay_us: u64,
 }
 
 /// How one task fared.
@@ -47,6 +57,10 @@ pub struct Tale {
     pub at_ms: u64,
     /// From when its request reached a gateway, or its timer was due, until it had run. Two nodes' clocks go into it.
     pub took_us: u64,
+    /// The part of that in which its handler ran for the last time.
+    pub ran_us: u64,
+    /// What took most of the time: `its handler`, `behind` and another task's name, [`Tale::OBJECTS`], or `a queue`.
+    pub why: SmolStr,
     pub retries: u8,
     pub travels: u8,
     /// The last few objects that it lacked. The one that came last is last.
@@ -79,6 +93,11 @@ pub struct Gift {
     pub weight: f32,
 }
 
+impl Tale {
+    /// Those that it waited for.
+    pub const OBJECTS: &str = "objects";
+}
+
 impl TaskCounts {
     pub fn add(&mut self, other: &TaskCounts) {
         self.committed = self.committed.saturating_add(other.committed);
@@ -86,6 +105,8 @@ impl TaskCounts {
         self.retries = self.retries.saturating_add(other.retries);
         self.waits = self.waits.saturating_add(other.waits);
         self.wait_us = self.wait_us.saturating_add(other.wait_us);
+        self.run_ns = self.run_ns.saturating_add(other.run_ns);
+        self.delay_us = self.delay_us.saturating_add(other.delay_us);
     }
 }
 
@@ -107,17 +128,37 @@ impl Page {
                 .or_default()
                 .add(counts);
         }
+        self.span_s = self.span_s.max(other.span_s);
+        self.longest_runs.extend_from_slice(&other.longest_runs);
         self.slowest.extend_from_slice(&other.slowest);
         self.most_retried.extend_from_slice(&other.most_retried);
         self.hottest.extend_from_slice(&other.hottest);
         self.most_moved.extend_from_slice(&other.most_moved);
         self.gifts.extend_from_slice(&other.gifts);
         self.stuck.extend_from_slice(&other.stuck);
+        self.collections.extend(other.collections.clone());
         self.trim();
+        self.trim_collections();
+    }
+
+    /// Those that its lists name.
+    pub(crate) fn objects(&self) -> impl Iterator<Item = &Key> {
+        let waited_for = self.slowest.iter().chain(&self.most_retried).flat_map(|tale| &tale.waited_for);
+        let hot = self.hottest.iter().map(|it| &it.key);
+        hot.chain(self.most_moved.iter().map(|it| &it.key))
+            .chain(self.gifts.iter().map(|it| &it.key))
+            .chain(waited_for)
+    }
+
+    pub(crate) fn trim_collections(&mut self) {
+        let mut all = std::mem::take(&mut self.collections);
+        self.collections = self.objects().filter_map(|key| all.remove_entry(key)).collect();
     }
 
     /// Puts each list in order, with an object or a session at most once, and cuts it to length.
     pub(crate) fn trim(&mut self) {
+        self.longest_runs.sort_by_key(|tale| Reverse(tale.ran_us));
+        keep_first(&mut self.longest_runs, |kept, tale| kept.iter().all(|other| other.task != tale.task));
         self.slowest.sort_by_key(|tale| Reverse(tale.took_us));
         self.most_retried.sort_by_key(|tale| Reverse((tale.retries, tale.took_us)));
         let is_news = |kept: &[Tale], tale: &Tale| {

@@ -128,7 +128,7 @@ impl History {
 
     /// The last minute, but for the hottest objects and the stuck tasks, which are those of the last step.
     pub fn recent(&self) -> Page {
-        let mut all = Page::default();
+        let mut all = Page { span_s: STEP_S * self.pages.len() as u64, ..Page::default() };
         for page in &self.pages {
             all.hottest.clear();
             all.stuck.clear();

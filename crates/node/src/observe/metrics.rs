@@ -241,7 +241,7 @@ impl EncodeMetric for Histogram {
 fn tasks(registry: &mut Registry, admin: &Admin) {
     let runs = Family::<[(&str, String); 2], Counter>::default();
     let (retries, waits) = <(Family<_, Counter>, Family<_, Counter>)>::default();
-    let wait_seconds = Family::<_, Counter<f64>>::default();
+    let [wait_seconds, run_seconds, delay_seconds] = <[Family<_, Counter<f64>>; 3]>::default();
     for (name, counts) in &admin.observer.history.lock().all_time.tasks {
         let TaskCounts { committed, rejected, .. } = *counts;
         let task = [("task", label(name))];
@@ -251,7 +251,19 @@ fn tasks(registry: &mut Registry, admin: &Admin) {
         retries.get_or_create(&task).inc_by(counts.retries);
         waits.get_or_create(&task).inc_by(counts.waits);
         wait_seconds.get_or_create(&task).inc_by(counts.wait_us as f64 / 1e6);
+        run_seconds.get_or_create(&task).inc_by(counts.run_ns as f64 / 1e9);
+        delay_seconds.get_or_create(&task).inc_by(counts.delay_us as f64 / 1e6);
     }
+    registry.register(
+        "task_run_seconds",
+        "The time for which tasks' handlers have had a thread",
+        run_seconds,
+    );
+    registry.register(
+        "task_delay_seconds",
+        "Their time before that, from their gateway or their due time",
+        delay_seconds,
+    );
     registry.register("task_runs", "Tasks that this node's leaders have finished", runs);
     registry.register(
         "task_retries",

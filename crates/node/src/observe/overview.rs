@@ -155,7 +155,7 @@ impl Gathered {
             served_by: served_by.into(),
             at_ms: now.wall_ms(),
             history,
-            nodes: words.iter().map(|&(member, word)| node_row(member, word, is_led)).collect(),
+            nodes: words.iter().map(|&(member, word)| node_row(member, word, &names, is_led)).collect(),
             cells: map
                 .cells
                 .iter()
@@ -181,6 +181,17 @@ pub struct Names<'a>(BTreeMap<NodeId, (&'a str, bool)>);
 impl Names<'_> {
     pub fn of(&self, node: NodeId) -> String {
         self.0.get(&node).map_or_else(|| format!("#{node}"), |(name, _)| name.to_string())
+    }
+
+    /// A replica knows the other nodes only by their ids, and its words have a list of those.
+    fn put_into(&self, words: &str) -> String {
+        let named = || {
+            let (before, rest) = words.split_once("with ids [")?;
+            let (ids, after) = rest.split_once(']')?;
+            let names = ids.split(", ").map(|id| Some(self.of(NodeId(id.parse().ok()?))));
+            Some(format!("{before}{}{after}", names.collect::<Option<Vec<_>>>()?.join(", ")))
+        };
+        named().unwrap_or_else(|| words.into())
     }
 
     pub fn is_heard(&self, node: NodeId) -> bool {
@@ -212,7 +223,12 @@ fn round(number: f64) -> f64 {
     (number * 100.0).round() / 100.0
 }
 
-fn node_row(member: &Member, word: Result<&Digest, &str>, is_led: impl Fn(CellId) -> bool) -> NodeRow {
+fn node_row(
+    member: &Member,
+    word: Result<&Digest, &str>,
+    names: &Names,
+    is_led: impl Fn(CellId) -> bool,
+) -> NodeRow {
     let (name, zone) = (member.profile.name.clone(), member.profile.zone.clone());
     let admin = asking::address(&member.profile);
     let Digest { status, vitals, steps, .. } = match word {
@@ -235,7 +251,10 @@ fn node_row(member: &Member, word: Result<&Digest, &str>, is_led: impl Fn(CellId
         (false, false) => "catching up",
     };
     let troubles = [
-        status.waiting_given(is_led).filter(|_| !member.draining).map(|what| format!("waiting for {what}")),
+        status
+            .waiting_given(is_led)
+            .filter(|_| !member.draining)
+            .map(|what| format!("waiting for {}", names.put_into(&what))),
         status.shunned_for.map(|ailment| format!("it {}", ailment.remark())),
         (!vitals.etcd_reachable).then(|| "cannot reach etcd".into()),
         vitals
@@ -284,7 +303,9 @@ fn cell_row(cell: CellId, stage: Stage, accounts: &[Account], names: &Names, map
     troubles.extend(best.and_then(|best| lateness(best.timers_late_ms)));
     let is_led = best.is_some_and(|best| best.role == Role::Leader);
     troubles.extend(
-        accounts.iter().filter_map(|(node, it)| Some(format!("{node}: {}", it.trouble_given(is_led)?))),
+        accounts
+            .iter()
+            .filter_map(|(node, it)| Some(format!("{node}: {}", names.put_into(it.trouble_given(is_led)?)))),
     );
     let (tasks_per_s, waiting, cached_bytes) =
         best.map(|best| (best.tasks_per_s, best.waiting, best.cached_bytes)).unwrap_or_default();

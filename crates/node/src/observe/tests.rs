@@ -102,7 +102,7 @@ fn a_replica_that_hears_no_leader_is_believed_only_if_the_cell_has_none() {
             let replica = &mut digest.status.replicas[0];
             if node != leader || !is_led {
                 (replica.role, replica.leader) = (Role::Follower, None);
-                replica.trouble = Some("see `recover`".into());
+                replica.trouble = Some("it waits for the nodes with ids [2, 3]: see `recover`".into());
                 digest.status.waiting_for = Some("the replica of cell 0 to catch up (see `recover`)".into());
             }
             cluster.gathered.ask(node);
@@ -113,7 +113,7 @@ fn a_replica_that_hears_no_leader_is_believed_only_if_the_cell_has_none() {
         assert_eq!(of_nodes.contains("recover"), !is_led, "{of_nodes}");
         cells[0].troubles.join("; ")
     };
-    assert!(advice(false).contains("recover"), "{}", advice(false));
+    assert!(advice(false).contains("the nodes n2, n3: see `recover`"), "{}", advice(false));
     assert!(!advice(true).contains("recover") && advice(true).contains("does not hear"), "{}", advice(true));
 }
 

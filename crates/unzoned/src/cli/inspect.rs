@@ -38,8 +38,8 @@ impl Inspect {
         let answer =
             Admin::new(&self.access, &cluster)?.ask_any(&cluster, "api/object", &[("key", key.as_str())])?;
         let inspection: Inspection = serde_json::from_str(&answer)?;
-        output::print(&if self.json { output::pretty(&answer) } else { describe(&inspection) })?;
         ensure!(self.json || inspection.stored.is_some(), NO_SUCH_OBJECT);
+        output::print(&if self.json { output::pretty(&answer) } else { describe(&inspection) })?;
         Ok(())
     }
 

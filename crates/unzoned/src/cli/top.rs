@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use bytesize::ByteSize;
 use serde_json::Value;
+use unzoned_api::Key;
 use unzoned_cell::Stage;
 use unzoned_cell::page::{Page, Tale};
 use unzoned_node::{AdminAccess, Overview, Point};
@@ -41,7 +42,7 @@ enum Part {
     Migrations,
     /// The hottest and most moved objects
     Objects,
-    /// Tasks by name, and the slowest and most retried
+    /// Each task's share of the threads, the longest handlers, and the slowest and most retried tasks
     Tasks,
     /// The longest overdue of the scheduled tasks and hooks that get nowhere
     Stuck,
@@ -54,9 +55,16 @@ impl Part {
             Part::History => &["/history"],
             Part::Nodes => &["/nodes"],
             Part::Cells => &["/cells"],
-            Part::Migrations => &["/migrations", "/recent/gifts"],
-            Part::Objects => &["/recent/hottest", "/recent/most_moved"],
-            Part::Tasks => &["/recent/tasks", "/recent/slowest", "/recent/most_retried"],
+            Part::Migrations => &["/migrations", "/recent/gifts", "/recent/collections"],
+            Part::Objects => &["/recent/hottest", "/recent/most_moved", "/recent/collections"],
+            Part::Tasks => &[
+                "/recent/tasks",
+                "/recent/span_s",
+                "/recent/longest_runs",
+                "/recent/slowest",
+                "/recent/most_retried",
+                "/recent/collections",
+            ],
             Part::Stuck => &["/recent/stuck"],
         }
     }
@@ -199,7 +207,7 @@ impl Top {
                 &all.recent.gifts,
                 |it| {
                     [
-                        it.key.to_string(),
+                        object(&all.recent, &it.key),
                         format!("{} → {}", it.from, it.to),
                         format!("{:.1}", it.weight),
                         ago(all, it.at_ms),
@@ -213,14 +221,14 @@ impl Top {
         [
             self.section("Hottest objects", ["OBJECT", "CELL", "USES/S", "COPIES"], &recent.hottest, |it| {
                 [
-                    it.key.to_string(),
+                    object(recent, &it.key),
                     it.owner.to_string(),
                     format!("{:.0}", it.uses_per_s),
                     it.copies.to_string(),
                 ]
             }),
             self.section("Most moved in the last minute", ["OBJECT", "LOANS"], &recent.most_moved, |it| {
-                [it.key.to_string(), it.loans.to_string()]
+                [object(recent, &it.key), it.loans.to_string()]
             }),
         ]
     }
@@ -229,18 +237,26 @@ impl Top {
         self.section("Stuck tasks", stuck::HEADER, &all.recent.stuck, |it| stuck::row(it, all.at_ms))
     }
 
-    fn tasks(&self, all: &Overview) -> [String; 3] {
-        let tales = |title, tales: &[Tale]| {
+    fn tasks(&self, all: &Overview) -> [String; 4] {
+        let recent = &all.recent;
+        let tales = |title, tales: &[Tale], why: fn(&Tale) -> &str| {
             let header =
-                ["TASK", "TOOK", "RETRIES", "WAITED FOR", "CALLER", "SESSION OR TIMER", "CELL", "WHEN"];
+                ["TASK", "TOOK", "RAN", "RETRIES", "WHY", "CALLER", "SESSION OR TIMER", "CELL", "WHEN"];
             self.section(title, header, tales, |tale| {
                 [
                     tale.rejected
                         .as_ref()
                         .map_or(tale.task.to_string(), |code| format!("{} ({code})", tale.task)),
                     ms(Some(tale.took_us as f64 / 1000.0)),
+                    ms(Some(tale.ran_us as f64 / 1000.0)),
                     tale.retries.to_string(),
-                    Vec::from_iter(tale.waited_for.iter().rev().map(|key| key.as_str())).join(" "),
+                    match why(tale) {
+                        Tale::OBJECTS => {
+                            Vec::from_iter(tale.waited_for.iter().rev().map(|it| object(recent, it)))
+                                .join(", ")
+                        }
+                        other => other.into(),
+                    },
                     tale.caller.to_string(),
                     tale.anchor.to_string(),
                     tale.cell.to_string(),
@@ -248,17 +264,42 @@ impl Top {
                 ]
             })
         };
-        let mut named = Vec::from_iter(&all.recent.tasks);
-        named.sort_by_key(|(_, counts)| Reverse(counts.committed.saturating_add(counts.rejected)));
-        let header = ["TASK", "COMMITTED", "REJECTED", "WAITED", "THOSE TOOK", "RETRIES"];
+        let mut named = Vec::from_iter(&recent.tasks);
+        named.sort_by_key(|(_, counts)| Reverse(counts.run_ns));
+        let header = [
+            "TASK",
+            "THREADS",
+            "RUNS FOR",
+            "WAITS FOR",
+            "COMMITTED",
+            "REJECTED",
+            "LACKED OBJECTS",
+            "THOSE TOOK",
+            "RETRIES",
+        ];
         let by_name = self.section("Tasks in the last minute", header, &named, |(name, it)| {
-            let took = ms((it.waits > 0).then(|| it.wait_us as f64 / it.waits as f64 / 1000.0));
+            let mean = |sum: u64, count: u64| (count > 0).then(|| sum as f64 / count as f64);
+            let runs = it.committed.saturating_add(it.rejected);
+            let threads = mean(it.run_ns, recent.span_s).map_or("-".into(), |ns| format!("{:.1}%", ns / 1e7));
+            let ran = mean(it.run_ns, runs).map_or("-".into(), |ns| format!("{:.3} ms", ns / 1e6));
+            let [delay, took] =
+                [mean(it.delay_us, runs), mean(it.wait_us, it.waits)].map(|us| ms(us.map(|us| us / 1e3)));
             let [committed, rejected, waits, retries] =
                 [it.committed, it.rejected, it.waits, it.retries].map(|n| n.to_string());
-            [name.to_string(), committed, rejected, waits, took, retries]
+            [name.to_string(), threads, ran, delay, committed, rejected, waits, took, retries]
         });
-        [by_name, tales("Slowest", &all.recent.slowest), tales("Most retried", &all.recent.most_retried)]
+        [
+            by_name,
+            tales("Longest handlers", &recent.longest_runs, |it| &it.why),
+            tales("Slowest", &recent.slowest, |it| &it.why),
+            tales("Most retried", &recent.most_retried, |_| Tale::OBJECTS),
+        ]
     }
+}
+
+/// A part of a collection comes under that one's name.
+fn object(recent: &Page, key: &Key) -> String {
+    recent.collections.get(key).map_or(key.to_string(), |collection| format!("{collection} ({key})"))
 }
 
 fn ms(ms: Option<f64>) -> String {

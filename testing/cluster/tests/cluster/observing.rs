@@ -74,6 +74,35 @@ async fn every_documented_metric_is_served_and_made_up_names_add_none() {
 }
 
 #[tokio::test]
+async fn a_slow_handler_is_named_by_top_by_the_metrics_and_by_the_tasks_behind_it() {
+    let cluster = cluster(&["--nodes", "1", "--cells-per-node", "1"]).await;
+    let (eve, ann) = (cluster.client(0, "eve").await, cluster.client(0, "ann").await);
+    until("a task to wait behind the slow one", async || {
+        let toil = crate::call::<i64>(&eve, "toil", json!({"wallet": 1, "micros": 200_000}));
+        let victims = async {
+            for entry in 0..5 {
+                append(&ann, "l", entry).await;
+            }
+        };
+        tokio::join!(toil, victims);
+        let all = ask(&cluster, &["top", "tasks"]).await;
+        all["slowest"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|it| it["task"] == "append" && it["why"] == "behind toil")
+    })
+    .await;
+    let longest = ask(&cluster, &["top", "tasks"]).await["longest_runs"][0].take();
+    assert_eq!([&longest["task"], &longest["caller"]], ["toil", "eve"]);
+    let table = cluster.command(&["top", "tasks", "--cluster", "DIR"]).succeeds().await;
+    assert!(table.lines().nth(2).unwrap().starts_with("toil"), "{table}");
+    let text = metrics(&cluster, 0).await;
+    let seconds = |task| sample(&text, &format!(r#"task_run_seconds_total{{task="{task}"}}"#)).unwrap();
+    assert!(seconds("toil") > seconds("append"));
+}
+
+#[tokio::test]
 async fn top_inspect_and_status_name_a_dead_node_and_go_on_without_it() {
     let cluster = cluster(&[]).await;
     append(&cluster.client(1, 1).await, "l", 7).await;

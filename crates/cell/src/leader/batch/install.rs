@@ -120,8 +120,11 @@ impl Dispatch<'_> {
         placement.sift(touched);
         let &Sample { ref name, is_made_up, ref caller, ref anchor, born_us, count, ref rejection, .. } =
             sample;
-        let heading = Heading { name, is_made_up, caller, anchor, born_us };
-        cx.diary.note_task(cx.now, heading, &sample.story, touched, rejection.as_ref());
+        let heading =
+            Heading { name, is_made_up, caller, anchor, born_us, ran: sample.took, weight: sample.weight };
+        cx.diary.note_task(cx.now, heading, &sample.story, touched, rejection.as_ref(), |key| {
+            objects.collection_of(key)
+        });
         if sample.waited {
             tracing::trace!(target: "placement", task = &**name, "waited");
             placement.prefetch.learn(name, touched, rejection.is_none());

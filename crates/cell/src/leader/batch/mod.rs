@@ -243,6 +243,7 @@ impl Dispatch<'_> {
             clock: cx.work_clock,
             landed_ms: cx.clock_jumps.landed_ms(),
             sampling: placement.sampling,
+            common: cx.diary.common,
             false_starts: runner.false_starts,
             is_packed: placement.balance.is_packed(),
             is_stopping: cx.is_stopping,

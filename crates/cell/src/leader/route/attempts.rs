@@ -109,7 +109,8 @@ impl Dispatch<'_> {
     }
 
     fn guess_the_rest(&mut self, turn: &mut Turn, lack: Lack, needs: &mut Needs) {
-        let Lack { ref name, ref caller, now_ms, references, quota, is_erratic } = lack;
+        let Lack { ref name, ref caller, now_ms, references, quota, is_erratic, timing } = lack;
+        self.cx.diary.note_attempt(self.cx.now, name, timing.0, timing.1);
         self.cx.counters.count(Event::AttemptsAbandoned);
         turn.is_erratic = is_erratic;
         if !turn.is_record(needs) {

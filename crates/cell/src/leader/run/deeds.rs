@@ -68,6 +68,8 @@ pub(crate) struct Sample {
     pub waited: bool,
     /// How many tasks it stands for with placement, which may be none.
     pub count: u8,
+    /// The same, with the diary's times.
+    pub weight: u8,
     /// In [`Deeds::touched`]. Empty if its handler never ran.
     pub touched: Range<usize>,
     pub took: Duration,

@@ -70,4 +70,6 @@ pub(crate) struct Lack {
     /// The object that will count its new id.
     pub quota: Option<Key>,
     pub is_erratic: Option<bool>,
+    /// How long the attempt took, and how many that stands for.
+    pub timing: (std::time::Duration, u8),
 }

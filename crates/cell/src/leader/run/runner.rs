@@ -58,7 +58,7 @@ pub(crate) fn run(serving: &mut Serving, task: Assignment) -> Result<Finished, N
         serving.txn.deeds.touched.extend(touched);
         serving.txn.count(Event::TasksWaited);
         serving.tally(answer.is_ok());
-        sample(serving, &task, (1, Duration::ZERO), first..first + 1, answer.as_ref().err());
+        sample(serving, &task, (1, 1, Duration::ZERO), first..first + 1, answer.as_ref().err());
         return Ok(Finished { answer: answer.clone(), wrote: false });
     }
     let (seq, count) = (serving.go.seq.expect("the task's turn has started"), serving.draw());
@@ -89,7 +89,8 @@ pub(crate) fn run(serving: &mut Serving, task: Assignment) -> Result<Finished, N
     // The handler runs even if the id is missing. Only that shows whether the caller may send the task, and whether
     // it gets as far as any object. But the id may have committed, so what it touches is then only a guess.
     let (lacks_id, before) = (std::mem::take(&mut attempt.missed), attempt.touched().len());
-    let began = (count > 0).then(scene.clock);
+    let weight = scene.common.weight(name, count);
+    let began = (weight > 0).then(scene.clock);
     let mut result = logic.run(&call, &mut attempt);
     let took = began.map_or(Duration::ZERO, |began| (scene.clock)() - began);
     if origin == Origin::Operator {
@@ -120,6 +121,7 @@ pub(crate) fn run(serving: &mut Serving, task: Assignment) -> Result<Finished, N
             references: lacks_objects.then(|| references(logic, &call)),
             quota: new_id.and_then(|_| quota::key_of(caller)),
             is_erratic,
+            timing: (took, if lacks_objects { weight } else { 0 }),
         }));
         return Err(needs);
     };
@@ -127,13 +129,13 @@ pub(crate) fn run(serving: &mut Serving, task: Assignment) -> Result<Finished, N
         assert!(attempt.may_write(key), "the task {name} wrote {key} without asking for it");
     }
 
-    if count > 0 || result.is_err() {
+    if weight > 0 || result.is_err() {
         note_own(&call, attempt.touched());
         // Placement is not told of an outside call or its timer, so it never gives them to a cell that may be dying.
         let is_call = |key: &Key| key.kind() == calls::KIND;
         let is_step = attempt.touched().get(1).is_some_and(|need| is_call(&need.key));
         let touched = first..if is_step { first + 1 } else { serving.txn.deeds.touched.len() };
-        let sample = sample(serving, &task, (count, took), touched, result.as_ref().err());
+        let sample = sample(serving, &task, (count, weight, took), touched, result.as_ref().err());
         let effects = result.iter().filter(|effects| !effects.writes.iter().any(|(key, _)| is_call(key)));
         let set = effects.flat_map(|effects| &effects.alarms).map(|(key, _)| key);
         sample
@@ -178,7 +180,7 @@ fn enter(txn: &mut Txn, Effects { reply, writes, alarms }: Effects, new_id: Opti
 pub(super) fn sample<'s>(
     Serving { logic, txn, turn, .. }: &'s mut Serving,
     task: &Assignment,
-    (count, took): (u8, Duration),
+    (count, weight, took): (u8, u8, Duration),
     touched: Range<usize>,
     rejection: Option<&Rejection>,
 ) -> &'s mut Sample {
@@ -193,6 +195,7 @@ pub(super) fn sample<'s>(
         story: turn.story.clone(),
         waited: turn.waited,
         count,
+        weight,
         touched,
         took,
         rejection: rejection.cloned(),
@@ -282,6 +285,6 @@ pub(super) fn reject(
         serving.txn.remark(move |cx| cx.stuck.complain(&name, &anchor, &why));
     }
     serving.tally(false);
-    sample(serving, task, (0, Duration::ZERO), 0..0, Some(&rejection));
+    sample(serving, task, (0, 1, Duration::ZERO), 0..0, Some(&rejection));
     Finished { answer: Err(rejection), wrote: false }
 }

@@ -5,6 +5,7 @@ use crate::leader::objects::Snapshot;
 use crate::leader::placement::Sampling;
 use crate::leader::route::job::Turn;
 use crate::leader::route::waiting::Waiting;
+use crate::observe::common::Common;
 use crate::{Config, Now, Time};
 use unzoned_api::host::Patience;
 
@@ -22,6 +23,7 @@ pub(crate) struct Scene<'a> {
     /// Where the wall clock has landed, if it has lately jumped.
     pub landed_ms: Option<u64>,
     pub sampling: Sampling,
+    pub common: Common,
     /// How often the new world's handler has been rejected.
     pub false_starts: u64,
     pub is_packed: bool,
