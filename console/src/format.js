@@ -11,6 +11,7 @@ export const count = known(whole.format);
 export const short = known(compact.format);
 export const tenths = known((value) => value.toFixed(1));
 export const percent = known((share) => `${whole.format(100 * share)}%`);
+export const finePercent = known((share) => `${(100 * share).toFixed(1)}%`);
 export const time = known(clock.format);
 
 export const ms = known((value) =>

@@ -12,6 +12,8 @@ const TOKEN = /("(?:[^"\\]|\\.)*":?|[-\w.+]+)/;
 const panel = document.getElementById("inspector");
 const [title, body] = [panel.querySelector("h2"), panel.querySelector("div")];
 let latest = 0;
+/** What had the keyboard before the panel did. */
+let opener;
 
 export function start() {
   const search = document.getElementById("search");
@@ -22,21 +24,33 @@ export function start() {
   panel.querySelector("[name=again]").onclick = read;
   panel.querySelector("[name=close]").onclick = () => open("");
   addEventListener("keydown", ({ key }) => key === "Escape" && open(""));
+  // The panel stays below the search box, however many lines that bar takes.
+  const bar = document.querySelector("body > header");
+  new ResizeObserver(() => panel.style.setProperty("top", `${bar.offsetHeight}px`)).observe(bar);
   addEventListener("hashchange", read);
   read();
 }
 
 function open(key) {
-  history.pushState(null, "", key ? `#${new URLSearchParams({ object: key })}` : location.pathname);
+  if (key) history.pushState(null, "", `#${new URLSearchParams({ object: key })}`);
+  else history.replaceState(null, "", location.pathname);
   read();
 }
 
 async function read() {
   const key = new URLSearchParams(location.hash.slice(1)).get("object");
   const turn = ++latest;
+  const hasKeyboard = panel.contains(document.activeElement);
   panel.hidden = !key;
-  if (!key) return;
+  if (!key) {
+    if (hasKeyboard) opener?.focus({ preventScroll: true });
+    return;
+  }
   title.textContent = key;
+  if (!hasKeyboard) {
+    opener = document.activeElement;
+    title.focus({ preventScroll: true });
+  }
   body.replaceChildren(html("p", { class: "dim" }, "Reading…"));
   const parts = await ask(`object?${new URLSearchParams({ key })}`).then(describe, (error) => [
     html("p", { class: "bad" }, error.message),
@@ -46,6 +60,7 @@ async function read() {
 
 function describe(text) {
   const { slot, home, owner, borrower, may_lag, copies, weight, pinned, stored } = JSON.parse(text);
+  if (!stored) return [html("p", {}, "There is no such object.")];
   const place = ({ cell, node }) => `cell ${cell}${node ? `, led by ${node}` : ""}`;
   const facts = {
     owner: place(owner),
@@ -53,7 +68,7 @@ function describe(text) {
     "lent to": borrower ? place(borrower) : "nobody",
     "copies in": copies.length > 0 ? `cells ${some(copies, 24)}` : "no cell",
     weight: `${tenths(weight)}${pinned ? ", and tasks are waiting for it" : ""}`,
-    size: stored ? `${bytes(stored.bytes)}, as version ${stored.version} of its type` : "–",
+    size: `${bytes(stored.bytes)}, as version ${stored.version} of its type`,
   };
   const list = Object.entries(facts).flatMap(([name, fact]) => [html("dt", {}, name), html("dd", {}, fact)]);
   const note = may_lag
@@ -63,10 +78,7 @@ function describe(text) {
         "The borrower did not answer. This is the committed value that it was lent.",
       )
     : html("p", { class: "dim" }, `As committed at ${time(Date.now())}`);
-  const value = stored
-    ? html("pre", {}, coloured(exactValue(text)))
-    : html("p", {}, "There is no such object.");
-  return [html("dl", {}, list), note, value];
+  return [html("dl", {}, list), note, html("pre", {}, coloured(exactValue(text)))];
 }
 
 /** Laid out, with every digit of numbers that JavaScript would round. */

@@ -8,16 +8,17 @@ const SLOW = { method: "POST", timeoutMs: 120_000 };
 
 const section = document.getElementById("objects");
 const [form, note, keys] = ["form", "p", "ul"].map((selector) => section.querySelector(selector));
-const { prefix, more, download } = form.elements;
-/** The prefix and the last key of what is listed. */
-let shown;
+const { prefix, back, more, download } = form.elements;
+/** What was asked for each page up to the one that is listed, and what to ask for the next. */
+let pages, next;
 
 export function start() {
   form.onsubmit = (event) => {
     event.preventDefault();
-    attempt(() => list({ prefix: prefix.value }));
+    attempt(() => list([{ prefix: prefix.value }]));
   };
-  more.onclick = () => attempt(() => list(shown));
+  back.onclick = () => attempt(() => list(pages.slice(0, -1)));
+  more.onclick = () => attempt(() => list([...pages, next]));
   download.onclick = () => attempt(save);
 }
 
@@ -33,10 +34,12 @@ async function attempt(work) {
   for (const button of buttons) button.disabled = false;
 }
 
-async function list(wanted) {
+async function list(asked) {
+  const wanted = asked.at(-1);
   const page = JSON.parse(await ask(`keys?${new URLSearchParams(wanted)}`, SLOW));
   keys.replaceChildren(...page.keys.map((key) => html("li", {}, objectLink(key))));
-  [shown, more.hidden] = [{ prefix: wanted.prefix, after: page.keys.at(-1) }, !page.more];
+  [pages, next] = [asked, { prefix: wanted.prefix, after: page.keys.at(-1) }];
+  [back.hidden, more.hidden] = [pages.length === 1, !page.more];
   return `${count(page.keys.length)} of ${count(page.total)} keys`;
 }
 

@@ -2,18 +2,27 @@
 
 import { Chart, logarithmic } from "./chart.js";
 import { html, objectLink, patch } from "./dom.js";
-import { bytes, count, ms, percent, short, some, tenths, time } from "./format.js";
+import { bytes, count, finePercent, ms, percent, short, some, tenths, time } from "./format.js";
 import { showStuck } from "./stuck.js";
 import { Table } from "./table.js";
 import { Tiles } from "./tiles.js";
 
 const TICK_MS = 50;
+/** So that the largest cluster takes two screens. */
+const FEW_ROWS = 5;
 const MAX_TROUBLES = 5;
+/** In one line of those. */
+const MAX_NAMES = 12;
+
+/** For the objects of the last overview that are parts of a collection, its key. */
+let collections = new Map();
+let showsAllTroubles = false;
 
 const section = (id) => document.getElementById(id);
 const number = (title, value, show = count) => ({ title, value, show, number: true });
 const bar = (...column) => ({ ...number(...column), bar: true });
-const object = { title: "object", value: (it) => it.key, show: (key) => objectLink(key), grows: true };
+const link = (key) => objectLink(key, collections.has(key) ? `${collections.get(key)} (${key})` : key);
+const object = { title: "object", value: (it) => it.key, show: link, grows: true };
 const health = {
   title: "health",
   value: (it) => it.troubles.join("; "),
@@ -93,16 +102,19 @@ const cells = new Table(section("cells"), {
 
 const hottest = new Table(section("hottest"), {
   empty: "No object is in use.",
+  rows: FEW_ROWS,
   columns: [object, number("cell", (it) => it.owner, String), bar("uses/s", (it) => it.uses_per_s)],
 });
 
 const mostMoved = new Table(section("most-moved"), {
   empty: "No object has been lent.",
+  rows: FEW_ROWS,
   columns: [object, bar("loans", (it) => it.loans)],
 });
 
 const gifts = new Table(section("gifts"), {
   empty: "No object has changed owner.",
+  rows: FEW_ROWS,
   columns: [
     object,
     { title: "cells", value: (it) => `${it.from} → ${it.to}` },
@@ -112,6 +124,7 @@ const gifts = new Table(section("gifts"), {
 
 const migrations = new Table(section("migrations"), {
   empty: "Everything is where the planner wants it.",
+  rows: FEW_ROWS,
   columns: [
     { title: "kind", value: (it) => it.kind },
     { title: "of", value: (it) => it.subject },
@@ -119,18 +132,20 @@ const migrations = new Table(section("migrations"), {
   ],
 });
 
-const taleColumns = [
+/** `why` says what took a task's time. */
+const taleColumns = (why) => [
   {
     title: "task",
     value: (it) => it.task,
     show: (name, { rejected }) => [name, rejected && html("small", {}, ` ${rejected}`)],
   },
   number("took", (it) => it.took_us / 1000, ms),
+  number("ran", (it) => it.ran_us / 1000, ms),
   number("retries", (it) => it.retries),
   {
-    title: "waited for",
-    value: (it) => it.waited_for.join(),
-    show: (_, tale) => tale.waited_for.toReversed().map((key) => objectLink(key)),
+    title: "why",
+    value: why,
+    show: (words, tale) => (words === "objects" ? tale.waited_for.toReversed().map(link) : words),
     grows: true,
   },
   {
@@ -141,25 +156,37 @@ const taleColumns = [
   number("cell", (it) => it.cell, String),
   number("at", (it) => it.at_ms, time),
 ];
-const slowest = new Table(section("slowest"), { empty: "No task has run.", columns: taleColumns });
+const [longest, slowest] = ["longest", "slowest"].map(
+  (id) =>
+    new Table(section(id), { empty: "No task has run.", rows: FEW_ROWS, columns: taleColumns((it) => it.why) }),
+);
 const mostRetried = new Table(section("most-retried"), {
   empty: "No task was retried.",
-  columns: taleColumns,
+  rows: FEW_ROWS,
+  columns: taleColumns(() => "objects"),
 });
 
-const runs = (task) => task.committed + task.rejected;
+/** A task may have made attempts, and have yet to finish. */
+const each = (sum, task) => (task.committed + task.rejected ? sum / (task.committed + task.rejected) : null);
 const tasks = new Table(section("tasks"), {
   empty: "No task has run.",
   columns: [
     { title: "task", value: (it) => it.name },
+    bar(
+      "threads",
+      (it) => 100 * it.threads,
+      (_, it) => finePercent(it.threads),
+    ),
+    number("runs for, on average", (it) => each(it.run_ns / 1e6, it), ms),
+    number("waits for, on average", (it) => each(it.delay_us / 1e3, it), ms),
     bar("committed", (it) => it.committed),
     number("rejected", (it) => it.rejected),
-    number("waited for objects", (it) => it.waits / runs(it), percent),
-    number("those took, on average", (it) => (it.waits ? it.wait_us / it.waits / 1000 : null), ms),
+    number("lacked objects", (it) => each(it.waits, it), percent),
+    number("those took", (it) => (it.waits ? it.wait_us / it.waits / 1000 : null), ms),
     number(
       "retries for each task",
-      (it) => it.retries / runs(it),
-      (it) => it.toFixed(2),
+      (it) => each(it.retries, it),
+      (it) => it?.toFixed(2) ?? "–",
     ),
   ],
 });
@@ -167,6 +194,7 @@ const tasks = new Table(section("tasks"), {
 /** Gives the kind and the word of the cluster's health. */
 export function show(overview) {
   const { history, recent } = overview;
+  collections = new Map(Object.entries(recent.collections));
   showStuck(recent.stuck, overview.at_ms);
   charts.forEach((chart) => chart.show(history));
   nodeTiles.show(overview.nodes.map((node) => tile(node, node.name, node.name, nodeKind(node))));
@@ -179,10 +207,12 @@ export function show(overview) {
   mostMoved.show(recent.most_moved);
   gifts.show(recent.gifts);
   migrations.show(overview.migrations);
+  longest.show(recent.longest_runs);
   slowest.show(recent.slowest);
   mostRetried.show(recent.most_retried);
-  const named = Object.entries(recent.tasks).map(([name, counts]) => ({ name, ...counts }));
-  tasks.show(named.sort((a, b) => runs(b) - runs(a)));
+  const row = ([name, counts]) => ({ name, threads: counts.run_ns / 1e9 / recent.span_s, ...counts });
+  const named = Object.entries(recent.tasks).map(row);
+  tasks.show(named.sort((a, b) => b.run_ns - a.run_ns));
   return showSummary(overview);
 }
 
@@ -216,9 +246,7 @@ function showSummary({ history, nodes, cells, migrations, recent, cluster, serve
   ]);
 
   const lines = troubles(nodes, cells);
-  const more = lines.length > MAX_TROUBLES ? [html("li", {}, `and ${lines.length - MAX_TROUBLES} more`)] : [];
-  patch(section("troubles"), [...lines.slice(0, MAX_TROUBLES), ...more]);
-  section("troubles").hidden = lines.length === 0;
+  showTroubles(lines);
 
   const builds = [...new Set(nodes.map((node) => node.build).filter(Boolean))].sort();
   section("source").textContent = `cluster ${cluster} · build ${some(builds)} · seen from ${served_by}`;
@@ -229,18 +257,35 @@ function showSummary({ history, nodes, cells, migrations, recent, cluster, serve
   return recent.stuck.length > 0 ? ["warn", "tasks stuck"] : ["good", "healthy"];
 }
 
-/** One line for each thing that is wrong, with all that suffer from it. What is out of action comes first. */
+function showTroubles(lines) {
+  const words = showsAllTroubles ? "Show fewer" : `and ${count(lines.length - MAX_TROUBLES)} more`;
+  const more = lines.length > MAX_TROUBLES ? [html("li", {}, html("button", { class: "quiet" }, words))] : [];
+  const list = section("troubles");
+  // Copies, since one that is on the page already would be moved.
+  const shown = lines.slice(0, showsAllTroubles ? Infinity : MAX_TROUBLES).map((it) => it.cloneNode(true));
+  patch(list, [...shown, ...more]);
+  list.hidden = lines.length === 0;
+  list.onclick = ({ target }) => {
+    if (!target.matches("button")) return;
+    showsAllTroubles = !showsAllTroubles;
+    showTroubles(lines);
+    list.querySelector("button").focus({ preventScroll: true });
+  };
+}
+
+/** One line for each thing that is wrong, with all that suffer from it. What is out of action comes first, and nodes before their cells. */
 function troubles(nodes, cells) {
   const lines = [];
   for (const [label, rows, name, kind] of [
-    ["cell", cells, (cell) => cell.cell, cellKind],
     ["node", nodes, (node) => node.name, nodeKind],
+    ["cell", cells, (cell) => cell.cell, cellKind],
   ]) {
     // A silent node has a line of its own, and its cells need not repeat that.
     const all = rows.flatMap((row) => row.troubles.map((trouble) => ({ row, trouble })));
     const news = all.filter(({ trouble }) => !/^no word from \S+$/.test(trouble));
     for (const [trouble, group] of Map.groupBy(news, (it) => it.trouble)) {
-      const who = `${label}${group.length > 1 ? "s" : ""} ${some(group.map(({ row }) => name(row)))}`;
+      const names = group.map(({ row }) => name(row));
+      const who = `${label}${group.length > 1 ? "s" : ""} ${some(names, MAX_NAMES)}`;
       lines.push(html("li", { class: kind(group[0].row) }, html("b", {}, who), ` ${trouble}`));
     }
   }

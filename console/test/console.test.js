@@ -59,7 +59,7 @@ function shows(selector, text, on = page) {
 async function inspect(key) {
   await page.getByLabel("Inspect an object").fill(key);
   await page.keyboard.press("Enter");
-  await page.locator("#inspector dl").waitFor();
+  await page.locator("#inspector p", { hasNotText: "Reading…" }).first().waitFor();
 }
 
 async function photograph(name, on = page) {
@@ -82,7 +82,10 @@ test("every panel fills from a cluster under load", async () => {
   await shows("#latency .legend", /99th percentile [\d.]+ m?s/);
   await shows("#log .legend", /sync [\d.]+ m?s/);
   await shows("#tasks td", "strike");
-  for (const panel of ["hottest", "most-moved", "slowest", "most-retried"]) await shows(`#${panel} a`, /./);
+  for (const panel of ["hottest", "most-moved", "longest", "slowest", "most-retried"]) {
+    await shows(`#${panel} a`, /./);
+  }
+  await shows("#tasks tr", /strike\s*[\d.]+%\s*[\d.]+ ms\s*[\d.]+ m?s/);
   assert.equal(await page.locator("#nodes .tiles span").count(), 3);
   await photograph("loaded");
 });
@@ -115,6 +118,11 @@ test("objects are listed in pages, opened from there, and exported", async () =>
   await page.click("#objects [name=more]");
   await shows("#objects p", / of /);
   assert((await page.locator("#objects li").first().textContent()) > last);
+  await page.click("#objects [name=back]");
+  await shows("#objects p", /^500 of/);
+  // Sessions and timers come and go meanwhile.
+  assert((await page.locator("#objects li").first().textContent()) <= last);
+  assert(await page.locator("#objects [name=back]").isHidden());
 
   await prefix.fill(`ship/${IDLE}`);
   await page.keyboard.press("Enter");
@@ -146,8 +154,79 @@ test("what a player wrote is shown as text", async () => {
   await page.keyboard.press("Escape");
   await inspect(HOSTILE);
   await shows("#inspector", "There is no such object.");
-  assert.equal(await page.locator("#inspector img").count(), 0);
+  assert.equal(await page.locator("#inspector :is(img, dl)").count(), 0);
   await page.keyboard.press("Escape");
+});
+
+test("the inspector leaves the search box free, takes the keyboard, and closes with no new history", async () => {
+  const small = await visit();
+  await small.setViewportSize({ width: 1280, height: 720 });
+  const search = small.getByLabel("Inspect an object");
+  await search.fill(`ship/${IDLE}`);
+  await small.keyboard.press("Enter");
+  await shows("#inspector dl", "owner", small);
+  await search.click({ trial: true });
+  await small.keyboard.press("Tab");
+  assert.equal(await small.locator(":focus").textContent(), "Read again");
+  const entries = () => small.evaluate(() => history.length);
+  const before = await entries();
+  for (let presses = 0; presses < 3; presses++) await small.keyboard.press("Escape");
+  assert.deepEqual([await entries(), await small.locator(":focus").getAttribute("name")], [before, "key"]);
+  await small.close();
+});
+
+test("the badge has a contrast of 4.5 to 1 in every colour, by day and by night", async () => {
+  const other = await visit();
+  for (const colorScheme of ["light", "dark"]) {
+    await other.emulateMedia({ colorScheme });
+    const contrasts = await other.evaluate(() => {
+      const badge = document.getElementById("health");
+      const canvas = new OffscreenCanvas(1, 1).getContext("2d");
+      const brightness = (...colours) => {
+        for (const colour of colours) Object.assign(canvas, { fillStyle: colour }).fillRect(0, 0, 1, 1);
+        const [red, green, blue] = [...canvas.getImageData(0, 0, 1, 1).data].map(
+          (it) => ((it / 255 + 0.055) / 1.055) ** 2.4,
+        );
+        return 0.2126 * red + 0.7152 * green + 0.0722 * blue + 0.05;
+      };
+      return ["good", "warn", "bad"].map((kind) => {
+        badge.className = `badge ${kind}`;
+        const [own, bar] = [badge, badge.parentElement].map((it) => getComputedStyle(it));
+        const ratio = brightness(own.color) / brightness(bar.backgroundColor, own.backgroundColor);
+        return Math.max(ratio, 1 / ratio);
+      });
+    });
+    assert(Math.min(...contrasts) >= 4.5, `${colorScheme}: ${contrasts}`);
+  }
+  await other.close();
+});
+
+test("a slow handler comes first, its victims name it, and a collection's part has its name", async () => {
+  const overview = await cluster.ask("top");
+  const { recent } = overview;
+  recent.tasks.ponder = { ...recent.tasks.strike, committed: 2, rejected: 0, run_ns: recent.span_s * 9e9 };
+  recent.slowest = [{ ...recent.slowest[0], why: "behind ponder", waited_for: ["ship/harmless"] }];
+  recent.hottest = [{ key: "@node/~1.a", owner: 0, uses_per_s: 9, copies: 0 }];
+  recent.collections = { "@node/~1.a": "@sorted/ranking" };
+  const other = await visit(overview);
+  assert.match(await other.textContent("#tasks tbody tr"), /^ponder900\.0%/);
+  assert.match(await other.textContent("#slowest tbody"), /^(?!.*harmless).*behind ponder/);
+  await shows("#hottest a", "@sorted/ranking (@node/~1.a)", other);
+  await other.close();
+});
+
+test("dead nodes are named first, and all other troubles can be opened", async () => {
+  const overview = enlarge(await cluster.ask("top"));
+  overview.cells
+    .slice(0, 9)
+    .forEach((cell) => Object.assign(cell, { leader: null, troubles: [`woe ${cell.cell}`] }));
+  const other = await visit(overview);
+  assert.equal(await other.textContent("#troubles li"), `nodes ${SILENT.join(", ")} down`);
+  await other.getByRole("button", { name: "and 6 more" }).click();
+  await shows("#troubles li", "woe 8", other);
+  await other.locator("#troubles button", { hasText: "Show fewer" }).click();
+  assert.equal(await other.locator("#troubles li").count(), 6);
+  await other.close();
 });
 
 test("no text in an overview becomes markup", async () => {
