@@ -102,8 +102,9 @@ fn a_replica_that_hears_no_leader_is_believed_only_if_the_cell_has_none() {
             let replica = &mut digest.status.replicas[0];
             if node != leader || !is_led {
                 (replica.role, replica.leader) = (Role::Follower, None);
-                replica.trouble = Some("it waits for the nodes with ids [2, 3]: see `recover`".into());
-                digest.status.waiting_for = Some("the replica of cell 0 to catch up (see `recover`)".into());
+                let words = "it waits for the nodes with ids [2, 3]: see `recover`";
+                replica.trouble = Some(words.into());
+                digest.status.waiting_for = Some(format!("the replica of cell 0 to catch up ({words})"));
             }
             cluster.gathered.ask(node);
             cluster.gathered.hear(cluster.now().time, node, Ok(digest), true);

@@ -108,7 +108,7 @@ impl Plan {
         let least = if scenario.has_steady_storm() { STORM_PLAYERS } else { UNTIDY_PLAYERS };
         ensure!(
             !scenario.has_storm() || size.players >= least,
-            "the {scenario} storm needs --players {least} or more; lower --storm-rate for a lighter one"
+            "the {scenario} storm needs --players {least} or more, whatever its --storm-rate"
         );
         ensure!(
             self.ramp_us <= self.timed_us.end,

@@ -96,8 +96,7 @@ async fn a_backup_in_a_bucket_is_restored_on_other_nodes() {
 
 #[tokio::test]
 async fn a_world_is_followed_into_a_bucket_which_is_folded_pruned_searched_and_restored() {
-    let (minio, old, new) =
-        (Minio::start().await, cluster(&["--cells-per-node", "1"]).await, Cluster::new(TESTBED));
+    let (minio, old, new) = (Minio::start().await, cluster(&[]).await, Cluster::new(TESTBED));
     let run = |words: &[&str]| minio.admit(old.command(words));
     let follow = ["backup", "--cluster", "DIR", "--to", URL, "--follow", "--every-s", "1", "--keep", "6s"];
     let mut follower = run(&follow).start(&old.log("follower"));

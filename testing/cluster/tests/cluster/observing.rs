@@ -75,7 +75,8 @@ async fn every_documented_metric_is_served_and_made_up_names_add_none() {
 
 #[tokio::test]
 async fn a_slow_handler_is_named_by_top_by_the_metrics_and_by_the_tasks_behind_it() {
-    let cluster = cluster(&["--nodes", "1", "--cells-per-node", "1"]).await;
+    let cluster = Cluster::new(crate::TESTBED);
+    cluster.up(&["--nodes", "1", "--cells-per-node", "1"]).await;
     let (eve, ann) = (cluster.client(0, "eve").await, cluster.client(0, "ann").await);
     until("a task to wait behind the slow one", async || {
         let toil = crate::call::<i64>(&eve, "toil", json!({"wallet": 1, "micros": 200_000}));
@@ -96,7 +97,7 @@ async fn a_slow_handler_is_named_by_top_by_the_metrics_and_by_the_tasks_behind_i
     let longest = ask(&cluster, &["top", "tasks"]).await["longest_runs"][0].take();
     assert_eq!([&longest["task"], &longest["caller"]], ["toil", "eve"]);
     let table = cluster.command(&["top", "tasks", "--cluster", "DIR"]).succeeds().await;
-    assert!(table.lines().nth(2).unwrap().starts_with("toil"), "{table}");
+    assert!(table.lines().nth(2).unwrap().trim_start().starts_with("toil"), "{table}");
     let text = metrics(&cluster, 0).await;
     let seconds = |task| sample(&text, &format!(r#"task_run_seconds_total{{task="{task}"}}"#)).unwrap();
     assert!(seconds("toil") > seconds("append"));
