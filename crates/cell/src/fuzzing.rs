@@ -14,7 +14,7 @@ pub fn entry(entry: &[u8], object: &Bytes) -> Result<(), Damaged> {
     while !entry.is_empty() {
         let changes = match Op::decode(&mut entry)? {
             Op::Write { change, .. } => vec![change],
-            Op::Take { letter: Letter::Return { changes, .. }, .. } => changes,
+            Op::Take { letter: Letter::Return { changes, .. }, .. } => changes.into_vec(),
             Op::Take { letter: Letter::Returns { all, .. }, .. } => {
                 all.into_iter().flat_map(|it| it.change).collect()
             }

@@ -44,7 +44,7 @@ impl Inbox<'_> {
                         self.0.objects.draft.send_receipt(from);
                     }
                     if let Letter::Loans(loans) = parcel.letter {
-                        loans.keys.iter().for_each(|key| self.0.jobs.waiting.wake_all(now, key));
+                        loans.keys.iter().for_each(|key| _ = self.0.jobs.waiting.wake_all(now, key));
                         luggage.extend(self.0.objects.take_luggage(self.0.cx, from, loans, parcel.cargo));
                     } else {
                         self.take(from, parcel);
@@ -75,8 +75,8 @@ impl Inbox<'_> {
             return match parcel.letter {
                 Letter::Returns { loan, all } => {
                     for Returned { key, .. } in &all {
-                        self.0.jobs.waiting.wake_all(self.0.cx.now.time, key);
-                        self.0.broker.handle_letter(key.clone());
+                        let is_pinned = self.0.jobs.waiting.wake_all(self.0.cx.now.time, key);
+                        self.0.broker.handle_letter(key, is_pinned);
                     }
                     self.0.objects.take_returns(self.0.cx, from, loan, all)
                 }
@@ -104,6 +104,8 @@ impl Inbox<'_> {
             }
             _ => {}
         }
+        // A loan that nobody needs must still go back.
+        let may_go_back = matches!(parcel.letter, Letter::Loan { .. }) && !keep;
         let count = objects.take(cx, from, &key, parcel);
         if count > 0 {
             peers.hint(from, Hint::Reads { key: key.clone(), count });
@@ -112,8 +114,7 @@ impl Inbox<'_> {
             placement.balance.meter.keeps.add(1.0);
             objects.keep(cx, &key);
         }
-        jobs.waiting.wake_all(cx.now.time, &key);
-        broker.handle_letter(key);
+        broker.handle_letter(&key, jobs.waiting.wake_all(cx.now.time, &key) || may_go_back);
     }
 
     /// Takes a letter that is about no one object.

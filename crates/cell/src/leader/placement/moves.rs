@@ -13,7 +13,7 @@ use unzoned_api::host::Access;
 
 use super::anchors::{Shared, tag};
 use super::packing::ROUND;
-use super::{Gift, Placement, SETTLING, is_cold};
+use super::{Gift, Placement, SETTLING, Sighting, is_cold};
 use crate::leader::Context;
 use crate::leader::objects::heat::{HEAVY, HOT, Heat, Tag};
 use crate::leader::objects::{Objects, Usage};
@@ -139,12 +139,14 @@ impl Placement {
         cx: &mut Context,
         mut objects: Usage,
         peers: &Peers,
-        (session, needs): (&Key, &[Need]),
+        (session, needs, sightings): (&Key, &[Need], &[Sighting]),
         to: CellId,
     ) -> Vec<Key> {
         let (now, mut used, mut player) = (cx.now.time, Used::new(), None);
-        for Need { key, access, own, .. } in needs.iter().filter(|need| !need.key.is_internal()) {
-            let (at, is_written) = (self.locations.locate(now, &objects, key), *access == Access::Write);
+        for (Need { key, access, own, .. }, seen) in
+            needs.iter().zip(sightings).filter(|it| !it.0.key.is_internal())
+        {
+            let (at, is_written) = (seen.location, *access == Access::Write);
             if *own {
                 player = Some(key.name());
             } else if is_written || !at.read_mostly {

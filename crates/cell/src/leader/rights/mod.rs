@@ -102,10 +102,13 @@ impl Broker {
         self.untended.push(key);
     }
 
-    /// The key has changed hands, so what we asked about it is void.
-    pub fn handle_letter(&mut self, key: Key) {
-        self.asked.remove(&key);
-        self.touch(key);
+    /// The key has changed hands, so what we asked about it is void. If it `is_awaited` here, or another cell wants it, it
+    /// has a next step.
+    pub fn handle_letter(&mut self, key: &Key, is_awaited: bool) {
+        self.asked.remove(key);
+        if is_awaited || self.is_wanted(key) {
+            self.touch(key.clone());
+        }
     }
 
     pub fn handle_location(&mut self, key: &Key, weight: f32) {

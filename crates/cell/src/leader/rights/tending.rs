@@ -90,6 +90,7 @@ impl<D: Demands> Tending<'_, D> {
         for (key, why) in all {
             let keep = self.note_loan(key, to, why);
             bytes += self.objects.size(key).unwrap_or(0);
+            self.broker.handle_letter(key, self.demands.is_pinned(key));
             match !keep && together.len() < MAX_TOGETHER && bytes <= MAX_TOGETHER_BYTES {
                 true => together.push(key.clone()),
                 false => self.objects.lend(self.cx, key, to, keep),
@@ -110,7 +111,6 @@ impl<D: Demands> Tending<'_, D> {
         if why == Lending::Gift && to == self.objects.draft.home(key) {
             self.placement.handle_sent_home(cx, self.objects.size(key).unwrap_or(0));
         }
-        self.broker.handle_letter(key.clone());
         keep
     }
 
@@ -196,6 +196,7 @@ impl<D: Demands> Tending<'_, D> {
                 let why = if gift { Lending::Gift } else { Lending::Asked { follows: want.follows } };
                 let keep = self.note_loan(&key, want.by, why);
                 self.objects.lend(self.cx, &key, want.by, keep);
+                self.broker.handle_letter(&key, demand.is_some() || !wants.is_empty());
             } else {
                 self.broker.touch(key.clone());
             }
@@ -278,7 +279,7 @@ impl<D: Demands> Tending<'_, D> {
             self.cx.counters.add(Event::PinsBroken, demand.is_some().into());
             self.objects.give_back(&key);
             if demand.is_some() {
-                self.broker.handle_letter(key);
+                self.broker.handle_letter(&key, true);
             }
         }
     }
@@ -287,7 +288,7 @@ impl<D: Demands> Tending<'_, D> {
         for luggage in std::mem::take(&mut self.broker.luggage) {
             let mut keys = self.objects.unpack(luggage);
             for key in Vec::from_iter(keys.extract_if(.., |key| !self.is_spent(key))) {
-                self.broker.handle_letter(key);
+                self.broker.handle_letter(&key, true);
             }
             if !keys.is_empty() {
                 self.cx.counters.count(Event::VisitsServedAtOnce);

@@ -9,6 +9,7 @@ use unzoned_api::outside::calls::KIND;
 use super::job::Job;
 use super::travel::travel;
 use crate::Event;
+use crate::leader::placement::Sighting;
 use crate::leader::scheduler::Dispatch;
 use crate::wire::mail::{Unnumbered, Visit};
 
@@ -24,7 +25,7 @@ impl Job {
 
 impl Dispatch<'_> {
     /// The call is another cell's. Whoever has sent a step that cannot go there sends it again.
-    pub(super) fn send_to_call(&mut self, call: Key, mut job: Box<Job>) {
+    pub(super) fn send_to_call(&mut self, call: Key, mut job: Box<Job>, sightings: &[Sighting]) {
         let (now, travels) = (self.cx.now.time, job.turn.travels);
         let host = self.placement.reach(now, self.objects, self.peers).whom_to_ask(&call, travels == 0);
         let Some(to) = host.filter(|&to| travels < MAX_TRAVELS && self.objects.draft.may_send(to)) else {
@@ -32,7 +33,7 @@ impl Dispatch<'_> {
             return self.give_up(job);
         };
         if self.peers.is_awake(now, to) && self.peers.may_lend_to(now, &self.objects.draft, to) {
-            return travel(&mut self.tending(), *job, to, (call, 1.0));
+            return travel(&mut self.tending(), *job, sightings, to, (call, 1.0));
         }
         // That cell may be down, so the step goes without its session, which serves other calls too.
         self.cx.counters.count(Event::TasksTravelled);

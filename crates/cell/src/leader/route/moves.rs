@@ -156,7 +156,7 @@ impl Dispatch<'_> {
         let Some(job) = self.take_credit(job, &sightings, has_turn) else { return };
         let Some(mut job) = self.read_remotely(job, &sightings) else { return };
         if let Some(call) = job.call().filter(|_| matches!(sightings[1].tenure, Tenure::Elsewhere { .. })) {
-            return self.send_to_call(call.clone(), job);
+            return self.send_to_call(call.clone(), job, &sightings);
         }
         for (need, sighting) in job.needs.iter_mut().zip(&mut sightings) {
             match sighting.tenure {
@@ -195,7 +195,7 @@ impl Dispatch<'_> {
         let is_resume = matches!(job.errand, Errand::Request(Request { work: Work::Resume { .. }, .. }));
         let is_shunned = |cell| is_resume && self.peers.heard(cell).is_some_and(|(_, it)| it.shuns_newcomers);
         match reckoning.better.filter(|(to, ..)| may_travel && !is_ready && is_up(*to) && !is_shunned(*to)) {
-            Some(better) => self.set_out(*job, better),
+            Some(better) => self.set_out(*job, &sightings, better),
             None => {
                 for (need, _) in job.needs.iter().zip(&sightings).filter(|(_, it)| !it.is_at_hand) {
                     job.turn.story.note_wait(&need.key);
@@ -220,11 +220,11 @@ impl Dispatch<'_> {
             && (matches!(job.errand, Errand::Request(_)) || self.jobs.waiting.own_in_line() >= places)
     }
 
-    fn set_out(&mut self, job: Job, (to, key, weight): (CellId, Key, f32)) {
+    fn set_out(&mut self, job: Job, sightings: &[Sighting], (to, key, weight): (CellId, Key, f32)) {
         if let Some(task) = job.errand.next_task().filter(|_| weight >= HOT && job.turn.story.retries == 1) {
             self.jobs.itineraries.learn(&*self.jobs.runner.logic, task, &job.needs[1..], &key);
         }
-        travel(&mut self.tending(), job, to, (key, weight))
+        travel(&mut self.tending(), job, sightings, to, (key, weight))
     }
 
     /// The object's owner has too much else to send us. The requests that wait for it, from this age on, are told `busy`.

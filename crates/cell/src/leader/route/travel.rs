@@ -6,7 +6,7 @@ use unzoned_api::host::Access;
 
 use super::job::Job;
 use crate::leader::objects::heat::{HEAVY, HOT};
-use crate::leader::placement::Lending;
+use crate::leader::placement::{Lending, Sighting};
 use crate::leader::rights::{Demands, Tending};
 use crate::leader::run::mint::is_unclaimed;
 use crate::leader::scheduler::Dispatch;
@@ -41,7 +41,13 @@ impl Dispatch<'_> {
 }
 
 /// Sends a job to another cell, with those of its objects that are light and free.
-pub(crate) fn travel(here: &mut Tending<impl Demands>, mut job: Job, to: CellId, drawn_by: (Key, f32)) {
+pub(crate) fn travel(
+    here: &mut Tending<impl Demands>,
+    mut job: Job,
+    sightings: &[Sighting],
+    to: CellId,
+    drawn_by: (Key, f32),
+) {
     let now = here.cx.now.time;
     here.cx.counters.count(Event::TasksTravelled);
     // The names that it has been given are this cell's, so elsewhere it needs loans of them.
@@ -52,8 +58,13 @@ pub(crate) fn travel(here: &mut Tending<impl Demands>, mut job: Job, to: CellId,
         }
     }
     let anchor = job.errand.anchor().expect("only a job with an anchor travels");
-    let mut household =
-        here.placement.handle_departure(here.cx, here.objects.usage(), here.peers, (anchor, &job.needs), to);
+    let mut household = here.placement.handle_departure(
+        here.cx,
+        here.objects.usage(),
+        here.peers,
+        (anchor, &job.needs, sightings),
+        to,
+    );
     // A hot object's trail is there already.
     let expects_more = |task: &Task| here.placement.prefetch.expects_more(&task.name, &job.needs);
     if drawn_by.1 < HOT && job.errand.next_task().is_some_and(expects_more) {

@@ -317,11 +317,13 @@ impl Waiting {
         wake(&mut self.jobs, &mut self.woken, now, id);
     }
 
-    pub fn wake_all(&mut self, now: Time, key: &Key) {
-        let Some(pins) = self.pins.get(key) else { return };
+    /// Returns whether any job needs the key.
+    pub fn wake_all(&mut self, now: Time, key: &Key) -> bool {
+        let Some(pins) = self.pins.get(key) else { return false };
         for pin in &pins.queue {
             wake(&mut self.jobs, &mut self.woken, now, pin.job);
         }
+        true
     }
 
     /// The jobs that have pinned the key and are `chosen`, oldest first.

@@ -12,9 +12,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{LetterNo, LoanId, Stamp};
+use super::{LetterNo, LoanChanges, LoanId, Stamp};
 use crate::CellId;
-use crate::state::overlay::Change;
 
 /// A cell's right to an object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,7 +58,7 @@ pub(super) enum Loan {
         id: LoanId,
         keepable: bool,
         stamp: Stamp,
-        changes: Vec<Change>,
+        changes: LoanChanges,
     },
 }
 
@@ -78,6 +77,10 @@ pub(crate) enum CopyState {
 }
 
 impl Claim {
+    pub fn is_blank(&self) -> bool {
+        self.loan.is_none() && self.holders.is_empty() && self.unsettled == 0
+    }
+
     /// The tenure, if a loan decides it.
     pub fn tenure(&self) -> Option<Tenure> {
         self.loan.as_ref().map(|loan| match *loan {

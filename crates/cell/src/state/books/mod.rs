@@ -31,7 +31,7 @@ pub(crate) use self::claim::{CopyState, Holder, Tenure};
 pub(crate) use self::directory::{Directory, Title};
 pub(crate) use self::homes::{Departure, Handover, Stamp, Titles};
 pub(crate) use self::notes::{Note, Notes};
-pub(crate) use self::op::{Alarm, Letter, LetterNo, LoanId, Loans, Op, Returned, Ring};
+pub(crate) use self::op::{Alarm, Letter, LetterNo, LoanChanges, LoanId, Loans, Op, Returned, Ring};
 use self::table::{Lookup, Table};
 use crate::disk::{Damaged, Encode};
 use crate::planted::{self, Bug};
@@ -390,10 +390,14 @@ impl Books {
             Op::Learn(run) => self.homes.learn(run),
             Op::Farewell(to) => {
                 post(&mut self.channels, to, Letter::Farewell, effects);
-                self.channels.entry(to).or_default().closed = true;
+                self.channel_mut(to).closed = true;
             }
             Op::Note(note) => self.note(note),
         }
+    }
+
+    fn channel_mut(&mut self, peer: CellId) -> &mut Channel {
+        self.channels.entry(peer).or_default()
     }
 
     fn next_loan(&self, to: CellId) -> (LoanId, Stamp) {
@@ -407,7 +411,7 @@ impl Books {
         claim.unsettled == 0 || planted::is(Bug::KeepUnsettled)
     }
 
-    fn end_borrowing(&mut self, key: &Key) -> (CellId, LoanId, Vec<Change>) {
+    fn end_borrowing(&mut self, key: &Key) -> (CellId, LoanId, LoanChanges) {
         match self.edit(key, |claim| claim.loan.take()) {
             Some(Loan::In { from, id, changes, .. }) => (from, id, changes),
             _ => panic!("returning {key}, which is not borrowed"),
@@ -455,7 +459,7 @@ impl Books {
     }
 
     fn take(&mut self, from: CellId, letter: Letter, effects: &mut impl FnMut(Effect<'_>)) -> LetterNo {
-        let channel = self.channels.entry(from).or_default();
+        let channel = self.channel_mut(from);
         channel.taken = channel.taken.next();
         let number = channel.taken;
         letter.expand(|letter| self.read(from, number, letter, effects));
@@ -463,15 +467,15 @@ impl Books {
     }
 
     fn read(&mut self, from: CellId, number: LetterNo, letter: Letter, effects: &mut impl FnMut(Effect<'_>)) {
-        let channel = self.channels.entry(from).or_default();
         let end_loan = |key: &Key, claim: &mut Claim, loan| match claim.loan.take() {
             Some(Loan::Out { to, id, stamp, owes_news }) if (to, id) == (from, loan) => (stamp, owes_news),
             other => panic!("cell {from} ends a loan of {key}, but the books have {other:?}"),
         };
         match letter {
-            Letter::Loan { key, keepable, stamp } => self.edit(&key, |claim| {
-                claim.loan = Some(Loan::In { from, id: number, keepable, stamp, changes: Vec::new() });
-            }),
+            Letter::Loan { key, keepable, stamp } => {
+                self.claims.entry(key).or_default().loan =
+                    Some(Loan::In { from, id: number, keepable, stamp, changes: LoanChanges::new() });
+            }
             // A copy lives only in its leader's memory, and goes with it.
             Letter::Copy { .. } | Letter::Revoke { .. } => {}
             Letter::Return { key, loan, changes, .. } => {
@@ -494,23 +498,26 @@ impl Books {
                 home => _ = post(&mut self.channels, home, Letter::Moved { key, owner, stamp }, effects),
             },
             Letter::Titles(titles) => {
+                let channel = self.channel_mut(from);
                 titles.into_iter().for_each(|(key, title)| channel.titles.set(key, title))
             }
-            Letter::DropTitles => effects(Effect::Discarded(std::mem::take(&mut channel.titles))),
+            Letter::DropTitles => {
+                effects(Effect::Discarded(std::mem::take(&mut self.channel_mut(from).titles)))
+            }
             Letter::Slots(handover) => {
-                let sent_ahead = std::mem::take(&mut channel.titles);
+                let sent_ahead = std::mem::take(&mut self.channel_mut(from).titles);
                 self.take_over(*handover, sent_ahead)
             }
             Letter::Alarms(alarms) => {
                 self.alarms.extend(alarms.iter().map(|it| (it.clone(), it.first_ring())))
             }
-            Letter::Farewell => channel.closed_by_peer = true,
+            Letter::Farewell => self.channel_mut(from).closed_by_peer = true,
             Letter::Loans(_) | Letter::Returns { .. } => unreachable!("it has been expanded"),
         }
     }
 
     fn acknowledged(&mut self, by: CellId, through: LetterNo, effects: &mut impl FnMut(Effect<'_>)) {
-        while let Some((number, letter)) = self.channels.entry(by).or_default().pop_through(through) {
+        while let Some((number, letter)) = self.channel_mut(by).pop_through(through) {
             match letter {
                 Letter::Kept { key, .. } => self.edit(&key, |claim| claim.unsettled -= 1),
                 Letter::Revoke { key } => {
@@ -526,13 +533,11 @@ impl Books {
 
     /// Changes a key's record, and forgets it if it then says nothing.
     fn edit<T>(&mut self, key: &Key, change: impl FnOnce(&mut Claim) -> T) -> T {
-        let mut entry = match self.claims.entry(key.clone()) {
-            indexmap::map::Entry::Occupied(entry) => entry,
-            vacant => vacant.insert_entry(Claim::default()),
-        };
-        let result = change(entry.get_mut());
-        if *entry.get() == Claim::default() {
-            entry.swap_remove();
+        let at = self.claims.get_index_of(key);
+        let at = at.unwrap_or_else(|| self.claims.insert_full(key.clone(), Claim::default()).0);
+        let result = change(&mut self.claims[at]);
+        if self.claims[at].is_blank() {
+            self.claims.swap_remove_index(at);
         }
         result
     }

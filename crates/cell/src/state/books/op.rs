@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use unzoned_api::Key;
 use unzoned_api::host::Timer;
 
@@ -29,6 +30,9 @@ impl LetterNo {
 
 /// A loan is known by the letter that granted it.
 pub(crate) type LoanId = LetterNo;
+
+/// What has been written to a borrowed object. Nearly always that is one change at most.
+pub(crate) type LoanChanges = SmallVec<[Change; 1]>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Op {
@@ -148,7 +152,7 @@ pub(crate) enum Letter {
     Return {
         key: Key,
         loan: LoanId,
-        changes: Vec<Change>,
+        changes: LoanChanges,
         uses: u32,
     },
     /// To the lender: the sender owns the object now.
