@@ -158,7 +158,11 @@ const taleColumns = (why) => [
 ];
 const [longest, slowest] = ["longest", "slowest"].map(
   (id) =>
-    new Table(section(id), { empty: "No task has run.", rows: FEW_ROWS, columns: taleColumns((it) => it.why) }),
+    new Table(section(id), {
+      empty: "No task has run.",
+      rows: FEW_ROWS,
+      columns: taleColumns((it) => it.why),
+    }),
 );
 const mostRetried = new Table(section("most-retried"), {
   empty: "No task was retried.",
