@@ -314,9 +314,8 @@ impl Leader {
         let draft = &self.objects.draft;
         let notes = draft.books().notes();
         let dateline = Dateline { cut: notes.cut, committed, last_era: notes.last_era() };
-        let mail_lag = self.jobs.lag(cx);
-        let load =
-            self.placement.load(self.jobs.delay(cx).max(mail_lag), self.jobs.is_congested(cx, draft), stuck);
+        let (mail_lag, load) =
+            (self.jobs.lag(cx), self.placement.load(self.jobs.is_congested(cx, draft), stuck));
         let shuns_newcomers = cx.now.time < cx.shuns_newcomers_until;
         self.peers.send(
             cx,

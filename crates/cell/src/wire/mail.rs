@@ -52,14 +52,14 @@ pub(crate) struct Dateline {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Load {
     pub tasks_per_s: u32,
-    /// How long work waits for its thread.
-    pub delay: Duration,
     /// How long asks wait to be read.
     pub mail_lag: Duration,
     /// How many asks each other cell may have on their way to it.
     pub credits: u32,
     /// It is refusing new work.
     pub congested: bool,
+    /// It cannot even read its mail in time, while others have room. It gives away all that it can.
+    pub is_drowning: bool,
     /// It has a leader, but cannot commit, as when a follower that it needs has a disk that hangs.
     pub stuck: bool,
     /// It has lately put a login off, so logins are not to go there.

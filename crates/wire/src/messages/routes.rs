@@ -63,6 +63,12 @@ impl Routes {
         self.known.get(&cell).map(|route| route.node).or_else(|| self.layout.replicas(cell).first().copied())
     }
 
+    /// Whether the news only confirms a first guess. Nothing that was sent by that has gone astray.
+    pub fn is_as_guessed(&self, news: LeaderNews) -> bool {
+        self.known.get(&news.cell).is_none_or(|route| route.term == 0)
+            && self.leader(news.cell) == Some(news.leader)
+    }
+
     /// Where the next packet for the cell's leader should go, and its postmark.
     pub fn address(&mut self, cell: CellId) -> Option<(NodeId, Postmark)> {
         let sender = self.sender;

@@ -105,10 +105,9 @@ fn a_settled_world_of_40_like_cells_keeps_up() {
     check(0..1, |seed| Town::new(seed, 40, 10).settle(6).complaints(GRACE));
 }
 
-/// A known bug, as are the next four: `journal/bugs/one-slow-cell-holds-all-down.md`.
+/// See `journal/bugs/one-slow-cell-holds-all-down.md`.
 #[test]
-#[should_panic(expected = "the world has fallen behind")]
-fn known_bug_a_settled_world_of_40_cells_keeps_up_when_one_becomes_slow() {
+fn a_settled_world_of_40_cells_keeps_up_when_one_becomes_slow() {
     check(0..3, |seed| {
         let mut town = Town::new(seed, 40, 10).settle(6);
         town.slow_down(5);
@@ -117,8 +116,7 @@ fn known_bug_a_settled_world_of_40_cells_keeps_up_when_one_becomes_slow() {
 }
 
 #[test]
-#[should_panic(expected = "the world has fallen behind")]
-fn known_bug_a_world_of_40_cells_keeps_up_from_a_cold_start_though_one_is_slow() {
+fn a_world_of_40_cells_keeps_up_from_a_cold_start_though_one_is_slow() {
     check(0..3, |seed| {
         let mut town = Town::new(seed, 40, 10);
         town.slow_down(3);
@@ -127,8 +125,7 @@ fn known_bug_a_world_of_40_cells_keeps_up_from_a_cold_start_though_one_is_slow()
 }
 
 #[test]
-#[should_panic(expected = "the world has fallen behind")]
-fn known_bug_a_world_of_40_cells_with_a_slow_one_commits_no_less_as_an_overload_lasts_and_then_recovers() {
+fn a_world_of_40_cells_with_a_slow_one_commits_no_less_as_an_overload_lasts_and_then_recovers() {
     check(0..1, |seed| {
         let mut town = Town::new(seed, 40, 10).settle(6);
         town.slow_down(3);
@@ -154,8 +151,7 @@ fn known_bug_a_settled_world_of_400_cells_keeps_up_when_one_becomes_slow() {
 }
 
 #[test]
-#[should_panic(expected = "the world has fallen behind")]
-fn known_bug_a_world_of_400_cells_keeps_up_from_a_cold_start_though_one_is_slow() {
+fn a_world_of_400_cells_keeps_up_from_a_cold_start_though_one_is_slow() {
     check(0..1, |seed| {
         let mut town = Town::new(seed, 400, 1);
         town.slow_down(5);

@@ -91,11 +91,11 @@ impl Dispatch<'_> {
     /// Grants a quarter fewer if a queue of asks has stood since the last time, and otherwise a quarter more.
     pub fn grant_credits(&mut self) {
         let is_out_of_room = self.jobs.is_out_of_room(self.cx, &self.objects.draft);
-        let (now, asks) = (self.cx.now.time, &mut self.jobs.asks);
+        let (now, lag, asks) = (self.cx.now.time, self.cx.inbox_delay, &mut self.jobs.asks);
         if now - asks.granted_at < SHORT_DELAY {
             return;
         }
-        let credits = if asks.least_wait.take().is_some_and(|wait| wait > SHORT_DELAY) || is_out_of_room {
+        let credits = if asks.least_wait.take().unwrap_or(lag) > SHORT_DELAY || is_out_of_room {
             // Credits that nobody uses would take long to shrink.
             asks.most_of_one.max(self.peers.most_unread()).min(asks.credits) * 3 / 4
         } else {

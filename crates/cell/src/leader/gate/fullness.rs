@@ -33,9 +33,9 @@ impl Scheduler {
         self.rulings.next_at().filter(|_| !self.is_out_of_room(cx, draft))
     }
 
-    /// How long the next ask of another cell's has been waiting for the thread.
+    /// How long another cell's ask waits for the thread, and for the end of its turn.
     pub fn lag(&self, cx: &Context) -> Duration {
-        cx.inbox_delay + self.asks.since().map_or(Duration::ZERO, |since| cx.now.time - since)
+        cx.inbox_delay + (cx.fresh_time() - self.asks.since().unwrap_or(cx.now.time))
     }
 
     /// How long the next job has been waiting for the thread.

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use super::Peers;
+use super::{Peer, Peers};
 use crate::wire::mail::{Asks, Hint, Load, Mail};
 use crate::{CellId, Time};
 
@@ -14,6 +14,8 @@ use crate::{CellId, Time};
 pub(crate) const LEAST_CREDITS: u32 = 2;
 /// How long an answer may take from a cell that has no queue. It is longer than any cell lets a queue stand.
 pub(crate) const PATIENCE: Duration = Duration::from_millis(200);
+/// An ask waits for a turn, and its answer for two more, until its commit is seen.
+pub(crate) const LAGS_TO_ANSWER: u32 = 3;
 /// A cell may have died since it told of its queue, so no more of that than this is waited for.
 pub(super) const LONGEST_LAG: Duration = Duration::from_secs(1);
 
@@ -29,7 +31,9 @@ pub(super) struct Account {
     /// How many it has sent, by its last mail. `None` if none has come.
     received: Option<u32>,
     unread: u32,
+    /// What the last mail to it has said.
     told_read: u32,
+    told_credits: Option<u32>,
 }
 
 impl Account {
@@ -43,12 +47,12 @@ impl Account {
         self.read = self.sent;
     }
 
-    /// For a mail with so many asks.
-    pub fn stamp(&mut self, now: Time, asks: u32) -> Asks {
+    /// For a mail with so many asks, which grants so many credits.
+    pub fn stamp(&mut self, now: Time, asks: u32, credits: u32) -> Asks {
         (self.sent, self.taken, self.mailed_at) =
             (self.sent.wrapping_add(asks), self.taken.saturating_sub(asks), now);
         let read = self.received.map(|received| received.wrapping_sub(self.unread));
-        self.told_read = read.unwrap_or(0);
+        (self.told_read, self.told_credits) = (read.unwrap_or(0), Some(credits));
         Asks { sent: self.sent, read }
     }
 }
@@ -87,6 +91,15 @@ impl Peers {
         }
     }
 
+    /// Whether an ask that is overdue may still be waiting to be read there. A repeat would only wait behind it.
+    pub fn may_yet_read(&mut self, now: Time, cell: CellId) -> bool {
+        self.doubt(now, cell);
+        self.peers.get(&cell).is_some_and(|Peer { account, heard, .. }| {
+            let is_prompt = heard.is_some_and(|(at, it)| now - at < PATIENCE && it.mail_lag < PATIENCE / 2);
+            ahead(account.sent, account.read) > 0 && !is_prompt
+        })
+    }
+
     /// One more of the cell's asks waits here. Returns how many do.
     pub fn note_unread(&mut self, from: CellId) -> u32 {
         let unread = &mut self.peers.entry(from).or_default().account.unread;
@@ -97,11 +110,11 @@ impl Peers {
     /// One fewer does. If no other mail has told the cell of half of its credits, one does now.
     pub fn note_read(&mut self, from: CellId) {
         let Some(peer) = self.peers.get_mut(&from) else { return };
-        let Account { received, unread, told_read, .. } = &mut peer.account;
+        let Account { received, unread, told_read, told_credits, .. } = &mut peer.account;
         *unread = unread.saturating_sub(1);
-        if 2 * ahead(received.unwrap_or(0), told_read.wrapping_add(*unread))
-            >= self.own.credits.max(LEAST_CREDITS)
-        {
+        // It goes by what it was told, which may be far fewer than are granted by now.
+        let credits = self.own.credits.min(told_credits.unwrap_or(u32::MAX));
+        if 2 * ahead(received.unwrap_or(0), told_read.wrapping_add(*unread)) >= credits.max(LEAST_CREDITS) {
             self.send_receipt(from);
         }
     }
@@ -112,14 +125,27 @@ impl Peers {
     }
 
     pub(super) fn note_load(&mut self, now: Time, load: Load) {
-        if load.credits <= LEAST_CREDITS && load.mail_lag >= PATIENCE / 4 {
-            self.swamped_at = Some(now);
+        if load.credits <= LEAST_CREDITS && load.mail_lag >= (PATIENCE / 4).max(self.worst_lag(now)) {
+            self.swamped = Some((now, load.mail_lag.min(LONGEST_LAG)));
         }
     }
 
-    /// Whether a late object may only be waiting its turn somewhere. Its way can lead through any cell.
-    pub fn is_any_swamped(&self, now: Time) -> bool {
-        self.swamped_at.is_some_and(|at| now - at < LONGEST_LAG)
+    /// For how long a late object may only be waiting its turn somewhere. Its way can lead through any cell.
+    pub fn worst_lag(&self, now: Time) -> Duration {
+        self.swamped.filter(|&(at, _)| now - at < LONGEST_LAG).map_or(Duration::ZERO, |(_, lag)| lag)
+    }
+
+    /// Whether the cell, which may be this one, is to be spared all that can be done elsewhere.
+    pub fn is_drowning(&self, now: Time, cell: CellId) -> bool {
+        match cell == self.here.cell {
+            true => self.own.is_drowning,
+            false => self.heard(cell).is_some_and(|(at, it)| it.is_drowning && now - at < 3 * LONGEST_LAG),
+        }
+    }
+
+    /// Whether even the least credits do not keep this cell's lag short.
+    pub fn is_swamped(&self) -> bool {
+        self.own.credits <= LEAST_CREDITS && self.own.mail_lag >= PATIENCE / 2
     }
 
     /// How long a message to the cell, and then its answer, would wait to be read.
@@ -130,7 +156,12 @@ impl Peers {
 
     /// Whatever is sent again sooner than this would only make a late answer later still.
     pub fn patience(&self, cell: CellId) -> Duration {
-        PATIENCE + 2 * self.lag_with(cell)
+        PATIENCE + LAGS_TO_ANSWER * self.lag_with(cell)
+    }
+
+    /// Likewise, for what has been sent again so often already.
+    pub fn patience_after(&self, cell: CellId, tries: u8) -> Duration {
+        self.patience(cell).max(PATIENCE * (1 << tries.min(2)))
     }
 }
 
@@ -184,6 +215,18 @@ mod tests {
         reader.peers.note_read(A);
         deliver(reader, asker);
         assert_eq!([B, C].map(|cell| ask(asker, cell)), [1, 100]);
+    }
+
+    /// See journal/bugs/credits-never-come-back.md.
+    #[test]
+    fn credits_come_back_though_the_reader_has_since_come_to_grant_many_more() {
+        let (asker, reader) = &mut pair();
+        ask(asker, B);
+        deliver(asker, reader);
+        reader.peers.own.credits = 256;
+        (0..2).for_each(|_| reader.peers.note_read(A));
+        deliver(reader, asker);
+        assert_eq!(ask(asker, B), 2);
     }
 
     #[test]

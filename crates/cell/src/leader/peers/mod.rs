@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use self::credits::{Account, LONGEST_LAG};
-pub(crate) use self::credits::{LEAST_CREDITS, PATIENCE};
+pub(crate) use self::credits::{LAGS_TO_ANSWER, LEAST_CREDITS, PATIENCE};
 use super::Context;
 use super::commit::{Draft, Released, Replies};
 use super::objects::Objects;
@@ -35,8 +35,8 @@ const FULL_PACKET_BYTES: usize = 2 << 20;
 
 #[derive(Debug)]
 pub(crate) struct Peers {
-    /// When any cell, this one included, last said that it had more asks than it could read.
-    swamped_at: Option<Time>,
+    /// When any cell, this one included, last said that it had more asks than it could read, and its lag.
+    swamped: Option<(Time, Duration)>,
     here: LeaderNews,
     /// This cell's, as it last told the others.
     own: Load,
@@ -110,9 +110,9 @@ impl Peers {
         });
         let (routes, peers) = (cx.routes.fork(seed), BTreeMap::from_iter(peers));
         let unsettled = peers.keys().copied().collect();
-        let (swamped_at, own, debtors, doubted, suspected, bags, responses) = Default::default();
+        let (swamped, own, debtors, doubted, suspected, bags, responses) = Default::default();
         let mut peers = Peers {
-            swamped_at,
+            swamped,
             here,
             own,
             debtors,
@@ -231,8 +231,9 @@ impl Peers {
         }
     }
 
-    /// Returns whether the news is new. If so, the cell is silent no more.
+    /// Returns whether what was sent to the cell may have been dropped. A cell with a new leader is silent no more.
     pub fn note_news(&mut self, news: LeaderNews) -> bool {
+        let is_as_guessed = self.routes.is_as_guessed(news);
         let is_new = news.cell != self.here.cell && self.routes.learn(news);
         if let Some(peer) = self.peers.get_mut(&news.cell).filter(|_| is_new) {
             peer.account.forgive();
@@ -240,7 +241,7 @@ impl Peers {
         if let Some((probes, _)) = self.doubted.get_mut(&news.cell).filter(|_| is_new) {
             *probes = 0;
         }
-        is_new
+        is_new && !is_as_guessed
     }
 
     pub fn has_sent(&self, to: CellId, letter: LetterNo) -> bool {
@@ -348,21 +349,17 @@ impl Peers {
         let (mut unheard, mut most_probes, mut widest) = (BTreeSet::new(), 0, Ground::Hint);
         for (&cell, (probes, at)) in &mut self.doubted {
             // Probes that came faster than a slow cell reads them would be all that it read.
-            let lag = self
-                .peers
-                .get(&cell)
-                .and_then(|peer| peer.heard)
-                .map(|(_, load)| load.mail_lag.min(LONGEST_LAG));
+            let heard = self.peers.get(&cell).and_then(|peer| peer.heard);
+            let lag = heard.map(|(_, load)| load.mail_lag.min(LONGEST_LAG));
             if now - *at >= (cx.config.election_timeout / 3).max(lag.unwrap_or_default() / 2) {
-                if self
-                    .peers
-                    .get(&cell)
-                    .and_then(|peer| peer.heard)
-                    .is_none_or(|(heard_at, _)| heard_at < *at)
-                {
+                let has_written = heard.is_some_and(|(heard_at, _)| heard_at >= *at);
+                (*probes, *at) = (probes.saturating_add(1), now);
+                if !self.suspected.contains_key(&cell) && is_skipped(*probes) {
+                    continue;
+                }
+                if !has_written {
                     self.routes.doubt(now, cell);
                 }
-                (*probes, *at) = (probes.saturating_add(1), now);
                 if let Some(ground) = self.suspected.get_mut(&cell).and_then(Option::take) {
                     widest = widest.max(ground);
                     unheard.extend(cx.layout.replicas(cell));
@@ -371,7 +368,7 @@ impl Peers {
                 // A letter goes along, so that whichever replica answers has had it.
                 let unanswered = self.peers.get_mut(&cell).and_then(|peer| peer.unanswered.as_mut());
                 unanswered
-                    .filter(|_| *probes <= PROBES_TO_SILENCE)
+                    .filter(|_| *probes <= PROBES_TO_SILENCE && cx.layout.replicas(cell).len() > 1)
                     .into_iter()
                     .for_each(|it| it.resend_at = now);
                 self.bags.entry(cell).or_default().unnumbered.push(Unnumbered::Hint(Hint::HowBusy));
@@ -450,7 +447,7 @@ impl Peers {
                     parcels: some_parcels,
                     unnumbered: rest,
                 };
-                mail.asks = peer.account.stamp(cx.now.time, mail.count_asks());
+                mail.asks = peer.account.stamp(cx.now.time, mail.count_asks(), load.credits);
                 cx.counters.count(Event::MailsSent);
                 let message = CellMessage::for_leader(Input::Mail(postmark, mail));
                 cx.output.packets.push(Packet { from, to, body: Body::Cell { cell, message } });
@@ -463,6 +460,11 @@ impl Peers {
             cx.output.packets.push(Packet { from, to: node, body: Body::Gateway { shard, responses } });
         }
     }
+}
+
+/// A cell that is merely late may only be slow, and have hundreds of peers. So their probes grow scarcer until it is silent.
+fn is_skipped(probe: u32) -> bool {
+    probe < PROBES_TO_SILENCE && ![1, 3, 7, 12].contains(&probe)
 }
 
 /// Takes as many from the front as fill a packet.
@@ -497,6 +499,18 @@ mod tests {
         let (_, mail) = owner.sent().remove(0);
         assert!(mail.parcels.is_empty());
         assert!(matches!(mail.unnumbered[0], Unnumbered::Hint(Hint::Sent { letter: LetterNo(1), .. })));
+    }
+
+    /// See journal/bugs/one-slow-cell-holds-all-down.md.
+    #[test]
+    fn the_first_word_of_a_leader_has_nothing_sent_again_unless_it_is_not_where_it_was_guessed() {
+        let mut bench = Bench::new(A);
+        let seats = vec![[1, 2, 3].map(NodeId).to_vec(); 3];
+        bench.cx.layout = std::sync::Arc::new(Layout::founded(Vec::new(), seats, true));
+        bench.peers.handle_layout(&bench.cx);
+        let resends = [(B, 1, 8), (B, 1, 9), (C, 2, 8)]
+            .map(|(cell, node, term)| bench.peers.note_news(LeaderNews { cell, leader: NodeId(node), term }));
+        assert_eq!(resends, [false, true, true]);
     }
 
     #[test]

@@ -147,22 +147,22 @@ impl Balance {
     }
 
     /// Whether load may move to that cell. If only one of the two works, it goes only towards that one, while it has room.
-    pub(super) fn may_move_to(&self, peers: &Peers, cell: CellId) -> bool {
+    pub(super) fn may_move_to(&self, now: Time, peers: &Peers, cell: CellId) -> bool {
         let (here, works) = (peers.news().cell, self.packing.works(cell));
         let has_room =
             || self.is_dormant(peers, here) || peers.heard(cell).is_some_and(|(_, it)| it.room > 0.0);
-        works == self.packing.works(here) || works && has_room()
+        (works == self.packing.works(here) || works && has_room()) && !peers.is_drowning(now, cell)
     }
 
     /// For every mail.
-    pub(super) fn load(&self, delay: Duration, congested: bool, stuck: bool) -> Load {
+    pub(super) fn load(&self, congested: bool, stuck: bool) -> Load {
         let (tasks_per_s, crew) = (self.meter.tasks.per_s as u32, self.packing.crew());
         // What the thread spends on loans is no reason to take less, since it ends once the load has come.
         let room = self.packing.room(self.meter.work.per_s) / self.givers.max(1) as f32;
         Load {
             tasks_per_s,
-            delay,
             congested,
+            is_drowning: self.shedding.is_drowning(),
             stuck,
             room,
             crew,

@@ -196,8 +196,8 @@ impl Placement {
     }
 
     /// For every mail.
-    pub fn load(&self, delay: Duration, congested: bool, stuck: bool) -> Load {
-        Load { anchor_kind: self.anchors.kind, ..self.balance.load(delay, congested, stuck) }
+    pub fn load(&self, congested: bool, stuck: bool) -> Load {
+        Load { anchor_kind: self.anchors.kind, ..self.balance.load(congested, stuck) }
     }
 
     /// Whether this cell works, and all that it lacks is in dormant ones. It is then fetched, however heavy.
@@ -236,14 +236,20 @@ impl Placement {
         if !loan.0.is_internal() {
             *self.loans.entry(loan.0.clone()).or_default() += 1;
         }
-        migration::belongs_there(
+        // Each loan of it would cost as much as to be rid of it.
+        let is_ballast = peers.is_drowning(now, objects.here())
+            && objects.size(loan.0) > Some(0)
+            && objects.weight(now, loan.0) < HEAVY;
+        let belongs_there = migration::belongs_there(
             now,
             objects,
             loan,
             why,
             self.portable_bytes,
             self.balance.is_fuller(peers, loan.1),
-        ) && (why == Lending::Gift || self.balance.may_move_to(peers, loan.1))
+        );
+        (belongs_there || is_ballast)
+            && (why == Lending::Gift || self.balance.may_move_to(now, peers, loan.1))
     }
 
     /// A loan that has been used is about to go back. Returns whether to keep the object instead.

@@ -121,7 +121,11 @@ impl Placement {
             let to = match self.anchors.anchor_of(&heat.habits) {
                 _ if !self.has_rested(now, heat, HOUSEHOLD_RESTS) => None,
                 Some(anchor) if !self.balance.gives_all_away() => {
-                    gone.iter().find(|it| it.0 == anchor).map(|it| it.1)
+                    let follows = gone.iter().find(|it| it.0 == anchor).map(|it| it.1);
+                    follows.or_else(|| {
+                        let must_go = self.balance.shedding.is_drowning();
+                        must_go.then(|| self.balance.take(heat.tasks_per_s(now), took, rng))?
+                    })
                 }
                 _ => self.balance.take(heat.tasks_per_s(now), took, rng),
             };
@@ -167,7 +171,7 @@ impl Placement {
     fn may_follow(&self, now: Time, objects: &Objects, peers: &Peers, session: &Key, to: CellId) -> bool {
         objects.cached(session).is_some_and(|it| self.has_rested(now, &it.heat, HOUSEHOLD_RESTS))
             && objects.draft.may_settle(to)
-            && self.balance.may_move_to(peers, to)
+            && self.balance.may_move_to(now, peers, to)
     }
 
     /// Counts the task's uses of its objects. Returns those that others may use too.
@@ -272,7 +276,8 @@ impl Placement {
 
     /// Whether it has neither come nor been sent away for so long. A cell that gives all away does not wait for that.
     fn has_rested(&self, now: Time, heat: &Heat, rest: Duration) -> bool {
-        !heat.was_kept_within(now, if self.balance.gives_all_away() { ROUND } else { rest })
+        let is_hurried = self.balance.gives_all_away() || self.balance.shedding.is_drowning();
+        !heat.was_kept_within(now, if is_hurried { ROUND } else { rest })
     }
 
     /// The session is about to move. Returns it and what goes along: its player's objects, but for the hot and the very large.

@@ -19,7 +19,9 @@ use crate::{CellId, Time};
 const INTERVAL: Duration = Duration::from_millis(400);
 /// A cell sheds only with so many times the mean load.
 pub(super) const UNEVEN: f32 = 1.1;
-/// So many cells that have not written are asked for their load in each round. In a large world most never write.
+/// With so many times the mean load, and half of a thread, one that credits cannot protect is *drowning*. It sheds all that it may.
+const DROWNING: f32 = 1.5;
+/// So many cells that have not written are asked for their load in each round, until there are takers enough. In a large world most never write.
 const ASKED: usize = 4;
 /// What moves may make up this much of the difference between two cells. So an object that fills its cell stays, and all else goes.
 const OF_THE_GAP: f32 = 0.6;
@@ -32,6 +34,8 @@ pub(crate) struct Shedding {
     mean: f32,
     takers: Vec<Taker>,
     allowance: f32,
+    /// When it was last seen to be drowning, until that is over.
+    drowned_at: Option<Time>,
 }
 
 /// A cell with less than the mean load.
@@ -62,6 +66,10 @@ impl Shedding {
             heard.clone().fold((0.0, 0.0), |(count, sum), (_, (_, it))| (count + 1.0, sum + it.busy));
         let theirs = if count > 0.0 { sum / count } else { ours };
         let mean = theirs + (ours - theirs) / working.len().max(1) as f32;
+        let drowns = peers.is_swamped() && ours > (DROWNING * mean).max(0.5);
+        self.drowned_at = drowns.then_some(now).or(self.drowned_at.filter(|&at| now - at < SETTLING));
+        // It cannot wait to hear from the idlest.
+        let mean = if drowns { mean.midpoint(ours) } else { mean };
         // What is given to a dead cell is out of reach until that has a new leader.
         let takers = heard.filter(|(_, (at, load))| load.busy < mean && now - *at < INTERVAL && !load.stuck);
         let takers = takers.map(|(cell, (_, load))| {
@@ -70,19 +78,25 @@ impl Shedding {
             Taker { cell, load: load.busy, discount: if ratio > 0.0 { ratio.min(1.0) } else { 1.0 } }
         });
         (self.ours, self.mean, self.takers) = (ours, mean, takers.collect());
-        if ours <= pressed {
+        if ours <= pressed && !drowns {
             self.allowance = 0.0;
             return;
         }
         let unheard = Vec::from_iter(others().filter(|&cell| peers.misses(now, cell)));
-        unheard.choose_multiple(rng, ASKED).for_each(|&cell| peers.hint(cell, Hint::HowBusy));
-        if now - self.shed_at >= INTERVAL && !self.takers.is_empty() {
+        let asked = ASKED.min((2 * ASKED).saturating_sub(self.takers.len()));
+        unheard.choose_multiple(rng, asked).for_each(|&cell| peers.hint(cell, Hint::HowBusy));
+        if (drowns || now - self.shed_at >= INTERVAL) && !self.takers.is_empty() {
             // A saturated thread hides a part of its excess.
             let share = if ours > SATURATED { 1.0 } else { 0.5 };
             (self.shed_at, self.allowance) =
                 (now, if ours > UNEVEN * mean { share * (ours - mean) } else { 0.0 });
             tracing::debug!(ours, mean, self.allowance, takers = self.takers.len(), "the cell is full");
         }
+    }
+
+    /// Whether credits have lately failed to protect this cell, while others had room.
+    pub fn is_drowning(&self) -> bool {
+        self.drowned_at.is_some()
     }
 
     pub fn is_shedding(&self) -> bool {
@@ -95,8 +109,10 @@ impl Shedding {
         let taker = self.takers.choose_weighted_mut(rng, |it| (mean - it.load).max(0.0)).ok()?;
         let (here, there) = (brings.max(handlers), (brings * taker.discount).max(handlers));
         (there <= OF_THE_GAP * (ours - taker.load)).then(|| {
+            // Nobody can tell how many threads its load would fill.
+            let relief = if self.drowned_at == Some(self.shed_at) { 0.0 } else { here };
             (self.ours, taker.load, self.allowance) =
-                (ours - here, taker.load + there, self.allowance - here);
+                (ours - relief, taker.load + there, self.allowance - relief);
             taker.cell
         })
     }

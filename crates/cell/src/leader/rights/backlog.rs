@@ -74,8 +74,8 @@ impl Backlog {
         std::iter::from_fn(next).collect()
     }
 
-    pub fn drop_lapsed(&mut self, now: Time, lasts: Duration) {
-        self.wants.retain(|_, it| now - it.queued.at < lasts);
+    pub fn drop_lapsed(&mut self, has_lapsed: impl Fn(&Queued) -> bool) {
+        self.wants.retain(|_, it| !has_lapsed(&it.queued));
         self.order.retain(|(_, key)| self.wants.contains_key(key));
     }
 }

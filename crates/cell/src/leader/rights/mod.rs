@@ -197,8 +197,8 @@ impl Broker {
 
     /// Drops what has lapsed, and has everything else looked at again.
     pub fn sweep(&mut self, now: Time, objects: &Objects, peers: &mut Peers, demands: &impl Demands) {
-        self.backlogs.retain(|&cell, backlog| {
-            backlog.drop_lapsed(now, want_lasts(peers, cell));
+        self.backlogs.retain(|_, backlog| {
+            backlog.drop_lapsed(|queued| now - queued.at >= want_lasts(peers, &queued.want));
             for Queued { want, .. } in backlog.shed(now) {
                 peers.hint(want.by, Hint::Crowded { key: want.key, age: want.age });
             }
@@ -208,7 +208,7 @@ impl Broker {
             .into_iter()
             .for_each(|cell| self.handle_room(objects, cell));
         self.wants.retain(|_, queue| {
-            queue.retain(|queued| now - queued.at < want_lasts(peers, queued.want.by));
+            queue.retain(|queued| now - queued.at < want_lasts(peers, &queued.want));
             !queue.is_empty()
         });
         self.asked.retain(|key, asked| {
@@ -271,8 +271,8 @@ fn pass_on(now: Time, objects: &Objects, peers: &mut Peers, placement: &Placemen
         let Some(to) = reach.whom_to_ask(&want.key, want.hops < HOPS_BY_GUESS) else {
             return turn_down(peers, want);
         };
-        if want.tries > 0 {
-            peers.doubt(now, to);
+        if want.tries > 0 && peers.may_yet_read(now, to) {
+            return;
         }
         let is_on_record = objects.tenure(&want.key) == Tenure::Elsewhere { owner: Some(to) };
         if want.hops == 0 && is_on_record && to != want.by && !peers.has_credit(to) {
@@ -285,9 +285,9 @@ fn pass_on(now: Time, objects: &Objects, peers: &mut Peers, placement: &Placemen
     }
 }
 
-/// A want of this cell's that has not been repeated for so long is dropped.
-fn want_lasts(peers: &Peers, by: CellId) -> Duration {
-    2 * peers.patience(by)
+/// A want that has not been repeated for so long is dropped.
+fn want_lasts(peers: &Peers, want: &Want) -> Duration {
+    PATIENCE + peers.patience_after(want.by, want.tries)
 }
 
 fn turn_down(peers: &mut Peers, Want { key, by, access, age, .. }: Want) {

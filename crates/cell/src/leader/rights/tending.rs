@@ -236,14 +236,16 @@ impl<D: Demands> Tending<'_, D> {
             return;
         };
         let before = self.broker.asked.get(&key).copied();
-        let is_overdue = before.is_some_and(|before| now - before.at >= self.peers.patience(to));
+        let is_overdue =
+            before.is_some_and(|before| now - before.at >= self.peers.patience_after(to, before.tries));
         if before.is_some_and(|before| before.age <= age) && !is_overdue {
             return;
         }
         if is_overdue && !self.peers.is_worth_asking_again(now, to) {
             return;
         }
-        let asked = Asked { at: now, of: to, age, access: Access::Write, tries: 0, refused_at: None };
+        let tries = before.map_or(0, |before| before.tries.saturating_add(is_overdue.into()));
+        let asked = Asked { at: now, of: to, age, access: Access::Write, tries, refused_at: None };
         self.broker.asked.insert(key.clone(), asked);
         self.cx.counters.count(Event::LoansRecalled);
         self.cx.counters.add(Event::RecallsRepeated, is_overdue.into());
@@ -319,7 +321,8 @@ impl<D: Demands> Tending<'_, D> {
             return;
         }
         let (now, before) = (self.cx.now.time, self.broker.asked.get(&key).copied());
-        let overdue = before.filter(|before| now - before.at >= self.peers.patience(before.of));
+        let overdue =
+            before.filter(|before| now - before.at >= self.peers.patience_after(before.of, before.tries));
         let covered =
             before.is_some_and(|it| it.age <= age && it.access >= access && it.refused_at.is_none());
         if covered && overdue.is_none() {
@@ -332,7 +335,7 @@ impl<D: Demands> Tending<'_, D> {
         let reach = self.placement.reach(now, self.objects, self.peers);
         let ask = |by_guess| reach.whom_to_ask(&key, by_guess);
         let Some(of) = ask(by_guess).or_else(|| ask(true)) else { return };
-        if covered && unheard == Some(of) {
+        if covered && unheard == Some(of) || tries > 0 && self.peers.may_yet_read(now, of) {
             return;
         }
         // The job has heard what the object weighs, and is still here.

@@ -1,9 +1,10 @@
 //! Finds the jobs that have waited too long.
 
 use super::job::{Job, Phase};
-use crate::Event;
+use crate::leader::peers::LAGS_TO_ANSWER;
 use crate::leader::scheduler::Dispatch;
 use crate::wire::errand::{Errand, Need};
+use crate::{Event, Time};
 
 /// As a multiple of [`Config::max_waiting`](crate::Config): how many jobs may wait on silent cells.
 const STALLED_SHARE: usize = 4;
@@ -12,11 +13,14 @@ impl Dispatch<'_> {
     /// Deals with the jobs that have waited too long.
     pub fn sweep(&mut self) {
         let (now, deadline) = (self.cx.now.time, self.cx.config.task_deadline);
+        // A job that let go of what a slow cell has sent would only have to ask for it again.
+        let lag = self.peers.worst_lag(now);
+        let patient = Time(now.0.saturating_sub((LAGS_TO_ANSWER * lag).as_micros() as u64));
         let is_late = |job: &Job| {
             now - job.turn.since >= deadline * if job.turn.phase == Phase::Expired { 2 } else { 1 }
         };
         let overdue = self.jobs.waiting.iter().filter(|(_, job)| {
-            job.turn.is_out_of_patience(now) || job.turn.is_left_behind(now) || is_late(job)
+            job.turn.is_out_of_patience(patient) || job.turn.is_left_behind(now) || is_late(job)
         });
         let overdue = Vec::from_iter(overdue.map(|(id, job)| (id, self.jobs.waiting.is_in_line(id, job))));
         let chore = self.cx.stopwatch.started();
@@ -41,7 +45,7 @@ impl Dispatch<'_> {
             } else if is_late(&job) && job.turn.blame_handler(now) {
                 job.needs.clear();
                 self.park_awake(job);
-            } else if self.peers.is_any_swamped(now) {
+            } else if !lag.is_zero() {
                 self.refuse(&job.errand);
             } else {
                 self.give_up(job);

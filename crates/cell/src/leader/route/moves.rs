@@ -153,6 +153,15 @@ impl Dispatch<'_> {
         }
         let sight = |need| self.placement.locations.sight(now, self.objects, need);
         let mut sightings = SmallVec::<[_; 8]>::from_iter(job.needs.iter().map(sight));
+        let has_left = |(need, seen): (&Need, &Sighting)| {
+            matches!(seen.tenure, Tenure::Elsewhere { .. }) && Some(&need.key) == job.errand.anchor()
+        };
+        let is_at_home =
+            (job.turn.travels, job.forwards) == (0, 0) && matches!(job.errand, Errand::Request(_));
+        // Its session has moved away while it waited, and is not to be fetched back.
+        if is_at_home && job.needs.first().zip(sightings.first()).is_some_and(has_left) {
+            return self.start(Box::new(Job::new(now, job.errand, job.age)));
+        }
         let Some(job) = self.take_credit(job, &sightings, has_turn) else { return };
         let Some(mut job) = self.read_remotely(job, &sightings) else { return };
         if let Some(call) = job.call().filter(|_| matches!(sightings[1].tenure, Tenure::Elsewhere { .. })) {
@@ -181,7 +190,8 @@ impl Dispatch<'_> {
             && job.call().is_none()
             && job.errand.anchor().is_some()
             && !self.placement.draws_all(now, self.objects, self.peers, &job.needs);
-        let may_travel = may_travel_to_hot && (is_hot || job.turn.travels < MAX_TRAVELS);
+        let is_spared = reckoning.better.as_ref().is_some_and(|&(to, ..)| self.peers.is_drowning(now, to));
+        let may_travel = may_travel_to_hot && (is_hot || job.turn.travels < MAX_TRAVELS && !is_spared);
         // What it lacks may be hot though this cell has not heard so.
         let least_pull = if may_travel_to_hot { HOT } else { f32::MAX };
         job.pull = if may_travel { reckoning.weight_here } else { reckoning.weight_here.max(least_pull) };
