@@ -12,6 +12,7 @@ use smol_str::format_smolstr;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::tables;
+use crate::text::as_text;
 
 /// How many slots a world has. Each slot belongs to one cell, the home of its keys.
 pub const SLOTS: u32 = 1 << 14;
@@ -51,7 +52,7 @@ const _: () = assert!(size_of::<Key>() == 32);
 
 impl Key {
     /// The key of the object of this kind with this name, which may be empty.
-    #[inline]
+    #[inline(always)]
     pub fn new(kind: &str, name: &str) -> Key {
         if name.is_empty() { Key::from(kind) } else { Key::joined([kind, "/", name]) }
     }
@@ -65,8 +66,7 @@ impl Key {
                 length += part.len();
             }
             bytes[INLINE_BYTES] = length as u8;
-            let whole = if PARTS == 1 { parts[0].as_bytes() } else { &bytes[..length] };
-            return Key(Text::Short { hash: hash_of(whole), bytes });
+            return Key(Text::Short { hash: hash_of_short(&bytes), bytes });
         }
         Key::long(&parts)
     }
@@ -78,9 +78,9 @@ impl Key {
     }
 
     /// The same for a name that is an integer.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn numbered(kind: &str, number: impl itoa::Integer) -> Key {
-        Key::new(kind, itoa::Buffer::new().format(number))
+        Key::joined([kind, "/", itoa::Buffer::new().format(number)])
     }
 
     /// A key in `slot`. The caller vouches that `unique` has never been used before.
@@ -105,6 +105,13 @@ impl Key {
     #[inline]
     pub fn kind(&self) -> &str {
         split(self.as_str()).0
+    }
+
+    /// Whether that is this, which has no slash. It is quicker than to compare them.
+    #[doc(hidden)]
+    #[inline]
+    pub fn is_of_kind(&self, kind: &str) -> bool {
+        matches!(self.as_str().as_bytes().strip_prefix(kind.as_bytes()), Some([] | [b'/', ..]))
     }
 
     /// The part after the first slash.
@@ -140,27 +147,36 @@ fn split(whole: &str) -> (&str, &str) {
     whole.bytes().position(|byte| byte == b'/').map_or((whole, ""), |at| (&whole[..at], &whole[at + 1..]))
 }
 
-/// The slot, then a bit that is always set, then [`IS_SALTED`], and then the hash for the runtime's tables.
-#[inline]
+/// One look at all of its bytes shows that most names are not minted.
+fn hash_of_short(bytes: &[u8; INLINE_BYTES + 1]) -> NonZeroU64 {
+    let whole = &bytes[..INLINE_BYTES.min(bytes[INLINE_BYTES].into())];
+    let may_be_minted = bytes.iter().fold(false, |any, &byte| any | (byte == b'~'));
+    hash_with_slot(whole, if may_be_minted { spelled_slot(whole) } else { None })
+}
+
 fn hash_of(whole: &[u8]) -> NonZeroU64 {
-    let public = public_hash_of(whole);
-    let (hash, is_salted) = match tables::salt_if_settled() {
-        Some(salt) => (salt.map_or(public, |salt| xxh3_64_with_seed(whole, salt)), IS_SALTED),
-        None => (public, 0),
-    };
-    ALWAYS_SET | (hash & !(2 * IS_SALTED - 1) | is_salted | public & (ALWAYS_SET.get() - 1))
+    hash_with_slot(whole, spelled_slot(whole))
+}
+
+/// The slot, then a bit that is always set, then [`IS_SALTED`], and then the hash for the runtime's tables.
+#[inline(always)]
+fn hash_with_slot(whole: &[u8], spelled: Option<u32>) -> NonZeroU64 {
+    let salt = tables::salt_if_settled();
+    let hash = xxh3_64_with_seed(whole, salt.flatten().unwrap_or(0));
+    let slot = spelled.unwrap_or_else(|| xxh3_64(whole) as u32) % SLOTS;
+    ALWAYS_SET | (hash & !(2 * IS_SALTED - 1) | salt.map_or(0, |_| IS_SALTED) | u64::from(slot))
 }
 
 /// Anybody can work it out. The low bits are the slot.
-#[inline]
 fn public_hash_of(whole: &[u8]) -> u64 {
     let hash = xxh3_64(whole);
-    let spelled = || {
-        let name = whole[whole.iter().position(|&byte| byte == b'/')?..].strip_prefix(b"/~")?;
-        let digits = &name[..name.iter().position(|&byte| byte == b'.')?];
-        u32::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
-    };
-    spelled().map_or(hash, |slot| hash & !u64::from(SLOTS - 1) | u64::from(slot % SLOTS))
+    spelled_slot(whole).map_or(hash, |slot| hash & !u64::from(SLOTS - 1) | u64::from(slot % SLOTS))
+}
+
+fn spelled_slot(whole: &[u8]) -> Option<u32> {
+    let name = whole[whole.iter().position(|&byte| byte == b'/')?..].strip_prefix(b"/~")?;
+    let digits = &name[..name.iter().position(|&byte| byte == b'.')?];
+    u32::from_str_radix(as_text(digits)?, 16).ok()
 }
 
 impl From<&str> for Key {
@@ -170,10 +186,12 @@ impl From<&str> for Key {
 }
 
 impl PartialEq for Key {
-    #[inline]
+    #[inline(always)]
     fn eq(&self, other: &Key) -> bool {
         match (&self.0, &other.0) {
-            (Text::Short { bytes, .. }, Text::Short { bytes: other, .. }) => bytes == other,
+            (Text::Short { hash, bytes }, Text::Short { hash: other_hash, bytes: other }) => {
+                (hash.get() ^ other_hash.get()).is_multiple_of(SLOTS.into()) && bytes == other
+            }
             (Text::Long { text, .. }, Text::Long { text: other, .. }) => text == other,
             _ => false,
         }

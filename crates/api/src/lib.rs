@@ -66,6 +66,7 @@ mod storable;
 pub mod sweeps;
 mod tables;
 mod task;
+mod text;
 mod timers;
 mod touched;
 mod tx;

@@ -41,7 +41,9 @@ pub struct Ref<T> {
 impl<T: Object> Ref<T> {
     /// The object with this name: a string or an integer. Its length is checked when it is used.
     pub fn named(name: impl Name) -> Ref<T> {
-        Ref::from_key(name.key(T::KIND))
+        let key = name.key(T::KIND);
+        let number = exact_integer(key.as_str().as_bytes().get(T::KIND.len() + 1..).unwrap_or_default());
+        Ref { key, number: number.unwrap_or(NO_NUMBER), object: PhantomData }
     }
 
     /// The one object of its kind, whose name is empty and whose key is the kind alone.
@@ -69,7 +71,8 @@ impl<T: Object> Ref<T> {
 
     /// The name as a number, if it is one.
     pub fn number(&self) -> Option<u64> {
-        self.number.try_into().ok().or_else(|| canonical_integer(self.name())?.try_into().ok())
+        let is_canonical = |name: &&str| !name.starts_with(['0', '+']);
+        self.number.try_into().ok().or_else(|| Some(self.name()).filter(is_canonical)?.parse().ok())
     }
 
     /// Tells [`Tx::prefetch`](crate::Tx::prefetch) that the task will read this object.
@@ -85,8 +88,7 @@ impl<T: Object> Ref<T> {
 
 impl<T> Ref<T> {
     pub(crate) fn from_key(key: Key) -> Ref<T> {
-        let number = canonical_integer(key.name()).filter(|it| it.unsigned_abs() <= MAX_EXACT_INTEGER.into());
-        Ref { number: number.map_or(NO_NUMBER, |it| it as i64), key, object: PhantomData }
+        Ref { number: exact_integer(key.name().as_bytes()).unwrap_or(NO_NUMBER), key, object: PhantomData }
     }
 
     /// The kind and the name together.
@@ -114,12 +116,14 @@ pub trait Name {
 }
 
 impl Name for str {
+    #[inline(always)]
     fn key(&self, kind: &str) -> Key {
         Key::new(kind, self)
     }
 }
 
 impl<N: Name + ?Sized> Name for &N {
+    #[inline(always)]
     fn key(&self, kind: &str) -> Key {
         (**self).key(kind)
     }
@@ -128,7 +132,7 @@ impl<N: Name + ?Sized> Name for &N {
 macro_rules! names {
     ($($($name:ty),+: |$it:ident, $kind:ident| $key:expr;)*) => {$($(
         impl Name for $name {
-            #[inline]
+            #[inline(always)]
             fn key(&self, $kind: &str) -> Key {
                 let $it = self;
                 $key
@@ -142,12 +146,18 @@ names! {
     String, SmolStr: |it, kind| Key::new(kind, it);
 }
 
-/// The integer that prints as exactly `name`, so not `007`, `+7` or `-0`.
-fn canonical_integer(name: &str) -> Option<i128> {
-    let digits = name.strip_prefix('-').unwrap_or(name);
-    let is_canonical = name == "0" || matches!(digits.as_bytes().first(), Some(b'1'..=b'9'));
-    // Parsing as 128 bits is slow, and an object may hold hundreds of references.
-    is_canonical.then(|| name.parse::<i64>().map(i128::from).or_else(|_| name.parse()).ok())?
+/// The integer that prints as exactly `name`, so not `007`, `+7` or `-0`, unless it is beyond [`MAX_EXACT_INTEGER`].
+#[inline]
+fn exact_integer(name: &[u8]) -> Option<i64> {
+    let digits = name.strip_prefix(b"-").unwrap_or(name);
+    if name != b"0" && (!matches!(digits, [b'1'..=b'9', ..]) || digits.len() > 16) {
+        return None;
+    }
+    let add = |sum: u64, byte: &u8| {
+        byte.is_ascii_digit().then(|| sum.wrapping_mul(10).wrapping_add((byte & 15).into()))
+    };
+    let size = digits.iter().try_fold(0, add).filter(|&it| it <= MAX_EXACT_INTEGER)? as i64;
+    Some(if digits.len() < name.len() { -size } else { size })
 }
 
 fn too_long(kind: &str, name: &str) -> String {

@@ -100,7 +100,7 @@ impl<'a> Input<'a> {
 
     #[inline]
     pub(crate) fn text(&mut self) -> Option<&'a str> {
-        str::from_utf8(self.sized(TEXT)?).ok()
+        crate::text::as_text(self.sized(TEXT)?)
     }
 
     /// A part keeps the whole in memory, so only one that is most of it is shared.
