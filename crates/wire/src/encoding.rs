@@ -1,4 +1,5 @@
-//! Postcard, written straight onto the end of a buffer.
+//! Postcard, written straight onto the end of a buffer. What every task passes through is read and written field by field,
+//! in the same bytes, since serde takes three times the instructions.
 
 use bytes::Bytes;
 use postcard::ser_flavors::Flavor;
@@ -32,6 +33,63 @@ pub fn length(value: &impl Serialize) -> usize {
 #[inline]
 pub fn append(buffer: &mut impl Buffer, value: &impl Serialize) {
     postcard::serialize_with_flavor(value, Append(buffer)).expect("it is plain data");
+}
+
+/// As postcard writes an unsigned integer of more than a byte.
+#[inline(always)]
+pub fn put_number(buffer: &mut impl Buffer, mut number: u64) {
+    while number >= 0x80 {
+        buffer.put(&[number as u8 | 0x80]);
+        number >>= 7;
+    }
+    buffer.put(&[number as u8]);
+}
+
+/// Of what [`put_number`] would add.
+#[inline(always)]
+pub fn number_length(number: u64) -> usize {
+    if number < 0x80 { 1 } else { number.ilog2() as usize / 7 + 1 }
+}
+
+/// As postcard writes bytes or a text.
+#[inline(always)]
+pub fn put_bytes(buffer: &mut Vec<u8>, bytes: &[u8]) {
+    put_number(buffer, bytes.len() as u64);
+    buffer.extend_from_slice(bytes);
+}
+
+#[inline(always)]
+pub fn take_number(rest: &mut &[u8]) -> Option<u64> {
+    let (number, length) = match **rest {
+        [number @ 0..0x80, ..] => (number.into(), 1),
+        _ => long_number(rest)?,
+    };
+    *rest = rest.get(length..)?;
+    Some(number)
+}
+
+/// With its length.
+fn long_number(bytes: &[u8]) -> Option<(u64, usize)> {
+    let mut number = 0;
+    for at in 0..10 {
+        let byte = *bytes.get(at)?;
+        number |= u64::from(byte & 0x7f) << (7 * at);
+        if byte < 0x80 {
+            return (at < 9 || byte < 2).then_some((number, at + 1));
+        }
+    }
+    None
+}
+
+#[inline(always)]
+pub fn take_bytes<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = take_number(rest)?.try_into().ok()?;
+    rest.split_off(..length)
+}
+
+#[inline(always)]
+pub fn take_text<'a>(rest: &mut &'a [u8]) -> Option<&'a str> {
+    unzoned_api::host::as_text(take_bytes(rest)?)
 }
 
 /// Leaves out these parts of the value, which are in the order of their encoding. Returns each with its place in `buffer`.
@@ -83,5 +141,27 @@ impl<B: Buffer> Flavor for Append<'_, B> {
 
     fn finalize(self) -> postcard::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_number_is_written_and_read_as_postcard_does_it() {
+        for number in (0..64).flat_map(|bits| [(1 << bits) - 1, 1 << bits, u64::MAX >> bits]) {
+            let mut bytes = Vec::new();
+            put_number(&mut bytes, number);
+            assert_eq!(
+                (&bytes, bytes.len()),
+                (&postcard::to_stdvec(&number).unwrap(), number_length(number))
+            );
+            assert_eq!(
+                [&bytes[..], &bytes[..bytes.len() - 1]].map(|mut it| take_number(&mut it)),
+                [Some(number), None]
+            );
+        }
+        assert_eq!(take_number(&mut &[&[0xff; 9][..], &[2]].concat()[..]), None);
     }
 }

@@ -11,11 +11,11 @@ use unzoned_api::host::{HookSet, Rejection, Start, Value};
 
 use super::delta::Delta;
 use super::takeover::{self, Offers};
-use crate::Now;
-use crate::encoding::{append, length};
+use crate::encoding::{append, length, number_length, put_bytes, put_number, take_number, take_text};
 use crate::finding::SessionRecord;
 use crate::planted::{self, Bug};
 use crate::request::{Answer, Connection, Identity, MAX_UNACKNOWLEDGED, Outcome, SESSION_KIND, Seq};
+use crate::{GatewayId, NodeId, Now};
 
 /// A session with this many bytes of answers unacknowledged runs no more tasks.
 const MAX_UNACKNOWLEDGED_BYTES: usize = 2 << 20;
@@ -60,8 +60,9 @@ struct Answers {
 
 /// An [`Answer`] where it lies.
 type AnswerRef<'a> = Result<&'a [u8], (&'a [u8], &'a [u8])>;
-/// What is stored before the answers: `unused`, `epoch`, `alarm_ms`, `used_ms` and `next`, and then their count.
-type Head = (Identity, Connection, [u64; 5], u64);
+/// What is stored between the account and the answers: whether it is an operator, the connection's three numbers, `unused`,
+/// `epoch`, `alarm_ms`, `used_ms`, `next`, and the count of answers.
+type Numbers = [u64; 10];
 
 /// How `highest_resume` is stored, unless it is 0.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -113,21 +114,26 @@ impl Session {
 
     #[inline]
     pub fn is_key(key: &Key) -> bool {
-        key.is_internal() && key.kind() == SESSION_KIND
+        key.is_of_kind(SESSION_KIND)
     }
 
     #[inline]
     pub fn from_value(value: &Value) -> Option<Session> {
-        let (head, answers) = postcard::take_from_bytes::<Head>(value.bytes()).ok()?;
-        let (identity, connection, [unused, epoch, alarm_ms, used_ms, next], count) = head;
+        let mut answers = &value.bytes()[..];
+        let (account, numbers) = take_head(&mut answers)?;
+        let [operator @ 0..2, node, shard, number, unused, epoch, alarm_ms, used_ms, next, count] = numbers
+        else {
+            return None;
+        };
+        let gateway = GatewayId { node: NodeId(node.try_into().ok()?), shard: shard.try_into().ok()? };
         let (answers, rest) = answers.split_at(length_of(count, answers).filter(|_| count < next)?);
         let (presence, rest) = postcard::take_from_bytes(rest).ok()?;
         let ((hooks, resume, is_stuck), rest) = take_unless_ended::<(_, Option<StoredResume>, _)>(rest)?;
         let (last, rest) = take_unless_ended(rest)?;
         let (run, _) = take_unless_ended(rest)?;
         Some(Session {
-            identity,
-            connection,
+            identity: Identity { account: account.into(), operator: operator == 1 },
+            connection: Connection { gateway, number },
             unused,
             highest_resume: resume.map_or(0, |resume| resume.highest),
             epoch,
@@ -147,26 +153,47 @@ impl Session {
         postcard::from_bytes(value.bytes()).ok()
     }
 
+    #[inline]
+    pub fn account_in(value: &Value) -> Option<&str> {
+        take_text(&mut &value.bytes()[..])
+    }
+
     pub fn acknowledged_in(value: &Value) -> Option<Seq> {
         oldest_answer(value.bytes())?.0.checked_sub(1)
     }
 
     pub fn to_value(&self) -> Value {
-        let Session {
-            identity, connection, unused, epoch, alarm_ms, used_ms, next, answers, presence, ..
-        } = self;
-        let head = (identity, connection, [unused, epoch, alarm_ms, used_ms, next], answers.count);
+        let Session { identity, connection: Connection { gateway, number }, answers, presence, .. } = self;
+        let (account, operator, node) =
+            (identity.account.as_bytes(), identity.operator.into(), gateway.node.0.into());
+        let &Session { unused, epoch, alarm_ms, used_ms, next, .. } = self;
+        let numbers: Numbers = [
+            operator,
+            node,
+            gateway.shard.into(),
+            *number,
+            unused,
+            epoch,
+            alarm_ms,
+            used_ms,
+            next,
+            answers.count,
+        ];
         let resume = StoredResume { unused: [0; 4], highest: self.highest_resume };
         let trailer = (self.hooks.0, (resume.highest > 0).then_some(resume), self.is_stuck);
         let offer = Some((self.offers.last, self.offers.run)).filter(|&(last, _)| last > 0);
         let trailer = (offer.is_some() || trailer != (0, None, false)).then_some(trailer);
         // With no room to spare, the buffer is taken over as it is.
-        let length = length(&(&head, presence))
+        let length = number_length(account.len() as u64)
+            + account.len()
+            + numbers.iter().map(|&it| number_length(it)).sum::<usize>()
+            + length(presence)
             + answers.encoded.len()
             + trailer.as_ref().map_or(0, length)
             + offer.as_ref().map_or(0, length);
         let mut bytes = Vec::with_capacity(length);
-        append(&mut bytes, &head);
+        put_bytes(&mut bytes, account);
+        numbers.iter().for_each(|&it| put_number(&mut bytes, it));
         bytes.extend_from_slice(&answers.encoded);
         append(&mut bytes, presence);
         trailer.iter().for_each(|trailer| append(&mut bytes, trailer));
@@ -244,6 +271,7 @@ impl Session {
         (self.used_ms, self.is_stuck) = (now.wall_ms(), false);
     }
 
+    #[inline]
     pub fn acknowledge(&mut self, through: Seq) {
         let Answers { count, encoded } = &mut self.answers;
         let left = (self.next - 1).saturating_sub(through).min(*count);
@@ -326,6 +354,16 @@ impl Answers {
     }
 }
 
+/// The account, and what follows it.
+#[inline(always)]
+fn take_head<'a>(rest: &mut &'a [u8]) -> Option<(&'a str, Numbers)> {
+    let (account, mut numbers) = (take_text(rest)?, Numbers::default());
+    for number in &mut numbers {
+        *number = take_number(rest)?;
+    }
+    Some((account, numbers))
+}
+
 /// A field that is left out if it and all after it have their defaults.
 #[inline]
 fn take_unless_ended<'a, T: Deserialize<'a> + Default>(bytes: &'a [u8]) -> Option<(T, &'a [u8])> {
@@ -347,7 +385,8 @@ fn length_of(count: u64, answers: &[u8]) -> Option<usize> {
 
 /// The task whose answer comes first in a session's bytes, and where that starts.
 fn oldest_answer(session: &[u8]) -> Option<(Seq, usize)> {
-    let ((.., [.., next], count), answers) = postcard::take_from_bytes::<Head>(session).ok()?;
+    let mut answers = session;
+    let (_, [.., next, count]) = take_head(&mut answers)?;
     Some((next.checked_sub(count)?, session.len() - answers.len()))
 }
 
@@ -355,7 +394,6 @@ fn oldest_answer(session: &[u8]) -> Option<(Seq, usize)> {
 mod tests {
     use super::*;
     use crate::request::LOGIN;
-    use crate::{GatewayId, NodeId};
 
     fn connection(number: u64) -> Connection {
         Connection { gateway: GatewayId { node: NodeId(1), shard: 0 }, number }

@@ -10,7 +10,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::request::{Connection, Outcome, Request, Response, Seq, Task, Work};
-use crate::encoding::append;
+use crate::encoding::{append, take_bytes, take_number, take_text};
 use crate::{CellId, GatewayId, Path};
 
 /// A batch of this size takes no more records.
@@ -33,7 +33,7 @@ pub enum RequestRef<'a> {
 }
 
 /// All of a [`Work::Tasks`] request but its gateway and its tasks.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize)]
 pub struct Header<'a> {
     /// [`Connection::number`].
     #[serde(with = "postcard::fixint::le")]
@@ -52,7 +52,7 @@ pub struct Header<'a> {
 pub struct Tasks<'a>(&'a [u8]);
 
 /// A [`Task`] where it lies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct TaskRef<'a> {
     pub seq: Seq,
     pub name: &'a str,
@@ -111,16 +111,21 @@ impl Records {
         self.0[start..start + 4].copy_from_slice(&length.to_le_bytes());
     }
 
-    /// From the one that starts at `at`. Each comes with the bytes that follow it, and the start of the next.
+    /// From the one that starts at `at`. Each comes with the start of the next.
     #[inline]
-    fn iter<'a, T: Deserialize<'a>>(&'a self, mut at: usize) -> impl Iterator<Item = (T, &'a [u8], usize)> {
+    fn encoded(&self, at: usize) -> impl Iterator<Item = (&[u8], usize)> {
+        let mut rest = &self.0[at..];
         std::iter::from_fn(move || {
-            let (length, after) = self.0[at..].split_first_chunk()?;
-            let (record, after) = after.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-            let (read, rest) = postcard::take_from_bytes(record).ok()?;
-            at = self.0.len() - after.len();
-            Some((read, rest, at))
+            let (length, after) = rest.split_first_chunk()?;
+            let record;
+            (record, rest) = after.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+            Some((record, self.0.len() - rest.len()))
         })
+    }
+
+    #[inline]
+    fn iter<'a, T: Deserialize<'a>>(&'a self) -> impl Iterator<Item = T> {
+        self.encoded(0).map_while(|(record, _)| postcard::from_bytes(record).ok())
     }
 }
 
@@ -163,9 +168,10 @@ impl Requests {
     /// From the request that starts at this byte. Each comes with the start of the next.
     #[inline]
     pub fn iter_from(&self, at: usize) -> impl Iterator<Item = (RequestRef<'_>, usize)> {
-        self.records.iter(at).map(|(record, tasks, next)| match record {
-            Record::Usual(header) => (RequestRef::Tasks(header, Tasks(tasks)), next),
-            Record::Other(request) => (RequestRef::Other(request), next),
+        self.records.encoded(at).map_while(|(record, next)| match record.split_first()? {
+            (0, mut rest) => Some((RequestRef::Tasks(Header::take(&mut rest)?, Tasks(rest)), next)),
+            (1, rest) => Some((RequestRef::Other(postcard::from_bytes(rest).ok()?), next)),
+            _ => None,
         })
     }
 
@@ -181,7 +187,7 @@ impl Requests {
 
     /// The requests that are not for tasks. It passes over the others without decoding them.
     pub fn others(&self) -> impl Iterator<Item = Request> {
-        self.records.iter::<Record<(), _>>(0).filter_map(|(record, ..)| match record {
+        self.records.iter::<Record<(), _>>().filter_map(|record| match record {
             Record::Usual(()) => None,
             Record::Other(request) => Some(request),
         })
@@ -214,7 +220,20 @@ impl RequestRef<'_> {
     }
 }
 
-impl Header<'_> {
+impl<'h> Header<'h> {
+    #[inline]
+    fn take(rest: &mut &'h [u8]) -> Option<Header<'h>> {
+        let fixed = |rest: &mut &[u8]| rest.split_off(..8)?.try_into().ok().map(u64::from_le_bytes);
+        Some(Header {
+            connection: fixed(rest)?,
+            ticket: take_number(rest)?.try_into().ok()?,
+            born_us: fixed(rest)?,
+            session: take_text(rest)?,
+            epoch: take_number(rest)?,
+            ack: take_number(rest)?,
+        })
+    }
+
     /// The request with these of its tasks, for one that has to outlive its buffer.
     pub fn to_request<'a>(self, gateway: GatewayId, tasks: impl Iterator<Item = TaskRef<'a>>) -> Request {
         let Header { connection: number, ticket, born_us, session, epoch, ack } = self;
@@ -235,9 +254,11 @@ impl<'a> Iterator for Tasks<'a> {
 
     #[inline]
     fn next(&mut self) -> Option<TaskRef<'a>> {
-        let (task, rest) = postcard::take_from_bytes(std::mem::take(&mut self.0)).ok()?;
+        let rest = &mut std::mem::take(&mut self.0);
+        let (seq, name, args) = (take_number(rest)?, take_text(rest)?, take_bytes(rest)?);
+        let id = if *rest.split_off_first()? == 0 { None } else { Some(take_text(rest)?) };
         self.0 = rest;
-        Some(task)
+        Some(TaskRef { seq, name, args, id })
     }
 }
 
@@ -274,7 +295,7 @@ impl Responses {
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = ResponseRef<'_>> {
         let add_commit = |path: &mut Path| path.commit_us = path.commit_us.saturating_add(self.commit_us);
-        self.records.iter::<Record<Committed, Response>>(0).map(move |(record, ..)| match record {
+        self.records.iter::<Record<Committed, Response>>().map(move |record| match record {
             Record::Usual(mut committed) => {
                 add_commit(&mut committed.path);
                 ResponseRef::Committed(committed)
@@ -303,7 +324,7 @@ impl Responses {
     /// The connections that its replies are for, found without reading those.
     #[inline]
     pub fn connections(&self) -> impl Iterator<Item = u64> {
-        self.records.iter(0).filter_map(|(record, ..)| match record {
+        self.records.iter().filter_map(|record| match record {
             Record::Usual(connection) => Some(u64::from_le_bytes(connection)),
             Record::Other(()) => None,
         })

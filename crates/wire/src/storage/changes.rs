@@ -49,6 +49,20 @@ pub enum ChangeRef<'a> {
     Delete,
 }
 
+impl ChangeRef<'_> {
+    /// Encodes it as serde would.
+    #[inline]
+    pub fn put(self, buffer: &mut Vec<u8>) {
+        let (variant, bytes) = match self {
+            ChangeRef::Put(bytes) => (0, bytes),
+            ChangeRef::Patch(delta) => (1, delta),
+            ChangeRef::Delete => return buffer.push(2),
+        };
+        buffer.push(variant);
+        crate::encoding::put_bytes(buffer, bytes);
+    }
+}
+
 impl<'a> From<&'a Change> for ChangeRef<'a> {
     fn from(change: &'a Change) -> ChangeRef<'a> {
         match change {

@@ -68,9 +68,9 @@ impl OwnKinds {
             }
         }
         if !kinds.is_empty()
-            && let Some(identity) = session().and_then(Session::identity_in)
+            && let Some(account) = session().and_then(Session::account_in)
         {
-            keys.extend(kinds.iter().map(|kind| Key::new(kind, &identity.account)));
+            keys.extend(kinds.iter().map(|kind| Key::new(kind, account)));
         }
     }
 }

@@ -319,7 +319,9 @@ impl Op {
     /// Most ops are an [`Op::Write`], which changes nothing in the books. So it is encoded and read without being made.
     #[inline]
     pub fn encode_write(key: &Key, change: ChangeRef, entry: &mut Vec<u8>) {
-        append(entry, &(WRITE, key, change));
+        entry.push(WRITE);
+        crate::encoding::put_bytes(entry, key.as_str().as_bytes());
+        change.put(entry);
     }
 
     /// Takes the first op off an entry, if it is a whole [`Op::Write`].

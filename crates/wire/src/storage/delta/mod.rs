@@ -14,7 +14,7 @@ use unzoned_api::host::{Changes, Stretch};
 
 pub use self::in_place::patch;
 pub use self::plan::Plan;
-use crate::encoding::append;
+use crate::encoding::{put_bytes, put_number, take_bytes, take_number};
 use crate::storage::records::Damaged;
 
 /// This many equal bytes show that the versions have lined up again.
@@ -29,9 +29,8 @@ const MAX_RESULT: usize = 64 << 20;
 pub struct Delta(Bytes);
 
 /// Some new bytes, and then a stretch of the old version.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 struct Piece<'a> {
-    #[serde(with = "serde_bytes")]
     fresh: &'a [u8],
     from: usize,
     len: usize,
@@ -40,9 +39,19 @@ struct Piece<'a> {
 impl<'a> Piece<'a> {
     /// Takes the next piece off a delta whose earlier ones make `built` bytes.
     fn take(delta: &mut &'a [u8], built: usize) -> Result<Piece<'a>, Damaged> {
-        let piece: Piece;
-        (piece, *delta) = postcard::take_from_bytes(delta).map_err(|_| misfit())?;
-        if piece.from.max(piece.len).max(built) > MAX_RESULT { Err(misfit()) } else { Ok(piece) }
+        let number = |delta: &mut &[u8]| {
+            take_number(delta).filter(|&it| it <= MAX_RESULT as u64).map(|it| it as usize)
+        };
+        let mut take =
+            || Some(Piece { fresh: take_bytes(delta)?, from: number(delta)?, len: number(delta)? });
+        take().filter(|_| built <= MAX_RESULT).ok_or_else(misfit)
+    }
+
+    #[inline]
+    fn put(self, delta: &mut Vec<u8>) {
+        put_bytes(delta, self.fresh);
+        put_number(delta, self.from as u64);
+        put_number(delta, self.len as u64);
     }
 }
 
@@ -61,7 +70,7 @@ impl Delta {
         let (mut fresh, mut from, mut at) = (&new[..0], 0, 0);
         loop {
             let len = common_prefix(&old[from..], &new[at..]);
-            append(encoded, &Piece { fresh, from, len });
+            Piece { fresh, from, len }.put(encoded);
             at += len;
             if at == new.len() {
                 return;
@@ -75,17 +84,15 @@ impl Delta {
     /// From what the object's type has found.
     #[inline]
     pub fn write_changes(changes: &Changes, encoded: &mut Vec<u8>) {
-        changes
-            .stretches()
-            .for_each(|Stretch { fresh, from, len }| append(encoded, &Piece { fresh, from, len }));
+        changes.stretches().for_each(|Stretch { fresh, from, len }| Piece { fresh, from, len }.put(encoded));
     }
 
     /// With no search, for a caller that knows where the versions line up: at `from` in `old`, and `at` in `new`.
     /// All before that, and all after they part again, is logged as new.
     pub fn write_lined_up(old: &[u8], from: usize, new: &[u8], at: usize, encoded: &mut Vec<u8>) {
         let len = common_prefix(&old[from..], &new[at..]);
-        append(encoded, &Piece { fresh: &new[..at], from, len });
-        append(encoded, &Piece { fresh: &new[at + len..], from: 0, len: 0 });
+        Piece { fresh: &new[..at], from, len }.put(encoded);
+        Piece { fresh: &new[at + len..], from: 0, len: 0 }.put(encoded);
     }
 
     pub fn from_encoded(encoded: &[u8]) -> Delta {
@@ -94,7 +101,9 @@ impl Delta {
 
     /// The delta that leaves a version of this length as it is.
     pub fn unchanged(len: usize) -> Delta {
-        Delta(postcard::to_stdvec(&Piece { fresh: &[], from: 0, len }).expect("a piece is plain data").into())
+        let mut encoded = Vec::new();
+        Piece { fresh: &[], from: 0, len }.put(&mut encoded);
+        Delta(encoded.into())
     }
 
     pub fn apply(&self, old: &[u8]) -> Result<Vec<u8>, Damaged> {
@@ -206,7 +215,7 @@ mod tests {
             for _ in 0..rng.random_range(0..if round % 9 == 0 { 40 } else { 8 }) {
                 from = if rng.random_bool(0.05) { 0 } else { from + rng.random_range(0..20) };
                 let len = rng.random_range(0..if round % 9 == 0 { 5 } else { 60 });
-                append(&mut encoded, &Piece { fresh: &old[..rng.random_range(0..30)], from, len });
+                Piece { fresh: &old[..rng.random_range(0..30)], from, len }.put(&mut encoded);
                 from += len;
             }
             let (mut patched, copy) = (old.clone(), apply(&encoded, &old).ok());

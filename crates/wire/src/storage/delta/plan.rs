@@ -118,7 +118,7 @@ impl<'a> Plan<'a> {
     pub fn to_delta(&self) -> Delta {
         let (mut encoded, mut fresh) = (Vec::new(), Vec::new());
         let mut write = |fresh: &mut Vec<u8>, from, len| {
-            postcard::to_io(&Piece { fresh, from, len }, &mut encoded).expect("a piece is plain data");
+            Piece { fresh, from, len }.put(&mut encoded);
             fresh.clear();
         };
         for part in &self.0 {
