@@ -1,7 +1,6 @@
 //! A game's tasks by name, and who may start each. This is the [`Logic`] that cells run.
 
 use std::any::{Any, TypeId};
-use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -13,7 +12,7 @@ use crate::events::Topics;
 use crate::hooks::{self, Hooks};
 use crate::host::{
     CANCEL_TASK, Call, Effects, HookSet, Host, INDEXES_KEY, Logic, MAX_OBJECTS, Misfits, Origin, Patience,
-    RESTORED, Rejection, Stamp, Start, Stored, is_private, unheeded_in_backup,
+    RESTORED, Rejection, SaltedMap, Stamp, Start, Stored, is_private, unheeded_in_backup,
 };
 use crate::outside::{Services, calls};
 use crate::schema::probe::StoredType;
@@ -33,7 +32,7 @@ pub struct Handlers {
     /// The crate of the first task.
     game: &'static str,
     pub(crate) stamp: Stamp,
-    tasks: BTreeMap<&'static str, Registered>,
+    tasks: SaltedMap<&'static str, Registered>,
     new_world: Option<Box<NewWorld>>,
     messages: Vec<Shape>,
     described: Vec<Shape>,
@@ -139,7 +138,7 @@ impl Handlers {
 
     /// Each task's arguments, as a timer would store them.
     pub fn stored_tasks(&self) -> impl Iterator<Item = StoredType> {
-        self.tasks.values().map(|task| task.stored)
+        self.in_order().map(|(_, task)| task.stored)
     }
 
     /// Tells this build from others of its revision. With `None` it compares even what it has written itself.
@@ -209,13 +208,13 @@ impl Handlers {
 
     /// The names of all tasks, in alphabetical order.
     pub fn names(&self) -> impl Iterator<Item = &'static str> {
-        self.tasks.keys().copied()
+        self.in_order().map(|(name, _)| name)
     }
 
     /// Says what to change, if this program was built so that an overflow would not reject its task.
     /// It swaps the panic hook for a moment, so call it before any thread is started.
     pub fn check_overflow(&self) -> Result<(), String> {
-        crate::overflow::check(self.tasks.iter().map(|(&name, task)| (name, task.overflow)))
+        crate::overflow::check(self.in_order().map(|(name, task)| (name, task.overflow)))
     }
 
     /// Makes one attempt at a closure, as if it were a handler of this game. For the test kit.
@@ -239,9 +238,11 @@ impl Handlers {
         let may_send = move |task: &Registered| {
             matches!((task.audience, for_operators), (Audience::Everybody, _) | (Audience::Operators, true))
         };
-        (self.tasks.iter())
-            .filter(move |(_, task)| may_send(task))
-            .map(|(&name, task)| (name, (task.signature)()))
+        self.in_order().filter(move |(_, task)| may_send(task)).map(|(name, task)| (name, (task.signature)()))
+    }
+
+    fn in_order(&self) -> impl Iterator<Item = (&'static str, &Registered)> {
+        std::collections::BTreeMap::from_iter(self.tasks.iter().map(|(&name, task)| (name, task))).into_iter()
     }
 
     #[track_caller]

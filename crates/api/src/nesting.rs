@@ -10,6 +10,10 @@ use crate::{Result, code, reject};
 
 /// Fails unless `bytes` are one value that is no deeper than the limit, or than the value that it replaces.
 pub(crate) fn check(bytes: &[u8], before: Option<&[u8]>, what: &dyn Display) -> Result<()> {
+    // Each level takes a byte.
+    if bytes.len() <= MAX_NESTING && is_one_value(bytes) {
+        return Ok(());
+    }
     match depth(bytes) {
         Some(now) if now <= MAX_NESTING || before.and_then(depth) >= Some(now) => Ok(()),
         Some(now) => Err(reject!(
@@ -21,6 +25,18 @@ pub(crate) fn check(bytes: &[u8], before: Option<&[u8]>, what: &dyn Display) -> 
             "{what} cannot be encoded: a list or a map in it has another length than its `Serialize` says"
         )),
     }
+}
+
+/// As [`depth`], with no count of the levels.
+fn is_one_value(mut rest: &[u8]) -> bool {
+    let mut due: usize = 1;
+    while due > 0 {
+        let Some((bytes, values)) = header(&mut rest).filter(|&(bytes, _)| bytes <= rest.len()) else {
+            return false;
+        };
+        (rest, due) = (&rest[bytes..], due - 1 + values.unwrap_or(0));
+    }
+    rest.is_empty()
 }
 
 /// `None` unless these are the bytes of exactly one MessagePack value. It does not recurse.
@@ -44,13 +60,20 @@ fn depth(mut rest: &[u8]) -> Option<usize> {
 }
 
 /// Steps over a value's header. Says how many bytes follow, and how many values if it counts as a level.
-#[inline]
+#[inline(always)]
 fn header(rest: &mut &[u8]) -> Option<(usize, Option<usize>)> {
-    let marker = Marker::from_u8(*rest.split_off_first()?);
+    let marker = *rest.split_off_first()?;
     let mut length = |width: usize| {
         Some(rest.split_off(..width)?.iter().fold(0, |length, &byte| length << 8 | usize::from(byte)))
     };
-    Some(match marker {
+    // Most are small numbers and short texts.
+    if !(0x80..0xe0).contains(&marker) {
+        return Some((0, None));
+    }
+    if let 0xa0..0xc0 = marker {
+        return Some(((marker & 0x1f).into(), None));
+    }
+    Some(match Marker::from_u8(marker) {
         Marker::FixPos(_) | Marker::FixNeg(_) | Marker::Null | Marker::True | Marker::False => (0, None),
         Marker::U8 | Marker::I8 => (1, None),
         Marker::U16 | Marker::I16 => (2, None),
@@ -100,9 +123,14 @@ mod tests {
         for (value, levels) in sized.chain(numbers) {
             let mut bytes = Vec::new();
             rmpv::encode::write_value(&mut bytes, &Value::Array(vec![value.clone(), value])).unwrap();
+            let longer = [&bytes[..], &[0]].concat();
+            assert_eq!(
+                [&bytes[..], &bytes[..bytes.len() - 1], &longer].map(is_one_value),
+                [true, false, false]
+            );
             assert_eq!(depth(&bytes), Some(1 + levels));
             assert_eq!(depth(&bytes[..bytes.len() - 1]), None);
-            assert_eq!(depth(&[&bytes[..], &[0]].concat()), None);
+            assert_eq!(depth(&longer), None);
         }
     }
 }

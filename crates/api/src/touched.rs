@@ -13,11 +13,9 @@
 //! An absent object starts as `Unchanged` too, and `create` takes it straight to `Written`.
 
 use std::any::{Any, type_name};
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
-
-use smallvec::SmallVec;
 
 use crate::encoding::{self, AnyObject};
 use crate::host::{
@@ -26,12 +24,16 @@ use crate::host::{
 use crate::schema::{STAMP_BYTES, Stamp, Unknown};
 use crate::{Error, Key, Object, Result, code, panics, reject};
 
-/// Up to this many entries need no allocation, and are found by a scan.
+/// Up to this many entries are found by a scan.
 const FEW: usize = 12;
 
-#[derive(Default)]
+thread_local! {
+    /// The room that this thread's last attempt had for its entries.
+    static ROOM: Cell<Vec<Entry>> = const { Cell::new(Vec::new()) };
+}
+
 pub(crate) struct Touched {
-    entries: SmallVec<[Entry; FEW]>,
+    entries: Vec<Entry>,
     /// Finds the entries after the first [`FEW`].
     overflow: SaltedMap<Key, Place>,
     /// How many of the entries do not count against [`MAX_OBJECTS`].
@@ -80,12 +82,23 @@ enum State {
 
 impl Touched {
     #[inline]
+    pub fn new() -> Touched {
+        Touched { entries: ROOM.take(), overflow: SaltedMap::default(), uncounted: 0, reported: Vec::new() }
+    }
+
+    #[inline(always)]
     pub fn find(&self, key: &Key) -> Option<Place> {
-        let near = self.entries.iter().take(FEW).position(|entry| entry.key == *key);
-        near.map(Place).or_else(|| self.overflow.get(key).copied())
+        let near = self.entries[..self.entries.len().min(FEW)].iter().position(|entry| entry.key == *key);
+        near.map(Place).or_else(|| (self.entries.len() > FEW).then(|| self.find_beyond_few(key)).flatten())
+    }
+
+    #[inline(never)]
+    fn find_beyond_few(&self, key: &Key) -> Option<Place> {
+        self.overflow.get(key).copied()
     }
 
     /// Called before the host is asked for `more` objects.
+    #[inline]
     pub fn check_room(&self, more: usize) -> Result<()> {
         if self.entries.len() + more <= MAX_OBJECTS + self.uncounted {
             return Ok(());
@@ -101,7 +114,7 @@ impl Touched {
         self.uncounted += usize::from(self.find(key).is_none());
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, key: Key, access: Access, before: Option<Value>) -> Place {
         let place = Place(self.entries.len());
         if place.0 >= FEW {
@@ -145,13 +158,13 @@ impl Touched {
 
     /// What has changed, in the order in which it was first touched.
     pub fn take_effects(&mut self, stamp: Stamp) -> Result<Effects> {
-        let mut effects = Effects::default();
-        let mut written_bytes = 0;
-        for Entry { key, before, unknown, state, .. } in &mut self.entries {
+        let is_changed = |entry: &Entry| !matches!(entry.state, State::Unchanged);
+        let writes = Vec::with_capacity(self.entries.iter().filter(|it| is_changed(it)).count());
+        let (mut effects, mut written_bytes) = (Effects { writes, ..Effects::default() }, 0);
+        for Entry { key, before, unknown, state, .. } in self.entries.iter_mut().filter(|it| is_changed(it)) {
             let (after, bound) = match std::mem::replace(state, State::Unchanged) {
-                State::Unchanged => continue,
-                State::Deleted if before.is_none() => continue,
-                State::Deleted => (None, 0),
+                State::Deleted if before.is_some() => (None, 0),
+                State::Unchanged | State::Deleted => continue,
                 State::Held => return Err(in_use(key)),
                 State::Opened(object)
                     if unknown.get().is_some()
@@ -189,13 +202,12 @@ impl Touched {
 /// One at a time, since a second panic while the first unwinds would abort the process.
 impl Drop for Touched {
     fn drop(&mut self) {
-        for entry in &mut self.entries {
-            if let State::Opened(object) | State::Written(object) =
-                std::mem::replace(&mut entry.state, State::Unchanged)
-            {
+        while let Some(entry) = self.entries.pop() {
+            if let State::Opened(object) | State::Written(object) = entry.state {
                 panics::discard(object);
             }
         }
+        ROOM.set(std::mem::take(&mut self.entries));
     }
 }
 
@@ -292,6 +304,7 @@ impl Entry {
     }
 
     /// Takes the object back from a write guard.
+    #[inline]
     pub fn release<T: Object>(&mut self, object: Arc<T>, is_changed: bool) {
         self.state = if is_changed { State::Written(object) } else { State::Opened(object) };
         self.has_unreported_change |= is_changed;

@@ -218,6 +218,12 @@ impl Value {
         })
     }
 
+    /// The object, if it has been decoded as this type, and that knows all of it.
+    #[inline]
+    pub(crate) fn decoded_as<T: Object>(&self) -> Option<Arc<T>> {
+        self.decoded()?.downcast().ok()
+    }
+
     /// Unless it has a decoded form already.
     pub(crate) fn keep_decoded(&self, object: impl FnOnce() -> Decoded) {
         if let Forms::Stored { decoded, .. } = &*self.0 {
