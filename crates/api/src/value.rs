@@ -149,12 +149,10 @@ impl Value {
     ///
     /// `None` if only the bytes can tell: the type has no codec, `old` is stored in another form than the codec's or has
     /// not been decoded, or so much has been replaced that a search may do better.
-    pub fn changes_since(&self, old: &Value) -> Option<Changes> {
+    #[inline]
+    pub fn changes_since<'c>(&self, old: &Value, changes: &'c mut Changes) -> Option<&'c Changes> {
         let (after, before): (_, &dyn Any) = (self.proved()?, old.proved()?);
-        if (after as &dyn Any).type_id() != before.type_id() {
-            return None;
-        }
-        let changes = Changes::find(old.len(), |changes| {
+        changes.find(old.len(), |changes| {
             match (old.stamp(), self.stamp()) {
                 // Arrays are compared in line.
                 (was, is)
@@ -165,14 +163,14 @@ impl Value {
                 }
                 (was, is) => {
                     changes.leave_out(was.len());
-                    changes.put(is);
+                    changes.fresh().put(is);
                 }
             }
-            after.compare(before, changes);
+            after.compare(before, changes)
         })?;
         if audit::IS_ON {
             let [old, new] = [old, self].map(|it| it.bytes_in(&mut Vec::new()).to_vec());
-            audit::changes(&changes, &old, &new);
+            audit::changes(changes, &old, &new);
         }
         if let Forms::Written(written) = &*self.0 {
             written.len.store(changes.new_len() as u32, Relaxed);
@@ -301,7 +299,8 @@ impl fmt::Debug for Value {
 pub(crate) trait Proved: Any + Send + Sync {
     fn size(&self) -> usize;
     fn encode(&self, buffer: &mut Vec<u8>);
-    fn compare(&self, old: &dyn Any, changes: &mut Changes);
+    /// `None` if `old` is of another type.
+    fn compare(&self, old: &dyn Any, changes: &mut Changes) -> Option<()>;
 }
 
 const UNPROVED: &str = "only an object with a proof is kept as `Proved`";
@@ -315,7 +314,7 @@ impl<T: Object> Proved for T {
         (T::proof().expect(UNPROVED).encode)(self, buffer);
     }
 
-    fn compare(&self, old: &dyn Any, changes: &mut Changes) {
-        (T::proof().expect(UNPROVED).compare)(self, old.downcast_ref().expect("it is of this type"), changes);
+    fn compare(&self, old: &dyn Any, changes: &mut Changes) -> Option<()> {
+        old.downcast_ref().map(|old| (T::proof().expect(UNPROVED).compare)(self, old, changes))
     }
 }

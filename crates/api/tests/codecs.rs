@@ -172,7 +172,8 @@ fn change<T: Object>(world: &mut World, how: impl Fn(&mut T) + Send + Sync + 'st
 /// Applies the changes, if the types find them, and says how many bytes are new.
 #[track_caller]
 fn fresh_bytes([old, new]: &[Value; 2]) -> Option<usize> {
-    let changes = new.changes_since(old)?;
+    let room = &mut Default::default();
+    let changes = new.changes_since(old, room)?;
     let (length, mut built) = (new.len(), Vec::new());
     changes.stretches().for_each(|it| built.extend([it.fresh, &old.bytes()[it.from..][..it.len]].concat()));
     assert_eq!((&built[..], length), (&new.bytes()[..], built.len()));
@@ -258,7 +259,9 @@ fn changes_are_found_on_another_thread_with_neither_value_encoded() {
     let world = &mut log(3);
     let [first, _] = change(world, |it: &mut Log| it.entries[0].0 = 1);
     let [_, third] = change(world, |it: &mut Log| it.entries[0].0 += 1);
-    std::thread::scope(|scope| scope.spawn(|| third.changes_since(&first).unwrap()).join().unwrap());
+    std::thread::scope(|scope| {
+        scope.spawn(|| _ = third.changes_since(&first, &mut Default::default()).unwrap()).join().unwrap()
+    });
     assert!(!first.is_encoded() && !third.is_encoded());
     assert_eq!(fresh_bytes(&[first, third]), Some(1));
 }
@@ -276,7 +279,7 @@ fn bytes_in_any_other_form_are_read_by_serde_and_get_no_changes_from_the_type() 
     for bytes in [pack(&json!({"gems": 0, "gold": 5})), pack(&json!({"gold": 5})), long_number] {
         let world = &mut world_of("purse", bytes);
         let [old, new] = change(world, |it: &mut Purse| it.gold += 1);
-        assert!(new.changes_since(&old).is_none());
+        assert!(new.changes_since(&old, &mut Default::default()).is_none());
         assert_eq!(Stored::of(new.bytes()).body, b"\x82\xa4gold\x06\xa4gems\x00");
         assert_eq!(fresh_bytes(&change(world, |it: &mut Purse| it.gold += 1)), Some(1));
     }
@@ -290,7 +293,7 @@ fn a_newer_field_is_kept_and_a_newer_version_is_refused() {
         let [old, new] = change(&mut world, |it: &mut Purse| it.gold += 1);
         let stored: serde_json::Value = rmp_serde::from_slice(Stored::of(new.bytes()).body).unwrap();
         assert_eq!(stored, json!({"gold": gold, "gems": 0, "title": "Sir"}));
-        assert!(new.changes_since(&old).is_none());
+        assert!(new.changes_since(&old, &mut Default::default()).is_none());
     }
     let newer = &mut world_of("purse", &b"\x92\xd5v\x00\x02\x82\xa4gold\x06\xa4gems\x00"[..]);
     assert_rejected(newer.eval(|tx| tx.read(Ref::<Purse>::singleton())), "outdated", "version 2");
@@ -307,7 +310,7 @@ fn the_first_write_after_format_6_or_another_build_changes_the_stamp() {
 #[test]
 fn a_value_of_another_type_gives_no_changes() {
     let (purse, log) = (value(&written(Purse { gold: 1, gems: 1 })), value(&log(1)));
-    assert!(purse.changes_since(&log).is_none());
+    assert!(purse.changes_since(&log, &mut Default::default()).is_none());
 }
 
 #[test]

@@ -2,8 +2,6 @@
 //!
 //! The old encoding is never looked at, and need not exist. Each part that is the same is only counted.
 
-use smallvec::SmallVec;
-
 use super::sink::{Count, Family, Sink};
 use super::{Codec, size};
 
@@ -14,12 +12,12 @@ const STRETCH_BYTES: usize = 4;
 /// With more than this replaced, and a 64th of the value, a search of the bytes may well find a shorter delta.
 const MAX_REPLACED_BYTES: usize = 256;
 
-/// How one version of an object's bytes is made from the last.
-#[derive(Debug)]
+/// How one version of an object's bytes is made from the last. Its room is used again.
+#[derive(Debug, Default)]
 pub struct Changes {
-    fresh: SmallVec<[u8; 64]>,
+    fresh: Vec<u8>,
     /// For each: how much of `fresh` comes before it, where it starts in the old bytes, and its length.
-    stretches: SmallVec<[[usize; 3]; 6]>,
+    stretches: Vec<[usize; 3]>,
     /// Where the stretch that is being counted starts, and its length so far.
     from: usize,
     kept: usize,
@@ -40,6 +38,7 @@ pub struct Stretch<'a> {
 
 impl Changes {
     /// One after the other, they make the new version.
+    #[inline]
     pub fn stretches(&self) -> impl Iterator<Item = Stretch<'_>> {
         let mut start = 0;
         self.stretches.iter().map(move |&[end, from, len]| Stretch {
@@ -50,27 +49,32 @@ impl Changes {
     }
 
     /// Whether the two versions are the same.
+    #[inline]
     pub fn is_empty(&self) -> bool {
-        self.stretches[..] == [[0, 0, self.from]]
+        matches!(self.stretches[..], [[0, 0, len]] if len == self.from)
     }
 
     /// `None` if too much has been replaced.
     #[inline]
-    pub(crate) fn find(old_len: usize, compare: impl FnOnce(&mut Changes)) -> Option<Changes> {
-        let (fresh, stretches) = Default::default();
-        let allowance = Some(MAX_REPLACED_BYTES + old_len / 64);
-        let mut changes = Changes { fresh, stretches, from: 0, kept: 0, allowance };
-        compare(&mut changes);
-        changes.allowance?;
-        changes.end_stretch();
-        if changes.stretches.last().map_or(0, |last| last[0]) < changes.fresh.len() {
-            changes.stretches.push([changes.fresh.len(), 0, 0]);
+    pub(crate) fn find(
+        &mut self,
+        old_len: usize,
+        compare: impl FnOnce(&mut Changes) -> Option<()>,
+    ) -> Option<()> {
+        self.fresh.clear();
+        self.stretches.clear();
+        (self.from, self.kept, self.allowance) = (0, 0, Some(MAX_REPLACED_BYTES + old_len / 64));
+        compare(self).and(self.allowance)?;
+        self.end_stretch();
+        if self.stretches.last().map_or(0, |last| last[0]) < self.fresh.len() {
+            self.stretches.push([self.fresh.len(), 0, 0]);
         }
-        assert_eq!(changes.from, old_len, "a codec has miscounted the bytes of a value");
-        Some(changes)
+        assert_eq!(self.from, old_len, "a codec has miscounted the bytes of a value");
+        Some(())
     }
 
     /// The length of the new version.
+    #[inline]
     pub(crate) fn new_len(&self) -> usize {
         self.fresh.len() + self.stretches.iter().map(|it| it[2]).sum::<usize>()
     }
@@ -89,10 +93,18 @@ impl Changes {
         self.spend(bytes);
         self.leave_out(bytes);
         if self.allowance.is_some() {
-            new.encode(self);
+            new.encode(&mut self.fresh);
         }
     }
 
+    /// Takes the next bytes of the new version.
+    #[inline(always)]
+    pub(crate) fn fresh(&mut self) -> &mut Vec<u8> {
+        self.end_stretch();
+        &mut self.fresh
+    }
+
+    #[inline(always)]
     pub(crate) fn leave_out(&mut self, bytes: usize) {
         self.end_stretch();
         self.from += bytes;
@@ -110,7 +122,7 @@ impl Changes {
             self.keep(header.0);
         } else {
             self.leave_out(header.0);
-            self.length(family, new.len());
+            self.fresh().length(family, new.len());
         }
         while self.allowance.is_some() {
             let (kept, differing) = pass_same(&mut old, &mut new);
@@ -119,7 +131,7 @@ impl Changes {
                 [Some(was), Some(is)] => self.line_up([was, is], &mut old, &mut new),
                 [was, is] => {
                     was.into_iter().chain(old).for_each(|item| self.leave_out(item.size()));
-                    return is.into_iter().chain(new).for_each(|item| item.encode(self));
+                    return is.into_iter().chain(new).for_each(|item| item.encode(self.fresh()));
                 }
             }
         }
@@ -143,7 +155,7 @@ impl Changes {
             old.next();
             self.keep(is.size());
         } else if !is_in_step && let Some(come) = find(new, was) {
-            [is].into_iter().chain(new.take(come)).for_each(|item| item.encode(self));
+            [is].into_iter().chain(new.take(come)).for_each(|item| item.encode(self.fresh()));
             new.next();
             self.keep(was.size());
         } else {
@@ -152,11 +164,12 @@ impl Changes {
         self.spend(0);
     }
 
+    #[inline]
     fn spend(&mut self, bytes: usize) {
         self.allowance = self.allowance.and_then(|left| left.checked_sub(bytes.max(STRETCH_BYTES)));
     }
 
-    #[inline]
+    #[inline(always)]
     fn end_stretch(&mut self) {
         if self.kept > 0 {
             self.stretches.push([self.fresh.len(), self.from, self.kept]);
@@ -177,14 +190,6 @@ fn pass_same<I: Iterator<Item: Item> + Clone>(old: &mut I, new: &mut I) -> (usiz
     };
     (*old, *new) = (old_rest, new_rest);
     (kept.0, differing)
-}
-
-impl Sink for Changes {
-    #[inline(never)]
-    fn put(&mut self, bytes: &[u8]) {
-        self.end_stretch();
-        self.fresh.extend_from_slice(bytes);
-    }
 }
 
 /// An item of a list, or an entry of a map.

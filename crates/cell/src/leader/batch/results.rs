@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use smol_str::SmolStr;
-use unzoned_api::host::Value;
 
 use super::sizing::Tally;
-use crate::leader::commit::{Logged, Write};
+use crate::leader::commit::{Logged, Scratch, Write};
 use crate::leader::gate::arrivals::Arrival;
 use crate::leader::objects::{Place, Placed, Snapshot};
 use crate::leader::run::deeds::{Deed, Deeds};
@@ -56,7 +55,7 @@ pub(super) struct Results {
     pub kinds: Kinds,
     pub tally: Tally,
     pub in_vain: Duration,
-    scratch: Vec<u8>,
+    scratch: Scratch,
 }
 
 /// By the names of tasks.

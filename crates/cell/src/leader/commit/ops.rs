@@ -9,7 +9,7 @@
 //! and the log means what it would if each write were an op.
 
 use unzoned_api::Key;
-use unzoned_api::host::{MAX_OBJECT_BYTES, Value};
+use unzoned_api::host::{Changes, MAX_OBJECT_BYTES, Value};
 
 use crate::planted::{self, Bug};
 use crate::state::books::{Note, Op};
@@ -38,6 +38,13 @@ pub(crate) struct Write<'a> {
     pub is_borrowed: bool,
     pub old: Option<&'a Value>,
     pub new: Option<&'a Value>,
+}
+
+/// Room in which to work out what to log.
+#[derive(Debug, Default)]
+pub(crate) struct Scratch {
+    changes: Changes,
+    bytes: Vec<u8>,
 }
 
 /// Writes to one object, from the last value that was logged.
@@ -132,11 +139,12 @@ pub(super) fn may_overtake_writes(op: &Op) -> bool {
 impl Write<'_> {
     /// What to log, if it changes anything. Its bytes may be put in `scratch`.
     #[inline]
-    pub fn change<'a>(&'a self, logged: &mut Logged, scratch: &'a mut Vec<u8>) -> Option<ChangeRef<'a>> {
+    pub fn change<'a>(&'a self, logged: &mut Logged, scratch: &'a mut Scratch) -> Option<ChangeRef<'a>> {
+        let Scratch { changes, bytes: scratch } = scratch;
         let Some(new) = self.new else { return self.old.as_ref().map(|_| ChangeRef::Delete) };
         scratch.clear();
         if let Some(old) = self.old {
-            match &new.changes_since(old) {
+            match new.changes_since(old, changes) {
                 Some(changes) if changes.is_empty() => return None,
                 Some(changes) => Delta::write_changes(changes, scratch),
                 None if old.bytes() == new.bytes() => return None,
