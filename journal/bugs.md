@@ -33,7 +33,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#what-is-left) | `known_bug_a_copied_f32_that_is_never_serialized_rounds_no_number`, in the Rust client |
 | [split-takes-every-cell](bugs/split-takes-every-cell.md) | `known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six` |
 | [one-slow-cell-holds-all-down](bugs/one-slow-cell-holds-all-down.md) | `known_bug_a_settled_world_of_40_cells_keeps_up_when_one_becomes_slow`, `known_bug_a_world_of_40_cells_keeps_up_from_a_cold_start_though_one_is_slow`, `known_bug_a_world_of_40_cells_with_a_slow_one_commits_no_less_as_an_overload_lasts_and_then_recovers`, `known_bug_a_settled_world_of_400_cells_keeps_up_when_one_becomes_slow`, `known_bug_a_world_of_400_cells_keeps_up_from_a_cold_start_though_one_is_slow`, `known_bug_no_bid_hears_nothing_for_a_second_though_some_who_are_outbid_are_in_a_cell_that_is_full` |
-| [snapshot-run-mints-other-names](bugs/snapshot-run-mints-other-names.md) | `known_bug_a_task_that_runs_again_in_its_turn_gets_the_same_minted_names` |
 | [prefetch-stalls-on-a-shared-link](bugs/prefetch-stalls-on-a-shared-link.md) | [`prefetch-stalls-on-a-shared-link.py`](../testing/open-bugs/cases/prefetch-stalls-on-a-shared-link.py) |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
 | [changed-key-hides-entries](bugs/changed-key-hides-entries.md#what-is-left) | `known_bug_a_range_refuses_an_order_that_has_moved_only_one_real_key_into_it` |
@@ -54,6 +53,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 | bug | how it showed |
 |---|---|
+| [snapshot-run-mints-other-names](bugs/snapshot-run-mints-other-names.md) | A task that ran again after a conflict in its batch minted other names |
 | [namesakes](bugs/namesakes.md) | Twice as many tasks of a spread world waited for another cell as had to |
 | [put-off-login-still-times-out](bugs/put-off-login-still-times-out.md) | In a rollout, resting cells handed every login to the one node that could not run it |
 | [rebuild-fills-a-disk](bugs/rebuild-fills-a-disk.md) | One death filled another node's disk, and cells lost their majority |

@@ -1,6 +1,6 @@
 # `snapshot-run-mints-other-names`: a task that runs again in its turn mints other names
 
-**Open.** An independent reader of the lanes found it, and a unit test shows it.
+**Fixed.** An independent reader of the lanes found it, and a unit test showed it.
 
 ## How it shows
 
@@ -14,6 +14,11 @@ In 92b0118b the snapshot run got a placeholder, so the names differed there too.
 
 `Work::run` starts from the names in the job's turn, and a lane drops an overtaken run with all that it has minted.
 
-## What a cure takes
+## Cure
 
-The run would keep its names by task, since a request has several. They must also reach the job when the batch has no time or room for the second run. It was not built.
+A run that is thrown away gives the names that only it knows back to the mint, each under its task's session, number and place. The next run of that task takes them from there, whether in this batch or a later one.
+So a name has one holder at a time: the mint, a run or a job.
+
+A task gets other names still if it leaves the cell, or is refused, before that next run. The mint also forgets a name once 16,384 others have been given back.
+
+The tests are `a_task_that_runs_again_in_its_turn_gets_the_same_minted_names` and `a_task_that_a_full_batch_has_left_gets_the_same_minted_names`.

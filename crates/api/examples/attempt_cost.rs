@@ -160,7 +160,7 @@ fn time<R>(mut work: impl FnMut() -> R) -> String {
 fn main() {
     let (games, args) = ([by_serde::handlers(), by_codec::handlers()], encode!(target: 7));
     let row = |label: &str, name: &str, host: &dyn Fn() -> Always| {
-        let call = Call { name, args: &args, caller: "17", origin: Origin::Player, now_ms: 0, seed: 0 };
+        let call = Call { name, args: &args, caller: "17", origin: Origin::Player, now_ms: 0, seed: &0 };
         let [by_serde, by_codec] = games.each_ref().map(|game| {
             let mut host = host();
             assert_eq!(game.run(&call, &mut host).is_err(), matches!(host, Always::Elsewhere), "{label}");
@@ -170,7 +170,8 @@ fn main() {
         let written = games[1].run(&call, &mut host).ok().and_then(|mut it| it.writes.pop()?.1);
         if let (Always::Cached(old), Some(new)) = (&host, written.filter(|it| !it.is_encoded())) {
             let old = old.clone();
-            later += &time(|| new.changes_since(&old).expect("it is a small change"));
+            let room = &mut Default::default();
+            later += &time(|| new.changes_since(&old, room).expect("it is a small change").is_empty());
             later +=
                 &time(|| games[1].run(&call, &mut host).ok()?.writes.pop()?.1.map(|it| it.bytes().len()));
         }

@@ -5,24 +5,26 @@ use std::cell::RefCell;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 
+use crate::host::Seed;
+
 /// One attempt's stream of random numbers. Most tasks draw none, so it is seeded on first use.
-pub(crate) struct Stream {
-    seed: u64,
+pub(crate) struct Stream<'a> {
+    seed: &'a dyn Seed,
     generator: RefCell<Option<SmallRng>>,
 }
 
-impl Stream {
-    pub fn new(seed: u64) -> Stream {
+impl<'a> Stream<'a> {
+    pub fn new(seed: &'a dyn Seed) -> Stream<'a> {
         Stream { seed, generator: RefCell::new(None) }
     }
 
     fn draw<R>(&self, draw: impl FnOnce(&mut SmallRng) -> R) -> R {
-        draw(self.generator.borrow_mut().get_or_insert_with(|| SmallRng::seed_from_u64(self.seed)))
+        draw(self.generator.borrow_mut().get_or_insert_with(|| SmallRng::seed_from_u64(self.seed.get())))
     }
 }
 
 /// What [`Tx::rng`](crate::Tx::rng) returns, for use with [`rand::Rng`]. Good for dice, but not for secrets.
-pub struct Random<'tx>(pub(crate) &'tx Stream);
+pub struct Random<'tx>(pub(crate) &'tx Stream<'tx>);
 
 impl RngCore for Random<'_> {
     fn next_u32(&mut self) -> u32 {

@@ -109,7 +109,7 @@ mod tests {
     fn while_builds_are_mixed_a_task_that_was_given_up_is_not_told_to_try_again() {
         let rollout = Rollout { is_mixed_in_map: true.into(), ..Rollout::default() };
         let codes = ["newer", STAND_IN].map(|name| {
-            let call = Call { name, args: &[], caller: "1", origin: Origin::Player, now_ms: 0, seed: 0 };
+            let call = Call { name, args: &[], caller: "1", origin: Origin::Player, now_ms: 0, seed: &0 };
             rollout.soften(&call, Rejection::new(code::UNKNOWN_TASK, "")).code.to_string()
         });
         assert_eq!(codes, ["unavailable", code::UNKNOWN_TASK]);

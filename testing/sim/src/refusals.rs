@@ -33,7 +33,7 @@ impl Logic for Refusing {
     fn run(&self, call: &Call<'_>, host: &mut dyn Host) -> Result<Effects, Rejection> {
         give_way();
         crate::effort::spend_on_attempt(call);
-        let (outcome, lot) = (self.game.run(call, host), FxBuildHasher.hash_one(call.seed));
+        let (outcome, lot) = (self.game.run(call, host), FxBuildHasher.hash_one(call.seed.get()));
         give_way();
         if matches!(call.origin, Origin::Timer | Origin::Hook(_)) && lot % 100 < self.percent.load(Relaxed) {
             return Err(Rejection::new(

@@ -193,7 +193,7 @@ impl Tx<'_> {
         })?;
         let mut pending = self.write(&call)?;
         // The name is unique in this world, and the rest tells worlds apart.
-        let unique = format!("{call} {} {}", self.call.now_ms, self.call.seed);
+        let unique = format!("{call} {} {}", self.call.now_ms, self.call.seed.get());
         pending.tried.idempotency_key = format!("{:032x}", xxhash_rust::xxh3::xxh3_128(unique.as_bytes()));
         let begun =
             pending.set_timer(self, &call, 0).and_then(|()| self.list_work(self.caller(), call.key()));

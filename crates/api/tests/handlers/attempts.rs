@@ -229,8 +229,9 @@ fn the_caller_the_time_and_chance_all_come_from_the_call() {
     fn look(tx: &mut Tx) -> Result<(String, u64, [u64; 2])> {
         Ok((tx.caller().into(), tx.now_ms(), [tx.rng().random(), tx.rng().random()]))
     }
-    let look = |seed| -> (String, u64, [u64; 2]) {
-        let effects = World::new().attempt(&Handlers::new().task(look), Call { seed, ..call("look", &[]) });
+    let look = |seed: u64| -> (String, u64, [u64; 2]) {
+        let effects =
+            World::new().attempt(&Handlers::new().task(look), Call { seed: &seed, ..call("look", &[]) });
         rmp_serde::from_slice(&effects.unwrap().reply).unwrap()
     };
     let (caller, now_ms, draws) = look(1);

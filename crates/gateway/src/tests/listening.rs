@@ -90,7 +90,7 @@ impl Scene {
     }
 
     pub(super) fn commit(&mut self, task: impl FnOnce(&mut Tx) -> Result<()>) {
-        let call = Call { name: "", args: &[], caller: "", origin: Origin::Operator, now_ms: 0, seed: 0 };
+        let call = Call { name: "", args: &[], caller: "", origin: Origin::Operator, now_ms: 0, seed: &0 };
         let ((), effects) = self.game.run_closure(&call, &mut self.objects, task).unwrap();
         for (key, value) in effects.writes {
             match value {

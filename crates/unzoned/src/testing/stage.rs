@@ -95,7 +95,8 @@ impl Stage {
     fn run_with(&mut self, order: Order<'_>, id: Option<&Key>) -> Result<Bytes, Rejection> {
         let Order { name, args, caller, origin } = order;
         let Stage { game, state, rehearse, .. } = self;
-        let call = Call { name, args, caller, origin, now_ms: state.now_ms, seed: state.rng.random() };
+        let call =
+            Call { name, args, caller, origin, now_ms: state.now_ms, seed: &state.rng.random::<u64>() };
         let name = if origin == Origin::NewWorld { "on_new_world" } else { name };
         // Not in a closure, which would hide the test's line from a failure.
         let rehearsed =
@@ -155,7 +156,7 @@ impl Stage {
     ) -> Result<R, Rejection> {
         let Stage { game, state, .. } = self;
         state.improvised += 1;
-        let (origin, now_ms, seed) = (Origin::Operator, state.now_ms, state.improvised);
+        let (origin, now_ms, seed) = (Origin::Operator, state.now_ms, &{ state.improvised });
         let call = Call { name: "the test's closure", args: &[], caller: "", origin, now_ms, seed };
         let mut attempt = Attempt::new(&state.shelf, Scene::Stored);
         let (reply, effects) = host::caching_as_written(|| game.run_closure(&call, &mut attempt, task))?;
@@ -166,7 +167,7 @@ impl Stage {
 
     /// Runs a rule or a view, which changes nothing.
     pub fn look(&self, Order { name, args, caller, origin }: Order<'_>) -> Result<Bytes, Rejection> {
-        let call = Call { name, args, caller, origin, now_ms: self.state.now_ms, seed: 0 };
+        let call = Call { name, args, caller, origin, now_ms: self.state.now_ms, seed: &0 };
         Ok(self.game.run(&call, &mut Attempt::new(&self.state.shelf, Scene::Stored))?.reply)
     }
 

@@ -185,7 +185,7 @@ impl Host for Spy {
 #[test]
 fn a_change_touches_only_the_indexes_whose_fields_it_changes() {
     let (game, mut spy) = (game(), Spy::default());
-    let call = Call { name: "", args: &[], caller: "", origin: Origin::NewWorld, now_ms: 0, seed: 0 };
+    let call = Call { name: "", args: &[], caller: "", origin: Origin::NewWorld, now_ms: 0, seed: &0 };
     spy.stored = game.run(&call, &mut spy).unwrap().writes.into_iter().collect();
     let mut indexes_touched = |task: fn(&mut Tx) -> Result<()>| {
         spy.asked.clear();

@@ -183,7 +183,7 @@ impl Table {
 
     fn run(&mut self, name: &str, args: &[u8], caller: &str, origin: Origin) -> Result<Bytes, Rejection> {
         let effects =
-            self.game.run(&Call { name, args, caller, origin, now_ms: 0, seed: 0 }, &mut self.objects)?;
+            self.game.run(&Call { name, args, caller, origin, now_ms: 0, seed: &0 }, &mut self.objects)?;
         for (key, value) in effects.writes {
             let value = value.expect("Tidefall deletes nothing");
             if key.is_internal() {

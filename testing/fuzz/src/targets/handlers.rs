@@ -37,7 +37,7 @@ impl Host for World<'_> {
 
 fn call<'a>(name: &'a str, args: &'a [u8]) -> Call<'a> {
     // A timer may start any task.
-    Call { name, args, caller: "0", origin: Origin::Timer, now_ms: 1_800_000_000_000, seed: 1 }
+    Call { name, args, caller: "0", origin: Origin::Timer, now_ms: 1_800_000_000_000, seed: &1 }
 }
 
 /// A task's name, and its arguments. No arguments make a handler of ours panic.
@@ -67,7 +67,7 @@ pub fn objects(input: &[u8]) -> bool {
         for (key, new) in GAME.run(&call(name, args), &mut world).map_or(Vec::new(), |it| it.writes) {
             // A build with debug assertions holds these changes against the bytes.
             if let (Some(new), Ok(Some(old))) = (new, world.get(&key, Access::Read)) {
-                new.changes_since(&old);
+                new.changes_since(&old, &mut Default::default());
             }
         }
     }

@@ -13,7 +13,7 @@ use crate::leader::run::alarms::note_stuck;
 use crate::leader::run::deeds::{Deed, Deeds, Sample};
 use crate::leader::run::outcome::Halt;
 use crate::leader::run::ringer::open_sheet;
-use crate::leader::run::uses::{Row, Written};
+use crate::leader::run::uses::Use;
 use crate::leader::scheduler::Dispatch;
 use crate::observe::diary::Heading;
 use crate::planted::{self, Bug};
@@ -21,13 +21,15 @@ use crate::state::books::Op;
 use crate::state::session::Session;
 use crate::wire::errand::Need;
 
+const WRITTEN: &str = "only writes are listed";
+
 impl Dispatch<'_> {
     /// The lanes must be in the order of their turns. Returns the sessions that they have written, if any job is behind one.
     pub(super) fn install(&mut self, lanes: &mut [Lane]) -> Vec<Key> {
         let left = lanes.iter().flat_map(|lane| &lane.results.left);
         let mut rests = left.filter_map(|(_, outcome)| outcome.as_ref()?.rest.as_ref());
         let is_any_behind = self.jobs.waiting.behind() > 0 || rests.any(|it| matches!(it.halt, Halt::Behind));
-        let sessions = if is_any_behind { self.sessions_written(lanes) } else { Vec::new() };
+        let sessions = if is_any_behind { sessions_written(lanes) } else { Vec::new() };
         lanes.iter_mut().for_each(|lane| self.take_first_writes(lane));
         // A new object moves the places of the loans.
         lanes.iter_mut().for_each(|lane| self.take_last_writes(lane));
@@ -37,16 +39,6 @@ impl Dispatch<'_> {
         sessions
     }
 
-    fn sessions_written(&self, lanes: &[Lane]) -> Vec<Key> {
-        let written = lanes.iter().flat_map(|Lane { uses, results, .. }| {
-            let first = results.first_writes.iter().map(|it| it.at);
-            first
-                .chain(results.other_writes.iter().copied())
-                .map(|at| uses.all[at].key(self.objects.snapshot()))
-        });
-        written.filter(|key| Session::is_key(key)).cloned().collect()
-    }
-
     fn take_first_writes(&mut self, Lane { uses, results, .. }: &mut Lane) {
         if results.first_writes.is_empty() {
             return;
@@ -54,28 +46,27 @@ impl Dispatch<'_> {
         results.first_writes.iter().for_each(|it| self.objects.snapshot().prefetch_for_exchange(it.place));
         self.objects.draft.append(&results.ops);
         results.loan_changes.drain(..).for_each(|op| self.objects.draft.record(op));
-        for FirstWrite { at, place, logged, session } in &mut results.first_writes {
-            let value = if let Written::Value(value) = &mut uses.all[*at].written { value } else { session };
-            self.objects.exchange(self.cx.now.time, *place, value, *logged);
+        for &FirstWrite { at, place, logged } in &results.first_writes {
+            self.objects.exchange(self.cx.now.time, place, uses[at].written.as_mut().expect(WRITTEN), logged);
         }
     }
 
     /// Logs the other writes to each object as one.
     fn take_last_writes(&mut self, Lane { uses, results, .. }: &mut Lane) {
         for &at in &results.other_writes {
-            let Some(place) = uses.all[at].place() else { continue };
+            let Some(place) = uses[at].place else { continue };
             let is_last = self.objects.snapshot().at(place).marks.written.load(Relaxed)
                 == results.first_number + at as u64;
             if is_last || planted::is(Bug::LastLaneWins) {
-                self.objects.write_at(self.cx.now.time, place, uses.take(at));
+                self.objects.write_at(self.cx.now.time, place, uses[at].written.take().expect(WRITTEN));
             }
         }
     }
 
     fn take_new_objects(&mut self, Lane { uses, results, .. }: &mut Lane) {
         for &at in &results.other_writes {
-            if let Row::Born(key) = &uses.all[at].row {
-                self.objects.write(self.cx.now.time, key.clone(), uses.take(at));
+            if let Use { key, place: None, written, .. } = &mut uses[at] {
+                self.objects.write(self.cx.now.time, key.clone(), written.take().expect(WRITTEN));
             }
         }
     }
@@ -90,7 +81,9 @@ impl Dispatch<'_> {
             let Dispatch { cx, objects, peers, placement, jobs, .. } = self;
             let (now, draft) = (cx.now.time, &mut objects.draft);
             match deed {
-                Deed::Nothing | Deed::Committed(_) => unreachable!("its lane has dealt with it"),
+                Deed::Nothing | Deed::Committed(_) | Deed::Minted(..) => {
+                    unreachable!("its lane has dealt with it")
+                }
                 Deed::Respond(gateway, stretch) => draft.answer(now, gateway, responses, stretch),
                 Deed::Send(to, message) => draft.send(to, *message),
                 Deed::SetAlarm(ring, alarm) => draft.ring_at(ring, alarm),
@@ -158,4 +151,12 @@ impl Dispatch<'_> {
             }
         }
     }
+}
+
+fn sessions_written(lanes: &[Lane]) -> Vec<Key> {
+    let written = lanes.iter().flat_map(|Lane { uses, results, .. }| {
+        let first = results.first_writes.iter().map(|it| it.at);
+        first.chain(results.other_writes.iter().copied()).map(|at| &uses[at].key)
+    });
+    written.filter(|key| Session::is_key(key)).cloned().collect()
 }

@@ -10,14 +10,14 @@ use rand::rngs::SmallRng;
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 use unzoned_api::Key;
-use unzoned_api::host::{Access, Logic};
+use unzoned_api::host::{Access, Logic, Value};
 
 use super::Passenger;
 use super::results::{Results, Run, Source};
 use crate::leader::gate::arrivals::{Arrivals, OwnKinds};
 use crate::leader::rights::Demands;
 use crate::leader::route::itineraries::Itineraries;
-use crate::leader::run::deeds::Deeds;
+use crate::leader::run::deeds::{Deed, Deeds};
 use crate::leader::run::order::Order;
 use crate::leader::run::scene::Scene;
 use crate::leader::run::uses::Uses;
@@ -90,30 +90,31 @@ impl Lane {
         let stopwatch = &batch.stopwatch(share);
         for (nth, item) in items.iter_mut().filter(|item| !item.waits_for_turn).enumerate() {
             if nth == 0 || !stopwatch.is_up() {
-                item.run = Some(item.run(&mut desk, None, stopwatch));
+                item.run(&mut desk, None, stopwatch);
             }
         }
 
         let asked = (scene.clock)();
         let mut order = take_turn(order, batch);
         let (began, stopwatch) = ((scene.clock)(), &batch.stopwatch(share));
-        desk.uses
-            .all
-            .iter()
-            .filter_map(|it| it.place())
-            .for_each(|place| scene.objects.prefetch_marks(place));
+        desk.uses.iter().filter_map(|it| it.place).for_each(|place| scene.objects.prefetch_marks(place));
         let mut has_begun = false;
         for item in &mut items {
-            let is_overtaken = |run: &Run| !order.has_place_for(&desk.uses.all[run.uses.clone()]);
+            let is_overtaken = |run: &Run| !order.has_place_for(&desk.uses[run.uses.clone()]);
             if order.is_full() {
-                item.run = None;
+                item.throw_away(&mut desk);
             } else if item.run.as_ref().map_or(item.waits_for_turn, is_overtaken) {
+                item.throw_away(&mut desk);
                 let has_time =
                     order.has_time() && !(std::mem::replace(&mut has_begun, true) && stopwatch.is_up());
-                item.run = has_time.then(|| item.run(&mut desk, Some(&order), stopwatch));
+                if has_time {
+                    let run = item.run(&mut desk, Some(&order), stopwatch);
+                    run.has_conflicted = batch.is_parallel
+                        && desk.uses[run.uses.clone()].iter().any(|it| order.is_written(it));
+                }
             }
             if let Some(Run { uses, reply_bytes, .. }) = &item.run {
-                order.append(uses.start, &mut desk.uses.all[uses.clone()], *reply_bytes);
+                order.append(uses.start, &mut desk.uses[uses.clone()], *reply_bytes);
             }
         }
         let uses: &'a Uses = uses;
@@ -213,6 +214,10 @@ impl Lane {
     }
 
     fn clear(&mut self) {
+        let old =
+            || self.results.first_writes.iter().filter_map(|it| self.uses[it.at].written.as_ref()?.as_ref());
+        old().for_each(Value::prefetch);
+        old().for_each(Value::prefetch_contents);
         self.uses.clear();
         self.deeds.clear();
         self.results.clear();
@@ -232,20 +237,29 @@ impl Batch<'_> {
 
 impl Item<'_> {
     #[inline]
-    fn run(&self, desk: &mut Desk, order: Option<&Order>, stopwatch: &Stopwatch) -> Run {
-        let (uses, deeds, replies) = (desk.uses.all.len(), desk.deeds.all.len(), desk.deeds.responses.size());
+    fn run(&mut self, desk: &mut Desk, order: Option<&Order>, stopwatch: &Stopwatch) -> &mut Run {
+        let (uses, deeds, replies) = (desk.uses.len(), desk.deeds.all.len(), desk.deeds.responses.size());
         let began = (desk.scene.clock)();
         let outcome = self.work.run(desk, order, stopwatch);
         let is_in_vain =
             outcome.done == 0 && outcome.rest.as_ref().is_some_and(|rest| rest.halt.lacks_objects());
-        Run {
+        self.run.insert(Run {
             in_vain: if is_in_vain { (desk.scene.clock)() - began } else { Duration::ZERO },
-            has_conflicted: order
-                .is_some_and(|order| desk.uses.all[uses..].iter().any(|it| order.is_written(it))),
-            uses: uses..desk.uses.all.len(),
+            has_conflicted: false,
+            uses: uses..desk.uses.len(),
             deeds: deeds..desk.deeds.all.len(),
             reply_bytes: desk.deeds.responses.size() - replies,
             outcome,
+        })
+    }
+
+    /// Its run will not take effect. The next must get the same names.
+    #[inline]
+    fn throw_away(&mut self, desk: &mut Desk) {
+        for deed in self.run.take().map_or(&[][..], |run| &desk.deeds.all[run.deeds]) {
+            if let Deed::Minted(ticket, key) = deed {
+                desk.scene.mint.give_back(*ticket, key.clone());
+            }
         }
     }
 }

@@ -12,7 +12,7 @@ use crate::leader::gate::arrivals::Arrival;
 use crate::leader::objects::{Place, Placed, Snapshot};
 use crate::leader::run::deeds::{Deed, Deeds};
 use crate::leader::run::outcome::Outcome;
-use crate::leader::run::uses::{Uses, Written};
+use crate::leader::run::uses::Use;
 use crate::state::books::Op;
 
 /// Responses to one gateway are passed on in stretches of about this size at most, since a stretch goes in one packet.
@@ -93,8 +93,6 @@ pub(super) struct FirstWrite {
     pub at: usize,
     pub place: Place,
     pub logged: Logged,
-    /// The value, if it is a session's. Once that is in the cache, this is the old one.
-    pub session: Option<Value>,
 }
 
 impl Results {
@@ -105,18 +103,19 @@ impl Results {
         objects: Option<Snapshot>,
         source: Source,
         run: Option<Run>,
-        (uses, deeds): (&Uses, &mut Deeds),
+        (uses, deeds): (&[Use], &mut Deeds),
     ) {
         let Some(Run { outcome, has_conflicted, in_vain, uses: its_uses, deeds: its_deeds, .. }) = run else {
             return self.leave(source);
         };
-        for at in its_uses.filter(|&at| uses.all[at].writes()) {
+        for at in its_uses.filter(|&at| uses[at].writes()) {
             if objects.and_then(|objects| self.encode(objects, uses, at)).is_none() {
                 self.other_writes.push(at);
             }
         }
         for deed in &mut deeds.all[its_deeds] {
             match (std::mem::take(deed), self.deeds.last_mut()) {
+                (Deed::Minted(..), _) => {}
                 (Deed::Committed(name), _) => self.kinds.of(&name).unsampled += 1,
                 (Deed::Respond(gateway, next), Some(Deed::Respond(last, stretch)))
                     if gateway == *last && stretch.end == next.start && stretch.len() < STRETCH_BYTES =>
@@ -139,14 +138,9 @@ impl Results {
 
     /// `None` unless it is an object's first write, and leaves a value.
     #[inline]
-    fn encode(&mut self, objects: Snapshot, uses: &Uses, at: usize) -> Option<()> {
-        let it = Some(&uses.all[at]).filter(|it| it.is_first)?;
-        let (place, mut session) = (it.place()?, None);
-        let new = match &it.written {
-            Written::Value(value) => value.as_ref()?,
-            &Written::Session(nth) => &*session.insert(uses.sessions[nth].to_value()),
-            Written::Nothing => return None,
-        };
+    fn encode(&mut self, objects: Snapshot, uses: &[Use], at: usize) -> Option<()> {
+        let it = Some(&uses[at]).filter(|it| it.is_first)?;
+        let (place, new) = (it.place?, it.written.as_ref()?.as_ref()?);
         let Placed { key, value: old, logged: &(mut logged), lender, .. } = objects.at(place);
         let write = Write { key, is_borrowed: lender.is_some(), old, new: Some(new) };
         if let Some(change) = write.change(&mut logged, &mut self.scratch) {
@@ -154,7 +148,7 @@ impl Results {
                 true => self.loan_changes.push(Op::WriteBorrowed { key: key.clone(), change: change.into() }),
                 false => Op::encode_write(key, change, &mut self.ops),
             }
-            self.first_writes.push(FirstWrite { at, place, logged, session });
+            self.first_writes.push(FirstWrite { at, place, logged });
         }
         Some(())
     }
@@ -165,9 +159,6 @@ impl Results {
     }
 
     pub fn clear(&mut self) {
-        let old = || self.first_writes.iter().filter_map(|it| it.session.as_ref());
-        old().for_each(Value::prefetch);
-        old().for_each(Value::prefetch_contents);
         self.ops.clear();
         self.first_writes.clear();
         self.other_writes.clear();

@@ -1,12 +1,13 @@
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use unzoned_api::Key;
-use unzoned_api::host::{Access, Call, Effects, Host, Logic, Patience, Rejection, Value};
+use unzoned_api::host::{Access, Call, Effects, Host, Logic, Rejection, Value};
 
 use crate::leader::scheduler::Dispatch;
 use crate::leader::scheduler::Scheduler;
-use crate::leader::testing::{A, Bench};
+use crate::leader::testing::{A, Bench, Game};
 use crate::packet::Body;
 use crate::request::{Connection, Header, Identity, Outcome, Requests, TaskRef};
 use crate::state::session::Session;
@@ -19,68 +20,38 @@ fn counter(number: u8) -> Key {
 }
 
 /// A task sets its second counter to one more than its first, and replies with that.
-#[derive(Clone)]
-struct Counters;
-
-impl Logic for Counters {
-    fn run(&self, call: &Call<'_>, host: &mut dyn Host) -> Result<Effects, Rejection> {
-        let [from, to] = [0, 1].map(|at| counter(call.args[at]));
-        let read = host.get(&from, Access::Read).unwrap().unwrap();
-        host.get(&to, Access::Write).unwrap();
-        let reply = bytes::Bytes::from(vec![read.bytes()[0].wrapping_add(1)]);
-        Ok(Effects {
-            writes: vec![(to, Some(Value::new([&reply, &read.bytes()[1..]].concat().into())))],
-            reply,
-            alarms: Vec::new(),
-        })
-    }
-
-    fn references(&self, _: &str, _: &[u8]) -> Vec<Key> {
-        Vec::new()
-    }
-
-    fn has_task(&self, _: &str) -> bool {
-        true
-    }
-
-    fn patience(&self) -> Option<Patience> {
-        None
-    }
+fn count(call: &Call<'_>, host: &mut dyn Host) -> Result<Effects, Rejection> {
+    let [from, to] = [0, 1].map(|at| counter(call.args[at]));
+    let read = host.get(&from, Access::Read).unwrap().unwrap();
+    host.get(&to, Access::Write).unwrap();
+    let reply = bytes::Bytes::from(vec![read.bytes()[0].wrapping_add(1)]);
+    let value = Value::new([&reply, &read.bytes()[1..]].concat().into());
+    Ok(Effects { writes: vec![(to, Some(value))], reply, alarms: Vec::new() })
 }
 
-impl Workers for Counters {
+struct RealThreads(Arc<dyn Logic>);
+
+impl Workers for RealThreads {
     fn threads(&self) -> usize {
         4
     }
 
     fn run(&self, threads: usize, _: bool, work: &(dyn Fn(&dyn Logic) + Sync)) {
-        std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(|| work(self))));
+        std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(|| work(&*self.0))));
     }
 }
 
 /// Each task is its session, its number there, and its counters. Returns the replies by session and number, and how many
 /// tasks finished in a batch.
 fn play(tasks: &[(u64, u64, [u8; 2])]) -> (Vec<u8>, u64) {
-    play_with(1, tasks)
-}
-
-fn play_with(counter_bytes: usize, tasks: &[(u64, u64, [u8; 2])]) -> (Vec<u8>, u64) {
-    replies_of(run_on(|_| vec![0; counter_bytes], tasks))
+    replies_of(run_on(Arc::new(Game(count)), |_| vec![0], tasks))
 }
 
 /// Runs the tasks on counters that begin with these values, and commits nothing.
-fn run_on(value_of: impl Fn(u8) -> Vec<u8>, tasks: &[(u64, u64, [u8; 2])]) -> Bench {
-    run_with(Counters, value_of, tasks)
-}
-
-fn run_with(
-    game: impl Logic + Workers + Clone + 'static,
-    value_of: impl Fn(u8) -> Vec<u8>,
-    tasks: &[(u64, u64, [u8; 2])],
-) -> Bench {
+fn run_on(game: Arc<dyn Logic>, value_of: impl Fn(u8) -> Vec<u8>, tasks: &[(u64, u64, [u8; 2])]) -> Bench {
     let (mut bench, mut requests) = (Bench::new(A), Requests::new(GATEWAY));
     let Bench { cx, objects, .. } = &mut bench;
-    cx.workers = Some(Box::new(game.clone()));
+    cx.workers = Some(Box::new(RealThreads(game.clone())));
     cx.config.thread_work = Duration::ZERO;
     for &(connection, seq, ref args) in tasks {
         let (session, identity) =
@@ -95,7 +66,7 @@ fn run_with(
     }
     bench.commit();
     let Bench { cx, objects, peers } = &mut bench;
-    let jobs = &mut Scheduler::new(cx, &objects.draft, Arc::new(game), 1);
+    let jobs = &mut Scheduler::new(cx, &objects.draft, game, 1);
     let (placement, broker) = (&mut Default::default(), &mut Default::default());
     let mut dispatch = Dispatch { cx, objects, peers, placement, broker, jobs };
     dispatch.handle_requests(requests);
@@ -129,14 +100,14 @@ fn requests_that_share_only_what_they_read_all_count() {
 #[test]
 fn large_objects_with_small_changes_do_not_fill_a_batch() {
     let tasks = Vec::from_iter((1..=200).map(|n| (n.into(), 1, [0, n])));
-    assert_eq!(play_with(48 << 10, &tasks), (vec![1; 200], 200));
+    assert_eq!(replies_of(run_on(Arc::new(Game(count)), |_| vec![0; 48 << 10], &tasks)), (vec![1; 200], 200));
 }
 
 #[test]
 fn a_batch_that_changes_large_objects_a_little_and_then_replaces_them_makes_no_long_entry() {
     let touch_and_replace = |n: u8| [(2 * u64::from(n), 1, [n, n]), (2 * u64::from(n) + 1, 1, [0, n])];
     let tasks = Vec::from_iter((1..=250).flat_map(touch_and_replace));
-    let mut draft = run_on(|n| vec![n; 100 << 10], &tasks).objects.draft;
+    let mut draft = run_on(Arc::new(Game(count)), |n| vec![n; 100 << 10], &tasks).objects.draft;
     draft.seal();
     let entries = std::iter::from_fn(|| draft.poll_entry(Default::default()));
     let longest = entries.map(|(_, entry)| entry.len()).max().unwrap();
@@ -168,50 +139,28 @@ fn a_sessions_requests_in_one_batch_run_once_each_and_in_order() {
     );
 }
 
-/// A task's arguments, and the name that it has minted.
-type Minting = (Vec<u8>, Key);
-
-/// Mints a name before it counts, and notes it.
-#[derive(Clone, Default)]
-struct Minter(Arc<parking_lot::Mutex<Vec<Minting>>>);
-
-impl Logic for Minter {
-    fn run(&self, call: &Call<'_>, host: &mut dyn Host) -> Result<Effects, Rejection> {
-        self.0.lock().push((call.args.to_vec(), host.mint("room")));
-        Logic::run(&Counters, call, host)
-    }
-
-    fn references(&self, _: &str, _: &[u8]) -> Vec<Key> {
-        Vec::new()
-    }
-
-    fn has_task(&self, _: &str) -> bool {
-        true
-    }
-
-    fn patience(&self) -> Option<Patience> {
-        None
-    }
+/// Each task mints a name before it counts. Returns the names of those that have run twice.
+fn names_of_second_runs(counter_bytes: usize, tasks: &[(u64, u64, [u8; 2])]) -> Vec<[Key; 2]> {
+    let names = Arc::new(parking_lot::Mutex::new(BTreeMap::<_, Vec<_>>::new()));
+    let noted = names.clone();
+    let game = Game(move |call: &Call, host: &mut dyn Host| {
+        noted.lock().entry(call.args.to_vec()).or_default().push(host.mint("room"));
+        count(call, host)
+    });
+    run_on(Arc::new(game), |n| vec![n; counter_bytes], tasks);
+    std::mem::take(&mut *names.lock()).into_values().filter_map(|it| it.try_into().ok()).collect()
 }
 
-impl Workers for Minter {
-    fn threads(&self) -> usize {
-        4
-    }
-
-    fn run(&self, _: usize, _: bool, work: &(dyn Fn(&dyn Logic) + Sync)) {
-        work(self)
-    }
-}
-
-/// A known bug: `journal/bugs/snapshot-run-mints-other-names.md`.
 #[test]
-#[should_panic(expected = "the second run has minted another name")]
-fn known_bug_a_task_that_runs_again_in_its_turn_gets_the_same_minted_names() {
-    let minter = Minter::default();
-    run_with(minter.clone(), |_| vec![0], &[(1, 1, [0, 1]), (2, 1, [1, 0])]);
-    let runs = minter.0.lock();
-    let names = Vec::from_iter(runs.iter().filter(|(args, _)| *args == [1, 0]).map(|(_, name)| name));
-    assert_eq!(names.len(), 2, "the task has not been overtaken");
-    assert_eq!(names[0], names[1], "the second run has minted another name");
+fn a_task_that_runs_again_in_its_turn_gets_the_same_minted_names() {
+    let [[first, second]] = &names_of_second_runs(1, &[(1, 1, [0, 1]), (2, 1, [1, 0])])[..] else {
+        panic!("the task has not been overtaken")
+    };
+    assert_eq!(first, second);
+}
+
+#[test]
+fn a_task_that_a_full_batch_has_left_gets_the_same_minted_names() {
+    let names = names_of_second_runs(1 << 20, &Vec::from_iter((1..=10).map(|n| (n.into(), 1, [0, n]))));
+    assert!(!names.is_empty() && names.iter().all(|[first, second]| first == second), "{names:?}");
 }

@@ -24,8 +24,9 @@ pub(crate) struct Prefetch {
     declined: SaltedMap<SmolStr, f32>,
 }
 
-pub(crate) fn is_own(call: &Call, key: &Key) -> bool {
-    !call.caller.is_empty() && key.name() == call.caller
+#[inline]
+pub(crate) fn is_own(caller: &str, key: &Key) -> bool {
+    !caller.is_empty() && key.name() == caller
 }
 
 #[derive(Debug)]
@@ -114,7 +115,7 @@ impl Prefetch {
             .map(|(key, access, _)| (key.clone(), *access));
         for (key, access) in own.chain(referred).chain(regulars).take(unzoned_api::host::MAX_OBJECTS) {
             if needs.iter().all(|need| need.key != key) {
-                needs.push(Need { own: is_own(call, &key), key, access, sure: false });
+                needs.push(Need { own: is_own(call.caller, &key), key, access, sure: false });
             }
         }
     }
@@ -128,7 +129,7 @@ mod tests {
 
     #[test]
     fn a_regular_that_was_once_written_is_expected_for_reading_when_that_is_all_that_tasks_do() {
-        let call = Call { name: "rank", args: &[], caller: "1", origin: Origin::Player, now_ms: 0, seed: 0 };
+        let call = Call { name: "rank", args: &[], caller: "1", origin: Origin::Player, now_ms: 0, seed: &0 };
         let (mut prefetch, root, mut needs) = (Prefetch::default(), Key::from("root"), Needs::new());
         prefetch.learn(call.name, &[Need::sure(&root, Access::Write)], true);
         (0..REGULAR).for_each(|_| prefetch.learn(call.name, &[Need::sure(&root, Access::Read)], true));

@@ -117,10 +117,10 @@ impl Dispatch<'_> {
             turn.luck.now_ms = Some(now_ms);
         }
         // No handler runs, so only the names matter.
-        let call = Call { name, args: &[], caller, origin: Origin::Player, now_ms, seed: 0 };
+        let call = Call { name, args: &[], caller, origin: Origin::Player, now_ms, seed: &0 };
         self.placement.handle_attempt(&call, references, needs);
         if let Some(key) = quota.filter(|key| needs.iter().all(|need| need.key != *key)) {
-            needs.push(Need { own: is_own(&call, &key), key, access: Access::Write, sure: false });
+            needs.push(Need { own: is_own(caller, &key), key, access: Access::Write, sure: false });
         }
     }
 

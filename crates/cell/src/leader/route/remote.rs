@@ -9,7 +9,7 @@
 //! If it would write, or needs anything that the owner lacks, it is declined, and gathers its objects as any other does.
 
 use rand::Rng;
-use unzoned_api::host::{Access, Origin};
+use unzoned_api::host::{Access, Origin, Seed};
 
 use super::job::{Job, Phase, Remote};
 use crate::leader::batch::Passenger;
@@ -69,7 +69,14 @@ impl Dispatch<'_> {
             return None;
         }
         let origin = if *operator { Origin::Operator } else { Origin::Player };
-        let throw = Throw { anchor: session, seq: task.seq, name: &task.name, args: &task.args };
+        let throw = Throw {
+            secret: self.cx.config.secret,
+            anchor: session,
+            seq: task.seq,
+            name: &task.name,
+            args: &task.args,
+            origin,
+        };
         let read = Read {
             by: objects.here(),
             ticket: ReadTicket { session: session.clone(), number: self.jobs.runner.rng.random() },
@@ -79,7 +86,7 @@ impl Dispatch<'_> {
             args: task.args.to_bytes(),
             caller: account.clone(),
             origin,
-            seed: throw.seed(self.cx.config.secret, origin),
+            seed: throw.get(),
         };
         Some((to, read))
     }

@@ -85,7 +85,7 @@ fn fire(serving: &mut Serving, alarm: &Alarm, timer: Timer, now_ms: u64) -> Resu
     let assignment =
         Assignment { name, args, caller, origin, now_ms, anchor: key, id: None, timer: Some(&timer) };
     serving.start(timer.due_ms);
-    let verdict = runner::run(serving, assignment)?.answer.err();
+    let verdict = runner::run(serving, &assignment)?.answer.err();
     if let Some(rejection) = &verdict {
         if !rejection.is_verdict() {
             serving.txn.deed(Deed::Stuck(Box::new((alarm.clone(), rejection.to_string()))));
@@ -154,7 +154,7 @@ fn open_world(serving: &mut Serving, anchor: &Key, name: &str) -> Result<bool, N
     let assignment =
         Assignment { name, args: NO_ARGS, caller: "", origin, now_ms, anchor, id: None, timer: None };
     serving.start(serving.scene.false_starts);
-    let Err(rejection) = runner::run(serving, assignment)?.answer else { return Ok(true) };
+    let Err(rejection) = runner::run(serving, &assignment)?.answer else { return Ok(true) };
     serving.txn.deed(Deed::FalseStart);
     serving.txn.remark(move |_| {
         tracing::error!("nobody can log in until the new world's handler succeeds: {}", rejection.message)

@@ -1,20 +1,20 @@
-//! One attempt at a task: the cell as a handler sees it. It changes nothing, and only notes what is touched.
+//! One attempt at a handler: the cell as the game sees it. It changes nothing, and only notes what is touched.
 
 use unzoned_api::Key;
-use unzoned_api::host::{Access, Host, Missing, Value};
+use unzoned_api::host::{Access, Call, Effects, Host, Missing, Origin, Rejection, Value};
 
-use super::mint::is_unclaimed;
-use super::txn::Txn;
+use super::deeds::Deed;
+use super::mint::{Ticket, is_unclaimed};
+use super::serving::Serving;
 use crate::request::Seq;
 use crate::state::session::Session;
-use crate::wire::errand::Need;
+use crate::wire::errand::Needs;
 
 pub(super) struct Attempt<'t, 'a> {
-    pub txn: &'t mut Txn<'a>,
-    /// Where its stretch of [`Deeds::touched`](super::deeds::Deeds::touched) begins.
-    first: usize,
-    /// Those of this attempt, and then the rest of those that earlier attempts were given.
-    minted: &'t mut Vec<Key>,
+    pub serving: &'t mut Serving<'a>,
+    /// The session or timer that it belongs to, if the run has that for writing.
+    anchor: Option<&'t Key>,
+    /// How many of [`Go::minted`](super::outcome::Go::minted) are its own. The rest are what earlier attempts were given.
     mints: usize,
     pub missed: bool,
     /// It has ended for having decoded enough, which counts as a miss too.
@@ -22,46 +22,76 @@ pub(super) struct Attempt<'t, 'a> {
     /// To ask for writing, or for a name, counts as a miss.
     pub only_reads: bool,
     pub id: Option<&'t Key>,
-    /// See [`Host::sent_as`].
-    pub sent_as: Option<(&'t Key, Seq)>,
+    is_sent: bool,
+    mark: usize,
 }
 
 impl<'t, 'a> Attempt<'t, 'a> {
-    /// `touched` is what the runtime has already used for this task.
     #[inline]
-    pub fn new(txn: &'t mut Txn<'a>, minted: &'t mut Vec<Key>, touched: &[Need]) -> Attempt<'t, 'a> {
-        let first = txn.deeds.touched.len();
-        txn.deeds.touched.extend_from_slice(touched);
-        let (missed, has_paused, only_reads) = Default::default();
-        Attempt { txn, first, minted, mints: 0, missed, has_paused, only_reads, id: None, sent_as: None }
+    pub fn new(serving: &'t mut Serving<'a>, anchor: Option<&'t Key>) -> Attempt<'t, 'a> {
+        let (mark, (missed, has_paused, only_reads, is_sent)) =
+            (serving.txn.begin_attempt(), Default::default());
+        Attempt { serving, anchor, mints: 0, missed, has_paused, only_reads, id: None, is_sent, mark }
     }
 
-    /// In the order of first use.
+    /// Runs any of the game's handlers. If anything was `missed`, the result means nothing.
     #[inline]
-    pub fn touched(&mut self) -> &mut [Need] {
-        &mut self.txn.deeds.touched[self.first..]
+    pub fn run(&mut self, call: &Call) -> Result<Effects, Rejection> {
+        self.is_sent = matches!(call.origin, Origin::Player | Origin::Operator);
+        self.serving.logic.run(call, self)
     }
 
-    /// Ends an attempt that is no sample.
-    pub fn into_touched(self) -> Vec<Need> {
-        self.txn.deeds.touched.drain(self.first..).collect()
+    /// The same for a call that writes nothing. Returns what it has touched, with its result unless it lacks some of that.
+    pub fn look(mut self, call: &Call) -> Result<(Result<Effects, Rejection>, Needs), Needs> {
+        let result = self.run(call);
+        if self.missed { Err(self.abandon()) } else { Ok((result, self.touched())) }
+    }
+
+    /// Its anchor, and then all else in the order of first use.
+    fn touched(&self) -> Needs {
+        // With room for what the leader goes on to guess.
+        let mut needs = Needs::with_capacity(8);
+        needs.extend(self.serving.txn.touched(self.anchor));
+        needs
+    }
+
+    /// Returns what it has touched, none of which need hold now.
+    pub fn abandon(&mut self) -> Needs {
+        let needs = self.touched();
+        self.serving.txn.forget_since(self.mark);
+        self.serving.go.has_paused = Some(self.has_paused);
+        needs
     }
 
     #[inline]
-    fn has_minted(&self, key: &Key) -> bool {
-        self.minted[..self.mints].contains(key)
+    pub fn has_minted(&self, key: &Key) -> bool {
+        self.mints > 0 && self.serving.go.minted[..self.mints].contains(key)
     }
 
-    #[inline]
-    pub fn may_write(&mut self, key: &Key) -> bool {
-        self.touched().iter().any(|need| need.key == *key && need.access == Access::Write)
-            || self.has_minted(key)
+    /// Whether a name that an earlier attempt was given is still free.
+    fn may_mint_again(&mut self, key: &Key, kind: &str) -> bool {
+        let txn = &mut self.serving.txn;
+        let mark = txn.mark();
+        let is_free = key.kind() == kind
+            && (is_unclaimed(txn.scene.objects.draft().books(), key)
+                || matches!(txn.get(key, Access::Write), Some(None)));
+        if !is_free {
+            txn.forget_since(mark);
+        }
+        is_free
     }
 
-    #[inline]
-    fn touch(&mut self, key: &Key, access: Access) {
-        let new = Need::raise(self.touched(), key, access);
-        self.txn.deeds.touched.extend(new);
+    fn next_name(&mut self, kind: &str) -> Key {
+        let (scene, go) = (self.serving.scene, &self.serving.go);
+        let (earlier, ticket) =
+            (go.minted.get(self.mints).cloned(), Ticket::of(self.anchor, go.seq, self.mints));
+        if let Some(key) = earlier.filter(|key| self.may_mint_again(key, kind)) {
+            return key;
+        }
+        let spare = scene.mint.take_spare(ticket).filter(|key| self.may_mint_again(key, kind));
+        let key = spare.unwrap_or_else(|| scene.mint.key(scene.objects.draft().books(), kind));
+        self.serving.txn.deed(Deed::Minted(ticket, key.clone()));
+        key
     }
 }
 
@@ -70,41 +100,32 @@ impl Host for Attempt<'_, '_> {
         if self.has_minted(key) {
             return Ok(None);
         }
-        self.touch(key, access);
-        let value = self.txn.get(key, access).filter(|_| !self.only_reads || access == Access::Read);
+        let value = self.serving.txn.get(key, access).filter(|_| !self.only_reads || access == Access::Read);
         self.missed |= value.is_none();
         value.ok_or(Missing)
     }
 
     fn mint(&mut self, kind: &str) -> Key {
-        let books = self.txn.scene.objects.draft().books();
-        let key = match self.minted.get(self.mints).filter(|earlier| earlier.kind() == kind).cloned() {
+        self.missed |= self.only_reads;
+        let key = match self.only_reads {
             // The cell may have no slot. No object ever has such a name.
-            _ if self.only_reads => {
-                self.missed = true;
-                Key::minted(kind, unzoned_api::Slot(0), format_args!(".{:x}", self.mints))
-            }
-            Some(key) if is_unclaimed(books, &key) => key,
-            Some(key) if matches!(self.txn.get(&key, Access::Write), Some(None)) => {
-                self.touch(&key, Access::Write);
-                key
-            }
-            _ => self.txn.scene.mint.key(books, kind),
+            true => Key::minted(kind, unzoned_api::Slot(0), format_args!(".{:x}", self.mints)),
+            false => self.next_name(kind),
         };
-        match self.minted.get_mut(self.mints) {
+        match self.serving.go.minted.get_mut(self.mints) {
             Some(earlier) => *earlier = key.clone(),
-            None => self.minted.push(key.clone()),
+            None => self.serving.go.minted.push(key.clone()),
         }
         self.mints += 1;
         key
     }
 
     fn account_in(&self, session: &Value) -> Option<String> {
-        Session::identity_in(session).map(|identity| identity.account.into())
+        Session::account_in(session).map(Into::into)
     }
 
     fn sent_as(&self) -> Option<(Key, Seq)> {
-        self.sent_as.map(|(session, seq)| (session.clone(), seq))
+        self.anchor.filter(|_| self.is_sent).cloned().zip(self.serving.go.seq)
     }
 
     fn acknowledged_in(&self, session: &Value) -> Option<Seq> {

@@ -7,6 +7,7 @@ use smol_str::SmolStr;
 use unzoned_api::Key;
 use unzoned_api::host::{Access, Rejection, Value};
 
+use super::mint::Ticket;
 use crate::leader::Context;
 use crate::observe::diary::Story;
 use crate::request::Responses;
@@ -21,7 +22,7 @@ pub(crate) struct Deeds {
     pub all: Vec<Deed>,
     pub responses: Responses,
     pub samples: Vec<Sample>,
-    /// What the samples' tasks have touched, and then the task that is running.
+    /// What the samples' tasks have touched.
     pub touched: Needs,
 }
 
@@ -45,6 +46,8 @@ pub(crate) enum Deed {
     Sample(usize),
     /// A session or a remote read has used the object, and stands for so many.
     Used(Key, Access, u8),
+    /// Only this run knows the name. If the run is thrown away, that goes back to the mint.
+    Minted(Ticket, Key),
     Newcomer(SmolStr),
     Count(Event),
     /// The timer or the hook stays pending, for this reason.

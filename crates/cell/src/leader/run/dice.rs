@@ -7,35 +7,39 @@
 //! The hash is keyed with the world's secret, so a player cannot foresee a seed. It covers the name and the arguments, so
 //! a refusal says nothing about another task that could be sent in its place.
 
-use std::hash::Hasher;
-
 use siphasher::sip::SipHasher13;
 use unzoned_api::Key;
-use unzoned_api::host::Origin;
+use unzoned_api::host::{Origin, Seed};
 
 use super::spelling;
 
-/// What tells a task from all others of its world.
+/// What tells a task from all others. The seed is worked out only if its handler draws.
 pub(crate) struct Throw<'a> {
+    /// The world's.
+    pub secret: u128,
     /// Its session or timer.
     pub anchor: &'a Key,
     /// See [`Turn::seq`](crate::leader::route::job::Turn::seq).
     pub seq: u64,
     pub name: &'a str,
     pub args: &'a [u8],
+    pub origin: Origin,
 }
 
-impl Throw<'_> {
-    #[inline]
-    pub fn seed(&self, secret: u128, origin: Origin) -> u64 {
+impl Seed for Throw<'_> {
+    fn get(&self) -> u64 {
         let (anchor, name) = (self.anchor.as_str().as_bytes(), self.name.as_bytes());
         // A player may send a task that has a hook's name, arguments and number.
-        let is_sent = matches!(origin, Origin::Player | Origin::Operator);
+        let is_sent = matches!(self.origin, Origin::Player | Origin::Operator);
         let head = [self.seq, is_sent.into(), anchor.len() as u64, name.len() as u64].map(u64::to_le_bytes);
-        let mut hasher = SipHasher13::new_with_key(&secret.to_le_bytes());
-        let standard = is_sent.then(|| spelling::standard(self.args)).flatten();
-        let args = standard.as_deref().unwrap_or(self.args);
-        [head.as_flattened(), anchor, name, args].into_iter().for_each(|part| hasher.write(part));
-        hasher.finish()
+        let mut text =
+            Vec::with_capacity(size_of_val(&head) + anchor.len() + name.len() + 2 * self.args.len() + 1);
+        [head.as_flattened(), anchor, name].into_iter().for_each(|part| text.extend_from_slice(part));
+        let start = text.len();
+        if !is_sent || spelling::add_standard(self.args, &mut text).is_none() {
+            text.truncate(start);
+            text.extend_from_slice(self.args);
+        }
+        SipHasher13::new_with_key(&self.secret.to_le_bytes()).hash(&text)
     }
 }

@@ -10,16 +10,10 @@ use crate::feed::{Digest, MAX_LIVE_READS, Run, call_name};
 use crate::wire::errand::Needs;
 
 pub(super) fn run(serving: &mut Serving, key: &Key, view: ViewId) -> Result<Run, Needs> {
-    let Serving { scene, logic, txn, go, .. } = serving;
+    let scene = serving.scene;
     let (name, args, now_ms) = (&call_name(key), key.as_str().as_bytes(), scene.now.wall_ms());
-    let call = Call { name, args, caller: "", origin: Origin::View(view), now_ms, seed: 0 };
-    let mut attempt = Attempt::new(txn, &mut go.minted, &[]);
-    let result = logic.run(&call, &mut attempt);
-    let (missed, has_paused, touched) = (attempt.missed, attempt.has_paused, attempt.into_touched());
-    if missed {
-        go.has_paused = Some(has_paused);
-        return Err(touched);
-    }
+    let call = Call { name, args, caller: "", origin: Origin::View(view), now_ms, seed: &0 };
+    let ((result, touched), txn) = (Attempt::new(serving, None).look(&call)?, &mut serving.txn);
     Ok(match result {
         Err(why) if why.code == OTHER_PROCESS => Run::OtherBuild,
         Err(why) => Run::Failed(why),

@@ -1,11 +1,18 @@
 //! Makes keys that have never been used.
 
+use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
+use parking_lot::Mutex;
+use unzoned_api::host::{Salted, SaltedMap};
 use unzoned_api::{Key, SLOTS, Slot};
 
 use crate::Run;
+use crate::request::Seq;
 use crate::state::books::Books;
+
+/// More names than one batch gives back. Those that nobody asks for again are forgotten after so many others.
+const MAX_SPARE: usize = 1 << 14;
 
 /// All of a batch's lanes share one.
 #[derive(Debug)]
@@ -16,11 +23,36 @@ pub(crate) struct Mint {
     count: AtomicU64,
     /// The cell's slots take turns, so that none grows too large to hand over.
     slot: AtomicU32,
+    /// The names of runs that have been thrown away, which only this has now: the newer, and the older.
+    spare: Mutex<[SaltedMap<Ticket, Key>; 2]>,
+}
+
+/// Stands for one task's first name, or its second, and so on. If two are alike, a task merely gets another unused name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Ticket(u64);
+
+impl Ticket {
+    pub fn of(anchor: Option<&Key>, seq: Option<Seq>, nth: usize) -> Ticket {
+        Ticket(Salted.hash_one((anchor, seq, nth)))
+    }
 }
 
 impl Mint {
     pub fn new(era: u64) -> Mint {
-        Mint { era, count: AtomicU64::new(0), slot: AtomicU32::new(0) }
+        Mint { era, count: AtomicU64::new(0), slot: AtomicU32::new(0), spare: Mutex::default() }
+    }
+
+    /// Keeps a name for its task's next run, which may be in this batch or a later one.
+    pub fn give_back(&self, ticket: Ticket, key: Key) {
+        let [newer, older] = &mut *self.spare.lock();
+        if newer.len() >= MAX_SPARE {
+            *older = std::mem::take(newer);
+        }
+        newer.insert(ticket, key);
+    }
+
+    pub fn take_spare(&self, ticket: Ticket) -> Option<Key> {
+        self.spare.lock().iter_mut().find_map(|names| names.remove(&ticket))
     }
 
     /// The cell must hold a slot.

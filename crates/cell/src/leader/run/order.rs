@@ -9,7 +9,7 @@ use std::time::Duration;
 use unzoned_api::Key;
 use unzoned_api::host::{SaltedMap, Value};
 
-use super::uses::{Row, Use, Uses};
+use super::uses::Use;
 use crate::leader::objects::{Place, Snapshot};
 use crate::planted::{self, Bug};
 
@@ -19,7 +19,7 @@ const MAX_SERIAL: Duration = Duration::from_millis(10);
 pub(crate) struct Order<'a> {
     objects: Snapshot<'a>,
     /// The uses of the lanes that have had their turn, each with the number of its first.
-    lanes: Vec<(u64, &'a Uses)>,
+    lanes: Vec<(u64, &'a [Use])>,
     first: u64,
     /// The number of the first use of the lane whose turn it is.
     next: u64,
@@ -68,7 +68,7 @@ impl<'a> Order<'a> {
 
     #[inline]
     pub fn is_written(&self, it: &Use) -> bool {
-        it.place().is_some_and(|place| self.objects.at(place).marks.written.load(Relaxed) >= self.first)
+        it.place.is_some_and(|place| self.objects.at(place).marks.written.load(Relaxed) >= self.first)
     }
 
     /// Whether a run on the snapshot has a place in the order: last if nothing that it used has been written, or else
@@ -78,12 +78,12 @@ impl<'a> Order<'a> {
     #[inline]
     pub fn has_place_for(&self, uses: &[Use]) -> bool {
         let is_read = |it: &Use| {
-            it.place().is_some_and(|place| self.objects.at(place).marks.read.load(Relaxed) >= self.first)
+            it.place.is_some_and(|place| self.objects.at(place).marks.read.load(Relaxed) >= self.first)
                 && !planted::is(Bug::TrustStaleReads)
         };
         let is_overlooked = |it: &Use| {
             planted::is(Bug::AbsenceHasNoMark)
-                && it.place().is_some_and(|place| self.objects.at(place).value.is_none())
+                && it.place.is_some_and(|place| self.objects.at(place).value.is_none())
         };
         uses.iter().all(|it| !self.is_written(it) || is_overlooked(it))
             || !self.is_written(&uses[0])
@@ -92,36 +92,35 @@ impl<'a> Order<'a> {
 
     /// What was last written to the object in this batch. `ours` are the uses of the lane whose turn it is.
     #[inline]
-    pub fn latest(&self, row: &Row, ours: &Uses) -> Option<Option<Value>> {
-        let number = match row {
-            &Row::At(place) => {
+    pub fn latest(&self, key: &Key, place: Option<Place>, ours: &[Use]) -> Option<Option<Value>> {
+        let number = match place {
+            Some(place) => {
                 Some(self.objects.at(place).marks.written.load(Relaxed)).filter(|&it| it >= self.first)?
             }
-            Row::Born(key) => *self.born.get(key)?,
+            None => *self.born.get(key)?,
         };
         let (first, uses) = match number >= self.next {
             true => (self.next, ours),
             false => self.lanes[self.lanes.partition_point(|&(first, _)| first <= number) - 1],
         };
-        uses.value((number - first) as usize)
+        uses[(number - first) as usize].written.clone()
     }
 
     /// A run takes effect. Its uses start at this place among its lane's.
     #[inline]
     pub fn append(&mut self, start: usize, uses: &mut [Use], reply_bytes: usize) {
         self.turn_bytes += reply_bytes;
-        for (nth, it) in uses.iter_mut().enumerate() {
-            let number = self.next + (start + nth) as u64;
-            let (place, marks) = match &it.row {
-                &Row::At(place) => (place, self.objects.at(place).marks),
-                Row::Born(key) => {
+        for (it, number) in uses.iter_mut().zip(self.next + start as u64..) {
+            let Some(place) = it.place else {
+                if it.writes() {
                     self.turn_bytes += it.bytes as usize;
-                    self.born.insert(key.clone(), number);
-                    continue;
+                    self.born.insert(it.key.clone(), number);
                 }
+                continue;
             };
+            let marks = self.objects.at(place).marks;
             if it.writes() {
-                it.is_first = !self.is_written(it);
+                it.is_first = marks.written.load(Relaxed) < self.first;
                 if it.is_first {
                     self.turn_bytes += it.bytes as usize;
                 } else {
@@ -143,11 +142,11 @@ impl<'a> Order<'a> {
     }
 
     /// Ends a lane's turn, and returns the number of its first use, and the bytes that were counted for it.
-    pub fn end_turn(&mut self, uses: &'a Uses, took: Duration) -> (u64, usize) {
+    pub fn end_turn(&mut self, uses: &'a [Use], took: Duration) -> (u64, usize) {
         self.bytes.fetch_add(self.turn_bytes, Relaxed);
         self.lanes.push((self.next, uses));
         self.serial += took;
-        self.next += uses.all.len() as u64;
-        (self.next - uses.all.len() as u64, std::mem::take(&mut self.turn_bytes))
+        self.next += uses.len() as u64;
+        (self.next - uses.len() as u64, std::mem::take(&mut self.turn_bytes))
     }
 }

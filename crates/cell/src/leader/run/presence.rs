@@ -118,10 +118,10 @@ pub(crate) fn drop_out(
     Ok(())
 }
 
-pub(crate) fn log_out(serving: &mut Serving, key: &Key, mut session: Session) -> Result<Outcome, Halt> {
-    match leave(serving, key, &session, Leaving::LoggedOut) {
+pub(crate) fn log_out(serving: &mut Serving, key: &Key, session: &mut Session) -> Result<Outcome, Halt> {
+    match leave(serving, key, session, Leaving::LoggedOut) {
         Err(Halt::PutOff) => {
-            enter(serving, key, &mut session, Presence::Leaving);
+            enter(serving, key, session, Presence::Leaving);
             Ok(still_leaving())
         }
         result => result.map(|()| Outcome::LoggedOut),
@@ -155,6 +155,7 @@ pub(crate) fn hang_up(serving: &mut Serving, key: &Key, session: &mut Session) -
 }
 
 /// The answer to everything, from a session that only waits for its `on_leave`.
+#[inline]
 pub(crate) fn refusal(session: &Session) -> Option<Outcome> {
     match &session.presence {
         Presence::Leaving => Some(still_leaving()),
@@ -338,11 +339,11 @@ fn run(serving: &mut Serving, key: &Key, session: &Session, hook: Hook) -> Resul
     };
     serving.start(session.epoch);
     let answer = match hooks.check(hook, session.hooks) {
-        Ok(()) => runner::run(serving, assignment(hook.name()))?.answer,
+        Ok(()) => runner::run(serving, &assignment(hook.name()))?.answer,
         Err(lacking) => Err(lacking),
     };
     let answer = match hooks.sequel(hook, &answer) {
-        Some(name) => runner::run(serving, assignment(name))?.answer.and(answer),
+        Some(name) => runner::run(serving, &assignment(name))?.answer.and(answer),
         None => answer,
     };
     if let Some(refusal) = answer.as_ref().err().filter(|it| !it.is_verdict()) {

@@ -69,7 +69,7 @@ pub(crate) fn key_of(account: &str) -> Option<Key> {
 }
 
 pub(crate) fn is_timer(key: &Key) -> bool {
-    key.is_internal() && key.kind() == TIMER_KIND
+    key.is_of_kind(TIMER_KIND)
 }
 
 /// Large arguments and replies count as several.

@@ -11,16 +11,12 @@ use crate::planted::Bug;
 use crate::wire::mail::{Read, Unnumbered};
 
 /// It is put off if it would write, or needs anything that is not here.
-pub(super) fn serve(Serving { scene, logic, txn, go, .. }: &mut Serving, read: &Read) -> Result<(), Halt> {
+pub(super) fn serve(serving: &mut Serving, read: &Read) -> Result<(), Halt> {
     let Read { name, args, caller, origin, seed, .. } = read;
-    let call = Call { name, args, caller, origin: *origin, now_ms: scene.now.wall_ms(), seed: *seed };
-    let mut attempt = Attempt::new(txn, &mut go.minted, &[]);
+    let call = Call { name, args, caller, origin: *origin, now_ms: serving.scene.now.wall_ms(), seed };
+    let mut attempt = Attempt::new(serving, None);
     attempt.only_reads = true;
-    let result = logic.run(&call, &mut attempt);
-    let (missed, touched) = (attempt.missed, attempt.into_touched());
-    if missed {
-        return Err(Halt::PutOff);
-    }
+    let ((result, touched), txn) = (attempt.look(&call).map_err(|_| Halt::PutOff)?, &mut serving.txn);
     touched.into_iter().for_each(|need| txn.deed(Deed::Used(need.key, need.access, 1)));
     let answer = result.map(|effects| {
         assert!(effects.writes.is_empty(), "the task {name} wrote without asking");

@@ -68,7 +68,7 @@ impl Serving<'_> {
                 return Ok(());
             }
             Work::WatchHere { session, key, identity } => {
-                let verdict = rules::judge(self, session, identity, key, &[])?;
+                let verdict = rules::judge(self, session, identity, key, None)?;
                 self.respond(asker, here, Outcome::Verdict(verdict));
                 return Ok(());
             }
@@ -80,8 +80,7 @@ impl Serving<'_> {
             Work::Watch { session, key } => {
                 match self.stored_session(session)?.as_ref().and_then(Session::identity_in) {
                     Some(identity) => {
-                        let touched = [Need::sure(session, Access::Write)];
-                        Outcome::Verdict(rules::judge(self, session, &identity, key, &touched)?)
+                        Outcome::Verdict(rules::judge(self, session, &identity, key, Some(session))?)
                     }
                     None => Outcome::UnknownSession,
                 }
@@ -101,10 +100,12 @@ impl Serving<'_> {
                 Some(_) => Outcome::Dropped,
                 None => Outcome::UnknownSession,
             },
-            Work::Logout { session: key, epoch } => match held_by(self.session(key)?, connection, *epoch) {
-                Ok(session) => presence::log_out(self, key, session)?,
-                Err(refusal) => refusal,
-            },
+            Work::Logout { session: key, epoch } => {
+                match held_by(self.session(key)?.as_mut(), connection, *epoch) {
+                    Ok(session) => presence::log_out(self, key, session)?,
+                    Err(refusal) => refusal,
+                }
+            }
         };
         self.respond(asker, self.txn.owner_of_anchor(), outcome);
         Ok(())
@@ -174,8 +175,9 @@ impl Serving<'_> {
         (epoch, ack): (u64, Seq),
         tasks: impl Iterator<Item = TaskRef<'t>>,
     ) -> Result<(), Halt> {
-        let (session, owner) = (self.session(key)?, self.txn.owner_of_anchor());
-        let mut session = match held_by(session, asker.connection, epoch) {
+        let mut session = self.stored_session(key)?.as_ref().and_then(Session::from_value);
+        let owner = self.txn.owner_of_anchor();
+        let session = match held_by(session.as_mut(), asker.connection, epoch) {
             Ok(session) => session,
             Err(refusal) => {
                 self.respond(asker, owner, refusal);
@@ -205,14 +207,14 @@ impl Serving<'_> {
                 result = Err(Halt::Yields);
                 break;
             } else {
-                match self.run_task(key, &session, task) {
+                match self.run_task(key, session, task) {
                     Ok(finished) => {
                         session.finish(&finished.answer);
                         self.answer(asker, (owner, std::mem::take(&mut session_bytes)), task, finished);
                     }
                     Err(needs) => {
                         self.go.sender = Some(session.identity.clone());
-                        (result, keeps_alive) = (Err(needs.into()), self.has_long_been_quiet(&session));
+                        (result, keeps_alive) = (Err(needs.into()), self.has_long_been_quiet(session));
                         break;
                     }
                 }
@@ -223,8 +225,7 @@ impl Serving<'_> {
             self.respond(asker, owner, Outcome::Alive);
         }
         if session.next > first || keeps_alive {
-            self.note_use(key, &mut session);
-            self.txn.put_session(key, session);
+            self.save(key, session);
         }
         result
     }
@@ -267,7 +268,7 @@ impl Serving<'_> {
                 Some(complaint),
             ));
         }
-        runner::run(self, assignment)
+        runner::run(self, &assignment)
     }
 
     #[inline]
@@ -347,16 +348,11 @@ impl Serving<'_> {
     }
 
     pub fn save(&mut self, key: &Key, session: &mut Session) {
-        self.note_use(key, session);
-        self.write(key, session);
-    }
-
-    #[inline]
-    fn note_use(&mut self, key: &Key, session: &mut Session) {
         session.note_use(self.scene.now);
         if let count @ 1.. = self.draw() {
             self.txn.deed(Deed::Used(key.clone(), Access::Write, count));
         }
+        self.write(key, session);
     }
 
     /// Unlike a save, this does not count as a use.
@@ -383,10 +379,14 @@ impl Asker {
 
 /// The session, if it serves a connection that was opened with this epoch. Otherwise what to answer.
 #[inline]
-fn held_by(session: Option<Session>, connection: Connection, epoch: u64) -> Result<Session, Outcome> {
+fn held_by(
+    session: Option<&mut Session>,
+    connection: Connection,
+    epoch: u64,
+) -> Result<&mut Session, Outcome> {
     match session {
         None => Err(Outcome::UnknownSession),
-        Some(session) if let Some(refusal) = presence::refusal(&session) => Err(refusal),
+        Some(session) if let Some(refusal) = presence::refusal(session) => Err(refusal),
         Some(session) if session.is_held_by(connection, epoch) => Ok(session),
         Some(session) if session.presence == Presence::Dropped && session.connection == connection => {
             Err(Outcome::Dropped)

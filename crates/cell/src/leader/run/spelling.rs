@@ -6,6 +6,7 @@ use std::ops::Range;
 use rmp::{Marker, decode, encode};
 use rmpv::ValueRef;
 use smallvec::SmallVec;
+use unzoned_api::host::as_text;
 
 /// No task takes arguments that nest deeper.
 const MAX_LEVELS: usize = 64;
@@ -13,18 +14,19 @@ const NIL: u8 = 0xc0;
 const EMPTY_MAP: u8 = 0x80;
 
 /// MessagePack with sorted keys, the shortest integers and lengths, and floats of 64 bits. `None` if no task could take them.
-pub(crate) fn standard(args: &[u8]) -> Option<Vec<u8>> {
+pub(crate) fn add_standard(args: &[u8], spelt: &mut Vec<u8>) -> Option<()> {
     let mut rest = if matches!(args, [] | [NIL]) { &[EMPTY_MAP] } else { args };
-    let mut spelt = Vec::with_capacity(2 * rest.len());
-    respell(&mut rest, &mut spelt, MAX_LEVELS).map(|()| spelt)
+    respell(&mut rest, spelt, MAX_LEVELS)
 }
 
 /// Moves one value from `rest` to `spelt`.
+#[inline(always)]
 fn respell(rest: &mut &[u8], spelt: &mut Vec<u8>, levels: usize) -> Option<()> {
-    if let Some(length) = standard_length(rest) {
-        spelt.extend_from_slice(rest.split_off(..length)?);
-        return Some(());
-    }
+    let Some(length) = standard_length(rest) else { return respell_unusual(rest, spelt, levels) };
+    rest.split_off(..length).map(|value| spelt.extend_from_slice(value))
+}
+
+fn respell_unusual(rest: &mut &[u8], spelt: &mut Vec<u8>, levels: usize) -> Option<()> {
     match Marker::from_u8(*rest.first()?) {
         Marker::FixArray(_) | Marker::Array16 | Marker::Array32 => {
             let length = decode::read_array_len(rest).ok()?;
@@ -51,7 +53,7 @@ fn standard_length(rest: &[u8]) -> Option<usize> {
         [0xcd, 1..=0xff, ..] => Some(3),
         [0xce, high, next, ..] if high > 0 || next > 0 => Some(5),
         [marker @ 0xa0..0xc0, ref text @ ..] => {
-            text.get(..usize::from(marker & 0x1f)).filter(|it| it.is_ascii()).map(|it| 1 + it.len())
+            text.get(..usize::from(marker & 0x1f)).and_then(as_text).map(|it| 1 + it.len())
         }
         _ => None,
     }

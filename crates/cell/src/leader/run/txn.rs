@@ -8,12 +8,12 @@ use unzoned_api::host::{Access, Value};
 use super::deeds::{Deed, Deeds};
 use super::order::Order;
 use super::scene::Scene;
-use super::uses::{Row, Use, Uses, Written};
+use super::uses::{Use, Uses};
 use crate::leader::Context;
+use crate::leader::objects::Place;
 use crate::request::Responses;
 use crate::state::books::Alarm;
-use crate::state::session::Session;
-use crate::wire::errand::Age;
+use crate::wire::errand::{Age, Need};
 use crate::{CellId, Event, GatewayId};
 
 pub(crate) struct Txn<'a> {
@@ -25,6 +25,8 @@ pub(crate) struct Txn<'a> {
     uses: &'a mut Uses,
     /// Where its stretch of the uses begins.
     first: usize,
+    /// Where those of its latest attempt begin.
+    attempt: usize,
     written_bytes: usize,
 }
 
@@ -36,92 +38,115 @@ impl<'a> Txn<'a> {
         (uses, deeds): (&'a mut Uses, &'a mut Deeds),
         age: Age,
     ) -> Txn<'a> {
-        Txn { scene, age, deeds, order, first: uses.all.len(), uses, written_bytes: 0 }
+        Txn { scene, age, deeds, order, first: uses.len(), attempt: uses.len(), uses, written_bytes: 0 }
     }
 
     /// The object, if this run may use it so.
     #[inline]
     pub fn get(&mut self, key: &Key, access: Access) -> Option<Option<Value>> {
-        if self.scene.waiting.is_reserved(key, access, self.age) {
+        let Scene { objects, waiting, .. } = *self.scene;
+        let (place, stored) = objects.find(key, access).unzip();
+        let own = match self.position(key) {
+            Some(at) => self.use_again(at, place, access),
+            None => {
+                self.uses.push(Use::of(key, place, access));
+                None
+            }
+        };
+        if waiting.is_reserved(key, access, self.age) {
             return None;
         }
-        let Some((place, value)) = self.scene.objects.find(key, access) else {
-            return self
-                .latest(Row::Born(key.clone()))
-                .or_else(|| self.scene.objects.copy(key, access).cloned());
-        };
-        self.latest(Row::At(place)).or_else(|| Some(value.clone()))
+        own.or_else(|| self.order?.latest(key, place, self.uses))
+            .or_else(|| stored.or_else(|| objects.copy(key, access)).cloned())
     }
 
-    /// Notes a use of the row, and returns what this batch has last written there.
     #[inline]
-    fn latest(&mut self, row: Row) -> Option<Option<Value>> {
-        let own = self.uses.all[self.first..].iter().position(|it| it.row == row);
-        let value = own.and_then(|nth| self.uses.value(self.first + nth));
-        let value = value.or_else(|| self.order?.latest(&row, self.uses));
-        if own.is_none() && matches!(row, Row::At(_)) {
-            self.uses.all.push(Use::of(row));
+    fn position(&self, key: &Key) -> Option<usize> {
+        self.uses[self.first..].iter().position(|it| it.key == *key).map(|nth| self.first + nth)
+    }
+
+    /// Returns what this run has written to the object.
+    #[inline(never)]
+    fn use_again(&mut self, at: usize, place: Option<Place>, access: Access) -> Option<Option<Value>> {
+        let it = &mut self.uses[at];
+        (it.place, it.access) = (it.place.or(place), it.access.max(access));
+        let (key, written) = (it.key.clone(), it.written.clone());
+        // Each attempt lists all that it has touched, whatever came before it.
+        match self.uses[self.attempt..].iter_mut().find(|it| it.key == key) {
+            Some(it) => it.access = it.access.max(access),
+            None => self.uses.push(Use::of(&key, None, access)),
         }
-        value
+        written
     }
 
-    /// Writes an object that [`Txn::get`] gave for writing, or one whose key has been minted.
+    /// Writes an object that [`Txn::get`] gave for writing, or one whose key has been minted. Says whether it was the former.
     #[inline]
-    pub fn put(&mut self, key: &Key, value: Option<Value>) {
-        let bytes = value.as_ref().map_or(0, Value::max_len);
-        self.write(key, Written::Value(value), bytes);
-    }
-
-    #[inline]
-    pub fn put_session(&mut self, key: &Key, session: Session) {
-        let bytes = session.unacknowledged_bytes();
-        self.uses.sessions.push(session);
-        self.write(key, Written::Session(self.uses.sessions.len() - 1), bytes);
-    }
-
-    #[inline]
-    fn write(&mut self, key: &Key, written: Written, bytes: usize) {
-        let (objects, all) = (self.scene.objects, &mut self.uses.all);
-        let at = (self.first..all.len()).find(|&at| all[at].key(objects) == key).unwrap_or_else(|| {
-            // A minted name has a row if somebody has guessed it, and relies on its absence.
-            let place = objects.find(key, Access::Write).map(|(place, _)| place);
-            all.push(Use::of(place.map_or_else(|| Row::Born(key.clone()), Row::At)));
-            all.len() - 1
-        });
-        (all[at].written, all[at].bytes) = (written, bytes as u32);
+    pub fn put(&mut self, key: &Key, value: Option<Value>) -> bool {
+        let asked = self.position(key).filter(|&at| self.uses[at].access == Access::Write);
+        let (at, bytes) =
+            (asked.unwrap_or_else(|| self.use_minted(key)), value.as_ref().map_or(0, Value::max_len));
+        let it = &mut self.uses[at];
+        (it.written, it.bytes) = (Some(value), bytes as u32);
         self.written_bytes += bytes;
+        asked.is_some()
+    }
+
+    /// A minted name has a place if somebody has guessed it, and relies on its absence.
+    #[inline(never)]
+    fn use_minted(&mut self, key: &Key) -> usize {
+        self.position(key).unwrap_or_else(|| {
+            let place = self.scene.objects.find(key, Access::Write).map(|(place, _)| place);
+            self.uses.push(Use::of(key, place, Access::Write));
+            self.uses.len() - 1
+        })
     }
 
     pub fn written_bytes(&self) -> usize {
         self.written_bytes
     }
 
+    /// Returns a [mark](Txn::mark).
+    #[inline]
+    pub fn begin_attempt(&mut self) -> usize {
+        self.attempt = self.mark();
+        self.attempt
+    }
+
+    /// The anchor, and then what the latest attempt has asked for, in the order of first use.
+    #[inline]
+    pub fn touched(&self, anchor: Option<&Key>) -> impl Iterator<Item = Need> {
+        let others = self.uses[self.attempt..].iter().filter(move |it| Some(&it.key) != anchor);
+        let anchor = anchor.map(|key| Need::sure(key, Access::Write));
+        anchor.into_iter().chain(others.map(|it| Need::sure(&it.key, it.access)))
+    }
+
     /// For [`Txn::forget_since`].
     #[inline]
     pub fn mark(&self) -> usize {
-        self.uses.all.len()
+        self.uses.len()
     }
 
-    /// An attempt has been abandoned, so what it read need not hold.
+    /// Nothing has come of these reads, so they need not hold.
     pub fn forget_since(&mut self, mark: usize) {
-        debug_assert!(!self.uses.all[mark..].iter().any(Use::writes));
-        self.uses.all.truncate(mark);
+        debug_assert!(!self.uses[mark..].iter().any(Use::writes));
+        self.uses.truncate(mark);
     }
 
     /// The cell that owns the first object that this run has used.
     #[inline]
     pub fn owner_of_anchor(&self) -> CellId {
-        let place = self.uses.all.get(self.first).and_then(Use::place);
+        let place = self.uses.get(self.first).and_then(|it| it.place);
         place.and_then(|it| self.scene.objects.at(it).lender).unwrap_or(self.scene.objects.here())
     }
 
     /// Whether this cell has the alarm of a timer that the run has read. One that the batch has set is not in the books yet.
-    pub fn has_alarm(&mut self, alarm: &Alarm) -> bool {
-        let objects = self.scene.objects;
-        let row = objects
-            .find(&alarm.key, Access::Write)
-            .map_or_else(|| Row::Born(alarm.key.clone()), |it| Row::At(it.0));
-        objects.draft().books().alarms().contains_key(alarm) || self.latest(row).is_some()
+    pub fn has_alarm(&self, alarm: &Alarm) -> bool {
+        let is_new = |it: &Use| {
+            it.writes()
+                || self.order.is_some_and(|order| order.latest(&it.key, it.place, self.uses).is_some())
+        };
+        self.scene.objects.draft().books().alarms().contains_key(alarm)
+            || self.position(&alarm.key).is_some_and(|at| is_new(&self.uses[at]))
     }
 
     #[inline]

@@ -44,7 +44,7 @@ fn noting_seeds() -> (Arc<dyn Logic>, Noted<u64>) {
     let seeds = Arc::<Mutex<Vec<u64>>>::default();
     let noted = seeds.clone();
     let game = Game(move |call: &Call, _: &mut dyn Host| {
-        noted.lock().push(call.seed);
+        noted.lock().push(call.seed.get());
         Err(Rejection::new(code::OUTDATED, ""))
     });
     (Arc::new(game), seeds)

@@ -21,7 +21,7 @@ pub(super) fn show(
         caller: "",
         origin: Origin::View(view),
         now_ms: cx.now.wall_ms(),
-        seed: 0,
+        seed: &0,
     };
     match logic.run(&call, &mut Only(key, value)) {
         Err(why) if why.code == code::FORBIDDEN => Content::OtherBuild(here),
