@@ -192,7 +192,9 @@ impl PartialEq for Key {
             (Text::Short { hash, bytes }, Text::Short { hash: other_hash, bytes: other }) => {
                 (hash.get() ^ other_hash.get()).is_multiple_of(SLOTS.into()) && bytes == other
             }
-            (Text::Long { text, .. }, Text::Long { text: other, .. }) => text == other,
+            (Text::Long { hash, text }, Text::Long { hash: other_hash, text: other }) => {
+                (hash.get() ^ other_hash.get()).is_multiple_of(SLOTS.into()) && text == other
+            }
             _ => false,
         }
     }

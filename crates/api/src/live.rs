@@ -28,7 +28,10 @@
 
 use std::collections::BTreeMap;
 
-use crate::host::{Call, Effects, Host, OTHER_PROCESS, Origin, ViewId, live_query_of};
+use crate::collections::KeySet;
+use crate::host::{
+    Access, Call, Effects, Host, LiveReply, Missing, OTHER_PROCESS, Origin, Value, ViewId, live_query_of,
+};
 use crate::shape::Signature;
 use crate::{Handler, Handlers, Key, Result, Task, Tx, code, encoding, guessable, reject, watch};
 
@@ -118,8 +121,8 @@ fn arguments(key: &Key) -> Result<Vec<u8>> {
 }
 
 fn run<T: Task>(handlers: &Handlers, call: &Call<'_>, host: &mut dyn Host, args: &[u8]) -> Result<Effects> {
-    let name = T::NAME;
-    let effects = Tx::attempt(handlers, call, host, |tx| {
+    let (name, mut host) = (T::NAME, Noting { host, read: Vec::new() });
+    let effects = Tx::attempt(handlers, call, &mut host, |tx| {
         let reply = encoding::decode_arguments::<T>(args)?.run(tx);
         if tx.is_fickle.get() {
             return Err(reject!(
@@ -136,5 +139,31 @@ fn run<T: Task>(handlers: &Handlers, call: &Call<'_>, host: &mut dyn Host, args:
             "the live query `{name}` tried to change the world: it may only read"
         ));
     }
-    Ok(effects)
+    let passed = host.read.into_iter().filter(|(_, value)| KeySet::is_branch(value)).map(|(key, _)| key);
+    let reply = rmp_serde::to_vec(&LiveReply { shown: effects.reply, passed: passed.collect() });
+    Ok(Effects { reply: reply.expect("it is plain data").into(), ..effects })
+}
+
+/// Notes which of the runtime's own objects are read.
+struct Noting<'a> {
+    host: &'a mut dyn Host,
+    read: Vec<(Key, Value)>,
+}
+
+impl Host for Noting<'_> {
+    fn get(&mut self, key: &Key, access: Access) -> Result<Option<Value>, Missing> {
+        let value = self.host.get(key, access)?;
+        self.read.extend(
+            value.iter().filter(|_| key.as_str().starts_with('@')).map(|it| (key.clone(), it.clone())),
+        );
+        Ok(value)
+    }
+
+    fn mint(&mut self, kind: &str) -> Key {
+        self.host.mint(kind)
+    }
+
+    fn pause(&mut self) -> Result<(), Missing> {
+        self.host.pause()
+    }
 }

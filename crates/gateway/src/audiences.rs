@@ -9,8 +9,8 @@ use smol_str::SmolStr;
 use unzoned_api::host::{SaltedMap, SaltedSet, ViewId};
 use unzoned_api::{Bytes, Key};
 use unzoned_protocol::ServerMessage;
-use unzoned_wire::feed::{Lens, Round, SubscriptionId, TICK};
-use unzoned_wire::{CellId, Time};
+use unzoned_wire::Time;
+use unzoned_wire::feed::{Round, SubscriptionId, TICK};
 
 use crate::context::Context;
 use crate::feeds::Feeds;
@@ -62,17 +62,16 @@ pub(crate) struct Past {
 }
 
 impl Audiences {
-    /// The watcher is sent nothing until it has been allowed. A new audience looks for its object at `cell` first.
+    /// The watcher is sent nothing until it has been allowed. A new audience gets its subscription from `subscribe`.
     pub fn join(
         &mut self,
         who: ConnectionId,
         (key, view): (&Key, ViewId),
         Past { next_at, sent }: Past,
-        cell: CellId,
+        subscribe: impl FnOnce(&mut Feeds) -> SubscriptionId,
         feeds: &mut Feeds,
     ) {
-        let subscribe = || feeds.subscribe(key.clone(), Lens::View(view), cell);
-        let id = *self.ids.entry((key.clone(), view)).or_insert_with(subscribe);
+        let id = *self.ids.entry((key.clone(), view)).or_insert_with(|| subscribe(feeds));
         let audience = self.all.entry(id).or_insert_with(|| {
             let (value, edition, round, watchers, alarm) = Default::default();
             Audience {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use unzoned_api::Key;
 use unzoned_api::host::SaltedMap;
 use unzoned_wire::request::{Request, Requests};
-use unzoned_wire::{CellId, GatewayId, Layout, LeaderNews, NodeId, Routes, Time, ToCell};
+use unzoned_wire::{CellId, GatewayId, Layout, LeaderNews, NodeId, Routes, Stage, Time, ToCell};
 
 /// Fewer timeouts than this may be lost packets.
 const SILENT_TIMEOUTS: u32 = 3;
@@ -71,6 +71,11 @@ impl Cells {
     /// The cell that was last known to have a key, unless it is gone or there is no way to it yet.
     pub fn or_home(&self, cell: CellId, key: &Key) -> CellId {
         if self.routes.leader(cell).is_some() { cell } else { self.layout().home(key) }
+    }
+
+    /// Whether the cell may be given work that could be done anywhere. One that is being retired refuses it in the end.
+    pub fn is_open(&self, cell: CellId) -> bool {
+        self.layout().stage(cell) == Some(Stage::Open) && self.routes.leader(cell).is_some()
     }
 
     /// A player who moves says where the session is, which spares the resume the way round by its home.

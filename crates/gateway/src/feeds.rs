@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use unzoned_api::Key;
-use unzoned_api::host::{SaltedMap, live_query_of};
+use unzoned_api::host::SaltedMap;
 use unzoned_wire::feed::{
     Content, LEASE, Lens, NODE_WINDOW_BYTES, Order, Orders, Push, Round, SubscriptionId, Update,
 };
@@ -77,13 +77,15 @@ impl Feeds {
     pub fn subscribe(&mut self, key: Key, lens: Lens, cell: CellId) -> SubscriptionId {
         self.last_id += 1;
         let id = SubscriptionId(self.last_id);
-        match lens {
-            Lens::View(view) if live_query_of(&key).is_some() => {
-                self.wishes.add(id, Wish { key, view, cell })
-            }
-            _ => self.place(id, Subscription { key, lens, cell, since: self.round }),
-        }
+        self.place(id, Subscription { key, lens, cell, since: self.round });
         id
+    }
+
+    /// Nothing is asked for until it is refreshed.
+    pub fn subscribe_to_query(&mut self, wish: Wish) -> SubscriptionId {
+        self.last_id += 1;
+        self.wishes.add(SubscriptionId(self.last_id), wish);
+        SubscriptionId(self.last_id)
     }
 
     /// Asks for an update whether or not anything has changed. Those of the returned round, and of later ones,

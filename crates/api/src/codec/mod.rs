@@ -14,6 +14,7 @@
 
 pub(crate) mod audit;
 mod changes;
+mod inline;
 mod input;
 mod sink;
 mod standard;
@@ -25,6 +26,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::changes::{Changes, Stretch};
+pub(crate) use self::inline::InlineBytes;
 pub use self::input::Input;
 pub use self::sink::Sink;
 use self::sink::{Bound, Count, References};

@@ -8,10 +8,11 @@ use super::handle::{Capacity, Handle, Keys};
 use super::node::Node;
 use super::scan::{self, Span};
 use super::tree::Tree;
-use crate::host::Access;
+use crate::codec::InlineBytes;
+use crate::host::{Access, Value};
 use crate::{Key, Ref, Result, Tx};
 
-pub(crate) struct KeySet<'t, 'a>(Tree<'t, 'a, Bytes>);
+pub(crate) struct KeySet<'t, 'a>(Tree<'t, 'a, InlineBytes>);
 
 impl<'t, 'a> KeySet<'t, 'a> {
     /// The root's name must not begin with `~`.
@@ -21,7 +22,7 @@ impl<'t, 'a> KeySet<'t, 'a> {
     }
 
     /// Fetches the leaves that changes to these keys will write, in one wait for all sets.
-    pub fn prefetch<'k>(tx: &Tx, keys: impl Iterator<Item = (&'k Self, &'k Bytes)>) -> Result<()>
+    pub fn prefetch<'k>(tx: &Tx, keys: impl Iterator<Item = (&'k Self, &'k InlineBytes)>) -> Result<()>
     where
         Self: 'k,
     {
@@ -29,7 +30,7 @@ impl<'t, 'a> KeySet<'t, 'a> {
         tx.prefetch(leaves.iter().map(Ref::for_write))
     }
 
-    fn leaf_for(&self, key: &Bytes) -> Result<Ref<Node<Bytes>>> {
+    fn leaf_for(&self, key: &InlineBytes) -> Result<Ref<Node<InlineBytes>>> {
         let (mut place, mut node) = (self.0.root.clone(), self.0.open()?);
         while let Some(branch) = node.filter(|it| !it.is_leaf()) {
             place = branch.children[branch.child_for(key)].clone();
@@ -39,25 +40,33 @@ impl<'t, 'a> KeySet<'t, 'a> {
     }
 
     /// Says whether the key is new.
-    pub fn insert(&self, key: &Bytes) -> Result<bool> {
-        let is_new = self.0.get_to_change(key)?.is_none();
-        if is_new { self.0.put(key, Some(Bytes::new())).map(|()| true) } else { Ok(false) }
+    pub fn insert(&self, key: &InlineBytes) -> Result<bool> {
+        self.0.put_in_leaf(key, Some(Bytes::new()))
     }
 
     /// Says whether the key was there.
-    pub fn remove(&self, key: &Bytes) -> Result<bool> {
-        self.0.get_to_change(key)?.map_or(Ok(false), |_| self.0.put(key, None).map(|()| true))
+    pub fn remove(&self, key: &InlineBytes) -> Result<bool> {
+        self.0.put_in_leaf(key, None)
     }
 
-    /// The first keys between the bounds, and whether there may be more.
+    /// The first keys between the bounds, and whether there may be more. That depends only on the leaves that it reads.
     pub fn page(
         &self,
-        (from, to): (Bound<&Bytes>, Bound<&Bytes>),
+        (from, to): (Bound<&InlineBytes>, Bound<&InlineBytes>),
         is_reversed: bool,
         limit: usize,
-    ) -> Result<(Vec<Bytes>, bool)> {
-        let page = scan::page(&self.0, Span { from, to, is_reversed }, limit)?;
-        Ok((page.entries.into_iter().map(|(key, _)| key).collect(), page.next.is_some()))
+    ) -> Result<(Vec<InlineBytes>, bool)> {
+        let page = scan::page(&self.0, Span { from, to, is_reversed }, limit + 1)?;
+        let has_more = page.entries.len() > limit || page.next.is_some();
+        Ok((page.entries.into_iter().take(limit).map(|(key, _)| key).collect(), has_more))
+    }
+
+    /// Whether this is a set's branch, which has been decoded. It only shows the way: no key comes into a leaf's stretch, and
+    /// none of that stretch goes to another leaf, unless the leaf is written.
+    pub fn is_branch(value: &Value) -> bool {
+        value
+            .decoded()
+            .is_some_and(|it| it.downcast_ref::<Node<InlineBytes>>().is_some_and(|it| !it.is_leaf()))
     }
 
     /// Does one task's worth, and says whether nothing is left.

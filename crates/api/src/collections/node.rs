@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::handle::{Capacity, weight};
-use crate::codec::{Changes, Codec, Input, Proof, Prover, Sink, around};
+use crate::codec::{Changes, Codec, InlineBytes, Input, Proof, Prover, Sink, around};
 use crate::{Key, Object, Ref};
 
 /// What a tree can be sorted by.
@@ -15,10 +15,10 @@ pub(super) trait Sortable: Ord + Clone + Serialize + DeserializeOwned + Send + S
 
 impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Sortable for K {}
 
-/// A leaf has a value for each key. A branch has one more child than keys, and each key is the least that
+/// A leaf has a value for each key, or in a set none at all. A branch has one more child than keys, and each key is the least that
 /// the child after it may hold. There are no links between leaves, and counts only in a ranked map: either has to be
 /// written by tasks that otherwise have nothing in common.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(bound = "K: Sortable")]
 pub(super) struct Node<K> {
     /// Zero in a leaf.
@@ -35,6 +35,28 @@ pub(super) struct Node<K> {
     /// The root, for operators. Any other node has it, unless an earlier release was the last to change it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub of: Option<Key>,
+}
+
+/// A node is copied to be changed, and about every other change adds an entry.
+impl<K: Clone> Clone for Node<K> {
+    fn clone(&self) -> Self {
+        fn with_room<T: Clone>(items: &[T]) -> Vec<T> {
+            let mut copy = Vec::with_capacity(items.len() + usize::from(!items.is_empty()));
+            copy.extend_from_slice(items);
+            copy
+        }
+        let Node { height, keys, values, children, counts, samples, of } = self;
+        let (keys, values) = (with_room(keys), with_room(values));
+        Node {
+            height: *height,
+            keys,
+            values,
+            children: children.clone(),
+            counts: counts.clone(),
+            samples: samples.clone(),
+            of: of.clone(),
+        }
+    }
 }
 
 /// The derive cannot leave a field out. Without the last two, a node is just what format 8 has stored, and keeps its fast path.
@@ -110,14 +132,25 @@ impl_codec!(height b"\xa6height" keys b"\xa4keys" values b"\xa6values" children 
 impl<K: Sortable> Object for Node<K> {
     const KIND: &'static str = KIND;
 
-    /// Generic code cannot ask whether `K` has a codec, so the usual keys are listed. A `Map`'s are `Bytes`.
+    /// Generic code cannot ask whether `K` has a codec, so the usual keys are listed. A `Map`'s are `Bytes`, and an index's `InlineBytes`.
     #[inline]
     fn proof() -> Option<Proof<Self>> {
         macro_rules! of {
             ($($key:ty),*) => { [$(const { &Prover::<Node<$key>>::PROOF } as &dyn Any),*] };
         }
-        let usual =
-            of!(Bytes, u64, u32, i64, i32, String, (u64, u64), (u32, u32), (u64, String), (i64, String));
+        let usual = of!(
+            InlineBytes,
+            Bytes,
+            u64,
+            u32,
+            i64,
+            i32,
+            String,
+            (u64, u64),
+            (u32, u32),
+            (u64, String),
+            (i64, String)
+        );
         usual.into_iter().find_map(|proof| *proof.downcast_ref()?)
     }
 }
@@ -133,13 +166,17 @@ impl<K: Sortable> Node<K> {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.values.is_empty() && self.children.is_empty()
+        self.entries() == 0 && self.children.is_empty()
+    }
+
+    fn entries(&self) -> usize {
+        if self.is_leaf() { self.keys.len() } else { 0 }
     }
 
     /// The entries in it and below it, if they are counted.
     pub fn len(&self) -> Option<u64> {
         (self.counts.len() == self.children.len())
-            .then(|| self.counts.iter().sum::<u64>() + self.values.len() as u64)
+            .then(|| self.counts.iter().sum::<u64>() + self.entries() as u64)
     }
 
     pub fn has_counts(&self) -> bool {
@@ -154,7 +191,7 @@ impl<K: Sortable> Node<K> {
     }
 
     pub fn is_overfull(&self, capacity: Capacity) -> bool {
-        self.children.len() > capacity.children || self.values.len() > 1 && self.weight() > capacity.weight
+        self.children.len() > capacity.children || self.entries() > 1 && self.weight() > capacity.weight
     }
 
     /// Far enough below half that one entry, coming and going, does not split and merge it in turn.
@@ -168,23 +205,34 @@ impl<K: Sortable> Node<K> {
     }
 
     pub fn value(&self, key: &K) -> Option<&Bytes> {
-        self.keys.binary_search(key).ok().map(|place| &self.values[place])
+        self.keys.binary_search(key).ok().map(|place| self.value_at(place))
+    }
+
+    /// In a set it is empty, as no map's is.
+    pub fn value_at(&self, place: usize) -> &Bytes {
+        static NONE: Bytes = Bytes::new();
+        self.values.get(place).unwrap_or(&NONE)
     }
 
     /// Sets or removes an entry of a leaf, and says whether that made it lighter.
     pub fn put(&mut self, key: &K, value: Option<Bytes>) -> bool {
         match (self.keys.binary_search(key), value) {
+            (Ok(_), Some(value)) if value.is_empty() => false,
             (Ok(place), Some(value)) => {
                 weight(&value) < weight(&std::mem::replace(&mut self.values[place], value))
             }
             (Ok(place), None) => {
                 self.keys.remove(place);
-                self.values.remove(place);
+                if !self.values.is_empty() {
+                    self.values.remove(place);
+                }
                 true
             }
             (Err(place), Some(value)) => {
                 self.keys.insert(place, key.clone());
-                self.values.insert(place, value);
+                if !value.is_empty() {
+                    self.values.insert(place, value);
+                }
                 false
             }
             (Err(_), None) => false,
@@ -196,9 +244,12 @@ impl<K: Sortable> Node<K> {
         let mut upper = Node { height: self.height, ..Node::empty() };
         if self.is_leaf() {
             let mut left = self.weight() / 2;
-            let fits = |value: &&Bytes| left.checked_sub(weight(value)).map(|rest| left = rest).is_some();
-            let middle = self.values.iter().take_while(fits).count().max(1);
-            (upper.keys, upper.values) = (self.keys.split_off(middle), self.values.split_off(middle));
+            let fits = |&place: &usize| {
+                left.checked_sub(weight(self.value_at(place))).map(|rest| left = rest).is_some()
+            };
+            let middle = (0..self.keys.len()).take_while(fits).count().max(1);
+            upper.keys = self.keys.split_off(middle);
+            upper.values = self.values.split_off(middle.min(self.values.len()));
             return (upper.keys[0].clone(), upper);
         }
         let middle = self.children.len() / 2;
@@ -240,6 +291,6 @@ impl<K: Sortable> Node<K> {
     }
 
     fn weight(&self) -> usize {
-        self.values.iter().map(weight).sum()
+        if self.values.is_empty() { self.entries() } else { self.values.iter().map(weight).sum() }
     }
 }

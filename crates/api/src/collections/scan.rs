@@ -28,10 +28,24 @@ struct Scan<'s, K> {
     limit: usize,
     entries: Vec<(K, Bytes)>,
     bytes: usize,
-    key_bytes: usize,
+    key_bytes: Length,
     leaves: usize,
     /// The page was full before the span had ended.
     is_cut_short: bool,
+}
+
+/// Of all that is written to it.
+struct Length(usize);
+
+impl std::io::Write for Length {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.0 += bytes.len();
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
 }
 
 pub(super) fn page<K: Sortable>(tree: &Tree<K>, span: Span<K>, limit: usize) -> Result<Page<K, Bytes>> {
@@ -39,8 +53,15 @@ pub(super) fn page<K: Sortable>(tree: &Tree<K>, span: Span<K>, limit: usize) -> 
         return Err(reject!(code = code::BAD_ARGUMENTS, "a page cannot have 0 entries: ask for 1 or more"));
     }
     let limit = limit.min(MAX_PAGE_ENTRIES);
-    let mut scan =
-        Scan { span, limit, entries: Vec::new(), bytes: 0, key_bytes: 0, leaves: 0, is_cut_short: false };
+    let mut scan = Scan {
+        span,
+        limit,
+        entries: Vec::new(),
+        bytes: 0,
+        key_bytes: Length(0),
+        leaves: 0,
+        is_cut_short: false,
+    };
     if let Some(root) = tree.open()? {
         tree.check_ends()?;
         scan.visit(tree, &root)?;
@@ -51,30 +72,28 @@ pub(super) fn page<K: Sortable>(tree: &Tree<K>, span: Span<K>, limit: usize) -> 
 
 impl<K: Sortable> Scan<'_, K> {
     fn visit(&mut self, tree: &Tree<K>, node: &Node<K>) -> Result<()> {
-        let mut places: Vec<usize> = self.span.places_in(node).collect();
-        if self.span.is_reversed {
-            places.reverse();
-        }
-        for (done, &place) in places.iter().enumerate() {
+        let (all, is_reversed) = (self.span.places_in(node), self.span.is_reversed);
+        let places = (0..all.len()).map(|nth| if is_reversed { all.end - 1 - nth } else { all.start + nth });
+        for (done, place) in places.clone().enumerate() {
             self.is_cut_short |=
                 self.entries.len() == self.limit || self.bytes >= PAGE_BYTES || self.leaves >= PAGE_LEAVES;
             if self.is_cut_short {
                 break;
             }
             if node.is_leaf() {
-                self.bytes += node.values[place].len();
-                self.key_bytes += rmp_serde::to_vec_named(&node.keys[place]).map_or(0, |it| it.len());
-                if self.bytes + self.key_bytes > MAX_BYTES_WITH_KEYS && !self.entries.is_empty() {
+                self.bytes += node.value_at(place).len();
+                _ = rmp_serde::encode::write_named(&mut self.key_bytes, &node.keys[place]);
+                if self.bytes + self.key_bytes.0 > MAX_BYTES_WITH_KEYS && !self.entries.is_empty() {
                     self.is_cut_short = true;
                     break;
                 }
-                self.entries.push((node.keys[place].clone(), node.values[place].clone()));
+                self.entries.push((node.keys[place].clone(), node.value_at(place).clone()));
                 continue;
             }
             if node.height == 1 {
                 let expected = (self.limit - self.entries.len()).div_ceil(tree.capacity.weight / 2);
-                let ahead = places[done..].iter().take(expected.min(LEAVES_AHEAD));
-                tree.tx.prefetch(ahead.map(|&place| node.children[place].for_read()))?;
+                let ahead = places.clone().skip(done).take(expected.min(LEAVES_AHEAD));
+                tree.tx.prefetch(ahead.map(|place| node.children[place].for_read()))?;
             }
             self.visit(tree, &*tree.read(&node.children[place], Access::Read)?)?;
         }

@@ -232,13 +232,18 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
         self.add_samples()
     }
 
-    fn put_in_leaf(&self, key: &K, value: Option<Bytes>) -> Result<()> {
+    /// The same, for keys that need no samples. Says whether an entry has come or gone.
+    pub fn put_in_leaf(&self, key: &K, value: Option<Bytes>) -> Result<bool> {
         let path = self.descend(|branch| branch.child_for(key))?;
         self.check_room(path.as_ref().map_or(0, |path| path.above.len()))?;
         let Some(path) = path else {
             let mut root = Node::empty();
             root.put(key, value);
-            return if root.is_empty() { Ok(()) } else { self.tx.put(self.root.key(), root) };
+            return if root.is_empty() {
+                Ok(false)
+            } else {
+                self.tx.put(self.root.key(), root).map(|()| true)
+            };
         };
         let mut leaf = self.tx.write(&path.node)?;
         if leaf.of.is_none() && !path.above.is_empty() {
@@ -246,14 +251,15 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
         }
         let removes_least = value.is_none() && leaf.keys.binary_search(key) == Ok(0);
         let (before, has_shrunk) = (leaf.keys.len(), leaf.put(key, value));
-        self.count(&path.above, leaf.keys.len() as i64 - before as i64)?;
+        let change = leaf.keys.len() as i64 - before as i64;
+        self.count(&path.above, change)?;
         drop(leaf);
         self.mend(path, has_shrunk)?;
         // Mending may have moved the bound to another branch, or put another leaf after it.
         if removes_least && let Some(path) = self.descend(|branch| branch.child_for(key))? {
             self.tighten(&path)?;
         }
-        Ok(())
+        Ok(change != 0)
     }
 
     /// Fetches the leaves of all these keys for writing, with one wait for each level.

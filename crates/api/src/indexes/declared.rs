@@ -3,8 +3,7 @@
 use std::any::TypeId;
 use std::cell::OnceCell;
 
-use bytes::Bytes;
-
+use crate::codec::InlineBytes;
 use crate::host::Value;
 use crate::{Key, Object, Result, Tx, encoding};
 
@@ -90,20 +89,24 @@ impl Index {
         }
     }
 
-    pub fn key_for(&self, tx: &Tx<'_>, object: &Key, value: &Value) -> Result<Bytes> {
+    pub fn key_for(&self, tx: &Tx<'_>, object: &Key, value: &Value) -> Result<InlineBytes> {
         let mut key = Vec::with_capacity(64);
         tx.prepare_to_decode(value)?;
         tx.note_misfit((self.write_fields)(tx, object, value, self.place, &mut key))?;
         key.push(BEFORE_NAME);
         key.extend_from_slice(object.name().as_bytes());
-        Ok(key.into_boxed_slice().into())
+        Ok(key[..].into())
     }
 
-    /// The fields in one of its keys, and the object.
-    pub fn split<'k>(&self, key: &'k [u8]) -> (&'k [u8], Key) {
-        let at = key.iter().rposition(|&byte| byte == BEFORE_NAME).expect("an index's key ends in a name");
-        (&key[..at], Key::new(self.kind, &String::from_utf8_lossy(&key[at + 1..])))
+    /// The one that has this key.
+    pub fn object_in(&self, key: &[u8]) -> Key {
+        Key::new(self.kind, str::from_utf8(&key[fields_in(key).len() + 1..]).unwrap_or_default())
     }
+}
+
+/// One of an index's keys, without the object's name.
+pub(super) fn fields_in(key: &[u8]) -> &[u8] {
+    &key[..key.iter().rposition(|&byte| byte == BEFORE_NAME).expect("an index's key ends in a name")]
 }
 
 impl Declaration {

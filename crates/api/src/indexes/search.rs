@@ -13,6 +13,7 @@ use super::catalog::Listed;
 use super::declared::Declared;
 use super::order::past;
 use super::upkeep;
+use crate::codec::InlineBytes;
 use crate::host::{Access, unregistered_indexes};
 use crate::{Key, Need, Result, Tx, code, reject};
 
@@ -67,17 +68,18 @@ impl Search {
             )
         }))?;
         let Some((from, to)) = self.span() else { return Ok((Vec::new(), None)) };
+        let [from, to] = [from, to].map(|bound| bound.map(|it| InlineBytes::from(&*it)));
         let (keys, has_more) = kept.keys(tx).page((from.as_ref(), to.as_ref()), self.is_reversed, limit)?;
-        let objects = Vec::from_iter(keys.iter().map(|key| index.split(key).1));
+        let objects = Vec::from_iter(keys.iter().map(|key| index.object_in(key)));
         tx.prefetch(objects.iter().map(|key| Need { key, access: Access::Read }))?;
         for (key, object) in keys.iter().zip(&objects) {
             let is_right = match tx.stored(object)? {
-                Some(value) => index.key_for(tx, object, &value)? == key,
+                Some(value) => index.key_for(tx, object, &value)? == *key,
                 None => tx.has_written(object),
             };
             tx.note_misfit(is_right.then_some(()).ok_or_else(|| kept.damage()))?;
         }
-        Ok((objects, keys.last().filter(|_| has_more).cloned().map(Cursor)))
+        Ok((objects, keys.last().filter(|_| has_more).map(|last| Cursor(Bytes::copy_from_slice(last)))))
     }
 
     /// `None` if it is empty.

@@ -4,11 +4,10 @@
 
 use std::ops::Bound;
 
-use bytes::Bytes;
-
 use super::catalog::{Kept, Listed};
-use super::declared::Index;
+use super::declared::{Index, fields_in};
 use super::order::past;
+use crate::codec::InlineBytes;
 use crate::collections::{KeySet, MAX_KEY_BYTES};
 use crate::touched::Change;
 use crate::{Result, Tx, code, reject};
@@ -42,8 +41,8 @@ pub(super) struct Edits<'t, 'a> {
     kept: &'t Kept,
     pub index: &'a Index,
     keys: KeySet<'t, 'a>,
-    removed: Vec<Bytes>,
-    pub added: Vec<Bytes>,
+    removed: Vec<InlineBytes>,
+    pub added: Vec<InlineBytes>,
 }
 
 impl<'t, 'a> Edits<'t, 'a> {
@@ -58,7 +57,7 @@ impl<'t, 'a> Edits<'t, 'a> {
     }
 
     fn check_size(&self, key: &[u8]) -> Result<()> {
-        let length = self.index.split(key).0.len();
+        let length = fields_in(key).len();
         if length <= MAX_KEY_BYTES {
             return Ok(());
         }
@@ -70,15 +69,15 @@ impl<'t, 'a> Edits<'t, 'a> {
         ))
     }
 
-    fn check_unique(&self, tx: &Tx<'_>, key: &Bytes) -> Result<()> {
-        let from = key.slice_ref(self.index.split(key).0);
-        let to = past(from.to_vec()).map(Bytes::from);
+    fn check_unique(&self, tx: &Tx<'_>, key: &InlineBytes) -> Result<()> {
+        let from = InlineBytes::from(fields_in(key));
+        let to = past(from.to_vec()).map(|to| InlineBytes::from(&*to));
         let span = (Bound::Included(&from), to.as_ref().map_or(Bound::Unbounded, Bound::Excluded));
         let (found, _) = self.keys.page(span, false, 2)?;
         let Some(other) = found.iter().find(|other| *other != key) else { return Ok(()) };
         let (kind, fields) = (self.index.kind, self.index.declaration.field_names());
         // To know the other's name may be to have a right to it.
-        let [one, other] = [key, other].map(|it| self.index.split(it).1);
+        let [one, other] = [key, other].map(|it| self.index.object_in(it));
         Err(match tx.is_operator() {
             true => reject!(code = code::DUPLICATE, "{one} and {other} may not have the same {fields}"),
             false => reject!(code = code::DUPLICATE, "another `{kind}` has the same {fields}"),

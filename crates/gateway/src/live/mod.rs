@@ -12,6 +12,7 @@
 //! [feed](unzoned_wire::feed). Each run is sent after the last was answered, so none sees an older world.
 
 mod inputs;
+mod places;
 mod runner;
 
 use unzoned_api::Key;
@@ -42,6 +43,8 @@ pub(crate) struct Wish {
     pub view: ViewId,
     /// Whose rules have allowed it.
     pub cell: CellId,
+    /// A run has been turned down there, and so that cell was asked.
+    pub is_judge: bool,
 }
 
 /// The audiences' end.
@@ -59,7 +62,6 @@ impl Wishes {
         Wishes { all: SaltedMap::default(), runners, notes: Vec::new() }
     }
 
-    /// Nothing is asked for until it is refreshed.
     pub fn add(&mut self, id: SubscriptionId, wish: Wish) {
         self.all.insert(id, wish);
     }

@@ -11,17 +11,13 @@ use unzoned_wire::request::{Connection, Request, Work};
 use unzoned_wire::{CellId, GatewayId, Now, Time};
 
 use super::inputs::Inputs;
+use super::places::{Places, Streak};
 use super::{Body, Wish};
 use crate::Event;
 use crate::context::Context;
 use crate::feeds::Feeds;
 use crate::names::salt;
 
-/// A query runs where its objects change, since the others can be copied there. It moves once so many changes in a row
-/// have been in one other cell. Not sooner, because that cell's rules must then be asked about every watcher.
-const MOVE_AFTER_CHANGES: u8 = 8;
-/// A query that has run within this time is in a good place, and draws its new watchers there.
-const RECENT: Duration = Duration::from_secs(1);
 /// A run that is unanswered for this long is tried in another cell. A task would have been given up by then.
 const MOVE_AFTER_SILENCE: Duration = Duration::from_secs(5);
 
@@ -33,7 +29,7 @@ type Subscriber = (u16, SubscriptionId);
 
 pub(crate) struct Runner {
     gateway: GatewayId,
-    ids: BTreeMap<(Key, ViewId), QueryId>,
+    ids: SaltedMap<(Key, ViewId), QueryId>,
     queries: SaltedMap<QueryId, Query>,
     subscribers: SaltedMap<Subscriber, QueryId>,
     /// By the number that stands in for a connection's.
@@ -41,6 +37,7 @@ pub(crate) struct Runner {
     /// At most one for each query.
     alarms: BTreeSet<(Time, QueryId)>,
     inputs: Inputs,
+    places: Places,
     last_id: u64,
     /// Starts at random.
     last_number: u64,
@@ -52,8 +49,7 @@ struct Query {
     key: Key,
     view: ViewId,
     cell: CellId,
-    /// Another cell, and how many changes in a row have been there.
-    rival: Option<(CellId, u8)>,
+    changes: Streak,
     subscribers: BTreeMap<Subscriber, Rounds>,
     /// That of the last run, unless it failed.
     reply: Option<Bytes>,
@@ -84,7 +80,7 @@ struct Flight {
 
 impl Runner {
     pub fn new(gateway: GatewayId, seed: u64) -> Runner {
-        let (ids, queries, subscribers, flights, alarms, inputs, last_id, notes) = Default::default();
+        let (ids, queries, subscribers, flights, alarms, inputs, places, last_id, notes) = Default::default();
         Runner {
             gateway,
             ids,
@@ -93,6 +89,7 @@ impl Runner {
             flights,
             alarms,
             inputs,
+            places,
             last_id,
             last_number: seed,
             notes,
@@ -104,23 +101,20 @@ impl Runner {
     }
 
     pub fn handle_want(&mut self, now: Time, who: Subscriber, wish: Wish, round: Round) {
-        let id = self.ids.get(&(wish.key.clone(), wish.view)).copied().unwrap_or_else(|| self.add(now, wish));
+        let id = self.ids.get(&(wish.key.clone(), wish.view)).copied().unwrap_or_else(|| self.add(wish));
         self.subscribers.insert(who, id);
         self.query(id).subscribers.entry(who).or_default().wanted = round;
         self.wake(now, id);
     }
 
-    fn add(&mut self, now: Time, Wish { key, view, cell }: Wish) -> QueryId {
-        let namesakes = self.ids.range((key.clone(), ViewId(0))..=(key.clone(), ViewId(u32::MAX)));
-        let is_lively =
-            |it: &&Query| it.reply.is_some() && it.answered_at.is_some_and(|at| now - at < RECENT);
-        let cell = namesakes.map(|(_, id)| &self.queries[id]).find(is_lively).map_or(cell, |it| it.cell);
+    fn add(&mut self, Wish { key, view, cell, is_judge }: Wish) -> QueryId {
+        let cell = self.places.usual(&key).filter(|_| !is_judge).unwrap_or(cell);
         self.last_id += 1;
-        let (id, (rival, subscribers, reply, answered_at, flight, alarm)) =
+        let (id, (changes, subscribers, reply, answered_at, flight, alarm)) =
             (QueryId(self.last_id), Default::default());
         self.ids.insert((key.clone(), view), id);
         self.queries
-            .insert(id, Query { key, view, cell, rival, subscribers, reply, answered_at, flight, alarm });
+            .insert(id, Query { key, view, cell, changes, subscribers, reply, answered_at, flight, alarm });
         id
     }
 
@@ -140,9 +134,8 @@ impl Runner {
     pub fn handle_update(&mut self, now: Time, from: CellId, update: Update) {
         let Content::Digest(digest) = update.content else { return };
         for id in self.inputs.handle_digest(update.id, digest) {
-            let query = self.query(id);
-            let earlier = query.rival.filter(|&(cell, _)| cell == from).map_or(0, |(_, changes)| changes);
-            query.rival = (from != query.cell).then_some((from, earlier.saturating_add(1)));
+            let query = self.queries.get_mut(&id).expect("a reader is a query");
+            self.places.note_change(&query.key, &mut query.changes, from);
             self.wake(now, id);
         }
     }
@@ -230,6 +223,7 @@ impl Runner {
                 // After a snapshot's return it must not get the number of a run that its machine has forgotten.
                 self.last_number = self.last_number.wrapping_add(1 + u64::from(salt(now) as u32));
                 self.flights.insert(self.last_number, id);
+                query.cell = self.places.better(&query.key, &mut query.changes).unwrap_or(query.cell);
                 query.launch(now, self.last_number);
             }
             query.send(now.time, self.gateway, context);
@@ -242,9 +236,6 @@ impl Runner {
 impl Query {
     fn launch(&mut self, now: Now, number: u64) {
         self.subscribers.values_mut().for_each(|rounds| rounds.sent = Some(rounds.wanted));
-        if let Some((cell, _)) = self.rival.take_if(|(_, changes)| *changes >= MOVE_AFTER_CHANGES) {
-            self.cell = cell;
-        }
         let (born_us, now) = (now.wall_us, now.time);
         self.flight =
             Some(Flight { number, born_us, copies: 0, send_at: now, unanswered_since: None, heard_at: now });
@@ -255,10 +246,9 @@ impl Query {
         if let Some(sent_at) = flight.unanswered_since.replace(now) {
             context.cells.doubt(now, self.cell, sent_at);
         }
-        if now - flight.heard_at >= MOVE_AFTER_SILENCE {
+        if now - flight.heard_at >= MOVE_AFTER_SILENCE || !context.cells.is_open(self.cell) {
             (self.cell, flight.heard_at) = (context.cells.for_new_session(now, Some(self.cell)), now);
         }
-        self.cell = context.cells.or_home(self.cell, &self.key);
         let (connection, work) = (
             Connection { gateway, number: flight.number },
             Work::Query { key: self.key.clone(), view: self.view },

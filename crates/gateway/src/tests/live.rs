@@ -7,7 +7,7 @@ use unzoned_api::host::{Rejection, ViewId};
 use unzoned_protocol::{ClientMessage, ServerMessage};
 use unzoned_wire::feed::{Content, Digest, Order, Push, Round, Run, SubscriptionId, Update, Verdict};
 use unzoned_wire::request::{Outcome, Request, Response, SESSION_KIND, Work};
-use unzoned_wire::{CellId, GatewayId, NodeId};
+use unzoned_wire::{CellId, GatewayId, NodeId, Stage};
 
 use super::{at_ms, layout};
 use crate::{Config, ConnectionId, DevTokens, Gateway, Output, ToClient};
@@ -21,6 +21,8 @@ struct Scene {
     value: u8,
     /// The cell that has the object.
     owner: u32,
+    /// A cell that says `busy` to rules and runs.
+    refusing: Option<u32>,
     /// By gateway and cell.
     feeds: BTreeMap<(usize, u32), Feed>,
     /// The cell of each.
@@ -45,8 +47,9 @@ impl Scene {
                 (GatewayId { node: NodeId(0), shard }, Config { shards: 2, ..Config::default() });
             Gateway::new(id, config, layout(true), Box::new(DevTokens), shard.into())
         });
-        let (feeds, runs, held, said) = Default::default();
-        let mut scene = Scene { gateways, now_ms: 1000, value: 1, owner: 0, feeds, runs, held, said };
+        let (refusing, feeds, runs, held, said) = Default::default();
+        let mut scene =
+            Scene { gateways, now_ms: 1000, value: 1, owner: 0, refusing, feeds, runs, held, said };
         (1..=watchers).for_each(|id| scene.join(id));
         scene
     }
@@ -87,6 +90,7 @@ impl Scene {
 
     fn serve(&mut self, shard: usize, cell: u32, request: Request) {
         let outcome = match request.work.clone() {
+            Work::WatchHere { .. } | Work::Query { .. } if self.refusing == Some(cell) => request.busy(),
             Work::Watch { .. } | Work::WatchHere { .. } => {
                 Outcome::Verdict(Verdict::Allowed { view: ViewId(cell), may_lapse: false })
             }
@@ -231,6 +235,36 @@ fn a_query_moves_to_the_cell_where_its_objects_change_and_draws_newcomers_there(
     scene.runs.clear();
     scene.join(2);
     assert_eq!((&*scene.pass(200), &scene.runs[..]), ("2:19", &[2, 2][..]));
+}
+
+#[test]
+fn a_query_goes_where_others_of_its_name_have_seen_their_changes() {
+    let mut scene = Scene::new(1);
+    scene.pass(100);
+    scene.owner = 2;
+    for value in 2..12 {
+        scene.write(value);
+        scene.pass(70);
+    }
+    scene.runs.clear();
+    // The two have one runner.
+    let is_beside = |key: &String| Key::from(&**key).slot().0 % 2 == Key::from(QUERY).slot().0 % 2;
+    let key = (0..).map(|it| format!("@live:cheapest/{it}")).find(is_beside).unwrap();
+    scene.say(1, ClientMessage::Watch { key });
+    assert_eq!((&*scene.pass(200), &scene.runs[..]), ("1:11", &[2, 2][..]));
+}
+
+#[test]
+fn a_query_leaves_a_cell_that_is_being_retired() {
+    let mut scene = Scene::new(1);
+    scene.owner = 1;
+    scene.pass(100);
+    let mut layout = (*layout(true)).clone();
+    layout.cells.get_mut(&CellId(0)).unwrap().stage = Stage::Retiring;
+    scene.gateways.iter_mut().for_each(|gateway| gateway.set_layout(layout.clone().into()));
+    scene.refusing = Some(0);
+    scene.write(2);
+    assert_eq!(scene.pass(1000), "1:2");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::fmt::{self, Display};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use unzoned_api::host::{Origin, Permit, Rejection};
+use unzoned_api::host::{LiveReply, Origin, Permit, Rejection};
 use unzoned_api::space::{Member, Space};
 use unzoned_api::{Bytes, Key, Leaving, Object, Ref, Task};
 
@@ -95,7 +95,7 @@ impl Player {
             Ok(key) => Key::from(&*key),
             Err(error) => panic!("`{name}` cannot be watched: {error}"),
         };
-        Ok(decode(name, &self.look(&key, true)?.expect("it has been run")))
+        Ok(decode(name, &LiveReply::from_reply(&self.look(&key, true)?.expect("it has been run")).shown))
     }
 
     /// Asks the rules, and then runs the view, if there is anything to show.

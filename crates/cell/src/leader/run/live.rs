@@ -1,6 +1,6 @@
 //! Runs a live query for a gateway, and says what it has read. The cell keeps nothing of it.
 
-use unzoned_api::host::{Access, Call, OTHER_PROCESS, Origin, Rejection, ViewId};
+use unzoned_api::host::{Access, Call, LiveReply, OTHER_PROCESS, Origin, Rejection, ViewId};
 use unzoned_api::{Key, code};
 
 use super::attempt::Attempt;
@@ -25,12 +25,13 @@ pub(super) fn run(serving: &mut Serving, key: &Key, view: ViewId) -> Result<Run,
             ),
         )),
         Ok(effects) => {
-            let reads = touched.into_iter().map(|need| {
+            touched.iter().for_each(|need| txn.deed(Deed::Used(need.key.clone(), Access::Read, 1)));
+            let LiveReply { shown, passed } = LiveReply::from_reply(&effects.reply);
+            let reads = touched.into_iter().filter(|need| !passed.contains(&need.key)).map(|need| {
                 let value = txn.get(&need.key, Access::Read).expect("the run has just read it");
-                txn.deed(Deed::Used(need.key.clone(), Access::Read, 1));
                 (need.key, Digest::of(scene.config.secret, &value))
             });
-            Run::Replied { reply: effects.reply, reads: reads.collect() }
+            Run::Replied { reply: shown, reads: reads.collect() }
         }
     })
 }
