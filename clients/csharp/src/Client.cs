@@ -108,6 +108,21 @@ namespace Unzoned
         }
 
         /// <summary>
+        /// Gives what a live query replies now, and after that changes, until the result is disposed of. A refusal or a rejection ends the
+        /// watch, and by default goes to <see cref="Options.OnError"/>.
+        /// </summary>
+        public IDisposable Live(string name, Value args, Action<Value> onValue, Action<RejectionException>? onRefused = null) =>
+            Live(name, w => args.Kind == ValueKind.Nil ? w.Map(0) : w.Value(args), r => r.Value(), onValue, onRefused);
+
+        /// <summary>The same, for generated code.</summary>
+        public IDisposable Live<T>(string name, Func<Writer, Writer> writeArgs, Func<Reader, T> read, Action<T> onValue,
+            Action<RejectionException>? onRefused = null)
+        {
+            string key = $"@live:{name}/{writeArgs(new Writer()).ToValue()}";
+            return StartWatch(key, value => onValue(WrongTypeException.Decode(value, read, key)), onRefused, null);
+        }
+
+        /// <summary>
         /// Watches what the account sees of a space, with looks as <c>read</c> makes them. A player may name only its own account. After
         /// a lost connection, the handlers are told only what has changed meanwhile.
         /// </summary>

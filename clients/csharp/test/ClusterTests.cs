@@ -93,6 +93,14 @@ namespace Unzoned.Tests
                 var (again, _, fee) = await tasks.Charter(charter);
                 Assert.Equal(again.Fee.IsSet && again.Fee.Value == null && fee == null, true);
             } },
+            { "a live query is sent its arguments as they are, and follows what it has read", async () =>
+            {
+                using var client = await Client.Connect(cluster.For("live"));
+                var (game, shown, text) = (new GameClient(client), new TaskCompletionSource<string>(), "a/\"b\"\n\\é");
+                using var watch = game.Watch.LiveLabel("live", text, label => { if (label.EndsWith("2")) shown.TrySetResult(label); }, unit: 0.1);
+                await Task.WhenAll(game.Tasks.Count(), game.Tasks.Count());
+                Assert.Equal(await shown.Task, text + " 0.2");
+            } },
             { "a walker enters a watcher's sight, moves and leaves it", async () =>
             {
                 using Client one = await Client.Connect(cluster.For("watcher")), other = await Client.Connect(cluster.For("walker"));

@@ -41,6 +41,12 @@ fn add_one(tx: &Tx, tally: Ref<Tally>) -> Result<u64> {
     Ok(tally.count)
 }
 
+/// A tally in words.
+#[task]
+fn label(tx: &Tx, tally: Ref<Tally>, unit: Option<f64>, text: String) -> Result<String> {
+    Ok(format!("{text} {}", tx.try_read(tally)?.map_or(0, |it| it.count) as f64 * unit.unwrap_or(1.0)))
+}
+
 #[task]
 fn join(tx: &mut Tx) -> Result<()> {
     tx.join(CHANNEL, tx.caller()).map(drop)
@@ -81,5 +87,6 @@ fn main() -> std::process::ExitCode {
     let tasks = Game::new().task(count).task(raid).task(join).task(say).task(repeat).task(refuse);
     let tasks = tasks.task(awkward::sell).task(awkward::agree).task(awkward::trace).task(awkward::moor);
     let tasks = tasks.task(awkward::charter).task(stand).space(YARD).describe::<Said>();
+    let tasks = tasks.live_query(live::anyone, label);
     (tasks.task(awkward::echo).task(awkward::dispose)).watch(owner, Tally::clone).message::<Said>().main()
 }

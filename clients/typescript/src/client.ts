@@ -1,7 +1,8 @@
 // What a game calls: tasks, watches and messages, all typed by the game's generated `Game`.
 
 import { type Rejection, SessionError } from "./errors.js";
-import type { AnyGame, CallRest, Look, Space } from "./game.js";
+import type { AnyGame, CallRest, Live, Look, Queries, Space } from "./game.js";
+import { stringify } from "./json.js";
 import { type Cursors, type Delivery, Listener } from "./listener.js";
 import { type Near, type NearHandlers, Scene } from "./near.js";
 import { type Options, type Settings, type Status, settle } from "./options.js";
@@ -109,6 +110,25 @@ export class Client<Game extends AnyGame = AnyGame> {
     // A reference is written as its whole key if its name has a slash.
     const key = name === "" ? kind : `${name}`.startsWith(`${kind}/`) ? `${name}` : `${kind}/${name}`;
     return this.#watches.add(key, { onValue, onRefused });
+  }
+
+  /**
+   * Calls `onValue` with what a live query replies now, and after that changes, until the returned function is called.
+   *
+   * If the game forbids or rejects the query, now or later, it ends with `onRefused`, which by default logs an error.
+   */
+  live<Name extends keyof Queries<Game> & string>(
+    name: Name,
+    args: Live<Game, Name, "args">,
+    onValue: (value: Live<Game, Name, "reply">) => void,
+    onRefused: (rejection: Rejection) => void = (rejection) => console.error(rejection),
+  ): () => void {
+    // Those who spell the arguments alike share a run.
+    const sorted = Object.entries(args as object).sort(([one], [other]) => (one < other ? -1 : 1));
+    return this.#watches.add(`@live:${name}/${stringify(Object.fromEntries(sorted))}`, {
+      onValue,
+      onRefused,
+    });
   }
 
   /**

@@ -7,6 +7,16 @@ export type AnyGame = {
   message: unknown;
 };
 
+/** A game's live queries, which look like its tasks. Generated types have none if the game has none. */
+export type Queries<Game extends AnyGame> = Game extends { live: infer Live extends AnyGame["tasks"] }
+  ? Live
+  : string extends keyof Game["tasks"]
+    ? AnyGame["tasks"]
+    : Record<never, never>;
+/** The arguments or the reply of one. */
+export type Live<Game extends AnyGame, Name extends keyof Queries<Game>, Part extends "args" | "reply"> =
+  Queries<Game>[Name] extends Record<Part, infer Type> ? Type : never;
+
 type SpaceOf<Kind> = string extends Kind ? string : Kind extends `@eye:${infer Name}` ? Name : never;
 /** The names of a game's spaces. */
 export type Space<Game extends AnyGame> = SpaceOf<keyof Game["objects"]>;

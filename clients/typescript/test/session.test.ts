@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 
-import { type Options, connect } from "@unzoned/client";
+import { type Client, type Options, connect } from "@unzoned/client";
 
 import { Socket, mockClock, mockSockets } from "./mocks.js";
 
@@ -167,6 +167,28 @@ test("each connection gets a fresh token", async (t) => {
   const { first, open } = await scene(t, { token: async () => `t${++tokens}` });
   first.say("error", { code: "unavailable" });
   assert.equal((await open(1)).login.token, "t2");
+});
+
+test("a live query is watched by its name and its arguments in order, with the game's types", async (t) => {
+  type Market = {
+    tasks: Record<never, never>;
+    objects: Record<never, never>;
+    message: unknown;
+    live: { cheapest: { args: { kind: number; below?: bigint }; reply: number[] } };
+  };
+  const { client, first } = await scene(t);
+  first.take();
+  const [market, seen] = [client as unknown as Client<Market>, [] as number[]];
+  market.live("cheapest", { kind: 7, below: 2n ** 63n }, (prices) => seen.push(...prices));
+  const key = '@live:cheapest/{"below":9223372036854775808,"kind":7}';
+  assert.deepEqual(first.sent.splice(0), [{ type: "watch", key }]);
+  first.say("changed", { key, value: [3, 5] });
+  assert.deepEqual(seen, [3, 5]);
+  // @ts-expect-error
+  market.live("cheapest", { kind: "sword" }, () => {});
+  // @ts-expect-error
+  market.live("dearest", { kind: 7 }, () => {});
+  client.live("anything", {}, () => {});
 });
 
 test("watches and cursors follow the session to its next node", async (t) => {

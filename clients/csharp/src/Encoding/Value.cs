@@ -95,8 +95,15 @@ namespace Unzoned
         /// <summary>Reads text, or null for nil.</summary>
         public static explicit operator string?(Value value) => value.Kind == ValueKind.Nil ? null : value.Read().String();
 
-        /// <summary>Much as JSON would show it, for logs.</summary>
+        /// <summary>As JSON, unless it has a key that is no text, or a number that is not finite.</summary>
         public override string ToString() => Show(Read(), new StringBuilder()).ToString();
+
+        static StringBuilder Quote(string plain, StringBuilder text)
+        {
+            text.Append('"');
+            foreach (char c in plain) _ = c < ' ' ? text.Append($"\\u{(int)c:x4}") : c is '"' or '\\' ? text.Append('\\').Append(c) : text.Append(c);
+            return text.Append('"');
+        }
 
         static StringBuilder Show(Reader reader, StringBuilder text)
         {
@@ -107,7 +114,7 @@ namespace Unzoned
                 case ValueKind.Unsigned: return text.Append(reader.UInt().ToString(plain));
                 case ValueKind.Negative: return text.Append(reader.Int().ToString(plain));
                 case ValueKind.Float: return text.Append(reader.Double().ToString("R", plain));
-                case ValueKind.String: return text.Append('"').Append(reader.String().Replace("\\", "\\\\").Replace("\"", "\\\"")).Append('"');
+                case ValueKind.String: return Quote(reader.String(), text);
                 case ValueKind.Bytes: return text.Append('[').Append(string.Join(",", reader.Bytes())).Append(']');
                 case ValueKind.Array:
                     text.Append('[');

@@ -10,7 +10,7 @@ use unzoned_api::annotations::{DEFAULT_KEYWORD, ORIGIN_KEYWORD, SOCKET_KEYWORD, 
 use unzoned_api::schemars::generate::SchemaSettings;
 use unzoned_api::schemars::transform::{RecursiveTransform, Transform};
 use unzoned_api::schemars::{Schema, SchemaGenerator};
-use unzoned_api::shape::{Parameter, Shape};
+use unzoned_api::shape::{Parameter, Shape, Signature};
 
 /// The named types that a `$ref` may point to.
 pub(super) type Definitions = Map<String, Value>;
@@ -18,6 +18,7 @@ pub(super) type Definitions = Map<String, Value>;
 /// A type that does not describe itself has the schema `true`, which allows anything.
 pub(super) struct Schemas {
     pub tasks: Vec<Task>,
+    pub live_queries: Vec<Task>,
     /// By the kind of object.
     pub views: BTreeMap<&'static str, Vec<Value>>,
     pub messages: Vec<Value>,
@@ -73,7 +74,7 @@ impl Schemas {
     fn directions(&mut self) -> [(Vec<&mut Value>, &mut Definitions); 2] {
         let mut sent = Vec::new();
         let mut received = Vec::from_iter(self.messages.iter_mut().chain(self.views.values_mut().flatten()));
-        for task in &mut self.tasks {
+        for task in self.tasks.iter_mut().chain(&mut self.live_queries) {
             sent.extend(task.arguments.iter_mut().map(|it| &mut it.schema));
             received.push(&mut task.reply);
         }
@@ -104,8 +105,7 @@ impl Schemas {
             stamp(&mut schema, shape.rust, "");
             schema.to_value()
         };
-        let mut tasks = Vec::new();
-        for (name, signature) in handlers.signatures(for_operators) {
+        let mut task = |(name, signature): (&'static str, Signature)| {
             let argument = |&Parameter { name, shape, has_default, has_own_default }| Argument {
                 name,
                 is_optional: has_default || shape.rust.starts_with("core::option::Option<"),
@@ -114,8 +114,10 @@ impl Schemas {
             };
             let arguments = signature.parameters.iter().map(argument).collect();
             let reply = schema(&mut received, signature.reply, Lack::Schema);
-            tasks.push(Task { name, docs: signature.docs.join("\n"), arguments, reply });
-        }
+            Task { name, docs: signature.docs.join("\n"), arguments, reply }
+        };
+        let tasks = handlers.signatures(for_operators).map(&mut task).collect();
+        let live_queries = handlers.live_queries().map(task).collect();
         let messages =
             handlers.messages().iter().map(|&shape| schema(&mut received, shape, Lack::Schema)).collect();
         let mut views = BTreeMap::<_, Vec<_>>::new();
@@ -123,7 +125,7 @@ impl Schemas {
             views.entry(kind).or_default().push(schema(&mut received, shape, Lack::Describe));
         }
         let [inputs, outputs] = [sent, received].map(|mut it| it.take_definitions(false));
-        Schemas { tasks, views, messages, inputs, outputs, undescribed }
+        Schemas { tasks, live_queries, views, messages, inputs, outputs, undescribed }
     }
 }
 

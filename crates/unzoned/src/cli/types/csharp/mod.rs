@@ -69,11 +69,14 @@ pub(super) fn generate(schemas: &Schemas, namespace: &str) -> String {
         Some(space) => near(space, &scope.upper(&format!("near_{space}")), one_of(views, &received)),
         None => watch(kind, &scope.upper(kind), &kinds[*kind], one_of(views, &received)),
     });
+    let mut watches = Vec::from_iter(watches);
+    let queries = schemas.live_queries.iter();
+    watches.extend(queries.map(|it| live(it, &scope.upper(&format!("live_{}", it.name)), &sent, &received)));
     let markers = kinds.values().map(|kind| format!("public abstract class {kind} {{ }}\n"));
     let parts = [
         game_client(&one_of(&schemas.messages, &received)),
         facade("GameTasks", tasks),
-        facade("GameWatches", watches),
+        facade("GameWatches", watches.into_iter()),
         comment("The kinds of object, which tell one `Ref` from another.")
             + &block("public static class Kind", &markers.collect::<String>()),
         classes.declarations
@@ -90,8 +93,11 @@ pub(super) fn generate(schemas: &Schemas, namespace: &str) -> String {
 fn kinds(schemas: &Schemas) -> BTreeSet<&str> {
     let mut kinds =
         BTreeSet::from_iter(schemas.views.keys().copied().filter(|kind| space_of(kind).is_none()));
-    let of_tasks =
-        schemas.tasks.iter().flat_map(|it| it.arguments.iter().map(|it| &it.schema).chain([&it.reply]));
+    let of_tasks = schemas
+        .tasks
+        .iter()
+        .chain(&schemas.live_queries)
+        .flat_map(|it| it.arguments.iter().map(|it| &it.schema).chain([&it.reply]));
     let mut left = Vec::from_iter(of_tasks.chain(&schemas.messages).chain(schemas.views.values().flatten()));
     left.extend(schemas.inputs.values().chain(schemas.outputs.values()));
     while let Some(schema) = left.pop() {
@@ -148,19 +154,44 @@ fn facade(class: &str, methods: impl Iterator<Item = String>) -> String {
     )
 }
 
-fn task(task: &Task, method: &str, sent: &Types, received: &Types) -> String {
-    let mut scope = Scope::without(["r", "w", "v", "client", "options"]);
+/// Those that may be left out come last.
+fn parameters<'a>(task: &'a Task, mut scope: Scope, sent: &Types<'a>) -> Vec<Member<'a>> {
     let mut members = Vec::from_iter(task.arguments.iter().map(|it| {
         let field = Field { name: it.name, schema: &it.schema, is_optional: it.is_optional };
         Member::new(sent, scope.lower(it.name), &field, it.has_own_default)
     }));
     members.sort_by_key(|member| member.is_optional);
+    members
+}
+
+fn task(task: &Task, method: &str, sent: &Types, received: &Types) -> String {
+    let members = parameters(task, Scope::without(["r", "w", "v", "client", "options"]), sent);
     let reply = received.of(&task.reply);
     format!(
         "{}public Task<{reply}> {method}({}U::CallOptions? options = null) => client.Call<{reply}>({}, w => {},\n    r => {}, options);\n",
         comment(&task.docs),
         members.iter().map(|it| it.as_parameter() + ", ").collect::<String>(),
         literal(task.name),
+        write_members(&members, "", None),
+        reply.read(),
+        reply = reply.name(),
+    )
+}
+
+fn live(query: &Task, method: &str, sent: &Types, received: &Types) -> String {
+    let members = parameters(query, Scope::without(["r", "w", "v", "client", "onValue", "onRefused"]), sent);
+    let those = |are_optional| {
+        let members = members.iter().filter(move |it| it.is_optional == are_optional);
+        members.map(|it| it.as_parameter() + ", ").collect::<String>()
+    };
+    let reply = received.of(&query.reply);
+    format!(
+        "{}public global::System.IDisposable {method}({}global::System.Action<{reply}> onValue, {}global::System.Action<U::RejectionException>? onRefused = null) =>
+    client.Live<{reply}>({}, w => {},\n    r => {}, onValue, onRefused);\n",
+        comment(&query.docs),
+        those(false),
+        those(true),
+        literal(query.name),
         write_members(&members, "", None),
         reply.read(),
         reply = reply.name(),
