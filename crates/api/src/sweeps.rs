@@ -54,6 +54,13 @@ pub struct Progress {
     pub run: Option<Run>,
 }
 
+impl Progress {
+    fn of(name: &str, sweep: &dyn Sweep, stored: Option<Run>) -> Progress {
+        let run = stored.filter(|run| run.purpose == sweep.purpose());
+        Progress { name: name.into(), kind: sweep.kind().into(), run }
+    }
+}
+
 /// One pass of a sweep over its objects.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
@@ -131,6 +138,17 @@ impl Handlers {
         self
     }
 
+    /// How far each sweep has got, for a tool that can `look` at stored objects.
+    #[doc(hidden)]
+    pub fn sweeps<E>(
+        &self,
+        mut look: impl FnMut(&Key) -> Result<Option<Run>, E>,
+    ) -> Result<Vec<Progress>, E> {
+        let all = self.registry::<Sweeps>().into_iter().flat_map(|it| &it.0);
+        all.map(|(name, sweep)| Ok(Progress::of(name, &**sweep, look(Ref::<Run>::named(name).key())?)))
+            .collect()
+    }
+
     #[track_caller]
     pub(crate) fn add_sweep(&mut self, name: String, sweep: Box<dyn Sweep>) {
         let sweeps = &mut self.registry_mut::<Sweeps>().0;
@@ -153,8 +171,7 @@ fn find<'a>(tx: &Tx<'a>, name: &str) -> Result<&'a dyn Sweep> {
 
 fn progress(tx: &Tx<'_>, name: &str) -> Result<Progress> {
     let sweep = find(tx, name)?;
-    let run = tx.try_read(Ref::<Run>::named(name))?.filter(|run| run.purpose == sweep.purpose());
-    Ok(Progress { name: name.into(), kind: sweep.kind().into(), run: run.as_deref().cloned() })
+    Ok(Progress::of(name, sweep, tx.try_read(Ref::<Run>::named(name))?.as_deref().cloned()))
 }
 
 fn take_step(tx: &mut Tx<'_>, step: Step) -> Result<Vec<Progress>> {

@@ -1,17 +1,20 @@
-//! `list` and `export`: the objects of a kind or a prefix, at one moment of a running world or of a backup.
+//! `list`, `export` and `versions`: the objects of a kind or a prefix, at one moment of a running world or of a backup.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufWriter, ErrorKind, Write, stdout};
 
 use anyhow::{Context, ensure};
 use clap::value_parser;
-use unzoned_api::{Handlers, Key};
+use unzoned_api::host::Stored;
+use unzoned_api::{Bytes, Handlers, Key};
 use unzoned_backup::{Keys, Listing, Plan, export, list};
 use unzoned_node::{Remote, Storage, json_line};
 
 use super::disaster::{FromBackup, Reader};
-use super::output::{harmless, parse_key, printable_key};
+use super::entries;
+use super::output::{harmless, parse_key, printable_key, table};
 use super::target::Target;
+use super::upgrading::Upgrading;
 
 /// The flags that say which objects.
 #[derive(clap::Args)]
@@ -145,8 +148,53 @@ impl List {
     }
 }
 
+/// An object, as far as its source gives it.
+pub(super) enum Object<'a> {
+    Stored(Key, Bytes),
+    /// A node has made the line already.
+    Printed(Heading, &'a str),
+}
+
+#[derive(serde::Deserialize)]
+pub(super) struct Heading {
+    key: Key,
+    version: u16,
+}
+
+impl Object<'_> {
+    pub fn key(&self) -> &Key {
+        let (Object::Stored(key, _) | Object::Printed(Heading { key, .. }, _)) = self;
+        key
+    }
+
+    fn version(&self) -> u16 {
+        match self {
+            Object::Stored(_, bytes) => Stored::of(bytes).version,
+            Object::Printed(heading, _) => heading.version,
+        }
+    }
+
+    pub fn line(&self) -> String {
+        match self {
+            Object::Stored(key, bytes) => json_line(key, bytes),
+            Object::Printed(_, line) => (*line).into(),
+        }
+    }
+
+    fn upgraded(self, upgrade: impl FnOnce(&Key, Bytes) -> Bytes) -> Self {
+        let Object::Stored(key, bytes) = self else { return self };
+        let bytes = upgrade(&key, bytes);
+        Object::Stored(key, bytes)
+    }
+}
+
+/// Makes a pass over the objects of one moment.
+pub(super) type Objects<'a> =
+    dyn Fn(&mut dyn FnMut(Object<'_>) -> anyhow::Result<()>) -> anyhow::Result<()> + 'a;
+
+/// The flags of a command that fetches whole objects.
 #[derive(clap::Args)]
-pub(super) struct Export {
+struct Fetch {
     #[command(flatten)]
     selection: Selection,
     /// How fast objects are fetched, from all nodes together
@@ -154,39 +202,108 @@ pub(super) struct Export {
     mib_per_s: u32,
 }
 
-impl Export {
-    pub fn run(self, game: &Handlers) -> anyhow::Result<()> {
-        let (keys, mut count) = (self.selection.wanted.keys()?, 0_u64);
-        let mut put = |out: &mut dyn Write, line: &str| {
-            count += 1;
-            anyhow::Ok(writeln!(out, "{}", harmless(line))?)
-        };
-        let source = self.selection.find(game)?;
-        match &source {
+impl Fetch {
+    /// A part that a node fails in is made again, so `read` is called only once all are here.
+    fn run(
+        &self,
+        source: &Source<'_>,
+        keys: Keys,
+        read: impl FnOnce(&Objects<'_>) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        match source {
             Source::Cells(remote, plan) => {
                 let plan = Plan { bytes_per_s: u64::from(self.mib_per_s) << 20, ..Plan::clone(plan) };
-                // A part that a node fails in is made again, so nothing is printed until all are here.
                 let scratch = tempfile::tempdir().context("cannot make a temporary folder: set TMPDIR")?;
                 let fetched = export(remote, Storage::Disk(scratch.path().into()), &plan, keys);
                 let archive = remote.run(fetched).context("cannot export")?;
-                print(|out| remote.run(archive.for_each(|key, bytes| put(out, &json_line(&key, &bytes)))))?;
+                read(&|visit| remote.run(archive.for_each(|key, bytes| visit(Object::Stored(key, bytes)))))
             }
             Source::Node => {
                 let lines = self.selection.ask_a_node("api/export", &keys, &[])?;
-                print(|out| lines.lines().try_for_each(|line| put(out, line)))?;
+                read(&|visit| {
+                    lines.lines().try_for_each(|it| visit(Object::Printed(serde_json::from_str(it)?, it)))
+                })
             }
             Source::Backup(reader) => {
                 let archive = reader.open(self.selection.backup.at)?;
-                print(|out| {
+                read(&|visit| {
                     reader.run(archive.for_each(|key, bytes| match keys.has(&key) {
-                        true => put(out, &json_line(&key, &reader.upgrade(&key, bytes))),
+                        true => visit(Object::Stored(key, bytes)),
                         false => Ok(()),
                     }))
-                })?;
+                })
             }
         }
-        unzoned_node::remark!("Exported {count} objects");
+    }
+}
+
+#[derive(clap::Args)]
+pub(super) struct Export {
+    #[command(flatten)]
+    fetch: Fetch,
+    /// Print objects as this build's types and upgrades read them, and not as they are stored. With --from that is the default
+    #[arg(long, conflicts_with = "raw")]
+    current: bool,
+    /// Print the entries of one map, as they are stored: @map/NAME, or @sorted/NAME for a sorted or ranked one
+    #[arg(long, value_name = "KEY", conflicts_with_all = ["kind", "prefix", "current"])]
+    collection: Option<String>,
+}
+
+impl Export {
+    pub fn run(self, game: &Handlers) -> anyhow::Result<()> {
+        let (selection, root) = (&self.fetch.selection, self.collection.as_deref().map(parse_key));
+        root.iter().try_for_each(entries::check_root)?;
+        let keys = if root.is_some() { Keys::WithPrefix("@".into()) } else { selection.wanted.keys()? };
+        let (source, current) = (selection.find(game)?, self.current.then(|| Upgrading::new(game)));
+        ensure!(
+            !(self.current && matches!(source, Source::Node)),
+            "--current needs the stored bytes, which a token that can only read is not given: use the admin's, or --from a backup"
+        );
+        let upgrade = |key: &Key, bytes| match (&source, &current) {
+            (Source::Backup(reader), _) => reader.upgrade(key, bytes),
+            (_, Some(current)) => current.upgrade(key, bytes),
+            (_, None) => bytes,
+        };
+        let mut count = 0_u64;
+        self.fetch.run(&source, keys, |objects| {
+            print(|out| {
+                let mut put = |line: &str| {
+                    count += 1;
+                    Ok(writeln!(out, "{}", harmless(line))?)
+                };
+                match &root {
+                    Some(root) => entries::for_each(objects, root, put),
+                    None => objects(&mut |object| put(&object.upgraded(upgrade).line())),
+                }
+            })
+        })?;
+        unzoned_node::remark!("Exported {count} {}", if root.is_some() { "entries" } else { "objects" });
+        current.map_or(Ok(()), |it| it.finish("leave out --current"))?;
         if let Source::Backup(reader) = source { reader.finish() } else { Ok(()) }
+    }
+}
+
+#[derive(clap::Args)]
+pub(super) struct Versions {
+    #[command(flatten)]
+    fetch: Fetch,
+}
+
+impl Versions {
+    pub fn run(self, game: &Handlers) -> anyhow::Result<()> {
+        let (selection, mut counts) = (&self.fetch.selection, BTreeMap::<(String, u16), u64>::new());
+        self.fetch.run(&selection.find(game)?, selection.wanted.keys()?, |objects| {
+            objects(&mut |object| {
+                if !object.key().kind().starts_with(['@', '$']) {
+                    *counts.entry((object.key().kind().into(), object.version())).or_default() += 1;
+                }
+                Ok(())
+            })
+        })?;
+        let rows = counts
+            .iter()
+            .map(|((kind, version), count)| vec![kind.clone(), version.to_string(), count.to_string()]);
+        print(|out| Ok(writeln!(out, "{}", table(["KIND", "VERSION", "OBJECTS"], rows))?))
     }
 }
 

@@ -13,6 +13,7 @@ mod cluster;
 mod dev;
 mod disaster;
 mod drain;
+mod entries;
 mod events;
 mod export;
 mod exported;
@@ -35,6 +36,7 @@ mod top;
 mod tracking;
 mod turn;
 mod types;
+mod upgrading;
 mod watch;
 
 use std::process::ExitCode;
@@ -81,6 +83,8 @@ enum Command {
     List(export::List),
     /// Print the objects of a kind, or with a prefix, as lines of JSON
     Export(export::Export),
+    /// Count the objects that are stored in each version of each type
+    Versions(export::Versions),
     /// List the scheduled tasks and hooks that get nowhere
     Stuck(stuck::ListStuck),
     /// Delete timers, as an operator
@@ -150,7 +154,7 @@ fn run(command: Command, logic: Handlers) -> anyhow::Result<()> {
         }
         Command::Found(found) => found.run(),
         Command::Cluster(command) => command.run(&logic),
-        Command::Status(status) => status.run(),
+        Command::Status(status) => status.run(&logic),
         Command::GoOnAlone(word) => word.run(),
         Command::Drain(drain) => drain.run(),
         Command::NextTurn(turn) => turn.run(),
@@ -159,6 +163,7 @@ fn run(command: Command, logic: Handlers) -> anyhow::Result<()> {
         Command::Inspect(inspect) => inspect.run(&logic),
         Command::List(list) => list.run(&logic),
         Command::Export(export) => export.run(&logic),
+        Command::Versions(versions) => versions.run(&logic),
         Command::Stuck(stuck) => stuck.run(),
         Command::Cancel(cancel) => cancel.run(),
         Command::Sweep(sweep) => sweep.run(),

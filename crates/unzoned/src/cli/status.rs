@@ -14,6 +14,7 @@ use unzoned_node::{AdminAccess, AdminError, NodeStatus};
 
 use super::admin::Admin;
 use super::output::{self, table};
+use super::sweep;
 
 #[derive(clap::Args)]
 pub(super) struct Status {
@@ -54,16 +55,22 @@ struct Cell {
 }
 
 impl Status {
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run(self, game: &unzoned_api::Handlers) -> anyhow::Result<()> {
         let nodes = self.ask()?;
         let cells = cells(&nodes);
+        // The inspector would wait for a cell that has no leader.
+        let are_led = !cells.is_empty() && cells.iter().all(|cell| cell.is_led);
+        let sweeps = are_led.then(|| sweep::look(game, &self.access, &self.cluster).ok()).flatten();
         let text = if self.json {
             format!(
                 "{:#}",
-                json!({"nodes": nodes.iter().map(Node::json).collect::<Vec<_>>(), "cells": cells})
+                json!({"nodes": nodes.iter().map(Node::json).collect::<Vec<_>>(), "cells": cells, "sweeps": sweeps})
             )
         } else {
-            tables(&nodes, &cells)
+            let mut left = sweeps.unwrap_or_default();
+            left.retain(|it| it.run.as_ref().is_none_or(|run| !run.is_done));
+            let left = (!left.is_empty()).then(|| format!("\n\n{}", sweep::progress_table(&left)));
+            tables(&nodes, &cells) + &left.unwrap_or_default()
         };
         output::print(&text)?;
         for node in &nodes {

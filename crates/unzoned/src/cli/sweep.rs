@@ -7,10 +7,12 @@ use clap::value_parser;
 use serde_json::json;
 use unzoned_api::indexes::DROP_INDEX;
 use unzoned_api::sweeps::{Progress, Run, SWEEP, Step};
-use unzoned_api::{Key, code};
+use unzoned_api::{Handlers, Key, code};
 use unzoned_backup::{Keys, Listing, Plan, list};
 use unzoned_client::{Client, Error};
+use unzoned_node::{AdminAccess, Inspection};
 
+use super::admin::Admin;
 use super::login::Login;
 use super::output::{self, printable_key, table};
 use super::target::Target;
@@ -43,9 +45,8 @@ impl Sweep {
     pub fn run(mut self) -> anyhow::Result<()> {
         self.login = self.login.of_operator();
         let Some(name) = self.name.clone() else {
-            let row = |it: &Progress| vec![it.name.clone(), it.kind.clone(), describe(it.run.as_ref())];
             let all = self.login.play(async |client: &Client| self.take(client, &Step::Look {}).await)?;
-            output::print(&table(["SWEEP", "KIND", "PROGRESS"], all.iter().map(row)))?;
+            output::print(&progress_table(&all))?;
             return Ok(());
         };
         let remote = self.target.find(self.login.cluster())?.quiet();
@@ -116,6 +117,22 @@ impl Sweep {
             Err(_) => bail!("the cluster has taken no step in {} s", patience.as_secs()),
         }
     }
+}
+
+/// How far each of this build's sweeps has got, by the inspector. So it takes no login.
+pub(super) fn look(game: &Handlers, access: &AdminAccess, cluster: &str) -> anyhow::Result<Vec<Progress>> {
+    game.sweeps(|key| {
+        let cluster = cluster.parse()?;
+        let answer =
+            Admin::new(access, &cluster)?.ask_any(&cluster, "api/object", &[("key", key.as_str())])?;
+        let stored = serde_json::from_str::<Inspection>(&answer)?.stored;
+        Ok(stored.map(|it| serde_json::from_str(it.value.get())).transpose()?)
+    })
+}
+
+pub(super) fn progress_table(all: &[Progress]) -> String {
+    let row = |it: &Progress| vec![it.name.clone(), it.kind.clone(), describe(it.run.as_ref())];
+    table(["SWEEP", "KIND", "PROGRESS"], all.iter().map(row))
 }
 
 fn only(mut all: Vec<Progress>) -> anyhow::Result<Progress> {

@@ -67,6 +67,26 @@ async fn a_world_goes_back_and_forth_between_builds_and_loses_no_field() {
 }
 
 #[tokio::test]
+async fn versions_counts_what_is_stored_and_a_current_export_is_what_the_game_reads() {
+    let cluster = Cluster::new(ARCHIVE);
+    let client = start_as(&cluster, "first").await;
+    for hero in ["ann", "bob", "eve"] {
+        call::<()>(&client, "enlist", json!({"hero": hero, "value": {"gold": 1, "sword": {"edge": 1}}}))
+            .await;
+    }
+    let client = restart_as(&cluster, "reworked").await;
+    act(&client, "earn", "bob").await;
+    let run = |words: &[&str]| cluster.command(words).args(&["--kind", "hero"]);
+
+    let versions = run(&["versions", "--cluster", "DIR"]).succeeds().await;
+    assert!(versions.split_whitespace().skip(3).eq(["hero", "1", "2", "hero", "2", "1"]), "{versions}");
+    let current = ["export", "--cluster", "DIR", "--current"];
+    let exported = run(&current).succeeds().await;
+    let pennies = |line| serde_json::from_str::<Value>(line).unwrap()["value"]["pennies"].as_u64();
+    assert_eq!(exported.lines().map(pennies).sum::<Option<u64>>(), Some(301), "{exported}");
+}
+
+#[tokio::test]
 async fn after_a_rollback_status_shows_the_rejections_and_dropping_the_field_ends_them() {
     let cluster = Cluster::new(ARCHIVE);
     let client = start_as(&cluster, "wider").await;

@@ -24,6 +24,28 @@ async fn collections_stay_right_with_concurrent_writers_while_a_node_is_killed()
     tokio::join!(exercise(&writers, 2400), fault);
 }
 
+#[tokio::test]
+async fn a_map_is_exported_as_its_entries_in_order() {
+    let (cluster, writers) = start(3).await;
+    let entry = |player| json!({"player": player, "score": score(player, 0)});
+    share::<Option<u64>>(&writers, "record", 300, entry).await;
+    share::<bool>(&writers, "rank", 300, entry).await;
+    let export = |root| cluster.command(&["export", "--cluster", "DIR", "--collection", root]);
+    let entries =
+        |lines: String| Vec::from_iter(lines.lines().map(|it| serde_json::from_str::<Value>(it).unwrap()));
+
+    let mut scores = entries(export("@map/scores").succeeds().await);
+    scores.sort_by_key(|it| it["key"].as_u64());
+    assert_eq!(scores, Vec::from_iter((0..300).map(|it| json!({"key": it, "value": score(it, 0)}))));
+    let ranking = entries(export("@sorted/ranking").succeeds().await);
+    assert!(
+        ranking.len() == 300 && ranking.is_sorted_by_key(|it| it["key"][0].as_u64().unwrap()),
+        "{ranking:?}"
+    );
+    export("@map/nothing").fails_saying(&["does not exist"]).await;
+    export("@queue/line").fails_saying(&["A queue cannot"]).await;
+}
+
 /// `docs/collections.md` has the command and its figures.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "takes minutes"]

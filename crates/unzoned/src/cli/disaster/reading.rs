@@ -1,16 +1,14 @@
 //! Reads a backup with no cluster, for `export`, `list` and `inspect` with `--from`, and for `history` and `diff`.
 
-use std::cell::RefCell;
-
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use tokio::runtime::{Builder, Runtime};
-use unzoned_api::host::probe::Upgrades;
 use unzoned_api::prelude::Bytes;
 use unzoned_api::{Handlers, Key};
 use unzoned_backup::{Archive, Manifest, Place, Time};
 use unzoned_node::Storage;
 
 use super::place::S3;
+use crate::cli::upgrading::Upgrading;
 
 /// The flags of a command that reads either a cluster or a backup. It must have an argument `cluster`.
 #[derive(clap::Args)]
@@ -41,17 +39,15 @@ pub(in crate::cli) struct Reader<'a> {
     runtime: Runtime,
     game: &'a Handlers,
     /// `None` with `--raw`.
-    upgrades: Option<Upgrades>,
-    /// How many objects this build could not read, and why not the first.
-    unread: RefCell<Option<(u64, String)>>,
+    upgrades: Option<Upgrading>,
 }
 
 impl<'a> Reader<'a> {
     pub fn new(from: &str, manner: &Manner, game: &'a Handlers) -> Result<Reader<'a>> {
         let place = manner.s3.place(from)?;
         let (folder, runtime) = (Storage::open(&place)?, Builder::new_current_thread().enable_all().build()?);
-        let upgrades = (!manner.raw).then(|| Upgrades::of(game));
-        Ok(Reader { folder, place, runtime, game, upgrades, unread: RefCell::default() })
+        let upgrades = (!manner.raw).then(|| Upgrading::new(game));
+        Ok(Reader { folder, place, runtime, game, upgrades })
     }
 
     /// For work that reads the backup.
@@ -86,19 +82,13 @@ impl<'a> Reader<'a> {
 
     /// The object as this build would store it. One that it cannot read stays as it is, and fails [`Reader::finish`].
     pub fn upgrade(&self, key: &Key, bytes: Bytes) -> Bytes {
-        let Some(upgrades) = &self.upgrades else { return bytes };
-        upgrades.apply(key, &bytes).unwrap_or_else(|why| {
-            self.unread.borrow_mut().get_or_insert((0, why)).0 += 1;
-            bytes
-        })
+        match &self.upgrades {
+            Some(upgrades) => upgrades.upgrade(key, bytes),
+            None => bytes,
+        }
     }
 
     pub fn finish(&self) -> Result<()> {
-        let Some((count, why)) = self.unread.take() else { return Ok(()) };
-        bail!(
-            "this build cannot read {count} of the values, so those are as they were stored. Use the build that wrote them \
-             or a later one, or pass --raw. The first: {}",
-            crate::cli::output::harmless(&why)
-        )
+        self.upgrades.as_ref().map_or(Ok(()), |it| it.finish("pass --raw"))
     }
 }
