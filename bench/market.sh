@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Times the market on three nodes of this machine, and checks every answer.
-# Usage: [UP='--cells-per-node 1'] market.sh [--listings N] [--players N] [--per-s N,N] [--seconds S] [--ending N]
+# Usage: [UP='--cells-per-node 1'] market.sh [--listings N] [--players N] [--per-s N,N] [--seconds S] [--ending N] [--watchers N]
 set -euo pipefail
 cd "$(dirname "$0")/.."
 

@@ -2,6 +2,7 @@
 
 mod player;
 pub mod record;
+mod watchers;
 
 use std::collections::HashMap;
 use std::fmt;
@@ -17,9 +18,10 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use unzoned::indexes::{Cursor, Found, MAX_FOUND};
 use unzoned::{Ref, Task};
-use unzoned_client::{Client, Error};
+use unzoned_client::{Client, Error, Options};
 
 use self::player::{KINDS, Player, get};
+pub use self::watchers::{Lags, Watchers};
 use crate::{FIRST_GOLD, FIRST_GOODS, Listing, Trader, ending_soon, enter, mine, search, sell};
 
 /// Of the lots that end together. No player looks for it.
@@ -57,6 +59,7 @@ pub struct Market {
     ending: u32,
     /// How long each of the first listings took.
     pace: Duration,
+    epoch: Instant,
 }
 
 pub struct Report {
@@ -79,7 +82,7 @@ impl Market {
         let players =
             stream::iter(0..plan.players as usize).map(join).buffered(AT_ONCE).try_collect().await?;
         let (mut market, began) =
-            (Market { players, ending: plan.ending, pace: Duration::ZERO }, Instant::now());
+            (Market { players, ending: plan.ending, pace: Duration::ZERO, epoch }, Instant::now());
         let Plan { players, listings, .. } = *plan;
         let stock = move |number: u32, mut player: Player| async move {
             for _ in (number..listings).step_by(players as usize) {
@@ -90,6 +93,22 @@ impl Market {
         market.each(stock).await?;
         market.pace = began.elapsed() / listings.max(1);
         Ok(market)
+    }
+
+    /// So many more players log in, and each watches the cheapest lots of one kind.
+    pub async fn watch(&self, count: usize, options: impl Fn(usize) -> Options) -> Result<Watchers> {
+        let watchers = Watchers::start(count, self.epoch, options).await?;
+        watchers.await_the_last_pages().await.map(|()| watchers)
+    }
+
+    /// Checks all that they have been shown, and that each ends on the page that a search finds.
+    pub async fn audit_watchers(&self, watchers: &Watchers) -> Result<Lags> {
+        watchers.await_the_last_pages().await?;
+        watchers.check(&self.outcome()?)
+    }
+
+    fn outcome(&self) -> Result<record::Outcome> {
+        record::check(&Vec::from_iter(self.players.iter().map(|it| &it.diary)))
     }
 
     /// Has every player do something, on all threads.
@@ -150,7 +169,7 @@ impl Market {
 
     /// Checks the record, and then each trader and all of each index against it. Returns the listings.
     pub async fn audit(&self) -> Result<Vec<Ref<Listing>>> {
-        let outcome = record::check(&Vec::from_iter(self.players.iter().map(|it| &it.diary)))?;
+        let outcome = self.outcome()?;
         let client = |number: usize| &self.players[number % self.players.len()].client;
         for (number, traders) in (0..).step_by(AT_ONCE).zip(outcome.traders.chunks(AT_ONCE)) {
             let found = try_join_all((number..).zip(traders).map(|(it, _)| get(client(it), enter()))).await?;
@@ -206,15 +225,20 @@ async fn all<T: Task<Reply = Found<Listing>>>(
     Ok(entries)
 }
 
+/// Of times that are in order.
+fn percentiles(times: &[Duration]) -> String {
+    let [p50, p99, max] = [0.5, 0.99, 1.0].map(|share| {
+        let place = (times.len().saturating_sub(1) as f64 * share) as usize;
+        times.get(place).map_or(0.0, |it| it.as_secs_f64() * 1000.0)
+    });
+    format!("p50 {p50:.1} ms, p99 {p99:.1} ms, max {max:.1} ms")
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Report { per_s, length, latencies, ending_took } = self;
         let rate = latencies.len() as f64 / length.as_secs_f64();
-        let [p50, p99, max] = [0.5, 0.99, 1.0].map(|share| {
-            let place = (latencies.len().saturating_sub(1) as f64 * share) as usize;
-            latencies.get(place).map_or(0.0, |it| it.as_secs_f64() * 1000.0)
-        });
-        write!(f, "{per_s} actions/s: {rate:.0} tasks/s, p50 {p50:.1} ms, p99 {p99:.1} ms, max {max:.1} ms")?;
+        write!(f, "{per_s} actions/s: {rate:.0} tasks/s, {}", percentiles(latencies))?;
         ending_took.map_or(Ok(()), |took| write!(f, "; the lots had ended after {:.1} s", took.as_secs_f64()))
     }
 }

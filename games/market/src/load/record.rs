@@ -79,6 +79,25 @@ pub struct Outcome {
     pub traders: Vec<Trader>,
     /// Each with its kind, price and seller.
     pub lots: HashMap<Lot, (u32, u64, usize)>,
+    lives: HashMap<Lot, Life>,
+}
+
+impl Outcome {
+    /// Outside this time, some of these lots was certainly not on offer at its price.
+    pub fn may_have_stood(&self, lots: &[(Lot, u64)]) -> Result<Span> {
+        lots.iter().try_fold(Span { sent: Duration::ZERO, answered: Duration::MAX }, |span, (lot, price)| {
+            let offers =
+                || self.lives.get(lot).into_iter().flat_map(Life::offers).filter(|it| it.1 == *price);
+            let (first, last) =
+                offers().next().zip(offers().last()).context("nobody has offered a lot that was shown")?;
+            Ok(Span { sent: span.sent.max(first.0.sent), answered: span.answered.min(last.2.answered) })
+        })
+    }
+
+    pub fn check_reads(&self, mut reads: Vec<(Span, &Deed)>) -> Result<()> {
+        reads.sort_by_key(|(span, _)| span.sent);
+        check_reads(&self.lives, &reads)
+    }
 }
 
 pub fn check(diaries: &[&Diary]) -> Result<Outcome> {
@@ -113,12 +132,10 @@ pub fn check(diaries: &[&Diary]) -> Result<Outcome> {
         traders[player].gold -= paid.unwrap_or(0);
         traders[player].goods += 1;
     }
-    let mut reads = Vec::from_iter(deeds().map(|(_, span, deed)| (span, deed)));
-    reads.sort_by_key(|(span, _)| span.sent);
-    check_reads(&lives, &reads)?;
     let left = lives.iter().filter(|(_, life)| life.end.is_none());
     let lots = left.map(|(&lot, it)| (lot, (it.kind, it.prices[it.prices.len() - 1].1, it.seller))).collect();
-    Ok(Outcome { traders, lots })
+    let outcome = Outcome { traders, lots, lives };
+    outcome.check_reads(deeds().map(|(_, span, deed)| (span, deed)).collect()).map(|()| outcome)
 }
 
 fn check_reads(lives: &HashMap<Lot, Life>, reads: &[(Span, &Deed)]) -> Result<()> {

@@ -67,6 +67,32 @@ async fn every_answer_of_the_market_is_right_and_its_indexes_equal_a_scan_though
 }
 
 #[tokio::test]
+async fn watchers_of_the_markets_live_queries_are_shown_only_right_pages_though_nodes_are_killed() {
+    let cluster = Cluster::new(ARCHIVE);
+    start(&cluster, "market", &["--", "--gateways", "2"]).await;
+    let plan = Plan { players: 12, listings: 300, per_s: Vec::new(), seconds: 0, ending: 0, seed: 2 };
+    let options = |player| cluster.options(player % 3, &format!("dev:{player}"));
+    let log_in = async |player| Client::open(options(player)).await;
+    let mut market = within("the seeding", Market::seed(&plan, log_in)).await.unwrap();
+    let watchers = within("the first pages", market.watch(12, |it| options(12 + it))).await.unwrap();
+    let faults = async {
+        for node in 0..3 {
+            cluster.kill(node).await;
+            start(&cluster, "market", &["--", "--gateways", "2"]).await;
+        }
+    };
+    market.play(200, faults).await.unwrap();
+    within("the audit", market.audit_watchers(&watchers)).await.unwrap();
+
+    let ann = Client::open(options(0)).await.unwrap();
+    let lots =
+        |seller: u64| ann.live::<Found<market::Listing>, _>("lots_of", &json!({"seller": seller})).unwrap();
+    assert!(!within("her lots", lots(0).changed()).await.unwrap().entries.is_empty());
+    let refusal = within("a refusal", lots(1).changed()).await;
+    assert!(matches!(&refusal, Err(Error::WatchEnded(why)) if why.code == "forbidden"), "{refusal:?}");
+}
+
+#[tokio::test]
 async fn a_world_gains_indexes_and_no_build_without_them_leaves_them_stale() {
     let cluster = Cluster::new(ARCHIVE);
     start(&cluster, "unindexed", &[]).await;
@@ -92,6 +118,9 @@ async fn a_world_gains_indexes_and_no_build_without_them_leaves_them_stale() {
     until("word that all nodes have indexes", async || (0..3).all(has_heard)).await;
     assert!(operate(&cluster, &["sweep", INDEXES[0]]).succeeds().await.contains("done, after 71 objects"));
     assert!(operate(&cluster, &["sweep"]).succeeds().await.contains("not begun"));
+    let status = built_as("market", cluster.command(&["status", "--cluster", "DIR"]));
+    let status = status.succeeds().await;
+    assert_eq!(INDEXES.map(|name| status.contains(name)), [false, true, true], "{status}");
     assert_eq!(prices(&ann).await, Ok(Vec::from_iter(1..=71)));
 
     for mut process in nodes.into_iter().chain([etcd]) {

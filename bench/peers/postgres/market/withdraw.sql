@@ -1,0 +1,2 @@
+\set lot random(1, :listings)
+call withdraw(:lot);
