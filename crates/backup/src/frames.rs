@@ -89,7 +89,8 @@ impl Framer {
 
     /// Returns the frame's size before it was compressed.
     pub fn frame(&mut self, objects: &[(Key, Bytes)], frames: &mut Vec<u8>) -> u64 {
-        let plain = postcard::to_stdvec(objects).expect("objects are plain data");
+        let room = objects.iter().map(|(key, bytes)| key.as_str().len() + bytes.len() + 8).sum::<usize>() + 8;
+        let plain = postcard::to_extend(objects, Vec::with_capacity(room)).expect("objects are plain data");
         let packed = zstd::bulk::compress(&plain, ZSTD_LEVEL).ok().filter(|it| it.len() < plain.len());
         let is_full = self.index.add(self.part.end(), objects);
         self.append(packed.as_ref().unwrap_or(&plain), frames);

@@ -1,7 +1,7 @@
 //! How a node turns a snapshot and the changes since into a part: first the objects that have not changed, then the rest.
 //! For a cut of a chain it looks only at a list of keys.
 
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -13,6 +13,9 @@ use crate::Snapshot;
 use crate::call::{Copied, Selection, Since};
 use crate::frames::{FULL_FRAME_BYTES, Framer, KEYS_IN_A_FRAME, Objects};
 
+/// They share their reads and their waits for memory. Each may have a megabyte.
+const LOADS_AT_ONCE: usize = 32;
+
 pub(crate) struct Packer {
     pub framer: Framer,
     selection: Selection,
@@ -20,8 +23,9 @@ pub(crate) struct Packer {
     matches: u64,
     /// For a page: the least keys so far.
     least: BinaryHeap<Key>,
-    /// For a cut of a chain: the keys that it has yet to look at.
+    /// The keys that it has yet to look at one by one, the store's first last, and then the values of some.
     listed: Vec<Key>,
+    loaded: VecDeque<(Key, Option<Stored>)>,
     gone: Vec<Key>,
     plain_bytes: u64,
     doubts: Vec<String>,
@@ -30,9 +34,8 @@ pub(crate) struct Packer {
 #[derive(PartialEq, Eq)]
 enum Next {
     Unchanged { after: Option<Key> },
-    Changed { position: usize },
-    Page,
     Listed,
+    Page,
     Nothing,
 }
 
@@ -47,15 +50,16 @@ impl Packer {
     pub fn new(number: u32, mut selection: Selection, rerun: &Rerun, written: Vec<Key>) -> Packer {
         let next = if selection.since.is_some() { Next::Listed } else { Next::Unchanged { after: None } };
         let mut listed = match &mut selection.since {
-            None => Vec::new(),
+            None => rerun.changed_from(0).cloned().collect(),
             Some(Since::Changed { index, .. }) => {
                 written.into_iter().chain(rerun.changed_from(*index).cloned()).collect()
             }
             Some(Since::UnchangedAmong { keys, .. }) => std::mem::take(keys),
         };
-        listed.sort_unstable_by(|one, other| other.cmp(one));
+        listed.retain(|key| selection.since.is_some() || selection.has(key));
+        listed.sort_unstable_by(|one, other| (other.slot(), other.as_str()).cmp(&(one.slot(), one.as_str())));
         listed.dedup();
-        let (matches, least, gone, plain_bytes, doubts) = Default::default();
+        let (matches, least, loaded, gone, plain_bytes, doubts) = Default::default();
         Packer {
             framer: Framer::new(number),
             selection,
@@ -63,6 +67,7 @@ impl Packer {
             matches,
             least,
             listed,
+            loaded,
             gone,
             plain_bytes,
             doubts,
@@ -71,12 +76,11 @@ impl Packer {
 
     /// Gets through about this many bytes, whether or not they are selected.
     pub fn step(&mut self, snapshot: &impl Snapshot, rerun: &Rerun, bytes: usize) -> Result<Copied> {
-        let mut frames = Vec::new();
+        let mut frames = Vec::with_capacity(bytes.min(16 * FULL_FRAME_BYTES) + FULL_FRAME_BYTES);
         for _ in 0..bytes.div_ceil(FULL_FRAME_BYTES) {
             let bytes = bytes.min(FULL_FRAME_BYTES);
             let objects = match std::mem::replace(&mut self.next, Next::Nothing) {
                 Next::Unchanged { after } => self.unchanged(snapshot, rerun, after, bytes)?,
-                Next::Changed { position } => self.changed(snapshot, rerun, position, bytes)?,
                 Next::Page => self.page(),
                 Next::Listed => self.listed(snapshot, rerun, bytes)?,
                 Next::Nothing => break,
@@ -108,12 +112,12 @@ impl Packer {
         after: Option<Key>,
         bytes: usize,
     ) -> Result<Objects> {
-        let counts = |key: &Key| self.selection.has(key) && rerun.changes_of(key).is_none();
+        let counts = |key: &Key| self.selection.has(key) && !rerun.has_changed(key);
         let found =
             snapshot.scan(after.as_ref(), bytes, &|key| self.selection.page.is_none() && counts(key))?;
         self.next = match found.last() {
             Some((last, _)) => Next::Unchanged { after: Some(last.clone()) },
-            None => Next::Changed { position: 0 },
+            None => Next::Listed,
         };
         let found = found.into_iter().filter(|(key, stored)| stored.is_some() || counts(key));
         let objects =
@@ -121,34 +125,16 @@ impl Packer {
         Ok(self.sift(objects))
     }
 
-    fn changed(
-        &mut self,
-        snapshot: &impl Snapshot,
-        rerun: &Rerun,
-        mut position: usize,
-        bytes: usize,
-    ) -> Result<Objects> {
-        let (mut objects, mut read) = (Vec::new(), 0);
-        while let Some(key) = rerun.changed(position).filter(|_| read <= bytes) {
-            (position, read) = (position + 1, read + key.as_str().len());
-            if !self.selection.has(key) {
-                continue;
-            }
-            if let Some(stored) = self.value_of(snapshot, rerun, key)? {
-                read += stored.bytes.len();
-                objects.push((key.clone(), stored.bytes));
-            }
-        }
-        self.next = rerun.changed(position).map_or(Next::Page, |_| Next::Changed { position });
-        Ok(self.sift(objects))
-    }
-
     fn listed(&mut self, snapshot: &impl Snapshot, rerun: &Rerun, bytes: usize) -> Result<Objects> {
         let (mut objects, mut read) = (Vec::new(), 0);
-        while let Some(key) = self.listed.pop_if(|_| read <= bytes) {
-            let stored = self.value_of(snapshot, rerun, &key)?;
+        while read <= bytes {
+            if self.loaded.is_empty() {
+                self.load(snapshot, rerun)?;
+            }
+            let Some((key, stored)) = self.loaded.pop_front() else { break };
             read += key.as_str().len() + stored.as_ref().map_or(0, |it| it.bytes.len());
             match (&self.selection.since, stored) {
+                (None, Some(it)) => objects.push((key, it.bytes)),
                 (Some(Since::Changed { .. }), None) => self.gone.push(key),
                 (Some(Since::Changed { index, .. }), Some(it)) if it.stamp >= *index => {
                     objects.push((key, it.bytes))
@@ -159,19 +145,26 @@ impl Packer {
                 _ => {}
             }
         }
-        self.next = if self.listed.is_empty() { Next::Nothing } else { Next::Listed };
-        Ok(objects)
+        self.next = if self.listed.is_empty() && self.loaded.is_empty() { Next::Page } else { Next::Listed };
+        Ok(self.sift(objects))
     }
 
-    fn value_of(&mut self, snapshot: &impl Snapshot, rerun: &Rerun, key: &Key) -> Result<Option<Stored>> {
-        let Some(changes) = rerun.changes_of(key) else { return snapshot.load(key) };
-        Ok(changes.merge(if changes.needs_base() { snapshot.load(key)? } else { None }).unwrap_or_else(
-            |_| {
+    /// Finds the values of the next few listed keys.
+    fn load(&mut self, snapshot: &impl Snapshot, rerun: &Rerun) -> Result<()> {
+        let keys = Vec::from_iter(std::iter::from_fn(|| self.listed.pop()).take(LOADS_AT_ONCE));
+        let changes = rerun.changes_of(&Vec::from_iter(&keys));
+        let based = keys.iter().zip(&changes).filter(|(_, it)| it.needs_base()).map(|(key, _)| key);
+        let mut bases = snapshot.load(&Vec::from_iter(based))?.into_iter();
+        for (key, changes) in keys.into_iter().zip(changes) {
+            let base = changes.needs_base().then(|| bases.next().expect("each was loaded")).flatten();
+            let stored = changes.merge(base).unwrap_or_else(|_| {
                 self.doubts
                     .push(format!("{key} is lost: its last changes were made to another version of it"));
                 None
-            },
-        ))
+            });
+            self.loaded.push_back((key, stored));
+        }
+        Ok(())
     }
 
     /// Counts the objects. For a page it keeps their keys back, since only the end shows which are the least.

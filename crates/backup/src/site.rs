@@ -29,7 +29,8 @@ pub trait Site {
 pub trait Snapshot {
     /// `None` if all that the cell has is in its log.
     fn checkpoint(&self) -> Result<Option<Checkpoint>>;
-    fn load(&self, key: &Key) -> Result<Option<Stored>>;
+    /// They are in the order of their slots, and then in their own.
+    fn load(&self, keys: &[&Key]) -> Result<Vec<Option<Stored>>>;
     /// The next keys in an order of its own, each with its object if that is wanted, until they exceed `max_bytes`.
     /// Empty when there are no more.
     fn scan(

@@ -102,7 +102,7 @@ fn a_snapshot_stays_as_it_was_through_later_checkpoints_and_the_replicas_erasure
     let mut found = snapshot.scan(None, usize::MAX, &|key| key.as_str() == "a").unwrap();
     found.sort_by(|one, other| one.0.cmp(&other.0));
     assert!(found == [("a".into(), before.get(&"a".into()).cloned()), ("b".into(), None)]);
-    assert!(snapshot.load(&"b".into()).unwrap().as_ref() == before.get(&"b".into()));
+    assert!(snapshot.load(&[&"b".into()]).unwrap()[0].as_ref() == before.get(&"b".into()));
 }
 
 /// A cell whose checkpoint waits for long stops taking tasks.

@@ -202,8 +202,9 @@ impl Snapshot for Frozen {
         Ok(self.checkpoint.clone())
     }
 
-    fn load(&self, key: &Key) -> Result<Option<Stored>> {
-        Ok(self.objects.get(key).cloned())
+    fn load(&self, keys: &[&Key]) -> Result<Vec<Option<Stored>>> {
+        assert!(keys.is_sorted_by_key(|key| (key.slot(), key.as_str())), "a real store would miss some");
+        Ok(keys.iter().map(|&key| self.objects.get(key).cloned()).collect())
     }
 
     /// It takes each object for a KiB, so that even a small cell has many steps.

@@ -6,21 +6,20 @@
 
 use std::collections::BTreeMap;
 
-use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
-use unzoned_api::host::Salted;
 
 use crate::disk::{Changes, Checkpoint, Damaged};
 use crate::planted::{self, Bug};
 use crate::query::Tallies;
 use crate::state::books::{Books, Effect, Letter, LetterNo, Note, Op, Tenure};
+use crate::state::overlay::Layer;
 use crate::{CellId, SlotMap};
 
 pub struct Rerun {
     books: Books,
     index: u64,
-    changes: IndexMap<Key, Changes, Salted>,
+    changes: Layer,
 }
 
 /// What one cell has under way at the cut.
@@ -76,7 +75,7 @@ impl Rerun {
         Ok(Rerun {
             books: checkpoint.map_or(Ok(Books::new(cell, founders)), |it| Books::decode(&it.books))?,
             index: checkpoint.map_or(0, |it| it.index),
-            changes: IndexMap::default(),
+            changes: Layer::default(),
         })
     }
 
@@ -84,13 +83,19 @@ impl Rerun {
     pub fn enter(&mut self, entry: &[u8], cut: u64) -> Result<bool, Damaged> {
         let mut entry = Op::in_entry(entry)?;
         self.index += 1;
-        while !entry.is_empty() {
+        let mut has_cut = false;
+        while !entry.is_empty() && !has_cut {
+            if let Some((key, change)) = Op::decode_write(&mut entry) {
+                self.changes.push(key.into(), self.index, change);
+                continue;
+            }
             match Op::decode(&mut entry)? {
-                Op::Note(Note::Cut(number)) if number >= cut => return Ok(true),
+                Op::Note(Note::Cut(number)) if number >= cut => has_cut = true,
                 op => self.apply(op, |_, _| {}),
             }
         }
-        Ok(false)
+        self.changes.link();
+        Ok(has_cut)
     }
 
     /// Returns every loan, and says what the other cells have yet to take.
@@ -105,6 +110,7 @@ impl Rerun {
             let post = |to, letter: &Letter| letters.entry(to).or_default().push((None, letter.clone()));
             self.apply(Op::Return { key, uses: 0 }, post);
         }
+        self.changes.link();
         let lent = self.books.lent().map(|(key, to)| (key.clone(), to)).collect();
         Dealings { cell: self.books.here(), tallies, letters, lent }
     }
@@ -137,6 +143,7 @@ impl Rerun {
                 puzzles.extend((!changes.is_empty()).then_some(lost));
             }
         }
+        self.changes.link();
         puzzles
     }
 
@@ -145,19 +152,22 @@ impl Rerun {
         self.index
     }
 
-    /// `None` if the object is as in the checkpoint.
-    pub fn changes_of(&self, key: &Key) -> Option<&Changes> {
-        self.changes.get(key)
+    /// Otherwise the object is as in the checkpoint.
+    pub fn has_changed(&self, key: &Key) -> bool {
+        self.changes.has(key)
     }
 
-    /// The objects that have changed since the checkpoint, by their positions from 0.
-    pub fn changed(&self, position: usize) -> Option<&Key> {
-        self.changes.get_index(position).map(|(key, _)| key)
+    /// Those of each key since the checkpoint, which may be none.
+    pub fn changes_of(&self, keys: &[&Key]) -> Vec<Changes> {
+        self.changes.prefetch(keys);
+        let mut all = vec![Changes::default(); keys.len()];
+        keys.iter().zip(&mut all).for_each(|(key, changes)| self.changes.read(key, changes));
+        all
     }
 
-    /// Those that this entry or a later one has changed.
+    /// The objects that this entry or a later one has changed, in no order.
     pub fn changed_from(&self, index: u64) -> impl Iterator<Item = &Key> {
-        self.changes.iter().filter(move |(_, it)| it.last_index() >= index).map(|(key, _)| key)
+        self.changes.last_changes().filter(move |&(_, last)| last >= index).map(|(key, _)| key)
     }
 
     /// The keys that the books have a record of. The others rest at home.
@@ -176,7 +186,7 @@ impl Rerun {
 
     fn apply(&mut self, op: Op, mut post: impl FnMut(CellId, &Letter)) {
         self.books.replay(op, &mut |effect| match effect {
-            Effect::Changed(key, change) => self.changes.entry(key).or_default().push(self.index, change),
+            Effect::Changed(key, change) => self.changes.push(key, self.index, (&change).into()),
             Effect::Posted(to, _, letter) => post(to, letter),
             _ => {}
         });

@@ -75,8 +75,8 @@ impl Snapshot for OfStore {
         Ok(self.0.checkpoint()?)
     }
 
-    fn load(&self, key: &Key) -> Result<Option<Stored>> {
-        Ok(self.0.load(key)?)
+    fn load(&self, keys: &[&Key]) -> Result<Vec<Option<Stored>>> {
+        Ok(self.0.load(keys)?)
     }
 
     fn scan(

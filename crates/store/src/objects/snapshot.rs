@@ -27,8 +27,9 @@ impl Snapshot {
         self.alarm.guard(|| self.shelf.checkpoint())
     }
 
-    pub fn load(&self, key: &Key) -> Result<Option<Stored>, Fault> {
-        self.alarm.guard(|| self.shelf.load(key))
+    /// They must be in the order of their slots, and then in their own.
+    pub fn load(&self, keys: &[&Key]) -> Result<Vec<Option<Stored>>, Fault> {
+        self.alarm.guard(|| Ok(self.shelf.load_many(keys, usize::MAX)?.into_iter().map(|it| it.1).collect()))
     }
 
     /// As [`DiskRequest::Scan`](unzoned_wire::disk::DiskRequest::Scan), but an object that is not wanted is only named.

@@ -78,6 +78,10 @@ impl Layer {
         self.latest.keys()
     }
 
+    pub fn has(&self, key: &Key) -> bool {
+        self.latest.contains_key(key)
+    }
+
     /// Each key, with the entry of its last change.
     pub fn last_changes(&self) -> impl Iterator<Item = (&Key, u64)> {
         self.latest.iter().map(|(key, &number)| (key, self.step(self.records[number as usize]).index))
