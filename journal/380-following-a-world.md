@@ -1,5 +1,7 @@
 # A backup follows the world by changed objects
 
+[471](471-folding-and-an-index.md) has since added folding and an index, renamed the files, and measured it.
+
 ## The problem
 
 A studio could only go back to its last full backup, and needed a second cluster to read it. Hourly backups of 200 GB would be 4.8 TB a day.

@@ -112,6 +112,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [72](72-a-backup-is-a-cut.md) A backup is a cut, flattened when it is taken
 - [195](195-cut-first-and-copy-later.md) A backup cuts first, and copies later
 - [380](380-following-a-world.md) A backup follows the world by changed objects
+- [471](471-folding-and-an-index.md) Folding old cuts, and an index for `history`
 - [73](73-going-on-from-survivors.md) Going on from survivors
 - [75](75-a-closed-door.md) A certificate names a cluster, and the map knows who signs
 - [76](76-versions.md) Versions for builds that do not exist yet
@@ -215,6 +216,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [324](324-slow-and-full-cells.md) Scenarios of slow and full cells
 - [325](325-tests-that-hang-on-luck.md) Which scenarios hang on their seeds' luck
 - [74](74-seeing-inside.md) Seeing inside, without paying for it
+- [470](470-time-by-task.md) Time by task
 - [249](249-timings-of-single-features.md) Timings of single features
 - [80](80-what-grows.md) What grows with the cluster
 - [81](81-checking-without-the-history.md) Checking a run without moving its history

@@ -85,6 +85,9 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [mend-empties-a-lookalike](bugs/mend-empties-a-lookalike.md) | After `mend`, a repeat of a game's task got an empty batch of events as its reply |
 | [later-backup-hides-messages](bugs/later-backup-hides-messages.md#without-a-trail) | A listener without a trail missed a newer backup's messages, with `missed` 0 |
 | [erasure-misses-untracked-data](bugs/erasure-misses-untracked-data.md) | An erasure ended without the account's sessions, ids, timers, messages and events from before tracking |
+| [history-skips-cuts-beside-a-base](bugs/history-skips-cuts-beside-a-base.md) | A base that had begun again hid the cuts that were made meanwhile |
+| [restore-again-takes-a-later-cut](bugs/restore-again-takes-a-later-cut.md) | A restore from a folder that was being followed could not be run again |
+| [erased-name-returns-in-a-cut](bugs/erased-name-returns-in-a-cut.md) | A late checkpoint put an erased account's name back into a following backup |
 | [console-contradicts-itself](bugs/console-contradicts-itself.md) | The console said "healthy" beside a median of 6 s, and "99% within 10 s" of 79% |
 | [orderly-stop-loses-sessions](bugs/orderly-stop-loses-sessions.md) | `cluster down` lost 128 of 300 sessions, and `kill -9` none |
 | [slow-clock-misorders-disks](bugs/slow-clock-misorders-disks.md#the-cure) | A slow clock hid a return to an old disk, or had a new one marked |

@@ -159,3 +159,21 @@ fn a_read_whose_batch_mend_has_withdrawn_reads_afresh() {
     assert_eq!(world.operator("op").call_with_id("monday", read(part)), Ok(batch));
     erase(&world);
 }
+
+#[test]
+fn an_erasure_finds_a_batch_that_was_read_in_a_build_without_tracking() {
+    let world = World::new(game());
+    world.player("annabel").call(report("her stall".into(), 0, 1, true)).unwrap();
+    world.advance(HOUR);
+    let reader = world.operator("op");
+    let has_events = |&part: &u32| !reader.call(read(part)).unwrap().events.is_empty();
+    let part = (0..PARTS).find(has_events).unwrap();
+    assert_eq!(reader.call_with_id("monday", read(part)).unwrap().events.len(), 1);
+    assert!(world.traces_of("her stall").contains(&KEY.into()));
+
+    world.deploy(game().track_accounts());
+    world.track_accounts(unzoned::Unsigned::Forget);
+    world.run(|tx| tx.erase_account("annabel")).unwrap();
+    world.advance(HOUR);
+    assert_eq!(world.traces_of("her stall"), [""; 0]);
+}
