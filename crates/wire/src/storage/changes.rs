@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::delta::{Delta, Plan};
 use super::records::{Damaged, Stored};
+use crate::encoding::{put_bytes, take_bytes};
 
 /// What one task did to one object.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,7 +50,18 @@ pub enum ChangeRef<'a> {
     Delete,
 }
 
-impl ChangeRef<'_> {
+impl<'a> ChangeRef<'a> {
+    /// Takes what [`ChangeRef::put`] has written.
+    #[inline]
+    pub fn take(rest: &mut &'a [u8]) -> Option<ChangeRef<'a>> {
+        match rest.split_off_first()? {
+            0 => take_bytes(rest).map(ChangeRef::Put),
+            1 => take_bytes(rest).map(ChangeRef::Patch),
+            2 => Some(ChangeRef::Delete),
+            _ => None,
+        }
+    }
+
     /// Encodes it as serde would.
     #[inline]
     pub fn put(self, buffer: &mut Vec<u8>) {
@@ -59,7 +71,7 @@ impl ChangeRef<'_> {
             ChangeRef::Delete => return buffer.push(2),
         };
         buffer.push(variant);
-        crate::encoding::put_bytes(buffer, bytes);
+        put_bytes(buffer, bytes);
     }
 }
 
@@ -84,16 +96,14 @@ impl From<ChangeRef<'_>> for Change {
 }
 
 /// A change, with the index of its entry.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Step<'a> {
-    #[serde(with = "postcard::fixint::le")]
     pub index: u64,
     kind: Kind,
-    #[serde(with = "serde_bytes")]
     pub bytes: &'a [u8],
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Kind {
     Put,
     Patch,

@@ -7,7 +7,6 @@ use unzoned_api::Key;
 use unzoned_api::host::SaltedMap;
 
 use super::changes::{ChangeRef, Changes, Step};
-use crate::encoding::append;
 
 const PAGE_BYTES: usize = 64 << 10;
 /// The most that a record adds to its change's bytes.
@@ -50,8 +49,7 @@ impl Layer {
 
     #[inline]
     pub fn push(&mut self, key: Key, index: u64, change: ChangeRef) {
-        let step = Step::new(index, change);
-        let needed = HEADER_BYTES + step.bytes.len();
+        let needed = HEADER_BYTES + Step::new(index, change).bytes.len();
         if self.pages.last().is_none_or(|page| page.capacity() - page.len() < needed) {
             self.record_bytes += self.pages.last().map_or(0, |page| page.capacity() - page.len());
             self.pages.push(Vec::with_capacity(needed.max(PAGE_BYTES)));
@@ -59,7 +57,8 @@ impl Layer {
         let number = self.pages.len() - 1;
         let page = &mut self.pages[number];
         let offset = page.len();
-        append(page, &step);
+        page.extend_from_slice(&index.to_le_bytes());
+        change.put(page);
         self.record_bytes += page.len() - offset;
         let earlier = if matches!(change, ChangeRef::Patch(_)) { UNLINKED } else { NONE };
         self.records.push(Record { page: number as u32, offset: offset as u32, earlier });
@@ -88,8 +87,10 @@ impl Layer {
     }
 
     fn step(&self, Record { page, offset, .. }: Record) -> Step<'_> {
-        postcard::from_bytes(&self.pages[page as usize][offset as usize..])
-            .expect("the layer wrote this record")
+        let record = self.pages[page as usize][offset as usize..].split_first_chunk();
+        let step = record.and_then(|(index, mut rest)| Some((*index, ChangeRef::take(&mut rest)?)));
+        let (index, change) = step.expect("the layer wrote this record");
+        Step::new(u64::from_le_bytes(index), change)
     }
 
     /// Brings these keys' records into the processor's cache. It follows all of their chains at once, so the waits overlap.

@@ -10,7 +10,7 @@ use unzoned_api::host::Timer;
 
 use super::{Handover, Note, Stamp, Titles};
 use crate::disk::Damaged;
-use crate::encoding::append;
+use crate::encoding::{append, put_bytes, take_text};
 use crate::state::format::{self, FORMAT, Retired};
 use crate::state::overlay::{Change, ChangeRef};
 use crate::{CellId, Run};
@@ -320,14 +320,15 @@ impl Op {
     #[inline]
     pub fn encode_write(key: &Key, change: ChangeRef, entry: &mut Vec<u8>) {
         entry.push(WRITE);
-        crate::encoding::put_bytes(entry, key.as_str().as_bytes());
+        put_bytes(entry, key.as_str().as_bytes());
         change.put(entry);
     }
 
     /// Takes the first op off an entry, if it is a whole [`Op::Write`].
     #[inline]
     pub fn decode_write<'a>(entry: &mut &'a [u8]) -> Option<(&'a str, ChangeRef<'a>)> {
-        let (write, rest) = postcard::take_from_bytes(entry.strip_prefix(&[WRITE])?).ok()?;
+        let mut rest = entry.strip_prefix(&[WRITE])?;
+        let write = (take_text(&mut rest)?, ChangeRef::take(&mut rest)?);
         *entry = rest;
         Some(write)
     }
