@@ -10,7 +10,6 @@ use super::objects::Objects;
 use super::peers::Peers;
 use super::placement::Placement;
 use super::rights::{Broker, Tending};
-use super::route::itineraries::Itineraries;
 use crate::wire::errand::Age;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -24,7 +23,7 @@ use super::Context;
 use super::commit::{Draft, PERIOD};
 use crate::Time;
 use crate::leader::batch::Batches;
-use crate::leader::gate::arrivals::{Arrivals, OwnKinds};
+use crate::leader::gate::arrivals::Arrivals;
 use crate::leader::gate::asks::Asks;
 use crate::leader::gate::crowds::{Crowds, HotSpots};
 use crate::leader::gate::departures::Departures;
@@ -51,7 +50,6 @@ pub(crate) struct Scheduler {
     pub next_batch: Time,
     pub batches: Batches,
     pub logins: Logins,
-    pub itineraries: Itineraries,
     /// Jobs that have not come straight from a gateway and have yet to be tried, or are back for another turn.
     pub fresh: VecDeque<Box<Job>>,
     pub asks: Asks,
@@ -73,7 +71,6 @@ pub(crate) struct Runner {
     pub rng: SmallRng,
     /// How often the new world's handler has been rejected. Each try after that is another task.
     pub false_starts: u64,
-    pub own_kinds: OwnKinds,
     pub hot_spots: HotSpots,
 }
 
@@ -89,7 +86,6 @@ impl Scheduler {
                 mint: Mint::new(cx.layout.mark() + draft.index() - 1),
                 rng: SmallRng::seed_from_u64(seed),
                 false_starts: 0,
-                own_kinds: OwnKinds::default(),
                 hot_spots: HotSpots::default(),
             },
             ringer: Ringer::new(draft),
@@ -100,7 +96,6 @@ impl Scheduler {
             next_batch: Time(0),
             batches: Batches::default(),
             logins: Default::default(),
-            itineraries: Default::default(),
             fresh: VecDeque::new(),
             asks: Asks::new(&cx.config),
             rulings: Rulings::default(),

@@ -121,9 +121,10 @@ impl Dispatch<'_> {
         if sample.waited {
             tracing::trace!(target: "placement", task = &**name, "waited");
             placement.prefetch.learn(name, touched, rejection.is_none());
+        } else if rejection.is_none() {
+            placement.prefetch.note_unhindered(name, touched);
         }
         if count > 0 {
-            jobs.runner.own_kinds.learn(name, touched);
             jobs.runner.hot_spots.note(Measured {
                 name,
                 touched,

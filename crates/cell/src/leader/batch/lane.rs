@@ -14,9 +14,9 @@ use unzoned_api::host::{Access, Logic, Value};
 
 use super::Passenger;
 use super::results::{Results, Run, Source};
-use crate::leader::gate::arrivals::{Arrivals, OwnKinds};
+use crate::leader::gate::arrivals::Arrivals;
+use crate::leader::placement::Prefetch;
 use crate::leader::rights::Demands;
-use crate::leader::route::itineraries::Itineraries;
 use crate::leader::run::deeds::{Deed, Deeds};
 use crate::leader::run::order::Order;
 use crate::leader::run::scene::Scene;
@@ -33,8 +33,7 @@ const TASKS_AHEAD: usize = 64;
 pub(super) struct Batch<'a> {
     pub scene: Scene<'a>,
     pub arrivals: &'a Arrivals,
-    pub own_kinds: &'a OwnKinds,
-    pub itineraries: &'a Itineraries,
+    pub prefetch: &'a Prefetch,
     pub stopwatch: &'a Stopwatch,
     /// See [`Workers::gives_way`](crate::Workers::gives_way).
     pub give_way: Option<fn()>,
@@ -175,7 +174,7 @@ impl Lane {
             for (nth, TaskRef { name, args, .. }) in tasks.clone().take(TASKS_AHEAD).enumerate() {
                 logic.peek_references(name, args, &mut self.keys);
                 let destination =
-                    (nth == 0).then(|| batch.itineraries.destination(name, &self.keys[first..])).flatten();
+                    (nth == 0).then(|| self.keys.get(first + batch.prefetch.destination(name)?)).flatten();
                 is_for_routing |= destination.is_some_and(|key| objects.find(key, Access::Read).is_none());
             }
             if is_for_routing {
@@ -193,7 +192,7 @@ impl Lane {
             match work {
                 Work::Arrival { session, tasks, .. } => {
                     let names = tasks.clone().take(TASKS_AHEAD).map(|task| task.name);
-                    batch.own_kinds.add_keys(names, stored(session), &mut self.keys)
+                    batch.prefetch.add_own_keys(names, stored(session), &mut self.keys)
                 }
                 Work::Job(job)
                     if job.needs.is_empty()
@@ -203,7 +202,7 @@ impl Lane {
                         }) = &job.errand =>
                 {
                     let names = tasks.iter().take(TASKS_AHEAD).map(|task| &*task.name);
-                    batch.own_kinds.add_keys(names, stored(session), &mut self.keys)
+                    batch.prefetch.add_own_keys(names, stored(session), &mut self.keys)
                 }
                 Work::Job(_) | Work::Read(_) => {}
             }

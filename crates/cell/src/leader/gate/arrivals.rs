@@ -4,18 +4,9 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use smallvec::SmallVec;
-use smol_str::SmolStr;
-use unzoned_api::Key;
-use unzoned_api::host::{SaltedMap, Value};
 
 use crate::request::{Request, RequestRef, Requests};
-use crate::state::session::Session;
-use crate::wire::errand::Need;
 use crate::{GatewayId, Time};
-
-/// One finished task in this many is learnt from.
-const LEARN_EVERY: u32 = 61;
-const MAX_OWN_KINDS: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Arrivals {
@@ -33,46 +24,6 @@ pub(crate) struct Arrivals {
 pub(crate) struct Arrival {
     buffer: usize,
     at: usize,
-}
-
-/// By task name: the kinds of its caller's own objects that it has used.
-#[derive(Default)]
-pub(crate) struct OwnKinds {
-    by_task: SaltedMap<SmolStr, SmallVec<[SmolStr; MAX_OWN_KINDS]>>,
-    tasks: u32,
-}
-
-impl OwnKinds {
-    /// Only a task that exists can touch anything, so the game bounds the table.
-    #[inline]
-    pub fn learn(&mut self, task: &str, touched: &[Need]) {
-        self.tasks = self.tasks.wrapping_add(1);
-        if self.tasks.is_multiple_of(LEARN_EVERY) && touched.iter().any(|need| !need.key.is_internal()) {
-            let kinds = touched.iter().filter(|need| need.own).map(|need| need.key.kind().into());
-            self.by_task.insert(task.into(), kinds.take(MAX_OWN_KINDS).collect());
-        }
-    }
-
-    /// Adds those of the session's player that these tasks will probably use.
-    #[inline]
-    pub fn add_keys<'a, 'v>(
-        &self,
-        tasks: impl Iterator<Item = &'a str>,
-        session: impl FnOnce() -> Option<&'v Value>,
-        keys: &mut Vec<Key>,
-    ) {
-        let mut kinds = SmallVec::<[&SmolStr; 8]>::new();
-        for kind in tasks.filter_map(|task| self.by_task.get(task)).flatten() {
-            if !kinds.contains(&kind) {
-                kinds.push(kind);
-            }
-        }
-        if !kinds.is_empty()
-            && let Some(account) = session().and_then(Session::account_in)
-        {
-            keys.extend(kinds.iter().map(|kind| Key::new(kind, account)));
-        }
-    }
 }
 
 impl Arrivals {

@@ -37,7 +37,7 @@ use indexmap::IndexSet;
 use rand::Rng;
 use smallvec::SmallVec;
 use unzoned_api::Key;
-use unzoned_api::host::{Access, Call, Salted, SaltedMap};
+use unzoned_api::host::{Access, Salted, SaltedMap};
 
 use self::anchors::Anchors;
 use self::balance::Balance;
@@ -46,8 +46,7 @@ pub(crate) use self::migration::Lending;
 pub(crate) use self::moves::Finished;
 use self::moves::Recent;
 use self::newcomers::Newcomers;
-use self::prefetch::Prefetch;
-pub(crate) use self::prefetch::is_own;
+pub(crate) use self::prefetch::{Prefetch, is_own};
 use self::reach::{Hearsay, Reach};
 pub(crate) use self::sampling::Sampling;
 use self::trail::{LINGERS, Trails};
@@ -141,12 +140,16 @@ impl Placement {
     }
 
     /// An attempt has shown these needs. With the `references` in its arguments, adds what it will probably need besides.
-    pub fn handle_attempt(&mut self, call: &Call, references: Option<Vec<Key>>, needs: &mut Needs) {
+    pub fn handle_attempt(
+        &mut self,
+        (task, caller): (&str, &str),
+        references: Option<Vec<Key>>,
+        needs: &mut Needs,
+    ) {
         self.sift(needs);
-        self.prefetch.learn(call.name, needs, false);
+        self.prefetch.learn(task, needs, false);
         if let Some(references) = references {
-            self.prefetch.guess(call, references, needs);
-            self.sift(needs);
+            self.prefetch.guess(task, caller, &references, needs);
         }
     }
 

@@ -1,6 +1,6 @@
 //! Hands a job to a batch, and takes up what its run has left.
 
-use unzoned_api::host::{Access, Call, Origin};
+use unzoned_api::host::Access;
 
 use super::job::{Job, Phase, Remote, Turn};
 use crate::Event;
@@ -116,9 +116,7 @@ impl Dispatch<'_> {
         if !turn.is_record(needs) {
             turn.luck.now_ms = Some(now_ms);
         }
-        // No handler runs, so only the names matter.
-        let call = Call { name, args: &[], caller, origin: Origin::Player, now_ms, seed: &0 };
-        self.placement.handle_attempt(&call, references, needs);
+        self.placement.handle_attempt((name, caller), references, needs);
         if let Some(key) = quota.filter(|key| needs.iter().all(|need| need.key != *key)) {
             needs.push(Need { own: is_own(caller, &key), key, access: Access::Write, sure: false });
         }

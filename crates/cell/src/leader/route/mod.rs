@@ -14,7 +14,6 @@
 mod attempts;
 mod calls;
 mod deadlines;
-pub(super) mod itineraries;
 pub(super) mod job;
 mod moves;
 mod remote;

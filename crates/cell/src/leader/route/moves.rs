@@ -7,7 +7,7 @@ use unzoned_api::Key;
 use unzoned_api::host::Access;
 
 use super::job::{Job, Phase, Remote};
-use super::travel::travel;
+use super::travel::{references, travel};
 use super::waiting::JobId;
 use crate::leader::objects::heat::HOT;
 use crate::leader::placement::{Locations, Sighting};
@@ -59,7 +59,7 @@ impl Dispatch<'_> {
         {
             return self.jobs.logins.push(now, request);
         }
-        if self.knows_the_way(&mut job) {
+        if self.foresee(&mut job).is_some() {
             return self.wait(job);
         }
         let elsewhere = |key: &&Key| matches!(self.objects.tenure(key), Tenure::Elsewhere { .. });
@@ -231,8 +231,10 @@ impl Dispatch<'_> {
     }
 
     fn set_out(&mut self, job: Job, sightings: &[Sighting], (to, key, weight): (CellId, Key, f32)) {
-        if let Some(task) = job.errand.next_task().filter(|_| weight >= HOT && job.turn.story.retries == 1) {
-            self.jobs.itineraries.learn(&*self.jobs.runner.logic, task, &job.needs[1..], &key);
+        if let Some(task) = job.errand.next_task().filter(|_| weight >= HOT && job.turn.story.retries == 1)
+            && let Some(references) = references(&*self.jobs.runner.logic, task)
+        {
+            self.placement.prefetch.note_destination(&task.name, &references, &job.needs[1..], &key);
         }
         travel(&mut self.tending(), job, sightings, to, (key, weight))
     }

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 use unzoned_api::Key;
-use unzoned_api::host::Access;
+use unzoned_api::host::{Access, Logic};
 
 use super::job::Job;
 use crate::leader::objects::heat::{HEAVY, HOT};
@@ -12,32 +12,37 @@ use crate::leader::run::mint::is_unclaimed;
 use crate::leader::scheduler::Dispatch;
 use crate::request::Task;
 use crate::state::session::Session;
-use crate::wire::errand::Need;
+use crate::wire::errand::{Need, Needs};
 use crate::wire::mail::{Hint, Unnumbered, Visit};
 use crate::{CellId, Event};
 
 impl Dispatch<'_> {
-    /// Gives a new job its needs without an attempt, if its [itinerary](crate::leader::route::itineraries) is known.
+    /// Gives a new job its needs without an attempt, if it is its session's turn and tasks like it keep travelling to the hot
+    /// object that it names.
     #[inline]
-    pub fn knows_the_way(&mut self, Job { errand, needs, turn, .. }: &mut Job) -> bool {
+    pub fn foresee(&mut self, Job { errand, needs, turn, .. }: &mut Job) -> Option<()> {
         let Dispatch { cx, objects, placement, jobs, .. } = self;
-        let (Some(task), Some(anchor)) = (errand.next_task(), errand.anchor()) else { return false };
-        let is_hot = |key: &Key| {
+        let (task, anchor) = (errand.next_task()?, errand.anchor()?);
+        let nth = placement.prefetch.take_destination(&task.name)?;
+        let references = references(&*jobs.runner.logic, task)?;
+        let hot = references.get(nth).filter(|key| {
             objects.get(key, Access::Read).is_none()
                 && placement.locations.locate(cx.now.time, objects, key).weight >= HOT
-        };
-        let caller = || {
-            let session = Session::from_value(objects.get(anchor, Access::Write)?.as_ref()?)?;
-            (session.next == task.seq && !session.identity.operator).then_some(session.identity.account)
-        };
-        let Some(guessed) = jobs.itineraries.guess(&*jobs.runner.logic, task, is_hot, caller) else {
-            return false;
-        };
-        *needs = guessed;
-        needs.insert(0, Need::sure(anchor, Access::Write));
+        })?;
+        let session = Session::from_value(objects.get(anchor, Access::Write)?.as_ref()?)
+            .filter(|it| it.next == task.seq && !it.identity.operator)?;
+        *needs = Needs::with_capacity(8);
+        needs.extend([anchor, hot].map(|key| Need::sure(key, Access::Write)));
+        placement.prefetch.guess(&task.name, &session.identity.account, &references, needs);
         turn.start(cx.now.time, task.seq);
-        true
+        Some(())
     }
+}
+
+/// `None` if only an attempt shows what the task needs.
+pub(super) fn references(logic: &dyn Logic, task: &Task) -> Option<Vec<Key>> {
+    let mut keys = Vec::new();
+    (task.id.is_none() && logic.peek_references(&task.name, &task.args, &mut keys)).then_some(keys)
 }
 
 /// Sends a job to another cell, with those of its objects that are light and free.
