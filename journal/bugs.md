@@ -37,7 +37,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
 | [changed-key-hides-entries](bugs/changed-key-hides-entries.md#what-is-left) | `known_bug_a_range_refuses_an_order_that_has_moved_only_one_real_key_into_it` |
 | [dead-cell-stops-others-calls](bugs/dead-cell-stops-others-calls.md#a-step-runs-in-its-calls-cell) | `known_bug_a_call_is_tried_again_though_a_cell_dies_that_has_borrowed_it_for_an_erasure` |
-| [some-sick-nodes-are-not-shunned](bugs/some-sick-nodes-are-not-shunned.md) | `known_bug_a_node_that_dies_whenever_it_leads_is_soon_left_without_a_lead`, `known_bug_a_leader_whose_processor_is_evenly_slow_hands_over` |
+| [some-sick-nodes-are-not-shunned](bugs/some-sick-nodes-are-not-shunned.md) | `known_bug_a_node_that_dies_whenever_it_leads_is_soon_left_without_a_lead`, `known_bug_a_node_whose_link_is_still_broken_is_not_tried_again_at_the_players_cost`, `known_bug_a_leader_whose_processor_is_evenly_slow_hands_over` |
 
 **Suspected, and not reproduced.** The page that is named says more.
 

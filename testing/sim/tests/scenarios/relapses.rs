@@ -72,21 +72,26 @@ fn the_lead_does_not_go_round_if_whoever_has_it_limps() {
 }
 
 /// As with a wrong MTU, where its first large entry blocks its links.
+fn cut_off_whenever_it_leads(stage: &mut Stage, node: NodeId, lasting: Micros) {
+    let end = stage.now() + lasting;
+    while stage.now() < end {
+        stage.run_for(300 * MS);
+        if leads(stage, node) {
+            stage.run_for(200 * MS);
+            let cut = stage.isolate(node);
+            stage.run_for(SECOND);
+            stage.apply(Fault::Heal(cut));
+        }
+    }
+}
+
 #[test]
 fn a_node_that_is_cut_off_whenever_it_leads_is_soon_left_without_a_lead_and_later_tried_again() {
     play(3, 3, |stage| {
         stage.run_for(12 * SECOND);
-        let (node, end) = (stage.leader(A), stage.now() + 50 * SECOND);
+        let node = stage.leader(A);
         let before = stage.cluster.count(node, A, Event::LeadersStarted);
-        while stage.now() < end {
-            stage.run_for(300 * MS);
-            if leads(stage, node) {
-                stage.run_for(200 * MS);
-                let cut = stage.isolate(node);
-                stage.run_for(SECOND);
-                stage.apply(Fault::Heal(cut));
-            }
-        }
+        cut_off_whenever_it_leads(stage, node, 50 * SECOND);
         assert_eq!(stage.cluster.count(node, A, Event::LeadersStarted), before + 1);
         stage.until("the lead to go back", |world| world.cluster.leader(A).is_some_and(|it| it.0 == node));
     });
@@ -109,7 +114,7 @@ fn a_shunned_leader_whose_entries_do_not_get_through_makes_way_without_a_handove
     });
 }
 
-/// A known bug, as is the next: `journal/bugs/some-sick-nodes-are-not-shunned.md`.
+/// A known bug, as are the next two: `journal/bugs/some-sick-nodes-are-not-shunned.md`.
 #[test]
 #[should_panic(expected = "it is handed the lead after every start")]
 fn known_bug_a_node_that_dies_whenever_it_leads_is_soon_left_without_a_lead() {
@@ -123,6 +128,20 @@ fn known_bug_a_node_that_dies_whenever_it_leads_is_soon_left_without_a_lead() {
             leads(stage, node)
         };
         assert!((0..5).filter(leads_again).count() < 5, "it is handed the lead after every start");
+    });
+}
+
+#[test]
+#[should_panic(expected = "it is handed the lead though its link is no better")]
+fn known_bug_a_node_whose_link_is_still_broken_is_not_tried_again_at_the_players_cost() {
+    play(3, 3, |stage| {
+        stage.run_for(12 * SECOND);
+        let node = stage.leader(A);
+        let starts = |stage: &Stage| stage.cluster.count(node, A, Event::LeadersStarted);
+        cut_off_whenever_it_leads(stage, node, 50 * SECOND);
+        let before = starts(stage);
+        cut_off_whenever_it_leads(stage, node, 50 * SECOND);
+        assert_eq!(starts(stage), before, "it is handed the lead though its link is no better");
     });
 }
 
