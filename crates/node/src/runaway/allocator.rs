@@ -69,22 +69,23 @@ fn stack_position() -> usize {
 
 #[inline(always)]
 fn unstopped<T>(call: impl FnOnce() -> T) -> T {
-    THREAD.with(|thread| {
-        if stack_position() < thread.stack_floor.get() {
-            Probe::park_if_in_attempt(Cause::Crashed);
-        }
-        thread.is_inside.store(true, Relaxed);
-        compiler_fence(SeqCst);
-        let result = call();
-        compiler_fence(SeqCst);
-        thread.is_inside.store(false, Relaxed);
-        compiler_fence(SeqCst);
-        if thread.must_stop.load(Relaxed) {
-            thread.must_stop.store(false, Relaxed);
-            Probe::park_if_condemned();
-        }
-        result
-    })
+    // With all of this inside `with`, that is not inlined, and costs as much as an allocation.
+    // SAFETY: it has no destructor, so it lasts as long as this thread, and the reference stays in this call.
+    let thread = unsafe { &*THREAD.with(std::ptr::from_ref) };
+    if stack_position() < thread.stack_floor.get() {
+        Probe::park_if_in_attempt(Cause::Crashed);
+    }
+    thread.is_inside.store(true, Relaxed);
+    compiler_fence(SeqCst);
+    let result = call();
+    compiler_fence(SeqCst);
+    thread.is_inside.store(false, Relaxed);
+    compiler_fence(SeqCst);
+    if thread.must_stop.load(Relaxed) {
+        thread.must_stop.store(false, Relaxed);
+        Probe::park_if_condemned();
+    }
+    result
 }
 
 macro_rules! pass_on {
