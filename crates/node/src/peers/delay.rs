@@ -49,6 +49,7 @@ impl<T: Send + 'static> DelayLine<T> {
         // Linux otherwise lets each wait run 50 µs over.
         #[cfg(target_os = "linux")]
         let _best_effort = rustix::thread::set_current_timer_slack(Some(std::num::NonZero::<u64>::MIN));
+        crate::priority::wake_promptly();
         let (mut held, mut due) = (self.held.lock(), Vec::new());
         loop {
             let now = Instant::now();

@@ -28,7 +28,7 @@ use crate::rollout::Rollout;
 use crate::router::Router;
 use crate::runaway::Bans;
 use crate::security::{self, Known, Lobby};
-use crate::{moderation, process};
+use crate::{moderation, priority, process};
 
 /// One receipt covers all that arrives in this long.
 pub const RECEIPT_DELAY: Duration = Duration::from_millis(100);
@@ -63,6 +63,7 @@ pub async fn serve(
     election_timeout: Duration,
 ) {
     let (router, receiver) = (receiver.router.clone(), Arc::new(receiver));
+    priority::wake_promptly();
     router.links.reader.get_or_init(Handle::current);
     let (id, inbound) = (router.id, Arc::<Inbound>::default());
     tokio::spawn(isolation::watch(router.clone(), inbound.heard.clone(), election_timeout));

@@ -18,9 +18,9 @@ use super::link::Link;
 use super::outbox::Outbox;
 use crate::births::Births;
 use crate::board::Board;
-use crate::clock;
 use crate::runaway::Offence;
 use crate::waits::Wait;
+use crate::{clock, priority};
 
 /// The reader is timed at one in so many sends, so that a quiet node seldom wakes it for that.
 const SENDS_PER_TIMING: u64 = 101;
@@ -99,6 +99,7 @@ impl Writes<'_> {
 
 impl Links {
     pub fn new(caller: Caller, reactor: Handle, board: Arc<Board>) -> Links {
+        reactor.spawn(async { priority::wake_promptly() });
         let ((births, reader, sends, outboxes), doubted) = (Default::default(), broadcast::Sender::new(64));
         Links { births, caller: caller.into(), doubted, reader, sends, reactor, outboxes, board }
     }

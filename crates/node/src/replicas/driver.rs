@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tracing::{info, warn};
-use unzoned_cell::disk::Damaged;
+use unzoned_cell::disk::{Damaged, DiskReply};
 use unzoned_cell::{CellId, Filing, Layout, Replica, Role, Status, Time};
 use unzoned_host::{Fate, Roster, Surroundings, keeps_its_lead};
 use unzoned_store::Progress;
@@ -61,8 +61,13 @@ impl Driver {
         let shared = self.shared.clone();
         let (id, inbox) = (shared.router.id, self.inbox.clone());
         let guard = Arc::new(shared.guard(probe, &cell.to_string())?);
-        let (disk, mut recovered) =
-            shared.store.recover(cell, move |reply| inbox.push_certain(Input::Disk(reply)))?;
+        let (disk, mut recovered) = shared.store.recover(cell, move |reply| {
+            // That comes from the thread that writes the log.
+            if matches!(reply, DiskReply::Appended) {
+                priority::wake_promptly();
+            }
+            inbox.push_certain(Input::Disk(reply))
+        })?;
         let mut config = shared.config.cell(self.layout.cells_on(id).count());
         config.secret = self.secret();
         let (seed, layout) = (rand::random(), self.layout.clone());

@@ -8,10 +8,10 @@ use unzoned_store::Disk;
 
 use super::stage::Stage;
 use crate::births::Label;
-use crate::clock;
 use crate::peers::Sender;
 use crate::router::Router;
 use crate::waits::Wait;
+use crate::{clock, priority};
 
 pub struct Outlet {
     /// The replica has no time for system calls, so another thread sends its packets. That delays each by a wake-up.
@@ -26,6 +26,7 @@ impl Outlet {
     pub fn new(cell: CellId, router: Arc<Router>, disk: Disk, label: Label) -> Outlet {
         let theirs = router.clone();
         let sending = Stage::merging(format!("send-{cell}"), move |(mut packets, since), more| {
+            priority::wake_promptly();
             theirs.send_merging(&mut packets, Sender::Other, || Some(more()?.0));
             theirs.board.waits.record(Wait::Handoff, since);
         });
