@@ -309,6 +309,9 @@ impl Leader {
     }
 
     pub fn send(&mut self, cx: &mut Context, committed: u64) {
+        if !self.group_commit.take_turn_to_mail(&self.objects.draft, committed) {
+            return;
+        }
         let patience = STUCK_AFTER * cx.config.election_timeout;
         let stuck = self.objects.draft.stuck_for(cx.now.time) > patience;
         let draft = &self.objects.draft;
