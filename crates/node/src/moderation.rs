@@ -13,7 +13,7 @@ use crate::clock;
 /// A packet waits for half of this on average, and for the timer's slack.
 const REST: Duration = Duration::from_micros(150);
 /// With fewer reads in this time, few would share a wake-up.
-const THICK: (u32, Duration) = (60, Duration::from_millis(10));
+const THICK: (u32, Duration) = (100, Duration::from_millis(10));
 
 thread_local! {
     static READS: RefCell<Reads> = RefCell::default();
