@@ -1,6 +1,8 @@
 //! How many tasks a gateway lets into the cluster at once.
 //!
 //! It goes by the time that requests spend in queues. A wait for another cell's objects is no overload, and the cells limit that.
+//! But when all cells are full, the backlog stands in those waits, and behind each player's own earlier tasks. So it is overload
+//! too if hardly any task is answered promptly, whatever it has waited for.
 //!
 //! In a healthy system the limit rests at its maximum, where bursts do not reach it. Once most answers
 //! have been slow for seconds, or a second's work has piled up, a queue is standing somewhere. The limit then drops to about what the
@@ -64,6 +66,8 @@ struct Window {
     slow_samples: u32,
     quickest: Option<Duration>,
     finished: usize,
+    /// Those of them that have taken twice what is tolerated, from their arrival here.
+    late: usize,
     refused: bool,
 }
 
@@ -101,8 +105,9 @@ impl Limiter {
         admitted
     }
 
-    pub fn task_finished(&mut self) {
+    pub fn task_finished(&mut self, took: Duration) {
         self.window.finished += 1;
+        self.window.late += usize::from(took / 2 > self.tolerated());
     }
 
     /// Takes the time from sending a request to its first answer, and where that went.
@@ -125,12 +130,13 @@ impl Limiter {
     }
 
     fn adjust(&mut self, window: &Window, length: Duration, tasks_here: usize) {
-        let is_slow = window.slow_samples * 2 > window.samples;
+        let is_queued = window.slow_samples * 2 > window.samples;
+        let is_slow = is_queued || window.late * 10 > window.finished * 9;
         let finishes_in = |time: Duration| (window.finished as f64 * time.div_duration_f64(length)) as usize;
         let weight = if tasks_here > finishes_in(LONG_BACKLOG * WINDOW) { LONG_BACKLOG } else { 1 };
         self.slow_windows = if is_slow { self.slow_windows.saturating_add(weight) } else { 0 };
         // Little's law: with this many in flight, answers would take just as long as is tolerated.
-        let fitting = finishes_in(self.tolerated());
+        let fitting = finishes_in(self.tolerated()) * if is_queued { 1 } else { 2 };
         let limit = if !is_slow {
             if window.refused { self.limit + self.limit / 10 + 1 } else { self.limit * 2 }
         } else if !self.is_overloaded() {
@@ -139,7 +145,7 @@ impl Limiter {
             // While an old backlog drains, answers are slow whatever the limit: do not chase them to zero.
             (self.limit * 4 / 5).min(fitting * 2).max(fitting / 2).min(self.limit)
         };
-        if is_slow && self.limit == self.min {
+        if is_queued && self.limit == self.min {
             // Whatever makes these answers slow, it is not a queue of ours.
             self.base = window.quickest.unwrap_or(self.base);
         }

@@ -236,7 +236,7 @@ impl Session {
             }
             context.counters.count(Event::TasksAnswered);
             context.latencies.record(Duration::from_micros(took_us));
-            context.limiter.task_finished();
+            context.limiter.task_finished(Duration::from_micros(took_us));
             self.promptness.note_answer(entry.born_us, now.wall_us, &context.config);
             std::iter::repeat_n(message, copies).for_each(|message| context.say(id, message));
         }

@@ -28,6 +28,8 @@ struct Scenario {
     has_dead_cell: bool,
     /// A hundredth of the clients need nothing that the others queue for, and only their refusals are counted.
     has_bystanders: bool,
+    /// The cell says that the time in the queue was a wait for another cell.
+    queues_elsewhere: bool,
 }
 
 const QUIET: Scenario = Scenario {
@@ -36,6 +38,7 @@ const QUIET: Scenario = Scenario {
     delay_ms: 2,
     has_dead_cell: false,
     has_bystanders: false,
+    queues_elsewhere: false,
 };
 
 /// All but `most_tasks` are counted after the warm-up.
@@ -83,7 +86,7 @@ fn run(scenario: Scenario) -> Figures {
 
     let mut figures = Figures::default();
     let mut next = vec![1; CLIENTS as usize];
-    let (mut queue, mut aside) = (VecDeque::new(), VecDeque::new());
+    let (mut queue, mut aside) = (VecDeque::<(u64, Response)>::new(), VecDeque::new());
     let mut turns = (1..CLIENTS).cycle();
     for ms in 1..=RUN_MS {
         let (now, counts) = (at_ms(ms), ms > WARM_UP_MS);
@@ -93,7 +96,10 @@ fn run(scenario: Scenario) -> Figures {
             next[client as usize] += 1;
         }
         for _ in 0..CAPACITY {
-            let Some((due_ms, response)) = queue.pop_front_if(|(due_ms, _)| *due_ms <= ms) else { break };
+            let Some((due_ms, mut response)) = queue.pop_front_if(|(due_ms, _)| *due_ms <= ms) else { break };
+            if scenario.queues_elsewhere {
+                response.path.waits_us[0] = 1000 * (ms - due_ms) as u32;
+            }
             figures.longest_queue_ms = figures.longest_queue_ms.max(if counts { ms - due_ms } else { 0 });
             gateway.handle_responses(now, vec![response]);
         }
@@ -142,6 +148,13 @@ fn at_ten_times_capacity_commits_stay_high_and_the_queue_stays_short() {
     assert!(figures.share_of_capacity > 0.9);
     assert!(figures.longest_queue_ms < 250);
     assert!(figures.most_tasks < 3 * Config::default().max_in_flight);
+}
+
+/// See journal/bugs/waits-hide-an-overload.md.
+#[test]
+fn a_queue_that_shows_only_as_waits_for_other_cells_is_kept_short_too() {
+    let figures = run(Scenario { offered: |_| 2 * CAPACITY, queues_elsewhere: true, ..QUIET });
+    assert!(figures.share_of_capacity > 0.9 && figures.longest_queue_ms < 500);
 }
 
 #[test]

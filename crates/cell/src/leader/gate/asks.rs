@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::SHORT_DELAY;
+use super::{SHORT_DELAY, TURN};
 use crate::leader::peers::LEAST_CREDITS;
 use crate::leader::route::visitors::Visitor;
 use crate::leader::scheduler::Dispatch;
@@ -95,7 +95,9 @@ impl Dispatch<'_> {
         if now - asks.granted_at < SHORT_DELAY {
             return;
         }
-        let credits = if asks.least_wait.take().unwrap_or(lag) > SHORT_DELAY || is_out_of_room {
+        // Raiders' own objects wait with them, and so do the bystanders who need those.
+        let target = if self.jobs.runner.hot_spots.are_to_blame() { TURN } else { SHORT_DELAY };
+        let credits = if asks.least_wait.take().unwrap_or(lag) > target || is_out_of_room {
             // Credits that nobody uses would take long to shrink.
             asks.most_of_one.max(self.peers.most_unread()).min(asks.credits) * 3 / 4
         } else {

@@ -1,9 +1,10 @@
 //! A job that needs a cell for which there is no credit waits at home, holding nothing.
 //!
 //! Each such cell has a line for each of its hot objects, one for the runtime's own errands and one for all the rest. They get its
-//! credits in turn, so only the users of a full object wait long for it, and no timer starves.
+//! credits in turn, and the last gets the most. So only the users of a full object wait long for it, and no timer starves.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem::discriminant;
 
 use unzoned_api::Key;
 
@@ -19,6 +20,9 @@ use crate::wire::errand::{Errand, Need};
 use crate::wire::path::Step;
 use crate::{CellId, Event, Time};
 
+/// How many credits in a row go to the line of all the rest.
+const BYSTANDERS_TURN: u8 = 4;
+
 #[derive(Default)]
 pub(crate) struct Departures {
     lines: BTreeMap<CellId, VecDeque<Line>>,
@@ -29,6 +33,8 @@ pub(crate) struct Departures {
 struct Line {
     purpose: Purpose,
     began: Time,
+    /// How many credits it has had in this turn.
+    served: u8,
     /// Each with when it joined. It is never empty.
     jobs: VecDeque<(Time, JobId)>,
 }
@@ -50,7 +56,7 @@ impl Departures {
         let lines = self.lines.entry(cell).or_default();
         match lines.iter_mut().find(|line| line.purpose == purpose) {
             Some(line) => line.jobs.push_back(job),
-            None => lines.push_back(Line { purpose, began: job.0, jobs: [job].into() }),
+            None => lines.push_back(Line { purpose, began: job.0, served: 0, jobs: [job].into() }),
         }
     }
 
@@ -58,16 +64,19 @@ impl Departures {
         let lines = self.lines.get_mut(&cell)?;
         let mut line = lines.pop_front()?;
         let (_, id) = line.jobs.pop_front()?;
+        line.served = (line.served + 1) % if line.purpose == Purpose::Other { BYSTANDERS_TURN } else { 1 };
         if !line.jobs.is_empty() {
-            lines.push_back(line);
+            lines.insert(if line.served > 0 { 0 } else { lines.len() }, line);
         } else if lines.is_empty() {
             self.lines.remove(&cell);
         }
         Some(id)
     }
 
-    fn waiting_for(&self, cell: CellId) -> usize {
-        self.lines.get(&cell).into_iter().flatten().map(|line| line.jobs.len()).sum()
+    /// How many jobs take up the places that one for this purpose could have. A storm takes none of the others'.
+    fn rivals(&self, cell: CellId, purpose: &Purpose) -> usize {
+        let is_rival = |line: &&Line| discriminant(&line.purpose) == discriminant(purpose);
+        self.lines.get(&cell).into_iter().flatten().filter(is_rival).map(|line| line.jobs.len()).sum()
     }
 }
 
@@ -109,7 +118,7 @@ impl Dispatch<'_> {
             Errand::Request(_) => Purpose::Other,
             _ => Purpose::Own,
         };
-        if self.jobs.departures.waiting_for(cell) >= self.cx.config.max_waiting {
+        if self.jobs.departures.rivals(cell, &purpose) >= self.cx.config.max_waiting {
             self.refuse(&job.errand);
             return None;
         }
@@ -142,7 +151,7 @@ impl Dispatch<'_> {
         departures.lines.retain(|&cell, lines| {
             self.peers.ask_for_credit(now, cell);
             let is_awake = self.peers.is_awake(now, cell);
-            lines.retain_mut(|Line { purpose, began, jobs }| {
+            lines.retain_mut(|Line { purpose, began, jobs, .. }| {
                 let is_stale = |&mut (since, id): &mut (Time, JobId)| match is_awake
                     && *purpose != Purpose::Own
                 {

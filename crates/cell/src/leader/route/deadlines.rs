@@ -19,10 +19,17 @@ impl Dispatch<'_> {
         let is_late = |job: &Job| {
             now - job.turn.since >= deadline * if job.turn.phase == Phase::Expired { 2 } else { 1 }
         };
-        let overdue = self.jobs.waiting.iter().filter(|(_, job)| {
-            job.turn.is_out_of_patience(patient) || job.turn.is_left_behind(now) || is_late(job)
-        });
-        let overdue = Vec::from_iter(overdue.map(|(id, job)| (id, self.jobs.waiting.is_in_line(id, job))));
+        let (waiting, reach) = (&mut self.jobs.waiting, self.placement.reach(now, self.objects, self.peers));
+        let (any_silent, mut overdue, mut hopeless) = (self.peers.any_silent(), Vec::new(), Vec::new());
+        for (id, job) in waiting.iter() {
+            let is_lost = |need: &Need| reach.is_lost(&need.key, need.access);
+            if job.turn.is_out_of_patience(patient) || job.turn.is_left_behind(now) || is_late(job) {
+                overdue.push((id, waiting.is_in_line(id, job)));
+            } else if job.turn.is_read_overdue(now) || any_silent && job.needs.iter().any(is_lost) {
+                hopeless.push(id);
+            }
+        }
+        hopeless.into_iter().for_each(|id| waiting.wake(now, id));
         let chore = self.cx.stopwatch.started();
         for (id, is_in_line) in overdue.into_iter().take_while(|_| !chore.is_up_for_chore()) {
             let mut job = self.unpark(id);
@@ -50,15 +57,6 @@ impl Dispatch<'_> {
             } else {
                 self.give_up(job);
             }
-        }
-        let waiting = &mut self.jobs.waiting;
-        let unanswered = waiting.iter().filter(|(_, job)| job.turn.is_read_overdue(now));
-        Vec::from_iter(unanswered.map(|(id, _)| id)).into_iter().for_each(|id| waiting.wake(now, id));
-        if self.peers.any_silent() {
-            let reach = self.placement.reach(now, self.objects, self.peers);
-            let is_lost = |need: &Need| reach.is_lost(&need.key, need.access);
-            let hopeless = waiting.iter().filter(|(_, job)| job.needs.iter().any(is_lost));
-            Vec::from_iter(hopeless.map(|(id, _)| id)).into_iter().for_each(|id| waiting.wake(now, id));
         }
         self.sweep_departures();
         self.refuse_stale_watches();

@@ -61,8 +61,12 @@ impl HotSpots {
     }
 
     /// Whether they take a third of all tasks' time. With less, to sort their tasks out costs the others more than it saves them.
+    /// One with quick tasks counts only from a tenth, or the favourites of any uneven traffic would add up to that.
     pub fn are_to_blame(&self) -> bool {
-        3 * self.keys().filter_map(|key| self.times.get(key)).sum::<Duration>() >= self.all_time
+        let time_of = |spot: &Spot| {
+            self.times.get(&spot.key).filter(|&&time| spot.cost >= SLOW || 10 * time >= self.all_time)
+        };
+        3 * self.spots.iter().filter_map(time_of).sum::<Duration>() > self.all_time
     }
 
     /// One whose slow tasks take most of all tasks' time.
@@ -141,5 +145,26 @@ impl Writing {
             Some(sessions) if sessions.len() < MAX_WRITERS => _ = sessions.insert(session.clone()),
             _ => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// See journal/bugs/favourites-pass-for-a-storm.md.
+    #[test]
+    fn the_favourites_of_uneven_traffic_are_no_storm_though_together_they_take_much_time() {
+        let are_to_blame = |percents: &[usize]| {
+            let mut spots = HotSpots::default();
+            let favourites = percents.iter().enumerate().flat_map(|(nth, &it)| std::iter::repeat_n(nth, it));
+            for nth in favourites.chain(100..).take(100).cycle().take(100_000) {
+                let keys = ["$s/~0.1".into(), Key::new("account", &nth.to_string())];
+                let touched = &keys.map(|key| Need::sure(&key, Access::Write));
+                spots.note(Measured { name: "pay", touched, took: Duration::ZERO, count: 1 });
+            }
+            spots.are_to_blame()
+        };
+        assert_eq!([&[16, 8, 5, 4, 3, 3][..], &[20, 20]].map(are_to_blame), [false, true]);
     }
 }

@@ -251,3 +251,19 @@ fn only_tasks_with_credit_set_out_for_another_cells_hot_object_and_the_rest_hold
     stage.with(|dispatch| dispatch.sweep());
     assert_eq!(stage.work(), Vec::from_iter((32..200).map(|player| (player, Outcome::Busy { seq: 1 }))));
 }
+
+/// See journal/bugs/raiders-take-every-place-in-line.md.
+#[test]
+fn raiders_who_have_taken_every_place_in_line_for_a_cell_have_nobody_else_refused_who_needs_it() {
+    let mut stage = Stage::new(Game { shows_references: true }, 21);
+    stage.bench.cx.config.max_waiting = 8;
+    let mut host = Bench::new(B);
+    host.peers.send_receipt(A);
+    stage.bench.peers.note_mail(CLOCK.get(), &host.sent().remove(0).1);
+    stage.placement.locations.note(FAR.into(), Location { owner: B, weight: 1000.0, read_mostly: false });
+    let refuses = |player| {
+        stage.send(player, 1, "hit", if player < 20 { FAR } else { "counter/~2000.cold" });
+        !stage.work().is_empty()
+    };
+    assert_eq!(Vec::from_iter((0..21).map(refuses))[19..], [true, false]);
+}
