@@ -213,6 +213,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [323](323-lanes-in-any-order.md) The simulator runs the node's inbox, and lanes in any order
 - [350](350-credits-between-cells.md) Credits between cells, and refusing only for a queue that stands
 - [355](355-anchors-and-thread-time.md) Households follow anchors, and a full cell sheds by its thread's time
+- [420](420-a-slow-cell-drowns-in-repeats.md) A slow cell drowns in repeats; storms, bursts and surges traced
 - [324](324-slow-and-full-cells.md) Scenarios of slow and full cells
 - [325](325-tests-that-hang-on-luck.md) Which scenarios hang on their seeds' luck
 - [74](74-seeing-inside.md) Seeing inside, without paying for it

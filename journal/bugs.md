@@ -32,7 +32,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [left-out-tagged-struct](bugs/left-out-tagged-struct.md#what-is-left) | `known_bug_a_tagged_struct_that_would_be_left_out_gains_a_field_that_takes_no_sample` |
 | [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#what-is-left) | `known_bug_a_copied_f32_that_is_never_serialized_rounds_no_number`, in the Rust client |
 | [split-takes-every-cell](bugs/split-takes-every-cell.md) | `known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six` |
-| [one-slow-cell-holds-all-down](bugs/one-slow-cell-holds-all-down.md) | `known_bug_a_settled_world_of_40_cells_keeps_up_when_one_becomes_slow`, `known_bug_a_world_of_40_cells_keeps_up_from_a_cold_start_though_one_is_slow`, `known_bug_a_world_of_40_cells_with_a_slow_one_commits_no_less_as_an_overload_lasts_and_then_recovers`, `known_bug_a_settled_world_of_400_cells_keeps_up_when_one_becomes_slow`, `known_bug_a_world_of_400_cells_keeps_up_from_a_cold_start_though_one_is_slow`, `known_bug_no_bid_hears_nothing_for_a_second_though_some_who_are_outbid_are_in_a_cell_that_is_full` |
+| [one-slow-cell-holds-all-down](bugs/one-slow-cell-holds-all-down.md#what-is-left) | `known_bug_a_settled_world_of_400_cells_keeps_up_when_one_becomes_slow`, `known_bug_no_bid_hears_nothing_for_a_second_though_some_who_are_outbid_are_in_a_cell_that_is_full` |
 | [prefetch-stalls-on-a-shared-link](bugs/prefetch-stalls-on-a-shared-link.md) | [`prefetch-stalls-on-a-shared-link.py`](../testing/open-bugs/cases/prefetch-stalls-on-a-shared-link.py) |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
 | [changed-key-hides-entries](bugs/changed-key-hides-entries.md#what-is-left) | `known_bug_a_range_refuses_an_order_that_has_moved_only_one_real_key_into_it` |
@@ -61,6 +61,10 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [load-gets-sound-nodes-shunned](bugs/load-gets-sound-nodes-shunned.md) | Under load a third of twelve sound servers were shunned, and commits fell by two fifths |
 | [lossy-node-keeps-its-lead](bugs/lossy-node-keeps-its-lead.md) | A leader that lost 2% of its packets kept the whole world outside the tick |
 | [lead-returns-to-a-broken-link](bugs/lead-returns-to-a-broken-link.md) | A node with a wrong MTU was handed the lead again and again |
+| [credits-never-come-back](bugs/credits-never-come-back.md) | Tasks waited for seconds, and were refused, for a cell that was idle again |
+| [raiders-take-every-place-in-line](bugs/raiders-take-every-place-in-line.md) | A large raid could have others refused who needed the boss's cell |
+| [favourites-pass-for-a-storm](bugs/favourites-pass-for-a-storm.md) | A full cell with Zipf traffic sorted it as a storm |
+| [waits-hide-an-overload](bugs/waits-hide-an-overload.md) | When all cells were full, the median task waited for seconds and few were refused |
 | [renewals-fill-a-cell](bugs/renewals-fill-a-cell.md) | Slow rules for watches kept a cell overloaded, and its tasks waited |
 | [resume-restarts-a-slow-task](bugs/resume-restarts-a-slow-task.md) | A task that searched for longer than a connection lasted never ended |
 | [snapshot-again-and-again](bugs/snapshot-again-and-again.md) | A replica whose install took over 1.2 s pulled one snapshot after another, and never caught up |

@@ -1,6 +1,6 @@
 # `one-slow-cell-holds-all-down`: one slow cell lowers the commits of a whole spread world
 
-**Open.** It showed on twelve servers, and [the simulator has it too](../324-slow-and-full-cells.md). No answer is wrong. Credits and balancing by time have cured a part of it.
+**Mostly fixed.** It showed on twelve servers, and [the simulator has it too](../324-slow-and-full-cells.md). No answer is wrong.
 
 ## How it showed
 
@@ -26,11 +26,17 @@ A raider who waited for the boss kept its own object from others for up to 2 s. 
 A cell's load left out its loans, so one that drowned in them shed nothing. Others repeated their requests before it said that it was full, and its receipts and returns waited behind those.
 A session keeps its order, so each player who needs that cell once then waits for it with all of its tasks.
 
-## What was tried
+Credits and [shedding by the thread's time](../355-anchors-and-thread-time.md) left it at about 950 of 1,200. Most of the slow cell's mail was then repeats of what it had yet to read.
 
-[Credits](../350-credits-between-cells.md), and [shedding by the thread's time](../355-anchors-and-thread-time.md). The raids no longer hold up bystanders, and in `cells --waits` a host that is 2.5 times slower has room again within seconds.
-Of 40 cells with one five times slower, about 950 tasks a second commit, of 1,200. A trace shows that cell sending its households away four seconds late, and then staying full of wants for objects whose home it is. No move takes those away.
+## Fix
+
+[Credits](../350-credits-between-cells.md), [repeats that back off, and a last resort for a cell that is drowning](../420-a-slow-cell-drowns-in-repeats.md).
+
+## What is left
+
+- One of 400 settled cells becomes ten times slower. The world commits all that is offered, and refuses nobody. But in one seed of two, the p99 from the fifth second to the eighth was 1.3 s, where the test allows 0.5.
+- In an auction that needs a full cell, a bid had no word for 1.1 s, where the test allows 1. That was not traced.
 
 ## Tests
 
-The five `known_bug_` tests in `testing/sim/tests/scenarios/slow_cells.rs`, and the one in `full_cells.rs`.
+Those of `testing/sim/tests/scenarios/slow_cells.rs`, of which four failed before the fix. What is left has a `known_bug_` test there, and one in `full_cells.rs`.

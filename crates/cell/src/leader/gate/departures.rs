@@ -20,6 +20,8 @@ use crate::wire::errand::{Errand, Need};
 use crate::wire::path::Step;
 use crate::{CellId, Event, Time};
 
+/// A timer that is this late waits for no credit.
+const ALARM_OVERDUE_US: u64 = 10_000_000;
 /// How many credits in a row go to the line of all the rest.
 const BYSTANDERS_TURN: u8 = 4;
 
@@ -107,7 +109,9 @@ impl Dispatch<'_> {
         }
         let is_gathering = matches!(job.turn.phase, Phase::Gathering { .. });
         let is_under_way = holds_a_loan || job.turn.travels > 0 || job.turn.story.retries > 1;
-        let must_go = has_turn || is_under_way || !is_gathering;
+        let is_overdue = matches!(job.errand, Errand::Alarm { .. })
+            && self.cx.now.wall_us.saturating_sub(job.age.born_us) >= ALARM_OVERDUE_US;
+        let must_go = has_turn || is_under_way || is_overdue || !is_gathering;
         let Some((cell, key, weight)) = short.filter(|&(cell, ..)| !must_go && !self.peers.is_silent(cell))
         else {
             short.or(heaviest).into_iter().for_each(|(cell, ..)| self.peers.take_credit(cell));

@@ -267,3 +267,23 @@ fn raiders_who_have_taken_every_place_in_line_for_a_cell_have_nobody_else_refuse
     };
     assert_eq!(Vec::from_iter((0..21).map(refuses))[19..], [true, false]);
 }
+
+#[test]
+fn a_timer_waits_for_credit_only_until_it_is_ten_seconds_late() {
+    let mut stage = Stage::new(Game { shows_references: true }, 0);
+    let mut host = Bench::new(B);
+    host.peers.send_receipt(A);
+    stage.bench.peers.note_mail(CLOCK.get(), &host.sent().remove(0).1);
+    (0..2).for_each(|_| stage.bench.peers.take_credit(B));
+    stage.bench.cx.now.wall_us = 60_000_000;
+    let aside = [49_000, 51_000].map(|due_ms| {
+        let alarm = crate::state::books::Alarm { due_ms, key: Key::new("timer", &format!("~0.{due_ms}")) };
+        stage.with(|dispatch| {
+            let mut job = dispatch.job(Errand::Alarm { alarm, set_by: A, is_early: false }, 1000 * due_ms);
+            job.needs = vec![Need::sure(&FAR.into(), Access::Write)];
+            dispatch.wait(Box::new(job))
+        });
+        stage.jobs.waiting.aside()
+    });
+    assert_eq!(aside, [0, 1]);
+}
