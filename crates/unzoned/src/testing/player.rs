@@ -95,7 +95,8 @@ impl Player {
             Ok(key) => Key::from(&*key),
             Err(error) => panic!("`{name}` cannot be watched: {error}"),
         };
-        Ok(decode(name, &LiveReply::from_reply(&self.look(&key, true)?.expect("it has been run")).shown))
+        let reply = self.look(&key, true)?.and_then(|it| LiveReply::from_reply(&it));
+        Ok(decode(name, &reply.expect("it has been run").shown))
     }
 
     /// Asks the rules, and then runs the view, if there is anything to show.

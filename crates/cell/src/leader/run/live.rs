@@ -26,7 +26,9 @@ pub(super) fn run(serving: &mut Serving, key: &Key, view: ViewId) -> Result<Run,
         )),
         Ok(effects) => {
             touched.iter().for_each(|need| txn.deed(Deed::Used(need.key.clone(), Access::Read, 1)));
-            let LiveReply { shown, passed } = LiveReply::from_reply(&effects.reply);
+            let Some(LiveReply { shown, passed }) = LiveReply::from_reply(&effects.reply) else {
+                return Ok(Run::Failed(Rejection::new(code::FORBIDDEN, format!("{key} is no live query"))));
+            };
             let reads = touched.into_iter().filter(|need| !passed.contains(&need.key)).map(|need| {
                 let value = txn.get(&need.key, Access::Read).expect("the run has just read it");
                 (need.key, Digest::of(scene.config.secret, &value))
