@@ -62,6 +62,8 @@ Nothing was measured on a quiet machine, or at 100,000 tasks a second. So it is 
 
 ## What is left
 
+On twelve servers this rule [shunned sound nodes for their load](bugs/load-gets-sound-nodes-shunned.md), and its thresholds have been changed since.
+
 - A processor that is evenly slower, as when it is too hot or is taken away in very short slices, is seldom late. Timing a fixed piece of work would see it, but also sees idle cores that have lowered their clocks. That was not tried.
 - If all machines lose over 24% of their time to one ailment, none can be four times worse.
 - A node keeps its own record, so one that is restarted whenever it leads [gets the lead back](bugs/some-sick-nodes-are-not-shunned.md).

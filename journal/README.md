@@ -240,4 +240,6 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [360](360-what-a-task-costs-outside-its-leader.md) What a task costs outside its leader
 - [361](361-the-late-second.md) The late second: deleted logs, fresh memory and stolen time
 - [362](362-twelve-servers.md) Twelve servers
+- [440](440-a-commit-without-our-waits.md) A commit without our own waits
+- [441](441-packets-and-wake-ups.md) Packets and wake-ups in a large cluster
 - [450](450-cells-for-each-server.md) How many cells for each server

@@ -56,6 +56,13 @@ mod tests {
     use super::*;
 
     #[test]
+    fn answers_get_a_turn_of_their_own_only_within_a_long_round() {
+        let window = |last_turn, ends| for_answers(Time(last_turn), Time(ends), Duration::from_millis(1));
+        assert_eq!(window(0, 4000), Time(1000)..Time(3500));
+        assert!([window(0, 0), window(0, 1000), window(2600, 4000)].iter().all(Range::is_empty));
+    }
+
+    #[test]
     fn rounds_are_longest_for_many_players_who_do_not_wait_for_their_answers() {
         let (began, mut eagerness) = (Now { time: Time(0), wall_us: 7400 }, Eagerness::default());
         let mut length_us = |connections, pauses_ms: &[u64]| {

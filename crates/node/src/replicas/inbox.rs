@@ -151,3 +151,24 @@ impl Inbox {
         oldest
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_brief_turn_takes_the_word_of_a_sync_but_never_ahead_of_another_input() {
+        let (inbox, taken) = (Inbox::default(), Arc::new(Mutex::new(Vec::new())));
+        let theirs = taken.clone();
+        let turn = move |inbox: &Inbox| inbox.take_routine(&mut theirs.lock(), &Waits::default());
+        assert!(inbox.brief_turn.set(Box::new(turn)).is_ok());
+        let synced = || inbox.push_certain(Input::Disk(DiskReply::Appended));
+        synced();
+        inbox.push_certain(Input::Surroundings);
+        synced();
+        let mut left = Vec::new();
+        inbox.take(&mut left, &Waits::default());
+        assert!(matches!(taken.lock()[..], [Input::Disk(_)]));
+        assert!(matches!(left[..], [Input::Surroundings, Input::Disk(_)]));
+    }
+}

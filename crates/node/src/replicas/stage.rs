@@ -106,6 +106,16 @@ mod tests {
     }
 
     #[test]
+    fn work_that_takes_in_later_items_misses_none_and_keeps_their_order() {
+        let (sender, done) = std::sync::mpsc::channel();
+        let stage = Stage::merging("test".into(), move |first, more| {
+            [first].into_iter().chain(std::iter::from_fn(more)).for_each(|item| sender.send(item).unwrap())
+        });
+        (0..10 * MAX_QUEUED).for_each(|item| stage.push(item));
+        assert!(done.iter().take(10 * MAX_QUEUED).eq(0..10 * MAX_QUEUED));
+    }
+
+    #[test]
     fn a_long_linked_list_can_be_dropped() {
         struct Link(#[expect(dead_code)] Option<Arc<Link>>);
         let (sender, done) = std::sync::mpsc::channel();
