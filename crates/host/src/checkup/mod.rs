@@ -37,8 +37,6 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 const ACTIVE_FOR: Duration = Duration::from_secs(3);
 /// Behind a leader that is this busy, probes wait for the node's own work, and would on any other node.
 const OVERLOADED_PERCENT: u64 = 90;
-/// For each percent that its fellows are busy, a node must lose this many more thousandths to an ailment that comes with load.
-const MARGIN_PER_BUSY_PERCENT: u16 = 4;
 
 #[derive(Debug, Default)]
 pub struct Checkup {
@@ -117,15 +115,16 @@ impl Checkup {
         };
         let fellows = BTreeMap::from_iter(replicas.iter().flat_map(|it| it.fellows.iter().copied()));
         let usual = Ailment::ALL.map(|ailment| usual(&fellows, fitness, ailment).filter(|_| is_known));
-        let their_busy_percent = median(fellows.values().map(|it| it.busy_percent)).unwrap_or(0);
+        let working = fellows.values().filter(|it| !it.is_shunned);
+        let their_busy_percent = median(working.clone().map(|it| it.busy_percent)).unwrap_or(0);
+        let is_spread = working.filter(|it| u64::from(it.busy_percent) >= BUSY_PERCENT).count() > 1;
         let is_worse = |lost: LostTime, at: usize| {
-            let margin = MARGIN_PER_BUSY_PERCENT * u16::from(their_busy_percent);
-            let borne = if Ailment::ALL[at].comes_with_load() { margin } else { 0 };
+            let LostTime(borne) = borne_beside(their_busy_percent, Ailment::ALL[at]);
             usual[at].is_some_and(|it| LostTime(lost.0.saturating_sub(borne)).is_clearly_more_than(it))
         };
         for (at, ailment) in Ailment::ALL.into_iter().enumerate() {
-            // If they are busy and fare as badly, they need this node back.
-            let successors = usual[at].filter(|_| u64::from(their_busy_percent) < BUSY_PERCENT);
+            // If several are busy and fare as badly, they need this node back.
+            let successors = usual[at].filter(|_| !is_spread);
             let goes_on = |it: Shunning| it.ailment == ailment && it.goes_on(now, lost[at], successors);
             if is_worse(lost[at], at) || self.shunning.is_some_and(goes_on) {
                 Shunning::renew(&mut self.shunning, now, ailment, lost[at].max(readings[at].just_now));
@@ -174,6 +173,17 @@ impl Checkup {
         fellows.sort_by_key(|&it| (it < node, it));
         fellows.dedup();
         self.links.probe(now, &fellows, leads)
+    }
+}
+
+/// What a node may lose beyond the usual, since a sound one does under load, and its fellows have little room for its leads.
+fn borne_beside(busy_percent: u8, ailment: Ailment) -> LostTime {
+    match ailment {
+        // A network that is full drops the packets of whoever sends most.
+        Ailment::Processor | Ailment::Links | Ailment::PacketLoss => {
+            LostTime(u16::from(busy_percent).pow(2) / 10)
+        }
+        Ailment::Disk | Ailment::Elections => LostTime(0),
     }
 }
 

@@ -237,3 +237,20 @@ fn a_node_stays_away_while_its_successors_fare_as_badly_unless_they_are_all_busy
         assert!(shunned_s.contains(&patient.rest(1000)));
     }
 }
+
+#[test]
+fn a_node_that_loses_packets_keeps_its_leads_beside_fellows_that_are_full_or_shunned_already() {
+    let cases = [([(30, false); 2], true), ([(75, false); 2], false), ([(75, false), (0, true)], false)];
+    for (fellows, is_shunned) in cases {
+        let mut patient = Patient::beside([0, 0]);
+        for ((_, fellow), state) in patient.status.fellows.iter_mut().zip(fellows) {
+            (fellow.busy_percent, fellow.is_shunned) = state;
+        }
+        for _ in 0..300 {
+            patient.now = patient.now + ms(100);
+            [2, 3].into_iter().for_each(|to| patient.checkup.note_losses(patient.now, NodeId(to), 1000, 40));
+        }
+        patient.rest(1);
+        assert_eq!(patient.shunned_for().is_some(), is_shunned, "{fellows:?}");
+    }
+}

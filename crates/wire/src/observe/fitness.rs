@@ -27,11 +27,6 @@ impl Ailment {
         }
     }
 
-    /// Whether a sound machine shows it too under a heavy load, and more so the more it leads.
-    pub fn comes_with_load(self) -> bool {
-        matches!(self, Ailment::Processor | Ailment::Links)
-    }
-
     /// For operators, after the node's name.
     pub fn remark(self) -> String {
         let reason = match self {
