@@ -10,7 +10,7 @@ A deletion reaches the store only in a checkpoint, and a checkpoint was due only
 
 ## Fix
 
-A replica counts the deletions that it has entered since its last checkpoint (`state/replay.rs`). One brings on a checkpoint after ten minutes, and thirty or more after 20 s.
+A replica counts the deletions that it has entered since its last checkpoint (`replica/ledger.rs`). One brings on a checkpoint after ten minutes, and thirty or more after 20 s.
 The wait begins again whenever the cell has logged an eighth of a checkpoint, since each move in a spread world is a deletion, and a busy cell writes checkpoints anyway.
 To count their bytes would be exact, but a follower does not know them without reading the store.
 
