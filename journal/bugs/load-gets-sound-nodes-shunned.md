@@ -16,6 +16,7 @@ They stayed idle while others led two to four cells, and commits fell from 230,0
 An echo is late after 100 ms. Beside fellows that are busy, a node must lose more to its processor, its links or lost packets: the square of the share of time that they are busy. And it does not stay away for their sake.
 
 The first fix had a smaller margin, and none for lost packets. In three more runs links shunned one node, but lost packets shunned thirteen, and those were the best hosts: a full tunnel drops the packets of whoever sends most.
+It was full mostly because players moved during the overload. In three runs without moves, none was shunned for that.
 Fellows that are shunned, and so idle, no longer count in how busy the others are.
 
 The price is that a link with a standing queue of 20 to 100 ms keeps its lead. So does one that loses 2% of its packets, in a spread world whose leaders are over 40% busy.
@@ -23,4 +24,4 @@ The price is that a link with a standing queue of 20 to 100 ms keeps its lead. S
 ## Tests
 
 `a_queue_of_tens_of_milliseconds_on_all_links_is_no_ailment_and_one_of_hundreds_is`, `a_node_that_loses_packets_keeps_its_leads_beside_fellows_that_are_full_or_shunned_already`, `beside_busy_fellows_only_a_grave_ailment_of_the_processor_costs_a_node_its_leads` and
-`a_node_stays_away_while_its_successors_fare_as_badly_unless_they_are_all_busy`, in `host/src/checkup`.
+`a_node_stays_away_while_its_successors_fare_as_badly_unless_they_are_all_busy`, in `host/src/checkup`. All four fail with the old rules.
