@@ -88,7 +88,9 @@ impl Moves {
     /// afford better than a player who has none.
     pub fn admit(&mut self, id: ConnectionId, is_arriving: bool, context: &mut Context) -> bool {
         let is_nearly_full = context.load.sessions >= context.config.max_connections / 4 * 3;
-        if is_arriving && is_nearly_full {
+        // The limiter learns only from answers, so one that has no tasks may be out of date.
+        let is_overloaded = context.limiter.is_overloaded() && context.load.tasks > 0;
+        if is_arriving && (is_nearly_full || is_overloaded) {
             context.counters.count(Event::MovesRefused);
             return false;
         }
@@ -127,8 +129,12 @@ impl Moves {
             .map(|other| mover.away.filter(|&(node, _)| node == other).unwrap_or((other, now)));
         let Some((node, since)) = mover.away else { return };
         let is_due = now - since >= policy.after && now >= mover.not_before;
-        let is_calm = self.elected_at.get(&cell).is_none_or(|&at| now - at >= policy.calm);
-        // An overload is no reason to stay, since forwarding adds to it. A machine that stalls is never calm.
+        // Moves add to a load that is too much long before anything is refused. See journal/410-why-tasks-waited.md.
+        let is_calm = context.limiter.latency() < context.config.target_latency / 4
+            && !context.limiter.is_overloaded()
+            && now >= context.calm_from
+            && self.elected_at.get(&cell).is_none_or(|&at| now - at >= policy.calm);
+        // A machine that stalls is never calm.
         if !is_due || !is_calm && self.evacuees.is_none() {
             return;
         }

@@ -31,7 +31,7 @@ pub enum Event {
     MovesAdvised,
     /// A player followed such advice to this node.
     MovesMade,
-    /// A player who followed such advice was sent back, because this gateway was nearly full.
+    /// A player who followed such advice was sent back, because this gateway was overloaded or nearly full.
     MovesRefused,
     /// A task came again while its first copy was still here.
     TasksRepeated,

@@ -17,6 +17,8 @@ struct Scene {
     players: u64,
     now_ms: u64,
     seq: u64,
+    /// How long each answer takes.
+    wait_ms: u64,
 }
 
 fn addresses(hosts: &[(u16, &str)]) -> Addresses {
@@ -25,7 +27,7 @@ fn addresses(hosts: &[(u16, &str)]) -> Addresses {
 
 impl Scene {
     fn new(config: Config, players: u64, moves: bool, heartbeat: Option<Duration>) -> Scene {
-        let mut scene = Scene { gateway: gateway(config), players, now_ms: 0, seq: 0 };
+        let mut scene = Scene { gateway: gateway(config), players, now_ms: 0, seq: 0, wait_ms: 0 };
         scene.gateway.set_addresses(addresses(&[(0, "a"), (1, "b"), (2, "c")]));
         for id in (0..players).map(ConnectionId) {
             scene.gateway.handle_connected(at_ms(0), id);
@@ -55,7 +57,7 @@ impl Scene {
             outcome: outcome.clone(),
             path: Default::default(),
         });
-        self.gateway.handle_responses(now, Vec::from_iter(responses));
+        self.gateway.handle_responses(at_ms(self.now_ms + self.wait_ms), Vec::from_iter(responses));
     }
 
     /// Every 100 ms each player has a task answered, with its session in the next of `cells`. Returns the hints.
@@ -68,7 +70,7 @@ impl Scene {
             }
             self.respond(cell, Outcome::Finished { seq: self.seq, answer: Ok(Bytes::new()) });
             let mut output = Output::default();
-            self.gateway.poll(at_ms(self.now_ms), &mut output);
+            self.gateway.poll(at_ms(self.now_ms + self.wait_ms), &mut output);
             hints.extend(output.clients.into_iter().filter_map(|(_, said)| match said {
                 ToClient::Message(ServerMessage::Move { address, cell }) => {
                     Some((self.now_ms, format!("{address} {cell}")))
@@ -157,10 +159,19 @@ fn a_move_asks_the_cell_that_it_names_and_a_nearly_full_gateway_sends_it_back() 
 }
 
 #[test]
-fn a_player_is_told_to_move_though_cells_are_refusing_tasks() {
+fn nobody_is_told_to_move_for_a_second_after_a_cell_has_refused_a_task() {
     let mut scene = Scene::one_player();
     scene.play(&[0], 2000);
     scene.gateway.handle_message(at_ms(2000), ConnectionId(0), task(scene.seq + 1, scene.seq));
     scene.respond(0, Outcome::Busy { seq: scene.seq + 1 });
-    assert_eq!(scene.play(&[1], 3000), [(2200, "b 1".into())]);
+    assert_eq!(scene.play(&[1], 3000), [(3000, "b 1".into())]);
+}
+
+#[test]
+fn nobody_is_told_to_move_while_answers_are_slow() {
+    let mut scene = Scene { wait_ms: 40, ..Scene::one_player() };
+    scene.play(&[0], 10_000);
+    assert_eq!(scene.play(&[1], 15_000), []);
+    scene.wait_ms = 10;
+    assert_ne!(scene.play(&[1], 20_000), []);
 }
