@@ -22,6 +22,10 @@ use crate::{Dispatch, Folder, Manifest, Origin, Plan, claim};
 
 /// All that lies between two bases is deleted together, so at least this many share the time that is kept.
 const BASES_KEPT: u32 = 4;
+/// What lies above a base is folded once it has this many times its bytes. A restore reads far faster than it loads: journal 471.
+const MOST_ABOVE_A_BASE: u64 = 3;
+/// Folding reads no node, and must outrun the cuts. So it has this many times their rate.
+const FOLDS_FASTER: f64 = 8.0;
 /// So many cuts are folded, however small they are. Each takes a restore a few reads.
 const CUTS_IN_A_FOLD: usize = 256;
 /// A cut is tried so often again before its chain is given up.
@@ -34,7 +38,7 @@ pub struct Following {
     pub every: Duration,
     /// Nothing older stays, except for the last base.
     pub keep: Duration,
-    /// Cuts are folded once they have half the bytes of their base, and folds into a base once they have. But they may always have these.
+    /// So much may lie above a base, however small that is.
     pub unfolded_bytes: u64,
 }
 
@@ -46,14 +50,19 @@ impl Following {
     /// The place from which a chain should be folded now, if it should.
     fn start_of_a_fold(&self, chain: &[Layer], now_ms: u64) -> Option<usize> {
         let (base, rest) = chain.split_first().filter(|(_, rest)| !rest.is_empty())?;
-        let (folds, cuts) = rest.split_at(rest.partition_point(|it| it.manifest.is_folded()));
-        let room = self.unfolded_bytes.max(base.manifest.bytes() / 2);
-        let are_large = |layers: &[Layer]| layers.iter().map(|it| it.manifest.bytes()).sum::<u64>() > room;
+        let folds = rest.partition_point(|it| it.manifest.is_folded());
+        let (cuts, base_bytes) = (rest.len() - folds, base.manifest.bytes());
+        let room = self.unfolded_bytes.max(MOST_ABOVE_A_BASE * base_bytes);
+        let is_large = rest.iter().map(|it| it.manifest.bytes()).sum::<u64>() > room;
         let age = Duration::from_millis(now_ms.saturating_sub(base.manifest.origin.began_ms));
-        if age >= self.keep / BASES_KEPT || are_large(folds) || cuts.len() == 1 && are_large(cuts) {
-            return Some(0);
+        if age >= self.keep / BASES_KEPT || is_large && rest[0].manifest.bytes() >= base_bytes {
+            Some(0)
+        } else if is_large && cuts > 0 {
+            // A fold is named after its last cut, so it needs one that has none yet.
+            Some(1)
+        } else {
+            (cuts >= CUTS_IN_A_FOLD).then_some(1 + folds)
         }
-        (cuts.len() >= CUTS_IN_A_FOLD || are_large(cuts)).then_some(1 + folds.len())
     }
 }
 
@@ -218,7 +227,7 @@ impl<D: Dispatch, F: Folder, O: Fn() -> Origin> Follower<'_, D, F, O> {
         let (end, last) = (start + layers.len(), layers[0].prefix.clone());
         // Another chain may begin meanwhile.
         let is_same_chain = || self.chain.borrow().get(end - 1).is_some_and(|it| it.prefix == last);
-        let per_s = self.plan.bytes_per_s as f64;
+        let per_s = FOLDS_FASTER * self.plan.bytes_per_s as f64;
         let pace = async |bytes| self.reach.sleep(Duration::from_secs_f64(bytes as f64 / per_s)).await;
         let folded = fold(self.folder, layers, pace).await.inspect_err(|error| {
             let is_lasting = kind_of(error).is_none_or(|it| it == ErrorKind::NotFound);
@@ -268,5 +277,34 @@ fn describe(manifest: &Manifest) -> String {
         (false, true) => format!("stored the cut of {at}: {objects} changed objects in {bytes} bytes"),
         (true, false) => format!("folded a new base as of {at}: {objects} objects in {bytes} bytes"),
         (true, true) => format!("folded the cuts up to {at}: {objects} changed objects in {bytes} bytes"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::frames::Part;
+
+    /// The base is of the time 0. Its size, and those of the folds and the cuts above it.
+    fn start(base: u64, folds: &[u64], cuts: &[u64], now_ms: u64) -> Option<usize> {
+        let layer = |bytes: u64, is_folded: bool| {
+            let parts = vec![Part { bytes, ..Part::new(0) }];
+            let manifest = Manifest::new(Origin::default(), 1, parts.clone(), None);
+            Layer {
+                prefix: String::new(),
+                manifest: if is_folded { manifest.folded(None, parts, None) } else { manifest },
+            }
+        };
+        let above = folds.iter().map(|&it| layer(it, true)).chain(cuts.iter().map(|&it| layer(it, false)));
+        let following = Following { every: Duration::ZERO, keep: Duration::from_secs(4), unfolded_bytes: 50 };
+        following.start_of_a_fold(&Vec::from_iter([layer(base, false)].into_iter().chain(above)), now_ms)
+    }
+
+    #[test]
+    fn a_base_is_written_again_only_if_it_is_old_or_as_much_has_changed_as_it_has() {
+        assert_eq!([start(100, &[], &[1], 1000), start(100, &[100], &[201], 0)], [Some(0); 2]);
+        assert_eq!([start(100, &[99], &[99; 3], 0), start(1000, &[9, 9], &[1; 256], 0)], [Some(1), Some(3)]);
+        let idle = [start(100, &[], &[], 1000), start(100, &[], &[99; 3], 999), start(1, &[], &[50], 0)];
+        assert_eq!((idle, start(100, &[99; 4], &[], 0)), ([None; 3], None));
     }
 }
