@@ -90,7 +90,7 @@ pub(crate) fn encode<T: Task>(
     let args = proved.map_or_else(|| encode_by_serde(task, stamp, &what), Ok)?;
     let (period_ms, skips) = (period.map(|it| it.ms), period.is_some_and(|it| it.skips));
     let timer = Timer { period_ms, skips, ..once(T::NAME, args, caller, due_ms) };
-    encoding::encode(&timer, what, MAX_OBJECT_BYTES + STAMP_BYTES).map(Value::new)
+    encoding::encode(&timer, what, MAX_OBJECT_BYTES + STAMP_BYTES).map(|bytes| timer.into_value(bytes))
 }
 
 fn encode_by_serde<T: Task>(task: T, stamp: Stamp, what: &dyn Display) -> Result<Bytes> {

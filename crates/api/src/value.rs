@@ -218,7 +218,7 @@ impl Value {
 
     /// The object, if it has been decoded as this type, and that knows all of it.
     #[inline]
-    pub(crate) fn decoded_as<T: Object>(&self) -> Option<Arc<T>> {
+    pub(crate) fn decoded_as<T: Any + Send + Sync>(&self) -> Option<Arc<T>> {
         self.decoded()?.downcast().ok()
     }
 

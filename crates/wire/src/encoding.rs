@@ -45,10 +45,17 @@ pub fn put_number(buffer: &mut impl Buffer, mut number: u64) {
     buffer.put(&[number as u8]);
 }
 
-/// Of what [`put_number`] would add.
+/// The same for several, at the start of `room`, which must have ten bytes for each. A `Vec` would be checked for each byte.
 #[inline(always)]
-pub fn number_length(number: u64) -> usize {
-    if number < 0x80 { 1 } else { number.ilog2() as usize / 7 + 1 }
+pub fn put_numbers<'r>(room: &'r mut [u8], numbers: &[u64]) -> &'r [u8] {
+    let mut end = 0;
+    for &(mut number) in numbers {
+        while number >= 0x80 {
+            (room[end], end, number) = (number as u8 | 0x80, end + 1, number >> 7);
+        }
+        (room[end], end) = (number as u8, end + 1);
+    }
+    &room[..end]
 }
 
 /// As postcard writes bytes or a text.
@@ -153,10 +160,8 @@ mod tests {
         for number in (0..64).flat_map(|bits| [(1 << bits) - 1, 1 << bits, u64::MAX >> bits]) {
             let mut bytes = Vec::new();
             put_number(&mut bytes, number);
-            assert_eq!(
-                (&bytes, bytes.len()),
-                (&postcard::to_stdvec(&number).unwrap(), number_length(number))
-            );
+            assert_eq!(bytes, postcard::to_stdvec(&number).unwrap());
+            assert_eq!(bytes, put_numbers(&mut [0; 10], &[number]));
             assert_eq!(
                 [&bytes[..], &bytes[..bytes.len() - 1]].map(|mut it| take_number(&mut it)),
                 [Some(number), None]

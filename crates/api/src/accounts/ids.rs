@@ -23,7 +23,7 @@ const UNDATED: u64 = u64::MAX;
 pub fn key_of_id(account: &str, is_operator: bool, id: &str) -> Key {
     Key::new(
         if is_operator { OPERATOR_ID_KIND } else { ID_KIND },
-        &format!("{}:{account}:{id}", account.len()),
+        &[itoa::Buffer::new().format(account.len()), ":", account, ":", id].concat(),
     )
 }
 

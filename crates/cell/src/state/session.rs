@@ -11,7 +11,7 @@ use unzoned_api::host::{HookSet, Rejection, Start, Value};
 
 use super::delta::Delta;
 use super::takeover::{self, Offers};
-use crate::encoding::{append, length, number_length, put_bytes, put_number, take_number, take_text};
+use crate::encoding::{append, length, put_numbers, take_number, take_text};
 use crate::finding::SessionRecord;
 use crate::planted::{self, Bug};
 use crate::request::{Answer, Connection, Identity, MAX_UNACKNOWLEDGED, Outcome, SESSION_KIND, Seq};
@@ -184,16 +184,15 @@ impl Session {
         let offer = Some((self.offers.last, self.offers.run)).filter(|&(last, _)| last > 0);
         let trailer = (offer.is_some() || trailer != (0, None, false)).then_some(trailer);
         // With no room to spare, the buffer is taken over as it is.
-        let length = number_length(account.len() as u64)
-            + account.len()
-            + numbers.iter().map(|&it| number_length(it)).sum::<usize>()
+        let (room, more_room) = (&mut [0; 10], &mut [0; 100]);
+        let head = [put_numbers(room, &[account.len() as u64]), account, put_numbers(more_room, &numbers)];
+        let length = head.iter().map(|part| part.len()).sum::<usize>()
             + length(presence)
             + answers.encoded.len()
             + trailer.as_ref().map_or(0, length)
             + offer.as_ref().map_or(0, length);
         let mut bytes = Vec::with_capacity(length);
-        put_bytes(&mut bytes, account);
-        numbers.iter().for_each(|&it| put_number(&mut bytes, it));
+        head.into_iter().for_each(|part| bytes.extend_from_slice(part));
         bytes.extend_from_slice(&answers.encoded);
         append(&mut bytes, presence);
         trailer.iter().for_each(|trailer| append(&mut bytes, trailer));

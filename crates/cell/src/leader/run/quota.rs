@@ -5,7 +5,7 @@
 //! exact, wherever the task runs. A task that only puts one timer in another's place does not need that object,
 //! unless it leaves a dead alarm.
 
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 use unzoned_api::host::{
@@ -14,13 +14,14 @@ use unzoned_api::host::{
 use unzoned_api::{Key, code};
 
 use crate::Config;
+use crate::encoding::put_numbers;
 use crate::state::books::Alarm;
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
 /// A dead alarm that is due within this time is not counted, since it is soon gone.
 const SOON_MS: u64 = 600 * 1000;
 
-#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Eq, Deserialize)]
 struct Usage {
     timers: u64,
     /// Since the Unix epoch.
@@ -39,12 +40,13 @@ impl Usage {
 
     /// `None` if it counts nothing.
     fn to_value(&self) -> Option<Value> {
-        let bytes = match (self.timers, self.ids_that_day, self.dead_alarms_that_day) {
-            (0, 0, 0) => return None,
-            (_, _, 0) => postcard::to_stdvec(self),
-            (_, _, dead_alarms) => postcard::to_stdvec(&(self, dead_alarms)),
+        let numbers = [self.timers, self.day, self.ids_that_day, self.dead_alarms_that_day];
+        let stored = match numbers {
+            [0, _, 0, 0] => return None,
+            [.., 0] => &numbers[..3],
+            _ => &numbers[..],
         };
-        Some(Value::new(bytes.expect("it is plain data").into()))
+        Some(Value::new(put_numbers(&mut [0; 40], stored).to_vec().into()))
     }
 }
 
