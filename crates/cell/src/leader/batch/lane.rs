@@ -21,13 +21,10 @@ use crate::leader::run::deeds::{Deed, Deeds};
 use crate::leader::run::order::Order;
 use crate::leader::run::scene::Scene;
 use crate::leader::run::uses::Uses;
-use crate::leader::run::{Desk, Work};
+use crate::leader::run::{Desk, TASKS_AT_A_TIME, Work};
 use crate::leader::stopwatch::Stopwatch;
 use crate::request::{self, Request, RequestRef, TaskRef};
 use crate::wire::errand::Errand;
-
-/// Of one request's tasks, so many have their objects prefetched.
-const TASKS_AHEAD: usize = 64;
 
 /// All that the lanes of one batch share.
 pub(super) struct Batch<'a> {
@@ -171,7 +168,7 @@ impl Lane {
             let (session, first) = (Key::from(header.session), self.keys.len());
             // An earlier request of the session is waiting, or this very one.
             let mut is_for_routing = waiting.is_pinned(&session) || !has_slots;
-            for (nth, TaskRef { name, args, .. }) in tasks.clone().take(TASKS_AHEAD).enumerate() {
+            for (nth, TaskRef { name, args, .. }) in tasks.clone().take(TASKS_AT_A_TIME).enumerate() {
                 logic.peek_references(name, args, &mut self.keys);
                 let destination =
                     (nth == 0).then(|| self.keys.get(first + batch.prefetch.destination(name)?)).flatten();
@@ -191,7 +188,7 @@ impl Lane {
             let stored = |session| move || objects.find(session, Access::Write)?.1.as_ref();
             match work {
                 Work::Arrival { session, tasks, .. } => {
-                    let names = tasks.clone().take(TASKS_AHEAD).map(|task| task.name);
+                    let names = tasks.clone().take(TASKS_AT_A_TIME).map(|task| task.name);
                     batch.prefetch.add_own_keys(names, stored(session), &mut self.keys)
                 }
                 Work::Job(job)
@@ -201,7 +198,7 @@ impl Lane {
                             ..
                         }) = &job.errand =>
                 {
-                    let names = tasks.iter().take(TASKS_AHEAD).map(|task| &*task.name);
+                    let names = tasks.iter().take(TASKS_AT_A_TIME).map(|task| &*task.name);
                     batch.prefetch.add_own_keys(names, stored(session), &mut self.keys)
                 }
                 Work::Job(_) | Work::Read(_) => {}

@@ -51,7 +51,7 @@ impl<'t, 'a> Attempt<'t, 'a> {
     fn touched(&self) -> Needs {
         // With room for what the leader goes on to guess.
         let mut needs = Needs::with_capacity(8);
-        needs.extend(self.serving.txn.touched(self.anchor));
+        self.serving.txn.add_touched(self.anchor, &mut needs);
         needs
     }
 

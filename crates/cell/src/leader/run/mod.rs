@@ -24,4 +24,5 @@ mod txn;
 pub(super) mod uses;
 mod work;
 
+pub(crate) use self::serving::TASKS_AT_A_TIME;
 pub(crate) use self::work::{Desk, Work};

@@ -56,7 +56,7 @@ pub(crate) fn run(serving: &mut Serving, task: &Assignment) -> Result<Finished, 
         serving.txn.begin_attempt();
         serving.txn.count(Event::TasksWaited);
         serving.tally(answer.is_ok());
-        sample(serving, task, (1, 1, Duration::ZERO), usize::MAX, answer.as_ref().err());
+        sample(serving, task, (1, 1, Duration::ZERO), true, answer.as_ref().err());
         return Ok(Finished { answer: answer.clone(), wrote: false });
     }
     let (seq, count) = (serving.go.seq.expect("the task's turn has started"), serving.draw());
@@ -89,18 +89,17 @@ pub(crate) fn run(serving: &mut Serving, task: &Assignment) -> Result<Finished, 
         result = result.and_then(|it| check_endings(&mut attempt.serving.txn, &it).map(|()| it));
     }
     let lacks_objects = attempt.missed;
-    let charged =
-        (!lacks_id && !lacks_objects).then(|| charge(task, new_id.is_some(), &mut result, &mut attempt));
+    let has_timers = |effects: &Effects| effects.writes.iter().any(|(key, _)| quota::is_timer(key));
+    let is_free = new_id.is_none() && task.timer.is_none() && !result.as_ref().is_ok_and(has_timers);
+    let charged = (!lacks_id && !lacks_objects).then(|| {
+        if is_free { Ok(Receipts::new()) } else { charge(task, new_id.is_some(), &mut result, &mut attempt) }
+    });
     let Some(Ok(receipts)) = charged else {
         return Err(abandon(&mut attempt, task, &call, (lacks_id, lacks_objects), (took, weight)));
     };
 
     if weight > 0 || result.is_err() {
-        // Placement is not told of an outside call or its timer, so it never gives them to a cell that may be dying.
-        let is_call = |key: &Key| key.is_of_kind(calls::KIND);
-        let is_step = attempt.serving.txn.touched(Some(anchor)).nth(1).is_some_and(|need| is_call(&need.key));
-        let shown = if is_step { 1 } else { usize::MAX };
-        let sample = sample(attempt.serving, task, (count, weight, took), shown, result.as_ref().err());
+        let sample = sample(attempt.serving, task, (count, weight, took), true, result.as_ref().err());
         if let Ok(Effects { writes, alarms, .. }) = &result
             && !alarms.is_empty()
             && !writes.iter().any(|(key, _)| is_call(key))
@@ -192,18 +191,23 @@ fn enter(attempt: &mut Attempt, name: &str, effects: Effects, new_id: Option<&Ke
     reply
 }
 
-/// Has the leader look at a finished task, which stands for `count`, and at so many of the objects that it has touched.
+/// Has the leader look at a finished task, which stands for `count`, and at what its latest attempt has touched if it `has_run`.
 #[inline(never)]
 fn sample<'s>(
     Serving { logic, txn, turn, .. }: &'s mut Serving,
     task: &Assignment,
     (count, weight, took): (u8, u8, Duration),
-    shown: usize,
+    has_run: bool,
     rejection: Option<&Rejection>,
 ) -> &'s mut Sample {
     let is_sent = matches!(task.origin, Origin::Player | Origin::Operator);
     let (first, mut touched) = (txn.deeds.touched.len(), std::mem::take(&mut txn.deeds.touched));
-    txn.touched(Some(task.anchor)).take(shown).for_each(|need| touched.push(need));
+    if has_run {
+        txn.add_touched(Some(task.anchor), &mut touched);
+    }
+    if touched.get(first + 1).is_some_and(|need| is_call(&need.key)) {
+        touched.truncate(first + 1);
+    }
     note_own(task.caller, &mut touched[first..]);
     txn.deeds.touched = touched;
     txn.deed(Deed::Sample(txn.deeds.samples.len()));
@@ -222,6 +226,11 @@ fn sample<'s>(
         rejection: rejection.cloned(),
         timers: Vec::new(),
     })
+}
+
+/// Placement is not told of an outside call or its timer, so it never gives them to a cell that may be dying.
+fn is_call(key: &Key) -> bool {
+    key.is_of_kind(calls::KIND)
 }
 
 fn note_own(caller: &str, touched: &mut [Need]) {
@@ -254,10 +263,6 @@ fn charge(
     result: &mut Result<Effects, Rejection>,
     attempt: &mut Attempt,
 ) -> Result<Receipts, Missing> {
-    let has_timers = |effects: &Effects| effects.writes.iter().any(|(key, _)| quota::is_timer(key));
-    if !has_new_id && task.timer.is_none() && !result.as_ref().is_ok_and(has_timers) {
-        return Ok(Receipts::new());
-    }
     let (mut bill, scene) = (Bill::default(), attempt.serving.scene);
     if let Ok(effects) = result {
         bill.add_timers(effects, scene.now.wall_ms(), attempt, |it, alarm| it.serving.txn.has_alarm(alarm))?;
@@ -307,6 +312,6 @@ pub(super) fn reject(
         serving.txn.remark(move |cx| cx.stuck.complain(&name, &anchor, &why));
     }
     serving.tally(false);
-    sample(serving, task, (0, 1, Duration::ZERO), 0, Some(&rejection));
+    sample(serving, task, (0, 1, Duration::ZERO), false, Some(&rejection));
     Finished { answer: Err(rejection), wrote: false }
 }

@@ -25,7 +25,7 @@ use crate::wire::errand::{Need, Needs};
 use crate::{CellId, Event, Path};
 
 /// After this many of one request's tasks, or this much of their writes and answers, the others get a turn.
-const TASKS_AT_A_TIME: usize = 64;
+pub(crate) const TASKS_AT_A_TIME: usize = 64;
 const BYTES_AT_A_TIME: usize = 1 << 20;
 /// While a task is still finding its objects, its gateway hears of it this often.
 const WORD_EVERY: Duration = Duration::from_secs(1);

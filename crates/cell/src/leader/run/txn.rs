@@ -13,7 +13,7 @@ use crate::leader::Context;
 use crate::leader::objects::Place;
 use crate::request::Responses;
 use crate::state::books::Alarm;
-use crate::wire::errand::{Age, Need};
+use crate::wire::errand::{Age, Need, Needs};
 use crate::{CellId, Event, GatewayId};
 
 pub(crate) struct Txn<'a> {
@@ -60,7 +60,7 @@ impl<'a> Txn<'a> {
             .or_else(|| stored.or_else(|| objects.copy(key, access)).cloned())
     }
 
-    #[inline]
+    #[inline(always)]
     fn position(&self, key: &Key) -> Option<usize> {
         self.uses[self.first..].iter().position(|it| it.key == *key).map(|nth| self.first + nth)
     }
@@ -112,12 +112,14 @@ impl<'a> Txn<'a> {
         self.attempt
     }
 
-    /// The anchor, and then what the latest attempt has asked for, in the order of first use.
-    #[inline]
-    pub fn touched(&self, anchor: Option<&Key>) -> impl Iterator<Item = Need> {
-        let others = self.uses[self.attempt..].iter().filter(move |it| Some(&it.key) != anchor);
-        let anchor = anchor.map(|key| Need::sure(key, Access::Write));
-        anchor.into_iter().chain(others.map(|it| Need::sure(&it.key, it.access)))
+    /// Adds the anchor, and then what the latest attempt has asked for, in the order of first use.
+    pub fn add_touched(&self, anchor: Option<&Key>, needs: &mut Needs) {
+        needs.extend(anchor.map(|key| Need::sure(key, Access::Write)));
+        for it in &self.uses[self.attempt..] {
+            if Some(&it.key) != anchor {
+                needs.push(Need::sure(&it.key, it.access));
+            }
+        }
     }
 
     /// For [`Txn::forget_since`].
