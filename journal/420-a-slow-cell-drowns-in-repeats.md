@@ -33,7 +33,7 @@ One seed each of the scenarios in `slow_cells.rs`. Each entry is the first secon
 
 The relapse was probably [a leak of credits](bugs/credits-never-come-back.md). **To end the repeats does not cure it alone.** The rules of drowning were not tried without that.
 
-Four of the six tests that were expected to fail now pass. [The rules of drowning](../crates/cell/README.md#shedding) are with placement's. The others are these:
+Five of the six tests that were expected to fail now pass, the settled 400 cells [by little](bugs/one-slow-cell-holds-all-down.md#what-is-left). [The rules of drowning](../crates/cell/README.md#shedding) are with placement's. The others are these:
 
 | rule | before |
 |---|---|
@@ -50,6 +50,7 @@ Fewer probes make a lossy link likelier to pass for a silent cell. One that the 
 
 - **Reading mail for only 10 or 30 ms in each turn.** Commits were seen sooner, but each short turn also started new work and sent its own receipts. The 400 cells recovered no sooner, and at 10 ms not at all.
 - **Waiting for the lag to rise at a second look,** to tell a slow host from a stall. That cost the 40 cells a second in one seed. Credits reach their least only under a queue that stands, which is a filter too.
+- **Drowning from a lag of 50 ms, and looking four times as often.** Four seeds of the 400 cells recovered after 2, 3, 4 and 4 s, against 3, 3, 5 and 6. But real hosts stall for that long, and we could not try it on them.
 - **Sending no recall after a gift.** It cost every move a record, and we saw recalls all the same.
 
 ## A boss's bystanders

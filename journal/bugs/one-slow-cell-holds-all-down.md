@@ -34,9 +34,10 @@ Credits and [shedding by the thread's time](../355-anchors-and-thread-time.md) l
 
 ## What is left
 
-- One of 400 settled cells becomes ten times slower. The world commits all that is offered, and refuses nobody. But in one seed of two, the p99 from the fifth second to the eighth was 1.3 s, where the test allows 0.5.
-- In an auction that needs a full cell, a bid had no word for 1.1 s, where the test allows 1. That was not traced.
+- In an auction that needs a full cell, a bid had no word for 1.1 to 1.4 s, where the test allows 1. That was not traced.
+- The test in which one of 400 settled cells becomes ten times slower passes by little. In four seeds the p99 was back under 0.5 s after 3, 3, 5 and 6 s, and one had ten tasks `unavailable` on the way.
+  On an earlier build with the same cure, one seed failed it.
 
 ## Tests
 
-Those of `testing/sim/tests/scenarios/slow_cells.rs`, of which four failed before the fix. What is left has a `known_bug_` test there, and one in `full_cells.rs`.
+Those of `testing/sim/tests/scenarios/slow_cells.rs`, of which five failed before the fix. The auction's is the `known_bug_` test in `full_cells.rs`.

@@ -141,8 +141,7 @@ fn a_world_of_40_cells_with_a_slow_one_commits_no_less_as_an_overload_lasts_and_
 }
 
 #[test]
-#[should_panic(expected = "the world has fallen behind")]
-fn known_bug_a_settled_world_of_400_cells_keeps_up_when_one_becomes_slow() {
+fn a_settled_world_of_400_cells_keeps_up_when_one_becomes_slow() {
     check(0..2, |seed| {
         let mut town = Town::new(seed, 400, 1).settle(4);
         town.slow_down(10);
