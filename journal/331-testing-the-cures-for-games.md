@@ -10,7 +10,7 @@ Each run was made once, on a loaded machine. The game and its script were not ke
 | `events` | After a full file, the next event joined the cut line: 49 of 50 could be read | [Fixed](bugs/events-lost-in-a-pipe.md#two-more-ways-to-lose-them-in-a-file) |
 | `events` | A file that had been deleted took 10 of 60 events | The same |
 | Keys | Entries still vanished if a part of the key checks its values. Three rollbacks were refused that 92b0118b served | [Fixed](307-changed-keys.md#what-an-independent-attempt-found), but for one rollback |
-| Erasure | It ends, though a session from before tracking still has the account's name | [Open](bugs/erasure-misses-untracked-data.md#what-is-left) |
+| Erasure | It ends, though a session from before tracking still has the account's name | [Open](bugs/erasure-misses-untracked-data.md) |
 
 ## What held
 

@@ -60,6 +60,7 @@ By `bench/follow.py`, one run each. Both were made before the last change to whe
 The files were in the kernel's cache. From the first column, an hour's `history` should take about a second, which has not been run. Nor have ten million objects.
 
 **What following costs the players is not settled.** The quiet machine's figures for that were lost with the top of its output. On the busy one it is the 7% above, against a target of 5%, and seconds were late with and without it.
+With 20,000 players on six nodes there, the backup threads took 4.3 s beside 132 s, or 3.2%. That run was cut off before its report, so its rate and the command's share are not known.
 
 ## Tests
 
