@@ -36,10 +36,13 @@ done
 mix=()
 for part in search.sql@40 sell.sql@25 buy.sql@20 reprice.sql@10 withdraw.sql@5; do mix+=(-f "$peer/market/$part"); done
 for rate; do
-    "$bin/pgbench" -n -M prepared -c "${CLIENTS:-256}" -j 8 -T "$seconds" -R "$rate" -D listings="$listings" -l "${mix[@]}" >/dev/null
-    # A line has an action's time since it was due, and its script. A purchase is two tasks.
-    sort -n -k 3 pgbench_log.* | awk -v rate="$rate" -v seconds="$seconds" '{ us[NR] = $3; tasks += 1 + ($4 == 2) } END {
+    "$bin/pgbench" -n -M prepared -c "${CLIENTS:-256}" -j 8 -T $((seconds + 3)) -R "$rate" -D listings="$listings" -l "${mix[@]}" >/dev/null
+    # A line has an action's time since it was due, its script, and the second of its answer. A purchase is two tasks.
+    # Only the last whole seconds count, since the first go to connecting.
+    last=$(tail -q -n 1 pgbench_log.* | cut -d ' ' -f 5 | sort -n | sed -n 1p)
+    sort -n -k 3 pgbench_log.* | awk -v rate="$rate" -v seconds="$seconds" -v last="$last" '
+        $5 >= last - seconds && $5 < last { us[++n] = $3; tasks += 1 + ($4 == 2) } END {
         printf "%d actions/s: %d tasks/s, p50 %.1f ms, p99 %.1f ms, max %.1f ms\n", rate, tasks / seconds,
-            us[int(NR / 2)] / 1000, us[int(NR * 0.99)] / 1000, us[NR] / 1000 }'
+            us[int(n / 2)] / 1000, us[int(n * 0.99)] / 1000, us[n] / 1000 }'
     rm pgbench_log.*
 done
