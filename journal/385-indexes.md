@@ -65,6 +65,8 @@ A new world's trees first had minted parts in their names. If `on_new_world` the
 
 ## What is left
 
+Since then, [461](461-timing-the-market.md) has timed it, [460](460-live-queries.md) has built live queries, and the commands below have been added.
+
 - **Nothing has been timed.** By hand, the auction house held 4,100 tasks a second within the tick, and the aim is 20,000 with a million listings. Begin with
   `bench/market.sh --listings 1000000 --per-s 5000,10000,15000,20000`, then add `--ending 30000`, and compare `UP='--cells-per-node 1'`. The load has so far run only inside its test, and not from that script.
   The first suspects are the last leaf of `by_end`, which every sale writes, and the three descents of each edit: to prefetch, to look and to put.

@@ -1,4 +1,6 @@
-# 386. Live queries: a design, not built
+# 386. Live queries: the first design
+
+[460](460-live-queries.md) has what was built.
 
 A client should be able to watch "the ten cheapest swords". With [indexes](385-indexes.md) that is a handler of one line which only reads. Nothing here has been measured.
 

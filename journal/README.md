@@ -51,7 +51,9 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [307](307-changed-keys.md) Noticing that a key's type has changed
 - [308](308-newer-fields.md) What an older build may do with a value that has a newer field
 - [385](385-indexes.md) Indexes that keep themselves, and sweeps
-- [386](386-live-queries.md) Live queries: a design, not built
+- [386](386-live-queries.md) Live queries: the first design
+- [460](460-live-queries.md) Live queries
+- [461](461-timing-the-market.md) Timing the market
 
 ## Players and gateways
 

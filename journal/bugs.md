@@ -53,6 +53,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 | bug | how it showed |
 |---|---|
+| [live-query-stays-in-a-retiring-cell](bugs/live-query-stays-in-a-retiring-cell.md) | A live query could show nothing new until a drained cell was gone |
 | [snapshot-run-mints-other-names](bugs/snapshot-run-mints-other-names.md) | A task that ran again after a conflict in its batch minted other names |
 | [namesakes](bugs/namesakes.md) | Twice as many tasks of a spread world waited for another cell as had to |
 | [put-off-login-still-times-out](bugs/put-off-login-still-times-out.md) | In a rollout, resting cells handed every login to the one node that could not run it |
