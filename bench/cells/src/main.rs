@@ -60,6 +60,9 @@ struct Args {
     /// Also print the cells' counters, for each task
     #[arg(long)]
     counters: bool,
+    /// Log the cells' decisions, such as `unzoned_cell::leader::placement=debug`
+    #[arg(long, value_name = "FILTER")]
+    log: Option<String>,
     /// Let the cells' work, packets and commits take virtual time, and print how long the players wait
     #[arg(long)]
     waits: bool,
@@ -73,6 +76,10 @@ struct Args {
 fn main() -> anyhow::Result<()> {
     let args = Args::parse();
     anyhow::ensure!(args.conditions.settle <= args.warm_up, "--settle is a part of --warm-up, so raise that");
+    if let Some(filter) = &args.log {
+        let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+        log.without_time().with_ansi(false).init();
+    }
     assert!(unzoned_api::host::salt_tables(args.seed), "nothing has been hashed yet");
     let (mut world, mut load) = match (args.bank, args.game) {
         (Some(bank), _) => loads::bank::load(&args, bank)?,

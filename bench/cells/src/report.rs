@@ -16,6 +16,7 @@ pub struct Sample {
     counts: BTreeMap<&'static str, u64>,
     /// By each leader's thread.
     spent: Vec<Duration>,
+    working: usize,
 }
 
 /// What was done between two samples.
@@ -29,7 +30,8 @@ pub struct Stretch {
 impl Sample {
     pub fn of(world: &World) -> Sample {
         let spent = world.leaders().iter().map(|host| host.spent).collect();
-        Sample { at: world.now.time, counts: world.counts(), spent }
+        let working = world.leaders().iter().filter(|host| !host.replica.status().rests).count();
+        Sample { at: world.now.time, counts: world.counts(), spent, working }
     }
 
     pub fn since(&self, before: &Sample) -> Stretch {
@@ -70,16 +72,17 @@ pub fn print_waits(waits: Vec<Wait>, samples: &[Sample], timed: &Stretch) {
     let groups = (!crowd.is_empty()).then(|| [true, false].map(|it| Waits::new(group(it))));
     let all = Waits::new(waits);
     let apart = if groups.is_some() { "  bystanders' p99" } else { "" };
-    println!("second  answered  refused  p99 ms  waited  median  busiest{apart}");
+    println!("second  answered  refused  p99 ms  waited  median  busiest  cells{apart}");
     for (second, pair) in samples.windows(2).enumerate() {
         let stretch = pair[1].since(&pair[0]);
         let (span, (median, busiest)) = (&stretch.span, stretch.busy_percents());
         println!(
-            "{second:6} {:9} {:8} {:>7} {:6.1}% {median:6.0}% {busiest:7.0}%{}",
+            "{second:6} {:9} {:8} {:>7} {:6.1}% {median:6.0}% {busiest:7.0}% {:6}{}",
             all.answered(span),
             all.refused(span),
             all.percentile(span, 99),
             100.0 * stretch.per_commit("tasks_waited"),
+            pair[1].working,
             groups.as_ref().map_or(String::new(), |[_, rest]| format!("{:>17}", rest.percentile(span, 99))),
         );
     }

@@ -57,7 +57,9 @@ impl World {
     pub fn new(design: Design, logic: Arc<dyn Logic>) -> World {
         let now = Now { time: Time(1_000_000), wall_us: 1_800_000_000_000_000 };
         let nodes = &NODES[..if design.has_followers { NODES.len() } else { 1 }];
-        let layout = Layout::founded(nodes.to_vec(), vec![nodes.to_vec(); design.cells as usize], false);
+        // Placement goes by the number of nodes, and each leader is taken to have its own.
+        let listed = Vec::from_iter((1..=design.cells.max(nodes.len() as u32) as u16).map(NodeId));
+        let layout = Layout::founded(listed, vec![nodes.to_vec(); design.cells as usize], false);
         let (layout, mut rng) = (Arc::new(layout), SmallRng::seed_from_u64(design.seed));
         let seats = nodes.iter().flat_map(|&node| (0..design.cells).map(move |cell| (node, CellId(cell))));
         let hosts = Vec::from_iter(seats.map(|(node, cell)| {
@@ -202,8 +204,8 @@ impl World {
         }
         while let Some(entry) = self.network.first_entry().filter(|it| it.key().0 < now.time + STEP) {
             let ((at, _), (bytes, Packet { from, to, body })) = entry.remove_entry();
-            let node = NODES.iter().position(|node| *node == to).expect("there are no others");
-            let hosts = &mut self.hosts[node * cells..][..cells];
+            let Some(node) = NODES.iter().position(|node| *node == to) else { continue };
+            let Some(hosts) = self.hosts.get_mut(node * cells..(node + 1) * cells) else { continue };
             match body {
                 Body::Cell { cell, message } => {
                     hosts[cell.0 as usize].receive(Arrival { at, bytes, from, message })

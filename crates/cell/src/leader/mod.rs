@@ -279,7 +279,6 @@ impl Leader {
         self.publisher.sweep(cx, self.objects.subjects_mut());
         self.dispatch(cx).sweep();
         self.upkeep.sweep(cx, &mut self.objects, &self.peers, &mut self.placement);
-        self.placement.balance.note_delay(now, self.jobs.delay(cx));
         self.placement.attend(cx, self.objects.usage(), &mut self.peers, self.jobs.rng());
         self.mover.sweep(cx, &mut self.objects, &self.peers);
         if self.partings_due {

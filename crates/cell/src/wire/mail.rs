@@ -102,7 +102,7 @@ pub(crate) struct Report {
     pub strain: f32,
     /// The share of its memory or of its disk that is.
     pub bulk: f32,
-    /// It is behind, refuses tasks, or is taking in many objects, as in a cold start.
+    /// It refuses tasks, or is taking in many objects, as in a cold start.
     pub is_unsettled: bool,
 }
 

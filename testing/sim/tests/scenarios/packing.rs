@@ -67,10 +67,9 @@ fn a_growing_load_is_split_between_rooms_and_gathers_again_when_it_shrinks() {
     });
 }
 
-/// A known bug: `journal/bugs/split-takes-every-cell.md`.
+/// See `journal/bugs/split-takes-every-cell.md`.
 #[test]
-#[should_panic(expected = "three cells are enough")]
-fn known_bug_a_load_that_needs_three_cells_is_not_spread_over_all_six() {
+fn a_load_that_needs_three_cells_is_not_spread_over_all_six() {
     play_packed(6, |stage| {
         let crowd = crowd(stage, 48, 4);
         play_for(stage, &crowd, 5, 100);

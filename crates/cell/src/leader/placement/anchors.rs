@@ -28,6 +28,8 @@ const LOYAL: f32 = 0.67;
 const CROWD: f32 = 0.05;
 /// The kinds are judged each time that so many tasks have been seen, and an eighth of all that is known is then forgotten.
 const TASKS_TO_JUDGE: u32 = 128;
+/// Only a task's last uses are looked at, so many of them.
+const MAX_USES: usize = 16;
 /// How much a session's latest task counts among its recent ones.
 const LATEST: f32 = 0.125;
 /// An object of another kind is followed if it has this share of them.
@@ -50,6 +52,8 @@ pub(crate) struct Anchors {
     /// The anchor kind's, as far as this cell has seen.
     score: f32,
     is_loyal: bool,
+    /// The cell has too much load, and has probably not seen its players' last moves. They follow whichever anchor they read.
+    pub(super) is_eager: bool,
     scores: Vec<Score>,
     tasks: f32,
     unjudged: u32,
@@ -98,9 +102,24 @@ impl Anchors {
         tag(key.kind()) == self.kind.tag
     }
 
+    /// Whether it is of the anchor kind, and players keep to one of those.
+    pub(super) fn draws_players(&self, key: &Key) -> bool {
+        self.is_loyal && self.is_of_anchor_kind(key)
+    }
+
+    /// Whether it is some player's, in a world where players live with their anchors.
+    pub(super) fn holds_in_place(&self, key: &Key) -> bool {
+        self.is_loyal && self.belongings.kinds().any(|kind| key.is_of_kind(kind))
+    }
+
+    /// Whether a session that has shown no anchor is likely to have one all the same.
+    pub(super) fn expects_anchor(&self, habits: &Habits) -> bool {
+        self.is_loyal && habits.adrift < ADRIFT
+    }
+
     /// How many tasks move with an object for each that uses it, since households bring all of theirs.
     pub(super) fn retinue(&self, key: &Key) -> f32 {
-        if self.is_loyal && self.is_of_anchor_kind(key) { 1.0 / self.score.max(LEAST_SCORE) } else { 1.0 }
+        if self.draws_players(key) { 1.0 / self.score.max(LEAST_SCORE) } else { 1.0 }
     }
 
     /// What the session lives with, if anything.
@@ -118,30 +137,34 @@ impl Anchors {
         used: &[Shared<'a>],
         count: u8,
     ) -> Option<Shared<'a>> {
+        let used = &used[used.len().saturating_sub(MAX_USES)..];
         let teaches = used.iter().all(|it| it.weight < self.crowd_weight);
         let latest = 1.0 - (1.0 - LATEST).powi(count.into());
         let before = habits.last;
         habits.last.iter_mut().for_each(|it| it.set_share(it.share() * (1.0 - latest)));
         let (mut anchor, mut favourite, mut has_changed) = (None, None::<Shared>, false);
         for shared in used {
-            let (kind, object) = (tag(shared.key.kind()), tag(shared.key.as_str()));
+            let name = shared.key.kind();
+            let (kind, object) = (tag(name), tag(shared.key.as_str()));
             let is_again = before.iter().any(|it| (it.kind, it.object) == (kind, object));
+            let is_first = before.iter().all(|it| it.kind != kind);
+            let of_its_kind = used.iter().filter(|it| it.key.is_of_kind(name)).count();
             if teaches {
-                self.count_use(
-                    kind,
-                    before.iter().any(|it| it.kind == kind).then_some(is_again),
-                    count.into(),
-                );
+                self.count_use(kind, (!is_first).then_some(is_again), count.into(), of_its_kind as f32);
             }
             let is_usual = kind == self.kind.tag;
             let weakest = || (0..before.len()).min_by_key(|&at| habits.last[at].share);
             let place = habits.last.iter().position(|it| it.kind == kind).or_else(weakest);
             let habit = &mut habits.last[place.expect("a session has room for some")];
-            // A player who moves on writes the old place and the new.
-            let moves_on = is_usual && self.is_loyal && shared.is_written && !is_again;
+            // A player who moves on writes the old place and the new. One who has no anchor yet need not write.
+            let shows = shared.is_written || (self.is_eager || !habits.has_had_anchor) && of_its_kind == 1;
+            let moves_on = is_usual && self.is_loyal && shows && !is_again;
             if (habit.kind, habit.object) == (kind, object) {
                 habit.set_share(habit.share() + latest);
-            } else if moves_on || habit.share() < 0.7 * LATEST && !has_changed {
+            } else if moves_on
+                || is_first && shared.is_written
+                || habit.share() < 0.7 * LATEST && !has_changed
+            {
                 (habit.kind, habit.object) = (kind, object);
                 habit.set_share(latest);
                 has_changed |= moves_on;
@@ -163,15 +186,18 @@ impl Anchors {
         anchor.or(favourite.filter(|_| self.kind.tag == 0 || habits.adrift >= ADRIFT))
     }
 
-    /// `is_again` is `None` for a player's first use of the kind.
-    fn count_use(&mut self, kind: Tag, is_again: Option<bool>, count: f32) {
+    /// `is_again` is `None` for a player's first use of the kind. A task's uses of one kind count as one together, or a bulk load
+    /// would outweigh the players for long after.
+    fn count_use(&mut self, kind: Tag, is_again: Option<bool>, count: f32, among: f32) {
         if self.scores.len() < MAX_KINDS && self.scores.iter().all(|it| it.kind != kind) {
             self.scores.push(Score { kind, ..Score::default() });
         }
         if let Some(score) = self.scores.iter_mut().find(|it| it.kind == kind) {
-            score.uses += count;
-            score.later += f32::from(is_again.is_some());
-            score.again += f32::from(is_again == Some(true));
+            score.uses += count / among;
+            // Among the tasks that were not looked at, another object may have been one move, or as many strangers.
+            score.later +=
+                is_again.map_or(0.0, |is_again| if is_again { count } else { count.sqrt() }) / among;
+            score.again += if is_again == Some(true) { count / among } else { 0.0 };
         }
     }
 
@@ -191,6 +217,7 @@ impl Anchors {
         // A new object of a kind that players own is most likely a stranger's.
         let is_owned = self.belongings.kinds().any(|kind| tag(kind) == held.kind);
         (self.score, self.is_loyal) = (worth(&held), held.loyalty() > LOYAL && !is_owned);
+        tracing::trace!(self.kind.tag, self.score, self.is_loyal, loyalty = held.loyalty());
         let counts = self.scores.iter_mut().flat_map(|it| [&mut it.uses, &mut it.later, &mut it.again]);
         counts.chain([&mut self.tasks]).for_each(|count| *count *= 0.875);
         self.unjudged = 0;
@@ -236,6 +263,26 @@ mod tests {
         assert_eq!(player.repeats(9, &[&["zone/1"], &["vault/1"], &["vault/1"]]), None);
         assert_eq!(player.writes(&["zone/1", "zone/2"]).as_deref(), Some("zone/2"));
         assert_eq!(player.writes(&["zone/3", "zone/2"]).as_deref(), Some("zone/3"));
+    }
+
+    #[test]
+    fn a_new_player_follows_the_first_zone_that_it_reads_unless_it_reads_several() {
+        let follows = |names: &[&str]| {
+            let keys = Vec::from_iter(names.iter().map(|&name| Key::from(name)));
+            let read = |key| Shared { key, owner: CellId(0), weight: 3.0, is_written: false };
+            world().note_task(&mut Habits::default(), &Vec::from_iter(keys.iter().map(read)), 1).is_some()
+        };
+        assert_eq!([follows(&["zone/1"]), follows(&["zone/1", "zone/2"])], [true, false]);
+    }
+
+    #[test]
+    fn the_kind_is_learned_from_the_second_tasks_of_players_whose_first_was_a_move() {
+        let mut anchors = Anchors::default();
+        anchors.set_world_rate(10_000.0);
+        for _ in 0..TASKS_TO_JUDGE / 2 {
+            Player(&mut anchors, Habits::default()).repeats(1, &[&["zone/1", "zone/2"], &["zone/2"]]);
+        }
+        assert!(anchors.kind.tag == tag("zone") && anchors.is_loyal);
     }
 
     #[test]

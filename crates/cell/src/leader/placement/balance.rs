@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
-use super::forecast::CROSSING;
+use super::forecast::{CROSSING, MANY_NODES};
 use super::gathering::Gathering;
 use super::load::{LoadMeter, Rate};
 use super::packing::{Packing, ROUND};
@@ -20,8 +20,6 @@ use crate::{CellId, Event, Stage, Time};
 const IDLE: f32 = 0.001;
 /// A resting cell keeps a load that has just surged, until the first cell has seen whether the world is to spread.
 const SURGE_LASTS: Duration = Duration::from_secs(2);
-/// A full cell whose work waits this long cannot answer within a tick.
-const BEHIND: Duration = Duration::from_millis(40);
 /// A cell that has written this lately, and has load, may be handing some over.
 const GIVES_FOR: Duration = Duration::from_secs(1);
 
@@ -35,7 +33,7 @@ const CROSSING_LOGS: f32 = 10.0;
 const FILLING: Duration = Duration::from_micros(15);
 
 /// The resting cells together pass on this many new sessions at once, and as many again in this long. Their load shows only
-/// later, and a greater rush will need many cells.
+/// later, and a greater rush will need many cells. Among [`MANY_NODES`] it is one node's share of that, which one cell soon hands on again.
 const NEWCOMERS: f32 = 100_000.0;
 const NEWCOMERS_FOR: Duration = Duration::from_secs(60);
 
@@ -58,7 +56,6 @@ pub(crate) struct Balance {
     filled: u64,
     filling: Rate,
     surge_until: Time,
-    behind_until: Time,
     /// When the new sessions that have been passed on would all have gone, at the steady rate.
     newcomers_until: Time,
     round_at: Time,
@@ -71,13 +68,6 @@ impl Balance {
 
     pub fn handle_cold_loan(&mut self) {
         self.meter.work.add(CROSSING.as_secs_f32() / 16.0);
-    }
-
-    /// Call it at each sweep, with how long work waits for the thread.
-    pub fn note_delay(&mut self, now: Time, delay: Duration) {
-        if delay > BEHIND && self.packing.room(self.meter.strain()) == 0.0 {
-            self.behind_until = now + 3 * ROUND;
-        }
     }
 
     /// Whether a session that lives here will probably leave after its next task, and so should fetch nothing for good.
@@ -98,7 +88,9 @@ impl Balance {
         if peers.misses(now, to) {
             peers.hint(to, Hint::HowBusy);
         }
-        let share = NEWCOMERS_FOR.mul_f32(cx.layout.cells.len() as f32 / NEWCOMERS);
+        let nodes = cx.layout.nodes.len();
+        let most = if nodes >= MANY_NODES { NEWCOMERS / nodes as f32 } else { NEWCOMERS };
+        let share = NEWCOMERS_FOR.mul_f32(cx.layout.cells.len() as f32 / most);
         let has_room = peers.heard(to).is_some_and(|(_, load)| load.room > 0.0 && !load.shuns_newcomers);
         (has_room && peers.is_awake(now, to) && self.newcomers_until < now + NEWCOMERS_FOR).then(|| {
             self.newcomers_until = self.newcomers_until.max(now) + share * u32::from(!is_resent);
@@ -142,7 +134,7 @@ impl Balance {
 
     /// Whether the cell is so much busier than this one that it would shed load.
     pub(super) fn is_fuller(&self, peers: &Peers, cell: CellId) -> bool {
-        let least = self.packing.pressed().max(UNEVEN * self.meter.strain());
+        let least = self.packing.pressed(self.meter.strain()).max(UNEVEN * self.meter.strain());
         peers.heard(cell).is_some_and(|(_, load)| load.busy > least)
     }
 
@@ -229,7 +221,7 @@ impl Balance {
         self.is_packed = working.len() < cx.layout.nodes.len().min(cx.layout.open_cells().count());
         match &mut self.gathering {
             Some(gathering) => gathering.ask(now, &working, peers, rng),
-            None => self.shedding.look(now, (&self.meter, self.packing.pressed()), &working, peers, rng),
+            None => self.shedding.look(now, (&self.meter, &self.packing), &working, peers, rng),
         }
     }
 
@@ -249,9 +241,7 @@ impl Balance {
             largest_group_per_s: pace * meter.tasks.per_s * meter.share_of(self.largest_per_s),
             work: demand * meter.work.per_s,
             strain: (strain - self.filling.per_s * FILLING.as_secs_f32()).max(strain / 2.0),
-            is_unsettled: cx.now.time < self.behind_until
-                || meter.demand() > 1.01
-                || meter.keeps.per_s > (meter.tasks.per_s / 4.0).max(100.0),
+            is_unsettled: meter.demand() > 1.01 || meter.keeps.per_s > (meter.tasks.per_s / 4.0).max(100.0),
             bulk: memory.min(1.0).max(2.0 * self.short_of_disk.per_s),
         }
     }
@@ -280,7 +270,7 @@ mod tests {
                 meter.starved.add(starved);
                 meter.update(Time(second * 1_000_000));
             }
-            Forecast::of([balance.report(&cx, &objects)].iter()).is_worth_spreading_to(12)
+            Forecast::of(12, [balance.report(&cx, &objects)].iter()).gain(12) > 2.0
         });
         assert_eq!(splits, [true, false]);
     }

@@ -11,10 +11,16 @@ use crate::wire::errand::Need;
 const NAMESAKES: f32 = 0.125;
 /// The share is of about this many tasks.
 const REMEMBERED: f32 = 32.0;
+/// So many tasks are all learned from, and then one in so many.
+const ALL_TEACH: u64 = 1024;
+const THEN_EVERY: u64 = 7;
 pub(super) const MAX_KINDS: usize = 32;
 
 #[derive(Debug, Default)]
-pub(super) struct Belongings(Vec<Kind>);
+pub(super) struct Belongings {
+    kinds: Vec<Kind>,
+    tasks: u64,
+}
 
 #[derive(Debug)]
 struct Kind {
@@ -25,30 +31,36 @@ struct Kind {
 
 impl Belongings {
     pub fn kinds(&self) -> impl Iterator<Item = &str> {
-        self.0.iter().filter(|it| it.share >= NAMESAKES).map(|it| it.name.as_str())
+        self.kinds.iter().filter(|it| it.share >= NAMESAKES).map(|it| it.name.as_str())
     }
 
     /// Learns from a task's needs, of which those with its caller's name are marked as its own. Unmarks those that have it by chance.
     pub fn sift(&mut self, needs: &mut [Need]) {
-        let is_players = needs.first().is_some_and(|need| need.key.kind() == SESSION_KIND);
-        for (nth, need) in needs.iter().enumerate().filter(|(_, need)| is_players && !need.key.is_internal())
-        {
-            let name = need.key.kind();
-            if needs[..nth].iter().all(|earlier| earlier.key.kind() != name) {
-                self.count(name, needs[nth..].iter().any(|it| it.own && it.key.kind() == name));
-            }
+        self.tasks += 1;
+        let is_players = needs.first().is_some_and(|need| need.key.is_of_kind(SESSION_KIND));
+        if is_players && (self.tasks < ALL_TEACH || self.tasks.is_multiple_of(THEN_EVERY)) {
+            self.learn(needs);
         }
         for need in needs.iter_mut().filter(|need| need.own && !need.key.is_internal()) {
-            need.own = self.0.iter().all(|it| it.name != need.key.kind() || it.share >= NAMESAKES);
+            need.own = self.kinds.iter().all(|it| it.share >= NAMESAKES || !need.key.is_of_kind(&it.name));
+        }
+    }
+
+    fn learn(&mut self, needs: &[Need]) {
+        for (nth, need) in needs.iter().enumerate().filter(|(_, need)| !need.key.is_internal()) {
+            let name = need.key.kind();
+            if !needs[..nth].iter().any(|earlier| earlier.key.is_of_kind(name)) {
+                self.count(name, needs[nth..].iter().any(|it| it.own && it.key.is_of_kind(name)));
+            }
         }
     }
 
     fn count(&mut self, name: &str, is_namesake: bool) {
-        if let Some(kind) = self.0.iter_mut().find(|it| it.name == name) {
+        if let Some(kind) = self.kinds.iter_mut().find(|it| it.name == name) {
             kind.tasks = REMEMBERED.min(kind.tasks + 1.0);
             kind.share += (f32::from(is_namesake) - kind.share) / kind.tasks;
-        } else if self.0.len() < MAX_KINDS {
-            self.0.push(Kind { name: name.into(), tasks: 1.0, share: is_namesake.into() });
+        } else if self.kinds.len() < MAX_KINDS {
+            self.kinds.push(Kind { name: name.into(), tasks: 1.0, share: is_namesake.into() });
         }
     }
 }

@@ -51,7 +51,7 @@ use self::reach::{Hearsay, Reach};
 pub(crate) use self::sampling::Sampling;
 use self::trail::{LINGERS, Trails};
 use super::Context;
-use super::objects::heat::{HEAVY, HOT};
+use super::objects::heat::{HEAVY, HOT, weight};
 use super::objects::{Borrowed, Objects, Usage};
 use super::peers::Peers;
 use crate::state::books::Tenure;
@@ -243,16 +243,27 @@ impl Placement {
         let is_ballast = peers.is_drowning(now, objects.here())
             && objects.size(loan.0) > Some(0)
             && objects.weight(now, loan.0) < HEAVY;
-        let belongs_there = migration::belongs_there(
-            now,
-            objects,
-            loan,
-            why,
-            self.portable_bytes,
-            self.balance.is_fuller(peers, loan.1),
-        );
-        (belongs_there || is_ballast)
-            && (why == Lending::Gift || self.balance.may_move_to(now, peers, loan.1))
+        let is_full_there = self.balance.is_fuller(peers, loan.1);
+        let stays = is_full_there
+            && self.balance.packing.works(objects.here())
+            && self.is_left_to_draw(loan.0, objects.weight(now, loan.0));
+        (migration::belongs_there(now, objects, loan, why, self.portable_bytes, is_full_there) || is_ballast)
+            && (why == Lending::Gift || !stays && self.balance.may_move_to(now, peers, loan.1))
+    }
+
+    /// A loan has been used many times over. Returns whether it may be kept for that.
+    pub fn may_keep_busy_loan(&self, here: CellId, key: &Key, loan: &Borrowed) -> bool {
+        let works = |cell| self.balance.packing.works(cell);
+        let is_shed = works(loan.lender)
+            && self.balance.shedding.has_excess()
+            && self.is_left_to_draw(key, weight(loan.uses_per_s));
+        // Load is no other reason to refuse: tasks that need two objects together run one at a time wherever they are.
+        works(here) >= works(loan.lender) && !is_shed
+    }
+
+    /// A full cell would take back each anchor that it has shed, since most of its users have yet to follow it.
+    fn is_left_to_draw(&self, key: &Key, weight: f32) -> bool {
+        weight < HOT && self.anchors.draws_players(key)
     }
 
     /// A loan that has been used is about to go back. Returns whether to keep the object instead.
@@ -298,6 +309,7 @@ impl Placement {
         if self.balance.sweep(cx, &objects, peers, rng) {
             let world = self.balance.packing.working(&cx.layout).count();
             self.anchors.listen(now, peers, self.tasks_per_s(), world);
+            self.anchors.is_eager = self.balance.shedding.has_excess();
         }
         self.shed_recent(cx, &mut objects, rng);
         if now - self.tallied_at >= TALLY_INTERVAL {

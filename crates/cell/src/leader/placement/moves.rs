@@ -127,6 +127,7 @@ impl Placement {
                         must_go.then(|| self.balance.take(heat.tasks_per_s(now), took, rng))?
                     })
                 }
+                None if !self.is_hurried() && self.anchors.expects_anchor(&heat.habits) => None,
                 _ => self.balance.take(heat.tasks_per_s(now), took, rng),
             };
             if let Some(to) = to.filter(|&to| objects.draft.may_settle(to)) {
@@ -202,23 +203,28 @@ impl Placement {
     /// Notes what would be torn apart if each anchor had a cell of its own. The task's own is `centre`.
     fn note_ties(&mut self, cx: &Context, objects: &mut Usage, task: Finished, used: &Used, centre: Tag) {
         let (now, count) = (cx.now.time, f32::from(task.count));
-        let is_joint = used.iter().filter(|it| it.weight >= HEAVY).count() > 1;
+        // A player who moves on ties no two anchors together, so they count as one.
+        let is_place = |it: &&Shared| it.weight < HOT && self.anchors.draws_players(it.key);
+        let heavy = || used.iter().filter(|it| it.weight >= HEAVY);
+        let is_joint = heavy().count() - heavy().filter(is_place).count().saturating_sub(1) > 1;
         let mut crosses = objects.cached(&task.touched[0].key).is_none();
         for shared in used {
             let Some(heat) = objects.heat_mut(shared.key) else {
                 crosses |= objects.borrowed(shared.key).is_some_and(|loan| !is_cold(cx, objects, loan));
                 continue;
             };
+            // A busy cell sees too few of each player's tasks to know who is at which anchor. They are taken to keep to theirs.
+            let is_near = self.anchors.draws_players(shared.key) || self.anchors.holds_in_place(shared.key);
+            let mut is_apart = heat.with != centre;
             if is_free(heat, shared.weight) {
                 let own = tag(shared.key.as_str());
                 let is_anchor = shared.weight >= HEAVY || own == centre;
-                crosses |= centre != if is_anchor { own } else { heat.with } && heat.with != 0;
+                is_apart = centre != if is_anchor { own } else { heat.with } && heat.with != 0;
                 heat.with = if is_anchor { own } else { centre };
-            } else {
-                crosses |= heat.with != centre;
             }
+            crosses |= is_apart && !is_near;
             if shared.weight >= HEAVY {
-                heat.tied += (f32::from(is_joint) - heat.tied) / 32.0;
+                heat.tied += (f32::from(is_joint) - heat.tied) * count / (count + 31.0);
                 self.balance.note_anchor(heat.tasks_per_s(now) * self.anchors.retinue(shared.key));
             }
         }
@@ -247,7 +253,10 @@ impl Placement {
     ) -> Option<(SmallVec<[Key; 2]>, CellId)> {
         let all_go = self.balance.gives_all_away();
         let ours = task.shared.iter().filter_map(|key| Some((key, &objects.cached(key)?.heat)));
-        let ours = ours.filter(|(_, heat)| is_free(heat, heat.weight(now)));
+        // Few tasks are looked at, so an object may well be with its player though that has not been seen.
+        let is_loose = |key, weight| self.is_hurried() || weight >= HOT || !self.anchors.holds_in_place(key);
+        let ours =
+            ours.filter(|(key, heat)| is_free(heat, heat.weight(now)) && is_loose(key, heat.weight(now)));
         let (heaviest, heat) = ours.clone().max_by(|a, b| a.1.weight(now).total_cmp(&b.1.weight(now)))?;
         let is_tied = |heat: &Heat| heat.tied >= TIED && heat.weight(now) >= HEAVY;
         let leaving = ours.filter(|&(key, heat)| all_go || key == heaviest || is_tied(heat));
@@ -274,10 +283,15 @@ impl Placement {
         }
     }
 
-    /// Whether it has neither come nor been sent away for so long. A cell that gives all away does not wait for that.
+    /// Whether it has neither come nor been sent away for so long. A cell that gives all away does not wait for that,
+    /// and nor does what it drew in before more cells were called on.
     fn has_rested(&self, now: Time, heat: &Heat, rest: Duration) -> bool {
-        let is_hurried = self.balance.gives_all_away() || self.balance.shedding.is_drowning();
-        !heat.was_kept_within(now, if is_hurried { ROUND } else { rest })
+        let rest = rest.min(self.balance.packing.unchanged_for(now).max(ROUND));
+        !heat.was_kept_within(now, if self.is_hurried() { ROUND } else { rest })
+    }
+
+    fn is_hurried(&self) -> bool {
+        self.balance.gives_all_away() || self.balance.shedding.is_drowning()
     }
 
     /// The session is about to move. Returns it and what goes along: its player's objects, but for the hot and the very large.

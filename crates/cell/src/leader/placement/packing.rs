@@ -19,9 +19,8 @@ pub(super) const ROUND: Duration = Duration::from_millis(200);
 const REPORT_GAP: Duration = Duration::from_millis(2);
 /// A cell is full at this multiple of the share that packing aims at.
 const FULL: f32 = 1.4;
-/// A thread that is this busy hides how much more is wanted of it, so its load is taken for some times as much.
-pub(super) const SATURATED: f32 = 0.95;
-const HIDDEN_DEMAND: f32 = 4.0;
+/// With so many tasks a second, a lull is more likely a stall than their end. A tenth of them cost next to nothing to move.
+const CROWD_PER_S: f32 = 10_000.0;
 /// A resting cell whose thread is this busy carries a part of the load.
 const LOADED: f32 = 0.1;
 /// Cells must be full for this long, since a backlog soon passes. A load of twice what they can take is not waited for.
@@ -35,6 +34,9 @@ pub(crate) struct Packing {
     /// `None` if every cell works.
     aim: Option<f32>,
     crew: Crew,
+    /// As of the last round, with since when.
+    last_crew: (Crew, Time),
+    has_just_changed: bool,
     /// The first open cell that is not silent. It always works.
     first: CellId,
     reported_at: Option<Time>,
@@ -61,8 +63,6 @@ struct Measured {
     mean: f32,
     /// No cell is full or unsettled.
     is_calm: bool,
-    /// A cell that works is unsettled.
-    is_behind: bool,
     /// How many cells it takes to include every one that carries a part of the load.
     loaded: usize,
 }
@@ -75,6 +75,11 @@ impl Packing {
 
     pub fn crew(&self) -> Crew {
         if self.aim.is_some() { self.crew } else { Crew { last: CellId(u32::MAX), ..self.crew } }
+    }
+
+    /// For how long the same cells have worked.
+    pub fn unchanged_for(&self, now: Time) -> Duration {
+        now - self.last_crew.1
     }
 
     pub fn leaves_some_at_rest(&self) -> bool {
@@ -100,9 +105,12 @@ impl Packing {
         layout.open_cells().skip_while(move |&cell| cell < first)
     }
 
-    /// A cell whose thread is busier than this sheds load.
-    pub fn pressed(&self) -> f32 {
-        (self.aim.unwrap_or(0.6) * 7.0 / 6.0).min(0.9)
+    /// A cell whose thread is busier than this sheds load, while `others` are so busy.
+    ///
+    /// That is sooner just after a spread, since half of a cell's load may cost it more than all did.
+    pub fn pressed(&self, others: f32) -> f32 {
+        let most = (self.aim.unwrap_or(0.6) * 7.0 / 6.0).min(0.9);
+        if self.has_just_changed { (2.0 * others).clamp(most / 4.0, most) } else { most }
     }
 
     /// The share of its thread that a cell has left.
@@ -121,6 +129,10 @@ impl Packing {
     /// Call it each round, with the cell's own report if it has any load.
     pub fn attend(&mut self, cx: &mut Context, peers: &mut Peers, report: Option<Report>) {
         let (now, here, Some(aim)) = (cx.now.time, peers.news().cell, self.aim) else { return };
+        if self.last_crew.0 != self.crew {
+            self.last_crew = (self.crew, now);
+        }
+        self.has_just_changed = self.crew != Crew::default() && self.unchanged_for(now) < SOON;
         self.first = cx.layout.open_cells().find(|&cell| !peers.is_silent(cell)).unwrap_or(self.first);
         let cells = self.working(&cx.layout).count().max(1);
         let interval = ROUND.max(REPORT_GAP * cells as u32);
@@ -129,15 +141,14 @@ impl Packing {
             return report.into_iter().for_each(|report| self.report(now, peers, interval, report));
         }
         self.reports.extend(report.map(|report| (here, (now, report))));
-        let forecast = Forecast::of(self.reports.values().map(|(_, report)| report));
+        let forecast = Forecast::of(cx.layout.nodes.len(), self.reports.values().map(|(_, report)| report));
         let working = self.reports.iter().filter(|(cell, _)| self.works(**cell));
         let mean = working.map(|(_, (_, report))| report.strain).sum::<f32>() / cells as f32;
         let is_calm = self.reports.values().all(|(_, it)| it.strain < FULL * aim && !it.is_unsettled);
-        let is_behind = self.reports.iter().any(|(cell, (_, it))| self.works(*cell) && it.is_unsettled);
         let last_loaded =
             self.reports.iter().rfind(|(_, (_, it))| it.strain >= LOADED).map(|(&cell, _)| cell);
         let loaded = self.candidates(&cx.layout).take_while(|&cell| Some(cell) <= last_loaded).count();
-        let measured = Measured { mean, is_calm, is_behind, loaded };
+        let measured = Measured { mean, is_calm, loaded };
         let most = self.candidates(&cx.layout).count();
         tracing::trace!(?forecast, ?measured);
         if let Some(wanted) = self.judge.review(now, aim, &forecast, measured, (cells, most)) {
@@ -171,29 +182,25 @@ impl Judge {
         (cells, most): (usize, usize),
     ) -> Option<usize> {
         let believes_from = self.believes_lulls_from.get_or_insert(now + GATHER_AFTER.0);
-        if forecast.is_crowd() {
+        if forecast.tasks_per_s >= CROWD_PER_S {
             *believes_from = now + SOON;
         }
         // As after a bulk load, whose objects still fill the caches. The players who come next would be spread for nothing.
-        if forecast.is_trifling() && now >= *believes_from {
+        if forecast.tasks_per_s < CROWD_PER_S / 10.0 && forecast.work < aim / 3.0 && now >= *believes_from {
             (self.full_since, self.roomy_since) = (None, None);
             return (cells > 1).then_some(1);
         }
-        let expected = forecast.mean_strain(cells);
+        let expected = forecast.strain(cells);
         // A thread that is full of other things than tasks, as of logins, will not stay so.
-        let is_full = forecast.bulk_strain(cells).max(measured.mean) > FULL * aim && expected > aim / 2.0;
-        let hidden = if measured.mean > SATURATED { HIDDEN_DEMAND } else { 1.0 };
-        let error = if is_full { hidden * (measured.mean / expected).max(1.0) } else { 1.0 };
-        let wanted = forecast.cells_for(aim / error, most);
+        let is_full = forecast.foreseen_strain(cells).max(measured.mean) > FULL * aim && expected > aim / 2.0;
+        // A saturated thread hides how much more is wanted of it. That is not guessed at: it takes another step.
+        let error = if is_full { (measured.mean / expected).max(1.0) } else { 1.0 };
+        let wanted = if forecast.pays(most, cells > 1) { forecast.cells_for(aim / error, most) } else { 1 };
 
-        // A dear move takes everybody out of the tick. So it waits until staying has done that for just as long.
-        let dear_move = forecast.dear_move(cells);
-        let must_move = dear_move.is_none() || measured.is_behind;
-        let spreads = wanted > cells && is_full && must_move && forecast.is_worth_spreading_to(wanted);
-        let has_lasted =
-            lasted(&mut self.full_since, now, spreads) >= Some(dear_move.unwrap_or(SPREAD_AFTER));
+        let spreads = wanted > cells && is_full;
+        let has_lasted = lasted(&mut self.full_since, now, spreads) >= Some(SPREAD_AFTER);
         // Gathering costs time, which full cells lack, unless they are full only for being many.
-        let is_cure = wanted == 1 && forecast.strain(1) < (FULL * aim).min(forecast.strain(cells));
+        let is_cure = wanted == 1 && forecast.strain(1) < FULL * aim && forecast.gain(cells) < 1.0;
         // Among two cells or more most loans remain, so a few cells fewer would save little.
         let is_gain = wanted < cells && (wanted == 1 || 3 * wanted <= cells);
         let patience = (GATHER_AFTER.0 * (1 << self.doublings)).min(GATHER_AFTER.1);
@@ -234,7 +241,7 @@ mod tests {
         steps.map(|(rounds, work)| {
             for _ in 0..rounds {
                 now = now + ROUND;
-                let forecast = Forecast::of([Report { work, ..Report::default() }].iter());
+                let forecast = Forecast::of(12, [Report { work, ..Report::default() }].iter());
                 cells = judge
                     .review(
                         now,
@@ -263,17 +270,47 @@ mod tests {
         assert_eq!(cells_after([(3, 1.2), (1, 0.5), (3, 1.2), (1, 2.9)]), [1, 1, 1, 5]);
     }
 
+    /// The cells that one cell's load goes to within a second. Its tasks cost so much, cross so often, and have such a share in one anchor.
+    fn split(
+        (nodes, most): (usize, usize),
+        tasks_per_s: f32,
+        cost_us: f32,
+        crossing: f32,
+        largest: f32,
+    ) -> usize {
+        let (work, mut judge) = (tasks_per_s * cost_us / 1e6, Judge::default());
+        let (crossings_per_s, largest_group_per_s) = (tasks_per_s * crossing, tasks_per_s * largest);
+        let report = Report { tasks_per_s, work, crossings_per_s, largest_group_per_s, ..Report::default() };
+        let (forecast, measured) =
+            (Forecast::of(nodes, [report].iter()), Measured { mean: work.min(1.0), ..Measured::default() });
+        let mut review = |ms: u64| judge.review(Time(1000 * ms), 0.6, &forecast, measured, (1, most));
+        review(0).or_else(|| review(1000)).unwrap_or(1)
+    }
+
     #[test]
-    fn a_full_cell_of_many_players_is_split_only_once_it_has_been_behind_for_as_long_as_that_takes() {
-        let report = Report { tasks_per_s: 120e3, work: 0.95, ..Report::default() };
-        let split_after = [false, true].map(|is_behind| {
-            let (mut judge, forecast) = (Judge::default(), Forecast::of([report].iter()));
-            let measured = Measured { mean: 1.0, is_behind, ..Measured::default() };
-            (0..60).find(|second| {
-                judge.review(Time(second * 1_000_000), 0.6, &forecast, measured, (1, 12)).is_some()
-            })
-        });
-        assert_eq!(split_after, [None, Some(3)]);
+    fn among_many_nodes_cheap_tasks_are_spread_long_before_their_cell_is_full() {
+        let cells = |nodes| [10e3, 20e3, 40e3].map(|rate| split((nodes, nodes), rate, 4.0, 0.17, 0.02));
+        assert_eq!([cells(12), cells(40)], [[1, 1, 12], [1, 40, 40]]);
+    }
+
+    #[test]
+    fn among_few_nodes_cheap_tasks_stay_in_a_full_cell_however_many_cells_there_are() {
+        assert_eq!([6, 12, 48].map(|cells| split((6, cells), 250e3, 4.0, 0.17, 0.02)), [1, 1, 1]);
+    }
+
+    #[test]
+    fn cheap_tasks_between_any_two_objects_stay_in_a_full_cell_and_dear_ones_spread() {
+        assert_eq!([8.0, 26.0, 200.0].map(|cost_us| split((12, 12), 1e5, cost_us, 1.0, 0.0)), [1, 12, 12]);
+    }
+
+    #[test]
+    fn dear_tasks_get_cells_enough_though_one_object_overloads_its_own() {
+        assert_eq!([20.0, 60.0].map(|cost_us| split((12, 12), 1e5, cost_us, 0.4, 0.25)), [1, 12]);
+    }
+
+    #[test]
+    fn a_world_whose_tasks_all_need_one_object_stays_in_its_cell() {
+        assert_eq!(split((12, 12), 1e5, 200.0, 1.0, 1.0), 1);
     }
 
     #[test]
@@ -285,8 +322,10 @@ mod tests {
     fn a_crowd_is_not_gathered_for_a_stall_or_because_a_new_leader_has_no_reports_yet() {
         let mut judge = Judge::default();
         let mut review = |seconds: u64, tasks_per_s: f32| {
-            let forecast =
-                Forecast::of([Report { tasks_per_s, work: tasks_per_s / 1e4, ..Report::default() }].iter());
+            let forecast = Forecast::of(
+                12,
+                [Report { tasks_per_s, work: tasks_per_s / 1e4, ..Report::default() }].iter(),
+            );
             judge.review(Time(seconds * 1_000_000), 0.6, &forecast, Measured::default(), (12, 12))
         };
         assert_eq!(

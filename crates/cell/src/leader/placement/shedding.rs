@@ -10,13 +10,15 @@ use rand::seq::{IndexedMutRandom, IndexedRandom};
 
 use super::SETTLING;
 use super::load::LoadMeter;
-use super::packing::SATURATED;
+use super::packing::Packing;
 use crate::leader::peers::Peers;
 use crate::wire::mail::Hint;
 use crate::{CellId, Time};
 
 /// The meters take about this long to show what the last move did.
 const INTERVAL: Duration = Duration::from_millis(400);
+/// A thread that is this busy hides how much more is wanted of it.
+const SATURATED: f32 = 0.95;
 /// A cell sheds only with so many times the mean load.
 pub(super) const UNEVEN: f32 = 1.1;
 /// With so many times the mean load, and half of a thread, one that credits cannot protect is *drowning*. It sheds all that it may.
@@ -36,6 +38,7 @@ pub(crate) struct Shedding {
     allowance: f32,
     /// When it was last seen to be drowning, until that is over.
     drowned_at: Option<Time>,
+    is_pressed: bool,
 }
 
 /// A cell with less than the mean load.
@@ -49,11 +52,11 @@ struct Taker {
 }
 
 impl Shedding {
-    /// Call it each round, with the load from which this cell is `pressed`.
+    /// Call it each round.
     pub fn look(
         &mut self,
         now: Time,
-        (meter, pressed): (&LoadMeter, f32),
+        (meter, packing): (&LoadMeter, &Packing),
         working: &[CellId],
         peers: &mut Peers,
         rng: &mut impl Rng,
@@ -78,7 +81,8 @@ impl Shedding {
             Taker { cell, load: load.busy, discount: if ratio > 0.0 { ratio.min(1.0) } else { 1.0 } }
         });
         (self.ours, self.mean, self.takers) = (ours, mean, takers.collect());
-        if ours <= pressed && !drowns {
+        self.is_pressed = ours > packing.pressed(mean);
+        if !self.is_pressed && !drowns {
             self.allowance = 0.0;
             return;
         }
@@ -90,13 +94,26 @@ impl Shedding {
             let share = if ours > SATURATED { 1.0 } else { 0.5 };
             (self.shed_at, self.allowance) =
                 (now, if ours > UNEVEN * mean { share * (ours - mean) } else { 0.0 });
-            tracing::debug!(ours, mean, self.allowance, takers = self.takers.len(), "the cell is full");
+            tracing::debug!(
+                cell = here.0,
+                meter.tasks.per_s,
+                ours,
+                mean,
+                self.allowance,
+                takers = self.takers.len(),
+                "the cell is full"
+            );
         }
     }
 
     /// Whether credits have lately failed to protect this cell, while others had room.
     pub fn is_drowning(&self) -> bool {
         self.drowned_at.is_some()
+    }
+
+    /// Whether the cell has more than its share, and too much.
+    pub fn has_excess(&self) -> bool {
+        self.is_pressed && self.ours > UNEVEN * self.mean
     }
 
     pub fn is_shedding(&self) -> bool {

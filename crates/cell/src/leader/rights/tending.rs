@@ -265,10 +265,8 @@ impl<D: Demands> Tending<'_, D> {
         if loan.is_luggage {
             return;
         }
-        // Load is no reason to refuse: tasks that need two objects together run one at a time wherever they are.
-        let works = |cell| self.placement.balance.packing.works(cell);
         if keepable
-            && works(self.objects.here()) >= works(loan.lender)
+            && self.placement.may_keep_busy_loan(self.objects.here(), &key, loan)
             && loan.uses >= USES_TO_KEEP + (loan.uses_per_s * REST.as_secs_f32()) as u32
         {
             return self.keep(&key);
