@@ -16,7 +16,7 @@ It found no wrong answer. Most of its time went to [its own fix of outside calls
 Both runs of `chaos` had kills, pauses, partitions, and empty and old disks, and judged what players sent and got against the five promises.
 The first has credits, luggage and the first form of warm followers. Only the second has anchors, warm objects in the cache's rows, and the rule for sick machines.
 
-In the second, the last answers and reads took 169 s, and a quarter of the tasks were `unavailable`. Two other clusters and a build shared its cores. That was not traced.
+In the second, the last answers and reads took 169 s, and a quarter of the tasks were `unavailable`. Two other clusters and a build shared its cores. That run was not traced, but [a later one](480-testing-cuts-indexes-and-live-queries.md#why-chaos-can-take-minutes-to-finish) was.
 
 ## Only read
 

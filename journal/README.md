@@ -125,6 +125,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [331](331-testing-the-cures-for-games.md) An independent test of the cures for events, keys, sweeps and erasure
 - [332](332-one-way-to-run-tested.md) One way to run a handler, tested independently
 - [375](375-testing-credits-luggage-and-anchors.md) Credits, luggage and warm followers, tested independently
+- [480](480-testing-cuts-indexes-and-live-queries.md) Cuts, indexes and live queries, tested independently
 - [333](333-the-evidence-checked.md) The evidence of a loss, checked
 - [190](190-the-map-as-changes.md) The map is kept in etcd as changes
 - [191](191-planning-in-few-rounds.md) Joins, leads and restarts in a few rounds

@@ -45,6 +45,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 - A node with `--drop-fields` that has just lost etcd [may hear too late](bugs/drop-fields-left-on.md#a-newer-node-without-etcd) of a newer build.
 - A newcomer never caught up in one seed, in which [heartbeats kept passing an append](bugs/overtaken-appends-are-dropped.md#the-simulators-jitter-did-the-same). By reading, a real link keeps their order.
 - With other seeds, one scenario's cell of four replicas waited though three ran, and another's slow replica did not catch up. [Neither was traced](325-tests-that-hang-on-luck.md#all-scenarios).
+- A following backup [stored no cut for 22 s](480-testing-cuts-indexes-and-live-queries.md#a-pause-that-was-seen-once) after a drain and a kill. By reading, it waits 30 s for a node that has left.
 - 1,000 real nodes have never run. With mimics on a real etcd, changes of the map [cost no lease](111-suspicions.md#leases-at-1000-nodes).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
 
@@ -472,7 +473,11 @@ write the change checks it. These verdicts come from reading the changes to test
 | `sim/src/outrunning.rs`, `settle` | While slots are moving, the simulator gives back the time that the seed's own `move_bytes_per_s` has cost. Seed 9000030328 has to move some 50,000 objects at 305 a second, and had 100 s. | **The old test was wrong, and the first replacement was gentler than it had to be.** It excused every obstacle while a move was pending, and added up the time of movers that run side by side. As the checking model asked, every cell must now be well after 100 s, but for a newborn one that waits for slots, and only the busiest replica's time is given back. A second AI model found that the first form of that still added up a node's cells. |
 | `sim/src/outrunning.rs`, `settle` | A cell that is closing counts as still moving, for 2 s after the last move. | **The old test was wrong, and the first replacement was gentler than it had to be.** It looks again each time the time that it has given back runs out. In seed 9000030328 one such look fell 0.1 s after the last slot had moved, while the cell was closing, and failed the run with time still left. The first replacement also gave that time to a cell that had hung in closing since long before. The checking model added the 2 s, and the seed passes. A second AI model agrees. One that passes that look gets all the time that is left, as it would have 2 s earlier. |
 | `sim/src/outrunning.rs`, `settle` | If a replica began to leave its node after the last move, its cell has a leader and all others are well, it may take until 8 s after that move. | **The old test was wrong in the same way.** In `plots/30328` the slots moved from 45 s to 118.4 s, at the seed's own rate, and the planner then began to move the drained node's last replica. The first look fell at 120.3 s. Two seconds sooner it would have given back all that time. The limit of time in all is unchanged. A second reader found the first replacement too gentle, since it excused every cell, and this is its tightening. A third model found that sound: a world with no move, a leave that began earlier and any other unwell cell still fail at the first look |
-| The planted `SkipFloor` | The scenario's writer resumes at the end, and only a wrong `next` counts as noticing the bug again. | **As strict as at first.** For a while any verdict of durability counted too. That verdict was of the same lost entry: the reader saw it gone, while the writer still sat on a connection that the power cut had not closed, and so had not been told a `next`. The model that traced this also made the change |
+| The planted `SkipFloor` | The scenario's writer resumes at the end, and only a wrong `next` counts as noticing the bug again. | **As strict as at first.** For a while any verdict of durability counted too. That verdict was of the same lost entry: the reader saw it gone, while the writer still sat on a connection that the power cut had not closed, and so had not been told a `next`. The model that traced this made the change, and another read it and found it at least as strict |
+| Four scenarios of `slow_cells` (`99f25d0e`) | Expected failures became plain tests. | **As strict.** Only their names and `should_panic` changed |
+| The fifth (`f5629e4a`), and `a_load_that_needs_three_cells_is_not_spread_over_all_six` (`ead5dc2f`) | The same. | **As strict,** for the same reason |
+| `scenarios/relapses.rs` (`a88982b8`) | The loop that cuts a leader off became a function, which a new expected failure shares. | **As strict,** with the same times and assertion |
+| `gateway/src/tests/overload.rs` (`cfdf80e6`) | A scenario may report its queue as waits for another cell. | **Stricter.** Only a new test does |
 | `a_task_that_trails_a_late_resume_twice_does_not_run` | It moved from the gateway's transcripts to the simulator. | **The old test was wrong, and the new one is as strict.** The old one played the cell, took the late resume, and then demanded `busy` for the very bytes that an honest client sends after `busy`: no gateway that serves such a client could pass. The new one has real cells, the same two copies, a clock that is ahead and three mixes of numbers, and demands that the task never runs. That was read. |
 | TypeScript, "watchers that keep joining" | The third watcher joins after the second has had a value. | **The old test was wrong, and the new one is as strict, with one more beside it.** It expected a fresh start for each newcomer at once, which is what starved the others. All must see what they had to before. The case of three that join at once had been lost, and the checking model added "watchers that join at once share a start". |
 | `outrunning.rs`, `BATCHES_PER_S` | 40, and not 10. | **The old figure no longer described the mover, and the new one is stricter:** the excuse is harder to earn. |
