@@ -53,3 +53,4 @@ Shedding from twice the mean at all times. With one slow cell of 40 in an overlo
 - `bench/spread.py ramp` was not run. With six nodes it splits only if a task costs its cell about 7 µs.
 - The first cell still draws in every anchor before the split, and has to hand them all out again.
 - In an overload of the model, 26% of tasks wait, and not 20%. The extra ones are on neighbours and sectors. Probably players' tasks are then late by different times, so that a neighbour has left. That was not checked.
+- The code did not shrink. `placement/` and `heat.rs` have 2,795 lines without their tests and 89 constants, where they had 2,510 and 86. That includes what other work added there.
