@@ -57,7 +57,7 @@ among two cells or more, most loans remain. Three runs in turn, and the host was
 | 20,000 players: µs a task | 182, 172, 161 | 135, 137, 127 | 143, 171, 131 |
 | the same: within the tick | never | twice | twice |
 
-**The price is a slow start.** After 5 s, 3,000 players still cost 237 to 285 µs, and after 14 s [half of that](../docs/performance.md#unzoned). A bank that is timed from 0.5 s to 2.5 s has not been gathered at all:
+**The price is a slow start.** After 5 s, 3,000 players still cost 237 to 285 µs, and after 14 s [half of that](453-earlier-figures.md#unzoned). A bank that is timed from 0.5 s to 2.5 s has not been gathered at all:
 
 | thousands a second, at 2,048 or 4,096 clients | 4caf4877 | packed |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Storms and faults, measured
 
-The rows of `bench/storms.sh` on 6e68874c, on three virtual machines of 32 cores. [The manual](../docs/performance.md#storms-and-faults) has the tables.
+The rows of `bench/storms.sh` on 6e68874c, on three virtual machines of 32 cores. [Another page](453-earlier-figures.md#storms-and-faults) has the tables.
 There was not time for three runs of each row, nor for one of each with even placement.
 
 ## Method

@@ -1,6 +1,6 @@
 # The headline figures
 
-What few big cells hold, beside 4caf4877, the floor and Aeron Cluster. [The manual](../docs/performance.md#unzoned) has the tables.
+What few big cells hold, beside 4caf4877, the floor and Aeron Cluster. [Another page](453-earlier-figures.md#unzoned) has the tables.
 There were two series, each as root on a new virtual machine of 32 cores. No run is left out.
 Every run of Tidefall passed the shrunken check and the audit, and its nodes' logs held no panic. Every bank run had the right balances.
 A task that is unanswered a second after the end has an unknown fate, so the check says less of the overloaded runs. We did not keep the count of those tasks.

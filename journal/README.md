@@ -250,3 +250,6 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [440](440-a-commit-without-our-waits.md) A commit without our own waits
 - [441](441-packets-and-wake-ups.md) Packets and wake-ups in a large cluster
 - [450](450-cells-for-each-server.md) How many cells for each server
+- [451](451-forty-servers.md) Forty servers, and what players' moves cost them
+- [452](452-one-machine-measured.md) One machine, measured beside the last release
+- [453](453-earlier-figures.md) Earlier figures, which the manual once had

@@ -1,6 +1,6 @@
 # `collapse-at-full-size`: an overloaded world of many cells committed less and less, and did not recover
 
-**Fixed in the simulator. The forty servers have not been run again.** It was found by [measuring them](../251-full-size-on-separate-machines.md).
+**Fixed in the simulator. Forty servers [have since kept committing](../451-forty-servers.md) when offered 800,000 a second, but have not been offered 1.5 million again.** It was found by [measuring them](../251-full-size-on-separate-machines.md).
 
 ## How it showed
 
