@@ -67,3 +67,4 @@ Each is one run on the quiet machine, and nobody was refused.
 | the boss's node is killed, at 59,000 a second | ebb732bb | 600 | 396 |
 
 That spread world had a p99 of 49 to 60 ms before each fault, which blurs the times to be back. The targets are 500 ms for a kill, 700 for a pause and 150 for a handover's longest wait. Nothing was changed for them.
+The packed world's handover at 100,000 a second, which [took 305 ms](365-a-leader-that-is-ready.md), has no new figure: the one run lost 24% of its time to the host, and was outside the tick before any fault.
