@@ -58,6 +58,7 @@ The unit tests of the cell and the gateway passed on the first three. Nothing he
 
 The seed is `overloads+talk+watchers+packed/55213833`. A watch had shown its list empty, and 100 s after the players stopped it had still not shown the list's one entry. Every cell had a leader and at most two waiting jobs.
 The same seed once showed [another bug](bugs/overloaded-watch-never-begins.md). It did not finish on the two earlier commits, so the commit that brought this is unknown.
+It passes on ead5dc2f, which has no cure for it. The failing run was not traced.
 
 ## Only read
 
