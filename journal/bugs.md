@@ -63,6 +63,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [load-gets-sound-nodes-shunned](bugs/load-gets-sound-nodes-shunned.md) | Under load a third of twelve sound servers were shunned, and commits fell by two fifths |
 | [lossy-node-keeps-its-lead](bugs/lossy-node-keeps-its-lead.md) | A leader that lost 2% of its packets kept the whole world outside the tick |
 | [lead-returns-to-a-broken-link](bugs/lead-returns-to-a-broken-link.md) | A node with a wrong MTU was handed the lead again and again |
+| [queued-watch-passes-for-silence](bugs/queued-watch-passes-for-silence.md) | In a world that renewals kept full, a watch got no new value |
 | [credits-never-come-back](bugs/credits-never-come-back.md) | Tasks waited for seconds, and were refused, for a cell that was idle again |
 | [raiders-take-every-place-in-line](bugs/raiders-take-every-place-in-line.md) | A large raid could have others refused who needed the boss's cell |
 | [favourites-pass-for-a-storm](bugs/favourites-pass-for-a-storm.md) | A full cell with Zipf traffic sorted it as a storm |

@@ -35,7 +35,13 @@ impl Dispatch<'_> {
     pub fn queue_if_watch(&mut self, job: Box<Job>) -> Option<Box<Job>> {
         let (Errand::Request(ask), true) = (&job.errand, job.errand.is_watch()) else { return Some(job) };
         let queue = &mut self.jobs.rulings.queue;
-        queue.entry((ask.born_us, ask.connection, ask.ticket)).or_insert(job);
+        let place = (ask.born_us, ask.connection, ask.ticket);
+        if queue.contains_key(&place) {
+            // The first copy keeps its place. Without a word, its gateway would take this cell for dead, and ask another.
+            self.refuse(&job.errand);
+            return None;
+        }
+        queue.insert(place, job);
         if let Some((_, youngest)) = (queue.len() > MAX_ASKS).then(|| queue.pop_last()).flatten() {
             self.refuse(&youngest.errand);
         }

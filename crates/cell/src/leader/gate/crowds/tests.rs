@@ -287,3 +287,22 @@ fn a_timer_waits_for_credit_only_until_it_is_ten_seconds_late() {
     });
     assert_eq!(aside, [0, 1]);
 }
+
+/// See journal/bugs/queued-watch-passes-for-silence.md.
+#[test]
+fn a_watch_that_is_asked_for_again_while_it_waits_is_told_busy_and_keeps_its_place() {
+    use crate::request::{Request, Work};
+
+    let mut stage = Stage::new(Game { shows_references: true }, 1);
+    let refusals = [(); 2].map(|()| {
+        let work = Work::Watch { session: "$s/~0.0".into(), key: HOT.into() };
+        let request =
+            Request { connection: Connection { gateway: GATEWAY, number: 0 }, ticket: 1, born_us: 1, work };
+        stage.with(|dispatch| {
+            _ = dispatch.queue_if_watch(Box::new(dispatch.job(Errand::Request(request), 1)))
+        });
+        stage.bench.cx.counters.get(Event::RequestsRefused)
+    });
+    assert_eq!(refusals, [0, 1]);
+    assert!(stage.jobs.rulings.next_at().is_some());
+}
