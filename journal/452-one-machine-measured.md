@@ -17,6 +17,8 @@ What the table leaves out:
 | the p99 before it, ms | 50, 50, over | 33, 111, 47 |
 | packed `peak`: median, ms | 17, 17, 18 | 14, 16, 18 |
 
+Packed `peak` seemed to cost up to 44% more CPU, so we ran three more pairs, on a host that was quiet. It cost 1 to 5% more, and its median was 14 ms against 18. One run had a late second, which we did not trace.
+
 ## 92b0118b and b017be1d
 
 Three runs each in turn, on a noisy host.
@@ -50,6 +52,7 @@ Thousands of transfers a second and their p99 in ms, with three nodes, no delays
 | hot account | 138 (58), 142 (58), 130 (70) | 158 (54), 162 (54), 163 (56) |
 
 Zipf had got worse. One run of 396b0642 had 468 (43) uniform, with 12,288 clients, 212 (109) Zipf and 159 (59) hot.
+With ead5dc2f that is cured. On another machine, and not in turn with these, it had 260 (34), 270 (31) and 258 (34) Zipf, and 214 (43), 200 (40) and 190 (49) hot.
 
 ## Single runs
 
