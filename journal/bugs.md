@@ -53,6 +53,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 | bug | how it showed |
 |---|---|
+| [slow-disk-drops-wants](bugs/slow-disk-drops-wants.md) | A task could be `unavailable` for an object of a cell whose disk was often behind |
 | [live-query-stays-in-a-retiring-cell](bugs/live-query-stays-in-a-retiring-cell.md) | A live query could show nothing new until a drained cell was gone |
 | [snapshot-run-mints-other-names](bugs/snapshot-run-mints-other-names.md) | A task that ran again after a conflict in its batch minted other names |
 | [split-takes-every-cell](bugs/split-takes-every-cell.md) | A load that needed three cells was spread over all six |

@@ -76,8 +76,6 @@ impl Dispatch<'_> {
         jobs.asks.least_wait = Some(jobs.asks.least_wait.map_or(wait, |least| least.min(wait)));
         peers.note_read(from);
         match ask {
-            // As if it were lost. What borrowers write comes back to this log, and to this node's memory.
-            Ask::Want(_) if cx.is_ahead_of_disk => {}
             Ask::Want(want) => broker.handle_want(cx, objects, peers, placement, want),
             Ask::Read(read) => self.handle_read(*read),
             Ask::Visitor(visitor) => {

@@ -170,6 +170,12 @@ impl<D: Demands> Tending<'_, D> {
             return;
         }
 
+        // What borrowers write comes back to this log, and to this node's memory. The next round looks again.
+        if self.cx.is_ahead_of_disk && !wants[0].gift {
+            self.broker.wants.insert(key, wants);
+            return;
+        }
+
         let is_copied = !self.objects.holders(&key).is_empty();
         let entry = self.objects.load(self.cx, &key);
         let (is_loaded, read_mostly) = (entry.value().is_some(), entry.heat.is_read_mostly());
@@ -436,6 +442,24 @@ mod tests {
             cx.counters.get(Event::WantsRepeated)
         });
         assert_eq!(repeats, [0, 0, 1, 1, 2]);
+    }
+
+    /// See journal/bugs/slow-disk-drops-wants.md.
+    #[test]
+    fn a_want_that_comes_while_the_disk_is_behind_is_met_once_it_has_caught_up() {
+        let Bench { cx, objects, peers } = &mut Bench::owner("value");
+        let (broker, placement) = (&mut Broker::default(), &mut Placement::default());
+        let (age, access) = (Age { born_us: 1, cell: B }, Access::Write);
+        let want = Want { key: x(), by: B, access, age, pull: 9.0, follows: false, hops: 0, tries: 0 };
+        cx.is_ahead_of_disk = true;
+        broker.handle_want(cx, objects, peers, placement, want);
+        let is_lent = [true, false].map(|is_ahead_of_disk| {
+            (cx.now.time, cx.is_ahead_of_disk) = (cx.now.time + PATIENCE / 4, is_ahead_of_disk);
+            broker.sweep(cx.now.time, objects, peers, &Waiter(None));
+            Tending { cx, objects, peers, placement, broker, demands: &Waiter(None) }.tend_all();
+            objects.tenure(&x()) != Tenure::Owned
+        });
+        assert_eq!(is_lent, [false, true]);
     }
 
     #[test]
