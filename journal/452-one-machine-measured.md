@@ -65,6 +65,7 @@ With ead5dc2f that is cured. On another machine, and not in turn with these, it 
 | ebb732bb | the same, at 59,000 | back after 0.6 s, with nobody refused |
 | 396b0642 | the market, a million listings | 11,918 tasks a second with a p99 of 12 ms, 23,809 with 128 ms, and 26,146 overloaded |
 | 4789ea79 | `bench/follow.py`, 4 million objects, 100,000 a second | a cut had 320 MB. A restore from six cuts took 14.6 s, and from a plain backup 10.6. `history` took 0.02 s. **What it cost the players was lost,** since we kept only the end of the output |
+| ead5dc2f | the same, with 420,000 objects, ended before its restores | no late second. A task cost 87.5 µs during two cuts, against 81.1 before and 71.4 after, on a noisy host. That is 8 to 23% more, and the target is 5 |
 | 396b0642 | `bench/nodes.py 400` | founded in 11.8 s, and a join took 7.4. No players were tried |
 | 4789ea79 | `bench/nodes.py 1000` | not ready after 70 s |
 
