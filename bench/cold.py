@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Seeds a large world of Tidefall on this machine, restarts it with nothing cached, and plays `peak`. See docs/scale.md."""
+"""Seeds a large world of Tidefall on this machine, restarts it with nothing cached, and plays `peak`. See docs/reference/scale.md."""
 
 import argparse
 import contextlib

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Starts many real nodes and a real etcd on this machine, and times what an operator does to them. See docs/scale.md."""
+"""Starts many real nodes and a real etcd on this machine, and times what an operator does to them. See docs/reference/scale.md."""
 
 import argparse
 import collections

@@ -7,7 +7,7 @@ that led their session's cell. The rest went there and back: two hops in a row, 
 
 ## What was built
 
-With an answer, a gateway tells the client which node leads its session's cell, and the client resumes there. [The protocol](../docs/protocol.md#moving-to-a-better-node) has the rules.
+With an answer, a gateway tells the client which node leads its session's cell, and the client resumes there. [The protocol](../docs/reference/protocol.md#moving-to-a-better-node) has the rules.
 The cells know nothing of it: a move is an ordinary resume.
 
 | question | chosen | not chosen, and why |

@@ -79,7 +79,7 @@ At ten times, when the nodes kept up, commits stayed at 55 to 60% for 40 s. `--r
 
 ### Leases at 1,000 nodes
 
-999 nodes [took 322 s to get one map](../docs/scale.md#on-a-real-etcd), but they all parsed and saved it on the same four cores. `bench/crowd.sh 999 leases` takes that out. A few real nodes, one of which plans, share a real etcd with
+999 nodes [took 322 s to get one map](../docs/reference/scale.md#on-a-real-etcd), but they all parsed and saved it on the same four cores. `bench/crowd.sh 999 leases` takes that out. A few real nodes, one of which plans, share a real etcd with
 mimics, which make a node's calls at a node's times and do not parse the map. etcd took about 1.6 cores while the map changed.
 
 | | leases lost | |
@@ -87,7 +87,7 @@ mimics, which make a node's calls at a node's times and do not parse the map. et
 | 60 changes of the map in 60 s | 0 | |
 | etcd is stopped for 10 s, and then the changes go on | each node's, once | All were back within 20 s, and no node was given up |
 | A zone of 333 is lost, with 8 cells on each node | 0 | All 7,992 seats were given out within 40 s of the planner's minute |
-| The same, but one node of the zone stays | 0 | That node is [given every seat](../docs/operations.md), four at a time |
+| The same, but one node of the zone stays | 0 | That node is [given every seat](../docs/operate/operations.md), four at a time |
 
 **So a change of the map cost no lease at 999 nodes.** But the planner's own lease had little to spare, and at 3,000 nodes [it lost it with every plan](bugs/planner-loses-its-lease.md). That is fixed.
 Earlier, in a test that is not kept, 999 nodes each went without a lease for up to 50 s, two in five of them at a time, and no seat or lead was moved.

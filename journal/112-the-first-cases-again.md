@@ -32,6 +32,6 @@ client and at the proxy, and showed 19 such sessions among 139. **No hook was lo
 - For 14, the node sent `opened`, and the proxy broke or held it, or had held the `open`, until the client had gone.
 - For 5, the proxy delivered the `open` after the client had given that connection up, and no `opened` was seen.
 
-Each client opened another session, as [hooks.md](../docs/hooks.md#what-to-know) says. The script reads the diaries within the grace period of 120 s, and demands a logout of every session. Read again after that period, all 19 had `login drop expiry`.
+Each client opened another session, as [hooks.md](../docs/game/hooks.md#what-to-know) says. The script reads the diaries within the grace period of 120 s, and demands a logout of every session. Read again after that period, all 19 had `login drop expiry`.
 
 In one of those runs a node ended without a word in its log, and the script did not record its signal. The system logged no crash, and the cluster went on without a wrong answer. Other fault tests were running on the machine. It did not happen again with the same seed, and was never explained.

@@ -3,9 +3,9 @@
 ## The problem
 
 Objects had their homes by hash, so most tasks needed two cells. A loan is logged at both ends, and waits for two commits. At 3,000 players, 4caf4877 spent over 400 µs on a task,
-and logged 2 KB, though one thread could have run them all. [The manual](../docs/placement.md) has the rules that came of this.
+and logged 2 KB, though one thread could have run them all. [The manual](../docs/concepts/placement.md) has the rules that came of this.
 
-All figures are from [the 32-core machine](../docs/performance.md#method). *Even* is the same build with `--placement even`.
+All figures are from [the 32-core machine](../docs/reference/performance.md#method). *Even* is the same build with `--placement even`.
 
 ## Options
 

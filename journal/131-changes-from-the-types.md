@@ -7,7 +7,7 @@ twice after a loan. The handler took 1.5. All of that work guards against serde 
 
 ## What was built
 
-`#[derive(Codec)]` gives a type a codec that writes serde's bytes and is known to give back what went in. [The manual](../docs/codecs.md) says which types have one.
+`#[derive(Codec)]` gives a type a codec that writes serde's bytes and is known to give back what went in. [The manual](../docs/game/codecs.md) says which types have one.
 
 | what could go wrong | what prevents it |
 |---|---|

@@ -59,7 +59,7 @@ If its survivors are then emptied, and one of those nodes returns, the roll is t
 
 ## What it costs
 
-**Availability.** From an election in etcd until a cell's leader has confirmed its roll, that cell is as after a wipe. [guarantees.md](../docs/guarantees.md#after-an-election-in-etcd) lists the four cases that then wait for a dead node or for `recover`. Two promises are withdrawn:
+**Availability.** From an election in etcd until a cell's leader has confirmed its roll, that cell is as after a wipe. [guarantees.md](../docs/concepts/guarantees.md#after-an-election-in-etcd) lists the four cases that then wait for a dead node or for `recover`. Two promises are withdrawn:
 
 - One node of three is dead, and the others lose power together with etcd.
 - A node that had left the roll returns as another dies, and etcd restarts.

@@ -1,7 +1,7 @@
 # The figures of many small cells
 
 This is the page of figures as it stood at 4caf4877, when work was spread evenly over many cells. It is kept for what it teaches: on rented machines the tail is the worst
-host's, a cold start limits the load, and one run that holds is weak evidence. Today's figures are in [docs/performance.md](../docs/performance.md). Some commands have changed since.
+host's, a cold start limits the load, and one run that holds is weak evidence. Today's figures are in [docs/reference/performance.md](../docs/reference/performance.md). Some commands have changed since.
 
 ## In short
 
@@ -309,7 +309,7 @@ Two attempts at `cut` gave no report. The second showed that the machine lacked 
 |---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|--:|--:|--:|--:|--:|--:|
 | e877f5f | `peak` | 3 | 4,000 |  | 10 + 20 | 20,008 | 20,006 | 5.17 | 11.7 | 11.7 | **yes** | 0 | 365 | 1,214 | 26% | 1.05 | 7 |
 
-The world is 1.6 GB, and the three caches hold 384 MiB of it. The largest node reached 962 MiB, up from 715 on f3dcbcb. That is 450 MiB over its budget. [The stated overhead](../docs/configuration.md#memory) is 420 MiB
+The world is 1.6 GB, and the three caches hold 384 MiB of it. The largest node reached 962 MiB, up from 715 on f3dcbcb. That is 450 MiB over its budget. [The stated overhead](../docs/reference/configuration.md#memory) is 420 MiB
 with 1,000 players, plus connections and books, which we did not measure apart. The online players' own objects fit in the caches, and the operating system had room to cache the store's files, so this does not measure a slow disk.
 
 ## Peers

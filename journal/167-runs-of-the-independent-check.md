@@ -1,6 +1,6 @@
 # Runs of the independent check
 
-Each run of [the check from outside](../docs/independent-check.md) up to 4caf4877, the latest first. Models wrote the check, ran it and read the results.
+Each run of [the check from outside](../docs/internals/independent-check.md) up to 4caf4877, the latest first. Models wrote the check, ran it and read the results.
 
 ## What was run
 
@@ -46,7 +46,7 @@ The fix of [marks-dropped-after-a-restart](bugs/marks-dropped-after-a-restart.md
 **In seed 96182 (`small_print`), the periodic timer had run 165 times, and was said to have been due 164 times. Very probably the check asked more than is promised.**
 The record has only that one reading, so it cannot rule out a run that was early or extra. But:
 
-- The task `pulse` works out what was due from its own `now_ms()`, which [may be old in a task that has had to wait](../docs/handlers.md#names-that-a-task-makes-up). This one waited 140 ms, and was answered just as a cell got a new leader after the stage's cut.
+- The task `pulse` works out what was due from its own `now_ms()`, which [may be old in a task that has had to wait](../docs/game/handlers.md#names-that-a-task-makes-up). This one waited 140 ms, and was answered just as a cell got a new leader after the stage's cut.
 - The case was scripted apart, with new sessions that sent `pulse` around 21 such cuts. One reply of 166 said 252 runs and 251 due. By the time it arrived 252 were due, and the last reading was 560 of 560, so no run was extra.
 - A first script, with standing sessions and 15 cuts, had no such reply in 17,492. In neither did a reply count more runs than were due when it arrived.
 
@@ -75,7 +75,7 @@ For lack of time, `unread_rot` was stopped half way, and these lines of `runs.tx
 
 **In seed 94017, ten timers had not rung when the lists were read. The check asked more than is promised.** That those ten would have rung cannot be shown, since their cluster is gone. But all the evidence says so:
 
-- The last fault, a `churn`, left cells lost from 170 s to about 194 s. A timer [may run late](../docs/handlers.md#timers-that-cannot-run), and one that met a lost cell may pause for 30 s. The audit allows for that only after `lost_cells`, and read the ten lists less than 10 s after the cells were back.
+- The last fault, a `churn`, left cells lost from 170 s to about 194 s. A timer [may run late](../docs/game/handlers.md#timers-that-cannot-run), and one that met a lost cell may pause for 30 s. The audit allows for that only after `lost_cells`, and read the ten lists less than 10 s after the cells were back.
 - By `put_off` in `ringer.rs`, an alarm that keeps failing has its eighth try 19.7 to 22.9 s after it was due, and its ninth after 33.5 s at the soonest. The ten were due from 170.8 to 172.8 s. So the eighth try could fall in the outage, and the ninth not before 204.3 s. Their lists had been asked for by 203.7 s.
 - The nine that waited and were due next, from 173.5 to 176.1 s, all rang, from 194.6 s on: that fits their eighth try.
 - That `churn` was scripted and run nine times, with a second reading 30 s after the first. In the six runs with a longer outage, 32 timers missed the first reading, and none the second.
@@ -105,7 +105,7 @@ Sixteen ran at a time on a shared machine of 32 cores, with a load average of mo
 |---|---|---|
 | 93041, 93052 | `blackout` with `--rebuild`, on six nodes and on five | **A stall, by the open bug [waits-after-a-wipe](bugs/waits-after-a-wipe.md),** just as in seeds 92041 and 92052 below |
 | 93115 | `old_etcd --how restored,empty,soon` | **A stall, by the same bug,** with the message of a replica that "may have been moved". Three cells of six waited for `recover`. This line also failed with seed 80115 |
-| 93043 | `lost_cells`, with `--looks` | **A mistake in the check,** which [has been mended](#on-9a756a1). `slowness` demands that some bystander commits, but with four cells of ten lost, all 16 needed one of those: nine for their sessions, and seven as the home of their list's next page. That is [the second limit](../docs/guarantees.md#what-keeps-working). Other players committed, and the audit passed |
+| 93043 | `lost_cells`, with `--looks` | **A mistake in the check,** which [has been mended](#on-9a756a1). `slowness` demands that some bystander commits, but with four cells of ten lost, all 16 needed one of those: nine for their sessions, and seven as the home of their list's next page. That is [the second limit](../docs/concepts/guarantees.md#what-keeps-working). Other players committed, and the audit passed |
 
 A first start, without `SEED`, ran nothing: `mawk` printed the default seed as `1.79888e+12`, which every line refused. `all.sh` has been mended since.
 
@@ -245,11 +245,11 @@ Up to 17 ran at a time on 32 cores, with a load average of 10 to 56. The nodes' 
 | Lines 3, 5, 8, 9, 13, 18, 22 to 26, 31, 39, 41, 42 and 47 of the standing set | from 32001 | 15 passed. **32008 failed** |
 | The six lines that are marked as open | from 32101 | Each showed its bug |
 
-- **A new bug, [recording-begins-late](bugs/recording-begins-late.md).** [recording.md](../docs/recording.md#what-can-be-lost) says that a trace begins without a slow node after 3 s. If that node is paused and its address is in `--cluster`, the command prints `Recording` after 5.1 to 5.2 s, and the trace's clock
+- **A new bug, [recording-begins-late](bugs/recording-begins-late.md).** [recording.md](../docs/operate/recording.md#what-can-be-lost) says that a trace begins without a slow node after 3 s. If that node is paused and its address is in `--cluster`, the command prints `Recording` after 5.1 to 5.2 s, and the trace's clock
   starts 2 s late. Given only a live node's address, it takes 3.1 to 3.2 s. It names the node either way. Three further runs of the new stage `absent_recording` showed this: 31197 failed twice, and its control, 31198, passed.
   The first of those also found that a node which wakes after a recording makes the next one fail, with the advice to wait 10 s. The stage now does. While the bug is open, any run of `operate.py` with a pause can fail `prompt_recordings`.
 - **31138, `heavy_writes --how lagging,still`: a stall.** After 1.5 GB of writes, the node with the slow disk caught up 53 s after that disk was well again, and the check allows 40. The world went on meanwhile.
-  Four cells installed two snapshots each, probably because the first outlived [the log that is kept for it](../docs/configuration.md). The documents promise no time. The limit is unchanged. That cause was confirmed later: [useless-snapshot](bugs/useless-snapshot.md).
+  Four cells installed two snapshots each, probably because the first outlived [the log that is kept for it](../docs/reference/configuration.md). The documents promise no time. The limit is unchanged. That cause was confirmed later: [useless-snapshot](bugs/useless-snapshot.md).
 - **32008 failed twice over.** A recording began after 4.5 s, while a node was paused: that is the new bug. And `resumes` is wrong to take every `unknown_session` for a lost session. This one had logged out at another node, 0.3 s before
   the paused node woke and told its old connection so. The run was not repeated. The judge now allows that error after a `logout`.
 - **21034 on `5c923a3` was the judge's mistake.** Its cut was complete at 52.9 s, but the survivor's last commit was answered at 48.70 s, when it led a cell, and the first that it lacks at 48.77 s. The five tasks were sent before that, and answered by a lost node at 50.1 s.
@@ -276,7 +276,7 @@ The evidence is thinner than usual. Sixteen ran at a time on about eight cores o
 | 21003 | The check resumed a session after its grace of 30 s. In 21008 it also got too few answers to judge one kind of login | It now allows for the expiry. The same seed passed |
 | 20186 | One timer had not rung 7 s after lost cells came back. It may pause for 30 s, so the record cannot say whether it was late or lost | The stage now waits. The same seed passed |
 | 20107, 20109 | The audit of 24,000 and 8,000 lists did not finish in 60 s. It was reading all the while | Not changed. Both lines had passed on `2d8dd92`, and the second did on `66b6614` |
-| 21034 | After `recover --accept-data-loss`, five tasks remained with another outcome than the lost nodes had answered, as [recovery.md](../docs/recovery.md#when-a-cell-has-lost-its-majority-for-good) allows. The check's cut took 5 s to make, and the judge allows it only of answers that came after that | Not changed. It is [explained above](#on-297e47e) |
+| 21034 | After `recover --accept-data-loss`, five tasks remained with another outcome than the lost nodes had answered, as [recovery.md](../docs/operate/recovery.md#when-a-cell-has-lost-its-majority-for-good) allows. The check's cut took 5 s to make, and the judge allows it only of answers that came after that | Not changed. It is [explained above](#on-297e47e) |
 
 **On `66b6614`,** ten stages ran, with seeds from 23101, and all passed. On `4ef51e1`, a backup that `fc20509` had made under load was restored, and both worlds passed as one history (seed 11901).
 
@@ -408,7 +408,7 @@ With two cut from two, the longest wait was 0.74 s.
 The check was changed in these ways.
 
 - A kill used to count as a reboot, and no longer does, so it now makes reboots too. With `--lose-node` they begin 20 s after the loss, and needing the lost node back is now a failure, not a note.
-- In seeds 1001 and 1021 a node stopped on damage to its stored objects, as [operations.md](../docs/operations.md#what-a-restart-can-prove) says it will. One such stop is now allowed after each
+- In seeds 1001 and 1021 a node stopped on damage to its stored objects, as [operations.md](../docs/operate/operations.md#what-a-restart-can-prove) says it will. One such stop is now allowed after each
   damage, if the node says so and sets the data aside. The same records pass, and the runs were not repeated.
 - In seed 1014 a new player raised an exception. It was mended, and the seed then passed.
 - In seed 2023 all three further tries of `restore` came within 15 ms, while every node was down, so the world was never filled. A try that finds no node now waits for them. The seed then passed, with 400,564 committed.
@@ -454,7 +454,7 @@ These ran while `operate.py` was being written, the last two on `7a9fc74`. No no
 | `--seed 711`, as above | 155,623 | **status 2**, by a mistake in the check |
 
 In seed 708, three tasks reached the survivor just as it was cut off, and it did not answer them. They were sent again, and the majority committed them and was then lost. After
-`recover` each was there once, but at another place than its reply had said. So **a task that `recover` loses may remain with another outcome than its client was told**. [recovery.md](../docs/recovery.md#when-a-cell-has-lost-its-majority-for-good)
+`recover` each was there once, but at another place than its reply had said. So **a task that `recover` loses may remain with another outcome than its client was told**. [recovery.md](../docs/operate/recovery.md#when-a-cell-has-lost-its-majority-for-good)
 sets promises 1 and 3 aside for such tasks, and now says this too. The judge had held the lost majority's answers against the survivors. With `--recover behind` it now takes an answer
 as unknown if it came after the cut, only from lost nodes, to a task that was sent more than once. That is 4 answers in this record, which passes. The run was not repeated.
 A second checker agreed that the old judge was wrong, and narrowed the rule to this from one that discarded 613.
@@ -522,7 +522,7 @@ The first four are those that failed on `8e81991`, repeated once with the check 
 
 In seed 203 a leave raced with `listen`, and `listening` gave a cursor one past the end of that membership. The judge had taken `listening` for one snapshot,
 which is not promised. Nothing was lost or wrongly delivered. The rule was [replaced and checked by another AI model](bugs.md#tests-that-were-replaced), and the same
-record passes it. The run was not repeated. [The protocol](../docs/protocol.md#channels-and-direct-messages) now mentions this race.
+record passes it. The run was not repeated. [The protocol](../docs/reference/protocol.md#channels-and-direct-messages) now mentions this race.
 
 ### On `8e81991`
 
@@ -600,7 +600,7 @@ Other AI models repeated the check, unchanged, with `--features`, on three nodes
 
 ## What was found
 
-These are the first findings. Later ones are with their runs above. But for finding 5, no answer was wrong, and no node panicked. Finding 8 was a gap in a recording. Progress fell short in these ways. The first has been narrowed by the roll to a few seconds, and it and the second are [known limits](../docs/guarantees.md#what-keeps-working).
+These are the first findings. Later ones are with their runs above. But for finding 5, no answer was wrong, and no node panicked. Finding 8 was a gap in a recording. Progress fell short in these ways. The first has been narrowed by the roll to a few seconds, and it and the second are [known limits](../docs/concepts/guarantees.md#what-keeps-working).
 
 1. **A crash soon after a node is lost stops the world until that node is back.** In three of four runs with `--lose-node`, others were
    killed before its replicas had been rebuilt. In seed 9, three of twelve cells then waited for it, and said so. Commits fell from
@@ -623,7 +623,7 @@ Two findings on `e785f01` have been [fixed](27-relays-and-lost-maps.md), and thi
 
 Two more are from `bcb48fd`, and one from `978af4c`.
 
-5. **One node whose note goes back together with its disk can break every promise.** [operations.md](../docs/operations.md#what-a-restart-can-prove) said that a cell survives a minority of those.
+5. **One node whose note goes back together with its disk can break every promise.** [operations.md](../docs/operate/operations.md#what-a-restart-can-prove) said that a cell survives a minority of those.
    In `run.py --seed 1101 --seconds 20 --faults resumed_machine`, such a node and one that was 2 s behind elected a leader while the third was cut off. Then 20,603 acknowledged appends were
    gone, ids committed twice, and the node panicked at every start. **Narrowed:** on `978af4c` a note that was put back from a copy was disbelieved six times of six, and the run passed.
 6. **`/readyz` does not show damage inside stored objects.** In seed 1001 a node was ready for 7 s, and then stopped on it. Until then it is a faulty replica that nobody knows of.
@@ -634,7 +634,7 @@ Two more are from `bcb48fd`, and one from `978af4c`.
 One is from `2289260`.
 
 8. **A node that is paused as a recording begins can lose tasks, and is not named.** In seed 8028, `n2` was paused for 5 s. It woke 1.2 s into a recording, and committed a task just before it was asked to record.
-   The trace lacks that task. [recording.md](../docs/recording.md#what-can-be-lost) said that such a pause loses nothing, and that losses are reported. The report did call the trace incomplete, and counted one task as missing, but it named only `n1`.
+   The trace lacks that task. [recording.md](../docs/operate/recording.md#what-can-be-lost) said that such a pause loses nothing, and that losses are reported. The report did call the trace incomplete, and counted one task as missing, but it named only `n1`.
    **Fixed** by naming the node, and by promising less: such tasks can still be lost. On `e95828b`, under load, one node of three was paused before `record`, and woken 2, 2 and 1.2 s after the others had begun.
    It was named each time, and in two of those it had lost tasks. Woken after 0.5 s it was not named, as recording.md now says, and happened to lose none. So "Nothing was lost" does not cover a recording's first second.
    The count of missing tasks can also be too high: if a task from before the recording is sent again, those that followed it before the start are counted. One report in seed 8028 counted six of those.
@@ -652,6 +652,6 @@ A loss of power killed the programs and dropped their unsynced writes. Each run 
 
 The harm met the load: between faults the world committed 6,000 to 13,000 tasks a second. In each of the two runs, two losses came during a partition, one of them on all machines. In the second, the disks were held to 1,000 operations a second for a minute, and
 one loss came about a second after the nodes were ready from the last. After a loss on all, with the network whole, every node was ready within 3 s of it. Twice in the first run the world waited for a partition to heal,
-as [the first limit](../docs/guarantees.md#what-keeps-working) says it will: a majority had rebooted or been cut off within seconds.
+as [the first limit](../docs/concepts/guarantees.md#what-keeps-working) says it will: a majority had rebooted or been cut off within seconds.
 
 This leaves out torn blocks, disks that lie, and a real boot. Any sync here also saved all creates and renames, so a missing sync of a folder could pass. Nor did power fail with more than three nodes, during an operation, or with an old or empty disk.

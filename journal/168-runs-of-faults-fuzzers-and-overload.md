@@ -1,6 +1,6 @@
 # Runs of the fault tests, the fuzzers and the overload tool
 
-All are from before 4caf4877. The methods are in [fault tests](../testing/chaos/README.md), [fuzzing](../testing/fuzz/README.md) and [overload](../docs/overload.md).
+All are from before 4caf4877. The methods are in [fault tests](../testing/chaos/README.md), [fuzzing](../testing/fuzz/README.md) and [overload](../docs/concepts/overload.md).
 
 ## Fault tests
 

@@ -1,13 +1,13 @@
 # The independent check, after the cures, the new store and packing
 
-A model that wrote none of those changes ran [the check from outside](../docs/independent-check.md) with new seeds, and added stages for what they promise.
+A model that wrote none of those changes ran [the check from outside](../docs/internals/independent-check.md) with new seeds, and added stages for what they promise.
 
 ## What it found
 
 | finding | kind | shown by |
 |---|---|---|
 | Two nodes of three start once on empty folders, and their real ones are put back. Those were then marked as having lost writes, and the world stayed down, advising to put the data back | A regression, from the cure of [known-loss-served](bugs/known-loss-served.md). Nothing was lost. Fixed in 2e4a9846, but for a node that has rebooted on the wrong folder, which needs `accept-loss` | `most_disks_empty`, `two_empty_disks`, `known_loss` |
-| With packing, a cell that lost its majority stopped all players: no commit in 10 s, on five nodes. With `even`, bystanders go on | A cost that was not stated. [The guarantees](../docs/guarantees.md) now say so | `lost_cells` with `--placement default` |
+| With packing, a cell that lost its majority stopped all players: no commit in 10 s, on five nodes. With `even`, bystanders go on | A cost that was not stated. [The guarantees](../docs/concepts/guarantees.md) now say so | `lost_cells` with `--placement default` |
 | An upgrade from format 6, with one disk still being refilled and reboots meanwhile, stopped every cell until `recover`, which lost nothing | The known cost of a doubted map. The steps of the upgrade now say to wait until all are ready | `from_format_6 --how learning` |
 | After `recover`, the survivor reboots while etcd restarts. The cells ask for `recover` again, which loses nothing | The same cost. The stage keeps its demands with etcd paused, and `--how restarted` allows the second `recover` | `lost_majority_returns` |
 

@@ -32,5 +32,5 @@ A message keeps a hash of its sender, and the account lists where it has sent. L
 
 ## What it costs
 
-[The manual](../docs/accounts.md#what-it-costs) has the figures. On two shared cores, tracking and a guard together took a fifth to a third of the smallest task's throughput. We did not time them apart:
+[The manual](../docs/game/accounts.md#what-it-costs) has the figures. On two shared cores, tracking and a guard together took a fifth to a third of the smallest task's throughput. We did not time them apart:
 a task without an id touches no list, so we expect that most of it is the guard's object. One run with ids had a p99 of 0.9 s, which the other two did not repeat, and we did not find out why.

@@ -1,6 +1,6 @@
 # The independent check of parallel batches
 
-A model that wrote none of the runtime ran [the check from outside](../docs/independent-check.md) on the leader that runs handlers on several threads, logs a hot object's writes as one, and files changes on another thread.
+A model that wrote none of the runtime ran [the check from outside](../docs/internals/independent-check.md) on the leader that runs handlers on several threads, logs a hot object's writes as one, and files changes on another thread.
 It read the code of batches, to aim the load at them. **No answer was wrong.** One line stalled, as it did [last time](170-the-check-after-the-cures.md).
 
 ## Reaching the batches

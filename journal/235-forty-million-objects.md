@@ -13,7 +13,7 @@
 
 ## What grew
 
-[The figures](../docs/scale.md#many-objects) needed no change to the store. I had expected three troubles, and saw none.
+[The figures](../docs/reference/scale.md#many-objects) needed no change to the store. I had expected three troubles, and saw none.
 
 | guess | what happened |
 |---|---|

@@ -1,6 +1,6 @@
 # Timings of single features
 
-These runs were made when each feature was written, on busy machines. They show how a cost grows with size. [The performance page](../docs/performance.md) has the current figures.
+These runs were made when each feature was written, on busy machines. They show how a cost grows with size. [The performance page](../docs/reference/performance.md) has the current figures.
 
 ## Collections
 

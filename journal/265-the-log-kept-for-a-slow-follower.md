@@ -28,7 +28,7 @@ A cell may keep as much log as it has sent of the snapshot. After a snapshot tha
 At 300 ms the follower was still storing a first snapshot of 22 MB when the writes ended, and had fallen 247 MB short. A second would have been allowed about 500 MB.
 So a follower that is somewhat slow costs more than one that is very slow.
 
-[The manual](../docs/configuration.md#memory) stated that allowance. But it is for each cell that a node leads, and as large as the cell. So in a world that is larger than memory, one slow disk could use up the memory of both sound nodes. We read that, and did not drive it so far.
+[The manual](../docs/reference/configuration.md#memory) stated that allowance. But it is for each cell that a node leads, and as large as the cell. So in a world that is larger than memory, one slow disk could use up the memory of both sound nodes. We read that, and did not drive it so far.
 
 ## The options
 

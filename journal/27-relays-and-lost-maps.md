@@ -1,6 +1,6 @@
 # Relays, and lost maps
 
-The [independent check](../docs/independent-check.md) found no wrong answer, but two ways to stop the world with a small fault.
+The [independent check](../docs/internals/independent-check.md) found no wrong answer, but two ways to stop the world with a small fault.
 
 ## One cut link
 

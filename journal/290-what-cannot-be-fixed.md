@@ -1,6 +1,6 @@
 # The arguments that a bug has no fix, checked
 
-An AI model that had not written these arguments checked each against the code and [the promises](../docs/guarantees.md). It looked for a second run that the deciding nodes cannot tell from the bad one,
+An AI model that had not written these arguments checked each against the code and [the promises](../docs/concepts/guarantees.md). It looked for a second run that the deciding nodes cannot tell from the bad one,
 and for the promise that makes them go on in it. This was done by reading, except where a run is named. No rule of the muster was changed, so neither was the model.
 
 ## Losses and wrong answers

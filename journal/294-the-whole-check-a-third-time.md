@@ -14,7 +14,7 @@ A first start was stopped after a minute, with one line passed and none failed. 
 
 This was done before the series. A tester's run of `operate.py`, with seed 888005 on 7795c6e4, had failed `messages`: a listener's inbox did not end beyond the skip of the restore.
 
-**The judge was wrong.** That inbox had three entries, which all came, and none after the restore. [The protocol](../docs/protocol.md#channels-and-direct-messages) has numbers jump "at the next entry".
+**The judge was wrong.** That inbox had three entries, which all came, and none after the restore. [The protocol](../docs/reference/protocol.md#channels-and-direct-messages) has numbers jump "at the next entry".
 The gateway has waited for one since 975de5b7, so that a cursor keeps its meaning if the world is given up for another backup. The series of page 291 ran before that. The manual of 298533c1 promised no gap: it had clients discard their cursors after a restore.
 A listener that starts without cursors is put beyond the skip, so the judge failed only by chance.
 

@@ -70,7 +70,7 @@ deltas on its own thread: 8 to 19 µs for a chain of 28.
 
 ## Memory
 
-`--memory` now sizes [everything together](../docs/configuration.md#memory). One thing had no limit at all: a log that grew faster than checkpoints could
+`--memory` now sizes [everything together](../docs/reference/configuration.md#memory). One thing had no limit at all: a log that grew faster than checkpoints could
 drain it. A replica that is a whole checkpoint ahead now answers `busy` if it leads, and ignores new entries if it follows. Holding back the follower's
 writes would have been simpler, but its answers to heartbeats queue behind them, and the leader would have stepped down.
 

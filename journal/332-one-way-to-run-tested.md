@@ -4,7 +4,7 @@ A model that wrote none of [the change](326-one-way-to-run.md) read it, and play
 
 ## Found
 
-**A task that runs again in its lane's turn gets other minted names,** though `docs/handlers.md` says that attempts get the same. It mints on the snapshot, is overtaken, and mints afresh:
+**A task that runs again in its lane's turn gets other minted names,** though `docs/game/handlers.md` says that attempts get the same. It mints on the snapshot, is overtaken, and mints afresh:
 `Work::run` starts from the job's names, and the lane drops the first run. No write is lost or doubled. A task that has waited for an object keeps its names, so by our reading it still settles.
 `known_bug_a_task_that_runs_again_in_its_turn_gets_the_same_minted_names` shows it. The cure is to hand the first run's names to the second.
 

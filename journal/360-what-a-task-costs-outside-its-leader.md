@@ -55,7 +55,7 @@ There were 1.6 writes, since a leader's mail already shares a write with its app
 
 ## The stretches of a round trip
 
-A node now times a packet's four waits, for good: see [monitoring](../docs/monitoring.md#metrics). Means in ms, of which 2 of the round trip are simulated:
+A node now times a packet's four waits, for good: see [monitoring](../docs/operate/monitoring.md#metrics). Means in ms, of which 2 of the round trip are simulated:
 
 | stolen | round trip | handoff | outbox | reader | inbox |
 |--:|--:|--:|--:|--:|--:|

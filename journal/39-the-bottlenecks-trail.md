@@ -1,7 +1,7 @@
 # The bottleneck, from one place to the next
 
 The target was 250,000 tasks a second on one machine, at 80 µs of CPU each. **We missed it by a factor of more than two.** This is
-the trail. Figures are from a 32-core Xeon that was often shared, unless they say otherwise. [The performance page](../docs/performance.md)
+the trail. Figures are from a 32-core Xeon that was often shared, unless they say otherwise. [The performance page](../docs/reference/performance.md)
 has the figures of record.
 
 | the limit | how we knew | what we did | after |

@@ -53,7 +53,7 @@ With 3,000 players of `peak` on one node, two runs each, the gateway's thread to
 
 That version parsed frames' headers and skipped MessagePack values by hand, and is commit `8e8e107`. Those are the first bytes that a stranger can send us,
 and no place for a parser of our own. `tungstenite` now reads and writes each header, in the same shared buffer, and `rmp_serde` skims. The figures above and below are
-from before that. [The page on overload](../docs/overload.md) has later ones.
+from before that. [The page on overload](../docs/concepts/overload.md) has later ones.
 
 ## What is left
 

@@ -4,7 +4,7 @@ All runs are on otherwise idle virtual machines with 32 cores of an AMD EPYC, a 
 
 ## 92b0118b and ead5dc2f
 
-[The manual](../docs/performance.md#unzoned) has the table and the method. Both were played by the newer load generator, with seeds 1 to 3. In the six turns the host kept the cores waiting for 2, 4, 3, 38, 50 and 21 s, beginning with the old build's, so the new one had the noisier host in two pairs of three.
+[The manual](../docs/reference/performance.md#unzoned) has the table and the method. Both were played by the newer load generator, with seeds 1 to 3. In the six turns the host kept the cores waiting for 2, 4, 3, 38, 50 and 21 s, beginning with the old build's, so the new one had the noisier host in two pairs of three.
 What the table leaves out:
 
 | | 92b0118b | ead5dc2f |

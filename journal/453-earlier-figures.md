@@ -9,7 +9,7 @@ These are the tables that the manual had until [newer runs](452-one-machine-meas
 | target | result | |
 |---|---|---|
 | `peak`: 300,000 a second within the tick | 250,000 in two runs of three, as was 200,000. 100,000 in all three | missed |
-| there, at most 3 times [the floor's](../docs/performance.md#the-roofline) CPU, which was expected to be 45 µs | 56 µs, or 2.2 times, but overloaded. 2.5 times at 250,000, and 3.0 at 200,000 | the ratio is met, outside the tick |
+| there, at most 3 times [the floor's](../docs/reference/performance.md#the-roofline) CPU, which was expected to be 45 µs | 56 µs, or 2.2 times, but overloaded. 2.5 times at 250,000, and 3.0 at 200,000 | the ratio is met, outside the tick |
 | spread evenly: 250,000 within the tick | 100,000 in all three, and 130,000 in one | missed |
 | 3,000 players: 80 µs a task | 118 | missed |
 | more transfers than Aeron Cluster: uniform, Zipf, hot account | 0.66, 0.37 and 0.29 of its rate | missed |
@@ -35,7 +35,7 @@ A † marks a run in which the host took more than a quarter of a core, on avera
 
 ![Latency against load, on six nodes](../bench/results/peak/latency.svg)
 
-| thousands of [transfers](../docs/performance.md#the-rivals) a second, within the tick | now | clients | 4caf4877 | clients |
+| thousands of [transfers](../docs/reference/performance.md#the-rivals) a second, within the tick | now | clients | 4caf4877 | clients |
 |---|--:|--:|--:|--:|
 | uniform | 525, 514, 488 | 12,288 | 166, 160, 141† (late) | 4,096 |
 | Zipf | 280, 302, 296 | the better of 4,096 and 6,144 | 57, 50, 47 | 1,024 |
@@ -151,10 +151,10 @@ Each client has one thread, which limits TypeScript to between 18,000 and 27,000
 ## On separate machines
 
 **Twelve servers hold 120,000 tasks a second, but not within the tick, and 1.5 million is not reached.** These are Tidefall's `peak` on rented 8-core servers, by [bench/fleet](../bench/fleet/README.md).
-Their hosts stole up to half of a server's time, so compare with [the floor](../docs/performance.md#the-roofline). No run had its p99 within 50 ms. Each figure is one run of 30 s, or 10 s at full size.
+Their hosts stole up to half of a server's time, so compare with [the floor](../docs/reference/performance.md#the-roofline). No run had its p99 within 50 ms. Each figure is one run of 30 s, or 10 s at full size.
 The processors differ from one set of servers to another.
 
-| servers | build | offered a second | [placement](../docs/placement.md) | committed a second | refused | p50 / p99 ms | the floor's |
+| servers | build | offered a second | [placement](../docs/concepts/placement.md) | committed a second | refused | p50 / p99 ms | the floor's |
 |--:|---|--:|---|--:|--:|--:|--:|
 | 8 | ad20665f | 80,000 | packed, two runs | 80,000 | 0 and 1,635 | 29 / 55 and 33 / 87 | 11 / 50 |
 | 8 | ad20665f | 160,000 | packed, three runs | 114,000 to 160,000 | 38,000 to 1.7 million | 35 / 453 at best | 14 / 54 at best |

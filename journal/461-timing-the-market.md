@@ -58,4 +58,4 @@ Its first two runs gave PostgreSQL 27,000 and 31,000 at most, and never the tick
 
 - A search logs its reply in its session: 1.3 KB for half of all tasks.
 - Each listing on a page costs a look-up by name, and has its key made again as a check.
-- A `SortedMap` has the fast codec only for the keys that [its page](../docs/collections.md#what-it-costs) lists.
+- A `SortedMap` has the fast codec only for the keys that [its page](../docs/game/collections.md#what-it-costs) lists.

@@ -25,7 +25,7 @@ end's whole chain in one step. A test holds the two sides to disjoint sets of ob
 empty. But a derived name must be looked up on disk, which abandons the attempt, and the next attempt mints another name, for ever.
 So `new` mints its objects outright, and they stay until `delete`.
 
-**Measured.** [The figures](../docs/collections.md#what-it-costs) are for a million entries. In those two runs, 84,900 and 64,500 of
+**Measured.** [The figures](../docs/game/collections.md#what-it-costs) are for a million entries. In those two runs, 84,900 and 64,500 of
 about 4,200,000 tasks waited for another cell.
 
 **The wrong guess.** We expected the leaves to spread over the cells. They did not. While the map was small its root was a hot

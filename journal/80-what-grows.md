@@ -1,7 +1,7 @@
 # What grows with the cluster
 
 The design should hold at 1,000 nodes, and nothing had run on more than a few. We listed what in the code looked at all cells or all nodes, and then counted, before
-changing any of it. [docs/scale.md](../docs/scale.md) has the counts as they are now.
+changing any of it. [docs/reference/scale.md](../docs/reference/scale.md) has the counts as they are now.
 
 ## The simulator
 

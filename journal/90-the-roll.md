@@ -68,4 +68,4 @@ That the call names each log is pinned only by the model.
 
 ## What it costs
 
-A muster needs etcd and its planner. A death costs two writes of the map, and a return one. The window that remains is the first limit in [guarantees.md](../docs/guarantees.md#what-keeps-working).
+A muster needs etcd and its planner. A death costs two writes of the map, and a return one. The window that remains is the first limit in [guarantees.md](../docs/concepts/guarantees.md#what-keeps-working).

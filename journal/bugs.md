@@ -407,7 +407,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `45b61e5` | The client that never reads asks for one answer again and again, not for 200 different ones. | **The old test was wrong.** A session stops at 2 MiB of unacknowledged answers, and the kernel buffers that much, so the node had no backlog and could not know that the client was deaf. The new test has the same deadline and final condition, and also makes another player commit throughout. Neither tells the limit of 16 MiB from that of 10 s. |
 | `85e5892` | The simulator's jitter is drawn from a range that is 500 µs longer. | **The simulator was wrong:** in fair weather the range was empty. No check changed, and the weather is no milder. |
 | `2d4a58f` | A node that lost its data counts as sound only once its seat has been filled. | **The simulator was wrong:** it could wipe a second replica of a cell before the first was replaced, which is more than a minority. Its check of `next` became stricter in the same commit. |
-| `cd6204d` | After a node is gone for good, the random fault tests wait for the rebuild before the next fault. | **The old test demanded more than we promise, and the new one is gentler.** One seat gone and another restarted stops a cell: the first of the [known limits](../docs/guarantees.md). Other tests lose a majority and check the answers, but this schedule no longer injects later faults during such a rebuild. If that limit is lifted, take the wait out. The named test `after_power_cuts_during_a_rebuild_...` has since put those faults back, and demands right answers and a full recovery. |
+| `cd6204d` | After a node is gone for good, the random fault tests wait for the rebuild before the next fault. | **The old test demanded more than we promise, and the new one is gentler.** One seat gone and another restarted stops a cell: the first of the [known limits](../docs/concepts/guarantees.md). Other tests lose a majority and check the answers, but this schedule no longer injects later faults during such a rebuild. If that limit is lifted, take the wait out. The named test `after_power_cuts_during_a_rebuild_...` has since put those faults back, and demands right answers and a full recovery. |
 | `3e0d4e1` | The simulator's scenarios replace an absent node after 25 s, not 60 s. | **As strict.** Both are inside the scenarios' 100 s of patience, and no assertion changed. |
 | `fb1bc5e` | The model of swaps got a longer log, and lost its restart with the right disk. | **Weaker in that respect,** since no model test had such a restart any more. The old size is back as a test of its own. |
 | `0a86385` | The simulator got new faults and habits. | **Stricter.** But a seed that once failed need not replay the same events now, so only a scenario pins a bug down for good. |
@@ -465,11 +465,11 @@ write the change checks it. These verdicts come from reading the changes to test
 | `5306819`, `f78fb12` | A helper of the gateway's tests of rates takes a reply, and the node's test game has one more task and a view. | **As strict.** The old tests pass the same empty reply, and no assertion changed. The rest are new tests. |
 | `relayed_by` | It takes the next call if the sender has given one up. | **The old helper was wrong, and the new one is a little gentler.** A sender may give up a call that a slow test has not answered. The call's names and the tests' assertions are unchanged. But every failed handshake is passed over, not only a closed one: a sender that spoils its first call passes, and one that spoils all hangs the test. |
 | `978af4c` | The scenario of the deposed leader's receipt cuts the successor's `Want`. | **The old staging was wrong, and the new one is stricter.** Without the cut the scenario passes even with `receipt-before-commit` planted. With it, it passes without the bug and breaks a promise with it. Both were run. |
-| `gateway/src/tests/transcripts.rs` | The older transcripts run with `early_below` 1. | **They were not wrong, but describe what is no longer the default, and they are as strict only about that.** No line of them changed. With the default of 8, 6 of the 34 at `978af4c` fail, among them those of `busy` from a cell, late tasks, acks and repeats. The new transcripts cover early tasks and their refusal, but not late tasks or repeats among them. Those are left to the simulator and [the independent check](../docs/independent-check.md). |
+| `gateway/src/tests/transcripts.rs` | The older transcripts run with `early_below` 1. | **They were not wrong, but describe what is no longer the default, and they are as strict only about that.** No line of them changed. With the default of 8, 6 of the 34 at `978af4c` fail, among them those of `busy` from a cell, late tasks, acks and repeats. The new transcripts cover early tasks and their refusal, but not late tasks or repeats among them. Those are left to the simulator and [the independent check](../docs/internals/independent-check.md). |
 | `e2e/src/cluster.rs`, `cluster.test.ts` | Their players do not follow hints. | **As strict: they do just what they did before there were hints.** A test that kills a player's node needs the player to be there. But both clients move by default, and their tests of moving fail no node. With real processes, only the independent check's own client moves during faults. |
 | `tidefall-load`, `by_waits` | A session that followed a hint no longer counts as having lost its node. | **The old rule would have been wrong, and the new one is as strict.** Counting such moves would dilute the affected with sessions that nothing happened to. One that is held up still counts, and the report for a known node takes a move as an escape. No test covers `fled_after`. |
-| `judge_operations.py`, `Sequel` | After `--recover behind`, an answer is also unknown though the client sent the task only once, if it was sent before the cut was complete, and only lost nodes answered, after that and over 250 ms after the cut began. No answer that agrees with the surviving lists is set aside. | **The old test was wrong, and the new one is as strict as the promise allows.** [recovery.md](../docs/recovery.md#when-a-cell-has-lost-its-majority-for-good) lets a survivor's earlier run remain, whoever sent the task again. A first replacement was too gentle, and was narrowed: it now sets aside 17 and 8 more answers in seeds 3009 and 3034, and three planted answers just outside it are caught. Both records predate the `severed` event. Seed 5009 has since written it and passed, but had no answer that only this rule sets aside. |
-| `independent/run.py` | After `lost_cells` the audit was made to wait 35 s for timers, not 5. | **The old test is wrong, but the new one was gentler, so it was taken back.** [handlers.md](../docs/handlers.md) lets a timer that has waited for a lost cell pause for 30 s, and once three rang between the audit's readings of their two lists. But the longer wait excused every other timer too. The next row replaces it. |
+| `judge_operations.py`, `Sequel` | After `--recover behind`, an answer is also unknown though the client sent the task only once, if it was sent before the cut was complete, and only lost nodes answered, after that and over 250 ms after the cut began. No answer that agrees with the surviving lists is set aside. | **The old test was wrong, and the new one is as strict as the promise allows.** [recovery.md](../docs/operate/recovery.md#when-a-cell-has-lost-its-majority-for-good) lets a survivor's earlier run remain, whoever sent the task again. A first replacement was too gentle, and was narrowed: it now sets aside 17 and 8 more answers in seeds 3009 and 3034, and three planted answers just outside it are caught. Both records predate the `severed` event. Seed 5009 has since written it and passed, but had no answer that only this rule sets aside. |
+| `independent/run.py` | After `lost_cells` the audit was made to wait 35 s for timers, not 5. | **The old test is wrong, but the new one was gentler, so it was taken back.** [handlers.md](../docs/game/handlers.md) lets a timer that has waited for a lost cell pause for 30 s, and once three rang between the audit's readings of their two lists. But the longer wait excused every other timer too. The next row replaces it. |
 | `independent/judge_chores.py`, `late_timers` | If `stuck` listed timers as waiting during `lost_cells`, the audit reads at 5 s, at 35 s after each return of the cells, and 30 s after its first reading. A reading may lack only the rings of those timers, and only if their cells had been back for less than 35 s. The features' audit follows the first reading, so a watch may end on that or on an excused ring after it. | **The old audit was wrong.** The first replacement was as strict for timers that were never listed as waiting, but gave an excused timer up to 65 s and the features' audit up to 30 s more; both are closed in the commit "End a timer's excuse 35 s after its cells are back". The checking model accepted that the check takes `stuck`'s word for which timers waited during a real outage. A second AI model found both gaps closed, and the rule for watches as strict as the promise allows. That was read, and not run. |
 | `trial.rs`, `audit` | A list of over 40,000 marks is read in pieces. Seed 2750030067 had one that was too long for a reply. | **The old test was wrong, and the new one is as strict.** The pieces are checked against a digest that one task took. The check of a restored world has no such way out, and stops with a message if it meets such a list. |
 | `sim/src/outrunning.rs`, `settle` | While slots are moving, the simulator gives back the time that the seed's own `move_bytes_per_s` has cost. Seed 9000030328 has to move some 50,000 objects at 305 a second, and had 100 s. | **The old test was wrong, and the first replacement was gentler than it had to be.** It excused every obstacle while a move was pending, and added up the time of movers that run side by side. As the checking model asked, every cell must now be well after 100 s, but for a newborn one that waits for slots, and only the busiest replica's time is given back. A second AI model found that the first form of that still added up a node's cells. |
@@ -562,7 +562,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `f3340c8` | The expected failure of `moved-seat-forgotten` became an ordinary test. It ends by reading the commit back, and not with the audit of the whole world. | **The old end was wrong, and was never reached.** The staging empties a node that the other cells still have, beside an old disk, so those must wait. The faults, the four seeds and the 20 s without a leader are the same, and the history is checked. The test on real processes has the whole world go on. |
 | `f3340c8`, `3409d46` | The seeds with rollbacks run `recover` in the calm if a cell says that its replica may have been moved. | **The old demand was unsafe, but the new one was gentler than it had to be.** It took the cell's word once any disk had been harmed or any voter struck off, in any cell, and it recovered every other cell without a leader too. Now the simulator judges each cell that `recover` would touch, by its own record of blank disks and reboots. A planted wait at any blank disk fails seeds 700000000016 and 700000000024. A plant that ignores the disks' proofs passed 300 seeds, so only the unit test guards that. The doubt gets its own 100 s to end, before the usual wait for leaders. A second AI model found two faults in the judge. **It was gentler than it had to be:** it counted an erased replica that every disk knew to have left. **And it was wrong** about a blank newcomer beside a voter that is off the roll: it read the roll from a field that only leaders fill, so it never excused that wait. Both are mended. It still takes the size of a majority from the seats, even during a move. The mended judge has had no check of its own. |
 | `losses.recover_if_asked` | `blackout` and `window` run `recover` if they have wiped etcd, emptied a disk and rebooted another node, and a cell says that its replica may have been moved. | **The old demand was unsafe, and the new one is gentler** in that one state, which is that of [moved-seat-forgotten](bugs/moved-seat-forgotten.md#what-it-cost). The world must then go on in place, and the judge allows nothing to be lost. Without the reboot no operator comes. **A second AI model agrees:** the check goes by its own record of the wipe, the empty disk and the reboot, and not by the cell's word alone. |
-| `large_world` | In its first two rounds a leader may have a cell's size more memory for each snapshot that another node has begun, up to the number of cells that it has led. | **The old check was wrong, and the new one is gentler** only if a snapshot begins. It assumed that none does without a fault. In seed 54202, on a crowded machine, a follower began 13, and a leader had 753 MiB where 708 were allowed. [configuration.md](../docs/configuration.md) allows that log, and more. A second AI model agrees that it is within that promise, but it is **gentler than we would like:** every leader gets the allowance, whosever snapshot was pulled, since `/status` counts snapshots by node and not by cell. The last reading, which has none, is judged as before. |
+| `large_world` | In its first two rounds a leader may have a cell's size more memory for each snapshot that another node has begun, up to the number of cells that it has led. | **The old check was wrong, and the new one is gentler** only if a snapshot begins. It assumed that none does without a fault. In seed 54202, on a crowded machine, a follower began 13, and a leader had 753 MiB where 708 were allowed. [configuration.md](../docs/reference/configuration.md) allows that log, and more. A second AI model agrees that it is within that promise, but it is **gentler than we would like:** every leader gets the allowance, whosever snapshot was pulled, since `/status` counts snapshots by node and not by cell. The last reading, which has none, is judged as before. |
 | `b8fd5de` | The link tests' map is `opened`. | **As strict.** Only the new briefing reads that, and no assertion changed. |
 | `dbfb7ba`, seeds from 791,000,000,000 | After stalls in 6 of 200 seeds and 1 of 600, the rebooted node returns only after the death, and the death waits until all know of the strike. | **It changed a workload after failures, and is gentler.** The first wait is needed for safety. The second's cause is a guess. Both are cases of [the open bug](bugs/death-and-reboot.md#what-is-left), but the README and the guarantees said that the cell would go on, and have been corrected. Neither has an expected failure of its own. The seeds are new, and at least 10 of the first 20 must draw the death. **Since undone:** both stalls are cured, and the seeds no longer ask who vouches. |
 | `planted.rs`, musters on an old roll | They may also be found out by a player who resumes, and whose commit is gone. | With the new timing of rolls and promotions that check came first. Each is the harm that the rule prevents. A second AI model agrees: **as strict.** The new words are those of a check that only a lost or invented commit can fail, and the scenarios must still pass with the rules in. |
@@ -623,7 +623,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `bafe0ca1` | `after_a_recovery_without_it_it_takes_a_seat_and_its_data_is_preserved` replaces a test that demanded a stall. | **The old test pinned the bug, and the new one is as strict.** The same log must survive a reboot, and the seat must be filled. No test now empties the folder of a replica that is kept in doubt and blocks a seat, which is still the cure after two recoveries. |
 | `bafe0ca1` | A snapshot trap also springs on a copy, and `ReplicasPreserved` is no bait. | **As strict.** The list of baits, and so each draw, is as before, and no check changed. But a trap usually springs at the snapshot's first piece, so it will seldom strike at a copy. |
 | `independent`, `pulse` | What the periodic timer was due is worked out from the machine's clock as the count is read, not from `now_ms()` (seed 96182). The judge is unchanged. | **The old check was wrong:** `now_ms()` may be older than what a task reads. **The new one is as strict,** by its author: it is the same clock, read in the same attempt, and so earlier than the reply's arrival. Of 480 readings around cuts, the two times gave another count in 7. Six of those failed the old rule, and none the new. A build that counts one run twice was caught (seed 98521). **A second AI model agrees,** from reading `2655073e`: the promise is about a node's clock, and that is read straight after the count, so no earlier time could rightly be used. |
-| `losses.with_outages` | In `churn`, a timer that `stuck` lists while a cell has no leader may ring after the audit's first reading (seed 94017). | **The old check was wrong,** since a timer that has waited for a lost cell may pause. **The new one excuses that pause and nothing else,** by its author. The first reading is as early as before. Unlike in `031c06a9`, the check must itself have seen a cell without a leader, the time counts from the last moment at which it did, and each timer gets only the pause that its own wait can have earned. Four runs of the new stage `long_outage` had 90 timers that the old rule would have called lost, and all were listed and rang once, in time. Plants of a lost ring, a double one and late ones are caught. **A second AI model finds the old check wrong too:** the guarantees set no time, [handlers.md](../docs/handlers.md#timers-that-cannot-run) allows pauses of 30 s, and it allowed 5. The new one still demands one ring, not early, and for any other timer within 5 s. **But `06aa7151` was gentler than the promise:** it counted every timer's pause from the fault's last outage, even a brief one long after its own. Now a later outage counts only if it began before that timer had to ring, or lists it again. `long_outage` passes so, with 14 late timers (seed 99601). **A third AI model finds `26619763` stricter,** from reading: no pause can end later than it did before, and the outage that listed a timer always counts. |
+| `losses.with_outages` | In `churn`, a timer that `stuck` lists while a cell has no leader may ring after the audit's first reading (seed 94017). | **The old check was wrong,** since a timer that has waited for a lost cell may pause. **The new one excuses that pause and nothing else,** by its author. The first reading is as early as before. Unlike in `031c06a9`, the check must itself have seen a cell without a leader, the time counts from the last moment at which it did, and each timer gets only the pause that its own wait can have earned. Four runs of the new stage `long_outage` had 90 timers that the old rule would have called lost, and all were listed and rang once, in time. Plants of a lost ring, a double one and late ones are caught. **A second AI model finds the old check wrong too:** the guarantees set no time, [handlers.md](../docs/game/handlers.md#timers-that-cannot-run) allows pauses of 30 s, and it allowed 5. The new one still demands one ring, not early, and for any other timer within 5 s. **But `06aa7151` was gentler than the promise:** it counted every timer's pause from the fault's last outage, even a brief one long after its own. Now a later outage counts only if it began before that timer had to ring, or lists it again. `long_outage` passes so, with 14 late timers (seed 99601). **A third AI model finds `26619763` stricter,** from reading: no pause can end later than it did before, and the outage that listed a timer always counts. |
 | `forked_logs`, `losses.recover_if_asked` | The second writer has 60 s again, but for the form with 25 times the writes. `recover` is run only if every cell that asks has a replica on the emptied node. | **Stricter,** by their author. Their eight stages pass, and so do two runs of `blackout` on five nodes that were made to wipe etcd beside an empty disk. **A second AI model agrees,** from reading `d9ed1e91`: 60 s is the stage's first limit, and the new condition can only withhold `recover`, which fails the run. |
 | `1a746572`, `stages/dismissals.py` | Three new lines of `stages.txt`. `temper_all` takes a count. | **No test is replaced,** a second AI model finds, from reading: the count's default is the old one. The stages look for words that the runtime logs, and fail if a replica is neither erased nor kept. That two thirds of the space come back is a limit from measurement, not an earlier promise. |
 | `outrunning.rs`, `reshape_under_load` | Only the keys that a retiring cell gains excuse a slow drain, not the whole world's. `Christen`'s tokens count, and seeds from 20,000,000,000 draw it under a drain too. | **Stricter,** by its author. Older seeds keep their workload. The first 300 pass, and so do 472 that were given a slow mover and `Christen` as half of their tasks. No run reached the excuse, and seed 9000002973 no longer does, so the new count itself has not been exercised. **A second AI model agrees,** from reading `81c3d41d`: a cell's new keys are among the world's, with no retiring cell there are none, and tokens count only in the new seeds. For ids and tokens a cell's share is an estimate. |

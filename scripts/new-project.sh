@@ -30,7 +30,7 @@ fail() { echo "error: $*" >&2; exit 1; }
 # Usage: follow_the_tutorial COMMAND. The command runs in the new folder, and says where Unzoned is to come from.
 follow_the_tutorial() {
     local steps
-    steps=$(awk '/^```/ { inside = $0 == "```sh"; next } inside' "$checkout/docs/tutorial.md" | sed "s|^cd dig$|&; $1|")
+    steps=$(awk '/^```/ { inside = $0 == "```sh"; next } inside' "$checkout/docs/start/tutorial.md" | sed "s|^cd dig$|&; $1|")
     [[ $steps == *"$1"* ]] || fail "the tutorial no longer says \`cd dig\`"
     cd "$(mktemp -d "$outside/project.XXXXXX")"
     ln -s "$checkout" unzoned

@@ -83,7 +83,7 @@ class Alerts(unittest.TestCase):
 
     def test_every_alert_has_its_instructions_and_its_story(self):
         names = {rule["alert"] for rule in specs.alerts()}
-        headings = re.findall(r"^### (Unzoned\w+)$", (DEPLOY / "../docs/alerts.md").read_text(), re.M)
+        headings = re.findall(r"^### (Unzoned\w+)$", (DEPLOY / "../docs/operate/alerts.md").read_text(), re.M)
         self.assertEqual(set(headings), names)
         self.assertEqual({name for story in stories.load() for name in story["fires"]}, names)
 

@@ -1,4 +1,4 @@
-# The game's nodes. Its settings are in docs/configuration.md.
+# The game's nodes. Its settings are in docs/reference/configuration.md.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:

@@ -1,4 +1,4 @@
-# What to do about each alert is in docs/alerts.md, under its name. Critical ones affect players now, or are
+# What to do about each alert is in docs/operate/alerts.md, under its name. Critical ones affect players now, or are
 # about to. The thresholds are starting points.
 groups:
   - name: unzoned-world

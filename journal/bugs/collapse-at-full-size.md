@@ -61,7 +61,7 @@ A node that is three times slower than the rest still holds an overloaded world 
 Neither of these was shown again, and neither has a test.
 
 - A packed world that [spread after a failover](../252-storms-and-faults-measured.md) never caught up. The feedback was probably a part of that. But on one machine a spread world costs more for each task, and may be unable to carry what one cell did.
-- With empty handlers and all nodes on one core, [commits fall below 80% of the capacity](../../docs/overload.md#measuring-it). Refusing such a task costs a good part of what running it does, which this does not change.
+- With empty handlers and all nodes on one core, [commits fall below 80% of the capacity](../../docs/concepts/overload.md#measuring-it). Refusing such a task costs a good part of what running it does, which this does not change.
 
 ## Tests
 

@@ -30,4 +30,4 @@ The review's test of 100,000 renewals now fills no sheet. Its script was run wit
 ## Attempts to break it
 
 The review's test was run again, and passes. From reading: an honest account meets the quota only if it cancels more than one distant timer a second, all day.
-That can happen if the world's own work is scheduled in a player's name. The quota is in `docs/handlers.md`, with that advice. No flag changes it.
+That can happen if the world's own work is scheduled in a player's name. The quota is in `docs/game/handlers.md`, with that advice. No flag changes it.

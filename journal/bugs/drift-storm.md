@@ -4,7 +4,7 @@
 
 Three real nodes with `--memory 1GiB`, in a release build with their files in memory, took 44,000 objects of 50,000 bytes, and were writing them over. The machine's load average was about 90.
 At 300 s the writes all but stopped for 35 s, and about 1,200 tasks were answered `unavailable`. Meanwhile the stores went on growing, and the nodes' memory rose from 1.2 GiB to 1.85.
-A run with 60,000 objects had reached 2,073 MiB at about that time, which is more than [the sizing](../../docs/operations.md) allows.
+A run with 60,000 objects had reached 2,073 MiB at about that time, which is more than [the sizing](../../docs/operate/operations.md) allows.
 
 ## Cause
 

@@ -21,7 +21,7 @@ Any other stops, keeps its data, and logs a warning. It is in no `status`, and n
 
 ## What it cost
 
-Disk space, [until an operator empties the folder](../../docs/recovery.md#data-that-is-kept-in-doubt). Honest replicas are kept too: one that was away at a retirement, one whose log ends in entries that never committed, and one whose leader's mark was lost on the way, or whose leader is of an older build.
+Disk space, [until an operator empties the folder](../../docs/operate/recovery.md#data-that-is-kept-in-doubt). Honest replicas are kept too: one that was away at a retirement, one whose log ends in entries that never committed, and one whose leader's mark was lost on the way, or whose leader is of an older build.
 If `recover` later goes on without such a replica, it [may block a seat](kept-replica-blocks-a-seat.md).
 The mark is a packet that existed already, so the wire is the same. In 100 seeds with no fault, 270 of 2,129 dismissed replicas were kept. Of eight that were looked at, only those whose network reorders packets had any, which a connection does not do.
 

@@ -46,7 +46,7 @@ etcd since the cell last had a leader. A muster's reports are one byte longer.
 ## What was left, and why
 
 If n1's disk is an old copy and not empty, and etcd was started from a copy of its folder, commits are still lost. Take the copy and etcd's backup at the moment when n2 stops. What then starts is, byte for byte, what starts after a power cut at that moment which takes n1, n2
-and etcd, with n3 dead for good. There the cell [promises](../../docs/guarantees.md) to go on. No rule can wait in one and go on in the other.
+and etcd, with n3 dead for good. There the cell [promises](../../docs/concepts/guarantees.md) to go on. No rule can wait in one and go on in the other.
 
 - **To ask every muster for a replica that vouches was tried.** It cures the scenario. But then a cell with one dead node needs an operator after every power cut, and
   `a_node_that_has_been_dead_for_seconds_is_not_waited_for_after_a_power_cut` and `no_cell_needs_an_operator_after_one_death` fail. It was taken out again.

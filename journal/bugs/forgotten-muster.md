@@ -24,7 +24,7 @@ This is fixed too, since [a map is believed only in the etcd term that wrote it]
 If etcd is not wiped, but restored from a backup of before the muster, and [no running node has a later map](etcd-goes-back-unnoticed.md), nothing is doubted, and the commit is still lost.
 
 Take the backup when n2 leaves its first machine. In another run n2 only stops at that moment, n1 dies for good, etcd is restarted, and n2 and n3 come back. The two nodes, their machines and etcd hold the same in both runs. In the second, a majority
-has whole disks, etcd has lost nothing, and the cell [must go on](../../docs/guarantees.md). No rule can wait in one and go on in the other. To delete the cluster's keys after a restore makes it a wipe.
+has whole disks, etcd has lost nothing, and the cell [must go on](../../docs/concepts/guarantees.md). No rule can wait in one and go on in the other. To delete the cluster's keys after a restore makes it a wipe.
 That is so for a copy of etcd's folder. A `snapshot restore` [leaves a sign](etcd-goes-back-unnoticed.md#fix-for-etcds-own-snapshots), and is now taken for a wipe.
 
 Once commits are lost so, nodes may also stop, since other cells' mail no longer fits the books. Two did in the independent check's seed 95240.

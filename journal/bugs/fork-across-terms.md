@@ -6,7 +6,7 @@ Fixed, if the replica knows that they committed. [The rest](#what-is-left) is op
 
 The independent check's stage `forked_logs` found it on real processes (seeds 72004 and 72006). A node [goes back with its memory](memory-goes-back.md), unwitnessed, and goes on with one that has seen nothing.
 The third has commits of term 2, and the other two write in term 3. The third reported no fork. After a reboot of all, its branch was replaced, by appends in four cells and by a snapshot in one.
-The operator chose the old branch [as the manual says](../../docs/recovery.md#logs-that-have-forked), `recover` succeeded, and the world was that of the new branch.
+The operator chose the old branch [as the manual says](../../docs/operate/recovery.md#logs-that-have-forked), `recover` succeeded, and the world was that of the new branch.
 
 ## Cause
 

@@ -25,7 +25,7 @@ map no longer needs it, so it is no longer erased for another cell of its number
 
 A map remembers 256 writes, and every birth. A node that has been away for more writes takes a map only if no cell, roll or era in it is behind its own.
 
-A node now registers before it reports or plans. [recovery.md](../../docs/recovery.md#when-etcd-has-lost-its-data) has a way to restore etcd that the nodes always notice: delete the cluster's keys first.
+A node now registers before it reports or plans. [recovery.md](../../docs/operate/recovery.md#when-etcd-has-lost-its-data) has a way to restore etcd that the nodes always notice: delete the cluster's keys first.
 
 ### The birth stays with the data
 

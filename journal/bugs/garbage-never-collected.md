@@ -46,7 +46,7 @@ The first case was run again on a real node. All of its objects took 517 MiB, th
 ## Attempts to break it
 
 Three real nodes, in a debug build with `--memory 1GiB` and their files in memory, took 30,000 objects of 50,000 bytes, which is 1,430 MiB. Each was then written over five times, in random order, with a caller's id beside each write.
-A node's folder, looked at every two seconds, had at most 2,332 MiB, and its memory was at most 970 MiB. With 50,000 objects, which is 2,384 MiB, they were 3,964 MiB and 1,061 MiB. All are within what [the sizing](../../docs/operations.md) allows.
+A node's folder, looked at every two seconds, had at most 2,332 MiB, and its memory was at most 970 MiB. With 50,000 objects, which is 2,384 MiB, they were 3,964 MiB and 1,061 MiB. All are within what [the sizing](../../docs/operate/operations.md) allows.
 
 Later runs did worse. Thirty players wrote at random through all three nodes, in six cells, and each emptied an object before filling it again. The machine's load average was about 90. These are the largest folder and the most memory, in MiB:
 
@@ -110,5 +110,5 @@ on all objects in a new random order each round. It checks an object's bytes and
 | answers of `unavailable`, whose tasks were sent again | 1,899, beside 87,500 commits | none |
 | objects that were torn, stale or missing | none | none |
 
-Memory stayed within the budget and the [420 MiB on top](../../docs/configuration.md#memory). Folders took at most 1.9 and 2.1 times the world, where the sizing allows three nodes 4.5.
+Memory stayed within the budget and the [420 MiB on top](../../docs/reference/configuration.md#memory). Folders took at most 1.9 and 2.1 times the world, where the sizing allows three nodes 4.5.
 The large objects were offered faster than the nodes could take them: players got `busy` too, and leads were handed over 19 times. No node stopped, and none needed a snapshot in that run. Its folders ended at 3,072 MiB or less.

@@ -17,7 +17,7 @@ The transaction remembers the first `outdated` or `wrong_type` that it got from 
 
 - A handler that expects such an error, and later says no for a reason of its own, is stuck for as long as the object does not fit.
 - A handler that ignores the error and commits still uses its timer up. That may be meant, as in a sweep that skips what it cannot read.
-- Other codes that a handler hides, such as `too_large`, are not remembered. They do not depend on which build runs it, and to say no to one is the handler's own verdict, as [the guide](../../docs/handlers.md#timers-that-cannot-run) says.
+- Other codes that a handler hides, such as `too_large`, are not remembered. They do not depend on which build runs it, and to say no to one is the handler's own verdict, as [the guide](../../docs/game/handlers.md#timers-that-cannot-run) says.
 
 ## Tests
 

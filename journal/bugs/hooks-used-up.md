@@ -3,7 +3,7 @@
 ## How it showed
 
 Twelve players logged out half way through a rolling upgrade that gave a type a new version. The older build ran their `on_leave`, which got
-`outdated`. The sessions were deleted all the same, and with the example of `docs/hooks.md` none of the twelve could ever log in again.
+`outdated`. The sessions were deleted all the same, and with the example of `docs/game/hooks.md` none of the twelve could ever log in again.
 `unsettled` and a ban did the same. An `on_login` that was refused so reached the client as the final `refused`. A build without the hook skipped it.
 
 ## Cause

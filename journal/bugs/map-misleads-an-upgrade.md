@@ -31,4 +31,4 @@ It costs this: a folder of format 7 whose first witness after the upgrade is an 
 
 The first start is killed when it has saved a map, and not yet opened the store. An etcd from the time of an earlier disk is then restored. A sound folder of format 7 is marked, and nothing is lost: `known_bug_a_folder_that_has_lost_its_earlier_map_is_served_when_an_earlier_etcd_is_restored`.
 
-An old store still passes for sound on a machine that the node left when that copy was made, since the note there is as old. [The guarantees](../../docs/guarantees.md#what-keeps-working) list such a return as not survived.
+An old store still passes for sound on a machine that the node left when that copy was made, since the note there is as old. [The guarantees](../../docs/concepts/guarantees.md#what-keeps-working) list such a return as not survived.

@@ -57,7 +57,7 @@ A cell can die without any survivor losing its leader. Three deaths are enough: 
 Until etcd has missed them, which takes about 5 s, or for as long as etcd is down too, each cell's first task for such a cell waits 1.7 s. The answer is still right.
 `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living` shows that, and is expected to fail.
 
-**That case cannot be cured while idle nodes send only their cells' heartbeats,** which [scale.md](../../docs/scale.md) promises and `sim/tests/scale.rs` demands. Take an idle world whose nodes are two groups that share no cell, with etcd down, and two runs of it.
+**That case cannot be cured while idle nodes send only their cells' heartbeats,** which [scale.md](../../docs/reference/scale.md) promises and `sim/tests/scale.rs` demands. Take an idle world whose nodes are two groups that share no cell, with etcd down, and two runs of it.
 
 1. The first group dies. Later a task in the second needs one of its cells.
 2. Nobody dies. The same task comes at the same time, but from just then the packets between the groups are a second late.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-The [way forward from format 5](../../docs/upgrading.md#from-format-5-or-4) was tried with fc20509's program, on three nodes. An operator who took the backup with the new program by mistake
+The [way forward from format 5](../../docs/operate/upgrading.md#from-format-5-or-4) was tried with fc20509's program, on three nodes. An operator who took the backup with the new program by mistake
 was told that "the replica's data is damaged". `recover` went to work on the old nodes too.
 
 ## Cause

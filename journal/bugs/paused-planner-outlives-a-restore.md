@@ -22,7 +22,7 @@ Nodes now wait for the planner to notice, so it looks in every round, and not on
 
 Each node asks for etcd's status once for each new map, and reads one more key if etcd shows a restore. The planner asks in each round: once a second when idle. None of this was measured.
 
-An etcd user who may not read the status has no such defence. [The manual](../../docs/security.md) demands that right.
+An etcd user who may not read the status has no such defence. [The manual](../../docs/operate/security.md) demands that right.
 
 ## Tests
 

@@ -12,7 +12,7 @@ Two nodes of three die, `recover` gives them up, and no new node is started. The
 
 Two rules meet.
 
-- A muster must hear everybody on [the roll](../../docs/architecture.md#restarts), since a disk that has rebooted may be an old copy, and any other may have the last commit.
+- A muster must hear everybody on [the roll](../../docs/internals/architecture.md#restarts), since a disk that has rebooted may be an old copy, and any other may have the last commit.
   `recover` leaves the lost nodes their seats, and so their places on the roll.
 - While more nodes are away than are present, the planner calls none of them away (`Planner::take_attendance`), so none leaves a roll. The fault is then more likely in what it sees, as when the others are cut from etcd.
   To believe it would move the seats of sound nodes.

@@ -8,7 +8,7 @@ After four seconds of overload the players stopped. In a hundred seconds the wor
 
 ## Cause
 
-An owner recalls a watched object that stays lent, and did so again every 30 ms. Other recalls are sent more seldom to [a cell that is behind](../../docs/overload.md#a-cell-that-others-need), but these were not.
+An owner recalls a watched object that stays lent, and did so again every 30 ms. Other recalls are sent more seldom to [a cell that is behind](../../docs/concepts/overload.md#a-cell-that-others-need), but these were not.
 The borrower got a thousand a second. Reading them left it no time to finish its tasks and return the loans. The run had 95,786 such recalls.
 
 ## Fix

@@ -4,7 +4,7 @@ No task is lost, and no answer is wrong. It was fixed first for a node that stay
 
 ## How it showed
 
-The independent check judges a trace from when the command prints `Recording`, and nothing bounded how late that was. [recording.md](../../docs/recording.md#what-can-be-lost) says that it begins without a slow node after 3 s.
+The independent check judges a trace from when the command prints `Recording`, and nothing bounded how late that was. [recording.md](../../docs/operate/recording.md#what-can-be-lost) says that it begins without a slow node after 3 s.
 On 297e47e, with a paused node's address in `--cluster`, it took 5.1 to 5.2 s, and the times in its report were 2 s behind the command's start. Given only a live node's address, it took 3.1 to 3.2 s.
 
 ## Cause

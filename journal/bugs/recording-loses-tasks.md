@@ -23,7 +23,7 @@
 4. A recorded task says whether it had run already. A gap that only such a task hints at is not counted as certain. If those tasks really were lost, they lay
    in a hole or were dropped, and both are reported by themselves.
 
-The promise in docs/recording.md had been narrowed to leave out the first second. It has its old words again.
+The promise in docs/operate/recording.md had been narrowed to leave out the first second. It has its old words again.
 
 ## What it cost
 

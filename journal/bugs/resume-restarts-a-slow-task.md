@@ -23,7 +23,7 @@ The shipped clients ping, so they do not leave as that player did. They wait 10 
 - **Every connection ends before the task does.** A proxy cuts them that often, or the network drops them, or a client of your own leaves after a fixed time. The task commits once one lasts.
 - **The client is Rust's, and the search takes over 160 to 320 s.** Its wait stops doubling at 16 times, and `Timeouts::patience` raises that. The code of the TypeScript and C# clients has no such bound.
 
-A task that [prefetches](../../docs/handlers.md) its objects needs only a few attempts.
+A task that [prefetches](../../docs/game/handlers.md) its objects needs only a few attempts.
 
 These runs were in the simulator, on three nodes, with 530 ms for each attempt. None was repeated on real processes.
 

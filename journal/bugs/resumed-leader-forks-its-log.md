@@ -27,7 +27,7 @@ speaks to it has been restarted, and remembers nothing; or it joins a muster, or
 - **Who gives way** (`replication/forks.rs`). The disk records the last term in which it has led. On a fork in that term, beyond what it knows to have committed, the replica drops its entries of that term, and its identity.
   Whatever of those has committed is on another replica too.
 - Nobody else drops anything on a fork. If a follower that had seen nothing since the snapshot has taken the new entries, either branch may have committed. The two followers then do not vote for each other,
-  join no muster, and [say so](../../docs/recovery.md#logs-that-have-forked).
+  join no muster, and [say so](../../docs/operate/recovery.md#logs-that-have-forked).
 
 That follower can still help the resumed leader to commit, or elect it. This is what remains of [memory-goes-back](memory-goes-back.md). The replica with the old branch then stays out. Once it has seen a commit of the other branch, it notes that
 on its disk, and takes no snapshot.

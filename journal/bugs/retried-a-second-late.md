@@ -4,7 +4,7 @@
 
 ## How it showed
 
-By reading, while the independent check's [seed 94017](../../docs/independent-check.md) was being explained. It was not that seed's cause.
+By reading, while the independent check's [seed 94017](../../docs/internals/independent-check.md) was being explained. It was not that seed's cause.
 
 ## Cause
 

@@ -37,7 +37,7 @@ An era from a survivor whose id is above 2,046 may be six days ahead of the cloc
 
 ## What is left
 
-Until the two sides hear of each other, each serves its own players, as a lost majority that is still running does. `docs/backup.md` has always said so, and tells the operator to switch the lost nodes off.
+Until the two sides hear of each other, each serves its own players, as a lost majority that is still running does. `docs/operate/backup.md` has always said so, and tells the operator to switch the lost nodes off.
 Nothing can prevent it: to a survivor, a side that it does not hear looks just like the dead nodes that it was ordered to do without.
 The stop is kept in memory, so the same holds after a restart, until they meet again. To be restarted and hear no rival is also how a side learns that the operator has chosen it.
 A stop that was kept on disk would need an order of its own to lift it. That could be built, but would not close the first gap.

@@ -15,7 +15,7 @@ Any node with an empty folder founded a world once three had registered. And a r
   So an empty folder never has one, and there is nothing to forget. Any other node waits, says so, and does not stand for planner until there is a world. `cluster up` writes the same order, for a new cluster only.
 - `--initial-nodes` is gone. A node refuses it as a flag, in the environment and in the file, with an error that names `found`.
 - A map that has opened replaces any that is not founded, since that has no data. The nodes that began it join the real world.
-- No message advises emptying a folder any more, but the one to a drained node, which has nothing. They say to keep it, and [where to read on](../../docs/recovery.md#when-etcd-has-lost-its-data).
+- No message advises emptying a folder any more, but the one to a drained node, which has nothing. They say to keep it, and [where to read on](../../docs/operate/recovery.md#when-etcd-has-lost-its-data).
 
 ## What it cost
 

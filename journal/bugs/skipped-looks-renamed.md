@@ -4,7 +4,7 @@
 
 ## How it ended
 
-An unknown field beside one that was skipped is the same bytes as a rename, so the older build gives `wrong_type`. An unknown field in a flattened struct gives `outdated`. Nothing is lost, and the newer build reads both. [The manual](../../docs/changing-types.md#adding-a-field) says so.
+An unknown field beside one that was skipped is the same bytes as a rename, so the older build gives `wrong_type`. An unknown field in a flattened struct gives `outdated`. Nothing is lost, and the newer build reads both. [The manual](../../docs/game/changing-types.md#adding-a-field) says so.
 
 Tests: `an_older_build_refuses_an_added_field_beside_one_that_was_skipped` in `changing_types.rs`, and `a_field_that_was_added_or_renamed_out_of_sight_is_refused` in `revisions.rs`.
 

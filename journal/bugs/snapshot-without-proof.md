@@ -24,7 +24,7 @@ A snapshot is harmless if one of the marks that it brings is the replica's own, 
 ## What it cost
 
 - The replica catches up later, by the time of the copy, which was not measured. A second store's memory is in use meanwhile.
-- The copy takes room [until an operator deletes it](../../docs/recovery.md#data-that-is-preserved). Nothing bounds them, since any bound would lose a branch. A node without room for one stops.
+- The copy takes room [until an operator deletes it](../../docs/operate/recovery.md#data-that-is-preserved). Nothing bounds them, since any bound would lose a branch. A node without room for one stops.
 - In 400 seeds with faults, 1,232 snapshots were installed and 95 copies were made. In eight other seeds that were traced, copies followed disks that had been set back or had lost the end of their log.
 - Up to 16,384 more marks for each snapshot that is pulled across a checkpoint, within the old bound.
 - No format changes.
@@ -32,7 +32,7 @@ A snapshot is harmless if one of the marks that it brings is the replica's own, 
 ## Limits
 
 - The cell does not stop for such a branch, and `status` does not name it. The log and a counter do.
-- A copy's objects can be [salvaged into a world of their own](../../docs/recovery.md#data-that-is-preserved). No command merges them into the live one.
+- A copy's objects can be [salvaged into a world of their own](../../docs/operate/recovery.md#data-that-is-preserved). No command merges them into the live one.
 - If all other replicas restart while one is away, they forget how far it had got, and it may make a copy that nobody needs.
 
 ## Tests

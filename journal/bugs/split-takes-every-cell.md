@@ -4,7 +4,7 @@
 
 ## How it showed
 
-In the simulator a load jumps from 100 to 800 tasks a second, of 2 ms each. [The manual](../../docs/placement.md#working-and-resting-cells) spreads it over as many cells as bring their threads down to 60%, which is three.
+In the simulator a load jumps from 100 to 800 tasks a second, of 2 ms each. [The manual](../../docs/concepts/placement.md#working-and-resting-cells) spreads it over as many cells as bring their threads down to 60%, which is three.
 Seven seconds later all six cells ran it, with 76 to 179 tasks a second each.
 
 ## Cause

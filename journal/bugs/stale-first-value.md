@@ -12,7 +12,7 @@ avoided the case: its players watched a list only once on a connection.
 ## Fix
 
 To watch a key again, the clients send `unwatch`, `ping` and `watch` together, and drop what comes for that key before the `pong`. A node takes a connection's messages in order,
-so the `pong` comes after the last of the old watch and before the first of the new. The protocol has not changed, and docs/protocol.md now tells other clients how.
+so the `pong` comes after the last of the old watch and before the first of the new. The protocol has not changed, and docs/reference/protocol.md now tells other clients how.
 
 ## What it cost
 

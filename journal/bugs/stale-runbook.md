@@ -2,7 +2,7 @@
 
 ## How it showed
 
-docs/operations.md said that after all nodes were down, the world resumes "even without etcd". A review of fc20509 cut the power of all nodes and of etcd, and started
+docs/operate/operations.md said that after all nodes were down, the world resumes "even without etcd". A review of fc20509 cut the power of all nodes and of etcd, and started
 only the nodes. Nothing committed, which is right. But of each cell's three replicas, only one said that it needed etcd. The others said that they waited for a node,
 and advised starting it or running `recover`. That node was running.
 

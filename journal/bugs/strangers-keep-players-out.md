@@ -20,7 +20,7 @@ The door waits for that, for at most 2.5 s for each newcomer. A gateway that is 
 
 ## What is left
 
-Each place serves one newcomer in two seconds at worst, so where players have left little room, the wait behind strangers is long. Those who fill the backlog compete with players, as they do [at the other limit](../../docs/overload.md#what-connections-can-hold). The limits for each address are the defence against that.
+Each place serves one newcomer in two seconds at worst, so where players have left little room, the wait behind strangers is long. Those who fill the backlog compete with players, as they do [at the other limit](../../docs/concepts/overload.md#what-connections-can-hold). The limits for each address are the defence against that.
 
 ## Tests
 

@@ -5,7 +5,7 @@ Fixed.
 ## How it showed
 
 In the simulator. `recover` went on from n1, a task was acknowledged, and n1 lost its power. n2 and n3 came back, and so did n1, which then waited for etcd.
-`docs/backup.md` promises that such replicas erase themselves when they hear of the survivor. They led on.
+`docs/operate/backup.md` promises that such replicas erase themselves when they hear of the survivor. They led on.
 
 Random runs followed: one recovery of three or five replicas, with or without etcd, and then 25 crashes, reboots, returns, cuts and outages of etcd. Four of 150 ended badly, in two ways.
 
@@ -26,7 +26,7 @@ Random runs followed: one recovery of three or five replicas, with or without et
 
 ## What it cost
 
-A byte or a few in a replica's saved state, and one write of it for each recovery. A survivor that is held stays out of the cell when the lost majority returns, until its folder is moved away as `docs/backup.md` says.
+A byte or a few in a replica's saved state, and one write of it for each recovery. A survivor that is held stays out of the cell when the lost majority returns, until its folder is moved away as `docs/operate/backup.md` says.
 A cell no longer notices that most of its disks are empty, if the rest are also old copies from just after a recovery.
 
 ## Tests
@@ -50,4 +50,4 @@ The muster went on from the learner's data, where it should have refused. Only t
 Later, two cases were run on three real nodes, and both kept the survivor's task and passed an audit of payments. In one, the recovery had no etcd, the survivor lost its power, and the lost majority was back 5 s before it. Both were erased while etcd was still down.
 In the other, etcd lost its data as the survivor lost its power, and the lost majority had 20 s in which to put its old map back.
 
-The way back that `docs/backup.md` offers after a recovery has failed had no test, though etcd by then has the survivors' era and roll. `lost_nodes_that_turn_up_after_a_recovery_has_failed_lose_nothing` passed at once, even with a stale replica back 30 s before the other.
+The way back that `docs/operate/backup.md` offers after a recovery has failed had no test, though etcd by then has the survivors' era and roll. `lost_nodes_that_turn_up_after_a_recovery_has_failed_lose_nothing` passed at once, even with a stale replica back 30 s before the other.

@@ -21,7 +21,7 @@ Unless it is one of those, it gets no answer, keeps its data, and says so in `st
 - Two maps are not joined if one has recovered a cell, and the other has a holder of that cell whose name the first has never known (`check_recovery_knew_of` in `control/src/descent.rs`). The node stops with `parted ways`, and keeps its folder.
   That was the first fix.
 
-The operator [chooses a side](../../docs/recovery.md#when-etcd-has-lost-its-data). On a doubted roll, `recover` now says that all tasks since a move are lost if the cell has moved to nodes that are switched off.
+The operator [chooses a side](../../docs/operate/recovery.md#when-etcd-has-lost-its-data). On a doubted roll, `recover` now says that all tasks since a move are lost if the cell has moved to nodes that are switched off.
 
 ## What it cost
 

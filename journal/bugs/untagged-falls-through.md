@@ -6,7 +6,7 @@
 
 A build now refuses another build's value unless it would write all of it back. So a new variant, or one with a renamed or widened part, is `outdated`, and is not read as a later variant with less in it. The price is that a field which was added to an untagged variant is `outdated` too, since the bytes are the same.
 
-`Slot(300)` and `Id(300)` are both `300`, and each build writes back just what was stored. Nothing is lost, and no reader can tell. That is specified: [such a change needs a new version](../../docs/changing-types.md#when-an-older-build-meets-newer-data).
+`Slot(300)` and `Id(300)` are both `300`, and each build writes back just what was stored. Nothing is lost, and no reader can tell. That is specified: [such a change needs a new version](../../docs/game/changing-types.md#when-an-older-build-meets-newer-data).
 
 Tests, in `crates/api/tests/handlers/revisions.rs`: `an_untagged_variant_that_is_new_or_has_changed_is_not_read_as_a_later_one`, whose first case was an expected failure, and `the_same_bytes_with_a_new_meaning_are_told_apart_only_by_a_version`.
 
@@ -80,7 +80,7 @@ They were run on the tests in `crates/api/tests/handlers` and on twenty pairs of
 The digest cures neither row, and fails the property test by a false refusal. The counts pass both expected failures and the property test. **But they are no cure.** They miss a variant that comes as another goes. And no mark can do better in the third and fourth lines: the name of a
 variant that holds one value never reaches a serializer, a deserializer or a complaint. In the fourth, the writer does exactly what the reader itself would do to store `Slot(5)`.
 
-**And they are worse than the bug.** It takes a change that [needs a new version](../../docs/changing-types.md), and a value that fits two variants. A count makes a build that has only appended a variant refuse every object that holds that enum, for good. The lenient one does so to the older build,
+**And they are worse than the bug.** It takes a change that [needs a new version](../../docs/game/changing-types.md), and a value that fits two variants. A count makes a build that has only appended a variant refuse every object that holds that enum, for good. The lenient one does so to the older build,
 during each such deploy and after going back. Both refuse an added field of an untagged type, which we promise to read: serde does not say where one variant's complaints end, so an inner enum's count as the outer's.
 
 There was more, which further work might have mended.

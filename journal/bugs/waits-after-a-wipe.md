@@ -56,7 +56,7 @@ A strike waits for a moment in which a majority has answered within a sixth of a
 
 ## Why the rest stays
 
-Start every node that the cluster has had. If the cell still waits, [`recover`](../../docs/recovery.md#when-etcd-has-lost-its-data) ends that, and then loses nothing.
+Start every node that the cluster has had. If the cell still waits, [`recover`](../../docs/operate/recovery.md#when-etcd-has-lost-its-data) ends that, and then loses nothing.
 
 - **An empty disk beside a reboot, or beside a strike that has committed.** The nodes and etcd hold the same as in the runs that lost commits, which those four pages stage. A cell that went on here would go on there.
 - **It does not help that every node answers.** The cell knows only the nodes in the map that was put back. In [moved-seat-forgotten](moved-seat-forgotten.md#tests) all of those answer, and the commits are on nodes that joined later. Only an operator knows that there are none.

@@ -9,7 +9,7 @@ from pathlib import Path
 
 FENCED = re.compile(r"^```.*?^```", re.M | re.S)
 LINK = re.compile(r"\]\(([^\s():#]*)(?:#([^\s()]+))?\)")
-PAGE = re.compile(r"(?<!\w)(?<!\w/)docs/[\w-]+\.md")
+PAGE = re.compile(r"(?<!\w)(?<!\w/)docs/[\w/-]+\.md")
 
 
 def prose(page: Path) -> str:

@@ -1,4 +1,4 @@
-"""A client written from docs/protocol.md, which records every message that it sends or gets."""
+"""A client written from docs/reference/protocol.md, which records every message that it sends or gets."""
 
 import asyncio
 import itertools

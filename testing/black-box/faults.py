@@ -1,4 +1,4 @@
-"""The faults. Each stays within what docs/guarantees.md says is survived, and undoes itself."""
+"""The faults. Each stays within what docs/concepts/guarantees.md says is survived, and undoes itself."""
 
 import asyncio
 import os

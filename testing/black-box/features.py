@@ -19,7 +19,7 @@ FORBIDDEN = ["list/rules1", "page/boss.0", "pulse"]
 
 
 class Audience(Session):
-    """Watches and listens again after each `opened`, and keeps its cursors as docs/protocol.md says."""
+    """Watches and listens again after each `opened`, and keeps its cursors as docs/reference/protocol.md says."""
 
     cursors, keys, since = None, (), 0
 

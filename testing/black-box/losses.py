@@ -19,7 +19,7 @@ from strains import Strains
 from workload import RING_WITHIN, ROOMS, TIMER_PAUSE
 
 LOSSES = "bereaved blackout window stale_roll relay churn fork rot mongrel deaf_twin lost_cells two_from_two resumed_machine".split()
-# Twice the time in which docs/guarantees.md says that a dead node leaves the roll.
+# Twice the time in which docs/concepts/guarantees.md says that a dead node leaves the roll.
 OFF_THE_ROLL = 12
 # The words by which a replica shows journal/bugs/waits-after-a-wipe.md.
 MAY_HAVE_MOVED = "may have been moved"
@@ -119,7 +119,7 @@ class Losses(Strains):
         self.record.add("stall" if status else "note", "a cell needed `recover`", [status, said[-500:]])
 
     async def settle(self):
-        """A wait is a stall, and fails the run. If it is that of waits-after-a-wipe, the operator then does as docs/recovery.md says,
+        """A wait is a stall, and fails the run. If it is that of waits-after-a-wipe, the operator then does as docs/operate/recovery.md says,
         so that the audit can still show whether anything was lost."""
         if await super().settle():
             return True

@@ -281,7 +281,7 @@ class Operations(Faults):
         await self.amid(in_turn(f"build-{self.rng.randrange(10**6)}"))
 
     async def renew(self):
-        """The authority is replaced, in the three steps of docs/security.md."""
+        """The authority is replaced, in the three steps of docs/operate/security.md."""
         if not self.options.secure:
             return
         ours, new = pathlib.Path(self.cluster.secrets), pathlib.Path(self.cluster.data, f"authority{time.monotonic()}")

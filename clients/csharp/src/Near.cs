@@ -1,4 +1,4 @@
-// What is in sight. Each message of the watch says how that differs from the last, as docs/protocol.md describes.
+// What is in sight. Each message of the watch says how that differs from the last, as docs/reference/protocol.md describes.
 
 using System;
 using System.Collections.Generic;

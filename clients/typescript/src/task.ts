@@ -8,7 +8,7 @@ import { type Timer, after, isWait, startStopwatch } from "./time.js";
 
 /** Room in a frame for `type`, `seq` and `ack`. */
 const HEADER_BYTES = 80;
-/** No game has this task. See "Giving a task up" in docs/protocol.md. */
+/** No game has this task. See "Giving a task up" in docs/reference/protocol.md. */
 const STAND_IN = '"name":"$expired","args":{}}';
 
 export type Answer = { reply: unknown } | Rejection;

@@ -21,7 +21,7 @@
 //! ```
 //!
 //! A handler may be started several times before one attempt counts, so it must act only through `tx`.
-//! `docs/handlers.md` specifies every case.
+//! `docs/game/handlers.md` specifies every case.
 
 #![warn(missing_docs)]
 

@@ -1,7 +1,7 @@
 //! Live queries: a client watches what a task that only reads would reply, such as the ten cheapest swords.
 //!
 //! A query is a function of its arguments and the world, so one run serves all who watch it with the same arguments. Its
-//! *rule* is asked about each watcher, and is given those arguments as a tuple. `docs/live-queries.md` specifies every case.
+//! *rule* is asked about each watcher, and is given those arguments as a tuple. `docs/game/live-queries.md` specifies every case.
 //!
 //! ```
 //! use unzoned_api::prelude::*;

@@ -36,7 +36,7 @@ use crate::touched::{Place, Touched};
 ///
 /// Add a field, and older objects have it as zero, `false`, `None` or empty. For any other change, keep the
 /// old type under another name, and give the new one a version and a function that is applied on read.
-/// `docs/changing-types.md` specifies every case, and says when to raise the game's revision.
+/// `docs/game/changing-types.md` specifies every case, and says when to raise the game's revision.
 ///
 /// A task that reads a field which its build does not know, and changes anything, is `outdated`. With
 /// `#[object(keep_unknown_fields)]` it works, and the field stays under the object's name. So you promise that no handler

@@ -1,4 +1,4 @@
-//! A type's codec writes what serde would, reads nothing else, and finds changes that rebuild the new bytes: `docs/codecs.md`.
+//! A type's codec writes what serde would, reads nothing else, and finds changes that rebuild the new bytes: `docs/game/codecs.md`.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::{Arc, Mutex};

@@ -3,7 +3,7 @@
 //!
 //! Each is a procedure that an operator's *tool* runs. It questions replicas through a [`Reach`], and has the nodes do
 //! the heavy work as [`Job`]s. There are no sockets, files, threads or clocks here, so the simulator runs the same code as the
-//! command line and the nodes. `docs/backup.md` is the guide.
+//! command line and the nodes. `docs/operate/backup.md` is the guide.
 //!
 //! ```text
 //! the tool              cut ─────────────> audit ─────────────> copy ──────────────> archive ──> restore

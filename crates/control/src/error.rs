@@ -19,7 +19,7 @@ pub enum ControlError {
     #[error(
         "the data folder {dir} belongs to another cluster ({ours}) than the one in etcd ({theirs}). \
          Keep the folder: it may be the last copy of its world. Point the node at its own cluster's etcd. \
-         If this is that etcd, a second world was made in it: see \"When etcd has lost its data\" in docs/recovery.md"
+         If this is that etcd, a second world was made in it: see \"When etcd has lost its data\" in docs/operate/recovery.md"
     )]
     OtherCluster { dir: PathBuf, ours: ClusterId, theirs: ClusterId },
 
@@ -42,13 +42,13 @@ pub enum ControlError {
 
     #[error(
         "the cluster map now knows this node by another id than its data folder {dir} does. Start it again. If it \
-         says the same, keep the folder, and see \"When etcd has lost its data\" in docs/recovery.md"
+         says the same, keep the folder, and see \"When etcd has lost its data\" in docs/operate/recovery.md"
     )]
     OtherId { dir: PathBuf },
 
     #[error(
         "etcd has gone back in time, and its map has since parted ways with the one in {dir}: {why}. Keep the \
-         folder: it may be the last copy of a cell. See \"When etcd has lost its data\" in docs/recovery.md"
+         folder: it may be the last copy of a cell. See \"When etcd has lost its data\" in docs/operate/recovery.md"
     )]
     Forked { dir: PathBuf, why: String },
 

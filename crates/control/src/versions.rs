@@ -160,7 +160,7 @@ impl Build {
         }
         self.wire.highest_in_common(other.wire).ok_or_else(|| {
             format!(
-                "one speaks wire version {}, and the other {}: see docs/upgrading.md for the way between them",
+                "one speaks wire version {}, and the other {}: see docs/operate/upgrading.md for the way between them",
                 self.wire, other.wire
             )
         })
@@ -180,7 +180,7 @@ impl Terms {
             let cure = if *format > build.formats.newest {
                 "Run the newer build: a world cannot go back to an older format"
             } else {
-                "Run the build that wrote it, take a `backup` with that, and `restore` it with this one: see docs/upgrading.md"
+                "Run the build that wrote it, take a `backup` with that, and `restore` it with this one: see docs/operate/upgrading.md"
             };
             return Err(format!("its format is {format}, and this build reads {}. {cure}", build.formats));
         }

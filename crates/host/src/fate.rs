@@ -47,7 +47,7 @@ impl Pasts {
         } else if !last.may_be_erased {
             warn!(
                 "the cell has moved on without this node, and nothing shows that it had all of this replica's \
-                 commits: its data here is kept. See \"Data that is kept in doubt\" in docs/recovery.md"
+                 commits: its data here is kept. See \"Data that is kept in doubt\" in docs/operate/recovery.md"
             );
         } else {
             info!("the cell has moved on without this node, so its data here is erased");

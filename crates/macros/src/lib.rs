@@ -48,7 +48,7 @@ pub fn indexable(item: TokenStream) -> TokenStream {
 /// Implements `Serialize` and `Deserialize` just as serde's derives would, and a codec that is much faster. Use it in their
 /// place, on an object and on the structs and enums in it.
 ///
-/// What is stored stays the same, so it can be added or removed at any time. `docs/codecs.md` says which types have a codec.
+/// What is stored stays the same, so it can be added or removed at any time. `docs/game/codecs.md` says which types have a codec.
 #[proc_macro_derive(Codec, attributes(serde))]
 pub fn codec(item: TokenStream) -> TokenStream {
     codec::expand(&parse_macro_input!(item)).unwrap_or_else(Error::into_compile_error).into()

@@ -36,7 +36,7 @@ impl Births {
                 !ours.excludes(birth),
                 "etcd has gone back in time, and its map has since parted ways with this node's data: each has a cell \
                  {cell} of its own. Keep the folder: it may be the last copy of that cell. Move only its map.json and \
-                 map.copy aside, and see \"When etcd has lost its data\" in docs/recovery.md"
+                 map.copy aside, and see \"When etcd has lost its data\" in docs/operate/recovery.md"
             );
             *ours = birth.max(*ours);
         }

@@ -43,7 +43,7 @@ pub(crate) fn join_copies(config: &NodeConfig) -> anyhow::Result<()> {
     ensure!(
         config.no_proof || copies.is_empty(),
         "{} has preserved copies, and no store. To read them, pass --no-proof: see \"Data that is preserved\" in \
-         docs/recovery.md. Otherwise move them out of it",
+         docs/operate/recovery.md. Otherwise move them out of it",
         config.data.display()
     );
     unzoned_store::join_copies(&copies, &config.store_dir()).context("cannot read these copies together")

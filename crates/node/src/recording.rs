@@ -1,4 +1,4 @@
-//! `/record`: the admin port's side of a recording. See `docs/recording.md`.
+//! `/record`: the admin port's side of a recording. See `docs/operate/recording.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,6 +1,6 @@
 //! The messages between players and a cluster, in JSON and in MessagePack.
 //!
-//! `docs/protocol.md` says what they mean. Whichever encoding a client speaks, the arguments and replies
+//! `docs/reference/protocol.md` says what they mean. Whichever encoding a client speaks, the arguments and replies
 //! in these types are MessagePack bytes, as they are everywhere inside the cluster.
 
 mod delivery;

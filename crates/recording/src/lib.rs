@@ -1,4 +1,4 @@
-//! Recording a cluster's traffic as one trace. `docs/recording.md` says what is promised.
+//! Recording a cluster's traffic as one trace. `docs/operate/recording.md` says what is promised.
 //!
 //! ```text
 //!  gateway ── Tape ──┐                                     ┌─ Source ─┐

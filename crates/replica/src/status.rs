@@ -185,7 +185,7 @@ impl Replication {
         let index = self.group.stranded_by()?.at.index;
         Some(format!(
             "its log and that of the retired cell differ at entry {index}. It may have the last copy of committed tasks, \
-             so it is kept: see \"Logs that have forked\" in docs/recovery.md"
+             so it is kept: see \"Logs that have forked\" in docs/operate/recovery.md"
         ))
     }
 

@@ -30,13 +30,13 @@ pub enum OpenError {
     #[error(
         "the data folder {dir} is in format {found}, and this program reads format {supported}: \
          run the version that wrote it. To bring an older world forward, take a `backup` with that version, and \
-         `restore` it with this one: see docs/upgrading.md"
+         `restore` it with this one: see docs/operate/upgrading.md"
     )]
     OtherFormat { dir: PathBuf, found: u32, supported: u32 },
     #[error(
         "the data folder {dir} has data of an earlier release that this program cannot read, such as loans of \
          `--advances true` ({cause}). The program that wrote it can still open it: take a `backup` with that, and \
-         `restore` it with this one. See docs/upgrading.md"
+         `restore` it with this one. See docs/operate/upgrading.md"
     )]
     Unreadable { dir: PathBuf, cause: String },
     #[error(
@@ -46,7 +46,7 @@ pub enum OpenError {
     Unidentified(PathBuf),
     #[error(
         "the data in {dir} is damaged: {cause}. There is no other replica to mend it from, so it is left as it is. \
-         Put back a sound copy of what is damaged, or keep the folder and restore a backup: see docs/backup.md"
+         Put back a sound copy of what is damaged, or keep the folder and restore a backup: see docs/operate/backup.md"
     )]
     OnlyCopyDamaged { dir: PathBuf, cause: String },
     #[error(

@@ -19,7 +19,7 @@ use crate::{Identity, OpenError, Options, Store, create_folder, progress};
 
 /// The usual name of the folder that holds them.
 pub const PRESERVED: &str = "preserved";
-const ADVICE: &str = "see \"Data that is preserved\" in docs/recovery.md";
+const ADVICE: &str = "see \"Data that is preserved\" in docs/operate/recovery.md";
 /// So much is written at once.
 const PIECE_BYTES: usize = 1 << 20;
 

@@ -46,7 +46,7 @@ impl Game {
     ///
     /// A build gives `outdated` for a value from another build, if it would change or drop some of it. Raise the
     /// revision when that is what you mean, as with an alias in a tagged enum. Write the number in the source, so that a
-    /// revert takes it back, and never take it from a CI counter. `docs/changing-types.md` specifies every case.
+    /// revert takes it back, and never take it from a CI counter. `docs/game/changing-types.md` specifies every case.
     pub fn revision(self, revision: u16) -> Game {
         Game(self.0.revision(revision))
     }
@@ -73,7 +73,7 @@ impl Game {
     }
 
     /// Adds work that an operator's `sweep NAME` does once for each object of type `T`. One task may visit several.
-    /// A rejection stops the sweep at that object. `docs/sweeps.md` specifies every case.
+    /// A rejection stops the sweep at that object. `docs/game/sweeps.md` specifies every case.
     ///
     /// ```
     /// # use unzoned::prelude::*;
@@ -242,7 +242,7 @@ impl Game {
     }
 }
 
-/// Kicks, bans and erasure. `docs/accounts.md` specifies them.
+/// Kicks, bans and erasure. `docs/game/accounts.md` specifies them.
 ///
 /// ```
 /// # use unzoned::prelude::*;

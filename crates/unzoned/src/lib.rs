@@ -1,7 +1,7 @@
 //! A cluster runtime for games. Write plain functions over plain structs. Each call is one durable transaction
 //! against one world, however many machines hold it.
 //!
-//! This page is a tour. The repository's `docs/tutorial.md` goes from an empty folder to three nodes.
+//! This page is a tour. The repository's `docs/start/tutorial.md` goes from an empty folder to three nodes.
 //!
 //! # Objects and tasks
 //!

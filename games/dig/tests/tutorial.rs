@@ -1,10 +1,10 @@
-//! Holds `docs/tutorial.md` to its word: its Rust is this game, and its commands print what it says.
+//! Holds `docs/start/tutorial.md` to its word: its Rust is this game, and its commands print what it says.
 
 use std::path::Path;
 
 use unzoned_rig::{Cluster, Program};
 
-const TUTORIAL: &str = include_str!("../../../docs/tutorial.md");
+const TUTORIAL: &str = include_str!("../../../docs/start/tutorial.md");
 const PROGRAM: &str = env!("CARGO_BIN_EXE_dig");
 
 fn blocks(language: &str) -> Vec<&'static str> {
@@ -26,7 +26,7 @@ fn blur(text: &str) -> String {
 fn the_tutorials_rust_is_this_game() {
     assert!(
         blocks("rust").join("\n") == include_str!("../src/main.rs"),
-        "the Rust blocks of docs/tutorial.md differ from games/dig/src/main.rs: change both alike"
+        "the Rust blocks of docs/start/tutorial.md differ from games/dig/src/main.rs: change both alike"
     );
 }
 

@@ -1,4 +1,4 @@
-"""Calls of outside services, against servers of the check's own that fail as each call's script says. See docs/outside-services.md."""
+"""Calls of outside services, against servers of the check's own that fail as each call's script says. See docs/game/outside-services.md."""
 
 import asyncio
 import collections

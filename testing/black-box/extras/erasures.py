@@ -1,4 +1,4 @@
-"""Accounts that are erased in the middle of their play. Half of the names get a new owner. See docs/accounts.md.
+"""Accounts that are erased in the middle of their play. Half of the names get a new owner. See docs/game/accounts.md.
 
 Each account has a secret, which it leaves in replies, ids, messages, timers and events. In the end a backup is searched for names and secrets.
 """

@@ -1,4 +1,4 @@
-"""Events, and three readers: a program that crashes, the command that is killed, and one that comes only at the end. See docs/events.md."""
+"""Events, and three readers: a program that crashes, the command that is killed, and one that comes only at the end. See docs/game/events.md."""
 
 import asyncio
 import collections

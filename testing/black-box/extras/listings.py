@@ -1,4 +1,4 @@
-"""An operator lists and exports the usual players' objects while they play. See "Listing and export" in docs/monitoring.md.
+"""An operator lists and exports the usual players' objects while they play. See "Listing and export" in docs/operate/monitoring.md.
 
 An export has each list's length. A listing of pages has it to within a page. Either must fit one moment of the recorded history.
 """

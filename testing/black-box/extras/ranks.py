@@ -1,4 +1,4 @@
-"""A ranked map that grows to three levels and shrinks again, while others ask for ranks. See docs/collections.md.
+"""A ranked map that grows to three levels and shrinks again, while others ask for ranks. See docs/game/collections.md.
 
 Those who change even keys append to one list, and the others to a second, so only the map itself orders the two. Askers read both.
 """

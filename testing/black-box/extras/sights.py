@@ -1,4 +1,4 @@
-"""Walkers in a space of 16 tiles, and watchers who move their eyes and change nodes. See docs/near.md."""
+"""Walkers in a space of 16 tiles, and watchers who move their eyes and change nodes. See docs/game/near.md."""
 
 import asyncio
 import collections

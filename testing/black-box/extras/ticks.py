@@ -1,4 +1,4 @@
-"""Periodic timers that make up their missed runs, and ones that skip them. See "Durable tasks" in docs/handlers.md."""
+"""Periodic timers that make up their missed runs, and ones that skip them. See "Durable tasks" in docs/game/handlers.md."""
 
 import asyncio
 import time

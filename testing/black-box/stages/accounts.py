@@ -103,7 +103,7 @@ class Accounts(Stage):
         self.nodes[0].command = amended(self.nodes[0].command, token_secret_file=self.secrets, **limits)
 
     async def account_limits(self, how):
-        """Needs --players 0. An account meets docs/login.md's limits on connections, new sessions and tasks, and another is served all
+        """Needs --players 0. An account meets docs/operate/login.md's limits on connections, new sessions and tasks, and another is served all
         the same. Then the secret is replaced: connections go on, and only the new one's tokens get in."""
 
         async def enter(me, session=None, secret=SECRET):

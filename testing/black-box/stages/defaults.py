@@ -225,7 +225,7 @@ class Defaults(Stage):
         self.expect("its answer", answer.get("code"), "runaway")
 
     async def takeovers(self, how: str) -> None:
-        """Sessions are taken over as docs/protocol.md says. Whatever fails afterwards, no number that is not higher gets in, each
+        """Sessions are taken over as docs/reference/protocol.md says. Whatever fails afterwards, no number that is not higher gets in, each
         refusal tells the highest, and a task that rides behind it does not run."""
         highest = {}
         for me in (f"heir{i}" for i in range(12)):

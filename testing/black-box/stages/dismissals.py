@@ -1,4 +1,4 @@
-"""A node comes back after its replicas have been replaced. See "Data that is kept in doubt" in docs/recovery.md."""
+"""A node comes back after its replicas have been replaced. See "Data that is kept in doubt" in docs/operate/recovery.md."""
 
 import asyncio
 import json

@@ -1,4 +1,4 @@
-"""Handlers that keep to docs/handlers.md in unusual ways, and some that do not. testing/black-box/game/src/corners.rs has them."""
+"""Handlers that keep to docs/game/handlers.md in unusual ways, and some that do not. testing/black-box/game/src/corners.rs has them."""
 
 import asyncio
 import collections

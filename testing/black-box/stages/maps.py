@@ -32,7 +32,7 @@ class Maps(Stage):
         """etcd loses its last changes, and so does one node's disk, while the node that has the last commits is paused.
 
         `how` is `restored` or `wiped` for etcd, and then `old` or `empty` for the disk. In the control etcd is unharmed.
-        A restored etcd may be `cleared` of the cluster's keys, as docs/recovery.md says to.
+        A restored etcd may be `cleared` of the cluster's keys, as docs/operate/recovery.md says to.
 
         The third node leaves the roll just about when the pause begins. Beside an empty disk that decides what is safe, so there the pause
         comes `soon`, and the world must go on by itself, or when that node has been `struck`, and it must wait for `recover` and lose nothing."""

@@ -14,7 +14,7 @@ from fleet import amended
 from run import finishes
 from stages.base import Stage
 
-# The nodes' `--memory`, and the overhead that docs/configuration.md has measured, with the players' buffers.
+# The nodes' `--memory`, and the overhead that docs/reference/configuration.md has measured, with the players' buffers.
 BUDGET_MIB, ON_TOP_MIB = 256, 420 + 32
 
 
@@ -110,7 +110,7 @@ class Memory(Stage):
         self.expect("memory ran out", any(deaths) or any("memory allocation of" in node.life() for node in self.nodes), True)
 
     async def most_memory(self, job, to_the_end=False, kept_log=None):
-        """Runs the job, and says how much memory the nodes had. That must be within their budget and what docs/configuration.md puts on top.
+        """Runs the job, and says how much memory the nodes had. That must be within their budget and what docs/reference/configuration.md puts on top.
         `kept_log` has the MiB of log that each may have kept for replicas that were catching up."""
         job, most = asyncio.ensure_future(job), collections.Counter()
         while not job.done() and (to_the_end or max(most.values(), default=0) <= BUDGET_MIB + ON_TOP_MIB):

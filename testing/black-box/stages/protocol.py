@@ -27,7 +27,7 @@ class Protocol(Clocks):
             node.command = amended(node.command, session_ttl_ms=6000)
 
     async def small_print(self, how):
-        """Needs --players 0. What docs/protocol.md says of limits, `ack`, `logout`, expiry and a node that is cut off. It is not recorded."""
+        """Needs --players 0. What docs/reference/protocol.md says of limits, `ack`, `logout`, expiry and a node that is cut off. It is not recorded."""
         hear, login, expect = self.hear, self.login, self.expect
 
         def step(seq, ack=0, **plan):

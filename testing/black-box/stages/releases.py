@@ -47,7 +47,7 @@ class Releases(Stage):
     prepare_upgrade = prepare_runaway_timers = prepare_runaway_hooks = prepare_two_killers = prepare
 
     async def roll(self, nodes, release, linger=0):
-        """As docs/upgrading.md says."""
+        """As docs/operate/upgrading.md says."""
         for node in nodes:
             await self.settle()
             self.upgraded.pop(node, None)
@@ -65,7 +65,7 @@ class Releases(Stage):
             self.promised[session.account] |= {"tithe": set(), "collect": {number, number + 1}, "gifts": {number, number + 1}}.get(work, {number})
 
     async def log_out(self, session):
-        """As docs/protocol.md says: if the connection is lost first, it resumes and logs out again. `refused` says that `on_leave` waits."""
+        """As docs/reference/protocol.md says: if the connection is lost first, it resumes and logs out again. `refused` says that `on_leave` waits."""
         self.logouts[session.account].add(session.name)
         while True:
             with contextlib.suppress(*BROKEN):

@@ -40,7 +40,7 @@ class Sizes(Memory):
 
     async def large_world(self, how):
         """1 GB, four times a node's budget, is written three times: the last among kills. Then a disk is emptied, all nodes reboot, and
-        another stays away while all is read. Memory is judged before the kills and in the reading, and disks by docs/operations.md's rule of thumb."""
+        another stays away while all is read. Memory is judged before the kills and in the reading, and disks by docs/operate/operations.md's rule of thumb."""
         noting = asyncio.create_task(self.note_kept_log(kept_log := collections.Counter()))
         for round in 1, 2:
             await self.most_memory(self.temper_all(round - 1, round), to_the_end=True, kept_log=kept_log)

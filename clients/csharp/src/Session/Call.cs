@@ -9,7 +9,7 @@ namespace Unzoned
     {
         /// <summary>Room in a frame for all but the arguments.</summary>
         const int HeaderBytes = 80 + 2 * Protocol.MaxNameBytes;
-        /// <summary>No game has this task. See "Giving a task up" in docs/protocol.md.</summary>
+        /// <summary>No game has this task. See "Giving a task up" in docs/reference/protocol.md.</summary>
         const string StandIn = "$expired";
 
         public readonly string? Slot;

@@ -1,4 +1,4 @@
-// The messages of docs/protocol.md, and its limits.
+// The messages of docs/reference/protocol.md, and its limits.
 
 using System;
 

@@ -5,7 +5,7 @@
 //! that use different entries seldom meet. They are made of ordinary objects, and keep the same promises.
 //!
 //! Each type is only a handle, like a [`Ref`](crate::Ref). Get one by name, or make one and store it in an
-//! object. `docs/collections.md` specifies every case.
+//! object. `docs/game/collections.md` specifies every case.
 
 mod handle;
 pub(crate) mod hashed;

@@ -1,4 +1,4 @@
-//! Events that commit with their task, for readers outside the game. `docs/events.md` specifies them.
+//! Events that commit with their task, for readers outside the game. `docs/game/events.md` specifies them.
 //!
 //! ```text
 //!   tx.emit ──> the key's outbox ── a timer, soon after ──> one of the topic's parts ── READ ──> each reader

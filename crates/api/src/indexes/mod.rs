@@ -15,7 +15,7 @@
 //! let game = unzoned_api::Handlers::new().indexes::<Listing>().task(cheapest);
 //! ```
 //!
-//! An index is a tree of ordinary objects, so a query keeps the same promises as a read. `docs/indexes.md` specifies every case.
+//! An index is a tree of ordinary objects, so a query keeps the same promises as a read. `docs/game/indexes.md` specifies every case.
 
 // The rest of the crate knows this folder only through `Upkeep`, which is set here.
 mod catalog;

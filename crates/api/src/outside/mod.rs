@@ -1,4 +1,4 @@
-//! Calls to outside services over HTTP. `docs/outside-services.md` specifies them.
+//! Calls to outside services over HTTP. `docs/game/outside-services.md` specifies them.
 //!
 //! ```
 //! # use unzoned_api::prelude::*;

@@ -1,4 +1,4 @@
-//! Objects that one build of a game has stored, in the hands of another: `docs/changing-types.md`.
+//! Objects that one build of a game has stored, in the hands of another: `docs/game/changing-types.md`.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};

@@ -1,4 +1,4 @@
-//! What collections touch, how they grow and shrink, and their limits: `docs/collections.md`.
+//! What collections touch, how they grow and shrink, and their limits: `docs/game/collections.md`.
 
 use std::collections::BTreeSet;
 use std::ops::{Bound, Range};

@@ -1,4 +1,4 @@
-//! The handler API as `docs/handlers.md` specifies it, tested through `Logic` over a world in memory.
+//! The handler API as `docs/game/handlers.md` specifies it, tested through `Logic` over a world in memory.
 
 mod arguments;
 mod attempts;

@@ -84,7 +84,7 @@ pub(super) fn check_one_era(reach: &impl Reach, cell: CellId, looked: &Looked) -
     match eras().min().zip(eras().max()) {
         Some(((older, first), (newer, second))) if older != newer => bail!(
             "cell {cell} has two leaders: {} has a majority that is not lost, and `recover` has gone on without it on {}. \
-             See \"When a lost node returns\" in docs/recovery.md",
+             See \"When a lost node returns\" in docs/operate/recovery.md",
             reach.name(first),
             reach.name(second)
         ),
@@ -103,7 +103,7 @@ pub(super) fn check_none_is_ahead(
     match with_data(looked).find(|(_, looks)| is_ahead(looks)) {
         Some((node, _)) => bail!(
             "{} answers, and has more of cell {cell} than the survivors on which that is held. \
-             See \"When a lost node returns\" in docs/recovery.md",
+             See \"When a lost node returns\" in docs/operate/recovery.md",
             reach.name(node)
         ),
         None => Ok(()),

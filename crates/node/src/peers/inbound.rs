@@ -218,7 +218,7 @@ async fn read_frames(
                             if COMPLAINTS.allows() {
                                 warn!(
                                     "node {from} has cells of another history, whose packets are dropped: see \"When etcd \
-                                 has lost its data\" in docs/recovery.md"
+                                 has lost its data\" in docs/operate/recovery.md"
                                 );
                             }
                             continue;

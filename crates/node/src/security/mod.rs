@@ -1,5 +1,5 @@
 //! The closed door: who may talk to a node's peer port and admin port, and how the node proves itself.
-//! Players are let in by [`crate::login`]. `docs/security.md` is the operator's view.
+//! Players are let in by [`crate::login`]. `docs/operate/security.md` is the operator's view.
 
 mod admin_client;
 mod admin_port;

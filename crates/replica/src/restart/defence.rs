@@ -145,7 +145,7 @@ impl Fork {
         let Fork { with, index, .. } = self;
         format!(
             "its log and that of node {with} differ at entry {index}, since a machine has gone back in time. Either may have \
-             committed tasks, so both are kept: see \"Logs that have forked\" in docs/recovery.md"
+             committed tasks, so both are kept: see \"Logs that have forked\" in docs/operate/recovery.md"
         )
     }
 }

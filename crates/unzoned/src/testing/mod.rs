@@ -36,7 +36,7 @@
 //! The handlers run through the same boundary as in a cell, so arguments, replies and objects are really
 //! encoded, and every limit and rejection is the real one. As in a cell, a handler is started more than once:
 //! every object begins elsewhere. If its attempts disagree, or never settle on which objects they want, the test
-//! fails and says how. `docs/testing.md` has the details.
+//! fails and says how. `docs/game/testing.md` has the details.
 
 mod ear;
 mod events;

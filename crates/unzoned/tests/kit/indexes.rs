@@ -1,4 +1,4 @@
-//! Indexes, as `docs/indexes.md` specifies them.
+//! Indexes, as `docs/game/indexes.md` specifies them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, RangeBounds};

@@ -1,4 +1,4 @@
-//! The test kit, as `docs/testing.md` specifies it.
+//! The test kit, as `docs/game/testing.md` specifies it.
 
 mod accounts;
 mod clock;

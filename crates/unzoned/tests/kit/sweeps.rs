@@ -1,4 +1,4 @@
-//! Sweeps, as `docs/sweeps.md` specifies them.
+//! Sweeps, as `docs/game/sweeps.md` specifies them.
 
 use unzoned::prelude::*;
 use unzoned::sweeps::{Progress, Run, SWEEP, Step};

@@ -122,7 +122,7 @@ mod first {
     }
 }
 
-/// Each type has one of the changes that docs/changing-types.md allows. `use_gear` also leaves a mark in what is new.
+/// Each type has one of the changes that docs/game/changing-types.md allows. `use_gear` also leaves a mark in what is new.
 mod second {
     use super::*;
     use std::mem::replace;

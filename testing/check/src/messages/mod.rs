@@ -58,7 +58,7 @@ pub struct Listener {
     pub heard: Vec<(Micros, Push)>,
 }
 
-/// A frame of `docs/protocol.md`. No `channel` means the inbox.
+/// A frame of `docs/reference/protocol.md`. No `channel` means the inbox.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Push {
     Listening { inbox: u64, channels: BTreeMap<Key, u64> },

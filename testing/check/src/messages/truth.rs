@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 use super::{Deed, Said, Talk, inbox_list};
 use crate::{Key, Mark, Micros, Read};
 
-/// The windows that `docs/protocol.md` states.
+/// The windows that `docs/reference/protocol.md` states.
 const CHANNEL_WINDOW: usize = 1024;
 const INBOX_WINDOW: usize = 256;
 const WINDOW_BYTES: usize = 64 << 10;

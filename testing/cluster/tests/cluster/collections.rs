@@ -46,7 +46,7 @@ async fn a_map_is_exported_as_its_entries_in_order() {
     export("@queue/line").fails_saying(&["A queue cannot"]).await;
 }
 
-/// `docs/collections.md` has the command and its figures.
+/// `docs/game/collections.md` has the command and its figures.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "takes minutes"]
 async fn collections_hold_a_million_entries() {

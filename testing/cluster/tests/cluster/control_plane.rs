@@ -347,7 +347,7 @@ async fn a_replica_does_not_follow_the_leader_of_another_cell_of_its_number() {
     cluster.until_logged("n1", "another history").await;
 }
 
-/// As docs/recovery.md has it. Here the nodes are no newer than the backup, so nothing else could tell them.
+/// As docs/operate/recovery.md has it. Here the nodes are no newer than the backup, so nothing else could tell them.
 #[tokio::test]
 async fn nodes_notice_a_restored_etcd_from_which_the_map_was_deleted() {
     let cluster = cluster(&[]).await;

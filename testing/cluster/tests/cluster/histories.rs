@@ -149,7 +149,7 @@ async fn emit(world: &Cluster, from: i64, count: i64) {
     call::<()>(&world.client(0, "ann").await, "report", args).await;
 }
 
-/// Reads as docs/events.md says, until the event `last`.
+/// Reads as docs/game/events.md says, until the event `last`.
 async fn read(world: &Cluster, done: &mut u64, last: i64) -> Vec<i64> {
     let (reader, mut bodies) = (Client::open(world.options(0, "dev-operator:op")).await.unwrap(), Vec::new());
     until("the last event", async || {

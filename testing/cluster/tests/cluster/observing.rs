@@ -61,7 +61,8 @@ async fn every_documented_metric_is_served_and_made_up_names_add_none() {
     for name in ["commit_latency_seconds_count", "sync_latency_seconds_count", "disk_free_bytes"] {
         assert!(sample(&text, name) > Some(0.0), "{name}");
     }
-    let documented = include_str!("../../../../docs/monitoring.md").split("## Metrics").nth(1).unwrap();
+    let documented =
+        include_str!("../../../../docs/operate/monitoring.md").split("## Metrics").nth(1).unwrap();
     let rows = documented.split("\n## ").next().unwrap().lines().filter(|line| line.starts_with("| `"));
     for name in rows.flat_map(|row| row.split('|').nth(1).unwrap().split('`').skip(1).step_by(2)) {
         let name = name.split('{').next().unwrap().trim_end_matches("_total");

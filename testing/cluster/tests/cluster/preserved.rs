@@ -142,7 +142,7 @@ fn recover(cluster: &Cluster, lost: &str) -> Program {
     cluster.command(&["recover", "--cluster", "DIR", "--lost", lost, "--accept-data-loss"])
 }
 
-/// As "Data that is preserved" in docs/recovery.md says. It needs nothing but the copy, whatever has become of its cell.
+/// As "Data that is preserved" in docs/operate/recovery.md says. It needs nothing but the copy, whatever has become of its cell.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_objects_in_a_copy_are_salvaged_into_a_world_of_their_own() {
     let cluster = cluster_with_copies().await;

@@ -131,7 +131,7 @@ async fn superseded_tells_the_highest_number_even_after_a_restart_and_a_restore(
     }
 }
 
-/// Each device numbers its resumes as docs/protocol.md says, and some of those are lost.
+/// Each device numbers its resumes as docs/reference/protocol.md says, and some of those are lost.
 #[tokio::test]
 async fn a_device_that_was_taken_over_never_gets_its_session_back_whichever_resumes_are_lost() {
     let cluster = cluster(&["--nodes", "1"]).await;
@@ -167,7 +167,7 @@ async fn resume(cluster: &Cluster, session: &Value, number: u64) -> Value {
     Socket::log_in(&cluster.node(0).url, resume).await.1
 }
 
-/// Goes on from this number as docs/protocol.md says, and returns the one that got in.
+/// Goes on from this number as docs/reference/protocol.md says, and returns the one that got in.
 async fn take_over(cluster: &Cluster, session: &Value, mut number: u64) -> u64 {
     for _ in 0..3 {
         let answer = resume(cluster, session, number).await;

@@ -523,7 +523,7 @@ fn a_lost_majority_does_not_take_in_a_survivor_and_its_era() {
         assert!(it.has_data && Era::of(it.term) == Era(0), "the lost log passes for the survivor's: {it:?}");
     }
 
-    // What `docs/recovery.md` says to do if the lost nodes turn up.
+    // What `docs/operate/recovery.md` says to do if the lost nodes turn up.
     let held = stage.cluster.statuses().filter(|(_, it)| Era::of(it.term) > Era(0));
     let survivors = Vec::from_iter(held.map(|(node, _)| node));
     all(&mut stage, survivors.iter().map(|&node| Fault::Damage(node, Damage::Empty)));
@@ -589,7 +589,7 @@ fn a_rival_that_is_restarted_serves_only_until_it_hears_of_the_other_again() {
     }
 }
 
-/// docs/recovery.md offers this when the world cannot go on. n2 has missed a task of cell B, which n3 and a survivor have.
+/// docs/operate/recovery.md offers this when the world cannot go on. n2 has missed a task of cell B, which n3 and a survivor have.
 #[test]
 fn lost_nodes_that_turn_up_after_a_recovery_has_failed_lose_nothing() {
     for (loss, early) in [Fault::Crash, Fault::PowerCut].into_iter().flat_map(|it| [(it, N2), (it, N3)]) {

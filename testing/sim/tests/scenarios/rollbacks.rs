@@ -183,7 +183,7 @@ fn with_four_replicas_a_machine_that_goes_back_loses_no_commit() {
     });
 }
 
-/// The remedy of docs/guarantees.md. A zone's machines may share a hypervisor, so they go back together. With three zones,
+/// The remedy of docs/concepts/guarantees.md. A zone's machines may share a hypervisor, so they go back together. With three zones,
 /// one of them has two of a cell's replicas.
 #[test]
 fn with_four_replicas_in_four_zones_a_whole_zone_can_go_back_and_another_be_lost() {

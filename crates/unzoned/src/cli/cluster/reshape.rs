@@ -110,7 +110,7 @@ fn remove(data: &Path) -> anyhow::Result<()> {
             fs::remove_dir_all(data).with_context(|| format!("cannot remove {}", data.display()))?
         }
         _ => say!(
-            "The folder {} stays, for the copies in {}. See \"Data that is preserved\" in docs/recovery.md",
+            "The folder {} stays, for the copies in {}. See \"Data that is preserved\" in docs/operate/recovery.md",
             data.display(),
             preserved.display()
         ),

@@ -50,7 +50,7 @@ impl Recover {
             );
             bail!(
                 "nothing was changed. If the lost nodes can be brought back, do that instead: it loses nothing. \
-                 Otherwise read docs/recovery.md, and run this again with --accept-data-loss. It cannot be undone"
+                 Otherwise read docs/operate/recovery.md, and run this again with --accept-data-loss. It cannot be undone"
             );
         }
         match remote.run(recover(&remote, &wrecks, &lost, patience)).context("run this again to finish it")? {

@@ -1,4 +1,4 @@
-//! What an older build would make of all that a newer one stores. The rules are those of docs/changing-types.md.
+//! What an older build would make of all that a newer one stores. The rules are those of docs/game/changing-types.md.
 
 use std::collections::BTreeSet;
 

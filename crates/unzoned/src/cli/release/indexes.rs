@@ -1,4 +1,4 @@
-//! What an operator must do around a rollout that changes the indexes. The rules are those of docs/indexes.md.
+//! What an operator must do around a rollout that changes the indexes. The rules are those of docs/game/indexes.md.
 
 use super::outline::Outlines;
 

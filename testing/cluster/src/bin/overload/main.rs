@@ -1,4 +1,4 @@
-//! Measures what a real cluster does under ten times the load that it can take. See `docs/overload.md`.
+//! Measures what a real cluster does under ten times the load that it can take. See `docs/concepts/overload.md`.
 
 mod trial;
 

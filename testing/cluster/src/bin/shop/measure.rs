@@ -1,4 +1,4 @@
-//! `shop measure`: times each feature, small and large, on three nodes of this machine. `docs/accounts.md` and its
+//! `shop measure`: times each feature, small and large, on three nodes of this machine. `docs/game/accounts.md` and its
 //! neighbours have the figures.
 
 use std::time::{Duration, Instant};
