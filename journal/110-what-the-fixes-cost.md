@@ -134,7 +134,7 @@ Measured once each, on a crowded machine:
 ## Compatibility
 
 - The format is 6 and the wire 9. There is no rolling upgrade from fc20509: its folders are refused untouched, and [its backups are restored](../docs/operate/upgrading.md#from-format-5-or-4).
-  Nor is there one from 06d371e, whose wire is 7, or from 8199f8d, [whose wire is 8](bugs/refused-again-after-recover.md#a-second-case). Their folders are read after [a full stop](../docs/operate/upgrading.md#from-format-6).
+  Nor is there one from 06d371e, whose wire is 7, or from 8199f8d, [whose wire is 8](bugs/refused-again-after-recover.md#a-second-case). Their folders are read after [a full stop](../docs/operate/upgrading.md#from-01-format-6).
 - A node's first record in etcd is [a few bytes longer](bugs/refused-for-a-past-build.md#what-it-cost). After a full stop, nodes of 06d371e must be started one after another.
 - A game's own table of `Ref`s has [no protection from names that collide](bugs/salted-references.md#what-it-cost), as before.
 - `node` [founds a world](bugs/second-world.md) only by `found` or with `--initial-nodes`.

@@ -276,7 +276,7 @@ The evidence is thinner than usual. Sixteen ran at a time on about eight cores o
 | 21003 | The check resumed a session after its grace of 30 s. In 21008 it also got too few answers to judge one kind of login | It now allows for the expiry. The same seed passed |
 | 20186 | One timer had not rung 7 s after lost cells came back. It may pause for 30 s, so the record cannot say whether it was late or lost | The stage now waits. The same seed passed |
 | 20107, 20109 | The audit of 24,000 and 8,000 lists did not finish in 60 s. It was reading all the while | Not changed. Both lines had passed on `2d8dd92`, and the second did on `66b6614` |
-| 21034 | After `recover --accept-data-loss`, five tasks remained with another outcome than the lost nodes had answered, as [recovery.md](../docs/operate/recovery.md#when-a-cell-has-lost-its-majority-for-good) allows. The check's cut took 5 s to make, and the judge allows it only of answers that came after that | Not changed. It is [explained above](#on-297e47e) |
+| 21034 | After `recover --accept-data-loss`, five tasks remained with another outcome than the lost nodes had answered, as [recovery.md](../docs/operate/recovery.md#the-procedure) allows. The check's cut took 5 s to make, and the judge allows it only of answers that came after that | Not changed. It is [explained above](#on-297e47e) |
 
 **On `66b6614`,** ten stages ran, with seeds from 23101, and all passed. On `4ef51e1`, a backup that `fc20509` had made under load was restored, and both worlds passed as one history (seed 11901).
 
@@ -408,7 +408,7 @@ With two cut from two, the longest wait was 0.74 s.
 The check was changed in these ways.
 
 - A kill used to count as a reboot, and no longer does, so it now makes reboots too. With `--lose-node` they begin 20 s after the loss, and needing the lost node back is now a failure, not a note.
-- In seeds 1001 and 1021 a node stopped on damage to its stored objects, as [operations.md](../docs/operate/operations.md#what-a-restart-can-prove) says it will. One such stop is now allowed after each
+- In seeds 1001 and 1021 a node stopped on damage to its stored objects, as [operations.md](../docs/operate/disks.md#what-a-restart-can-prove) says it will. One such stop is now allowed after each
   damage, if the node says so and sets the data aside. The same records pass, and the runs were not repeated.
 - In seed 1014 a new player raised an exception. It was mended, and the seed then passed.
 - In seed 2023 all three further tries of `restore` came within 15 ms, while every node was down, so the world was never filled. A try that finds no node now waits for them. The seed then passed, with 400,564 committed.
@@ -454,7 +454,7 @@ These ran while `operate.py` was being written, the last two on `7a9fc74`. No no
 | `--seed 711`, as above | 155,623 | **status 2**, by a mistake in the check |
 
 In seed 708, three tasks reached the survivor just as it was cut off, and it did not answer them. They were sent again, and the majority committed them and was then lost. After
-`recover` each was there once, but at another place than its reply had said. So **a task that `recover` loses may remain with another outcome than its client was told**. [recovery.md](../docs/operate/recovery.md#when-a-cell-has-lost-its-majority-for-good)
+`recover` each was there once, but at another place than its reply had said. So **a task that `recover` loses may remain with another outcome than its client was told**. [recovery.md](../docs/operate/recovery.md#the-procedure)
 sets promises 1 and 3 aside for such tasks, and now says this too. The judge had held the lost majority's answers against the survivors. With `--recover behind` it now takes an answer
 as unknown if it came after the cut, only from lost nodes, to a task that was sent more than once. That is 4 answers in this record, which passes. The run was not repeated.
 A second checker agreed that the old judge was wrong, and narrowed the rule to this from one that discarded 613.
@@ -623,7 +623,7 @@ Two findings on `e785f01` have been [fixed](27-relays-and-lost-maps.md), and thi
 
 Two more are from `bcb48fd`, and one from `978af4c`.
 
-5. **One node whose note goes back together with its disk can break every promise.** [operations.md](../docs/operate/operations.md#what-a-restart-can-prove) said that a cell survives a minority of those.
+5. **One node whose note goes back together with its disk can break every promise.** [operations.md](../docs/operate/disks.md#what-a-restart-can-prove) said that a cell survives a minority of those.
    In `run.py --seed 1101 --seconds 20 --faults resumed_machine`, such a node and one that was 2 s behind elected a leader while the third was cut off. Then 20,603 acknowledged appends were
    gone, ids committed twice, and the node panicked at every start. **Narrowed:** on `978af4c` a note that was put back from a copy was disbelieved six times of six, and the run passed.
 6. **`/readyz` does not show damage inside stored objects.** In seed 1001 a node was ready for 7 s, and then stopped on it. Until then it is a faulty replica that nobody knows of.

@@ -19,7 +19,7 @@ L*n* is the *n*th line of `runs.txt`, with the seed `SEED` + *n*. S*n* is that o
 
 The stages' own faults come on top. On ad20665f the commonest random ones were 134 splits, 113 kills, 112 kills of all, 84 pauses, and 110 old, empty or corrupt disks. 1.9 million tasks ran in batches, and cells split 31 times.
 
-S22 and S53 showed the open bugs that they are marked with. S22 loses commits, as [the limits](../docs/limits.md#if-you-resume-a-machine-from-a-snapshot-with-its-memory) say.
+S22 and S53 showed the open bugs that they are marked with. S22 loses commits, as [the limits](../docs/limits.md#memory-snapshots) say.
 
 These ran on ad20665f too:
 
@@ -57,7 +57,7 @@ Since cdc3bb90 the supervisor sends that pool away. In the one run since, 376264
 **The memory.** With the folders in memory, 1.4 GB were written in 9 s. The slow node needed snapshots of all cells, and the manual lets a leader keep more log for that, which this stage does not allow for. That is the likely cause, but we did not measure the log.
 The stage stops writing at its limit, so the peaks of 746 and 733 MiB say nothing of where growth would end.
 
-**The other outcome after `recover`.** The survivor had led two cells, and logged tasks just before it was cut off. The majority ran them again, answered, and was then destroyed. [The manual](../docs/operate/recovery.md#when-a-cell-has-lost-its-majority-for-good) says that such a task may remain with another outcome.
+**The other outcome after `recover`.** The survivor had led two cells, and logged tasks just before it was cut off. The majority ran them again, answered, and was then destroyed. [The manual](../docs/operate/recovery.md#the-procedure) says that such a task may remain with another outcome.
 The judge allows that for answers from 0.25 s after the cut on, but elections are quicker now, and these came after 0.21 s. In a copy of the record without the 19 surviving tasks' late answers, all else passes. The judge still needs that bound replaced.
 
 **The erased replicas.** The stage wants a leader with entries that nobody else has, but cuts each direction by a separate command. All 24 tasks that the node never answered took effect, though none was sent again.

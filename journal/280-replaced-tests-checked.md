@@ -20,7 +20,7 @@ Reading shows two more ways to fail by chance. Neither was seen:
 
 | change | verdict | reason |
 |---|---|---|
-| `judge_operations.py` and `operate.py`: a task may have run twice once a lost node has logged a new lead | The old judge was wrong. As strict | [The manual](../docs/operate/recovery.md#when-a-cell-has-lost-its-majority-for-good) lets such a task remain with another outcome, and nothing promises that an election takes 0.25 s. A node logs its lead before that leader exists. Without such a line nothing is excused, so a change of the log's words cannot cause a pass. As before, the excuse is not tied to the task's own cell. One run of a debug build passed, and its first lead came 0.17 s after the cut |
+| `judge_operations.py` and `operate.py`: a task may have run twice once a lost node has logged a new lead | The old judge was wrong. As strict | [The manual](../docs/operate/recovery.md#the-procedure) lets such a task remain with another outcome, and nothing promises that an election takes 0.25 s. A node logs its lead before that leader exists. Without such a line nothing is excused, so a change of the log's words cannot cause a pass. As before, the excuse is not tied to the task's own cell. One run of a debug build passed, and its first lead came 0.17 s after the cut |
 | `stages/dismissals.py`: the leader goes unheard before it goes deaf | The old stage was wrong. As strict | All 24 unanswered tasks had taken effect, so the stage had not made the entries that it wanted kept. The demands are the same. It may still fail by chance: if the second cut comes an election later, the node may hear its successor, and drop those entries. To end that, cut both ways first, and then send tasks on sessions that were idle |
 | `faults.py`: further harm goes to a node whose objects still have damage | **The old check was right. Undone** | It emptied a disk only when every node was ready, and [the manual](../docs/operate/monitoring.md#health-and-readiness) says that any one may then get a new disk. The world stopped for good. That is the runtime's bug ready-before-scrubbed, and the change kept the check from meeting it. The check's row O4 now says that it was broken |
 

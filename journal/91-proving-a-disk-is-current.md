@@ -36,7 +36,7 @@ Nothing says that a node will never start again, and its folder may be in anothe
 
 A node that ran out of the note's reach, and then gets back exactly the folder that the note describes. Nothing on this machine has changed, so nothing here can
 tell. The disk does have all that was answered under that lineage. And a machine whose memory goes back with its disk.
-[operations.md](../docs/operate/operations.md#what-a-restart-can-prove) says how to avoid both.
+[operations.md](../docs/operate/disks.md#what-a-restart-can-prove) says how to avoid both.
 
 ## The evidence
 

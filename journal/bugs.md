@@ -468,7 +468,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `gateway/src/tests/transcripts.rs` | The older transcripts run with `early_below` 1. | **They were not wrong, but describe what is no longer the default, and they are as strict only about that.** No line of them changed. With the default of 8, 6 of the 34 at `978af4c` fail, among them those of `busy` from a cell, late tasks, acks and repeats. The new transcripts cover early tasks and their refusal, but not late tasks or repeats among them. Those are left to the simulator and [the independent check](../docs/internals/independent-check.md). |
 | `e2e/src/cluster.rs`, `cluster.test.ts` | Their players do not follow hints. | **As strict: they do just what they did before there were hints.** A test that kills a player's node needs the player to be there. But both clients move by default, and their tests of moving fail no node. With real processes, only the independent check's own client moves during faults. |
 | `tidefall-load`, `by_waits` | A session that followed a hint no longer counts as having lost its node. | **The old rule would have been wrong, and the new one is as strict.** Counting such moves would dilute the affected with sessions that nothing happened to. One that is held up still counts, and the report for a known node takes a move as an escape. No test covers `fled_after`. |
-| `judge_operations.py`, `Sequel` | After `--recover behind`, an answer is also unknown though the client sent the task only once, if it was sent before the cut was complete, and only lost nodes answered, after that and over 250 ms after the cut began. No answer that agrees with the surviving lists is set aside. | **The old test was wrong, and the new one is as strict as the promise allows.** [recovery.md](../docs/operate/recovery.md#when-a-cell-has-lost-its-majority-for-good) lets a survivor's earlier run remain, whoever sent the task again. A first replacement was too gentle, and was narrowed: it now sets aside 17 and 8 more answers in seeds 3009 and 3034, and three planted answers just outside it are caught. Both records predate the `severed` event. Seed 5009 has since written it and passed, but had no answer that only this rule sets aside. |
+| `judge_operations.py`, `Sequel` | After `--recover behind`, an answer is also unknown though the client sent the task only once, if it was sent before the cut was complete, and only lost nodes answered, after that and over 250 ms after the cut began. No answer that agrees with the surviving lists is set aside. | **The old test was wrong, and the new one is as strict as the promise allows.** [recovery.md](../docs/operate/recovery.md#the-procedure) lets a survivor's earlier run remain, whoever sent the task again. A first replacement was too gentle, and was narrowed: it now sets aside 17 and 8 more answers in seeds 3009 and 3034, and three planted answers just outside it are caught. Both records predate the `severed` event. Seed 5009 has since written it and passed, but had no answer that only this rule sets aside. |
 | `independent/run.py` | After `lost_cells` the audit was made to wait 35 s for timers, not 5. | **The old test is wrong, but the new one was gentler, so it was taken back.** [handlers.md](../docs/game/handlers.md) lets a timer that has waited for a lost cell pause for 30 s, and once three rang between the audit's readings of their two lists. But the longer wait excused every other timer too. The next row replaces it. |
 | `independent/judge_chores.py`, `late_timers` | If `stuck` listed timers as waiting during `lost_cells`, the audit reads at 5 s, at 35 s after each return of the cells, and 30 s after its first reading. A reading may lack only the rings of those timers, and only if their cells had been back for less than 35 s. The features' audit follows the first reading, so a watch may end on that or on an excused ring after it. | **The old audit was wrong.** The first replacement was as strict for timers that were never listed as waiting, but gave an excused timer up to 65 s and the features' audit up to 30 s more; both are closed in the commit "End a timer's excuse 35 s after its cells are back". The checking model accepted that the check takes `stuck`'s word for which timers waited during a real outage. A second AI model found both gaps closed, and the rule for watches as strict as the promise allows. That was read, and not run. |
 | `trial.rs`, `audit` | A list of over 40,000 marks is read in pieces. Seed 2750030067 had one that was too long for a reply. | **The old test was wrong, and the new one is as strict.** The pieces are checked against a digest that one task took. The check of a restored world has no such way out, and stops with a message if it meets such a list. |

@@ -48,7 +48,7 @@ At first a muster named an anchor only if no second log was as good. With four n
 
 None did. Cells of 2 to 5 replicas were recovered in the simulator, and given empty nodes, under the old names or new ones, amid random reboots and crashes. At some point a survivor was stopped. That test was not kept.
 
-- On 400 seeds, the same 106 stalled with the four rules and without them. They waited for nodes that had been given up and never came back: [nobody leaves a roll while most nodes are away](../../docs/operate/recovery.md#when-a-cell-has-lost-its-majority-for-good), and a survivor had rebooted. That is [reboot-after-recover](reboot-after-recover.md).
+- On 400 seeds, the same 106 stalled with the four rules and without them. They waited for nodes that had been given up and never came back: [nobody leaves a roll while most nodes are away](../../docs/operate/recovery.md#the-procedure), and a survivor had rebooted. That is [reboot-after-recover](reboot-after-recover.md).
   Of 160 that lost a survivor at a random moment, 74 had a leader without it, and 70 without the rules.
 - On 400 more, with outages of etcd too, the faults began only when nodes that do not come back had left the roll. All went on, and those of three or more replicas then outlived a survivor.
 - The three scenarios fail without the rules. The tests of `recover` on real processes pass.

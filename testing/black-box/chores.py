@@ -145,7 +145,7 @@ class Chores:
                 await asyncio.sleep(3)
 
     async def listed_are(self, wanted):
-        """docs/operate/operations.md allows the list a minute. A failure of the command does not take back the last list that it gave."""
+        """docs/operate/troubleshooting.md allows the list a minute. A failure of the command does not take back the last list that it gave."""
         deadline, last = time.monotonic() + 70, None
         while (listed := await self.list_stuck()) != sorted(wanted) and time.monotonic() < deadline:
             last = last if listed is None else listed
