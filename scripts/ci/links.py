@@ -1,4 +1,7 @@
-"""Checks that each link in a Markdown file leads to a file and a heading, and that each page which other files name exists."""
+"""Checks that each link in a Markdown file leads to a file and a heading, and that each page which other files name exists.
+
+It also checks that the page of limits links to every open bug.
+"""
 
 import re
 import subprocess
@@ -35,6 +38,12 @@ def missing_pages(source: Path) -> list[str]:
     return [name for name in PAGE.findall(source.read_text(errors="replace")) if not Path(name).exists()]
 
 
+def unlisted_bugs(bugs: str, limits: str) -> list[str]:
+    """The pages in the table of open bugs that `limits` does not link to."""
+    table = bugs.split("\n## Open\n")[1].split("\n## ")[0]
+    return [page for page in re.findall(r"^\| \[[^]]*\]\((bugs/[\w-]+\.md)", table, re.M) if page not in limits]
+
+
 def main() -> int:
     files = map(Path, subprocess.check_output(["git", "ls-files", "-z"], text=True).split("\0"))
     faults = [
@@ -43,6 +52,8 @@ def main() -> int:
         if file.is_file()
         for target in (broken_links(file) if file.suffix == ".md" else missing_pages(file))
     ]
+    unlisted = unlisted_bugs(prose(Path("journal/bugs.md")), prose(Path("docs/limits.md")))
+    faults += [f"docs/limits.md: it needs a line that links to the open bug journal/{page}" for page in unlisted]
     print(*faults, sep="\n")
     return 1 if faults else 0
 

@@ -7,7 +7,7 @@ import unittest
 from pathlib import Path
 
 from licences import is_allowed
-from links import broken_links
+from links import broken_links, unlisted_bugs
 from stages import Runner, Stage
 
 
@@ -32,3 +32,7 @@ class Checks(unittest.TestCase):
             page = Path(folder, "page.md")
             page.write_text("\ufeff# A `cell`, lost\r\n[a](#a-cell-lost) [b](page.md#found) [c](gone.md) [d](https://x.y) `f[0](x)`")
             self.assertEqual(list(broken_links(page)), ["page.md#found", "gone.md"])
+
+    def test_an_open_bug_needs_a_link_from_the_limits_and_a_fixed_one_does_not(self):
+        bugs = "# Bugs\n## Open\n| [a](bugs/a.md#left) | x |\n| [b](bugs/b.md) | x |\n## Fixed\n| [c](bugs/c.md) | x |\n"
+        self.assertEqual(unlisted_bugs(bugs, "[it](../journal/bugs/a.md)"), ["bugs/b.md"])
