@@ -19,6 +19,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [101](101-advances.md) Advances: lending without waiting for the commit, since removed
 - [103](103-rooms.md) Rooms for the leader
 - [248](248-crates-and-the-manual.md) Where to cut the cell, and the manual
+- [570](570-a-manual-by-reader.md) A manual that is sorted by reader
+- [571](571-release-notes-in-full.md) The release notes in full
 - [44](44-catching-up.md) A snapshot is worth nothing without the log behind it
 - [120](120-packing.md) The load is packed into as few cells as it needs
 - [121](121-reading-format-6.md) Deleting advances, and still reading format 6
