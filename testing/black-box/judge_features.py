@@ -28,8 +28,9 @@ def found(task):
 
 
 def watch_events(link):
+    """Live queries have a judge of their own, in extras/market.py."""
     for time, message in link.messages:
-        if "key" in message:
+        if "key" in message and not message["key"].startswith("@live:"):
             yield time, message["type"], message["key"], message
 
 

@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import datetime
 import itertools
 import json
 import os
 import pathlib
 import random
 import shutil
+import signal
 import time
 
 from bucket import BUCKET
@@ -95,6 +97,35 @@ class Observers:
                 self.backups.append(backup)
             elif place != BUCKET and not os.path.exists(f"{folder}/backup.json"):
                 self.operations.refused("an unfinished backup is checked", checked)
+
+    async def follow(self) -> None:
+        """The command is killed now and then, and started again."""
+        while not self.over:
+            words = "backup", "--to", f"{self.fleet.data}/cuts", "--follow", "--every-s", 1
+            job = asyncio.create_task(self.fleet.tool(*words, seconds=self.rng.choice([15, 150])))
+            await until(lambda job=job: self.over or job.done(), 200)
+            if job.done() and job.result()[0] != -signal.SIGKILL:
+                self.record.add("note", "`backup --follow` ended by itself", [job.result()[0], job.result()[1][-400:]])
+            job.cancel()
+            await asyncio.sleep(0.5)
+
+    async def note_cuts(self) -> None:
+        """Each is taken for a backup that began at the time which it is known by, and had ended when it was first seen."""
+        folder, start = f"{self.fleet.data}/cuts", time.time() - self.now()
+        while not await until(lambda: self.over, 0.5):
+            status, said = await run([self.options.binary, "inspect", "$world", "--from", folder, "--json"], 30)
+            if status == 0 and (at := json.loads(said[said.index("{") :])["at"]) not in [it["at"] for it in self.backups]:
+                began = datetime.datetime.fromisoformat(at).timestamp() - start
+                self.backups.append(cut := {"folder": folder, "at": at, "began": began, "ended": self.now(), "nodes": len(self.fleet.nodes)})
+                self.record.add("backup", 0, cut)
+        for cut in self.backups[::5]:
+            self.record.add("checked", cut["at"], await run([self.options.binary, "restore", "--check", *source(cut)], 60))
+        times = [cut["began"] for cut in self.backups] + [self.now()]
+        self.record.add("note" if self.backups else "stall", "cuts seen, and the longest gap", [len(self.backups), max(map(float.__sub__, times[1:], times), default=0)])
+
+
+def source(backup: dict[str, str]) -> list[str]:
+    return ["--from", backup["folder"], *(["--at", backup["at"]] if "at" in backup else [])]
 
 
 def sharing(options):

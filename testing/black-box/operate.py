@@ -26,7 +26,7 @@ from client import Record
 from features import Features
 from fleet import Fleet, amended, run
 from looks import lookers
-from observers import LONGEST_TIMER, Observers, damaged_copies, repeat_ids, resume_sessions, sharing
+from observers import LONGEST_TIMER, Observers, damaged_copies, repeat_ids, resume_sessions, sharing, source
 from operations import BLOWS, OPERATIONS, Operations, Stuck
 from run import ROOT, add_placement, finishes, isolate, keep_count
 from strains import Strains
@@ -42,7 +42,7 @@ def parse():
     parser.add_argument("--operations", nargs="+", choices=OPERATIONS, help="only these")
     parser.add_argument("--blows", nargs="+", choices=sorted(set(BLOWS)), help="only these faults, where any is allowed")
     parser.add_argument("--restores", type=int, default=1, help="how many of the backups are restored")
-    parser.add_argument("--backups", choices=["command", "shared", "bucket"], default="command", help="but for `command`, the nodes copy them")
+    parser.add_argument("--backups", choices=["command", "shared", "bucket", "cuts"], default="command", help="the nodes copy `shared` and `bucket`; `cuts` follow the world")
     parser.add_argument("--recover", choices=["in_turn", "at_once", "behind"], help="at the end, a majority is lost")
     parser.add_argument("--power", action="store_true", help="a reboot loses what was not synced; not with old or damaged disks")
     parser.add_argument("--chores", nargs="+", choices=["timers", "names", "calls", "events", "ranks"], default=[], help="in the first world")
@@ -135,7 +135,8 @@ async def operate(world, observers):
     options, operations = world.options, world.operations
     await observers.load_ballast()
     world.play(observers.set_timers(), observers.inspect(), world.chores.start())
-    watchers = [world.spawn(job) for job in (observers.record_traffic(), observers.back_up(0), observers.back_up(1))]
+    backups = [observers.follow(), observers.note_cuts()] if options.backups == "cuts" else [observers.back_up(0), observers.back_up(1)]
+    watchers = [world.spawn(job) for job in (observers.record_traffic(), *backups)]
     await asyncio.sleep(6)
     end = time.monotonic() + options.seconds
     with contextlib.suppress(Stuck):
@@ -143,7 +144,7 @@ async def operate(world, observers):
     observers.over = True
     await asyncio.gather(*watchers)
     if observers.backups:
-        outcome = await world.fleet.tool("restore", "--from", observers.backups[0]["folder"], seconds=30)
+        outcome = await world.fleet.tool("restore", *source(observers.backups[0]), seconds=30)
         operations.refused("a restore goes over a live world", outcome, "world")
     if not options.recover:
         return await world.audit(LONGEST_TIMER - 4)
@@ -221,13 +222,13 @@ async def restore(first, past, backup, other, number):
             probes = resume_sessions(world, past, backup), repeat_ids(world, past, backup["began"])
             world.play(*probes)
             await asyncio.sleep(3)
-            for name, folder in damaged_copies(backup["folder"], other["folder"], rng):
+            for name, folder in () if "at" in backup else damaged_copies(backup["folder"], other["folder"], rng):
                 operations.refused(name, await fleet.tool("restore", "--from", folder, *sharing(options), seconds=30), "backup")
                 operations.refused(name, await run([options.binary, "restore", "--check", "--from", folder], 30))
             record.add("restoring", None, None)
             crash = world.spawn(crash_soon(operations))
             for seconds in (rng.uniform(0.05, 0.6), 60, 60, 60):
-                status, said = await fleet.tool("restore", "--from", backup["folder"], *sharing(options), seconds=seconds)
+                status, said = await fleet.tool("restore", *source(backup), *sharing(options), seconds=seconds)
                 record.add("command", "restore", [status, said[-400:]])
                 if status == 0 or "holds a world already" in said:
                     break
@@ -237,7 +238,7 @@ async def restore(first, past, backup, other, number):
             await crash
             await operations.settle()
             await asyncio.sleep(3)
-            outcome = await fleet.tool("restore", "--from", other["folder"], seconds=30)
+            outcome = await fleet.tool("restore", *source(other), seconds=30)
             if other is not backup:
                 operations.refused("a restore goes over a restored world", outcome, "world")
             node = fleet.nodes[0]

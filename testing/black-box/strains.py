@@ -18,7 +18,8 @@ COUNTERS = (
     "objects_followed snapshots_started snapshots_installed gateway_busy_late gateway_busy_out_of_turn "
     "leaderships_handed_over log_bytes alarm_sheets_filled musters_founded packets_off_the_roll "
     "requests_behind gateway_busy_from_cell gateway_busy_withheld gateway_moves_made "
-    "remote_reads remote_reads_declined objects_asked_ahead spreads gatherings tasks_in_parallel tasks_conflicted tasks_travelled"
+    "remote_reads remote_reads_declined objects_asked_ahead spreads gatherings tasks_in_parallel tasks_conflicted tasks_travelled "
+    "objects_found_warm departures_deferred"
 ).split()
 # Each hides a task in frames that must not be taken for one.
 BAD_FRAMES = [

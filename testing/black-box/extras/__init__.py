@@ -3,9 +3,9 @@
 `reached` counts what a run has met. A run in which any count is zero has shown too little, and does not pass.
 """
 
-from extras import calls, erasures, events, horde, listings, ranks, sights, ticks
+from extras import calls, erasures, events, horde, listings, market, ranks, sights, ticks
 
-EXTRAS = {"calls": calls, "erasures": erasures, "events": events, "horde": horde, "listings": listings, "ranks": ranks, "sights": sights, "ticks": ticks}
+EXTRAS = {it.__name__.removeprefix("extras."): it for it in (calls, erasures, events, horde, listings, market, ranks, sights, ticks)}
 
 
 def played(h):

@@ -20,11 +20,12 @@ from stages.recoveries import Recoveries
 from stages.releases import Releases
 from stages.sizes import Sizes
 from stages.storms import Storms
+from stages.successions import Successions
 from stages.waits import Waits
 
 STAGES = {
     name: kind
-    for kind in (Accounts, Beginnings, Clocks, Deaths, Defaults, Disks, Dismissals, Drains, Endings, Handlers, Maps, Memory, Protocol, Readiness, Recoveries, Releases, Sizes, Storms, Waits)
+    for kind in (Accounts, Beginnings, Clocks, Deaths, Defaults, Disks, Dismissals, Drains, Endings, Handlers, Maps, Memory, Protocol, Readiness, Recoveries, Releases, Sizes, Storms, Successions, Waits)
     for name, method in vars(kind).items()
     if inspect.isfunction(method) and list(inspect.signature(method).parameters) == ["self", "how"] and not name.startswith("before_")
 }

@@ -8,7 +8,7 @@ import time
 
 from client import within
 from cluster import Node
-from fleet import amended
+from fleet import amended, run
 from losses import swap
 from stages.sizes import Sizes
 from workload import TIMER_PAUSE
@@ -101,6 +101,55 @@ class Beginnings(Sizes):
         for fault in self.kill_all, self.auction, self.kill if self.options.power else self.empty_disk:
             await fault()
         await self.temper_all(3, None, SLABS)
+        await asyncio.sleep(TIMER_PAUSE / 3)
+
+    def prepare_from_format_8(self) -> None:
+        for node in self.nodes:
+            node.command[node.command.index(self.options.binary)] = self.options.old_binary
+        self.cluster.binary = self.options.old_binary
+
+    async def from_format_8(self, how: str) -> None:
+        """Needs --old-binary, of format 8. This build must be refused while an old node runs. Then all are killed in the middle of an auction,
+        and start with this build. With `behind`, one has missed the last seconds. With `spoiled`, one later goes back to its old folder."""
+        await within(asyncio.gather(*(self.load_ballast(part, 2000) for part in range(20))), 120)
+        await self.temper_all(0, 1, SLABS)
+        [odd] = self.pick(1)
+
+        def upgraded(node: Node) -> list[str]:
+            return [self.options.binary if word == self.options.old_binary else word for word in node.command]
+
+        await odd.stop()
+        status, said = await run(upgraded(odd), 20)
+        self.expect("a new node's status beside old ones, and whether it names the wire", (status, "wire" in said), (1, True))
+        odd.start()
+        await self.all_ready_for(2)
+
+        async def upgrade() -> None:
+            if "behind" in how:
+                await self.kill_these([odd])
+                await asyncio.sleep(3)
+            await self.kill_these(self.nodes)
+            shutil.copytree(odd.data, odd.data + ".old")
+            await asyncio.sleep(8)  # Their leases run out.
+            for node in self.rebooting(self.nodes):
+                node.reboot()
+            for node in self.nodes:
+                node.command = upgraded(node)
+                node.start()
+            await self.must_go_on("the upgrade")
+
+        self.blow = upgrade
+        await self.auction()
+        del self.blow
+        await self.all_ready_for(2)
+        if "spoiled" in how:
+            await self.kill_these([odd])
+            self.spoil(odd, "old")
+            odd.start()
+            await self.all_ready_for(2)
+        await self.temper_all(1, 2, SLABS)
+        await self.kill_all()
+        await self.temper_all(2, None, SLABS)
         await asyncio.sleep(TIMER_PAUSE / 3)
 
     def prepare_one_to_three(self) -> None:

@@ -21,8 +21,8 @@ class Storms(Stage):
         self.record.add("victims", None, [node.name for node in nodes])
         return nodes
 
-    async def strike(self, node):
-        self.target, name, commits = node, self.choose("blow", self.options.faults or AIMED), self.record.commits
+    async def strike(self, node, blows=AIMED):
+        self.target, name, commits = node, self.choose("blow", self.options.faults or blows), self.record.commits
         self.record.add("fault", name, None)
         await getattr(self, name)()
         self.record.add("healed", name, self.record.commits - commits)

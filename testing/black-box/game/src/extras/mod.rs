@@ -4,6 +4,7 @@ mod calls;
 mod erasures;
 mod events;
 mod horde;
+mod market;
 mod ranks;
 mod sights;
 mod ticks;
@@ -18,6 +19,8 @@ pub enum Extra {
     Emit(events::News),
     Climb(ranks::Climb),
     Rank(ranks::Questions),
+    Stock(market::Stock),
+    Browse(market::Browse),
     Walk(sights::Walk),
     Gaze(sights::Gaze),
     Start(ticks::Start),
@@ -31,6 +34,8 @@ pub fn carry_out(tx: &mut Tx, extra: &Extra, tag: u64, seen: &[crate::Seen]) -> 
         Extra::Emit(news) => events::emit(tx, news, tag, seen)?,
         Extra::Climb(climb) => ranks::change(tx, climb)?,
         Extra::Rank(questions) => return ranks::answer(tx, questions),
+        Extra::Stock(stock) => market::stock(tx, stock, tag)?,
+        Extra::Browse(browse) => return market::browse(tx, browse),
         Extra::Walk(walk) => sights::walk(tx, walk, tag)?,
         Extra::Gaze(gaze) => sights::gaze(tx, gaze)?,
         Extra::Start(start) => ticks::start(tx, start, tag)?,
@@ -46,8 +51,15 @@ fn read_all<T: Object + Clone>(tx: &mut Tx, wanted: &[Ref<T>]) -> Result<Vec<Opt
 }
 
 pub fn add_to(game: Game) -> Game {
-    let parts =
-        [calls::add_to, erasures::add_to, events::add_to, horde::add_to, sights::add_to, ticks::add_to];
+    let parts = [
+        calls::add_to,
+        erasures::add_to,
+        events::add_to,
+        horde::add_to,
+        market::add_to,
+        sights::add_to,
+        ticks::add_to,
+    ];
     parts.iter().fold(game, |game, add_to| add_to(game))
 }
 
