@@ -166,6 +166,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [340](340-the-beat-is-the-batch.md) The beat is the batch, and what a task really costs its leader
 - [400](400-a-cheaper-crossing.md) A cheaper crossing, and the second books on another thread
 - [430](430-what-a-run-costs.md) What a run costs, and a quarter of it gone
+- [500](500-what-stands-in-the-leaders-way.md) What stands in the leader's way: bytes by kind, and three flat profiles
 - [176](176-logins-wait-for-their-objects.md) Logins wait for their objects
 - [220](220-crowds-queue-apart.md) Crowds queue apart
 - [221](221-storms-that-fed-themselves.md) Storms that fed themselves
