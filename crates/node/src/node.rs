@@ -194,7 +194,7 @@ async fn serve(
         maps: control.maps(),
     };
     let board = admin.board.clone();
-    let links = Links::new(caller, process::reactor("peers-out")?, board.clone());
+    let links = Links::new(caller, process::reactor("peers-out")?, board.clone())?;
     links.births.read(&store);
     links.births.follow(&control.map())?;
     let router = Arc::new(Router { id: control.id(), links, gateways, replicas: Default::default(), board });

@@ -4,7 +4,7 @@
 //! replica ─handoff─> outbox ─outbox─> socket ··· network ··· socket ─reader─> inbox ─inbox─> replica
 //! ```
 //!
-//! A round trip, as the probes measure it, has two each of `outbox`, `reader` and the network.
+//! A round trip, as the probes measure it, has two each of `reader` and the network, and of `outbox` without its wait for the beat.
 
 use std::collections::BTreeMap;
 

@@ -86,7 +86,9 @@ impl Arrival {
                 router.board.checkup.lock().note_echo(clock::time(), from, Time(sent_us));
                 // One from the future answers a process that had this node's name before.
                 if let Some(took_us) = clock::time().0.checked_sub(sent_us) {
-                    router.board.round_trips.lock().record(Duration::from_micros(took_us));
+                    let took = Duration::from_micros(took_us);
+                    router.board.round_trips.lock().record(took);
+                    router.links.beat.note_round_trip(from, took);
                 }
             }
             Arrival::Closed => router.suspect(from),

@@ -13,11 +13,12 @@
 //! Receipts are how a sender notices a link that swallows everything. An idle link carries nothing, and in the end
 //! is closed, unless the two nodes have shared a cell.
 //! While a node cannot be reached directly, its connection runs through a third: see [`search`] and [`relay`].
-//! Replication's and gateways' packets are written by the thread that sends them: see [`wire`].
+//! Replication's packets are written by the thread that sends them: see [`wire`]. The others share their writes: see [`beat`].
 //! A long packet goes in [`pieces`].
 //! [`arrivals`] measures the round trip, and can lengthen it on purpose.
 
 mod arrivals;
+mod beat;
 mod caller;
 mod connection;
 pub mod copies;

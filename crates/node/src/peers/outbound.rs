@@ -13,6 +13,7 @@ use unzoned_cell::NodeId;
 use unzoned_cell::packet::{Body, Packet};
 
 use super::Caller;
+use super::beat::Beat;
 use super::frame::{self, Kind};
 use super::link::Link;
 use super::outbox::Outbox;
@@ -22,7 +23,7 @@ use crate::runaway::Offence;
 use crate::waits::Wait;
 use crate::{clock, priority};
 
-/// The reader is timed at one in so many sends, so that a quiet node seldom wakes it for that.
+/// The reader is timed at one in so many writes of replication, so that a quiet node seldom wakes it for that.
 const SENDS_PER_TIMING: u64 = 101;
 
 pub(super) type Outboxes = RwLock<SaltedMap<NodeId, Arc<Outbox>>>;
@@ -32,13 +33,13 @@ thread_local! {
     static SCRATCH: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
-/// Whose thread sends. That decides which writes it makes itself, and which it leaves to the links' thread.
+/// Whose thread sends. That decides which writes it makes itself, and which it leaves to the beat's thread.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Sender {
     /// It writes only to the links that have replication's packets, which are few in a cluster of any size. A leader
     /// may have answers for every node, and no time for so many system calls.
     Replica,
-    /// A gateway's, or the one that sends for a busy leader. It makes all its writes, since it costs more to wake another.
+    /// A gateway's, or the one that sends for a busy leader. It also makes a sweep that is due, since it costs more to wake another.
     Other,
 }
 
@@ -50,62 +51,70 @@ pub struct Links {
     pub(super) doubted: broadcast::Sender<NodeId>,
     /// The thread that reads what other nodes send, once it has started.
     pub(super) reader: OnceLock<Handle>,
+    pub(super) beat: Arc<Beat>,
     sends: AtomicU64,
     reactor: Handle,
     outboxes: Arc<Outboxes>,
     board: Arc<Board>,
 }
 
-/// The writes that one thread owes to the links that it has queued packets for: one for each, and replication's first.
+/// The writes that one thread owes to the links that it has queued packets for.
 pub struct Writes<'a> {
     links: &'a Links,
     sender: Sender,
-    /// Each says whether it has replication's packets.
-    due: VecDeque<(NodeId, Arc<Outbox>, bool)>,
+    /// The links that have replication's packets, which go first.
+    urgent: VecDeque<Arc<Outbox>>,
+    /// Those that have others, until they join the beat.
+    ordinary: Vec<Arc<Outbox>>,
+    /// What is left of a sweep that has fallen to this thread.
+    swept: VecDeque<Arc<Outbox>>,
 }
 
 impl Writes<'_> {
     /// False if the packet was dropped at once. It may still be later.
     pub fn add(&mut self, packet: &Packet) -> bool {
-        let mut at = self.due.iter().position(|(to, ..)| *to == packet.to).unwrap_or_else(|| {
-            self.due.push_back((packet.to, self.links.outbox(packet.to), false));
-            self.due.len() - 1
-        });
-        if !self.due[at].2 && matches!(&packet.body, Body::Cell { message, .. } if message.is_replication()) {
-            let (to, outbox, _) = self.due.remove(at).expect("it has just been found");
-            outbox.is_vital.store(true, Relaxed);
-            at = self.due.partition_point(|&(.., has_replication)| has_replication);
-            self.due.insert(at, (to, outbox, true));
+        let outbox = self.links.outbox(packet.to);
+        self.links.push_sign_of_life(&outbox, packet);
+        let is_queued = self.links.push(&outbox, packet);
+        match &packet.body {
+            Body::Cell { message, .. } if message.is_replication() => {
+                outbox.is_vital.store(true, Relaxed);
+                if !self.urgent.iter().any(|listed| Arc::ptr_eq(listed, &outbox)) {
+                    self.urgent.push_back(outbox);
+                }
+            }
+            // A failover waits for it, and it may be for every node.
+            Body::News(_) => outbox.flush(),
+            _ => self.ordinary.push(outbox),
         }
-        let outbox = &self.due[at].1;
-        self.links.push_sign_of_life(outbox, packet);
-        self.links.push(outbox, packet)
+        is_queued
     }
 
     /// False if none was left.
     pub fn make_next(&mut self) -> bool {
-        let Some((_, outbox, has_replication)) = self.due.pop_front() else { return false };
-        if has_replication || self.sender == Sender::Other {
-            outbox.flush_now()
-        } else {
-            outbox.flush()
-        }
-        if self.due.is_empty() {
+        if let Some(outbox) = self.urgent.pop_front() {
+            outbox.flush_now();
             self.links.time_the_reader();
+            return true;
         }
-        true
+        if self.swept.is_empty() {
+            self.swept = self.links.beat.join(&mut self.ordinary, self.sender == Sender::Other).into();
+        }
+        self.swept.pop_front().inspect(|outbox| outbox.release()).is_some()
     }
 }
 
 impl Links {
-    pub fn new(caller: Caller, reactor: Handle, board: Arc<Board>) -> Links {
+    pub fn new(caller: Caller, reactor: Handle, board: Arc<Board>) -> std::io::Result<Links> {
         reactor.spawn(async { priority::wake_promptly() });
         let ((births, reader, sends, outboxes), doubted) = (Default::default(), broadcast::Sender::new(64));
-        Links { births, caller: caller.into(), doubted, reader, sends, reactor, outboxes, board }
+        let (caller, beat) = (caller.into(), Beat::start()?);
+        Ok(Links { births, caller, doubted, reader, beat, sends, reactor, outboxes, board })
     }
 
     pub fn writes(&self, sender: Sender) -> Writes<'_> {
-        Writes { links: self, sender, due: VecDeque::new() }
+        let (urgent, ordinary, swept) = Default::default();
+        Writes { links: self, sender, urgent, ordinary, swept }
     }
 
     /// A task waits for that thread as long as a packet that arrived now would.

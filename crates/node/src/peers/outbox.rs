@@ -74,6 +74,14 @@ struct Lanes {
     overtaking: Lane,
     urgent: Lane,
     ordinary: Lane,
+    /// The next sweep has this outbox on its list.
+    is_held: bool,
+}
+
+impl Lanes {
+    fn bytes(&self) -> usize {
+        self.overtaking.bytes + self.urgent.bytes + self.ordinary.bytes
+    }
 }
 
 #[derive(Default)]
@@ -207,6 +215,25 @@ impl Outbox {
         }
     }
 
+    /// Whether the caller must put it on the list of the next [sweep](super::beat). So much as fills a write does not wait for that.
+    pub fn hold(&self) -> bool {
+        let mut lanes = self.lanes.lock();
+        match lanes.bytes() {
+            0 => false,
+            1..=QUICK_BYTES => !std::mem::replace(&mut lanes.is_held, true),
+            _ => {
+                self.flush();
+                false
+            }
+        }
+    }
+
+    /// The sweep has come to it.
+    pub fn release(&self) {
+        self.lanes.lock().is_held = false;
+        self.flush_now();
+    }
+
     /// Lets senders write to a connection themselves.
     pub fn lend(&self, wire: Arc<Wire>, is_in_doubt: watch::Receiver<bool>) -> Lent<'_> {
         *self.wire.lock() = Some((wire, is_in_doubt));
@@ -225,8 +252,7 @@ impl Outbox {
     }
 
     fn bytes(&self) -> usize {
-        let lanes = self.lanes.lock();
-        lanes.overtaking.bytes + lanes.urgent.bytes + lanes.ordinary.bytes
+        self.lanes.lock().bytes()
     }
 
     /// One write's worth: a chunk of each lane that has one.
@@ -234,7 +260,7 @@ impl Outbox {
         let (mut lanes, mut sent) = (self.lanes.lock(), self.sent.lock());
         sent.writes += 1;
         let mut pieces = VecDeque::new();
-        let Lanes { overtaking, urgent, ordinary } = &mut *lanes;
+        let Lanes { overtaking, urgent, ordinary, .. } = &mut *lanes;
         let queued_at = [overtaking, urgent, ordinary].map(|lane| lane.pop(&mut pieces, &mut sent));
         queued_at.into_iter().flatten().min().inspect(|&since| self.waits.record(Wait::Outbox, since));
         pieces

@@ -41,7 +41,7 @@ impl Stage {
             Caller { id: SENDER, build: Default::default(), lock: Default::default(), guard: None, maps };
         Stage {
             card: caller.card(),
-            links: Links::new(caller, Handle::current(), Arc::default()),
+            links: Links::new(caller, Handle::current(), Arc::default()).unwrap(),
             nodes,
             map,
         }
