@@ -39,6 +39,8 @@ pub struct Host {
     pub stalled_until: Time,
     /// What its thread would have spent.
     pub spent: Duration,
+    /// To other replicas, of any cell.
+    pub bytes_sent: u64,
     /// Each with when it left, and its size.
     pub sent: Vec<(Time, usize, Packet)>,
     /// What has come, or will in this step. It goes into the inbox when the next turn begins.
@@ -61,6 +63,7 @@ impl Host {
             sync,
             stalled_until,
             spent,
+            bytes_sent: 0,
             sent,
             arrivals,
             inbox,

@@ -52,6 +52,12 @@ struct Args {
     /// Players begin evenly over so many seconds, and not all at once
     #[arg(long, value_name = "S", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=3600))]
     ramp: u64,
+    /// They all log in before the ramp, and not each a second before it begins
+    #[arg(long, requires = "ramp")]
+    logged_in: bool,
+    /// Players who all log in at the start then do nothing for so many seconds
+    #[arg(long, value_name = "S", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=3600))]
+    idle: u64,
     /// Give Tidefall's offline accounts no lore and no quests, to save memory
     #[arg(long)]
     shrunk: bool,

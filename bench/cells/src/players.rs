@@ -55,7 +55,7 @@ impl Players {
 
     /// Returns its number.
     pub fn add(&mut self) -> usize {
-        self.all.push(Player::default());
+        self.all.push(Player { is_paused: true, ..Player::default() });
         self.all.len() - 1
     }
 
@@ -70,7 +70,10 @@ impl Players {
     pub fn hear(&mut self, now: Time, number: usize, message: ServerMessage) {
         let player = &mut self.all[number];
         match message {
-            ServerMessage::Opened { .. } => self.logged_in += 1,
+            ServerMessage::Opened { .. } => {
+                (self.logged_in, player.is_paused) = (self.logged_in + 1, false);
+                self.stirred.push(number);
+            }
             ServerMessage::Committed { seq, .. } | ServerMessage::Rejected { seq, .. }
                 if seq == player.answered + 1 =>
             {

@@ -16,6 +16,7 @@ pub struct Sample {
     counts: BTreeMap<&'static str, u64>,
     /// By each leader's thread.
     spent: Vec<Duration>,
+    bytes_sent: Vec<u64>,
     working: usize,
 }
 
@@ -25,13 +26,16 @@ pub struct Stretch {
     counts: BTreeMap<&'static str, u64>,
     /// How much of that time each leader's thread was at work, from the least.
     busy_percents: Vec<f64>,
+    /// By one leader.
+    most_bytes_sent: u64,
 }
 
 impl Sample {
     pub fn of(world: &World) -> Sample {
         let spent = world.leaders().iter().map(|host| host.spent).collect();
         let working = world.leaders().iter().filter(|host| !host.replica.status().rests).count();
-        Sample { at: world.now.time, counts: world.counts(), spent, working }
+        let bytes_sent = world.leaders().iter().map(|host| host.bytes_sent).collect();
+        Sample { at: world.now.time, counts: world.counts(), spent, bytes_sent, working }
     }
 
     pub fn since(&self, before: &Sample) -> Stretch {
@@ -40,7 +44,8 @@ impl Sample {
         let mut busy_percents =
             Vec::from_iter(spent.map(|it| 100.0 * it.div_duration_f64(self.at - before.at)));
         busy_percents.sort_by(f64::total_cmp);
-        Stretch { span: before.at..self.at, counts, busy_percents }
+        let sent = self.bytes_sent.iter().zip(&before.bytes_sent).map(|(now, before)| now - before);
+        Stretch { span: before.at..self.at, counts, busy_percents, most_bytes_sent: sent.max().unwrap_or(0) }
     }
 }
 
@@ -72,17 +77,18 @@ pub fn print_waits(waits: Vec<Wait>, samples: &[Sample], timed: &Stretch) {
     let groups = (!crowd.is_empty()).then(|| [true, false].map(|it| Waits::new(group(it))));
     let all = Waits::new(waits);
     let apart = if groups.is_some() { "  bystanders' p99" } else { "" };
-    println!("second  answered  refused  p99 ms  waited  median  busiest  cells{apart}");
+    println!("second  answered  refused  p99 ms  waited  median  busiest  cells  MB{apart}");
     for (second, pair) in samples.windows(2).enumerate() {
         let stretch = pair[1].since(&pair[0]);
         let (span, (median, busiest)) = (&stretch.span, stretch.busy_percents());
         println!(
-            "{second:6} {:9} {:8} {:>7} {:6.1}% {median:6.0}% {busiest:7.0}% {:6}{}",
+            "{second:6} {:9} {:8} {:>7} {:6.1}% {median:6.0}% {busiest:7.0}% {:6} {:3}{}",
             all.answered(span),
             all.refused(span),
             all.percentile(span, 99),
             100.0 * stretch.per_commit("tasks_waited"),
             pair[1].working,
+            stretch.most_bytes_sent / 1_000_000,
             groups.as_ref().map_or(String::new(), |[_, rest]| format!("{:>17}", rest.percentile(span, 99))),
         );
     }
@@ -99,10 +105,11 @@ pub fn print_costs(timed: &Stretch, unanswered: u64, with_counters: bool) {
     let (tasks_per_s, (median, busiest)) =
         (timed.count("tasks_committed") as f64 / timed.seconds(), timed.busy_percents());
     println!(
-        "{tasks_per_s:.0} tasks/s, {:.2} µs and {:.0} log bytes each, median thread {median:.0}%, busiest {busiest:.0}%, \
+        "{tasks_per_s:.0} tasks/s, {:.2} µs and {:.0} log bytes each, {:.0} between nodes, median thread {median:.0}%, busiest {busiest:.0}%, \
          {:.1}% waited, {} rejected, {unanswered} unanswered",
         1e4 * timed.busy_percents.iter().sum::<f64>() / tasks_per_s,
         timed.per_commit("log_bytes"),
+        timed.per_commit("peer_bytes_sent"),
         100.0 * timed.per_commit("tasks_waited"),
         timed.count("tasks_rejected"),
     );

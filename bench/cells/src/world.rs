@@ -1,6 +1,6 @@
 //! Real cells and a real gateway on one thread, under virtual time. All leaders and the gateway share a node's id, and nothing else.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,6 +49,8 @@ pub struct World {
     packets_sent: u64,
     /// Those that neither come from the gateway nor go to it.
     peer_packets_sent: u64,
+    /// Each with when it is due, its player and its token.
+    logins: VecDeque<(Time, usize, String)>,
     conditions: Option<Conditions>,
     rng: SmallRng,
 }
@@ -81,6 +83,7 @@ impl World {
             network,
             packets_sent: 0,
             peer_packets_sent: 0,
+            logins: VecDeque::new(),
             conditions: None,
             rng,
         };
@@ -138,7 +141,9 @@ impl World {
 
     /// The leaders' and the gateway's counters, summed.
     pub fn counts(&self) -> BTreeMap<&'static str, u64> {
-        let mut sums = BTreeMap::from([("peer_packets_sent", self.peer_packets_sent)]);
+        let bytes = self.hosts.iter().map(|host| host.bytes_sent).sum();
+        let mut sums =
+            BTreeMap::from([("peer_packets_sent", self.peer_packets_sent), ("peer_bytes_sent", bytes)]);
         let leaders = self.leaders().iter().flat_map(|host| host.replica.counters().iter());
         for (name, count) in leaders.chain(self.gateway.counters().iter()) {
             *sums.entry(name).or_default() += count;
@@ -149,6 +154,22 @@ impl World {
     /// Players are numbered from 0, in the order in which they log in.
     pub fn log_in(&mut self, token: String) -> usize {
         let number = self.players.add();
+        self.open(number, token);
+        if number.is_multiple_of(16) {
+            self.step();
+        }
+        self.await_logins(number.saturating_sub(LOGINS_AT_ONCE));
+        number
+    }
+
+    /// Its tasks wait until then. No login may be due before an earlier one.
+    pub fn log_in_at(&mut self, at: Time, token: String) -> usize {
+        let number = self.players.add();
+        self.logins.push_back((at, number, token));
+        number
+    }
+
+    fn open(&mut self, number: usize, token: String) {
         let id = ConnectionId(number as u64);
         self.gateway.handle_connected(self.now, id);
         self.gateway.handle_message(
@@ -156,11 +177,6 @@ impl World {
             id,
             ClientMessage::Open { token, moves: false, confirms: false },
         );
-        if number.is_multiple_of(16) {
-            self.step();
-        }
-        self.await_logins(number.saturating_sub(LOGINS_AT_ONCE));
-        number
     }
 
     pub fn await_logins(&mut self, count: usize) {
@@ -197,6 +213,9 @@ impl World {
                     }
                     _ => {
                         self.peer_packets_sent += 1;
+                        // Entries of the log are passed on as they are.
+                        let on_the_wire = if bytes > 0 { bytes } else { host::encode(&packet).len() };
+                        self.hosts[number].bytes_sent += on_the_wire as u64;
                         self.post(left_at + hop, bytes, packet)
                     }
                 }
@@ -216,6 +235,9 @@ impl World {
                     self.gateway.handle_news(now, news);
                 }
             }
+        }
+        while let Some((_, number, token)) = self.logins.pop_front_if(|(at, ..)| *at <= now.time) {
+            self.open(number, token);
         }
         self.players.poll(now.time, |number, task| {
             self.gateway.handle_message(now, ConnectionId(number as u64), ClientMessage::Task(task));

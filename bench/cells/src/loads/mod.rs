@@ -87,7 +87,7 @@ impl Ramp {
     }
 }
 
-/// With the players logged in, and the number of the first.
+/// With the number of the first player. All have logged in, or will do so a second before they begin.
 fn seeded(args: &Args, game: Game, seeds: impl Iterator<Item = Encoded>) -> anyhow::Result<(World, usize)> {
     let (mut config, mut door) = (Config::default(), unzoned_gateway::Config::default());
     (config.pack_to, config.cache_bytes) = (config.pack_to.filter(|_| args.packed), 16 << 30);
@@ -126,7 +126,20 @@ fn seeded(args: &Args, game: Game, seeds: impl Iterator<Item = Encoded>) -> anyh
         world.set_conditions(args.conditions.ideal());
     }
     world.run(Duration::from_secs(3));
+    if args.ramp > 0 && !args.logged_in {
+        let began = world.now.time;
+        let at = |player| Time(began.0 + begins_at_us(player, args.players, args.ramp * SECOND_US));
+        let numbers = Vec::from_iter(
+            (0..args.players).map(|player| world.log_in_at(at(player), format!("dev:{player}"))),
+        );
+        if args.waits {
+            world.set_conditions(args.conditions.in_second(0));
+        }
+        world.run(Duration::from_secs(1));
+        return Ok((world, numbers[0]));
+    }
     let numbers = Vec::from_iter((0..args.players).map(|player| world.log_in(format!("dev:{player}"))));
     world.await_logins(numbers[0] + numbers.len());
+    world.run(Duration::from_secs(args.idle));
     Ok((world, numbers[0]))
 }
