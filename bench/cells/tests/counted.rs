@@ -7,7 +7,8 @@ fn run(flags: &str) -> String {
 }
 
 fn run_sized(size: &str, flags: &str) -> String {
-    let flags = ["--waits --counted --shrunk --counters --cells 3 --seconds 2", size, flags].join(" ");
+    let cells = if size.contains("--cells") { "" } else { "--cells 3" };
+    let flags = ["--waits --counted --shrunk --counters --seconds 2", cells, size, flags].join(" ");
     let output = Command::new(env!("CARGO_BIN_EXE_cells")).args(flags.split_whitespace()).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap()
@@ -80,4 +81,12 @@ fn a_host_is_slow_from_the_second_that_is_given() {
     let output = run("--slow-cell 10 --slow-from 2");
     let excess = |second| figure(&output, second, 6) / figure(&output, second, 5);
     assert!(excess("1") < 3.0 && excess("2") > 3.0, "{output}");
+}
+
+/// The first cell has drawn in most sectors by then.
+#[test]
+fn a_rush_of_logins_spreads_the_world_and_leaves_the_first_cell_no_more_than_its_share() {
+    let output = run_sized("--cells 9 --players 6000 --warm-up 1", "--packed --ramp 2");
+    assert_eq!(figure(&output, "0", 7), 9.0, "{output}");
+    assert!(figure(&output, "2", 6) < 2.0 * figure(&output, "2", 5), "{output}");
 }

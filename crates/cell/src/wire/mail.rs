@@ -102,6 +102,8 @@ pub(crate) struct Report {
     pub strain: f32,
     /// The share of its memory or of its disk that is.
     pub bulk: f32,
+    /// The logins that have lately come to it from gateways.
+    pub logins: f32,
     /// It refuses tasks, or is taking in many objects, as in a cold start.
     pub is_unsettled: bool,
 }

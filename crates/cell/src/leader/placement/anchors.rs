@@ -109,7 +109,7 @@ impl Anchors {
 
     /// Whether it is some player's, in a world where players live with their anchors.
     pub(super) fn holds_in_place(&self, key: &Key) -> bool {
-        self.is_loyal && self.belongings.kinds().any(|kind| key.is_of_kind(kind))
+        self.is_loyal && self.belongings.includes(key)
     }
 
     /// Whether a session that has shown no anchor is likely to have one all the same.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
-use super::forecast::{CROSSING, MANY_NODES};
+use super::forecast::{CROSSING, is_rush};
 use super::gathering::Gathering;
 use super::load::{LoadMeter, Rate};
 use super::packing::{Packing, ROUND};
@@ -32,11 +32,6 @@ const CROSSING_LOGS: f32 = 10.0;
 /// What a task's first use of an object costs the thread, as it does a new leader for all of them.
 const FILLING: Duration = Duration::from_micros(15);
 
-/// The resting cells together pass on this many new sessions at once, and as many again in this long. Their load shows only
-/// later, and a greater rush will need many cells. Among [`MANY_NODES`] it is one node's share of that, which one cell soon hands on again.
-const NEWCOMERS: f32 = 100_000.0;
-const NEWCOMERS_FOR: Duration = Duration::from_secs(60);
-
 #[derive(Debug, Default)]
 pub(crate) struct Balance {
     pub meter: LoadMeter,
@@ -56,8 +51,6 @@ pub(crate) struct Balance {
     filled: u64,
     filling: Rate,
     surge_until: Time,
-    /// When the new sessions that have been passed on would all have gone, at the steady rate.
-    newcomers_until: Time,
     round_at: Time,
 }
 
@@ -84,18 +77,19 @@ impl Balance {
         rng: &mut impl Rng,
     ) -> Option<CellId> {
         let (now, here) = (cx.now.time, peers.news().cell);
-        let to = self.packing.working(&cx.layout).choose(rng).filter(|_| !self.packing.works(here))?;
+        self.meter.logins += f32::from(!is_resent);
+        let stays = self.packing.works(here) || self.sees_rush(cx, 1.0);
+        let to = self.packing.working(&cx.layout).filter(|_| !stays).choose(rng)?;
         if peers.misses(now, to) {
             peers.hint(to, Hint::HowBusy);
         }
-        let nodes = cx.layout.nodes.len();
-        let most = if nodes >= MANY_NODES { NEWCOMERS / nodes as f32 } else { NEWCOMERS };
-        let share = NEWCOMERS_FOR.mul_f32(cx.layout.cells.len() as f32 / most);
         let has_room = peers.heard(to).is_some_and(|(_, load)| load.room > 0.0 && !load.shuns_newcomers);
-        (has_room && peers.is_awake(now, to) && self.newcomers_until < now + NEWCOMERS_FOR).then(|| {
-            self.newcomers_until = self.newcomers_until.max(now) + share * u32::from(!is_resent);
-            to
-        })
+        (has_room && peers.is_awake(now, to)).then_some(to)
+    }
+
+    /// Whether the world has this share of a rush of logins, if each cell gets as many as this one.
+    fn sees_rush(&self, cx: &Context, share: f32) -> bool {
+        is_rush(cx.layout.nodes.len(), self.meter.logins * cx.layout.cells.len() as f32 / share)
     }
 
     pub fn is_packed(&self) -> bool {
@@ -134,7 +128,7 @@ impl Balance {
 
     /// Whether the cell is so much busier than this one that it would shed load.
     pub(super) fn is_fuller(&self, peers: &Peers, cell: CellId) -> bool {
-        let least = self.packing.pressed(self.meter.strain()).max(UNEVEN * self.meter.strain());
+        let least = self.packing.pressed().max(UNEVEN * self.meter.strain());
         peers.heard(cell).is_some_and(|(_, load)| load.busy > least)
     }
 
@@ -202,7 +196,8 @@ impl Balance {
         self.filling.add(filled.saturating_sub(std::mem::replace(&mut self.filled, filled)) as f32);
         self.filling.update_eagerly(seconds);
         let has_load = self.meter.tasks.per_s >= 1.0 || self.meter.work.per_s >= IDLE;
-        self.packing.attend(cx, peers, has_load.then(|| self.report(cx, objects)));
+        let has_news = has_load || self.sees_rush(cx, 0.5);
+        self.packing.attend(cx, peers, has_news.then(|| self.report(cx, objects)));
         self.largest_per_s = 0.0;
 
         let rests = !self.packing.works(here) || cx.layout.stage(here) >= Some(Stage::Retiring);
@@ -240,6 +235,7 @@ impl Balance {
             crossings_per_s: pace * meter.crossings.per_s,
             largest_group_per_s: pace * meter.tasks.per_s * meter.share_of(self.largest_per_s),
             work: demand * meter.work.per_s,
+            logins: meter.logins,
             strain: (strain - self.filling.per_s * FILLING.as_secs_f32()).max(strain / 2.0),
             is_unsettled: meter.demand() > 1.01 || meter.keeps.per_s > (meter.tasks.per_s / 4.0).max(100.0),
             bulk: memory.min(1.0).max(2.0 * self.short_of_disk.per_s),

@@ -3,6 +3,7 @@
 //! A name alone does not tell. Where accounts and zones are both numbered, zone 17 is not player 17's.
 
 use smol_str::SmolStr;
+use unzoned_api::Key;
 
 use crate::request::SESSION_KIND;
 use crate::wire::errand::Need;
@@ -32,6 +33,11 @@ struct Kind {
 impl Belongings {
     pub fn kinds(&self) -> impl Iterator<Item = &str> {
         self.kinds.iter().filter(|it| it.share >= NAMESAKES).map(|it| it.name.as_str())
+    }
+
+    /// Whether it is of a kind that players own.
+    pub fn includes(&self, key: &Key) -> bool {
+        self.kinds().any(|kind| key.is_of_kind(kind))
     }
 
     /// Learns from a task's needs, of which those with its caller's name are marked as its own. Unmarks those that have it by chance.
@@ -67,7 +73,6 @@ impl Belongings {
 
 #[cfg(test)]
 mod tests {
-    use unzoned_api::Key;
     use unzoned_api::host::Access;
 
     use super::*;

@@ -17,14 +17,24 @@ const LEAST_WORK: Duration = Duration::from_micros(4);
 const GAIN: (f32, f32) = (1.45, 1.3);
 /// With so many nodes, even cheap tasks are likely to outgrow one cell. They are then spread while there is still time for that.
 pub(super) const MANY_NODES: usize = 8;
-/// The time to spare is half of what crossings take with that many, and grows with the nodes up to this multiple.
-const MOST_SPARE: f32 = 5.0;
+/// The time to spare, in multiples of what crossings take: for a steady load, and for one that is all new.
+const SPARE: (f32, f32) = (0.5, 2.0);
+/// So many recent logins are a *rush*. Their players' objects would fill one node's link, on their way in and again on their way out.
+const RUSH: f32 = 4000.0;
+
+/// Whether all cells should work for so many recent logins, before any of their tasks has come.
+pub(super) fn is_rush(nodes: usize, logins: f32) -> bool {
+    nodes >= MANY_NODES && logins >= RUSH
+}
 
 /// In threads.
 #[derive(Debug, Default)]
 pub(super) struct Forecast {
     nodes: usize,
     pub tasks_per_s: f32,
+    /// The share of them that has only lately been added.
+    pub growth: f32,
+    logins: f32,
     pub work: f32,
     /// What loans would add, if no two anchors shared a cell.
     crossings: f32,
@@ -43,18 +53,23 @@ impl Forecast {
                 report.crossings_per_s.max(LEAST_CROSSING * report.tasks_per_s) * CROSSING.as_secs_f32();
             sum.largest = sum.largest.max(report.largest_group_per_s);
             sum.bulk += report.bulk;
+            sum.logins += report.logins;
             sum.tasks_per_s += report.tasks_per_s;
         }
         Forecast { largest: (sum.largest / sum.tasks_per_s.max(1.0)).min(1.0), ..sum }
     }
 
+    pub fn is_rush(&self) -> bool {
+        is_rush(self.nodes, self.logins)
+    }
+
     /// The share of each cell's thread, memory or disk that the load needs, if it can be shared evenly.
     ///
     /// Among [`MANY_NODES`] that includes time to spare. A cell that hands load on has a part in most crossings, and
-    /// the larger the cluster, the faster its load may grow.
+    /// a load that is growing will be larger by the time that it has.
     pub fn strain(&self, cells: usize) -> f32 {
         let spare = if self.nodes >= MANY_NODES {
-            self.crossings * (self.nodes as f32 / (2 * MANY_NODES) as f32).min(MOST_SPARE)
+            self.crossings * (SPARE.0 + self.growth * (SPARE.1 - SPARE.0))
         } else {
             0.0
         };

@@ -8,12 +8,16 @@ use crate::Time;
 const SURGE: f32 = 0.15;
 /// A thread that is slower than this has simply been paused.
 const SLOWEST: f32 = 8.0;
+/// Logins, and a rise of the load, count as recent for about this many seconds.
+pub(super) const RECENT_S: f32 = 5.0;
 
 #[derive(Debug, Default)]
 pub(crate) struct LoadMeter {
     pub tasks: Rate,
     pub refusals: Rate,
-    /// The seconds that their handlers took.
+    /// How many have lately come from gateways.
+    pub logins: f32,
+    /// The seconds that the tasks' handlers took.
     handling: Rate,
     /// Tasks that would need another cell if each [anchor](super::anchors) had a cell of its own.
     pub crossings: Rate,
@@ -110,6 +114,7 @@ impl LoadMeter {
             let LoadMeter {
                 tasks,
                 refusals,
+                logins,
                 handling,
                 crossings,
                 keeps,
@@ -121,6 +126,7 @@ impl LoadMeter {
                 tasks_of_late,
                 since,
             } = self;
+            *logins *= (-seconds / RECENT_S).exp();
             *tasks_of_late += (1.0 - (-seconds).exp()) * (tasks.count / seconds - *tasks_of_late);
             for (just_now, rate) in [(awake_just_now, &*awake), (work_just_now, &*work)] {
                 *just_now += (1.0 - (-10.0 * seconds).exp()) * (rate.count / seconds - *just_now);

@@ -84,6 +84,8 @@ impl Placement {
 
         if let Some((key, to)) = newborn.and_then(|key| Some((key, self.balance.shedding.place_new(rng)?))) {
             self.shed(cx, &mut objects, [key.clone()], to);
+        } else if let Some((key, home)) = heaviest.and_then(|it| self.stray(now, &objects, peers, it.key)) {
+            self.shed(cx, &mut objects, [key], home);
         } else if let Some(Shared { owner: to, .. }) = anchor.filter(|it| it.owner != here)
             && self.may_follow(now, &objects, peers, session, to)
         {
@@ -243,6 +245,23 @@ impl Placement {
                 .is_some_and(|it| it.heat.with == 0 && it.heat.kept_at.is_none() && now - it.since < ROUND)
     }
 
+    /// The object and its home, if it was drawn here while cells rested, and none does now. Homes are spread evenly, and are
+    /// where every cell looks first.
+    fn stray(&self, now: Time, objects: &Objects, peers: &Peers, key: &Key) -> Option<(Key, CellId)> {
+        let heat = &objects.cached(key)?.heat;
+        heat.kept_at.filter(|&at| self.balance.packing.has_spread_since(at))?;
+        let home = objects.draft.home(key);
+        let goes = home != objects.here()
+            && !self.anchors.belongings.includes(key)
+            && !is_tied(heat, now)
+            && objects.draft.may_settle(home)
+            && peers.heard(home).is_some_and(|(at, load)| now - at < SETTLING && !load.stuck)
+            && !peers.is_quiet(now, home)
+            && self.balance.may_move_to(now, peers, home)
+            && !self.balance.is_fuller(peers, home);
+        goes.then(|| (key.clone(), home))
+    }
+
     /// The heaviest of the task's objects, with those that are tied to it, and where they should go.
     fn pick_shared(
         &mut self,
@@ -258,10 +277,9 @@ impl Placement {
         let ours =
             ours.filter(|(key, heat)| is_free(heat, heat.weight(now)) && is_loose(key, heat.weight(now)));
         let (heaviest, heat) = ours.clone().max_by(|a, b| a.1.weight(now).total_cmp(&b.1.weight(now)))?;
-        let is_tied = |heat: &Heat| heat.tied >= TIED && heat.weight(now) >= HEAVY;
-        let leaving = ours.filter(|&(key, heat)| all_go || key == heaviest || is_tied(heat));
+        let leaving = ours.filter(|&(key, heat)| all_go || key == heaviest || is_tied(heat, now));
         let leaving = SmallVec::from_iter(leaving.map(|(key, _)| key.clone()));
-        let is_whole = all_go || !is_tied(heat) || leaving.len() > 1;
+        let is_whole = all_go || !is_tied(heat, now) || leaving.len() > 1;
         if !is_whole || !self.has_rested(now, heat, SETTLING) {
             return None;
         }
@@ -311,6 +329,10 @@ impl Placement {
         let belongings = self.anchors.belongings.kinds().map(|kind| Key::new(kind, player));
         belongings.filter(goes_along).chain([session.clone()]).collect()
     }
+}
+
+fn is_tied(heat: &Heat, now: Time) -> bool {
+    heat.tied >= TIED && heat.weight(now) >= HEAVY
 }
 
 /// A player's own object moves only with its household, unless it has become an attraction.

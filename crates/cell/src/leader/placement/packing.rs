@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::forecast::Forecast;
+use super::load::RECENT_S;
 use crate::leader::Context;
 use crate::leader::peers::Peers;
 use crate::wire::mail::{Crew, Hint, Report};
@@ -36,11 +37,13 @@ pub(crate) struct Packing {
     crew: Crew,
     /// As of the last round, with since when.
     last_crew: (Crew, Time),
-    has_just_changed: bool,
+    /// The last change left no cell at rest.
+    calls_on_all: bool,
     /// The first open cell that is not silent. It always works.
     first: CellId,
     reported_at: Option<Time>,
     /// Only the first cell has these.
+    usual_tasks_per_s: f32,
     reports: BTreeMap<CellId, (Time, Report)>,
     judge: Judge,
 }
@@ -70,7 +73,8 @@ struct Measured {
 impl Packing {
     pub fn new(cx: &Context) -> Packing {
         let first = cx.layout.open_cells().next().unwrap_or_default();
-        Packing { aim: cx.config.pack_to, first, ..Packing::default() }
+        let usual_tasks_per_s = cx.last_leaders_tasks_per_s as f32;
+        Packing { aim: cx.config.pack_to, first, usual_tasks_per_s, ..Packing::default() }
     }
 
     pub fn crew(&self) -> Crew {
@@ -80,6 +84,11 @@ impl Packing {
     /// For how long the same cells have worked.
     pub fn unchanged_for(&self, now: Time) -> Duration {
         now - self.last_crew.1
+    }
+
+    /// Whether all cells have been called on since then.
+    pub fn has_spread_since(&self, time: Time) -> bool {
+        self.calls_on_all && time < self.last_crew.1
     }
 
     pub fn leaves_some_at_rest(&self) -> bool {
@@ -105,12 +114,9 @@ impl Packing {
         layout.open_cells().skip_while(move |&cell| cell < first)
     }
 
-    /// A cell whose thread is busier than this sheds load, while `others` are so busy.
-    ///
-    /// That is sooner just after a spread, since half of a cell's load may cost it more than all did.
-    pub fn pressed(&self, others: f32) -> f32 {
-        let most = (self.aim.unwrap_or(0.6) * 7.0 / 6.0).min(0.9);
-        if self.has_just_changed { (2.0 * others).clamp(most / 4.0, most) } else { most }
+    /// A cell whose thread is busier than this sheds load.
+    pub fn pressed(&self) -> f32 {
+        (self.aim.unwrap_or(0.6) * 7.0 / 6.0).min(0.9)
     }
 
     /// The share of its thread that a cell has left.
@@ -129,10 +135,7 @@ impl Packing {
     /// Call it each round, with the cell's own report if it has any load.
     pub fn attend(&mut self, cx: &mut Context, peers: &mut Peers, report: Option<Report>) {
         let (now, here, Some(aim)) = (cx.now.time, peers.news().cell, self.aim) else { return };
-        if self.last_crew.0 != self.crew {
-            self.last_crew = (self.crew, now);
-        }
-        self.has_just_changed = self.crew != Crew::default() && self.unchanged_for(now) < SOON;
+        self.note_crew(now, &cx.layout);
         self.first = cx.layout.open_cells().find(|&cell| !peers.is_silent(cell)).unwrap_or(self.first);
         let cells = self.working(&cx.layout).count().max(1);
         let interval = ROUND.max(REPORT_GAP * cells as u32);
@@ -141,7 +144,11 @@ impl Packing {
             return report.into_iter().for_each(|report| self.report(now, peers, interval, report));
         }
         self.reports.extend(report.map(|report| (here, (now, report))));
-        let forecast = Forecast::of(cx.layout.nodes.len(), self.reports.values().map(|(_, report)| report));
+        let mut forecast =
+            Forecast::of(cx.layout.nodes.len(), self.reports.values().map(|(_, report)| report));
+        let rise = forecast.tasks_per_s - self.usual_tasks_per_s;
+        self.usual_tasks_per_s += rise * ROUND.as_secs_f32() / RECENT_S;
+        forecast.growth = rise.max(0.0) / forecast.tasks_per_s.max(1.0);
         let working = self.reports.iter().filter(|(cell, _)| self.works(**cell));
         let mean = working.map(|(_, (_, report))| report.strain).sum::<f32>() / cells as f32;
         let is_calm = self.reports.values().all(|(_, it)| it.strain < FULL * aim && !it.is_unsettled);
@@ -157,6 +164,16 @@ impl Packing {
             cx.counters.count(if wanted > cells { Event::Spreads } else { Event::Gatherings });
             let last = self.candidates(&cx.layout).nth(wanted - 1).unwrap_or(here);
             self.crew = Crew { edition: self.crew.edition.saturating_add(1), last };
+            self.note_crew(now, &cx.layout);
+            // They learn of it so, and their answers show that load can be sent to them.
+            self.working(&cx.layout).skip(cells).for_each(|cell| peers.hint(cell, Hint::HowBusy));
+        }
+    }
+
+    fn note_crew(&mut self, now: Time, layout: &Layout) {
+        if self.last_crew.0 != self.crew {
+            self.last_crew = (self.crew, now);
+            self.calls_on_all = layout.open_cells().all(|cell| self.works(cell));
         }
     }
 
@@ -184,6 +201,10 @@ impl Judge {
         let believes_from = self.believes_lulls_from.get_or_insert(now + GATHER_AFTER.0);
         if forecast.tasks_per_s >= CROWD_PER_S {
             *believes_from = now + SOON;
+        }
+        if forecast.is_rush() {
+            (self.full_since, self.roomy_since) = (None, None);
+            return (cells < most).then_some(most);
         }
         // As after a bulk load, whose objects still fill the caches. The players who come next would be spread for nothing.
         if forecast.tasks_per_s < CROWD_PER_S / 10.0 && forecast.work < aim / 3.0 && now >= *believes_from {
@@ -288,9 +309,33 @@ mod tests {
     }
 
     #[test]
-    fn among_many_nodes_cheap_tasks_are_spread_long_before_their_cell_is_full() {
-        let cells = |nodes| [10e3, 20e3, 40e3].map(|rate| split((nodes, nodes), rate, 4.0, 0.17, 0.02));
-        assert_eq!([cells(12), cells(40)], [[1, 1, 12], [1, 40, 40]]);
+    fn a_steady_load_that_one_cell_holds_with_ease_stays_there_however_many_nodes_there_are() {
+        for nodes in [12, 40, 400] {
+            assert_eq!([45e3, 60e3].map(|rate| split((nodes, nodes), rate, 4.0, 0.17, 0.02)), [1, nodes]);
+        }
+    }
+
+    #[test]
+    fn among_many_nodes_a_growing_load_is_spread_early_and_gathered_if_it_stops_growing() {
+        let (mut judge, calm) = (Judge::default(), Measured { is_calm: true, ..Measured::default() });
+        let mut review = |seconds: u64, growth, cells| {
+            let mut forecast = Forecast::of(12, [Report { tasks_per_s: 25e3, ..Report::default() }].iter());
+            forecast.growth = growth;
+            judge.review(Time(seconds * 1_000_000), 0.6, &forecast, calm, (cells, 12))
+        };
+        assert_eq!(
+            [review(0, 0.8, 1), review(1, 0.8, 1), review(9, 0.0, 12), review(11, 0.0, 12)],
+            [None, Some(12), None, Some(1)]
+        );
+    }
+
+    #[test]
+    fn among_many_nodes_a_rush_of_logins_calls_on_all_cells_before_any_task_has_come() {
+        let review = |nodes, logins| {
+            let forecast = Forecast::of(nodes, [Report { logins, ..Report::default() }; 2].iter());
+            Judge::default().review(Time(0), 0.6, &forecast, Measured::default(), (1, nodes))
+        };
+        assert_eq!([review(12, 1500.0), review(12, 2500.0), review(6, 2500.0)], [None, Some(12), None]);
     }
 
     #[test]

@@ -81,7 +81,7 @@ impl Shedding {
             Taker { cell, load: load.busy, discount: if ratio > 0.0 { ratio.min(1.0) } else { 1.0 } }
         });
         (self.ours, self.mean, self.takers) = (ours, mean, takers.collect());
-        self.is_pressed = ours > packing.pressed(mean);
+        self.is_pressed = ours > packing.pressed();
         if !self.is_pressed && !drowns {
             self.allowance = 0.0;
             return;
