@@ -37,6 +37,24 @@ pub(super) struct Node<K> {
     pub of: Option<Key>,
 }
 
+/// Where a node's keys must lie, by the branches above it.
+pub(super) struct Bounds<'k, K> {
+    pub least: Option<&'k K>,
+    pub below: Option<&'k K>,
+}
+
+impl<'k, K> Bounds<'k, K> {
+    pub const NONE: Self = Bounds { least: None, below: None };
+
+    /// These are the branch's own.
+    pub fn of_child(&self, branch: &'k Node<K>, place: usize) -> Self {
+        Bounds {
+            least: branch.keys[..place].last().or(self.least),
+            below: branch.keys.get(place).or(self.below),
+        }
+    }
+}
+
 /// A node is copied to be changed, and about every other change adds an entry.
 impl<K: Clone> Clone for Node<K> {
     fn clone(&self) -> Self {

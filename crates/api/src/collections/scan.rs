@@ -4,7 +4,7 @@ use std::ops::{Bound, Range};
 
 use bytes::Bytes;
 
-use super::node::{Node, Sortable};
+use super::node::{Bounds, Node, Sortable};
 use super::tree::Tree;
 use super::{MAX_PAGE_ENTRIES, Page};
 use crate::host::{Access, MAX_REPLY_BYTES};
@@ -64,14 +64,15 @@ pub(super) fn page<K: Sortable>(tree: &Tree<K>, span: Span<K>, limit: usize) -> 
     };
     if let Some(root) = tree.open()? {
         tree.check_ends()?;
-        scan.visit(tree, &root)?;
+        scan.visit(tree, &root, &Bounds::NONE)?;
     }
     let next = scan.entries.last().filter(|_| scan.is_cut_short).map(|(key, _)| key.clone());
     Ok(Page { entries: scan.entries, next })
 }
 
 impl<K: Sortable> Scan<'_, K> {
-    fn visit(&mut self, tree: &Tree<K>, node: &Node<K>) -> Result<()> {
+    fn visit(&mut self, tree: &Tree<K>, node: &Node<K>, bounds: &Bounds<K>) -> Result<()> {
+        tree.check_bounds(node, bounds)?;
         let (all, is_reversed) = (self.span.places_in(node), self.span.is_reversed);
         let places = (0..all.len()).map(|nth| if is_reversed { all.end - 1 - nth } else { all.start + nth });
         for (done, place) in places.clone().enumerate() {
@@ -95,7 +96,11 @@ impl<K: Sortable> Scan<'_, K> {
                 let ahead = places.clone().skip(done).take(expected.min(LEAVES_AHEAD));
                 tree.tx.prefetch(ahead.map(|place| node.children[place].for_read()))?;
             }
-            self.visit(tree, &*tree.read(&node.children[place], Access::Read)?)?;
+            self.visit(
+                tree,
+                &*tree.read(&node.children[place], Access::Read)?,
+                &bounds.of_child(node, place),
+            )?;
         }
         self.leaves += usize::from(node.is_leaf());
         Ok(())

@@ -15,7 +15,7 @@ use bytes::Bytes;
 
 use super::handle::{self, Capacity, Handle, Keys};
 use super::key_type::{Fit, KeyType, OTHER_ORDER};
-use super::node::{Node, Sortable};
+use super::node::{Bounds, Node, Sortable};
 use super::plain_order::plainly;
 use crate::host::Access;
 use crate::tx::not_found;
@@ -112,6 +112,18 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
             }
         });
         self.tx.try_read_checked(node, access, check)
+    }
+
+    /// Fails unless a node's keys lie between those of the branches above it. A key that a new `Ord` has moved may be in order
+    /// within its leaf, if it is the first or the last there.
+    pub fn check_bounds(&self, node: &Node<K>, Bounds { least, below }: &Bounds<K>) -> Result<()> {
+        let Some(key_type) = self.key_type.filter(|it| !it.is_hashed) else { return Ok(()) };
+        let is_too_low = least.zip(node.keys.first()).is_some_and(|(least, first)| first.cmp(least).is_lt());
+        let is_too_high = below.zip(node.keys.last()).is_some_and(|(below, last)| last.cmp(below).is_ge());
+        match is_too_low || is_too_high {
+            true => self.tx.note_misfit(Err(self.misfit(key_type, OTHER_ORDER))),
+            false => Ok(()),
+        }
     }
 
     /// Stands in for the samples that a root of format 8 or a type lacks, wherever an answer rests on a key's absence. The nodes on one
@@ -216,7 +228,12 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
     /// As `get`, but fetches the leaf for writing. To ask for one and then the other could take two trips.
     pub fn get_to_change(&self, key: &K) -> Result<Option<Bytes>> {
         let Some(path) = self.descend(|branch| branch.child_for(key))? else { return Ok(None) };
-        let value = self.read(&path.node, Access::Write)?.value(key).cloned();
+        let leaf = self.read(&path.node, Access::Write)?;
+        for (branch, place) in path.above.iter().filter(|_| self.key_type.is_some_and(|it| !it.is_hashed)) {
+            self.check_bounds(&leaf, &Bounds::NONE.of_child(&*self.tx.read(branch)?, *place))?;
+        }
+        let value = leaf.value(key).cloned();
+        drop(leaf);
         self.check_ends()?;
         if value.is_none() {
             self.check_plain_place(key)?;
@@ -399,8 +416,9 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
         let before = self.tx.read(parent)?;
         let (lower, upper) = (&before.children[place], &before.children[place + 1]);
         self.tx.prefetch([parent, lower, upper].map(Ref::for_write))?;
-        for half in [lower, upper] {
-            self.tx.must_finish(self.read(half, Access::Write))?;
+        for (half, place) in [lower, upper].into_iter().zip(place..) {
+            let (half, bounds) = (self.read(half, Access::Write), Bounds::NONE.of_child(&before, place));
+            self.tx.must_finish(half.and_then(|half| self.check_bounds(&half, &bounds)))?;
         }
         let (mut joined, emptied) = (self.tx.write(lower)?, self.tx.read(upper)?);
         self.tx.delete(upper)?;

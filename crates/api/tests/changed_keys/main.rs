@@ -407,6 +407,59 @@ fn a_sorted_map_that_has_always_had_an_order_of_its_own_is_not_refused() {
     assert_eq!(get(&mut world, Sorted, Moved(Metal::Silver, 99)), Ok(None));
 }
 
+/// Its order is that of its number, but for one, which has moved so far.
+#[derive(Serialize, Deserialize, Clone, PartialEq, Eq, Debug)]
+struct Stray(u8);
+
+thread_local! {
+    static STRAY: std::cell::Cell<(u8, i32)> = const { std::cell::Cell::new((0, 0)) };
+}
+
+impl Ord for Stray {
+    fn cmp(&self, other: &Stray) -> Ordering {
+        let (stray, by) = STRAY.get();
+        let place = |it: &Stray| (i32::from(it.0) + if it.0 == stray { by } else { 0 }, it.0);
+        place(self).cmp(&place(other))
+    }
+}
+
+impl PartialOrd for Stray {
+    fn partial_cmp(&self, other: &Stray) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+#[test]
+fn to_page_through_a_sorted_map_is_refused_whichever_key_a_new_order_has_moved() {
+    let stored = filled(Sorted, 10..50u8).objects;
+    for (stray, by) in (14..46).flat_map(|stray| [-100, -3, 3, 100].map(|by| (stray, by))) {
+        STRAY.set((stray, by));
+        for (limit, changes_first) in [(1, false), (1000, false), (1, true)] {
+            let (mut world, mut after) = (World::default(), None);
+            world.objects = stored.clone();
+            world.skip_names(1000);
+            // What this build has written is not checked again.
+            for other in
+                (stray - 3..stray + 4).filter(|&it| changes_first && it != stray - 1 && it != stray + 2)
+            {
+                _ = deploy::<Stray>(&mut world).eval(move |tx| sorted().insert(tx, &Stray(other), 8));
+            }
+            let refusal = loop {
+                let cursor = after.take();
+                match deploy::<Stray>(&mut world)
+                    .eval(move |tx| sorted::<Stray>().range(..).after(cursor.clone()).page(tx, limit))
+                {
+                    Ok(page) => {
+                        after = Some(page.next.unwrap_or_else(|| panic!("{stray} has moved by {by} unseen")))
+                    }
+                    Err(refusal) => break refusal,
+                }
+            };
+            assert_rejected(Err::<(), _>(refusal), "wrong_type", "another order");
+        }
+    }
+}
+
 /// `journal/bugs/changed-key-hides-entries.md`.
 #[test]
 #[should_panic(expected = "the range lacks the key")]
