@@ -12,7 +12,7 @@ use super::parts::{Emitter, Record, hash};
 use super::{Batch, READ};
 use crate::collections::SortedMap;
 use crate::host::{MAX_REPLY_BYTES, Origin, Rejection, SESSION_KIND};
-use crate::{Key, Object, Ref, Result, Storable, Tx, code, encoding};
+use crate::{Key, Object, Ref, Result, Storable, Tx, Unsigned, code, encoding};
 
 /// See [`Repeat::Listed`].
 pub const LIST_REPEAT: &str = "$list_repeat";
@@ -74,6 +74,9 @@ struct Held {
     topic: String,
     emitters: BTreeSet<u32>,
     keys: BTreeSet<u32>,
+    /// Each event is known to name its emitter. Format 8 did not say, and passed over those that name none.
+    #[serde(default)]
+    are_all_signed: bool,
 }
 
 impl Held {
@@ -82,13 +85,22 @@ impl Held {
         let batch = tx.reply_of(id)?.and_then(|it| rmp_serde::from_slice::<Batch<IgnoredAny>>(&it).ok());
         Ok(batch.is_some_and(|it| hashes_of(it.events.iter().map(|event| &event.key)) == self.keys))
     }
+}
 
-    /// `topics` say whether their keys are accounts.
-    fn has_event_of(&self, account: &str, topics: &BTreeMap<String, bool>) -> bool {
-        let account = hash(account) as u32;
-        self.emitters.contains(&account)
-            || self.keys.contains(&account) && topics.get(&self.topic) == Some(&true)
-    }
+/// Whether a batch may have an event of the account. `topics` say whether their keys are accounts.
+///
+/// An event that names no emitter may be anybody's, unless an operator has given its word.
+fn may_have_event_of(
+    tx: &Tx<'_>,
+    account: &str,
+    topics: &BTreeMap<String, bool>,
+) -> Result<impl Fn(&Held) -> bool> {
+    let (account, doubts_unsigned) = (hash(account) as u32, tx.unsigned()? != Some(Unsigned::Keep));
+    Ok(move |held: &Held| {
+        doubts_unsigned && !held.are_all_signed
+            || held.emitters.contains(&account)
+            || held.keys.contains(&account) && topics.get(&held.topic) == Some(&true)
+    })
 }
 
 #[diagnostic::do_not_recommend]
@@ -127,7 +139,8 @@ pub(super) fn list(tx: &Tx<'_>, topic: &str, events: &[(u64, Record)]) -> Result
     let emitters = records().filter_map(|(.., emitter)| emitter.as_ref().map(Emitter::hash));
     let emitters = emitters.map(|hash| hash as u32).collect();
     let keys = hashes_of(records().map(|(key, ..)| key));
-    let held = Held { seq: 0, topic: topic.into(), emitters, keys };
+    let are_all_signed = records().all(|(.., emitter)| emitter.is_some());
+    let held = Held { seq: 0, topic: topic.into(), emitters, keys, are_all_signed };
     if let Some(id) = tx.task_id() {
         held_by_ids().insert(tx, &id.as_str().into(), held.clone())?;
     }
@@ -176,12 +189,12 @@ pub(crate) fn withdraw_batches(
     topics: &BTreeMap<String, bool>,
     after: &mut Option<String>,
 ) -> Result<bool> {
-    let is_its = |held: &mut Held| held.has_event_of(account, topics);
+    let may_be_its = may_have_event_of(tx, account, topics)?;
     let page = holders().range(..).after(after.take()).page(tx, SESSIONS_PER_STEP)?;
     for (session, ()) in &page.entries {
         let list = Ref::<Batches>::named(session);
         let mut batches = tx.read(&list)?.batches.clone();
-        let seqs = Vec::from_iter(batches.extract_if(.., is_its).map(|held| held.seq));
+        let seqs = Vec::from_iter(batches.extract_if(.., |held| may_be_its(held)).map(|held| held.seq));
         if !seqs.is_empty() {
             tx.withdraw_answers(&Key::new(SESSION_KIND, session), &seqs)?;
             tx.write(&list)?.batches = batches;
@@ -198,8 +211,9 @@ pub(crate) fn forget_read_ids(
     topics: &BTreeMap<String, bool>,
     after: &mut Option<String>,
 ) -> Result<bool> {
+    let may_be_its = may_have_event_of(tx, account, topics)?;
     let page = held_by_ids().range(..).after(after.take()).page(tx, IDS_PER_STEP)?;
-    for (name, held) in page.entries.iter().filter(|(_, held)| held.has_event_of(account, topics)) {
+    for (name, held) in page.entries.iter().filter(|(_, held)| may_be_its(held)) {
         let id = Key::from(&**name);
         if held.is_stored_in(tx, &id)? {
             tx.forget_id(&id)?;

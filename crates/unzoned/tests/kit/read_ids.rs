@@ -177,3 +177,39 @@ fn an_erasure_finds_a_batch_that_was_read_in_a_build_without_tracking() {
     world.advance(HOUR);
     assert_eq!(world.traces_of("her stall"), [""; 0]);
 }
+
+#[test]
+fn an_erasure_finds_a_batch_with_an_event_that_format_8_stored_without_tracking() {
+    for is_read_before_tracking in [true, false] {
+        let world = World::new(game());
+        world.player("annabel").call(report("her stall".into(), 0, 1, true)).unwrap();
+        world.advance(HOUR);
+        let stored = world.traces_of("her stall").pop().unwrap();
+        let unsigned = rmp_serde::to_vec(&("her stall", 0, Bytes::from_static(&[7]), ())).unwrap();
+        world.plant_raw(&stored, &json!({"height": 0, "keys": [1], "values": [unsigned], "children": []}));
+        if !is_read_before_tracking {
+            world.deploy(game().track_accounts());
+        }
+        let reader = world.operator("op");
+        let part = (0..PARTS).find(|&part| !reader.call(read(part)).unwrap().events.is_empty()).unwrap();
+        assert_eq!(reader.call_with_id("monday", read(part)).unwrap().events.len(), 1);
+        reader.call(ReadEvents(Read { done: 1, ..read(part).0 })).unwrap();
+        assert!(world.traces_of("her stall").contains(&KEY.into()));
+
+        world.deploy(game().track_accounts());
+        world.track_accounts(unzoned::Unsigned::Forget);
+        world.run(|tx| tx.erase_account("annabel")).unwrap();
+        world.advance(HOUR);
+        assert_eq!(world.run(|tx| tx.is_being_erased("annabel")), Ok(false));
+        assert_eq!(world.traces_of("her stall"), [""; 0]);
+    }
+}
+
+#[test]
+fn an_erasure_spares_a_batch_that_is_known_to_have_only_others_events() {
+    let (world, _) = after_a_read();
+    world.track_accounts(unzoned::Unsigned::Forget);
+    world.run(|tx| tx.erase_account("robert")).unwrap();
+    world.advance(HOUR / 60);
+    assert!(world.traces_of("stall of annabel").contains(&KEY.into()));
+}
