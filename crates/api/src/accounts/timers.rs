@@ -111,6 +111,9 @@ impl Tx<'_> {
         let entries = timers_of(account).range(..).page(self, TIMERS_PER_STEP)?.entries;
         let spared_too_soon = self.some_disowned(account, terms.cancelled.len())?;
         let keys = entries.iter().map(|(entry, ())| key_of(entry)).chain(spared_too_soon);
+        // A task that needs one call runs in that call's cell. With more it would borrow them, and they would die with its own.
+        let mut has_call = false;
+        let keys = keys.filter(|key| key.kind() != calls::KIND || !std::mem::replace(&mut has_call, true));
         let keys = Vec::from_iter(keys.take(TIMERS_PER_STEP));
         self.prefetch_tags(&keys)?;
         self.prefetch(keys.iter().map(|key| Need { key, access: Access::Write }))?;

@@ -102,6 +102,20 @@ fn a_try_needs_no_list_during_its_callers_erasure_or_after_it() {
     }
 }
 
+/// A task that needs one call goes to that call's cell. With more, it would have to borrow them.
+#[test]
+fn no_step_of_an_erasure_needs_two_calls() {
+    let world = &mut World::default();
+    (0..5).for_each(|_| confide_as(world, &tracked(), "annabel"));
+    erase(world, tracked, "annabel", 0);
+    while let Some(step) = timers(world, "$erase_account").pop() {
+        fire(world, &tracked(), step);
+        let calls = BTreeSet::from_iter(world.asked.iter().map(|it| &it.0).filter(|it| it.kind() == "@call"));
+        assert!(calls.len() <= 1, "a step needs {calls:?}");
+    }
+    assert_eq!((timers(world, DUE).len(), has(world, "annabel")), (5, false));
+}
+
 #[test]
 fn the_end_of_a_call_needs_no_list_in_a_game_that_has_never_tracked_accounts() {
     let world = &mut World::default();

@@ -1,7 +1,8 @@
 //! The steps of an outside call run in the call's own cell.
 //!
 //! A node claims a call, and reports on it, through sessions that may be in any cell. If such a cell borrowed the call, or
-//! came to hold its timer, the call would wait whenever that cell is down. So the step travels.
+//! came to hold its timer, the call would wait whenever that cell is down. So the step travels, as does any other task that
+//! needs one call, such as a step of its caller's erasure.
 
 use unzoned_api::Key;
 use unzoned_api::outside::calls::KIND;
@@ -11,15 +12,20 @@ use super::travel::travel;
 use crate::Event;
 use crate::leader::placement::Sighting;
 use crate::leader::scheduler::Dispatch;
+use crate::wire::errand::Need;
 use crate::wire::mail::{Unnumbered, Visit};
 
 /// A guess, the call's home, and its owner, which may have changed meanwhile.
 const MAX_TRAVELS: u8 = 4;
 
 impl Job {
-    /// The call whose step it is. A step asks for that right after its session or timer.
-    pub fn call(&self) -> Option<&Key> {
-        self.needs.get(1).filter(|need| need.sure && need.key.kind() == KIND).map(|need| &need.key)
+    /// The place among its needs of the call whose step it is. That is the only one which it needs, and has not made itself.
+    pub fn call(&self) -> Option<usize> {
+        let is_call = |need: &Need| {
+            need.sure && need.key.is_of_kind(KIND) && !self.turn.luck.minted.contains(&need.key)
+        };
+        let first = self.needs.iter().position(is_call)?;
+        (!self.needs[first + 1..].iter().any(is_call)).then_some(first)
     }
 }
 

@@ -164,8 +164,8 @@ impl Dispatch<'_> {
         }
         let Some(job) = self.take_credit(job, &sightings, has_turn) else { return };
         let Some(mut job) = self.read_remotely(job, &sightings) else { return };
-        if let Some(call) = job.call().filter(|_| matches!(sightings[1].tenure, Tenure::Elsewhere { .. })) {
-            return self.send_to_call(call.clone(), job, &sightings);
+        if let Some(at) = job.call().filter(|&at| matches!(sightings[at].tenure, Tenure::Elsewhere { .. })) {
+            return self.send_to_call(job.needs[at].key.clone(), job, &sightings);
         }
         for (need, sighting) in job.needs.iter_mut().zip(&mut sightings) {
             match sighting.tenure {

@@ -20,14 +20,15 @@ fn pending_call() -> Key {
 }
 
 const ERASE: &str = "erase";
+const MEND: &str = "mend";
 
 /// [`A`] dies with a task under way. Returns whether the call's timer, in [`B`], is given the call within a minute.
 fn is_tried_again(task: &'static str, hears_the_task: bool) -> bool {
     let is_tried = Arc::new(AtomicBool::new(false));
     let noted = is_tried.clone();
     let game: Arc<dyn Logic> = Arc::new(Game(move |call: &Call, host: &mut dyn Host| {
-        if call.name == ERASE {
-            (0..8).for_each(|n| _ = host.get(&Key::new("@timers", &format!("~0.{n}")), Access::Write));
+        if let Some((_, kind)) = [(ERASE, "@timers"), (MEND, "@call")].iter().find(|it| it.0 == call.name) {
+            (0..8).for_each(|n| _ = host.get(&Key::new(kind, &format!("~0.{n}")), Access::Write));
         }
         let has_call = host.get(&pending_call(), Access::Write).is_ok();
         noted.fetch_or(has_call && call.origin == Origin::Timer, Ordering::Relaxed);
@@ -63,12 +64,19 @@ fn a_call_is_tried_again_though_the_cell_of_the_session_that_claims_it_dies() {
     assert!(is_tried_again(CLAIM, true), "the call waits for the dead cell");
 }
 
-/// A known bug: `journal/bugs/dead-cell-stops-others-calls.md`. Like an erasure, the task has other objects, and then the call.
+/// Like an erasure, the task has other objects, and then the call.
 #[test]
-#[should_panic(expected = "the call waits for the dead cell")]
-fn known_bug_a_call_is_tried_again_though_a_cell_dies_that_has_borrowed_it_for_an_erasure() {
+fn a_call_is_tried_again_though_the_cell_of_an_erasure_that_needs_it_dies() {
     assert!(is_tried_again(ERASE, false), "the timer does not run even without an erasure");
     assert!(is_tried_again(ERASE, true), "the call waits for the dead cell");
+}
+
+/// A known bug: `journal/bugs/dead-cell-stops-others-calls.md`. Like an operator's `mend`, the task has several calls.
+#[test]
+#[should_panic(expected = "the call waits for the dead cell")]
+fn known_bug_a_call_is_tried_again_though_a_cell_dies_that_has_borrowed_it_with_others_for_an_operator() {
+    assert!(is_tried_again(MEND, false), "the timer does not run even without that task");
+    assert!(is_tried_again(MEND, true), "the call waits for the dead cell");
 }
 
 #[test]
