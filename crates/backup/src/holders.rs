@@ -120,7 +120,13 @@ impl Holders {
             self.nodes.pop_front();
             return Ok(None);
         }
-        self.nodes.rotate_left(1);
+        // Only a replica that is to stay is worth another turn.
+        tool.cluster.refresh().await;
+        if tool.cluster.has_replica(self.moment.cell, node) {
+            self.nodes.rotate_left(1);
+        } else {
+            self.nodes.pop_front();
+        }
         self.vain_turns += 1;
         if TURN * self.vain_turns >= LEASE {
             self.nodes.clear();
@@ -152,5 +158,87 @@ impl Holders {
             anyhow!("{} cannot copy cell {}: {why}", tool.cluster.reach.name(node), self.moment.cell);
         tool.cluster.reach.tell(&failure.to_string());
         self.failure = Some(failure);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::{Cell, RefCell};
+
+    use futures_util::FutureExt;
+    use unzoned_cell::query::{Query, Reply};
+    use unzoned_cell::{CellId, Layout};
+
+    use super::*;
+    use crate::{Call, Origin, Reach};
+
+    /// Its nodes answer no call, and its clock moves only in a sleep.
+    struct Silence {
+        layout: RefCell<Layout>,
+        now: Cell<Duration>,
+    }
+
+    impl Reach for Silence {
+        async fn layout(&self) -> Option<Layout> {
+            Some(self.layout.borrow().clone())
+        }
+
+        async fn ask(&self, _: NodeId, _: CellId, _: &Query) -> Option<Reply> {
+            None
+        }
+
+        async fn sleep(&self, time: Duration) {
+            self.now.update(|now| now + time);
+        }
+
+        fn now(&self) -> Duration {
+            self.now.get()
+        }
+
+        fn name(&self, node: NodeId) -> String {
+            node.to_string()
+        }
+
+        fn tell(&self, _: &str) {}
+    }
+
+    impl Dispatch for Silence {
+        async fn call(&self, _: NodeId, _: &Call) -> Option<Answer> {
+            None
+        }
+    }
+
+    /// How many turns the last holder of cell 1, node 2, is given, if the map changes so after the cut.
+    fn turns_of_a_silent_holder(change: impl FnOnce(&mut Layout)) -> u64 {
+        let nodes = vec![NodeId(1), NodeId(2)];
+        let layout = Layout::founded(nodes.clone(), nodes.iter().map(|&node| vec![node]).collect(), true);
+        let (reach, plan) =
+            (Silence { layout: layout.into(), now: Cell::default() }, Plan::new(Origin::default()));
+        let cluster = Cluster::find(&reach, plan.patience).now_or_never().unwrap().unwrap();
+        let tool = Tool { cluster, caller: Caller::new(&reach, 1, plan.patience), plan: &plan };
+        let moment = Moment { cell: CellId(1), era: Default::default(), cut: 1, founders: 2 };
+        let mut holders = Holders {
+            moment,
+            nodes: [(NodeId(2), 0)].into(),
+            steps: Vec::new(),
+            failure: None,
+            vain_turns: 0,
+        };
+        change(&mut reach.layout.borrow_mut());
+        let outcome = holders.prepare(&tool, Step::Rest).now_or_never().unwrap();
+        assert!(outcome.is_err_and(|error| error.is::<MomentLost>()));
+        reach.now().as_secs() / TURN.as_secs()
+    }
+
+    #[test]
+    fn a_silent_holder_that_has_left_or_whose_cell_has_been_retired_gets_only_one_turn() {
+        let moved = unzoned_cell::Wish::new(vec![NodeId(1)], unzoned_cell::Stage::Open);
+        assert_eq!(turns_of_a_silent_holder(|layout| _ = layout.cells.insert(CellId(1), moved)), 1);
+        assert_eq!(turns_of_a_silent_holder(|layout| _ = layout.cells.remove(&CellId(1))), 1);
+    }
+
+    #[test]
+    fn a_silent_holder_that_still_has_its_replica_is_waited_for_until_its_lease_ends() {
+        assert_eq!(turns_of_a_silent_holder(|_| {}), LEASE.as_secs() / TURN.as_secs());
     }
 }

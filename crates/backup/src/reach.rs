@@ -100,6 +100,14 @@ impl<'a, R: Reach> Cluster<'a, R> {
         self.layout().stage(cell) > Some(Stage::Founding)
     }
 
+    /// False once the cell has been retired, or the node has left it.
+    pub fn has_replica(&self, cell: CellId, node: NodeId) -> bool {
+        self.layout()
+            .cells
+            .get(&cell)
+            .is_some_and(|it| it.seats.contains(&node) || it.roll.nodes.contains(&node))
+    }
+
     /// The nodes worth asking about a cell, with the one that is thought to lead it last.
     pub fn replicas(&self, cell: CellId) -> Vec<NodeId> {
         let layout = self.layout();
