@@ -7,9 +7,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::sink::RAW;
-use super::{Codec, Input, Sink};
-
 /// Room for a minted name and a few numbers.
 const INLINE_BYTES: usize = 46;
 
@@ -66,23 +63,5 @@ impl Serialize for InlineBytes {
 impl<'de> Deserialize<'de> for InlineBytes {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Bytes::deserialize(deserializer).map(|bytes| (*bytes).into())
-    }
-}
-
-impl Codec for InlineBytes {
-    #[inline]
-    fn encode<S: Sink>(&self, sink: &mut S) {
-        sink.length(RAW, self.len());
-        sink.put(self);
-    }
-
-    #[inline]
-    fn decode(input: &mut Input<'_>) -> Option<Self> {
-        input.sized(RAW).map(InlineBytes::from)
-    }
-
-    #[inline]
-    fn is_same(&self, other: &Self) -> bool {
-        self == other
     }
 }

@@ -69,6 +69,12 @@ pub trait Sink {
     }
 
     #[inline]
+    fn raw(&mut self, bytes: &[u8]) {
+        self.length(RAW, bytes.len());
+        self.put(bytes);
+    }
+
+    #[inline]
     fn text(&mut self, text: &str) {
         self.length(TEXT, text.len());
         self.put(text.as_bytes());

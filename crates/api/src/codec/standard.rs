@@ -12,7 +12,7 @@ use smol_str::SmolStr;
 
 use super::changes::Item;
 use super::sink::{LIST, MAP, RAW};
-use super::{Changes, Codec, Input, Sink, around};
+use super::{Changes, Codec, InlineBytes, Input, Sink, around};
 use crate::Key;
 use crate::schema::wide_bytes;
 
@@ -46,8 +46,8 @@ macro_rules! plain {
 plain! {
     u8, u16, u32, u64, usize: |it, sink| sink.unsigned(*it as u64), |input| input.unsigned()?.try_into().ok(), by it;
     i8, i16, i32, i64, isize: |it, sink| sink.signed(*it as i64), |input| input.signed()?.try_into().ok(), by it;
-    u128: |it, sink| put_wide(sink, it.to_be_bytes(), false), |input| take_wide(input, false).map(Self::from_be_bytes), by it;
-    i128: |it, sink| put_wide(sink, it.to_be_bytes(), true), |input| take_wide(input, true).map(Self::from_be_bytes), by it;
+    u128: |it, sink| sink.raw(&wide_bytes(it.to_be_bytes(), false)), |input| take_wide(input, false).map(Self::from_be_bytes), by it;
+    i128: |it, sink| sink.raw(&wide_bytes(it.to_be_bytes(), true)), |input| take_wide(input, true).map(Self::from_be_bytes), by it;
     f32: |it, sink| { sink.put(&[0xca]); sink.put(&it.to_be_bytes()) },
         |input| input.expect(&[0xca]).and_then(|()| input.take()).map(Self::from_be_bytes), by it.to_bits();
     f64: |it, sink| { sink.put(&[0xcb]); sink.put(&it.to_be_bytes()) },
@@ -56,12 +56,7 @@ plain! {
         |input| input.take().filter(|it| matches!(it, [0xc2 | 0xc3])).map(|it| it == [0xc3]), by it;
     char: |it, sink| sink.text(it.encode_utf8(&mut [0; 4])), |input| input.text()?.parse().ok(), by it;
     String, SmolStr, Key: |it, sink| sink.text(it.as_str()), |input| input.text().map(Self::from), by it;
-}
-
-fn put_wide(sink: &mut impl Sink, bits: [u8; 16], is_signed: bool) {
-    let bytes = wide_bytes(bits, is_signed);
-    sink.length(RAW, bytes.len());
-    sink.put(&bytes);
+    InlineBytes: |it, sink| sink.raw(it), |input| input.sized(RAW).map(Self::from), by it;
 }
 
 fn take_wide(input: &mut Input<'_>, is_signed: bool) -> Option<[u8; 16]> {
@@ -72,8 +67,7 @@ fn take_wide(input: &mut Input<'_>, is_signed: bool) -> Option<[u8; 16]> {
 impl Codec for Bytes {
     #[inline]
     fn encode<S: Sink>(&self, sink: &mut S) {
-        sink.length(RAW, self.len());
-        sink.put(self);
+        sink.raw(self);
     }
 
     #[inline]

@@ -135,6 +135,15 @@ macro_rules! plain {
     )+)*};
 }
 
+/// Structs are read as tuples, so that no field needs its name.
+macro_rules! with_parts {
+    ($($method:ident($($argument:tt: $type:ty),+) $count:expr;)*) => {$(
+        fn $method<V: Visitor<'de>>(self, $($argument: $type,)+ visitor: V) -> Result<V::Value, Error> {
+            self.parts($count, visitor)
+        }
+    )*};
+}
+
 type Names = &'static [&'static str];
 
 impl<'de> Deserializer<'de> for Sampler<'_> {
@@ -189,26 +198,10 @@ impl<'de> Deserializer<'de> for Sampler<'_> {
         self.choose(2, true, |entries| visitor.visit_map(MapDeserializer::new(repeat_n(entry, entries))))
     }
 
-    fn deserialize_tuple<V: Visitor<'de>>(self, length: usize, visitor: V) -> Result<V::Value, Error> {
-        self.parts(length, visitor)
-    }
-
-    fn deserialize_tuple_struct<V: Visitor<'de>>(
-        self,
-        _: &str,
-        length: usize,
-        visitor: V,
-    ) -> Result<V::Value, Error> {
-        self.parts(length, visitor)
-    }
-
-    fn deserialize_struct<V: Visitor<'de>>(
-        self,
-        _: &str,
-        names: Names,
-        visitor: V,
-    ) -> Result<V::Value, Error> {
-        self.parts(names.len(), visitor)
+    with_parts! {
+        deserialize_tuple(length: usize) length;
+        deserialize_tuple_struct(_: &str, length: usize) length;
+        deserialize_struct(_: &str, names: Names) names.len();
     }
 
     fn deserialize_enum<V: Visitor<'de>>(self, _: &str, names: Names, visitor: V) -> Result<V::Value, Error> {
@@ -253,11 +246,8 @@ impl<'de> VariantAccess<'de> for Sampler<'_> {
         seed.deserialize(self)
     }
 
-    fn tuple_variant<V: Visitor<'de>>(self, length: usize, visitor: V) -> Result<V::Value, Error> {
-        self.parts(length, visitor)
-    }
-
-    fn struct_variant<V: Visitor<'de>>(self, names: Names, visitor: V) -> Result<V::Value, Error> {
-        self.parts(names.len(), visitor)
+    with_parts! {
+        tuple_variant(length: usize) length;
+        struct_variant(names: Names) names.len();
     }
 }

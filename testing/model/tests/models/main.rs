@@ -26,6 +26,10 @@ fn holds(model: impl Story, states: Expect) {
 
 #[track_caller]
 fn finds(model: impl Story, property: &'static str, milestones: &'static [&str], execution: Expect) {
-    let found = shortest(model, property, milestones);
-    execution.assert_eq(&found.unwrap_or_else(|| panic!("no execution was found for: {property}")));
+    execution.assert_eq(&execution_of(model, property, milestones));
+}
+
+#[track_caller]
+fn execution_of(model: impl Story, property: &'static str, milestones: &'static [&str]) -> String {
+    shortest(model, property, milestones).unwrap_or_else(|| panic!("no execution was found for: {property}"))
 }
