@@ -8,6 +8,7 @@ mod heirs;
 mod lanes;
 mod lines;
 mod luggage;
+mod names;
 mod places;
 mod players;
 
