@@ -3,10 +3,13 @@
 //! No task can search the world, so an operator's tool lists the keys, in order, and sends them a few at a time. The
 //! task that visits them also moves the sweep's cursor past them. So whatever fails, the tool can be run again, and no
 //! object is visited twice. It lists only after the sweep has begun, so it misses none that is there throughout.
+//!
+//! That order is by [`Place`], and the cursor is a point between two keys. So it names nobody, whoever is erased meanwhile.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use crate::builtin::{Builtin, Start};
 use crate::host::Access;
@@ -36,11 +39,37 @@ pub enum Step {
         name: String,
         /// As the last step has left it.
         from: Run,
-        /// The next keys, in order, from a list that was made after that run had begun.
+        /// The next keys, by their places, from a list that was made after that run had begun.
         keys: Vec<Key>,
-        /// There are no more.
-        is_last: bool,
+        /// The one that follows them there, unless they are the last.
+        next: Option<Key>,
     },
+}
+
+/// A point in the order in which sweeps take keys.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place(u64, u64);
+
+impl Place {
+    /// A hash that nobody can make two keys share. Unfinished sweeps depend on it, so it never changes.
+    pub fn of(key: &Key) -> Place {
+        let hash = Sha256::digest(key.as_str());
+        Place::from_bits(u128::from_be_bytes(*hash.first_chunk().expect("it has 32 bytes")))
+    }
+
+    /// The roundest place after this one, up to a `later` one. It has too few bits to confirm a guess at either's key.
+    fn towards(self, later: Place) -> Place {
+        let spare_bits = (self.bits() ^ later.bits()).ilog2();
+        Place::from_bits(later.bits() >> spare_bits << spare_bits)
+    }
+
+    fn from_bits(bits: u128) -> Place {
+        Place((bits >> 64) as u64, bits as u64)
+    }
+
+    fn bits(self) -> u128 {
+        u128::from(self.0) << 64 | u128::from(self.1)
+    }
 }
 
 /// How far a sweep has got.
@@ -66,8 +95,8 @@ impl Progress {
 pub struct Run {
     id: Key,
     purpose: String,
-    /// The last key that it has dealt with, until it is done.
-    pub after: Option<Key>,
+    /// It has dealt with the keys before this place.
+    pub reached: Place,
     /// How many keys it has dealt with.
     pub visited: u64,
     /// It has dealt with all.
@@ -184,8 +213,8 @@ fn take_step(tx: &mut Tx<'_>, step: Step) -> Result<Vec<Progress>> {
             }
             name
         }
-        Step::Visit { name, from, keys, is_last } => {
-            visit(tx, &name, &from, &keys, is_last).map(|()| name)?
+        Step::Visit { name, from, keys, next } => {
+            visit(tx, &name, &from, &keys, next.as_ref()).map(|()| name)?
         }
     };
     Ok(vec![progress(tx, &name)?])
@@ -194,16 +223,18 @@ fn take_step(tx: &mut Tx<'_>, step: Step) -> Result<Vec<Progress>> {
 fn start_run(tx: &Tx<'_>, name: &str, is_done: bool) -> Result<()> {
     let (id, purpose) = (tx.unique_key(Run::KIND)?, find(tx, name)?.purpose().into());
     forget(tx, name)?;
-    tx.create(Ref::named(name), Run { id, purpose, after: None, visited: 0, is_done })
+    tx.create(Ref::named(name), Run { id, purpose, reached: Place::default(), visited: 0, is_done })
 }
 
-fn visit(tx: &mut Tx<'_>, name: &str, from: &Run, keys: &[Key], is_last: bool) -> Result<()> {
+fn visit(tx: &mut Tx<'_>, name: &str, from: &Run, keys: &[Key], next: Option<&Key>) -> Result<()> {
     let sweep = find(tx, name)?;
     if from.is_done || progress(tx, name)?.run.as_ref() != Some(from) {
         return Err(reject!("somebody else has moved, restarted or dropped the sweep `{name}` meanwhile"));
     }
-    let is_in_order = from.after.iter().chain(keys).is_sorted_by(|one, next| one < next);
-    if !is_in_order || keys.iter().any(|key| key.kind() != sweep.kind()) {
+    let places = Vec::from_iter(keys.iter().chain(next).map(Place::of));
+    let is_in_order = places.first().is_none_or(|&first| from.reached <= first)
+        && places.is_sorted_by(|one, next| one < next);
+    if !is_in_order || keys.iter().chain(next).any(|key| key.kind() != sweep.kind()) {
         let kind = sweep.kind();
         return Err(reject!(
             code = code::BAD_ARGUMENTS,
@@ -211,12 +242,14 @@ fn visit(tx: &mut Tx<'_>, name: &str, from: &Run, keys: &[Key], is_last: bool) -
         ));
     }
     sweep.visit(tx, keys)?;
-    if is_last {
+    if next.is_none() {
         sweep.end(tx)?;
     }
     let mut run = tx.write(Ref::<Run>::named(name))?;
-    run.after = keys.last().or(from.after.as_ref()).filter(|_| !is_last).cloned();
-    (run.visited, run.is_done) = (from.visited + keys.len() as u64, is_last);
+    if let (&[.., last, next], Some(_)) = (&places[..], next) {
+        run.reached = last.towards(next);
+    }
+    (run.visited, run.is_done) = (from.visited + keys.len() as u64, next.is_none());
     Ok(())
 }
 

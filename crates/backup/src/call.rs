@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{Either, join_all, select};
 use serde::{Deserialize, Serialize};
-use unzoned_api::Key;
+use unzoned_api::{Key, sweeps};
 use unzoned_cell::flatten::Dealings;
 use unzoned_cell::{CellId, Era, NodeId, SlotMap};
 
@@ -135,11 +135,35 @@ pub(crate) enum Since {
     UnchangedAmong { index: u64, keys: Vec<Key> },
 }
 
-/// Only so many keys, without their values: the least that come after this one.
+/// Only so many keys, without their values: the first from its start.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Page {
-    pub after: Option<Key>,
+    pub start: PageStart,
     pub limit: usize,
+}
+
+/// Where a list of keys starts, and in which order it goes.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum PageStart {
+    /// In the order of their texts.
+    After(Option<Key>),
+    /// In the order in which a sweep takes them.
+    At(sweeps::Place),
+}
+
+/// A key with what it is sorted by first.
+pub(crate) type Ranked = (Option<sweeps::Place>, Key);
+
+impl PageStart {
+    /// `None` if the key comes before the start.
+    pub(crate) fn rank(&self, key: Key) -> Option<Ranked> {
+        match self {
+            PageStart::After(after) => (Some(&key) > after.as_ref()).then_some((None, key)),
+            PageStart::At(start) => {
+                Some(sweeps::Place::of(&key)).filter(|it| it >= start).map(|it| (Some(it), key))
+            }
+        }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -16,7 +16,7 @@ use unzoned_cell::{CellId, NodeId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::audit::Audit;
-use crate::call::{Answer, Caller, Copied, Keys, Moment, Page, Selection, Since, Step};
+use crate::call::{Answer, Caller, Copied, Keys, Moment, Page, PageStart, Selection, Since, Step};
 use crate::claim;
 use crate::cut::make_cut;
 use crate::frames::{Objects, Part, Writer, check_size};
@@ -65,27 +65,26 @@ pub struct Listing {
     pub more: bool,
 }
 
-/// The first of these keys after `after`, at one moment.
+/// The first of these keys from `start`, at one moment.
 pub async fn list(
     reach: &impl Dispatch,
     plan: &Plan,
     keys: Keys,
-    after: Option<Key>,
+    start: PageStart,
     limit: usize,
 ) -> Result<Listing> {
-    let page = Some(Page { after, limit: limit.saturating_add(1) });
+    let page = Some(Page { start: start.clone(), limit: limit.saturating_add(1) });
     let (folder, selection) = (InMemory::default(), Selection { keys, page, ..Selection::default() });
     let Made { manifest, matches: total, .. } = copy(reach, &folder, plan, selection, false).await?;
     let mut keys = Vec::new();
     let gather = |key, _| {
-        keys.push(key);
+        keys.extend(start.rank(key));
         Ok(())
     };
     Archive::plain(folder, manifest).for_each(gather).await?;
     keys.sort_unstable();
     let more = keys.len() > limit;
-    keys.truncate(limit);
-    Ok(Listing { keys, total, more })
+    Ok(Listing { keys: keys.into_iter().take(limit).map(|(_, key)| key).collect(), total, more })
 }
 
 async fn copy(

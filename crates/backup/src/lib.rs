@@ -40,7 +40,7 @@ mod time;
 mod timeline;
 
 pub use archive::{Archive, Manifest, Origin};
-pub use call::{Answer, Call, Dispatch, Keys};
+pub use call::{Answer, Call, Dispatch, Keys, PageStart};
 pub use copy::{Listing, back_up, export, list};
 pub use folder::{Bucket, Folder, InMemory, NewFile, Place};
 pub use follow::{Following, follow};

@@ -10,7 +10,7 @@ use unzoned_cell::disk::Stored;
 use unzoned_cell::flatten::Rerun;
 
 use crate::Snapshot;
-use crate::call::{Copied, Selection, Since};
+use crate::call::{Copied, Ranked, Selection, Since};
 use crate::frames::{FULL_FRAME_BYTES, Framer, KEYS_IN_A_FRAME, Objects};
 
 /// They share their reads and their waits for memory. Each may have a megabyte.
@@ -22,7 +22,7 @@ pub(crate) struct Packer {
     next: Next,
     matches: u64,
     /// For a page: the least keys so far.
-    least: BinaryHeap<Key>,
+    least: BinaryHeap<Ranked>,
     /// The keys that it has yet to look at one by one, the store's first last, and then the values of some.
     listed: Vec<Key>,
     loaded: VecDeque<(Key, Option<Stored>)>,
@@ -171,7 +171,7 @@ impl Packer {
     fn sift(&mut self, objects: Objects) -> Objects {
         self.matches += objects.len() as u64;
         let Some(page) = &self.selection.page else { return objects };
-        for (key, _) in objects.into_iter().filter(|(key, _)| Some(key) > page.after.as_ref()) {
+        for key in objects.into_iter().filter_map(|(key, _)| page.start.rank(key)) {
             if self.least.len() < page.limit {
                 self.least.push(key);
             } else if let Some(mut greatest) = self.least.peek_mut().filter(|greatest| key < **greatest) {
@@ -183,7 +183,7 @@ impl Packer {
 
     fn page(&mut self) -> Objects {
         let keys = std::iter::from_fn(|| self.least.pop()).take(KEYS_IN_A_FRAME);
-        let objects = keys.map(|key| (key, Bytes::new())).collect();
+        let objects = keys.map(|(_, key)| (key, Bytes::new())).collect();
         self.next = if self.least.is_empty() { Next::Nothing } else { Next::Page };
         objects
     }

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use unzoned_api::Key;
 use unzoned_api::host::Logic;
-use unzoned_backup::{Keys, Listing, Origin, Plan, list};
+use unzoned_api::sweeps::Place;
+use unzoned_backup::{Keys, Listing, Origin, PageStart, Plan, list};
 use unzoned_cell::NodeId;
 use unzoned_client::session::{Action, Session};
 use unzoned_client::{Answer, Error, Sight, Timeouts};
@@ -52,11 +52,11 @@ impl World {
         self.cluster.logics[usize::from(node.0) - 1] = game;
     }
 
-    /// Starts the tool `list`. What it returns gives the keys, once they are there.
+    /// Starts the tool `list`, as a sweep does. What it returns gives the keys, once they are there.
     pub fn begin_listing(
         &mut self,
         kind: &str,
-        after: Option<Key>,
+        from: Place,
         limit: usize,
     ) -> impl FnMut() -> Option<Listing> + use<> {
         let keys = Keys::OfKind(kind.into());
@@ -65,7 +65,7 @@ impl World {
                 patience: ENDLESS,
                 ..Plan::new(Origin { id: terminal.new_run(), ..Origin::default() })
             };
-            list(&terminal, &plan, keys, after, limit).await
+            list(&terminal, &plan, keys, PageStart::At(from), limit).await
         });
         move || run.take().map(|outcome| outcome.expect("the tool never gives up"))
     }

@@ -10,7 +10,7 @@ use axum::http::StatusCode;
 use serde::Deserialize;
 use tokio::sync::oneshot;
 use unzoned_api::Key;
-use unzoned_backup::{InMemory, Keys, Listing, Plan, export, list};
+use unzoned_backup::{InMemory, Keys, Listing, PageStart, Plan, export, list};
 
 use crate::admin::Admin;
 use crate::observe::{Refusal, not_joined};
@@ -44,7 +44,7 @@ pub async fn serve_keys(
 ) -> Result<Json<Listing>, Refusal> {
     let (after, limit) = (wanted.after.as_deref().map(Key::from), wanted.limit.unwrap_or(PAGE_KEYS));
     run_tool(&admin, async move |cluster, plan| {
-        list(cluster, &plan, wanted.keys(), after, limit.min(MAX_PAGE_KEYS)).await.map(Json)
+        list(cluster, &plan, wanted.keys(), PageStart::After(after), limit.min(MAX_PAGE_KEYS)).await.map(Json)
     })
     .await
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use clap::value_parser;
 use unzoned_api::host::Stored;
 use unzoned_api::{Bytes, Handlers, Key};
-use unzoned_backup::{Keys, Listing, Plan, export, list};
+use unzoned_backup::{Keys, Listing, PageStart, Plan, export, list};
 use unzoned_node::{Remote, Storage, json_line};
 
 use super::disaster::{FromBackup, Reader};
@@ -123,7 +123,7 @@ impl List {
         let after = self.after.as_deref().map(|key| if self.json { Key::from(key) } else { parse_key(key) });
         match self.selection.find(game)? {
             Source::Cells(remote, plan) => {
-                remote.run(list(&remote, &plan, keys, after, limit)).context("cannot list")
+                remote.run(list(&remote, &plan, keys, PageStart::After(after), limit)).context("cannot list")
             }
             Source::Node => {
                 let limit = limit.to_string();

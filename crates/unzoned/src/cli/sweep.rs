@@ -7,8 +7,8 @@ use clap::value_parser;
 use serde_json::json;
 use unzoned_api::indexes::DROP_INDEX;
 use unzoned_api::sweeps::{Progress, Run, SWEEP, Step};
-use unzoned_api::{Handlers, Key, code};
-use unzoned_backup::{Keys, Listing, Plan, list};
+use unzoned_api::{Handlers, code};
+use unzoned_backup::{Keys, Listing, PageStart, Plan, list};
 use unzoned_client::{Client, Error};
 use unzoned_node::{AdminAccess, Inspection};
 
@@ -54,7 +54,8 @@ impl Sweep {
         let mut progress = self.login.play(async |client: &Client| only(self.take(client, &begin).await?))?;
         while let Some(run) = progress.run.clone().filter(|run| !run.is_done) {
             let plan = Plan { patience: self.target.patience(), ..Plan::new(remote.origin()) };
-            let listing = list(&remote, &plan, Keys::OfKind(progress.kind), run.after.clone(), KEYS_PER_LIST);
+            let listing =
+                list(&remote, &plan, Keys::OfKind(progress.kind), PageStart::At(run.reached), KEYS_PER_LIST);
             progress = (remote.run(listing).context("cannot list"))
                 .and_then(|keys| self.login.play(async |it: &Client| self.visit(it, &name, run, &keys).await))
                 .with_context(|| format!("the sweep has stopped: `sweep {name}` goes on from there"))?;
@@ -72,11 +73,13 @@ impl Sweep {
         listing: &Listing,
     ) -> anyhow::Result<Progress> {
         let most = KEYS_PER_TASK.min(self.per_s.div_ceil(10) as usize);
-        let (mut rest, mut count, mut reported) = (&listing.keys[..], most, Instant::now());
+        // A step names the key that follows its own, so the last of a list that has more is left to the next list.
+        let (mut rest, beyond) = listing.keys.split_at(listing.keys.len() - usize::from(listing.more));
+        let (mut count, mut reported) = (most, Instant::now());
         loop {
-            let (keys, later): (&[Key], _) = rest.split_at(count.min(rest.len()));
-            let (began, is_last) = (Instant::now(), later.is_empty() && !listing.more);
-            let step = Step::Visit { name: name.into(), from: from.clone(), keys: keys.into(), is_last };
+            let (keys, later) = rest.split_at(count.min(rest.len()));
+            let (began, next) = (Instant::now(), later.first().or(beyond.first()).cloned());
+            let step = Step::Visit { name: name.into(), from: from.clone(), keys: keys.into(), next };
             let progress = match (self.take(client, &step).await, keys) {
                 (Ok(progress), _) => only(progress)?,
                 (Err(error), [_, _, ..]) if matches!(error.downcast_ref(), Some(Error::Rejected(_))) => {

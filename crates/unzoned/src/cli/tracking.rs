@@ -6,7 +6,7 @@ use anyhow::Context;
 use serde_json::json;
 use unzoned_api::host::{TRACK_ACCOUNTS, Tracking};
 use unzoned_api::{Key, Unsigned, code};
-use unzoned_backup::{Keys, Plan, list};
+use unzoned_backup::{Keys, PageStart, Plan, list};
 use unzoned_client::{Client, Error};
 
 use super::exported::{KEYS_PER_TASK, send};
@@ -52,7 +52,8 @@ impl TrackAccounts {
         for kind in unsigned.kinds() {
             let mut after = None;
             loop {
-                let listing = list(&remote, &plan, Keys::OfKind(kind.into()), after, KEYS_PER_LIST);
+                let listing =
+                    list(&remote, &plan, Keys::OfKind(kind.into()), PageStart::After(after), KEYS_PER_LIST);
                 let mut listing = remote.run(listing).context("cannot list")?;
                 (login.play(async |client: &Client| visit(client, &listing.keys).await))
                     .context("it has stopped, and erasures go on waiting: run it again")?;

@@ -1,7 +1,6 @@
 //! The objects and alarms of a world in memory, and the [`Host`] through which one attempt sees them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
 
 use unzoned_api::host::{Access, Effects, Host, Missing, Value};
 use unzoned_api::{Key, Slot};
@@ -23,9 +22,8 @@ impl Shelf {
     }
 
     /// In order.
-    pub fn keys_of(&self, kind: &str, after: Option<&Key>) -> impl Iterator<Item = &Key> {
-        let from = after.cloned().map_or(Bound::Included(Key::from(kind)), Bound::Excluded);
-        let later = self.objects.range((from, Bound::Unbounded)).map(|(key, _)| key);
+    pub fn keys_of(&self, kind: &str) -> impl Iterator<Item = &Key> {
+        let later = self.objects.range(Key::from(kind)..).map(|(key, _)| key);
         later.take_while(move |key| key.as_str().starts_with(kind)).filter(move |key| key.kind() == kind)
     }
 }

@@ -1,8 +1,10 @@
 //! Running a sweep in a test, as an operator's `sweep` would.
 
+use std::collections::BTreeMap;
+
 use serde_json::json;
 use unzoned_api::indexes::DROP_INDEX;
-use unzoned_api::sweeps::{Progress, SWEEP, Step};
+use unzoned_api::sweeps::{Place, Progress, SWEEP, Step};
 
 use super::{Rejection, World};
 
@@ -14,6 +16,7 @@ impl World {
     pub fn sweep(&self, name: &str) -> Result<u64, Rejection> {
         let operator = self.operator("sweep");
         let mut step = Step::Begin { name: name.into(), again: false };
+        let mut listed = None;
         let outcome = loop {
             let Progress { name, kind, run } = match operator.call_by_name::<[Progress; 1]>(SWEEP, &step) {
                 Ok([progress]) => progress,
@@ -23,9 +26,12 @@ impl World {
             if from.is_done {
                 break Ok(from.visited);
             }
-            let keys =
-                Vec::from_iter(self.stage().state.shelf.keys_of(&kind, from.after.as_ref()).next().cloned());
-            step = Step::Visit { name, from, is_last: keys.is_empty(), keys };
+            let rest = listed.get_or_insert_with(|| {
+                let stage = self.stage();
+                let all = stage.state.shelf.keys_of(&kind).map(|key| (Place::of(key), key.clone()));
+                BTreeMap::from_iter(all).split_off(&from.reached).into_values().peekable()
+            });
+            step = Step::Visit { name, from, keys: Vec::from_iter(rest.next()), next: rest.peek().cloned() };
         };
         operator.log_out();
         outcome

@@ -11,7 +11,7 @@ impl World {
     #[track_caller]
     pub fn track_accounts(&self, unsigned: Unsigned) {
         let operator = self.operator("tracking");
-        let keys_of = |kind| Vec::from_iter(self.stage().state.shelf.keys_of(kind, None).cloned());
+        let keys_of = |kind| Vec::from_iter(self.stage().state.shelf.keys_of(kind).cloned());
         let visits = Vec::from_iter(unsigned.kinds().flat_map(keys_of).map(|key| Tracking::Visit(vec![key])));
         for step in visits.into_iter().chain([Tracking::End(unsigned)]) {
             if let Err(rejection) = operator.call_by_name::<()>(TRACK_ACCOUNTS, &step) {

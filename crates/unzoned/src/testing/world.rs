@@ -185,7 +185,7 @@ impl World {
 
     /// The references of all objects of one type, in the order of their names as text. No handler can do this.
     pub fn all<T: Object>(&self) -> Vec<Ref<T>> {
-        self.stage().state.shelf.keys_of(T::KIND, None).map(|key| Ref::named(key.name())).collect()
+        self.stage().state.shelf.keys_of(T::KIND).map(|key| Ref::named(key.name())).collect()
     }
 
     /// The keys of all objects that have this text in their names or their bytes, the runtime's own included. After

@@ -267,8 +267,10 @@ fn an_erasure_leaves_no_trace_in_an_index() {
 
 #[test]
 fn an_index_that_is_added_answers_nothing_until_it_is_full_and_a_timer_waits_for_it() {
-    let world = World::new(Game::new());
-    for (name, title, price) in [("a", "a", 3), ("b", "b", 2), ("c", "a", 1), ("d", "d", 4)] {
+    let mut in_order = ["p", "q", "r", "s", "t"];
+    in_order.sort_by_key(|name| unzoned::sweeps::Place::of(lot(name).key()));
+    let ([early, a, b, c, d], world) = (in_order, World::new(Game::new()));
+    for (name, title, price) in [(a, "a", 3), (b, "b", 2), (c, "a", 1), (d, "d", 4)] {
         world.plant(Ref::named(name), plain(title, price));
     }
     world.deploy(game());
@@ -278,16 +280,16 @@ fn an_index_that_is_added_answers_nothing_until_it_is_full_and_a_timer_waits_for
 
     assert_eq!(
         world.sweep("lot.by_title").unwrap_err().message,
-        "lot/c and lot/a may not have the same `title`"
+        format!("lot/{c} and lot/{a} may not have the same `title`")
     );
     assert_eq!(code(names(&world, Lot::by_title())), "unindexed");
-    world.plant(lot("b"), sword("z", 2));
-    world.plant(lot("0"), sword("y", 9));
-    world.run(|tx| tx.delete(lot("d"))).unwrap();
+    world.plant(lot(b), sword("z", 2));
+    world.plant(lot(early), sword("y", 9));
+    world.run(|tx| tx.delete(lot(d))).unwrap();
     assert_eq!(world.sweep("lot.by_price"), Ok(4));
     world.settle();
     assert_eq!(world.sweep("lot.by_title"), Ok(2));
-    assert_eq!(names(&world, Lot::by_title()).unwrap(), "a0b");
+    assert_eq!(names(&world, Lot::by_title()).unwrap(), [a, early, b].concat());
 }
 
 #[test]

@@ -227,12 +227,13 @@ impl Trial {
                 return;
             }
             again = false;
-            let mut listing = self.world.begin_listing(&kind, from.after.clone(), 15);
+            let mut listing = self.world.begin_listing(&kind, from.reached, 15);
             let listing = std::iter::repeat_with(|| (self.tick(), listing()).1).flatten().next().unwrap();
-            let chunks = Vec::from_iter(listing.keys.chunks(4).chain([&[][..]]));
-            for keys in chunks {
-                let is_last = keys.is_empty() && !listing.more;
-                let step = Step::Visit { name: name.clone(), from, keys: keys.into(), is_last };
+            let (end, mut sent) = (listing.keys.len() - usize::from(listing.more), 0);
+            for keys in listing.keys[..end].chunks(4).chain([&[][..]]) {
+                sent += keys.len();
+                let next = listing.keys.get(sent).cloned();
+                let step = Step::Visit { name: name.clone(), from, keys: keys.into(), next };
                 // It has met the older build, or a duplicate, which some player will soon change.
                 let Ok(reply) = self.insist(Call::new(SWEEP, &step).unwrap()) else { break };
                 let [progress]: [Progress; 1] = reply.decode().unwrap();
