@@ -27,6 +27,7 @@ CLOCKLESS = [
     "unzoned-gateway",
     "unzoned-host",
     "unzoned-backup",
+    "unzoned-base",
     "unzoned-protocol",
     "unzoned-recording",
 ]

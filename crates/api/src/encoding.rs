@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::Serialize;
+use unzoned_base::BAD_ARGUMENT;
 
 use crate::depth::{MAX_VALUES, Shallow};
-use crate::error::BAD_ARGUMENT;
 use crate::host::{CACHING_AS_WRITTEN, MAX_OBJECT_BYTES, STAMP_BYTES, Stored};
 use crate::schema::{self, Reading, Stamp, Unknown};
 use crate::value::{Decoded, Value};

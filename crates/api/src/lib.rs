@@ -45,7 +45,6 @@ mod handlers;
 mod hooks;
 pub mod host;
 pub mod indexes;
-mod key;
 pub mod live;
 mod mend;
 mod nesting;
@@ -64,9 +63,7 @@ pub mod space;
 mod storable;
 #[doc(hidden)]
 pub mod sweeps;
-mod tables;
 mod task;
-mod text;
 mod timers;
 mod touched;
 mod tx;
@@ -79,7 +76,6 @@ pub use bytes::Bytes;
 pub use error::{Error, Result, code};
 pub use handlers::Handlers;
 pub use hooks::Leaving;
-pub use key::{Key, SLOTS, Slot};
 pub use object::{Object, ReadGuard, WriteGuard, has_codec};
 pub use rand;
 pub use random::Random;
@@ -89,6 +85,7 @@ pub use storable::Storable;
 pub use task::{Handler, Task};
 pub use timers::TimerHandle;
 pub use tx::Tx;
+pub use unzoned_base::{Key, SLOTS, Slot};
 pub use unzoned_macros::{Codec, Indexable, Object, task};
 
 /// The name also stands for the derive of `schemars`. Ours takes the place of that only if this is imported with `*`.

@@ -8,20 +8,12 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+pub use unzoned_base::Start;
 
 /// Serves if the start is too low: a clock is wrong, or the cluster has stood by since before the backup's world began.
 const LEAST_SKIP: u64 = 1 << 32;
 /// A number this far beyond all that is known of a branch may be of another, which began a second later.
 const FAR_AHEAD: u64 = 1 << 20;
-
-/// Above which numbers the world's messages and events go on. Each is 0 if there was no such thing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Start {
-    /// The same everywhere in a world, for all its life.
-    pub restore: u64,
-    /// It rises with each recovery of any cell. Nodes hear of one at different times, so a lower one is only old news.
-    pub recovery: u64,
-}
 
 /// The starts of all the restores and recoveries that have led to this world, also those before its backup.
 pub type Lineage = BTreeSet<u64>;

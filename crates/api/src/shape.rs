@@ -9,7 +9,7 @@ use std::marker::PhantomData;
 
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 
-use crate::{Key, Object, Ref, TimerHandle};
+use crate::{Object, Ref, TimerHandle};
 
 /// One type.
 #[derive(Clone, Copy, Debug)]
@@ -112,22 +112,16 @@ impl<T: Object> JsonSchema for Ref<T> {
     }
 }
 
-macro_rules! written_as_strings {
-    ($($name:ident),*) => {$(
-        impl JsonSchema for $name {
-            fn inline_schema() -> bool {
-                true
-            }
+impl JsonSchema for TimerHandle {
+    fn inline_schema() -> bool {
+        true
+    }
 
-            fn schema_name() -> Cow<'static, str> {
-                stringify!($name).into()
-            }
+    fn schema_name() -> Cow<'static, str> {
+        "TimerHandle".into()
+    }
 
-            fn json_schema(_: &mut SchemaGenerator) -> Schema {
-                json_schema!({ "type": "string" })
-            }
-        }
-    )*};
+    fn json_schema(_: &mut SchemaGenerator) -> Schema {
+        json_schema!({ "type": "string" })
+    }
 }
-
-written_as_strings!(Key, TimerHandle);

@@ -194,7 +194,7 @@ impl Terms {
         // A tool has no id, and changes no object.
         let lacking = self.indexed_kinds.difference(&build.indexed_kinds).filter(|_| !build.id.is_empty());
         let lacking = Vec::from_iter(lacking.map(|it| &**it));
-        if lacking.contains(&unzoned_api::host::TRACKED_KIND) {
+        if lacking.contains(&unzoned_base::TRACKED_KIND) {
             return Err("it tracks accounts, and erasures would miss what this build stores. Add `.track_accounts()` \
                         to the game, or pass --track-accounts"
                 .into());

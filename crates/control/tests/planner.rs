@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use unzoned_api::SLOTS;
+use unzoned_base::SLOTS;
 use unzoned_control::{
     ClusterId, ClusterMap, DrainError, Health, LedCell, Planner, Policy, Profile, Report, Space,
 };

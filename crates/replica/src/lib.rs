@@ -38,7 +38,7 @@ use std::time::Duration;
 
 use raft::eraftpb::{self, MessageType};
 use rand::Rng;
-use unzoned_api::Key;
+use unzoned_base::Key;
 use unzoned_wire::disk::{self, Checkpoint, Damaged, DiskRequest, Recovered, Stored};
 use unzoned_wire::query::{self, Decree};
 use unzoned_wire::{

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use protobuf::Message as _;
 use raft::eraftpb;
 use serde::{Deserialize, Serialize};
-use unzoned_api::Key;
+use unzoned_base::Key;
 
 use super::evidence::founding::Founding;
 use super::evidence::listing::Listing;

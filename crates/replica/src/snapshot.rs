@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use raft::eraftpb;
-use unzoned_api::Key;
+use unzoned_base::Key;
 
 use super::log::{decode_snapshot, encode_snapshot};
 use super::membership::ReplicaId;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use unzoned_api::Key;
+use unzoned_base::Key;
 
 use super::group::Group;
 use super::membership::ReplicaId;

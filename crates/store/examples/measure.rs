@@ -9,7 +9,7 @@ use std::{env, fs, thread};
 use bytes::Bytes;
 use crossbeam_channel::unbounded;
 use rand::Rng;
-use unzoned_api::Key;
+use unzoned_base::Key;
 use unzoned_store::{Identity, Options, Store};
 use unzoned_wire::CellId;
 use unzoned_wire::disk::{Append, CheckpointJob, DiskRequest, Entry};

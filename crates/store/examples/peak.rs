@@ -16,7 +16,7 @@ use bytes::Bytes;
 use crossbeam_channel::{Receiver, unbounded};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use unzoned_api::Key;
+use unzoned_base::Key;
 use unzoned_store::{Disk, Identity, Options, Store};
 use unzoned_wire::CellId;
 use unzoned_wire::disk::{Append, CheckpointJob, Delta, DiskReply, DiskRequest, Entry};

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use std::{io, iter};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, select_biased, unbounded};
-use unzoned_api::Key;
+use unzoned_base::Key;
 use unzoned_wire::CellId;
 use unzoned_wire::disk::{Checkpoint, CheckpointJob, DiskReply, DiskRequest, Garbage, Stored};
 

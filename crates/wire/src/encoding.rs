@@ -96,7 +96,7 @@ pub fn take_bytes<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
 
 #[inline(always)]
 pub fn take_text<'a>(rest: &mut &'a [u8]) -> Option<&'a str> {
-    unzoned_api::host::as_text(take_bytes(rest)?)
+    unzoned_base::as_text(take_bytes(rest)?)
 }
 
 /// Leaves out these parts of the value, which are in the order of their encoding. Returns each with its place in `buffer`.

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use unzoned_api::Key;
-use unzoned_api::channels::Starts;
-use unzoned_api::host::Start;
+use unzoned_base::Key;
+use unzoned_base::Start;
+use unzoned_base::Starts;
 
 use crate::{CellId, Era, NodeId, Roll, SlotMap};
 

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use unzoned_api::{SLOTS, Slot};
+use unzoned_base::{SLOTS, Slot};
 
 use crate::CellId;
 

@@ -43,7 +43,7 @@ use crate::{Handler, Handlers, Key, Name, Object, Ref, Result, Task, TimerHandle
 /// The caller of a scheduled task whose account has been erased. No player or operator has this name.
 pub const ERASED: &str = "#erased";
 
-pub(crate) const KIND: &str = "@account";
+pub(crate) const KIND: &str = TRACKED_KIND;
 
 /// So that a reader which keeps up misses none of an erased account's events.
 const WAIT_FOR_READERS: Duration = Duration::from_secs(5);

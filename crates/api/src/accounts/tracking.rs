@@ -9,6 +9,7 @@
 //! kind [`TRACKED_KIND`].
 
 use serde::{Deserialize, Serialize};
+pub use unzoned_base::TRACKED_KIND;
 
 use super::ids::{ID_KIND, OPERATOR_ID_KIND, list_ids_and_timers};
 use crate::channels::{Channel, Inbox};
@@ -17,8 +18,6 @@ use crate::{Key, Need, Object, Ref, Result, Tx, code, reject};
 
 /// The operator's task that takes a [`Tracking`].
 pub const TRACK_ACCOUNTS: &str = "$track_accounts";
-/// What a build that tracks accounts has among its indexed kinds.
-pub const TRACKED_KIND: &str = super::KIND;
 
 /// One step towards whole lists. Each may be repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]

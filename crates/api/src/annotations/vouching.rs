@@ -59,7 +59,8 @@ pub fn is_vouched_for(rust: &str) -> bool {
 fn is_known(path: &str) -> bool {
     let Some((home, _)) = path.split_once("::") else { return true };
     let is_a_hasher = path.ends_with("Hasher") || path.ends_with("RandomState");
-    (KNOWN_CRATES.contains(&home) || home == "unzoned_api" || is_a_hasher) && !names_a_socket(path)
+    (KNOWN_CRATES.contains(&home) || ["unzoned_api", "unzoned_base"].contains(&home) || is_a_hasher)
+        && !names_a_socket(path)
 }
 
 /// The types in a name such as `alloc::vec::Vec<(u8, game::Ship)>`, without the parameters of handles.

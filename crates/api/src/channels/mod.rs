@@ -4,7 +4,6 @@
 //! deliver what they find committed there. So messages are atomic with their task, ordered and durable for
 //! the reasons that every write is. Games use the methods of [`Tx`], and never the types here.
 
-mod ancestor;
 mod log;
 mod stored;
 mod sweep;
@@ -13,8 +12,8 @@ mod unsend;
 use bytes::Bytes;
 use serde::Serialize;
 use smol_str::SmolStr;
+pub use unzoned_base::Starts;
 
-pub use self::ancestor::Starts;
 pub use self::log::{Entry, Log, Window};
 pub use self::stored::{Channel, Inbox, Membership, Notice, Roster};
 pub(crate) use self::sweep::SWEEP;

@@ -4,8 +4,9 @@ use std::any::type_name;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use unzoned_base::Stretch;
 
-use super::{Changes, Proof, Stretch};
+use super::{Changes, Proof};
 use crate::panics;
 use crate::schema::{self, Writer};
 

@@ -2,6 +2,8 @@
 //!
 //! The old encoding is never looked at, and need not exist. Each part that is the same is only counted.
 
+use unzoned_base::Stretch;
+
 use super::sink::{Count, Family, Sink};
 use super::{Codec, size};
 
@@ -23,17 +25,6 @@ pub struct Changes {
     kept: usize,
     /// How much more may be replaced. `None` once it is too much.
     allowance: Option<usize>,
-}
-
-/// Some new bytes, and then a stretch of the old ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Stretch<'a> {
-    /// The new bytes.
-    pub fresh: &'a [u8],
-    /// Where the old ones start.
-    pub from: usize,
-    /// How many they are.
-    pub len: usize,
 }
 
 impl Changes {

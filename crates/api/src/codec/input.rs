@@ -100,7 +100,7 @@ impl<'a> Input<'a> {
 
     #[inline]
     pub(crate) fn text(&mut self) -> Option<&'a str> {
-        crate::text::as_text(self.sized(TEXT)?)
+        unzoned_base::as_text(self.sized(TEXT)?)
     }
 
     /// A part keeps the whole in memory, so only one that is most of it is shared.

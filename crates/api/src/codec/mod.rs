@@ -25,7 +25,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use self::changes::{Changes, Stretch};
+pub use self::changes::Changes;
 pub(crate) use self::inline::InlineBytes;
 pub use self::input::Input;
 pub use self::sink::Sink;

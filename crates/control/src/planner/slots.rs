@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::iter;
 
-use unzoned_api::{SLOTS, Slot};
+use unzoned_base::{SLOTS, Slot};
 use unzoned_wire::{CellId, Move, Run, Stage};
 
 use super::Survey;

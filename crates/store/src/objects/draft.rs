@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use unzoned_api::Key;
+use unzoned_base::Key;
 use unzoned_wire::disk::{Changes, Delta, Patched, Stored};
 
 use super::files::{Kind, Reader, Span, Writer};

@@ -6,7 +6,7 @@
 //! deltas to that one, and neither reads nor writes the bulk until half of the object has changed.
 
 use serde::{Deserialize, Serialize};
-use unzoned_api::Key;
+use unzoned_base::Key;
 use unzoned_wire::disk::{Damaged, Patched, Stored};
 
 use super::files::{Reader, Span};

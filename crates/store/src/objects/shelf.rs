@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use unzoned_api::Key;
+use unzoned_base::Key;
 use unzoned_wire::disk::{Checkpoint, Stored};
 
 use super::files::{DataFile, Files, Kind, Listed, Reader, Writer};

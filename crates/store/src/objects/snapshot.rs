@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use unzoned_api::Key;
+use unzoned_base::Key;
 use unzoned_wire::CellId;
 use unzoned_wire::disk::{Checkpoint, Stored};
 

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use unzoned_api::Key;
+use unzoned_base::Key;
 
 use super::draft::{Draft, in_order};
 use super::run::{Heads, Run, RunWriter};

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use unzoned_api::Key;
+use unzoned_base::Key;
 use unzoned_wire::CellId;
 
 /// Each with the entry of its last change. `None` once all of the objects have been replaced or erased.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tempfile::TempDir;
-use unzoned_api::{Key, SLOTS, Slot};
+use unzoned_base::{Key, SLOTS, Slot};
 use unzoned_store::Options;
 use unzoned_wire::CellId;
 use unzoned_wire::disk::{CheckpointJob, DiskRequest};

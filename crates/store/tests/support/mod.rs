@@ -16,7 +16,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, select, unbounded};
-use unzoned_api::Key;
+use unzoned_base::Key;
 use unzoned_store::{Disk, Fault, Identity, OpenError, Options, Store};
 use unzoned_wire::CellId;
 use unzoned_wire::disk::{

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use unzoned_api::Key;
+use unzoned_base::Key;
 use unzoned_store::Fault;
 use unzoned_wire::CellId;
 use unzoned_wire::disk::{Append, Checkpoint, CheckpointJob, Delta, DiskRequest, Stored};

@@ -418,7 +418,7 @@ mod tests {
 
     #[test]
     fn the_time_of_a_commit_is_added_to_the_finished_tasks_of_its_batch() {
-        let rejection = unzoned_api::host::Rejection { code: "rejected".into(), message: "no".into() };
+        let rejection = unzoned_base::Rejection { code: "rejected".into(), message: "no".into() };
         let outcomes = [
             Outcome::Finished { seq: 1, answer: Ok(vec![1, 2].into()) },
             Outcome::Alive,

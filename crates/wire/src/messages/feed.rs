@@ -21,8 +21,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use unzoned_api::Key;
-use unzoned_api::host::{Rejection, Value, ViewId};
+use unzoned_base::Key;
+use unzoned_base::{Rejection, ViewId};
 
 use crate::CellId;
 pub use crate::disk::Delta;
@@ -65,8 +65,8 @@ pub struct Digest(pub u64);
 
 impl Digest {
     /// With the world's `secret`, so that no player can make up a change that goes unnoticed.
-    pub fn of(secret: u128, value: &Option<Value>) -> Digest {
-        Digest(value.as_ref().map_or(0, |it| xxhash_rust::xxh3::xxh3_64_with_seed(it.bytes(), secret as u64)))
+    pub fn of(secret: u128, bytes: Option<&[u8]>) -> Digest {
+        Digest(bytes.map_or(0, |it| xxhash_rust::xxh3::xxh3_64_with_seed(it, secret as u64)))
     }
 }
 

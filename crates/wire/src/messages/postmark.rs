@@ -4,7 +4,7 @@
 //! never run, and a refusal is not logged. So each packet is for one leader only, and it takes each once.
 
 use serde::{Deserialize, Serialize};
-use unzoned_api::host::SaltedMap;
+use unzoned_base::SaltedMap;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Postmark {

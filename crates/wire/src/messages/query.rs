@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use unzoned_api::Key;
+use unzoned_base::Key;
 
 use crate::{CellId, Era, NodeId, Origin, Position, SlotMap, Stuck};
 

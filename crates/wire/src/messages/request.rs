@@ -10,9 +10,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
-use unzoned_api::Key;
-pub use unzoned_api::host::SESSION_KIND;
-use unzoned_api::host::{Rejection, ViewId};
+use unzoned_base::Key;
+pub use unzoned_base::SESSION_KIND;
+use unzoned_base::{Rejection, ViewId};
 
 pub use super::args::Args;
 pub use super::batch::{Committed, Header, RequestRef, Requests, ResponseRef, Responses, TaskRef, Tasks};

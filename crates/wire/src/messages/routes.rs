@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use unzoned_api::host::SaltedMap;
+use unzoned_base::SaltedMap;
 
 use crate::{CellId, Layout, NodeId, Postmark, Time};
 

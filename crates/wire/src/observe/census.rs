@@ -1,7 +1,7 @@
 //! Where a cell's objects are, for operators and benchmarks. An object that no census lists rests at home.
 
 use serde::{Deserialize, Serialize};
-use unzoned_api::Key;
+use unzoned_base::Key;
 
 use crate::CellId;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use unzoned_api::Key;
+use unzoned_base::Key;
 
 use crate::{CellId, Census, Fitness, NodeId, Objection, Petition, Roll, Run, Time};
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
-use unzoned_api::Key;
+use unzoned_base::Key;
 
 use crate::CellId;
 

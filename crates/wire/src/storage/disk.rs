@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 pub use raft::eraftpb::Entry;
-use unzoned_api::Key;
+use unzoned_base::Key;
 
 pub use super::changes::{Changes, Patched};
 pub use super::delta::Delta;

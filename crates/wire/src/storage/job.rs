@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use unzoned_api::Key;
+use unzoned_base::Key;
 
 use super::changes::{Change, Changes};
 use super::delta::Delta;

@@ -3,8 +3,8 @@
 //! Every replica files every change, and few are ever looked at before the checkpoint. So filing one is a
 //! copy to the end of a page, and allocates nothing. Each record points to the one before it for the same key.
 
-use unzoned_api::Key;
-use unzoned_api::host::SaltedMap;
+use unzoned_base::Key;
+use unzoned_base::SaltedMap;
 
 use super::changes::{ChangeRef, Changes, Step};
 

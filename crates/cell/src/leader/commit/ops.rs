@@ -146,7 +146,7 @@ impl Write<'_> {
         if let Some(old) = self.old {
             match new.changes_since(old, changes) {
                 Some(changes) if changes.is_empty() => return None,
-                Some(changes) => Delta::write_changes(changes, scratch),
+                Some(changes) => Delta::write_changes(changes.stretches(), scratch),
                 None if old.bytes() == new.bytes() => return None,
                 None if Session::is_key(self.key) => Session::write_delta(old.bytes(), new.bytes(), scratch),
                 None => Delta::write_between(old.bytes(), new.bytes(), scratch),

@@ -31,7 +31,7 @@ pub(super) fn run(serving: &mut Serving, key: &Key, view: ViewId) -> Result<Run,
             };
             let reads = touched.into_iter().filter(|need| !passed.contains(&need.key)).map(|need| {
                 let value = txn.get(&need.key, Access::Read).expect("the run has just read it");
-                (need.key, Digest::of(scene.config.secret, &value))
+                (need.key, Digest::of(scene.config.secret, value.as_ref().map(|it| &it.bytes()[..])))
             });
             Run::Replied { reply: shown, reads: reads.collect() }
         }

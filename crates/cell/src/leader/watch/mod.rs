@@ -314,7 +314,10 @@ impl Publisher {
                     ((Lens::View(view), _), _) => views::show(cx, here, &*self.logic, key, view, value),
                     ((Lens::Stored, true), Some((old, new))) => Content::Edited(Delta::between(old, new)),
                     ((Lens::Stored, _), _) => Content::Shown(stored.cloned()),
-                    ((Lens::Digest, _), _) => Content::Digest(Digest::of(cx.config.secret, value)),
+                    ((Lens::Digest, _), _) => Content::Digest(Digest::of(
+                        cx.config.secret,
+                        value.as_ref().map(|it| &it.bytes()[..]),
+                    )),
                 };
                 shown.push((way, content));
                 shown.len() - 1

@@ -198,7 +198,7 @@ impl Explorer {
             Some(Asked::Enum { rust, names }) => {
                 self.once(rust, names, |it| Form::Enum(it.members(names, place)))
             }
-            Some(Asked::Anything { rust, expected }) if rust.starts_with("unzoned_api::") => {
+            Some(Asked::Anything { rust, expected }) if rust == std::any::type_name::<unzoned_api::Key>() => {
                 let kind = expected.split('`').nth(1).unwrap_or_default();
                 Form::Only(format!("a reference to a `{kind}`"), Form::Plain("a reference".into()).into())
             }

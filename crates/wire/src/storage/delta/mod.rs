@@ -10,7 +10,7 @@ mod plan;
 use bytes::Bytes;
 use memchr::memmem;
 use serde::{Deserialize, Serialize};
-use unzoned_api::host::{Changes, Stretch};
+use unzoned_base::Stretch;
 
 pub use self::in_place::patch;
 pub use self::plan::Plan;
@@ -83,8 +83,8 @@ impl Delta {
 
     /// From what the object's type has found.
     #[inline]
-    pub fn write_changes(changes: &Changes, encoded: &mut Vec<u8>) {
-        changes.stretches().for_each(|Stretch { fresh, from, len }| Piece { fresh, from, len }.put(encoded));
+    pub fn write_changes<'a>(stretches: impl Iterator<Item = Stretch<'a>>, encoded: &mut Vec<u8>) {
+        stretches.for_each(|Stretch { fresh, from, len }| Piece { fresh, from, len }.put(encoded));
     }
 
     /// With no search, for a caller that knows where the versions line up: at `from` in `old`, and `at` in `new`.

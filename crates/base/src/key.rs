@@ -1,11 +1,13 @@
 //! The names of objects, and the slots that they fall into.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
+use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smol_str::format_smolstr;
 
@@ -78,8 +80,9 @@ impl Key {
     }
 
     /// The same for a name that is an integer.
+    #[doc(hidden)]
     #[inline(always)]
-    pub(crate) fn numbered(kind: &str, number: impl itoa::Integer) -> Key {
+    pub fn numbered(kind: &str, number: impl itoa::Integer) -> Key {
         Key::joined([kind, "/", itoa::Buffer::new().format(number)])
     }
 
@@ -252,6 +255,20 @@ impl<'de> Deserialize<'de> for Key {
             }
         }
         deserializer.deserialize_str(Text)
+    }
+}
+
+impl JsonSchema for Key {
+    fn inline_schema() -> bool {
+        true
+    }
+
+    fn schema_name() -> Cow<'static, str> {
+        "Key".into()
+    }
+
+    fn json_schema(_: &mut SchemaGenerator) -> Schema {
+        json_schema!({ "type": "string" })
     }
 }
 

@@ -1,6 +1,6 @@
-//! What a restored world knows of the world that its backup was made of.
+//! The numbers to which a restored or recovered world's messages and events skip, and those of the world that it came from.
 //!
-//! A backup's manifest has it, and a restore stores it as an object that never changes. Later backups carry that object on,
+//! A backup's manifest has the latter, and a restore stores them as an object that never changes. Later backups carry that object on,
 //! so the objects form a chain back to the first world.
 
 use std::collections::BTreeSet;
@@ -9,6 +9,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Key;
+
+/// Above which numbers the world's messages and events go on. Each is 0 if there was no such thing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Start {
+    /// The same everywhere in a world, for all its life.
+    pub restore: u64,
+    /// It rises with each recovery of any cell. Nodes hear of one at different times, so a lower one is only old news.
+    pub recovery: u64,
+}
 
 /// All the numbers that one world's messages have skipped to.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
