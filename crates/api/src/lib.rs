@@ -31,7 +31,10 @@ extern crate self as unzoned_api;
 mod accounts;
 #[doc(hidden)]
 pub mod annotations;
+mod arguments;
+mod boundary;
 mod builtin;
+mod cached;
 pub mod channels;
 #[allow(missing_docs, reason = "most of it is public for the derive's output only")]
 mod codec;
@@ -40,12 +43,15 @@ mod depth;
 mod encoding;
 mod error;
 pub mod events;
+mod guards;
 mod guessable;
 mod handlers;
+mod handles;
 mod hooks;
 pub mod host;
 pub mod indexes;
 pub mod live;
+mod logic;
 mod mend;
 mod nesting;
 mod numbering;
@@ -64,26 +70,29 @@ mod storable;
 #[doc(hidden)]
 pub mod sweeps;
 mod task;
+mod timer_handle;
 mod timers;
 mod touched;
 mod tx;
+mod updating;
 mod value;
 pub mod watch;
 
-/// A field of raw bytes. Unlike `Vec<u8>` it is stored as one MessagePack `bin`, and cloned without a copy.
 pub use accounts::{ERASED, Unsigned};
+pub use boundary::Leaving;
+/// A field of raw bytes. Unlike `Vec<u8>` it is stored as one MessagePack `bin`, and cloned without a copy.
 pub use bytes::Bytes;
 pub use error::{Error, Result, code};
+pub use guards::{ReadGuard, WriteGuard};
 pub use handlers::Handlers;
-pub use hooks::Leaving;
-pub use object::{Object, ReadGuard, WriteGuard, has_codec};
+pub use object::{Object, has_codec};
 pub use rand;
 pub use random::Random;
 pub use reference::{Name, Need, Ref};
 pub use schemars;
 pub use storable::Storable;
 pub use task::{Handler, Task};
-pub use timers::TimerHandle;
+pub use timer_handle::TimerHandle;
 pub use tx::Tx;
 pub use unzoned_base::{Key, SLOTS, Slot};
 pub use unzoned_macros::{Codec, Indexable, Object, task};
@@ -126,6 +135,7 @@ pub mod __private {
     }
 
     pub mod codec {
-        pub use crate::codec::{Changes, Codec, Input, Proof, Prover, Sink, Unproved, deepest};
+        pub use crate::codec::proof::{Proof, Prover, Unproved};
+        pub use crate::codec::{Changes, Codec, Input, Sink, deepest};
     }
 }

@@ -28,12 +28,15 @@
 
 use std::collections::BTreeMap;
 
-use crate::collections::KeySet;
-use crate::host::{
-    Access, Call, Effects, Host, LiveReply, Missing, OTHER_PROCESS, Origin, Value, ViewId, live_query_of,
+use unzoned_base::ViewId;
+
+use crate::boundary::{
+    Access, Call, Effects, Host, LiveReply, Missing, OTHER_PROCESS, Origin, live_query_of,
 };
+use crate::collections::KeySet;
 use crate::shape::Signature;
-use crate::{Handler, Handlers, Key, Result, Task, Tx, code, encoding, guessable, reject, watch};
+use crate::value::Value;
+use crate::{Handler, Handlers, Key, Result, Task, Tx, arguments, code, guessable, reject, watch};
 
 /// A rule that lets in everybody who has logged in.
 pub fn anyone<Arguments>(_: &Tx<'_>, _: &Arguments) -> Result<bool> {
@@ -67,7 +70,7 @@ impl Handlers {
         let name = H::Task::NAME;
         assert!(!name.contains('/'), "the name of the live query `{name}` may not have a slash");
         let rule = move |tx: &Tx<'_>, args: &[u8]| {
-            let decode = || encoding::decode_arguments::<H::Task>(args);
+            let decode = || arguments::decode_arguments::<H::Task>(args);
             let task = if tx.is_operator() { decode() } else { guessable::without_handles(name, decode) }?;
             let arguments = task.into_arguments();
             rule(tx, arguments.downcast_ref().expect("a live query is a function marked `#[task]`"))
@@ -98,11 +101,11 @@ pub(crate) fn attempt(
     let query = handlers.registry::<Queries>().and_then(|it| it.0.get(name));
     Some(match (call.origin, query) {
         (Origin::View(view), Some(query)) if view == ours => {
-            arguments(key).and_then(|args| (query.run)(handlers, call, host, &args))
+            arguments_in(key).and_then(|args| (query.run)(handlers, call, host, &args))
         }
         (Origin::View(_), _) => Err(reject!(code = OTHER_PROCESS, "another process has given this permit")),
         (_, Some(query)) => watch::ask_rules(handlers, call, host, key, |tx| {
-            Ok((query.rule)(tx, &arguments(key)?)?.then_some(ours))
+            Ok((query.rule)(tx, &arguments_in(key)?)?.then_some(ours))
         }),
         (_, None) => Err(reject!(
             code = code::FORBIDDEN,
@@ -112,7 +115,7 @@ pub(crate) fn attempt(
 }
 
 /// As MessagePack, which is what a JSON client's arguments for a task become too.
-fn arguments(key: &Key) -> Result<Vec<u8>> {
+fn arguments_in(key: &Key) -> Result<Vec<u8>> {
     let json = if key.name().is_empty() { "{}" } else { key.name() };
     let value: rmpv::Value = serde_json::from_str(json).map_err(|why| {
         reject!(code = code::BAD_ARGUMENTS, "a live query's key ends in its arguments, as JSON: {why}")
@@ -123,7 +126,7 @@ fn arguments(key: &Key) -> Result<Vec<u8>> {
 fn run<T: Task>(handlers: &Handlers, call: &Call<'_>, host: &mut dyn Host, args: &[u8]) -> Result<Effects> {
     let (name, mut host) = (T::NAME, Noting { host, read: Vec::new() });
     let effects = Tx::attempt(handlers, call, &mut host, |tx| {
-        let reply = encoding::decode_arguments::<T>(args)?.run(tx);
+        let reply = arguments::decode_arguments::<T>(args)?.run(tx);
         if tx.is_fickle.get() {
             return Err(reject!(
                 code = code::FORBIDDEN,

@@ -5,13 +5,15 @@
 
 use serde::Deserialize;
 use smol_str::SmolStr;
+use unzoned_base::SESSION_KIND;
 
+use crate::boundary::Access;
+use crate::builtin::Start::FromOperator;
 use crate::channels::{self, Channel};
-use crate::collections::given_name;
-use crate::host::{Access, SESSION_KIND};
+use crate::handles::given_name;
 use crate::outside::calls;
 use crate::space::Eye;
-use crate::{Key, Need, Object, Ref, Result, Tx, accounts, code, events, reject};
+use crate::{Handlers, Key, Need, Object, Ref, Result, Tx, accounts, code, events, reject};
 
 /// The task by which an operator has objects mended. It takes their `keys`, and in `read_as` the names of the
 /// operators who have read events.
@@ -42,14 +44,14 @@ const MENDERS: [(&str, Mender); 10] = [
 const EYES: &str = "@eye:*";
 
 #[derive(Deserialize)]
-pub(crate) struct Suspects {
+struct Suspects {
     keys: Vec<Key>,
     #[serde(default)]
     read_as: Vec<SmolStr>,
 }
 
 /// The handler of [`MEND`].
-pub(crate) fn mend(tx: &mut Tx<'_>, Suspects { keys, read_as }: Suspects) -> Result<()> {
+fn mend(tx: &mut Tx<'_>, Suspects { keys, read_as }: Suspects) -> Result<()> {
     let mender_of = |key: &Key| {
         let own = Eye::space_of(key).map_or(key.kind(), |_| EYES);
         MENDERS.iter().find(|(kind, _)| *kind == own).map(|&(_, mender)| mender).ok_or_else(|| {
@@ -60,4 +62,8 @@ pub(crate) fn mend(tx: &mut Tx<'_>, Suspects { keys, read_as }: Suspects) -> Res
     let menders = keys.iter().map(mender_of).collect::<Result<Vec<_>>>()?;
     tx.prefetch(keys.iter().map(|key| Need { key, access: Access::Write }))?;
     keys.iter().zip(menders).try_for_each(|(key, mender)| mender(tx, key, &read_as))
+}
+
+pub(crate) fn register(handlers: &mut Handlers) {
+    handlers.add_builtins(&[(MEND, FromOperator, |it| it.run(mend))]);
 }

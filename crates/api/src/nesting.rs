@@ -5,7 +5,7 @@ use std::fmt::Display;
 use rmp::Marker;
 use smallvec::SmallVec;
 
-use crate::host::MAX_NESTING;
+use crate::boundary::MAX_NESTING;
 use crate::{Result, code, reject};
 
 /// Fails unless `bytes` are one value that is no deeper than the limit, or than the value that it replaces.

@@ -3,9 +3,11 @@
 //! One that skips remembers what it has left out. If a clock was ahead and is put right, it goes back to those due times.
 //! It never goes back to one for which it has run.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
-use crate::host::Timer;
+use crate::boundary::Timer;
 
 /// The end of the stretch after all of a timer's runs. That one is stored only while the timer is due before it.
 const FOR_EVER: u64 = u64::MAX;
@@ -20,6 +22,11 @@ const MAX_WITH_JUMPS: usize = 256;
 /// a clock was seen to jump over it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unrun(u64, u64, #[serde(default, skip_serializing_if = "std::ops::Not::not")] bool);
+
+/// Rounds up, so that nothing is due early.
+pub(crate) fn whole_ms(duration: Duration) -> u64 {
+    duration.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX)
+}
 
 impl Timer {
     /// What a periodic timer becomes by a run at `now_ms`.
@@ -97,7 +104,7 @@ mod tests {
     use super::*;
 
     fn ticking() -> Timer {
-        Timer { period_ms: Some(100), skips: true, ..crate::timers::once("t", Default::default(), "", 7) }
+        Timer { period_ms: Some(100), skips: true, ..Timer::once("t", Default::default(), "", 7) }
     }
 
     #[test]

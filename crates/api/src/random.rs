@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 
-use crate::host::Seed;
+use crate::boundary::Seed;
 
 /// One attempt's stream of random numbers. Most tasks draw none, so it is seeded on first use.
 pub(crate) struct Stream<'a> {

@@ -1,16 +1,20 @@
 //! Typed names of objects, and how they are written in arguments, replies and other objects.
 
+use std::borrow::Cow;
 use std::cell::{Cell, RefCell};
 use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::marker::PhantomData;
 
+use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use smol_str::SmolStr;
 
+use crate::boundary::{Access, MAX_NAME_BYTES};
 use crate::codec::{Codec, Input, Sink};
-use crate::host::{Access, MAX_NAME_BYTES};
+use crate::shape::KIND_KEYWORD;
+use crate::storable::without_versions;
 use crate::{Key, Object};
 
 /// The largest integer that a JavaScript client can hold exactly. Larger names travel as strings.
@@ -213,6 +217,22 @@ impl<'de, T: Object> Deserialize<'de> for Ref<T> {
         deserializer.deserialize_any(KeyVisitor { kind: T::KIND }).map(Ref::from_key)
     }
 }
+
+impl<T: Object> JsonSchema for Ref<T> {
+    fn inline_schema() -> bool {
+        true
+    }
+
+    fn schema_name() -> Cow<'static, str> {
+        format!("Ref_{}", T::KIND).into()
+    }
+
+    fn json_schema(_: &mut SchemaGenerator) -> Schema {
+        json_schema!({ "type": ["integer", "string"], KIND_KEYWORD: T::KIND })
+    }
+}
+
+without_versions!([T]: Ref<T>);
 
 struct KeyVisitor {
     kind: &'static str,

@@ -4,12 +4,9 @@
 //! description, so a game that wants no generated types derives nothing.
 
 use std::any::type_name;
-use std::borrow::Cow;
 use std::marker::PhantomData;
 
-use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
-
-use crate::{Object, Ref, TimerHandle};
+use schemars::{JsonSchema, Schema, SchemaGenerator};
 
 /// One type.
 #[derive(Clone, Copy, Debug)]
@@ -95,33 +92,5 @@ impl<T> Undescribed for &Probe<T> {
     }
 }
 
-/// The keyword under which the schema of a [`Ref`] has its kind.
+/// The keyword under which the schema of a [`Ref`](crate::Ref) has its kind.
 pub const KIND_KEYWORD: &str = "x-kind";
-
-impl<T: Object> JsonSchema for Ref<T> {
-    fn inline_schema() -> bool {
-        true
-    }
-
-    fn schema_name() -> Cow<'static, str> {
-        format!("Ref_{}", T::KIND).into()
-    }
-
-    fn json_schema(_: &mut SchemaGenerator) -> Schema {
-        json_schema!({ "type": ["integer", "string"], KIND_KEYWORD: T::KIND })
-    }
-}
-
-impl JsonSchema for TimerHandle {
-    fn inline_schema() -> bool {
-        true
-    }
-
-    fn schema_name() -> Cow<'static, str> {
-        "TimerHandle".into()
-    }
-
-    fn json_schema(_: &mut SchemaGenerator) -> Schema {
-        json_schema!({ "type": "string" })
-    }
-}

@@ -6,9 +6,9 @@ use std::time::{Duration, SystemTime};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::codec::{Proof, Prover, Unproved};
+use crate::codec::proof::Proof;
 use crate::schema::{Keeps, Reading};
-use crate::{Bytes, Object, Ref, Result, TimerHandle};
+use crate::{Bytes, Object, Result};
 
 /// What a collection can hold: any [`Object`], and the usual numbers, strings, tuples and containers.
 ///
@@ -58,17 +58,21 @@ impl<T: Object> Storable for T {
 macro_rules! without_versions {
     ($($([$($parameter:ident),*])? : $type:ty),*) => {$(
         #[diagnostic::do_not_recommend]
-        impl<$($($parameter),*)?> Storable for $type where Self: Serialize + DeserializeOwned {
-            fn stored_proof() -> Option<Proof<Self>> {
-                Prover::<Self>::PROOF
+        impl<$($($parameter),*)?> $crate::Storable for $type where Self: serde::Serialize + serde::de::DeserializeOwned {
+            fn stored_proof() -> Option<$crate::codec::proof::Proof<Self>> {
+                #[allow(unused_imports, reason = "only a type with no codec needs it")]
+                use $crate::codec::proof::Unproved as _;
+                $crate::codec::proof::Prover::<Self>::PROOF
             }
         }
     )*};
 }
 
+pub(crate) use without_versions;
+
 without_versions! {
-    :(), :bool, :char, :f32, :f64, :String, :Bytes, :Duration, :SystemTime, :TimerHandle,
+    :(), :bool, :char, :f32, :f64, :String, :Bytes, :Duration, :SystemTime,
     :u8, :u16, :u32, :u64, :u128, :usize, :i8, :i16, :i32, :i64, :i128, :isize,
-    [T]: Ref<T>, [T]: Option<T>, [T]: Vec<T>, [T]: VecDeque<T>, [T]: BTreeSet<T>, [K, V]: BTreeMap<K, V>,
+    [T]: Option<T>, [T]: Vec<T>, [T]: VecDeque<T>, [T]: BTreeSet<T>, [K, V]: BTreeMap<K, V>,
     [A]: (A,), [A, B]: (A, B), [A, B, C]: (A, B, C), [A, B, C, D]: (A, B, C, D)
 }

@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use crate::boundary::Access;
 use crate::builtin::{Builtin, Start};
-use crate::host::Access;
 use crate::{Handlers, Key, Need, Object, Ref, Result, Tx, code, reject};
 
 /// The operator's task that takes a [`Step`]. It gives the [`Progress`] of the sweep, or of all.

@@ -3,7 +3,7 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::codec::Proof;
+use crate::codec::proof::Proof;
 use crate::shape::Signature;
 use crate::{Result, Tx};
 

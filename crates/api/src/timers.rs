@@ -1,58 +1,16 @@
-//! Durable tasks: the timer objects that hold them, and the handles that cancel them.
+//! Durable tasks: how they are set, stored and cancelled.
 
 use std::fmt::Display;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use smol_str::SmolStr;
+use serde::{Deserialize, Serialize};
 
-use crate::codec::{Codec, Input, Sink};
-use crate::host::{CANCEL_TASK, MAX_NAME_BYTES, MAX_OBJECT_BYTES, TIMER_KIND, Timer, Value};
-use crate::schema::{Reading, STAMP_BYTES, Stamp, Stored};
-use crate::{Error, Key, Result, Storable, Task, Tx, builtin, code, encoding, guessable, reject, schema};
-
-/// Names a scheduled task. Store it in an object, to [`cancel`](crate::Tx::cancel) the task later.
-///
-/// Dropping it cancels nothing. Handles can be guessed, so a player's task that has one in its arguments is `forbidden`.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct TimerHandle(pub(crate) Key);
-
-impl Serialize for TimerHandle {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(self.0.name())
-    }
-}
-
-impl<'de> Deserialize<'de> for TimerHandle {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        TimerHandle::named(&SmolStr::deserialize(deserializer)?).ok_or_else(|| {
-            de::Error::custom("expected a timer's handle, as returned when its task was scheduled")
-        })
-    }
-}
-
-impl Codec for TimerHandle {
-    fn encode<S: Sink>(&self, sink: &mut S) {
-        sink.text(self.0.name());
-    }
-
-    fn decode(input: &mut Input<'_>) -> Option<Self> {
-        TimerHandle::named(input.text()?)
-    }
-
-    fn is_same(&self, other: &Self) -> bool {
-        self == other
-    }
-}
-
-impl TimerHandle {
-    fn named(name: &str) -> Option<TimerHandle> {
-        (name.starts_with('~') && name.len() <= MAX_NAME_BYTES)
-            .then(|| TimerHandle(Key::new(TIMER_KIND, name)))
-            .inspect(|_| guessable::note_handle())
-    }
-}
+use crate::boundary::{MAX_OBJECT_BYTES, Timer, is_builtin};
+use crate::periods::whole_ms;
+use crate::schema::{self, Reading, STAMP_BYTES, Stamp, Stored};
+use crate::value::Value;
+use crate::{Error, Result, Storable, Task, TimerHandle, Tx, arguments, code, encoding, reject};
 
 /// How a task repeats.
 #[derive(Clone, Copy)]
@@ -89,13 +47,13 @@ pub(crate) fn encode<T: Task>(
     let proved = T::proof().and_then(|proof| proof.write(&task, stamp.with_version(1), MAX_OBJECT_BYTES));
     let args = proved.map_or_else(|| encode_by_serde(task, stamp, &what), Ok)?;
     let (period_ms, skips) = (period.map(|it| it.ms), period.is_some_and(|it| it.skips));
-    let timer = Timer { period_ms, skips, ..once(T::NAME, args, caller, due_ms) };
+    let timer = Timer { period_ms, skips, ..Timer::once(T::NAME, args, caller, due_ms) };
     encoding::encode(&timer, what, MAX_OBJECT_BYTES + STAMP_BYTES).map(|bytes| timer.into_value(bytes))
 }
 
 fn encode_by_serde<T: Task>(task: T, stamp: Stamp, what: &dyn Display) -> Result<Bytes> {
     // What is too deep, or what `decode` would refuse, is refused now, while there is a caller to tell.
-    drop(encoding::decode_scheduled::<T>(&encoding::encode(&task, what, MAX_OBJECT_BYTES)?)?);
+    drop(arguments::decode_scheduled::<T>(&encoding::encode(&task, what, MAX_OBJECT_BYTES)?)?);
     let args = schema::write(&Pending(task), stamp, None, what, None, MAX_OBJECT_BYTES)?;
     match Reading::new(&args, stamp, what).read_back::<Pending<T>>()? {
         (_, Some(lost)) => {
@@ -105,12 +63,91 @@ fn encode_by_serde<T: Task>(task: T, stamp: Stamp, what: &dyn Display) -> Result
     }
 }
 
-pub(crate) fn once(name: &'static str, args: Bytes, caller: &str, due_ms: u64) -> Timer {
-    let (name, caller) = (SmolStr::new_static(name), caller.into());
-    Timer { name, args, caller, due_ms, period_ms: None, skips: false, unrun: Vec::new() }
+/// Durable tasks. Each is stored if this task commits, and then runs as a transaction of its own, with the
+/// same caller. Scheduling fails with `unknown_task` if the game has not registered the task.
+impl Tx<'_> {
+    /// Runs `task` once, as soon as possible after this one.
+    pub fn schedule(&self, task: impl Task) -> Result<TimerHandle> {
+        self.schedule_after(Duration::ZERO, task)
+    }
+
+    /// Runs `task` once, when `delay` has passed.
+    ///
+    /// ```
+    /// # use std::time::Duration;
+    /// # use unzoned_api::prelude::*;
+    /// #[derive(Object, Serialize, Deserialize, Clone)]
+    /// struct Keg { fuse: Option<TimerHandle> }
+    ///
+    /// #[task]
+    /// fn light(tx: &mut Tx, keg: Ref<Keg>) -> Result<()> {
+    ///     let fuse = tx.schedule_after(Duration::from_secs(5), explode(keg.clone()))?;
+    ///     if let Some(older) = tx.write(keg)?.fuse.replace(fuse) {
+    ///         tx.cancel(&older)?;
+    ///     }
+    ///     Ok(())
+    /// }
+    ///
+    /// #[task]
+    /// fn explode(tx: &mut Tx, keg: Ref<Keg>) -> Result<()> {
+    ///     tx.delete(keg)
+    /// }
+    /// ```
+    pub fn schedule_after(&self, delay: Duration, task: impl Task) -> Result<TimerHandle> {
+        self.set_timer(task, whole_ms(delay), None)
+    }
+
+    /// Runs `task` one `period` from now, and at every multiple of it until cancelled. Runs that it misses, as in an
+    /// outage, are all made up. Fails with `bad_arguments` if `period` is zero.
+    pub fn schedule_every(&self, period: Duration, task: impl Task) -> Result<TimerHandle> {
+        let period = Period::making_up(period)?;
+        self.set_timer(task, period.ms, Some(period))
+    }
+
+    /// As [`schedule_every`](Tx::schedule_every), but runs that it misses are skipped: after a late run, the next is at
+    /// the next multiple of `period`. So creatures slow down in an overload, and do not race afterwards.
+    pub fn tick_every(&self, period: Duration, task: impl Task) -> Result<TimerHandle> {
+        let period = Period::skipping(period)?;
+        self.set_timer(task, period.ms, Some(period))
+    }
+
+    /// Makes sure that the task does not start again, and says whether it was still pending. A periodic
+    /// task may cancel itself.
+    pub fn cancel(&self, timer: &TimerHandle) -> Result<bool> {
+        self.cancel_or(timer, |_| Ok(false))
+    }
 }
 
 impl Tx<'_> {
+    fn set_timer<T: Task>(&self, task: T, delay_ms: u64, period: Option<Period>) -> Result<TimerHandle> {
+        self.handlers.check_registered::<T>()?;
+        let due_ms = self.call.now_ms.saturating_add(delay_ms);
+        let timer = encode(task, self.handlers.stamp, self.call.caller, due_ms, period)?;
+        self.store_timer(timer, self.call.caller, due_ms)
+    }
+
+    /// The timer counts against the quota of `caller`, which may be empty.
+    pub(crate) fn schedule_builtin(
+        &self,
+        name: &'static str,
+        args: &impl Serialize,
+        caller: &str,
+        delay_ms: u64,
+    ) -> Result<TimerHandle> {
+        let (args, due_ms) =
+            (encoding::encode(args, name, MAX_OBJECT_BYTES)?, self.now_ms().saturating_add(delay_ms));
+        self.store_timer(Timer::once(name, args, caller, due_ms).to_value(), caller, due_ms)
+    }
+
+    pub(crate) fn store_timer(&self, timer: Value, caller: &str, due_ms: u64) -> Result<TimerHandle> {
+        self.mint_timer(timer, due_ms, |key| self.list_work(caller, key).map(drop)).map(TimerHandle)
+    }
+
+    /// For a timer of a call's, since the call stands for it on its caller's list.
+    pub(crate) fn store_unlisted_timer(&self, timer: &Timer) -> Result<TimerHandle> {
+        self.mint_timer(timer.to_value(), timer.due_ms, |_| Ok(())).map(TimerHandle)
+    }
+
     /// Cancels a game's timer, and says whether it was pending. One of the runtime's own is left to `if_builtin`.
     pub(crate) fn cancel_or(
         &self,
@@ -118,7 +155,7 @@ impl Tx<'_> {
         if_builtin: impl FnOnce(&Timer) -> Result<bool>,
     ) -> Result<bool> {
         match self.timer(&timer.0)? {
-            Some(stored) if builtin::is_builtin(&stored.name) => if_builtin(&stored),
+            Some(stored) if is_builtin(&stored.name) => if_builtin(&stored),
             _ => self.delete_timer(timer),
         }
     }
@@ -127,24 +164,6 @@ impl Tx<'_> {
     pub(crate) fn delete_timer(&self, timer: &TimerHandle) -> Result<bool> {
         self.track_cancellation(&timer.0)?;
         self.remove(&timer.0)
-    }
-}
-
-pub(crate) fn cancel_by_name(tx: &Tx<'_>, args: &[u8]) -> Result<bool> {
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
-    struct Cancel {
-        timer: Option<TimerHandle>,
-        session: Option<SmolStr>,
-    }
-    let misuse = |why: &dyn Display| {
-        reject!(code = code::BAD_ARGUMENTS, "`{CANCEL_TASK}` takes one `timer` or one `session`: {why}")
-    };
-    tx.track_operators_id()?;
-    match rmp_serde::from_slice(args).map_err(|error| misuse(&error))? {
-        Cancel { timer: Some(timer), session: None } => tx.cancel_or(&timer, |it| builtin::cancel(tx, it)),
-        Cancel { timer: None, session: Some(name) } => tx.cancel_session(&name),
-        _ => Err(misuse(&"name exactly one")),
     }
 }
 
@@ -164,12 +183,12 @@ pub(crate) fn decode<T: Task>(args: &[u8], stamp: Stamp) -> Result<T> {
     if let Some(task) = T::proof().and_then(|proof| proof.decode(Stored::of(args).body, None)) {
         return Ok(task);
     }
-    let why = match Reading::new(encoding::or_empty_map(args), stamp, &"it").read::<Pending<T>>() {
+    let why = match Reading::new(arguments::or_empty_map(args), stamp, &"it").read::<Pending<T>>() {
         Ok((Pending(task), None)) => return Ok(task),
         Ok((_, Some(unknown))) => format!("it does not know the field `{}`", unknown.example()),
         // Plain serde names the argument at fault. But if it finds none, it has misread one.
         Err(misfit) => {
-            encoding::decode_scheduled::<T>(Stored::of(args).body)
+            arguments::decode_scheduled::<T>(Stored::of(args).body)
                 .err()
                 .unwrap_or(misfit)
                 .into_rejection()
@@ -185,9 +204,4 @@ pub(crate) fn outdated(task: &str, why: &str) -> Error {
         "another build scheduled `{task}`, and this one cannot run it ({why}): keep a task as it was until \
          its timers have fired"
     )
-}
-
-/// Rounds up, so that nothing is due early.
-pub(crate) fn whole_ms(duration: Duration) -> u64 {
-    duration.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX)
 }

@@ -17,11 +17,12 @@ use std::cell::{Cell, OnceCell};
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
-use crate::encoding::{self, AnyObject};
-use crate::host::{
-    Access, CACHING_AS_WRITTEN, Effects, MAX_OBJECTS, MAX_WRITTEN_BYTES, SaltedMap, Timer, Value,
-};
+use unzoned_base::SaltedMap;
+
+use crate::boundary::{Access, CACHING_AS_WRITTEN, Effects, MAX_OBJECTS, MAX_WRITTEN_BYTES, Timer};
+use crate::cached::{self, AnyObject};
 use crate::schema::{STAMP_BYTES, Stamp, Unknown};
+use crate::value::Value;
 use crate::{Error, Key, Object, Result, code, panics, reject};
 
 /// Up to this many entries are found by a scan.
@@ -269,7 +270,7 @@ impl Entry {
             State::Unchanged | State::Opened(_) => self
                 .before
                 .as_ref()
-                .map(|value| encoding::decode_object(key, value, stamp, &self.unknown))
+                .map(|value| cached::decode_object(key, value, stamp, &self.unknown))
                 .transpose(),
             State::Held => Err(in_use(key)),
             State::Written(object) => {

@@ -10,15 +10,16 @@
 
 use std::any::Any;
 use std::fmt;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 
 use crate::codec::{Changes, Sink, audit};
 use crate::prefetch::{prefetch, prefetch_counted};
-use crate::schema::{STAMP_BYTES, Stamp, Stored};
-use crate::{Object, Result, panics};
+use crate::schema::stamp::{STAMP_BYTES, Stamp, Stored};
+use crate::{Result, panics};
 
 /// An object's bytes and its decoded form, each made once somebody needs it. Cheap to clone.
 #[derive(Clone)]
@@ -245,7 +246,7 @@ impl Value {
 
     /// Whether the bytes are just what the codec of `T` writes.
     #[inline]
-    pub(crate) fn is_proved<T: Object>(&self) -> bool {
+    pub(crate) fn is_proved<T: Any>(&self) -> bool {
         self.proved().is_some_and(|object| (object as &dyn Any).is::<T>())
     }
 
@@ -295,26 +296,10 @@ impl fmt::Debug for Value {
     }
 }
 
-/// An [`Object`] of any type that has a proof.
+/// An [`Object`](crate::Object) of any type that has a proof.
 pub(crate) trait Proved: Any + Send + Sync {
     fn size(&self) -> usize;
     fn encode(&self, buffer: &mut Vec<u8>);
     /// `None` if `old` is of another type.
     fn compare(&self, old: &dyn Any, changes: &mut Changes) -> Option<()>;
-}
-
-const UNPROVED: &str = "only an object with a proof is kept as `Proved`";
-
-impl<T: Object> Proved for T {
-    fn size(&self) -> usize {
-        (T::proof().expect(UNPROVED).size)(self)
-    }
-
-    fn encode(&self, buffer: &mut Vec<u8>) {
-        (T::proof().expect(UNPROVED).encode)(self, buffer);
-    }
-
-    fn compare(&self, old: &dyn Any, changes: &mut Changes) -> Option<()> {
-        old.downcast_ref().map(|old| (T::proof().expect(UNPROVED).compare)(self, old, changes))
-    }
 }

@@ -23,8 +23,9 @@
 use std::any::type_name;
 
 use serde::Serialize;
+use unzoned_base::ViewId;
 
-use crate::host::{Call, Effects, Host, MAX_NAME_BYTES, Origin, Permit, ViewId};
+use crate::boundary::{Call, Effects, Host, MAX_NAME_BYTES, Origin, Permit};
 use crate::shape::Shape;
 use crate::space::{Eye, Reaches, Space};
 use crate::{Handlers, Key, Object, Ref, Result, Tx, code, live, reject};
@@ -52,13 +53,14 @@ pub(crate) struct Views {
     all: Vec<View>,
     /// Drawn by chance, so a permit holds only in the process that gave it. Nothing shows whether another's rules and views
     /// mean the same: even in one build, they may depend on settings.
-    pub first_id: u32,
+    first_id: u32,
     pub reaches: Reaches,
+    described: Vec<Shape>,
 }
 
 impl Default for Views {
     fn default() -> Views {
-        Views { all: Vec::new(), first_id: rand::random(), reaches: Reaches::new() }
+        Views { all: Vec::new(), first_id: rand::random(), reaches: Reaches::new(), described: Vec::new() }
     }
 }
 
@@ -69,8 +71,51 @@ struct View {
     look: Box<Look>,
 }
 
+impl Handlers {
+    /// Lets players watch objects of type `T`. Those whom `rule` lets in see what `view` makes of the object.
+    /// Add several views of one type to show more to some than to others: the first rule that says yes counts.
+    /// See [`watch`](crate::watch).
+    #[track_caller]
+    pub fn watch<T: Object, V: Serialize>(
+        mut self,
+        rule: impl Fn(&Tx<'_>, &Ref<T>) -> Result<bool> + Send + Sync + 'static,
+        view: impl Fn(&T) -> V + Send + Sync + 'static,
+    ) -> Handlers {
+        self.registry_mut::<Views>().add(rule, view);
+        self
+    }
+
+    /// Lets each player watch what its own eye sees of the space. See [`space`](crate::space).
+    #[track_caller]
+    pub fn space<L>(mut self, space: Space<L>) -> Handlers {
+        self.registry_mut::<Views>().add_space(&space);
+        self
+    }
+
+    /// Gives a view its type in clients' generated types. A view that is the whole object needs no such call.
+    pub fn describe<V: schemars::JsonSchema>(mut self) -> Handlers {
+        self.registry_mut::<Views>().described.push(Shape::of::<V>());
+        self
+    }
+
+    /// The kind and the type of each view.
+    pub fn views(&self) -> impl Iterator<Item = (&'static str, Shape)> {
+        let views = self.registered::<Views>();
+        views.shapes().map(|(kind, shape)| {
+            (kind, views.described.iter().copied().find(|known| known.rust == shape.rust).unwrap_or(shape))
+        })
+    }
+
+    /// For a host whose runs must repeat exactly. It must then keep its processes' permits apart itself.
+    #[doc(hidden)]
+    pub fn number_views_from_zero(mut self) -> Handlers {
+        self.registry_mut::<Views>().first_id = 0;
+        self
+    }
+}
+
 impl Views {
-    pub fn add<T: Object, V: Serialize>(
+    fn add<T: Object, V: Serialize>(
         &mut self,
         rule: impl Fn(&Tx<'_>, &Ref<T>) -> Result<bool> + Send + Sync + 'static,
         view: impl Fn(&T) -> V + Send + Sync + 'static,
@@ -86,7 +131,7 @@ impl Views {
     }
 
     /// An eye may be watched by its account, and by operators. Gateways read it as it is stored, so its view never runs.
-    pub fn add_space<L>(&mut self, space: &Space<L>) {
+    fn add_space<L>(&mut self, space: &Space<L>) {
         let kind: &str = space.eye_kind().to_string().leak();
         assert!(self.of(kind).next().is_none(), "`{kind}` is registered twice: give each space its own name");
         self.add(|tx, eye: &Ref<Eye>| Ok(eye.key().name() == tx.caller() || tx.is_operator()), |_| ());
@@ -96,7 +141,7 @@ impl Views {
     }
 
     /// The kind and the type of each.
-    pub fn shapes(&self) -> impl Iterator<Item = (&'static str, Shape)> {
+    fn shapes(&self) -> impl Iterator<Item = (&'static str, Shape)> {
         self.all.iter().map(|view| (view.kind, view.shape))
     }
 
@@ -175,4 +220,8 @@ pub(crate) fn ask_rules(
         ));
     }
     Ok(effects)
+}
+
+pub(crate) fn register(handlers: &mut Handlers) {
+    handlers.registry_mut::<Views>();
 }

@@ -5,8 +5,9 @@
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use super::settings::ERASED;
+use super::terms::Terms;
 use super::timers::{TIMERS_PER_STEP, entry_of, key_of};
-use super::{ERASED, Terms};
 use crate::collections::SortedMap;
 use crate::{Key, Object, Ref, Result, Tx};
 

@@ -9,11 +9,16 @@
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use super::{Account, Terms};
+use super::account::Account;
+use super::settings::{Accounts, ERASED};
+use super::terms::Terms;
+use super::timers::{TIMERS_PER_STEP, UNLIST_TIMER, key_of, timers_of};
+use crate::boundary::{Access, MAX_WRITTEN_BYTES, Timer, USAGE_KIND};
 use crate::channels::Inbox;
-use crate::events::{Found, Search, forget_read_ids, withdraw_batches};
-use crate::host::USAGE_KIND;
-use crate::{Error, Key, Name, Object, Ref, Result, Tx, code, reject};
+use crate::events::{Found, Search, Topics, forget_read_ids, withdraw_batches};
+use crate::outside::calls;
+use crate::space::Eye;
+use crate::{Error, Handlers, Key, Name, Need, Object, Ref, Result, TimerHandle, Tx, code, reject};
 
 pub(crate) const ERASE: &str = "$erase_account";
 const REASON: &str = "the account has been erased";
@@ -82,6 +87,46 @@ impl Tx<'_> {
         Ok(self.try_read(self.tracked(account, "is_being_erased")?)?.is_some_and(|it| it.is_being_erased))
     }
 
+    /// Cancels or disowns some of the account's timers, and says whether there were any.
+    fn erase_timers(&self, account: &str, terms: &Terms) -> Result<bool> {
+        let entries = timers_of(account).range(..).page(self, TIMERS_PER_STEP)?.entries;
+        let spared_too_soon = self.some_disowned(account, terms.cancelled.len())?;
+        let keys = entries.iter().map(|(entry, ())| key_of(entry)).chain(spared_too_soon);
+        // A task that needs one call runs in that call's cell. With more it would borrow them, and they would die with its own.
+        let mut has_call = false;
+        let keys = keys.filter(|key| key.kind() != calls::KIND || !std::mem::replace(&mut has_call, true));
+        let keys = Vec::from_iter(keys.take(TIMERS_PER_STEP));
+        self.prefetch_tags(&keys)?;
+        self.prefetch(keys.iter().map(|key| Need { key, access: Access::Write }))?;
+        let is_cancelled = |task: &str| terms.cancelled.contains(task);
+        let (mut written_bytes, has_any) = (0, !keys.is_empty());
+        for key in keys {
+            if written_bytes > MAX_WRITTEN_BYTES / 2 {
+                break;
+            }
+            self.unlist_timer(account, &key)?;
+            self.unlist_disowned(&key)?;
+            let spared = match calls::listed_as(self, &key)? {
+                Some(call) => {
+                    written_bytes += calls::MAX_STORED_BYTES;
+                    calls::erase_caller(self, &call, is_cancelled)?.then_some(call)
+                }
+                None => {
+                    let Some(timer) = self.timer(&key)? else { continue };
+                    written_bytes += timer.args.len();
+                    if timer.name == UNLIST_TIMER || is_cancelled(&timer.name) {
+                        self.delete_timer(&TimerHandle(key))?;
+                        continue;
+                    }
+                    self.replace_timer(&key, &Timer { caller: ERASED.into(), ..timer })?;
+                    Some(key)
+                }
+            };
+            spared.iter().try_for_each(|work| self.list_disowned(account, terms, work))?;
+        }
+        Ok(has_any)
+    }
+
     /// Says whether nothing is left.
     fn erase_some(&self, account: &Ref<Account>, terms: &Terms) -> Result<bool> {
         let name = account.name();
@@ -105,6 +150,21 @@ impl Tx<'_> {
     }
 }
 
+impl Terms {
+    /// Adds what this build asks for. Says whether the erasure must start again for that.
+    fn widen(&mut self, build: &Handlers) -> bool {
+        let (before, settings) = (self.clone(), build.registered::<Accounts>());
+        self.cancelled.extend(settings.cancelled_on_erase.iter().map(SmolStr::new));
+        for (topic, is_keyed_by_account) in build.registered::<Topics>().keyings() {
+            *self.topics.entry(topic.into()).or_default() |= is_keyed_by_account;
+        }
+        self.wait_for_readers_ms = self.wait_for_readers_ms.max(settings.wait_for_readers_ms());
+        self.has_on_erase |= settings.on_erase.is_some();
+        self.eyes.extend(build.views().map(|it| SmolStr::new(it.0)).filter(|it| it.starts_with(Eye::KIND)));
+        *self != before && !self.has_reached_on_erase
+    }
+}
+
 /// The handler of [`ERASE`].
 pub(crate) fn erase(tx: &mut Tx<'_>, mut erasure: Erasure) -> Result<()> {
     let account = Ref::<Account>::named(&*erasure.account);
@@ -113,7 +173,7 @@ pub(crate) fn erase(tx: &mut Tx<'_>, mut erasure: Erasure) -> Result<()> {
     if !tx.try_read(&account)?.is_some_and(|it| it.is_being_erased && is_its_chain(&it)) {
         return Ok(());
     }
-    if !tx.handlers.accounts.are_tracked {
+    if !tx.handlers.tracks_accounts {
         return Err(lacks("`track_accounts`"));
     }
     let (sessions, terms) = tx.update_account(&account, |stored| {
@@ -139,7 +199,7 @@ pub(crate) fn erase(tx: &mut Tx<'_>, mut erasure: Erasure) -> Result<()> {
 impl Stage {
     /// Returns the delay until the next step, unless this was the last.
     fn step(&mut self, tx: &mut Tx<'_>, account: &Ref<Account>, terms: &Terms) -> Result<Option<u64>> {
-        let (name, settings) = (account.name(), &tx.handlers.accounts);
+        let (name, settings) = (account.name(), tx.handlers.registered::<Accounts>());
         match self {
             Stage::Timers if !tx.erase_timers(name, terms)? => {
                 tx.check_lists_are_whole(name)?;
@@ -151,7 +211,7 @@ impl Stage {
                 match search.step(tx, name, &terms.topics, left_ms == 0)? {
                     // No read in this build deletes it, so the wait may have no end.
                     Found::Unread { topic }
-                        if left_ms > LONGEST_PAUSE_MS && !tx.handlers.topics.has(&topic) =>
+                        if left_ms > LONGEST_PAUSE_MS && !tx.handlers.registered::<Topics>().has(&topic) =>
                     {
                         return Err(lacks(&format!("the topic `{topic}`")));
                     }

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::host::Clocks;
+use crate::boundary::Clocks;
 
 const TICKS_PER_PERIOD: u64 = 32;
 /// An id is kept this much longer. All the guesses within its life add up to no more.

@@ -3,11 +3,14 @@
 use serde::Deserialize;
 use smol_str::SmolStr;
 
+use super::account::Account;
 use super::id_clock::{IdClock, life_of};
+use super::settings::Accounts;
+use crate::boundary::{Access, TIMER_KIND, is_player};
 use crate::collections::{MAX_PAGE_ENTRIES, SortedMap};
-use crate::host::{Access, TIMER_KIND, is_player};
+use crate::events::batches::unlist_read_ids;
 use crate::outside::calls;
-use crate::{Key, Need, Ref, Result, Tx, code, events, reject};
+use crate::{Key, Need, Ref, Result, Tx, code, reject};
 
 pub(super) const ID_KIND: &str = "$id";
 pub(crate) const OPERATOR_ID_KIND: &str = "$operator_id";
@@ -48,19 +51,21 @@ fn dated_ids_of(account: &str) -> SortedMap<(u64, String), ()> {
 impl Tx<'_> {
     /// `id` is the key of one of the account's ids, which has committed or commits with this task. Its period starts now.
     pub(crate) fn track_id(&self, account: &str, id: &Key) -> Result<()> {
-        let period_ms = self.handlers.accounts.ids_expire_after_ms.unwrap_or(0);
+        let period_ms = self.handlers.registered::<Accounts>().ids_expire_after_ms.unwrap_or(0);
         ids_of(account).insert(self, &id.as_str().into(), (self.wind_id_clock(account)?, period_ms)).map(drop)
     }
 
     /// One of the runtime's own tasks has succeeded. If an operator has sent it with an id, that expires like any other.
     pub(crate) fn track_operators_id(&self) -> Result<()> {
-        let id = self.task_id().filter(|_| self.is_operator() && self.handlers.accounts.are_tracked);
+        let id = self.task_id().filter(|_| self.is_operator() && self.handlers.tracks_accounts);
         id.map_or(Ok(()), |id| self.track_id(self.caller(), &id))
     }
 
     /// Sees to it that the clock runs, if ids expire in this build. Returns the time for an id that is listed now.
     fn wind_id_clock(&self, account: &str) -> Result<u64> {
-        let Some(period_ms) = self.handlers.accounts.ids_expire_after_ms else { return Ok(UNDATED) };
+        let Some(period_ms) = self.handlers.registered::<Accounts>().ids_expire_after_ms else {
+            return Ok(UNDATED);
+        };
         self.update_account(&Ref::named(account), |stored| {
             let (clock, now) = (&mut stored.id_clock, self.clocks());
             if stored.id_expiry.is_none() || clock.needs_a_tick(now, period_ms) {
@@ -98,7 +103,7 @@ impl Tx<'_> {
             self.remove(key)?;
             ids.discard(self, name)?;
         }
-        if is_player(account) { Ok(()) } else { events::unlist_read_ids(self, names) }
+        if is_player(account) { Ok(()) } else { unlist_read_ids(self, names) }
     }
 
     /// Lists some of them on these terms, since their dates prove nothing. Says whether there were any.
@@ -122,7 +127,7 @@ pub(crate) fn expire_ids(tx: &mut Tx<'_>, account: SmolStr) -> Result<()> {
         // That is this timer, unless an operator's `mend` has set this one.
         stored.id_expiry.take().map(|timer| tx.remove(&timer.0)).transpose()?;
         let (ids, clock, searched) = (ids_of(&account), &mut stored.id_clock, &mut stored.last_searched_id);
-        let Some(period_ms) = tx.handlers.accounts.ids_expire_after_ms else {
+        let Some(period_ms) = tx.handlers.registered::<Accounts>().ids_expire_after_ms else {
             clock.stop();
             return Ok(());
         };
@@ -176,7 +181,7 @@ pub(super) fn list_ids_and_timers(tx: &Tx<'_>, keys: &[Key]) -> Result<()> {
     for (key, owner) in ids.into_iter().zip(owners) {
         if ids_of(owner).contains_key(tx, &key.as_str().into())? {
             tx.wind_id_clock(owner)?;
-        } else if tx.exists(Ref::<super::Account>::from_key(key.clone()))? {
+        } else if tx.exists(Ref::<Account>::from_key(key.clone()))? {
             tx.track_id(owner, key)?;
         }
     }

@@ -4,9 +4,11 @@
 //! session that is out of reach holds up neither the task nor the others.
 
 use serde::{Deserialize, Serialize};
+use unzoned_base::SESSION_KIND;
 
-use super::Account;
-use crate::host::{Access, Hook, Logic, Origin, SESSION_KIND, Timer};
+use super::account::Account;
+use crate::boundary::{Access, Hook, Origin, Timer};
+use crate::hooks::Hooks;
 use crate::{Key, Name, Need, Ref, Result, Tx, code, reject};
 
 pub(crate) const END_SESSION: &str = "$end_session";
@@ -69,7 +71,7 @@ impl Tx<'_> {
 
     /// Runs after the game's hook, or by itself if that has rejected. A resume lists a session that logged in before tracking began.
     pub(crate) fn track_session(&self, hook: Hook, session: &str) -> Result<()> {
-        if !self.handlers.hooks().lists_at(hook) {
+        if !Hooks::set_of(self.handlers).lists_at(hook) {
             return Ok(());
         }
         self.update_account(&Ref::named(self.caller()), |account| {

@@ -1,13 +1,14 @@
-//! An account's list of the pending timers and calls that its tasks have made, and what an erasure does with them.
+//! An account's list of the pending timers and calls that its tasks have made.
 //!
 //! A player's task often sets a timer that the world depends on, such as the end of an auction. So an erasure cancels
 //! only the tasks that the game has named. The others go on with [`ERASED`] as their caller.
 
-use super::{ERASED, Terms};
+use unzoned_base::Rejection;
+
+use super::settings::ERASED;
+use crate::boundary::{CALL_KIND, HookSet, TIMER_KIND, Timer, is_builtin, is_player};
 use crate::collections::SortedMap;
-use crate::host::{Access, HookSet, MAX_WRITTEN_BYTES, Rejection, TIMER_KIND, Timer, is_builtin, is_player};
-use crate::outside::calls;
-use crate::{Key, Need, Result, TimerHandle, Tx, code, timers};
+use crate::{Key, Result, Tx, code};
 
 /// Takes the place of a timer whose task was rejected, and so could not take it off the list. Its argument is the account.
 pub(crate) const UNLIST_TIMER: &str = "$unlist_timer";
@@ -21,11 +22,11 @@ pub(super) fn entry_of(work: &Key) -> String {
 
 /// The reverse of [`entry_of`].
 pub(super) fn key_of(entry: &str) -> Key {
-    if entry.starts_with(calls::KIND) { entry.into() } else { Key::new(TIMER_KIND, entry) }
+    if entry.starts_with(CALL_KIND) { entry.into() } else { Key::new(TIMER_KIND, entry) }
 }
 
 /// By their [entries](entry_of).
-fn timers_of(account: &str) -> SortedMap<String, ()> {
+pub(super) fn timers_of(account: &str) -> SortedMap<String, ()> {
     SortedMap::of_kind("@timers", account)
 }
 
@@ -37,7 +38,7 @@ impl Timer {
             Some(verdict) if self.caller == ERASED && verdict.code == code::NOT_FOUND => None,
             Some(_) if self.period_ms.is_none() && hooks.tracks_accounts() && is_player(&self.caller) => {
                 let account = rmp_serde::to_vec(&self.caller).expect("it is plain data");
-                Some(timers::once(UNLIST_TIMER, account.into(), "", now_ms.saturating_add(1)))
+                Some(Timer::once(UNLIST_TIMER, account.into(), "", now_ms.saturating_add(1)))
             }
             _ => self.next(now_ms),
         }
@@ -87,7 +88,7 @@ impl Tx<'_> {
     /// A disowned one is left for its erasure to unlist, or each would cost a wait for its tag, long after that has ended.
     /// But a listed task tidies up, since it may set and cancel timers for as long as the erasure waits.
     pub(crate) fn track_cancellation(&self, key: &Key) -> Result<()> {
-        if self.handlers.accounts.are_tracked
+        if self.handlers.tracks_accounts
             && let Some(timer) = self.timer(key)?
             && (is_builtin(&timer.name) || self.task_id().as_ref() != Some(key))
             && (timer.caller != ERASED || self.is_listed_as_disowned()?)
@@ -104,45 +105,5 @@ impl Tx<'_> {
             self.unlist_timer(self.caller(), key)?;
         }
         Ok(())
-    }
-
-    /// Cancels or disowns some of the account's timers, and says whether there were any.
-    pub(super) fn erase_timers(&self, account: &str, terms: &Terms) -> Result<bool> {
-        let entries = timers_of(account).range(..).page(self, TIMERS_PER_STEP)?.entries;
-        let spared_too_soon = self.some_disowned(account, terms.cancelled.len())?;
-        let keys = entries.iter().map(|(entry, ())| key_of(entry)).chain(spared_too_soon);
-        // A task that needs one call runs in that call's cell. With more it would borrow them, and they would die with its own.
-        let mut has_call = false;
-        let keys = keys.filter(|key| key.kind() != calls::KIND || !std::mem::replace(&mut has_call, true));
-        let keys = Vec::from_iter(keys.take(TIMERS_PER_STEP));
-        self.prefetch_tags(&keys)?;
-        self.prefetch(keys.iter().map(|key| Need { key, access: Access::Write }))?;
-        let is_cancelled = |task: &str| terms.cancelled.contains(task);
-        let (mut written_bytes, has_any) = (0, !keys.is_empty());
-        for key in keys {
-            if written_bytes > MAX_WRITTEN_BYTES / 2 {
-                break;
-            }
-            self.unlist_timer(account, &key)?;
-            self.unlist_disowned(&key)?;
-            let spared = match calls::listed_as(self, &key)? {
-                Some(call) => {
-                    written_bytes += calls::MAX_STORED_BYTES;
-                    calls::erase_caller(self, &call, is_cancelled)?.then_some(call)
-                }
-                None => {
-                    let Some(timer) = self.timer(&key)? else { continue };
-                    written_bytes += timer.args.len();
-                    if timer.name == UNLIST_TIMER || is_cancelled(&timer.name) {
-                        self.delete_timer(&TimerHandle(key))?;
-                        continue;
-                    }
-                    self.replace_timer(&key, &Timer { caller: ERASED.into(), ..timer })?;
-                    Some(key)
-                }
-            };
-            spared.iter().try_for_each(|work| self.list_disowned(account, terms, work))?;
-        }
-        Ok(has_any)
     }
 }

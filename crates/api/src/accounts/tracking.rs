@@ -6,15 +6,16 @@
 //! ```
 //!
 //! A world that is founded with tracking starts whole. The cluster shuts other builds out as it does for an index, under the
-//! kind [`TRACKED_KIND`].
+//! kind [`TRACKED_KIND`](unzoned_base::TRACKED_KIND).
 
 use serde::{Deserialize, Serialize};
-pub use unzoned_base::TRACKED_KIND;
+use unzoned_base::SESSION_KIND;
 
 use super::ids::{ID_KIND, OPERATOR_ID_KIND, list_ids_and_timers};
+use super::whole::Unsigned;
+use crate::boundary::{Access, TIMER_KIND};
 use crate::channels::{Channel, Inbox};
-use crate::host::{Access, SESSION_KIND, TIMER_KIND};
-use crate::{Key, Need, Object, Ref, Result, Tx, code, reject};
+use crate::{Key, Need, Object, Result, Tx, code, reject};
 
 /// The operator's task that takes a [`Tracking`].
 pub const TRACK_ACCOUNTS: &str = "$track_accounts";
@@ -31,16 +32,6 @@ pub enum Tracking {
     End(Unsigned),
 }
 
-/// What becomes of messages and events that name no account. A player may have sent them before tracking, or the game itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Unsigned {
-    /// Such messages are taken back now, and no erasure ends until such events have been read.
-    Forget,
-    /// The operator's word that no erasure needs to find them, as in a world that has always tracked.
-    Keep,
-}
-
 impl Unsigned {
     /// Of the objects that must be visited.
     pub fn kinds(self) -> impl Iterator<Item = &'static str> {
@@ -50,50 +41,7 @@ impl Unsigned {
     }
 }
 
-/// It exists while the lists are whole.
-#[derive(Clone, Serialize, Deserialize)]
-struct Whole {
-    unsigned: Unsigned,
-}
-
-#[diagnostic::do_not_recommend]
-impl Object for Whole {
-    const KIND: &'static str = WHOLE_KEY;
-}
-
-/// The object that says that the accounts' lists are whole.
-pub const WHOLE_KEY: &str = "@tracked";
-
 impl Tx<'_> {
-    /// Before anything else runs in a world. A backup's lists stay whole only if all nodes that have it keep them.
-    pub(crate) fn open_tracking(&self, is_restored: bool) -> Result<()> {
-        match (self.all_track_accounts(), is_restored) {
-            (true, false) => self.declare_whole(Unsigned::Keep),
-            (false, true) => self.remove(&WHOLE_KEY.into()).map(drop),
-            _ => Ok(()),
-        }
-    }
-
-    /// `None` unless the lists are whole.
-    pub(crate) fn unsigned(&self) -> Result<Option<Unsigned>> {
-        Ok(self.try_read(Ref::<Whole>::singleton())?.map(|it| it.unsigned))
-    }
-
-    pub(super) fn check_lists_are_whole(&self, account: &str) -> Result<()> {
-        self.unsigned()?.map(drop).ok_or_else(|| {
-            reject!(
-                code = code::UNFINISHED,
-                "the erasure of {account:?} could miss what was stored before the world tracked accounts: run \
-                 `track-accounts` once"
-            )
-        })
-    }
-
-    fn declare_whole(&self, unsigned: Unsigned) -> Result<()> {
-        let key = WHOLE_KEY.into();
-        self.remove(&key).and_then(|_| self.put(&key, Whole { unsigned }))
-    }
-
     fn visit(&self, keys: &[Key]) -> Result<()> {
         self.prefetch(keys.iter().map(|key| Need { key, access: Access::Write }))?;
         keys.iter().try_for_each(|key| match key.kind() {

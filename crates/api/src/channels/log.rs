@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::WINDOW_BYTES;
+use super::limits::WINDOW_BYTES;
 use crate::Result;
 use crate::numbering::{Lineage, Missed, Skips, Start};
 

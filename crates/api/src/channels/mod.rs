@@ -4,6 +4,7 @@
 //! deliver what they find committed there. So messages are atomic with their task, ordered and durable for
 //! the reasons that every write is. Games use the methods of [`Tx`], and never the types here.
 
+mod limits;
 mod log;
 mod stored;
 mod sweep;
@@ -14,29 +15,18 @@ use serde::Serialize;
 use smol_str::SmolStr;
 pub use unzoned_base::Starts;
 
+use self::limits::MAX_ROSTER_BYTES;
+pub use self::limits::{
+    CHANNEL_WINDOW, INBOX_WINDOW, MAX_CHANNEL_BYTES, MAX_CHANNELS, MAX_MEMBERS, MAX_MESSAGE_BYTES,
+    WINDOW_BYTES,
+};
 pub use self::log::{Entry, Log, Window};
 pub use self::stored::{Channel, Inbox, Membership, Notice, Roster};
-pub(crate) use self::sweep::SWEEP;
-pub(crate) use self::unsend::{MEND_PLACES, PLACES_KIND, mend_places};
+pub(crate) use self::unsend::{MEND_PLACES, PLACES_KIND};
+use crate::builtin::OnCancel::Refused;
+use crate::builtin::Start::Scheduled;
 pub use crate::numbering::{Lineage, Missed, was_taken_back};
-use crate::{Name, Object, Ref, Result, Tx, WriteGuard, code, encoding, reject};
-
-/// The largest encoded message.
-pub const MAX_MESSAGE_BYTES: usize = 16 << 10;
-/// A channel or an inbox keeps no more than this many bytes of messages.
-pub const WINDOW_BYTES: usize = 64 << 10;
-/// The most messages that a channel keeps.
-pub const CHANNEL_WINDOW: u64 = 1024;
-/// The most direct messages, joins and leaves that an inbox keeps.
-pub const INBOX_WINDOW: u64 = 256;
-/// The most channels that one account can be in.
-pub const MAX_CHANNELS: usize = 64;
-/// The most members of one channel. Each join and leave rewrites the list of them.
-pub const MAX_MEMBERS: usize = 10_000;
-/// The longest name of a channel.
-pub const MAX_CHANNEL_BYTES: usize = 128;
-/// What is left of the largest object, once a full window is in it.
-const MAX_ROSTER_BYTES: usize = 900 << 10;
+use crate::{Handlers, Name, Ref, Result, Tx, code, encoding, reject};
 
 /// Channels and direct messages. Nothing is delivered unless this task commits. Channels and accounts are
 /// named by strings or integers, and a channel needs no creating.
@@ -172,14 +162,6 @@ impl Tx<'_> {
         }
         Ok(())
     }
-
-    pub(crate) fn write_or_create<T: Object + Default>(&self, object: &Ref<T>) -> Result<WriteGuard<'_, T>> {
-        if let Some(guard) = self.try_write(object)? {
-            return Ok(guard);
-        }
-        self.put(object.key(), T::default())?;
-        self.write(object)
-    }
 }
 
 fn channel_named(name: impl Name) -> Result<Ref<Channel>> {
@@ -204,4 +186,13 @@ fn inbox_of(account: impl Name) -> Result<Ref<Inbox>> {
 
 fn encode(message: &(impl Serialize + ?Sized)) -> Result<Bytes> {
     encoding::encode(&message, "the message", MAX_MESSAGE_BYTES)
+}
+
+pub(crate) fn register(handlers: &mut Handlers) {
+    handlers.add_builtins(&[
+        (MEND_PLACES, Scheduled(Refused), |it| {
+            it.run(|tx, (account, after): (String, _)| unsend::mend_places(tx, &account, after))
+        }),
+        (sweep::SWEEP, Scheduled(Refused), |it| it.run_bare(|tx| tx.sweep(str::from_utf8(tx.call.args)?))),
+    ]);
 }

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use super::{CHANNEL_WINDOW, Entry, INBOX_WINDOW, Log};
+use super::limits::{CHANNEL_WINDOW, INBOX_WINDOW};
+use super::log::{Entry, Log};
 use crate::schema::Stored;
 use crate::{Object, Result};
 

@@ -9,8 +9,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Channel, Log};
-use crate::{Object, Ref, Result, Tx, timers};
+use super::log::Log;
+use super::stored::Channel;
+use crate::boundary::Timer;
+use crate::periods::whole_ms;
+use crate::{Handlers, Object, Ref, Result, Tx};
 
 /// The runtime's own task, whose arguments are a channel's name. No game's task can have such a name.
 pub(crate) const SWEEP: &str = "$sweep_channel";
@@ -27,6 +30,18 @@ struct Floor {
 #[diagnostic::do_not_recommend]
 impl Object for Floor {
     const KIND: &'static str = "@floor";
+}
+
+#[derive(Default)]
+struct KeepEmpty(Duration);
+
+impl Handlers {
+    /// Sets how long a channel outlives its last member, so that former members can fetch what they missed.
+    /// The default is a day, and `Duration::MAX` keeps channels for good.
+    pub fn keep_empty_channels(mut self, period: Duration) -> Handlers {
+        self.registry_mut::<KeepEmpty>().0 = period;
+        self
+    }
 }
 
 impl Tx<'_> {
@@ -80,12 +95,12 @@ impl Tx<'_> {
 
     /// `None` if the game keeps channels for good.
     fn end_of_keeping(&self, emptied_ms: u64) -> Option<u64> {
-        let period_ms = timers::whole_ms(self.handlers.keep_empty_channels.unwrap_or(KEEP_EMPTY));
+        let period_ms = whole_ms(self.handlers.registry().map_or(KEEP_EMPTY, |KeepEmpty(period)| *period));
         Some(emptied_ms.saturating_add(period_ms)).filter(|&due_ms| due_ms < u64::MAX)
     }
 
     fn sweep_at(&self, name: &str, due_ms: u64) -> Result<()> {
-        let timer = timers::once(SWEEP, Bytes::copy_from_slice(name.as_bytes()), "", due_ms);
+        let timer = Timer::once(SWEEP, Bytes::copy_from_slice(name.as_bytes()), "", due_ms);
         self.store_timer(timer.to_value(), "", due_ms).map(drop)
     }
 }

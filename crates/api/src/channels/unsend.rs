@@ -6,9 +6,9 @@
 //! A list that names an inbox is a trace of that inbox's owner. So two accounts are on each other's lists, or on neither.
 
 use super::log::Sender;
-use super::{Channel, Inbox};
+use super::stored::{Channel, Inbox};
+use crate::boundary::Access;
 use crate::collections::{MAX_PAGE_ENTRIES, SortedMap};
-use crate::host::Access;
 use crate::tx::check_name;
 use crate::{Key, Need, Object, Ref, Result, Tx};
 

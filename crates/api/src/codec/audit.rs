@@ -6,9 +6,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use unzoned_base::Stretch;
 
-use super::{Changes, Proof};
+use super::Changes;
+use super::proof::Proof;
 use crate::panics;
-use crate::schema::{self, Writer};
+use crate::schema::reader;
+use crate::schema::writer::Writer;
 
 pub(crate) const IS_ON: bool = cfg!(any(debug_assertions, fuzzing));
 
@@ -26,7 +28,7 @@ pub(super) fn value<T: Serialize + DeserializeOwned>(proof: &Proof<T>, value: &T
 pub(super) fn arguments<T: Serialize + DeserializeOwned>(proof: &Proof<T>, value: &T, sent: &[u8]) {
     if IS_ON {
         panics::in_runtime(|| {
-            let by_serde = schema::decode::<T, false>(sent, &Default::default());
+            let by_serde = reader::decode::<T, false>(sent, &Default::default());
             let agrees = by_serde.is_ok_and(|it| (proof.is_same)(&it, value));
             assert!(agrees, "the codec of `{}` does not read what serde does", type_name::<T>());
         });
@@ -42,7 +44,7 @@ fn check_value<T: Serialize + DeserializeOwned>(proof: &Proof<T>, value: &T, sto
     let (bytes, name) = (encode(value), type_name::<T>());
     let mut by_serde = Vec::new();
     let is_written = rmp_serde::encode::write_named(&mut by_serde, &Writer::<_, false>(value)).is_ok();
-    let read_by_serde = schema::decode::<T, false>(&bytes, &Default::default()).ok();
+    let read_by_serde = reader::decode::<T, false>(&bytes, &Default::default()).ok();
     assert!(stored.is_none_or(|it| it == bytes), "the codec of `{name}` has read what it does not write");
     assert!(is_written && by_serde == bytes, "the codec of `{name}` does not write what serde does");
     assert!((proof.size)(value) == bytes.len(), "the codec of `{name}` has miscounted");

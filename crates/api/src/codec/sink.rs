@@ -1,6 +1,5 @@
 //! Where a codec writes MessagePack. A value has one `encode`, so its bytes, their count and their bound cannot disagree.
 
-use super::Codec;
 use crate::Key;
 
 /// The markers of a kind of value that has a length.
@@ -118,9 +117,10 @@ pub(super) struct Bound {
 }
 
 impl Bound {
-    pub fn of<T: Codec>(value: &T) -> Option<usize> {
+    #[inline]
+    pub fn of(encode: impl FnOnce(&mut Bound)) -> Option<usize> {
         let mut bound = Bound { count: Count(0), is_refused: false };
-        value.encode(&mut bound);
+        encode(&mut bound);
         (!bound.is_refused).then_some(bound.count.0)
     }
 }

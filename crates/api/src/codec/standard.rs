@@ -14,7 +14,7 @@ use super::changes::Item;
 use super::sink::{LIST, MAP, RAW};
 use super::{Changes, Codec, InlineBytes, Input, Sink, around};
 use crate::Key;
-use crate::schema::wide_bytes;
+use crate::schema::numbers::wide_bytes;
 
 const NIL: &[u8; 1] = &[0xc0];
 

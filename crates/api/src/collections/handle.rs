@@ -3,14 +3,19 @@
 use std::fmt;
 
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer, Serialize, de};
+use serde::de::{self, DeserializeOwned};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::key_type::KeyType;
-use super::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use crate::schema::{self, Reading, Unknown};
-use crate::{Key, Object, ReadGuard, Ref, Result, Storable, Tx, code, encoding, guessable, panics, reject};
+use crate::{
+    Key, Object, ReadGuard, Ref, Result, Storable, Tx, cached, code, encoding, guessable, panics, reject,
+};
 
+/// The largest key, encoded.
+pub const MAX_KEY_BYTES: usize = 512;
+/// The largest value, encoded.
+pub const MAX_VALUE_BYTES: usize = 64 << 10;
 /// A value weighs one for each this many bytes, so that an object is full by count or by size.
 const BYTES_PER_WEIGHT: usize = 256;
 
@@ -140,7 +145,7 @@ impl Handle {
     }
 
     fn read<V: Storable>(&self, tx: &Tx, bytes: &Bytes) -> Result<schema::Read<V>> {
-        let proved = encoding::decode_proved(bytes).map(|value| Ok((value, None)));
+        let proved = cached::decode_proved(bytes).map(|value| Ok((value, None)));
         proved.unwrap_or_else(|| Reading::new(bytes, tx.handlers.stamp, self).read())
     }
 
@@ -175,12 +180,6 @@ impl fmt::Display for Handle {
 /// a second time, so such a collection keeps its first objects until it is deleted.
 pub(super) fn is_minted(key: &Key) -> bool {
     key.name().starts_with('~') && !key.name().starts_with("~~")
-}
-
-/// The name as it was given, without what [`Handle::chosen`] has added.
-pub(crate) fn given_name(key: &Key) -> &str {
-    let name = key.name();
-    if key.kind().starts_with('@') && name.starts_with("~~") { &name[1..] } else { name }
 }
 
 /// One of the objects that a handle leads to. `None` if the collection has a chosen name and is empty.

@@ -8,8 +8,9 @@ use super::handle::{Capacity, Handle, Keys};
 use super::node::Node;
 use super::scan::{self, Span};
 use super::tree::Tree;
+use crate::boundary::Access;
 use crate::codec::InlineBytes;
-use crate::host::{Access, Value};
+use crate::value::Value;
 use crate::{Key, Ref, Result, Tx};
 
 pub(crate) struct KeySet<'t, 'a>(Tree<'t, 'a, InlineBytes>);

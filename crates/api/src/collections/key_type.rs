@@ -16,7 +16,7 @@ use rmpv::decode::read_value_ref;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::MAX_KEY_BYTES;
+use super::handle::MAX_KEY_BYTES;
 use super::hashed::HASH_BYTES;
 use super::node::Sortable;
 use super::plain_order::plainly;

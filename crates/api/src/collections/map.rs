@@ -9,11 +9,11 @@ use serde::de::DeserializeOwned;
 use super::handle::{Handle, Keys, impl_handle};
 use super::hashed::{HASH_BYTES, with_hash};
 use super::key_type::KeyType;
+use super::page::Page;
+use super::sorted_map::SortedMap;
 use super::tree::Tree;
-use super::{Page, SortedMap};
+use crate::handles::MAP_KIND;
 use crate::{Result, Storable, Tx, code, reject};
-
-pub(super) const KIND: &str = "@map";
 
 /// A map of any size. Once it has many entries, tasks that use different keys seldom conflict.
 ///
@@ -47,12 +47,12 @@ pub struct Map<K, V> {
     contents: PhantomData<fn() -> (K, V)>,
 }
 
-impl_handle!(Map<K, V>, KIND);
+impl_handle!(Map<K, V>, MAP_KIND);
 
 impl<K: Serialize + DeserializeOwned, V: Storable> Map<K, V> {
     /// Makes an empty one, with a name that has never been used. Store it, or it cannot be found again.
     pub fn new(tx: &Tx) -> Result<Self> {
-        Tree::<Bytes>::mint(tx, KIND).map(|key| Self::at(Handle::new(key)))
+        Tree::<Bytes>::mint(tx, MAP_KIND).map(|key| Self::at(Handle::new(key)))
     }
 
     /// The key's value, if it has one.

@@ -7,7 +7,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::handle::{Capacity, weight};
-use crate::codec::{Changes, Codec, InlineBytes, Input, Proof, Prover, Sink, around};
+use crate::codec::proof::{Proof, Prover};
+use crate::codec::{Changes, Codec, InlineBytes, Input, Sink, around};
 use crate::{Key, Object, Ref};
 
 /// What a tree can be sorted by.

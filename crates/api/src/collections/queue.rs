@@ -14,10 +14,10 @@ use std::marker::PhantomData;
 use bytes::Bytes;
 
 use super::handle::{self, Handle, impl_handle, weight};
-use crate::codec::{Proof, Prover};
+use crate::codec::proof::{Proof, Prover};
+use crate::handles::QUEUE_KIND;
 use crate::{Codec, Key, Object, Ref, Result, Storable, Tx, WriteGuard};
 
-pub(super) const KIND: &str = "@queue";
 pub(super) const SEGMENT_KIND: &str = "@segment";
 const FRONT_KIND: &str = "@front";
 /// How many segments one step of clearing deletes. Each is found only by reading the one before.
@@ -45,7 +45,7 @@ pub struct Queue<V> {
     contents: PhantomData<fn() -> V>,
 }
 
-impl_handle!(Queue<V>, KIND);
+impl_handle!(Queue<V>, QUEUE_KIND);
 
 #[derive(Clone, Default, Codec)]
 struct End {
@@ -59,7 +59,7 @@ struct End {
 
 #[diagnostic::do_not_recommend]
 impl Object for End {
-    const KIND: &'static str = KIND;
+    const KIND: &'static str = QUEUE_KIND;
 
     #[inline]
     fn proof() -> Option<Proof<Self>> {
@@ -90,8 +90,9 @@ impl<V: Storable> Queue<V> {
     /// Makes an empty one, with a name that has never been used. Store it, or it cannot be found again.
     pub fn new(tx: &Tx) -> Result<Self> {
         tx.check_room(2)?;
-        let (front, back) = (tx.insert_as(FRONT_KIND, End::default())?, tx.insert_as(KIND, End::default())?);
-        Ok(Self::at(Handle::new(Key::new(KIND, &[front.name(), back.name()].join("+")))))
+        let (front, back) =
+            (tx.insert_as(FRONT_KIND, End::default())?, tx.insert_as(QUEUE_KIND, End::default())?);
+        Ok(Self::at(Handle::new(Key::new(QUEUE_KIND, &[front.name(), back.name()].join("+")))))
     }
 
     /// Adds a value at the back.
@@ -189,7 +190,7 @@ impl<V: Storable> Queue<V> {
             .split_once('+')
             .filter(|(_, back)| handle::is_minted(&self.handle.key) && back.starts_with('~'));
         let (front, back) = minted.unwrap_or((name, name));
-        [Key::new(FRONT_KIND, front), Key::new(KIND, back)].map(Ref::from_key)
+        [Key::new(FRONT_KIND, front), Key::new(QUEUE_KIND, back)].map(Ref::from_key)
     }
 
     /// Shows `choose` some of the oldest values, at least one, and removes as many as it says.

@@ -5,12 +5,12 @@ use std::ops::Deref;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::SortedMap;
 use super::handle::{Handle, impl_handle};
 use super::node::Node;
-use super::sorted_map::KIND;
+use super::sorted_map::SortedMap;
 use super::tree::Tree;
-use crate::host::Access;
+use crate::boundary::Access;
+use crate::handles::SORTED_KIND;
 use crate::{ReadGuard, Ref, Result, Storable, Tx, code, reject};
 
 /// A [`SortedMap`] that also knows each key's place, in logarithmic time. It has all the methods of one, and shares its
@@ -30,7 +30,7 @@ use crate::{ReadGuard, Ref, Result, Storable, Tx, code, reject};
 /// ```
 pub struct RankedMap<K, V>(SortedMap<K, V>);
 
-impl_handle!(RankedMap<K, V>, KIND, |handle: Handle| RankedMap(SortedMap::with_handle(handle.counting())));
+impl_handle!(RankedMap<K, V>, SORTED_KIND, |handle: Handle| RankedMap(SortedMap::with_handle(handle.counting())));
 
 impl<K, V> Deref for RankedMap<K, V> {
     type Target = SortedMap<K, V>;

@@ -5,9 +5,9 @@ use std::ops::{Bound, Range};
 use bytes::Bytes;
 
 use super::node::{Bounds, Node, Sortable};
+use super::page::{MAX_PAGE_ENTRIES, Page};
 use super::tree::Tree;
-use super::{MAX_PAGE_ENTRIES, Page};
-use crate::host::{Access, MAX_REPLY_BYTES};
+use crate::boundary::{Access, MAX_REPLY_BYTES};
 use crate::{Result, code, reject};
 
 /// A page ends once its values come to this.

@@ -6,13 +6,13 @@ use std::ops::{Bound, RangeBounds};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::Page;
 use super::handle::{Handle, Keys, impl_handle};
+use super::page::Page;
 use super::scan::{self, Span};
 use super::tree::Tree;
+use crate::boundary::Access;
+use crate::handles::SORTED_KIND;
 use crate::{Result, Storable, Tx};
-
-pub(super) const KIND: &str = "@sorted";
 
 /// A map of any size, in the order of its keys. Tasks conflict only if their keys are close together.
 ///
@@ -42,7 +42,7 @@ pub struct SortedMap<K, V> {
     contents: PhantomData<fn() -> (K, V)>,
 }
 
-impl_handle!(SortedMap<K, V>, KIND);
+impl_handle!(SortedMap<K, V>, SORTED_KIND);
 
 impl<K, V> SortedMap<K, V> {
     pub(super) fn with_handle(handle: Handle) -> Self {
@@ -53,7 +53,7 @@ impl<K, V> SortedMap<K, V> {
 impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: Storable> SortedMap<K, V> {
     /// Makes an empty one, with a name that has never been used. Store it, or it cannot be found again.
     pub fn new(tx: &Tx) -> Result<Self> {
-        Tree::<K>::mint(tx, KIND).map(|key| Self::at(Handle::new(key)))
+        Tree::<K>::mint(tx, SORTED_KIND).map(|key| Self::at(Handle::new(key)))
     }
 
     /// The key's value, if it has one.
@@ -149,7 +149,7 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
 
     /// For fetching a small map together with other objects.
     pub(crate) fn root_for_write(&self) -> crate::Need<'_> {
-        crate::Need { key: &self.handle.key, access: crate::host::Access::Write }
+        crate::Need { key: &self.handle.key, access: Access::Write }
     }
 
     /// The tree, for work on the entries whose keys are needed. Fails if one of those is being updated.

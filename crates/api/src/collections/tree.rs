@@ -17,7 +17,7 @@ use super::handle::{self, Capacity, Handle, Keys};
 use super::key_type::{Fit, KeyType, OTHER_ORDER};
 use super::node::{Bounds, Node, Sortable};
 use super::plain_order::plainly;
-use crate::host::Access;
+use crate::boundary::Access;
 use crate::tx::not_found;
 use crate::{Error, Key, ReadGuard, Ref, Result, Tx, code, reject};
 

@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
+use unzoned_base::{Rejection, SESSION_KIND};
 
 use super::parts::{Emitter, Record, hash};
-use super::{Batch, READ};
+use super::reading::{Batch, READ};
+use crate::boundary::{MAX_REPLY_BYTES, Origin};
 use crate::collections::SortedMap;
-use crate::host::{MAX_REPLY_BYTES, Origin, Rejection, SESSION_KIND};
 use crate::{Key, Object, Ref, Result, Storable, Tx, Unsigned, code, encoding};
 
 /// See [`Repeat::Listed`].

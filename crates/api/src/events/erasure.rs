@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::PARTS;
 use super::outbox::outbox_of;
 use super::parts::{Emitter, Record, part_of, stored_topics};
+use super::reading::PARTS;
+use crate::boundary::is_player;
 use crate::collections::{MAX_PAGE_ENTRIES, SortedMap};
-use crate::host::is_player;
 use crate::{Result, Storable, TimerHandle, Tx, Unsigned, code, reject};
 
 /// Each may take a leaf, its neighbour and their branches.

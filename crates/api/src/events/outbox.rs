@@ -4,9 +4,10 @@ use bytes::Bytes;
 use serde::Serialize;
 
 use super::parts::{self, Record};
-use super::{MAX_EVENT_BYTES, MAX_KEY_BYTES};
+use super::reading::{MAX_EVENT_BYTES, MAX_KEY_BYTES};
+use super::topics::Topics;
+use crate::boundary::Access;
 use crate::collections::SortedMap;
-use crate::host::Access;
 use crate::{Key, Name, Need, Result, Tx, code, encoding, reject};
 
 pub(crate) const FORWARD: &str = "$forward_events";
@@ -34,7 +35,7 @@ impl Tx<'_> {
     ///
     /// Fails with `bad_name` if the game has not declared the topic, and with `too_large` above 16 KiB.
     pub fn emit(&self, topic: &str, key: impl Name, event: &(impl Serialize + ?Sized)) -> Result<()> {
-        self.handlers.topics.get(topic)?;
+        self.handlers.registered::<Topics>().get(topic)?;
         let (whole, body) = (key.key(OUTBOX_KIND), encode(event)?);
         let key = whole.name();
         if key.len() > MAX_KEY_BYTES {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::PARTS;
+use super::reading::PARTS;
 use crate::collections::SortedMap;
 use crate::numbering::Skips;
 use crate::{Object, Ref, Result, Tx, WriteGuard};

@@ -5,8 +5,10 @@
 
 use std::sync::Once;
 
+use super::batches;
 use super::parts::{Part, Record, open, part_of};
-use super::{Batch, Event, PARTS, Read, Topic, batches};
+use super::reading::{Batch, Event, PARTS, Read};
+use super::topics::{Topic, Topics};
 use crate::numbering::Start;
 use crate::{Ref, Result, Tx, code, reject};
 
@@ -17,7 +19,8 @@ pub(crate) fn read(tx: &mut Tx<'_>, Read { topic, reader, part, done }: Read) ->
     if part >= PARTS {
         return Err(reject!(code = code::BAD_ARGUMENTS, "a topic's parts are 0 to {}", PARTS - 1));
     }
-    let ((stored, events), declared) = (part_of(&topic, part), tx.handlers.topics.0.get(&*topic));
+    let ((stored, events), declared) =
+        (part_of(&topic, part), tx.handlers.registered::<Topics>().0.get(&*topic));
     let is_retired = declared.is_some_and(|it| it.retired.contains(&&*reader));
     if is_retired || !tx.try_write(stored)?.is_some_and(|it| it.readers.contains(&reader)) {
         enrol(tx, &topic, &reader)?;
@@ -50,7 +53,7 @@ pub(crate) fn read(tx: &mut Tx<'_>, Read { topic, reader, part, done }: Read) ->
 
 /// Has all parts keep their events for the reader, if this build lists it.
 fn enrol(tx: &Tx<'_>, topic: &str, reader: &str) -> Result<()> {
-    let readers = tx.handlers.topics.get(topic)?.readers;
+    let readers = tx.handlers.registered::<Topics>().get(topic)?.readers;
     if !readers.contains(&reader) {
         return Err(reject!(code = code::BAD_NAME, "`{topic}` has no reader `{reader}`, only {readers:?}"));
     }

@@ -6,8 +6,9 @@
 use smol_str::SmolStr;
 
 use super::batches::{WITHDRAWN, is_batch, is_id_listed, listed_in};
-use crate::accounts::owner_of;
-use crate::host::{Value, operator_account};
+use crate::accounts::ids::owner_of;
+use crate::boundary::operator_account;
+use crate::value::Value;
 use crate::{Bytes, Key, Result, Tx, code, reject};
 
 /// `key` is the account's, and has what looks like a batch.

@@ -13,8 +13,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::declared::{Declared, Index};
+use crate::boundary::INDEXES_KEY;
 use crate::collections::KeySet;
-use crate::host::INDEXES_KEY;
 use crate::{Error, Key, Object, ReadGuard, Ref, Result, Tx, code, reject};
 
 pub(super) const TREE_KIND: &str = "@index";

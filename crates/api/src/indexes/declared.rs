@@ -4,8 +4,8 @@ use std::any::TypeId;
 use std::cell::OnceCell;
 
 use crate::codec::InlineBytes;
-use crate::host::Value;
-use crate::{Key, Object, Result, Tx, encoding};
+use crate::value::Value;
+use crate::{Key, Object, Result, Tx, cached};
 
 /// In a key, it stands between the fields and the object's name. No name has it, since UTF-8 does not.
 const BEFORE_NAME: u8 = 0xff;
@@ -82,7 +82,7 @@ impl Index {
             object: TypeId::of::<T>(),
             write_fields: |tx, key, value, place, bytes| {
                 // No value of the game's is copied from it, so fields that this build does not know do no harm.
-                let object = encoding::decode_object::<T>(key, value, tx.handlers.stamp, &OnceCell::new())?;
+                let object = cached::decode_object::<T>(key, value, tx.handlers.stamp, &OnceCell::new())?;
                 object.write_fields(place, bytes);
                 Ok(())
             },

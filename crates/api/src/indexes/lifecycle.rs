@@ -5,11 +5,11 @@ use serde::Deserialize;
 use super::catalog::{self, Kept, Listed, TREE_KIND};
 use super::declared::{Declared, Index};
 use super::upkeep::{self, Edits};
+use crate::boundary::Access;
 use crate::builtin::{Builtin, OnCancel, Start};
 use crate::collections::KeySet;
-use crate::host::{self, Access};
 use crate::sweeps::{self, Sweep};
-use crate::{Key, Need, Result, Tx, code, reject};
+use crate::{Key, Need, Result, Tx, code, host, reject};
 
 /// The task by which an operator has the world give up an index. It takes its `name`, and says whether there was one.
 pub const DROP_INDEX: &str = "$drop_index";

@@ -13,8 +13,8 @@ use super::catalog::Listed;
 use super::declared::Declared;
 use super::order::past;
 use super::upkeep;
+use crate::boundary::{Access, unregistered_indexes};
 use crate::codec::InlineBytes;
-use crate::host::{Access, unregistered_indexes};
 use crate::{Key, Need, Result, Tx, code, reject};
 
 /// The most objects on one page. Even of the longest keys, so many fit into one page of the index's tree.

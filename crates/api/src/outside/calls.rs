@@ -19,13 +19,14 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 pub use super::message::Hint;
-use super::{MAX_REQUEST_BYTES, Outcome, Request, Response, Service, Try};
-use crate::accounts::ERASED;
-use crate::host::{MAX_OBJECT_BYTES, Origin, Timer};
-use crate::timers::{self, whole_ms};
-use crate::{Key, Object, Ref, Result, Task, TimerHandle, Tx, code, encoding, reject};
+use super::message::{MAX_REQUEST_BYTES, Outcome, Request, Response, Try};
+use super::service::{Service, Services};
+use crate::accounts::settings::ERASED;
+use crate::boundary::{CALL_KIND, MAX_OBJECT_BYTES, Origin, Timer};
+use crate::periods::whole_ms;
+use crate::{Key, Object, Ref, Result, Task, TimerHandle, Tx, code, encoding, reject, timers};
 
-pub const KIND: &str = "@call";
+pub const KIND: &str = CALL_KIND;
 pub const DUE: &str = "$call_due";
 pub const CLAIM: &str = "$claim_call";
 pub const REPORT: &str = "$report_call";
@@ -159,7 +160,7 @@ impl Tx<'_> {
     ///
     /// Fails with `forbidden` if the game has not listed the service.
     pub fn call<T: Task>(&self, request: Request, then: T) -> Result<()> {
-        let Some(service) = self.handlers.services.by_name.get(&*request.service) else {
+        let Some(service) = self.handlers.registered::<Services>().by_name.get(&*request.service) else {
             return Err(reject!(
                 code = code::FORBIDDEN,
                 "the game lists no service `{}`: add it with `.service(name, Service::at(url))`",
@@ -246,7 +247,7 @@ impl Pending {
         let due = Due { call: call.key().clone(), bytes: self.tried.request.bytes() + self.then.len() };
         let (args, due_ms) =
             (encoding::encode(&due, DUE, MAX_OBJECT_BYTES)?, tx.now_ms().saturating_add(delay_ms));
-        let next = tx.store_unlisted_timer(&timers::once(DUE, args, &self.caller, due_ms))?;
+        let next = tx.store_unlisted_timer(&Timer::once(DUE, args, &self.caller, due_ms))?;
         self.timer.replace(next).map_or(Ok(()), |earlier| tx.remove(&earlier.0).map(drop))
     }
 
@@ -264,7 +265,7 @@ impl Pending {
 
     fn service<'t>(&self, tx: &'t Tx<'_>) -> Result<&'t Service> {
         let name = &*self.tried.request.service;
-        tx.handlers.services.by_name.get(name).ok_or_else(|| {
+        tx.handlers.registered::<Services>().by_name.get(name).ok_or_else(|| {
             reject!(
                 code = code::OUTDATED,
                 "a call to `{name}` is pending, and this build does not list that service"
@@ -368,7 +369,7 @@ pub(crate) fn fall_due(tx: &mut Tx<'_>, Due { call, .. }: Due) -> Result<()> {
     let pause_ms = pending.pause_ms(PATIENCE_MS, pending.hints);
     pending.hints = pending.hints.saturating_add(1);
     pending.wake_after(tx, &call, pause_ms)?;
-    if let Some(on_due) = tx.handlers.services.on_due.get() {
+    if let Some(on_due) = tx.handlers.registered::<Services>().on_due.get() {
         on_due(pending.hint(&call));
     }
     Ok(())

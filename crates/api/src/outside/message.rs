@@ -8,9 +8,13 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use url::Url;
 
-use super::MAX_REQUEST_BYTES;
 use super::service::{Service, parse_header};
 use crate::{Key, Result, code, encoding, reject};
+
+/// The largest request: its path, query, headers and body together.
+pub const MAX_REQUEST_BYTES: usize = 64 << 10;
+/// The largest body of a response.
+pub const MAX_RESPONSE_BYTES: usize = 128 << 10;
 
 /// The node sets these.
 const RESERVED_HEADERS: [&str; 5] =

@@ -27,12 +27,20 @@ pub mod calls;
 mod message;
 mod service;
 
-pub use self::message::{Outcome, Request, Response, Try};
+pub use self::message::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Outcome, Request, Response, Try};
 pub use self::service::Service;
 #[doc(hidden)]
 pub use self::service::Services;
+use crate::Handlers;
+use crate::builtin::OnCancel::Ends;
+use crate::builtin::Start::{FromNode, Scheduled};
 
-/// The largest request: its path, query, headers and body together.
-pub const MAX_REQUEST_BYTES: usize = 64 << 10;
-/// The largest body of a response.
-pub const MAX_RESPONSE_BYTES: usize = 128 << 10;
+pub(crate) fn register(handlers: &mut Handlers) {
+    handlers.registry_mut::<Services>();
+    handlers.add_builtins(&[
+        // To cancel a call is the remedy if its service has been removed.
+        (calls::DUE, Scheduled(Ends(calls::cancel)), |it| it.run(calls::fall_due)),
+        (calls::CLAIM, FromNode(calls::CALLER), |it| it.run(calls::claim)),
+        (calls::REPORT, FromNode(calls::CALLER), |it| it.run(calls::report)),
+    ]);
+}

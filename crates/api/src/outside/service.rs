@@ -82,7 +82,7 @@ impl Handlers {
     /// Lists a service that tasks may call.
     #[track_caller]
     pub fn service(mut self, name: &'static str, service: Service) -> Handlers {
-        let earlier = self.services.by_name.insert(name, service);
+        let earlier = self.registry_mut::<Services>().by_name.insert(name, service);
         assert!(earlier.is_none(), "the service `{name}` is listed twice: remove one");
         self
     }

@@ -10,9 +10,8 @@ use std::sync::Arc;
 
 use rmpv::ValueRef;
 
-use super::unknown::parse_in_place;
-use super::within::text;
-use crate::host::Host;
+use super::plain::{parse_in_place, text};
+use crate::boundary::Host;
 
 /// Paths such as `player.bag.*.traded`. Each begins with a kind, or with the task of a timer.
 pub(crate) type Dropped = Arc<[String]>;

@@ -13,9 +13,8 @@ use serde::Serialize;
 use serde::de::{Error, SeqAccess, Unexpected, Visitor};
 use smallvec::SmallVec;
 
-use super::unknown::parse_in_place;
-use super::within::{Plain, walk};
-use crate::depth::pass_on;
+use super::plain::{Plain, parse_in_place, walk};
+use super::wrapping::pass_on;
 
 /// An `f32` rounds it, and has room to spare for arithmetic.
 const STAND_IN: f64 = 1.234_567_890_123e18;

@@ -8,8 +8,9 @@ use std::hash::{Hash, Hasher};
 
 use rmpv::ValueRef as Value;
 
-use super::reader::Notes;
-use super::within::{Difference, Fit, Plain, fit, items};
+use super::notes::Notes;
+use super::plain::Plain;
+use super::within::{Difference, Fit, fit, items};
 
 /// Bounds the search among items that have changed, and that no digest tells apart.
 const MAX_MISFITS: usize = 1 << 17;

@@ -12,71 +12,8 @@ use serde::de::{
     SeqAccess, VariantAccess, Visitor,
 };
 
-use super::Reading;
-pub use super::upgrades::Upgrades;
-use crate::Object;
-use crate::shape::Shape;
-
 /// A sample of a type that holds itself would never end.
 const MAX_SAMPLE_DEPTH: u8 = 32;
-
-/// A type of object, or a task's arguments, which a timer stores.
-#[derive(Clone, Copy)]
-pub struct StoredType {
-    /// The object's kind, or the task's name.
-    pub name: &'static str,
-    /// A task's is 1.
-    pub version: u16,
-    /// The object's own, or each argument's under its name.
-    pub shapes: fn() -> Vec<(Option<&'static str>, Shape)>,
-    /// The places of those of the object's own fields that it does not always write. `None` if that is not known.
-    pub omitted: fn() -> Option<&'static [usize]>,
-    /// The places of those whose default is a function, or comes from the struct's.
-    pub defaulted: &'static [usize],
-    /// Whether it has `#[object(keep_unknown_fields)]`.
-    pub keeps_unknown_fields: bool,
-    /// What the type asks for at the end of a path. `None` if it cannot be led there.
-    pub probe: fn(&[Step]) -> Option<Asked>,
-    /// Reads an object of any version, and encodes it again. `None` if that would drop a field, and for a task.
-    pub upgrade: fn(Reading<'_>) -> crate::Result<Option<Vec<u8>>>,
-}
-
-inventory::collect!(StoredType);
-
-impl StoredType {
-    /// For the derive's output only.
-    pub const fn object<T: Object>() -> StoredType {
-        StoredType {
-            name: T::KIND,
-            version: T::VERSION,
-            shapes: || vec![(None, T::shape())],
-            omitted: || T::OMITTED.or(T::proof().map(|_| &[][..])),
-            defaulted: T::DEFAULTED,
-            keeps_unknown_fields: !matches!(T::KEEPS, super::Keeps::Nothing),
-            probe: probe::<T>,
-            upgrade: super::upgrades::upgrade::<T>,
-        }
-    }
-
-    pub(crate) fn task<T: crate::Task>() -> StoredType {
-        let shapes = || T::signature().parameters.iter().map(|it| (Some(it.name), it.shape)).collect();
-        StoredType {
-            name: T::NAME,
-            version: 1,
-            shapes,
-            omitted: || Some(&[]),
-            defaulted: &[],
-            keeps_unknown_fields: false,
-            probe: probe::<T>,
-            upgrade: |_| Ok(None),
-        }
-    }
-
-    /// Every type in this program that derives `Object`, in no order.
-    pub fn objects() -> impl Iterator<Item = StoredType> {
-        inventory::iter::<StoredType>.into_iter().copied()
-    }
-}
 
 /// One step of a path into a type.
 #[derive(Clone, Copy)]
@@ -134,7 +71,7 @@ pub enum Asked {
 
 type Names = &'static [&'static str];
 
-fn probe<T: DeserializeOwned>(path: &[Step]) -> Option<Asked> {
+pub(crate) fn probe<T: DeserializeOwned>(path: &[Step]) -> Option<Asked> {
     T::deserialize(Probe { path: Some(path), within: type_name::<T>(), ..Probe::default() }).err()?.0
 }
 
@@ -276,7 +213,7 @@ impl<'de> Deserializer<'de> for Probe<'_> {
         let within = self.within::<V::Value>();
         self.stop_if_there(Asked::Plain { word: "a string", within })?;
         let text = if self.is_other { "~2" } else { "~1" };
-        visitor.visit_str(crate::collections::sample_handle(within).as_deref().unwrap_or(text))
+        visitor.visit_str(crate::handles::sample_handle(within).as_deref().unwrap_or(text))
     }
 
     fn deserialize_string<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Stop> {

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use super::probe::StoredType;
+use super::stored_type::StoredType;
 use super::{Reading, Stamp};
-use crate::{Handlers, Key, Object, Result, panics};
+use crate::{Handlers, Key, Result, panics};
 
 /// The latest type of each kind of object in this program.
 pub struct Upgrades {
@@ -34,13 +34,5 @@ impl Upgrades {
             Ok(None) => Ok(bytes.clone()),
             Err(error) => Err(error.into_rejection().message),
         }
-    }
-}
-
-/// See [`StoredType::upgrade`].
-pub(super) fn upgrade<T: Object>(stored: Reading<'_>) -> Result<Option<Vec<u8>>> {
-    match stored.read::<T>()? {
-        (value, None) => stored.rewrite::<T, false>(&value).map(Some),
-        (_, Some(_)) => Ok(None),
     }
 }

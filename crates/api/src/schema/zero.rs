@@ -9,7 +9,7 @@ use serde::de::value::{Error, MapDeserializer, SeqDeserializer};
 use serde::de::{Deserializer, Error as _, IntoDeserializer, Visitor};
 
 use crate::Key;
-use crate::space::Spot;
+use crate::space::spot::Spot;
 
 #[derive(Clone)]
 pub(super) struct Zero;

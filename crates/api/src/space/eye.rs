@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use smol_str::SmolStr;
 
-use super::Point;
+use super::spot::Point;
 use super::tile::{Figure, Square};
+use crate::codec::proof::{Proof, Prover};
 use crate::{Codec, Key, Object, Result, code, reject};
 
 /// The most members that one eye sees. They are the nearest.
@@ -29,8 +30,8 @@ pub struct Eye {
 impl Object for Eye {
     const KIND: &'static str = "@eye";
 
-    fn proof() -> Option<crate::codec::Proof<Self>> {
-        crate::codec::Prover::<Self>::PROOF
+    fn proof() -> Option<Proof<Self>> {
+        Prover::<Self>::PROOF
     }
 }
 

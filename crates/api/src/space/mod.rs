@@ -29,6 +29,7 @@
 
 mod eye;
 mod looks;
+pub(crate) mod spot;
 #[doc(hidden)]
 pub mod tile;
 
@@ -40,11 +41,9 @@ use smol_str::{SmolStr, format_smolstr};
 
 pub use self::eye::{Eye, MAX_IN_SIGHT, MAX_TAG_BYTES, MAX_TAGS};
 pub use self::looks::{Looks, MAX_LOOK_BYTES, MAX_LOOKS};
+pub use self::spot::{Point, Spot};
 use self::tile::{Square, Tile};
-use crate::{Codec, Name, Object, Ref, Result, Tx, WriteGuard, code, reject};
-
-/// A position, in whatever unit the game chooses.
-pub type Point = (i32, i32);
+use crate::{Name, Object, Ref, Result, Tx, WriteGuard, code, reject};
 
 /// The reach of each of a build's spaces, by name.
 #[doc(hidden)]
@@ -55,15 +54,6 @@ pub struct Space<L> {
     pub(crate) name: &'static str,
     pub(crate) reach: u32,
     looks: PhantomData<fn(L) -> L>,
-}
-
-/// A member's place in a space. Store it in the object that the member stands for: nothing else can move or remove it.
-#[derive(Codec, Clone, Debug, PartialEq, Eq)]
-pub struct Spot {
-    id: u64,
-    at: Point,
-    /// That of the space when it last moved, so that a build with another still finds it.
-    reach: u32,
 }
 
 /// A member of a space, as somebody sees it.
@@ -78,16 +68,6 @@ pub struct Member<L> {
 }
 
 impl Spot {
-    /// What watchers know the member by. It is below 2^53, so JavaScript holds it exactly.
-    pub fn id(&self) -> u64 {
-        self.id
-    }
-
-    /// Where the member is.
-    pub fn at(&self) -> Point {
-        self.at
-    }
-
     fn square(&self) -> Square {
         // Format 7 filled a new field of this type with zeros.
         Square::of(self.at, self.reach.max(1))

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::Point;
 use super::eye::at_most;
 use super::looks::Face;
-use crate::codec::{Proof, Prover};
-use crate::host::Stored;
+use super::spot::Point;
+use crate::codec::proof::{Proof, Prover};
+use crate::schema::Stored;
 use crate::{Codec, Key, Object, Result, code, reject};
 
 /// Each write copies the tile, so this bounds what a step costs.

@@ -11,16 +11,16 @@ use crate::{Key, Result, code, reject};
 pub(crate) struct Updating(RefCell<Vec<(Key, Box<dyn Any>)>>);
 
 /// Keeps an entry in use until it is dropped.
-pub(super) struct Held<'a>(&'a Updating);
+pub(crate) struct Held<'a>(&'a Updating);
 
 impl Updating {
-    pub(super) fn hold<K: Any>(&self, map: &Key, key: K) -> Held<'_> {
+    pub(crate) fn hold<K: Any>(&self, map: &Key, key: K) -> Held<'_> {
         self.0.borrow_mut().push((map.clone(), Box::new(key)));
         Held(self)
     }
 
     /// Fails if an entry of `map` is in use whose key `is_needed`, or is of another type.
-    pub(super) fn check<K: Any>(&self, map: &Key, is_needed: impl Fn(&K) -> bool) -> Result<()> {
+    pub(crate) fn check<K: Any>(&self, map: &Key, is_needed: impl Fn(&K) -> bool) -> Result<()> {
         if !self.0.borrow().iter().any(|(it, key)| it == map && key.downcast_ref().is_none_or(&is_needed)) {
             return Ok(());
         }
