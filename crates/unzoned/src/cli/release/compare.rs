@@ -113,7 +113,7 @@ impl Walk<'_> {
             return self.note(Effect::Unknown, path, "has no form");
         };
         let [was, is] = [self.old.restriction(old), self.new.restriction(new)];
-        if self.old.is_detailed && was != is && word(both.0) == word(both.1) {
+        if was != is && word(both.0) == word(both.1) {
             let [was, is] = [was, is].map(|it| it.map_or_else(|| word(both.0), String::from));
             self.note(
                 Effect::Unknown,
@@ -132,7 +132,7 @@ impl Walk<'_> {
             (Form::Tuple(were), Form::Tuple(are)) if were.len() == are.len() => {
                 for (at, (was, is)) in were.iter().zip(are).enumerate() {
                     let (path, had) = (format!("{path}.{at}"), self.old.has_default(old, at));
-                    self.defaults(&path, had.filter(|_| self.old.is_detailed), self.new.has_default(new, at));
+                    self.defaults(&path, had, self.new.has_default(new, at));
                     self.forms(&path, was, is, nested);
                 }
             }
@@ -194,7 +194,7 @@ impl Walk<'_> {
             };
             let path = format!("{path}.{name}");
             match has(&self.new.omitted, at).filter(|_| self.around.len() == 1) {
-                Some(true) if self.old.is_detailed => {
+                Some(true) => {
                     let defaults = [has(&self.old.defaulted, was_at), has(&self.new.defaulted, at)];
                     let is_as_before = has(&self.old.omitted, was_at) == Some(true)
                         && (defaults[0].is_none() || defaults[0] == defaults[1]);

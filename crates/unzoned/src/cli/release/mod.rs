@@ -39,13 +39,6 @@ impl CheckRelease {
             return Ok(());
         };
         let old = read(&path).with_context(|| format!("cannot learn what {} stores", path.display()))?;
-        if old.objects.values().any(|it| !it.is_detailed) {
-            unzoned_node::remark!(
-                "warning: {} is from an earlier release of Unzoned, which does not tell a set from a list, or one kind of \
-                 reference from another: build its source with this release",
-                path.display()
-            );
-        }
         let changes = compare::releases(&old, &new);
         if !changes.is_empty() {
             let row = |it: &Change| vec![format!("{} {}", it.path, it.what), meaning(it.effect).into()];
@@ -85,7 +78,13 @@ fn read(path: &Path) -> anyhow::Result<Outlines> {
         );
         String::from_utf8(output.stdout)?
     };
-    Ok(serde_json::from_str(text.trim_start_matches('\u{feff}'))?)
+    let outlines: Outlines = serde_json::from_str(text.trim_start_matches('\u{feff}'))?;
+    ensure!(
+        outlines.objects.values().all(|it| it.is_detailed),
+        "it is from a release of Unzoned before 0.3, which does not tell a set from a list, or one kind of reference from \
+         another: build its source with this release"
+    );
+    Ok(outlines)
 }
 
 fn meaning(effect: Effect) -> &'static str {

@@ -39,7 +39,7 @@ pub(super) struct Outline {
     /// See [`StoredType::defaulted`].
     #[serde(default)]
     pub defaulted: Option<Vec<usize>>,
-    /// Earlier releases printed no [`Form::Only`].
+    /// Releases before 0.3 printed no [`Form::Only`], so their outlines are refused.
     #[serde(default)]
     pub is_detailed: bool,
     /// See [`StoredType::keeps_unknown_fields`].

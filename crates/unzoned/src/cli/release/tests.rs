@@ -352,12 +352,10 @@ fn types_that_are_stored_alike_differ_unless_they_take_the_same_values() {
 }
 
 #[test]
-fn what_an_earlier_release_printed_is_compared_as_far_as_it_goes() {
-    types! { struct Deck { cards: std::collections::BTreeSet<u32>, plays: u32, gems: u8 } }
-    let printed = r#"{"version": 1, "form": {"type": 0}, "types": [{"struct": {"fields": [
-        {"names": ["cards"], "form": {"list": {"plain": "u32"}}}, {"names": ["plays"], "form": {"plain": "u32"}}
-    ], "denies_unknown": false}}]}"#;
-    let new = Outline::of(StoredType::object::<Deck>());
-    let changes = compare::outlines("it", &serde_json::from_str(printed).unwrap(), &new, Kept);
-    assert_eq!(Vec::from_iter(changes.iter().map(|it| (it.effect, &*it.path))), [(MustDrop, "it.gems")]);
+fn what_a_release_printed_that_left_details_out_is_refused() {
+    let file = tempfile::Builder::new().suffix(".json").tempfile().unwrap();
+    let printed =
+        r#"{"tasks": {}, "objects": {"it": {"version": 1, "form": {"plain": "u32"}, "types": []}}}"#;
+    std::fs::write(&file, printed).unwrap();
+    assert!(super::read(file.path()).is_err_and(|error| error.to_string().contains("build its source")));
 }
