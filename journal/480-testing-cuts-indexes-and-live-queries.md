@@ -22,12 +22,12 @@ A planted gain of gold was traced to the right player with `diff`, from the manu
 | [`history` and `--at` passed over cuts](bugs/history-skips-cuts-beside-a-base.md) beside a base that had begun again | Fixed |
 | [A killed restore could not be run again](bugs/restore-again-takes-a-later-cut.md) from a folder that was being followed | Fixed |
 | A follower that had started again did not know the time of its last cut. By reading | Fixed |
-| An unfinished sweep keeps the name of an erased account | The manual says so |
+| [An unfinished sweep kept the name of an erased account](bugs/sweep-keeps-an-erased-name.md) | Fixed |
 
 ### A pause that was seen once
 
 In the second run the follower stored no cut and said nothing for at least 22 s, until the test stopped it. A drain had retired a cell during a cut, that node had left, and another was killed 2 s later. Four drains by themselves had no gap over 2.3 s, and the two later runs none over 11 s.
-By reading, `Holders::ask_first` asks a moment's last holder for a whole lease of 30 s, even if that node has left the map. The pause's end was not observed.
+By reading, `Holders::ask_first` asks a moment's last holder for a whole lease of 30 s, even if that node has left the map. The pause's end was not observed. That wait [has since gone](bugs/cut-waits-for-a-node-that-has-left.md).
 
 ## A second game
 

@@ -52,6 +52,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [131](131-changes-from-the-types.md) Finding what changed from the types
 - [307](307-changed-keys.md) Noticing that a key's type has changed
 - [308](308-newer-fields.md) What an older build may do with a value that has a newer field
+- [560](560-the-last-wrong-answers.md) Two wrong answers that no rule could cure
+- [561](561-untying-api.md) Untying `api`
 - [385](385-indexes.md) Indexes that keep themselves, and sweeps
 - [386](386-live-queries.md) Live queries: the first design
 - [460](460-live-queries.md) Live queries

@@ -35,7 +35,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [prefetch-stalls-on-a-shared-link](bugs/prefetch-stalls-on-a-shared-link.md) | [`prefetch-stalls-on-a-shared-link.py`](../testing/open-bugs/cases/prefetch-stalls-on-a-shared-link.py) |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
 | [changed-key-hides-entries](bugs/changed-key-hides-entries.md#what-is-left) | `known_bug_a_range_refuses_an_order_that_has_moved_only_one_real_key_into_it` |
-| [dead-cell-stops-others-calls](bugs/dead-cell-stops-others-calls.md#a-step-runs-in-its-calls-cell) | `known_bug_a_call_is_tried_again_though_a_cell_dies_that_has_borrowed_it_for_an_erasure` |
+| [dead-cell-stops-others-calls](bugs/dead-cell-stops-others-calls.md#what-is-left) | `known_bug_a_call_is_tried_again_though_a_cell_dies_that_has_borrowed_it_with_others_for_an_operator` |
+| [snapshot-run-mints-other-names](bugs/snapshot-run-mints-other-names.md#what-is-left) | `known_bug_a_task_that_is_refused_after_an_attempt_gets_the_same_minted_names_when_it_is_sent_again` |
 | [some-sick-nodes-are-not-shunned](bugs/some-sick-nodes-are-not-shunned.md) | `known_bug_a_node_that_dies_whenever_it_leads_is_soon_left_without_a_lead`, `known_bug_a_node_whose_link_is_still_broken_is_not_tried_again_at_the_players_cost`, `known_bug_a_leader_whose_processor_is_evenly_slow_hands_over` |
 
 **Suspected, and not reproduced.** The page that is named says more.
@@ -45,7 +46,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 - A node with `--drop-fields` that has just lost etcd [may hear too late](bugs/drop-fields-left-on.md#a-newer-node-without-etcd) of a newer build.
 - A newcomer never caught up in one seed, in which [heartbeats kept passing an append](bugs/overtaken-appends-are-dropped.md#the-simulators-jitter-did-the-same). By reading, a real link keeps their order.
 - With other seeds, one scenario's cell of four replicas waited though three ran, and another's slow replica did not catch up. [Neither was traced](325-tests-that-hang-on-luck.md#all-scenarios).
-- A following backup [stored no cut for 22 s](480-testing-cuts-indexes-and-live-queries.md#a-pause-that-was-seen-once) after a drain and a kill. By reading, it waits 30 s for a node that has left.
 - 1,000 real nodes have never run. With mimics on a real etcd, changes of the map [cost no lease](111-suspicions.md#leases-at-1000-nodes).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
 
@@ -53,6 +53,11 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 | bug | how it showed |
 |---|---|
+| [changed-key-hides-entries](bugs/changed-key-hides-entries.md#a-page-could-skip-entries) | A page that ended on a key which a new `Ord` had moved skipped entries |
+| [erasure-misses-an-unsigned-batch](bugs/erasure-misses-an-unsigned-batch.md) | An erasure ended, though a read's id still held an event from before tracking |
+| [sweep-keeps-an-erased-name](bugs/sweep-keeps-an-erased-name.md) | An unfinished sweep kept an erased account's name |
+| [dead-cell-stops-others-calls](bugs/dead-cell-stops-others-calls.md#an-erasure-goes-to-the-call) | A call waited for a dead cell that had borrowed it for an erasure |
+| [cut-waits-for-a-node-that-has-left](bugs/cut-waits-for-a-node-that-has-left.md) | A following backup stored no cut for 30 s after a drain |
 | [slow-disk-drops-wants](bugs/slow-disk-drops-wants.md) | A task could be `unavailable` for an object of a cell whose disk was often behind |
 | [live-query-stays-in-a-retiring-cell](bugs/live-query-stays-in-a-retiring-cell.md) | A live query could show nothing new until a drained cell was gone |
 | [snapshot-run-mints-other-names](bugs/snapshot-run-mints-other-names.md) | A task that ran again after a conflict in its batch minted other names |

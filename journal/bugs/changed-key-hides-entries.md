@@ -29,16 +29,23 @@ It is done only for a key with a part of the game's own, whose samples are in th
 **A newer variant in a `Map` without samples.** A key that is found has the very bytes that were asked for, so `get` serves it whatever lies near it.
 An answer that a key is absent is still refused, since a leaf with a newer variant and one with a renamed variant can have the same bytes. So is a write, after which the leaf would pass for this build's. Those are refusals, and no wrong answers.
 
+## A page could skip entries
+
+A moved key that was the first or the last of its leaf left that leaf in order. A scan returned it out of place, and a page that ended on it went on from the key's new place, past entries that nobody had seen.
+**Now each node that a scan, a change or a merge reads must lie within the bounds of the branches above it.** So to page through a map once, after a release, proves its order.
+
+`to_page_through_a_sorted_map_is_refused_whichever_key_a_new_order_has_moved` moves each of 32 keys by four distances. It failed before, at the first.
+
 ## What is left
 
 **The family is not closed, and no check within a task can close it.** If a new `Ord` moves one key into a range, that key lies in a leaf which the range has no reason to read. `known_bug_a_range_refuses_an_order_that_has_moved_only_one_real_key_into_it` has such a case.
 A lookup can still miss if the old order was hand-written too, or if the key holds a tagged or untagged enum, and so has no samples. So can one in a `Map`, if a hand-written `Serialize` changes for a few values.
 
-| a cure for all | why not. None was built |
+| a cure for all | why not |
 |---|---|
-| Each build reads the whole map before it trusts it | A task may touch 1,024 objects. Every release would stop every large map until a sweep had passed, and a sweep does not know a map's type |
-| A second tree, by hash, that says which keys exist | It doubles each insertion, and does nothing for ranges |
-| The stored bytes decide the order, and `Ord` does not | It closes the family, but refuses `Reverse` and every hand-written order, which 92b0118b allows |
+| Each build reads the whole map before it trusts it | [Built](../560-the-last-wrong-answers.md#a-range-and-a-new-order). It passes the test, but a range of a sound map of 33,000 entries is then `too_large`. Every release would stop every large map until a sweep had passed, and a sweep does not know a map's type |
+| A second tree, by hash, that says which keys exist | Not built. It doubles each insertion, and does nothing for ranges |
+| The stored bytes decide the order, and `Ord` does not | Not built. It closes the family, but refuses `Reverse` and every hand-written order, which 92b0118b allows |
 
 ## Attempts to break it
 

@@ -17,7 +17,7 @@ A cell caches that an object is absent, so no quota held him back. The books use
 
 ## Fix
 
-A node draws a secret as it starts, and its tables hash a key's text with that (`salt_tables`, in `api/src/tables.rs`). To mix the secret into the public hash would be cheaper, but names with the same 64 bits would still collide.
+A node draws a secret as it starts, and its tables hash a key's text with that (`salt_tables`, in `base/src/tables.rs`). To mix the secret into the public hash would be cheaper, but names with the same 64 bits would still collide.
 Slots are as they were. The tables in the books keep the order of insertion, so replicas still agree on it. The simulator sets no secret, so seeds replay as before.
 
 ## What it cost

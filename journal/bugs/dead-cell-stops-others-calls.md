@@ -81,8 +81,20 @@ and placement moved them along, now and then to a cell that had just lost its ma
 
 `a_call_is_tried_again_though_the_cell_of_the_session_that_claims_it_dies` failed before. `a_session_stays_free_for_other_calls_when_it_claims_one_whose_cell_is_dead` pins the last row.
 
-**What is left.** A step that is caught in a session whose cell dies is sent again after 10 to 20 s. A call still waits for a dead cell to which an erasure or an operator's task has borrowed it, like any other object. `known_bug_a_call_is_tried_again_though_a_cell_dies_that_has_borrowed_it_for_an_erasure` is expected to fail.
-An erasure could set a timer for each call, which would run in the call's cell. But that step writes the account's list and usage too, and the erasure would need a wait for all of them. It was not built.
+**What is left.** A step that is caught in a session whose cell dies is sent again after 10 to 20 s.
+
+## An erasure goes to the call
+
+An erasure's step took up to 128 of its account's calls, and borrowed them. If its cell died then, they waited for that cell.
+
+The rule that a step's call is its *first* object is gone: **any task that needs one call runs in that call's cell.** An erasure takes one call in each step, beside its timers. So it needs a task for each call, and no wait for any.
+
+`a_call_is_tried_again_though_the_cell_of_an_erasure_that_needs_it_dies` was the expected failure, and has only a new name. `no_step_of_an_erasure_needs_two_calls` failed with five in one step.
+
+### What is left
+
+An operator's `mend`, `track-ids` or `track-accounts` may need many calls in one task, and then borrows them, like any objects. Those commands and `cancel` may also borrow a call's timer, whose key does not show what it is.
+So does an erasure, for a call of format 8 that has had no step since the upgrade. `known_bug_a_call_is_tried_again_though_a_cell_dies_that_has_borrowed_it_with_others_for_an_operator` is expected to fail.
 
 ## The failure in CI was probably a port
 

@@ -33,7 +33,7 @@ Format 9 gives the game's own events an empty name, so only older ones can hold 
 No world of 92b0118b has the mark, so each that tracks accounts needs the command once, though it may always have tracked. Tracking cannot be turned off again, except by a restore. An erasure reads one more object.
 An account that has used an id without tracking no longer keeps a usage for good.
 
-The command cannot find one thing: the reply to a read with an `id`, whose events format 8 stored without tracking. It goes when that id expires.
+At first an erasure still ended without [the reply to a read of such events](erasure-misses-an-unsigned-batch.md).
 
 ## Tests
 

@@ -13,7 +13,7 @@ Both hashed their `Key`, into which that fix had mixed the node's secret.
 
 The first fix gave those two their old hash back, and left the secret in the hash of a `Key`. But a game can get one from `reference.key()`. We then guessed that a cure needed a second type of key, and that was wrong.
 
-The secret now belongs to the runtime's tables (`api/src/tables.rs`). They have a hasher of their own, and a `Key` uses the secret only for that one. Any other hasher gets what it got at fc20509, from all three types.
+The secret now belongs to the runtime's tables (`base/src/tables.rs`). They have a hasher of their own, and a `Key` uses the secret only for that one. Any other hasher gets what it got at fc20509, from all three types.
 `cell`, `gateway` and `node` no longer depend on the plain hasher, so a new table cannot use it by habit.
 
 ## What it cost

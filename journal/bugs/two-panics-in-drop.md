@@ -13,7 +13,7 @@ Rust aborts if a second panic begins while the first unwinds. That cannot be cau
 
 ## Fix
 
-A task that decodes a stored object decodes it twice, and drops one copy before the other is cached (`decode_object` in `crates/api/src/encoding.rs`). The abort then falls within the task, where
+A task that decodes a stored object decodes it twice, and drops one copy before the other is cached (`decode_object` in `crates/api/src/cached.rs`). The abort then falls within the task, where
 it is a runaway: the call is barred, and the node lives. A clone would be cheaper, but may share its parts through an `Arc`, and then drops nothing. The object can still be deleted unread, or read by a build without those `Drop`s.
 
 **Another fix was built, and dropped.** Objects that had been decoded from stored bytes were dropped on a thread of their own. At a second panic the panic hook, which runs before the abort, never returned,
