@@ -73,7 +73,7 @@ fn amount(text: &str) -> Result<f64, &'static str> {
     text.parse().ok().filter(|it| (0.0..=1000.0).contains(it)).ok_or("write a number from 0 to 1000")
 }
 
-fn milliseconds(text: &str) -> Result<Duration, &'static str> {
+pub fn milliseconds(text: &str) -> Result<Duration, &'static str> {
     let ms = text.parse().ok().filter(|it| (0.0..=60_000.0).contains(it));
     ms.map(|ms: f64| Duration::from_secs_f64(ms / 1e3)).ok_or("write a number from 0 to 60000")
 }

@@ -14,6 +14,7 @@ mod world;
 use std::time::Duration;
 
 use clap::Parser;
+use tidefall_load::report::TimeSpent;
 use tidefall_load::traffic::Scenario;
 
 use self::conditions::Conditions;
@@ -72,6 +73,12 @@ struct Args {
     /// Let the cells' work, packets and commits take virtual time, and print how long the players wait
     #[arg(long)]
     waits: bool,
+    /// Players give up a task that is still to be sent after so long
+    #[arg(long, value_name = "MS", requires = "waits", value_parser = conditions::milliseconds)]
+    give_up_ms: Option<Duration>,
+    /// Also print where each kind of task has spent its time
+    #[arg(long, requires = "waits")]
+    paths: bool,
     /// Pack the load into as few cells as it needs
     #[arg(long, requires = "waits")]
     packed: bool,
@@ -93,10 +100,12 @@ fn main() -> anyhow::Result<()> {
         _ => loads::tidefall::load(&args, args.scenario)?,
     };
     world.players.waits = args.waits.then(Vec::new);
+    world.players.time_to_live = args.give_up_ms.unwrap_or(Duration::MAX);
     let mut samples = vec![Sample::of(&world)];
     for second in 0..args.warm_up + args.seconds {
         if second == args.warm_up {
             eprintln!("timing");
+            world.gateway.take_paths();
         }
         if args.waits {
             world.set_conditions(args.conditions.in_second(second));
@@ -122,6 +131,9 @@ fn main() -> anyhow::Result<()> {
         let mut waits = world.players.waits.take().unwrap_or_default();
         waits.extend(world.players.unanswered());
         report::print_waits(waits, &samples, &timed);
+    }
+    if args.paths {
+        print!("{}", TimeSpent::of(&world.gateway.take_paths()));
     }
     report::print_costs(&timed, unanswered, args.counters);
     Ok(())

@@ -10,6 +10,9 @@ use unzoned_protocol::{MAX_UNACKNOWLEDGED, ServerMessage, Task};
 
 use crate::waits::Wait;
 
+/// It uses up the number of a task that was refused, and has been given up.
+const EXPIRED: &str = "$expired";
+
 pub struct Players {
     all: Vec<Player>,
     /// When each pause ends.
@@ -22,6 +25,8 @@ pub struct Players {
     pub rejected: u64,
     /// Of the tasks that have been answered, if anybody wants to know.
     pub waits: Option<Vec<Wait>>,
+    /// A task that is still to be sent after this long is given up.
+    pub time_to_live: Duration,
     rng: SmallRng,
 }
 
@@ -31,6 +36,8 @@ struct Player {
     tasks: VecDeque<(Task, Wait)>,
     answered: u64,
     sent: u64,
+    /// The last that has ever been sent.
+    numbered: u64,
     /// After `busy`: how many may be in flight, and the answers since that grew.
     window: Option<(u64, u64)>,
     is_paused: bool,
@@ -49,6 +56,7 @@ impl Players {
             logged_in,
             rejected,
             waits,
+            time_to_live: Duration::MAX,
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -61,8 +69,9 @@ impl Players {
 
     pub fn push(&mut self, wait: Wait, name: &str, args: Vec<u8>) {
         let player = &mut self.all[wait.player];
-        let seq = player.answered + player.tasks.len() as u64 + 1;
-        player.tasks.push_back((Task { seq, name: name.into(), args: args.into(), ack: 0, id: None }, wait));
+        player
+            .tasks
+            .push_back((Task { seq: 0, name: name.into(), args: args.into(), ack: 0, id: None }, wait));
         self.pending += 1;
         self.stirred.push(wait.player);
     }
@@ -77,12 +86,13 @@ impl Players {
             ServerMessage::Committed { seq, .. } | ServerMessage::Rejected { seq, .. }
                 if seq == player.answered + 1 =>
             {
-                let (_, wait) = player.tasks.pop_front().expect("it was sent");
+                let (task, wait) = player.tasks.pop_front().expect("it was sent");
                 match &message {
                     ServerMessage::Committed { reply, .. } => reply[..].clone_into(&mut player.last_reply),
                     _ => self.rejected += 1,
                 }
-                self.waits.iter_mut().for_each(|all| all.push(Wait { answered_at: Some(now), ..wait }));
+                let answered_at = (task.name != EXPIRED).then_some(now);
+                self.waits.iter_mut().for_each(|all| all.push(Wait { answered_at, ..wait }));
                 player.window =
                     player.window.map(|(size, n)| if n + 1 < size { (size, n + 1) } else { (size + 1, 0) });
                 (player.answered, player.pauses) = (seq, 0);
@@ -110,13 +120,26 @@ impl Players {
             self.stirred.push(number);
         }
         for number in self.stirred.drain(..) {
-            let Player { tasks, answered, sent, window, is_paused: false, .. } = &mut self.all[number] else {
+            let Player { tasks, answered, sent, numbered, window, is_paused: false, .. } =
+                &mut self.all[number]
+            else {
                 continue;
             };
-            let allowed = tasks.iter().take(window.map_or(MAX_UNACKNOWLEDGED, |(size, _)| size) as usize);
-            for (task, _) in allowed.skip(sent.saturating_sub(*answered) as usize) {
-                *sent = task.seq;
-                send(number, Task { ack: *answered, ..task.clone() });
+            let has_expired = |wait: &Wait| now - wait.due_at > self.time_to_live;
+            let unsent = (*numbered - *answered) as usize;
+            let expired = tasks.range(unsent..).take_while(|(_, wait)| has_expired(wait)).count();
+            self.pending -= expired as u64;
+            let given_up = tasks.drain(unsent..unsent + expired).map(|(_, wait)| wait);
+            given_up.for_each(|wait| self.waits.iter_mut().for_each(|all| all.push(wait)));
+            let allowed = tasks.iter_mut().take(window.map_or(MAX_UNACKNOWLEDGED, |(size, _)| size) as usize);
+            for (seq, (task, wait)) in
+                (*answered + 1..).zip(allowed).skip(sent.saturating_sub(*answered) as usize)
+            {
+                if has_expired(wait) {
+                    (task.name, task.args) = (EXPIRED.into(), Default::default());
+                }
+                (*sent, *numbered) = (seq, seq.max(*numbered));
+                send(number, Task { seq, ack: *answered, ..task.clone() });
             }
         }
     }

@@ -39,7 +39,7 @@ pub struct Design {
 pub struct World {
     pub now: Now,
     pub players: Players,
-    gateway: Gateway,
+    pub gateway: Gateway,
     /// Each cell's leader, then each one's first follower, and so on.
     hosts: Vec<Host>,
     layout: Arc<Layout>,

@@ -21,6 +21,10 @@ impl TimeSpent {
     pub fn new(nodes: &[NodeLoad]) -> TimeSpent {
         let mut all = Paths::default();
         nodes.iter().for_each(|node| all.add(&node.paths));
+        TimeSpent::of(&all)
+    }
+
+    pub fn of(all: &Paths) -> TimeSpent {
         let between = |low, high| all.between(low, high).map(|(name, mean)| (name.into(), mean)).collect();
         TimeSpent { parts: Paths::PARTS.into(), median: between(0.45, 0.55), slowest: between(0.99, 1.0) }
     }
