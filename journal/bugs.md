@@ -71,6 +71,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [lead-returns-to-a-broken-link](bugs/lead-returns-to-a-broken-link.md) | A node with a wrong MTU was handed the lead again and again |
 | [queued-watch-passes-for-silence](bugs/queued-watch-passes-for-silence.md) | In a world that renewals kept full, a watch got no new value |
 | [credits-never-come-back](bugs/credits-never-come-back.md) | Tasks waited for seconds, and were refused, for a cell that was idle again |
+| [credits-cap-a-far-cell](bugs/credits-cap-a-far-cell.md) | With a long round trip, raiders were refused while the boss had time for them |
 | [raiders-take-every-place-in-line](bugs/raiders-take-every-place-in-line.md) | A large raid could have others refused who needed the boss's cell |
 | [favourites-pass-for-a-storm](bugs/favourites-pass-for-a-storm.md) | A full cell with Zipf traffic sorted it as a storm |
 | [waits-hide-an-overload](bugs/waits-hide-an-overload.md) | When all cells were full, the median task waited for seconds and few were refused |

@@ -230,6 +230,7 @@ impl Leader {
             cx.counters.add(Event::CommitMicros, (cx.now.time - proposed_at).as_micros() as u64);
             cx.commit_latencies.record(cx.now.time - proposed_at);
             self.placement.note_commit_time(cx.now.time - proposed_at);
+            self.peers.note_commit_time(cx.now.time - proposed_at);
             cx.output.findings.extend(released.take_findings());
             self.peers.release(cx.now.time, released);
         }
@@ -319,11 +320,8 @@ impl Leader {
         let (mail_lag, load) =
             (self.jobs.lag(cx), self.placement.load(self.jobs.is_congested(cx, draft), stuck));
         let shuns_newcomers = cx.now.time < cx.shuns_newcomers_until;
-        self.peers.send(
-            cx,
-            Load { shuns_newcomers, mail_lag, credits: self.jobs.asks.credits(), ..load },
-            dateline,
-        );
+        let (credits, is_in_storm) = (self.jobs.asks.credits(), self.jobs.runner.hot_spots.are_to_blame());
+        self.peers.send(cx, Load { shuns_newcomers, mail_lag, credits, is_in_storm, ..load }, dateline);
     }
 
     /// One that `is_quiescent` sweeps only when it is polled anyway.

@@ -58,6 +58,8 @@ pub(crate) struct Load {
     pub credits: u32,
     /// It is refusing new work.
     pub congested: bool,
+    /// A few objects take much of its thread.
+    pub is_in_storm: bool,
     /// It cannot even read its mail in time, while others have room. It gives away all that it can.
     pub is_drowning: bool,
     /// It has a leader, but cannot commit, as when a follower that it needs has a disk that hangs.

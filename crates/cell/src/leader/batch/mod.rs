@@ -246,6 +246,7 @@ impl Dispatch<'_> {
             common: cx.diary.common,
             false_starts: runner.false_starts,
             is_packed: placement.balance.is_packed(),
+            is_in_storm: runner.hot_spots.are_to_blame(),
             is_stopping: cx.is_stopping,
         };
         let workers = cx.workers.as_ref().filter(|_| is_parallel);

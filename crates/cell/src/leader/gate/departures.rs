@@ -8,7 +8,7 @@ use std::mem::discriminant;
 
 use unzoned_api::Key;
 
-use super::{BURST_LASTS, max_delay};
+use super::{BURST_LASTS, MAX_DELAY, is_stale, max_delay};
 use crate::leader::objects::heat::HOT;
 use crate::leader::peers::Peers;
 use crate::leader::placement::Sighting;
@@ -99,7 +99,13 @@ impl Dispatch<'_> {
             match tenure {
                 Tenure::Borrowed { .. } => holds_a_loan = true,
                 Tenure::Elsewhere { .. } if !is_at_hand && !self.broker.awaits(key) => {
-                    let best = if self.peers.has_credit(location.owner) { &mut heaviest } else { &mut short };
+                    // Credits come back at the start of a turn, and must not go to whoever is looked at before the lines are.
+                    let is_next = has_turn || !self.jobs.departures.lines.contains_key(&location.owner);
+                    let best = if is_next && self.peers.has_credit(location.owner) {
+                        &mut heaviest
+                    } else {
+                        &mut short
+                    };
                     if best.is_none_or(|(.., weight)| location.weight > weight) {
                         *best = Some((location.owner, key, location.weight));
                     }
@@ -155,14 +161,19 @@ impl Dispatch<'_> {
         departures.lines.retain(|&cell, lines| {
             self.peers.ask_for_credit(now, cell);
             let is_awake = self.peers.is_awake(now, cell);
+            let is_in_storm = self.peers.heard(cell).is_some_and(|(_, load)| load.is_in_storm);
             lines.retain_mut(|Line { purpose, began, jobs, .. }| {
-                let is_stale = |&mut (since, id): &mut (Time, JobId)| match is_awake
-                    && *purpose != Purpose::Own
-                {
-                    // Few players make only a short line, however far behind they are.
-                    true => now - since >= max_delay(now, *began) || waiting.age_of(id).born_us < oldest_us,
-                    false => now - since >= deadline,
+                // A storm is no burst that will pass.
+                let is_too_long = |waited| match *purpose {
+                    Purpose::Hot(_) if is_in_storm => is_stale(waited, MAX_DELAY),
+                    _ => waited >= max_delay(now, *began),
                 };
+                let is_stale =
+                    |&mut (since, id): &mut (Time, JobId)| match is_awake && *purpose != Purpose::Own {
+                        // Few players make only a short line, however far behind they are.
+                        true => is_too_long(now - since) || waiting.age_of(id).born_us < oldest_us,
+                        false => now - since >= deadline,
+                    };
                 stale.extend(std::iter::from_fn(|| jobs.pop_front_if(is_stale)));
                 !jobs.is_empty()
             });

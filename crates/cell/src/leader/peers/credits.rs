@@ -1,8 +1,11 @@
 //! Credits limit the *asks* that one cell sends another: wants, visits and remote reads, which are new work there.
 //!
 //! Each mail counts the asks that its sender has ever sent, and those of the receiver's that it has read. The difference is on
-//! its way, and may be as large as the reader grants. So a credit returns when its ask is read, and
-//! not when it is met, which might need credit in turn. The next mail makes up for a lost one, or for a new leader.
+//! its way or waits there. So a credit returns when its ask is read, and not when it is met, which might need credit in turn.
+//! The next mail makes up for a lost one, or for a new leader.
+//!
+//! The reader grants only places in its queue. The sender adds as many as the reader gets through in a round trip, as in TCP Vegas,
+//! or the rate would be at most the credits over the round trip.
 
 use std::time::Duration;
 
@@ -25,6 +28,10 @@ pub(super) struct Account {
     sent: u32,
     /// How many of those it has read, by its word.
     read: u32,
+    /// How many it has lately read in the time that a credit takes to come back.
+    pipe: u32,
+    /// When that was last measured, and `read` then.
+    measured: (Time, u32),
     /// Credits that jobs have taken since the last sweep, for asks that have not left yet.
     taken: u32,
     mailed_at: Time,
@@ -37,9 +44,15 @@ pub(super) struct Account {
 }
 
 impl Account {
-    pub fn note_mail(&mut self, mail: &Mail) {
+    pub fn note_mail(&mut self, now: Time, mail: &Mail, commit_time: Duration) {
         self.received = Some(mail.asks.sent);
         self.read = mail.asks.read.unwrap_or(self.sent);
+        // A visit waits for a commit, and then goes there and back, which takes about as long.
+        let ((at, read), round_trip) = (self.measured, 2 * commit_time);
+        if now - at > round_trip {
+            self.pipe = (ahead(self.read, read) as f32 * round_trip.div_duration_f32(now - at)) as u32;
+            self.measured = (now, self.read);
+        }
     }
 
     /// The cell has a new leader, which will read none of what the last one was sent.
@@ -65,9 +78,19 @@ fn ahead(count: u32, of: u32) -> u32 {
 impl Peers {
     pub fn has_credit(&self, cell: CellId) -> bool {
         self.peers.get(&cell).is_none_or(|peer| {
-            let Account { sent, read, taken, .. } = peer.account;
-            peer.heard.is_none_or(|(_, load)| ahead(sent, read) + taken < load.credits.max(LEAST_CREDITS))
+            let Account { sent, read, taken, pipe, .. } = peer.account;
+            let waiting = (ahead(sent, read) + taken).saturating_sub(pipe);
+            peer.heard.is_none_or(|(_, load)| waiting < load.credits.max(LEAST_CREDITS))
         })
+    }
+
+    /// The least that this cell's commits have taken of late, which tells how far away the others are.
+    pub fn commit_time(&self) -> Duration {
+        self.commit_time
+    }
+
+    pub fn note_commit_time(&mut self, time: Duration) {
+        self.commit_time = ((self.commit_time * 15 + time) / 16).min(time);
     }
 
     /// An ask is about to be sent. It may overdraw.
@@ -215,6 +238,22 @@ mod tests {
         reader.peers.note_read(A);
         deliver(reader, asker);
         assert_eq!([B, C].map(|cell| ask(asker, cell)), [1, 100]);
+    }
+
+    /// See journal/bugs/credits-cap-a-far-cell.md.
+    #[test]
+    fn a_far_cell_that_reads_all_that_it_is_sent_is_sent_ever_more_though_it_grants_the_least() {
+        let (asker, reader) = &mut pair();
+        (0..100).for_each(|_| asker.peers.note_commit_time(Duration::from_millis(10)));
+        let asked = [(); 4].map(|()| {
+            let asks = ask(asker, B);
+            deliver(asker, reader);
+            (0..asks).for_each(|_| reader.peers.note_read(A));
+            asker.pass(20);
+            deliver(reader, asker);
+            asks
+        });
+        assert!(asked.is_sorted() && asked[3] > 2 * LEAST_CREDITS as usize, "{asked:?}");
     }
 
     /// See journal/bugs/credits-never-come-back.md.

@@ -40,6 +40,7 @@ pub(crate) struct Peers {
     here: LeaderNews,
     /// This cell's, as it last told the others.
     own: Load,
+    commit_time: Duration,
     /// The cells whose credits jobs have taken since the last sweep.
     debtors: BTreeSet<CellId>,
     routes: Routes,
@@ -115,6 +116,7 @@ impl Peers {
             swamped,
             here,
             own,
+            commit_time: Duration::ZERO,
             debtors,
             routes,
             peers,
@@ -222,7 +224,7 @@ impl Peers {
             self.suspected.entry(from).and_modify(|ground| *ground = None);
         }
         peer.heard = Some((now, mail.load));
-        peer.account.note_mail(mail);
+        peer.account.note_mail(now, mail, self.commit_time);
         if mail.taken > peer.acknowledged {
             peer.acknowledged = mail.taken;
             peer.ignores_gaps_until = peer.ignores_gaps_until.min(now + resending::GAP_PAUSE);

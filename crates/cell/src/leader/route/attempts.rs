@@ -12,6 +12,7 @@ use crate::leader::run::outcome::{Go, Halt, Lack, Outcome, Rest};
 use crate::leader::scheduler::Dispatch;
 use crate::request::{self, Request};
 use crate::wire::errand::{Errand, Need, Needs};
+use crate::wire::mail::{Forward, Hint, Unnumbered};
 use crate::wire::path::Step;
 
 impl Dispatch<'_> {
@@ -79,6 +80,11 @@ impl Dispatch<'_> {
             (Halt::PutOff, Errand::Alarm { alarm, set_by, .. }) => self.put_off(alarm.clone(), *set_by),
             (Halt::PutOff, errand) => self.refuse(errand),
             (Halt::Behind, _) => self.wait_behind(job),
+            (Halt::GoesHome(home), _) => {
+                // It waits for the commit, so as to come with the session's return.
+                let forward = Forward { errand: job.errand, born_us: job.age.born_us, forwards: 0 };
+                self.objects.draft.send(home, Unnumbered::Hint(Hint::Forward(Box::new(forward))));
+            }
             (Halt::Yields, _) => {
                 // To the back of the queue, or one long request would keep all others waiting.
                 job.path.enter(now, Step::Queued);

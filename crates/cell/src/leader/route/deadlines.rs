@@ -23,7 +23,10 @@ impl Dispatch<'_> {
         let (any_silent, mut overdue, mut hopeless) = (self.peers.any_silent(), Vec::new(), Vec::new());
         for (id, job) in waiting.iter() {
             let is_lost = |need: &Need| reach.is_lost(&need.key, need.access);
-            if job.turn.is_out_of_patience(patient) || job.turn.is_left_behind(now) || is_late(job) {
+            if job.turn.is_out_of_patience(patient, self.peers.commit_time())
+                || job.turn.is_left_behind(now)
+                || is_late(job)
+            {
                 overdue.push((id, waiting.is_in_line(id, job)));
             } else if job.turn.is_read_overdue(now) || any_silent && job.needs.iter().any(is_lost) {
                 hopeless.push(id);

@@ -14,6 +14,8 @@ use crate::{Path, Time};
 
 /// How long a job holds its pins for an object that does not come. It doubles each time that it runs out.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// Where commits are slow it is as long as so many, up to three times that. A sound task may need six, and as many for the one before it.
+const PATIENCE_IN_COMMITS: u32 = 25;
 /// How long a job waits for an earlier task of its session. That one may have been lost, and the gateway will send both again.
 const PATIENCE_BEHIND: Duration = Duration::from_millis(100);
 /// A job reserves what it has read once its needs have changed under it this often.
@@ -174,8 +176,9 @@ impl Turn {
         is_to_blame
     }
 
-    pub fn is_out_of_patience(&self, now: Time) -> bool {
-        matches!(self.phase, Phase::Gathering { since } if now - since >= PATIENCE * (1 << self.stalls.min(8)))
+    pub fn is_out_of_patience(&self, now: Time, commit_time: Duration) -> bool {
+        let patience = (PATIENCE_IN_COMMITS * commit_time).clamp(PATIENCE, 3 * PATIENCE);
+        matches!(self.phase, Phase::Gathering { since } if now - since >= patience * (1 << self.stalls.min(8)))
     }
 
     pub fn awaits_read(&self, now: Time) -> bool {

@@ -3,9 +3,9 @@
 use smol_str::SmolStr;
 use unzoned_api::Key;
 
-use crate::Path;
 use crate::request::{Identity, Seq};
 use crate::wire::errand::Needs;
+use crate::{CellId, Path};
 
 #[derive(Default)]
 pub(crate) struct Outcome {
@@ -30,6 +30,8 @@ pub(crate) enum Halt {
     Behind,
     /// It has had its share of the thread.
     Yields,
+    /// It has done what it came for. The rest is for this cell, which has lent the session.
+    GoesHome(CellId),
     /// The runtime has refused it. The job ends. A timer or a hook stays pending, and another job tries again.
     PutOff,
 }

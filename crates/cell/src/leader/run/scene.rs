@@ -27,6 +27,7 @@ pub(crate) struct Scene<'a> {
     /// How often the new world's handler has been rejected.
     pub false_starts: u64,
     pub is_packed: bool,
+    pub is_in_storm: bool,
     /// The node is about to stop.
     pub is_stopping: bool,
 }

@@ -187,6 +187,8 @@ impl Serving<'_> {
         let mut session_bytes = session.unacknowledged_bytes() as u32;
         session.acknowledge(ack);
         let (first, mut result, mut keeps_alive) = (session.next, Ok(()), true);
+        // A cell in a storm has no time for a visitor's other tasks, which would nearly all lack something.
+        let (is_passing, mut came_for) = (self.scene.is_in_storm && owner != self.scene.objects.here(), None);
         for task in tasks {
             keeps_alive = false;
             if let Some(outcome) = session.outcome_without_running(task.seq) {
@@ -203,6 +205,9 @@ impl Serving<'_> {
                 if is_busy {
                     break;
                 }
+            } else if is_passing && *came_for.get_or_insert(task.name) != task.name {
+                result = Err(Halt::GoesHome(owner));
+                break;
             } else if session.next > first && self.has_had_its_turn(session.next - first) {
                 result = Err(Halt::Yields);
                 break;

@@ -263,7 +263,7 @@ async fn a_packet_of_any_length_arrives_whole() {
 fn probe(to: NodeId) -> Packet {
     let zero = json!({"secs": 0, "nanos": 0});
     let load = json!({
-        "tasks_per_s": 0, "is_drowning": false, "mail_lag": zero, "credits": 2, "congested": false, "stuck": false,
+        "tasks_per_s": 0, "is_drowning": false, "is_in_storm": false, "mail_lag": zero, "credits": 2, "congested": false, "stuck": false,
         "room": 0, "crew": {"edition": 0, "last": 0}, "busy": 0, "handler_s": 0,
         "anchor_kind": {"edition": 0, "tag": 0}, "shuns_newcomers": false,
     });
