@@ -42,13 +42,13 @@ The third design is the one to build on a network of 1 Gbit/s, which the boss's 
 
 | % of the thread | spread `peak`, 100,000 a second | the boss's leader, 30,000 hits a second |
 |---|--:|--:|
-| Lanes: requests, sessions, handlers and replies | 32 | 36 |
-| Installing a batch, and its deltas | 8 | 7 |
+| Lanes: requests, sessions, handlers and replies | 35 | 36 |
+| Installing a batch, and its deltas | 9 | 7 |
 | Placement's samples | 3 | 8 |
 | Routing what lacked an object | 12 | 6 |
 | Reading mail and taking letters | 13 | 17 |
 | Lending, returning and keeping | 7 | 14 |
-| Raft, sending, sleeping and the rest | 25 | 12 |
+| Raft, sending, sleeping and the rest | 21 | 12 |
 
 The first took about 27 µs a task, and the second 23. Under these rows nothing is over 3%: the clock, `memmove`'s thirty callers, one clone of a letter, freeing a visitor's objects. On a packed leader at 250,000 a second, three fifths of the thread are in lanes, and that is as flat.
 
@@ -68,7 +68,7 @@ All five together are a sixth of the boss's thread. The target of 100,000 hits a
 
 ## What stands in the way
 
-A visit is five things that only the leader's thread can do: take its letter (3.9 µs), give its handler its turn (about 5), install it (3.2), return its loans (3.2), and commit and send (2.3). Lanes cannot share those, since all write one set of books.
+By those shares, a visit is five things that only one thread at a time can do: take its letter (3.9 µs), give its handler its turn (about 5), install it (3.2), return its loans (3.2), and commit and send (2.3). Lanes cannot share those, since all write one set of books.
 To go further, a visitor's loans would have to stay out of the books, and its letter be taken in a lane. [The old path for visits](340-the-beat-is-the-batch.md) did the first, and was deleted so that there would be one way to run a task.
 
 For ordinary play the cheap way round a leader's thread is a second cell on the server.
