@@ -186,6 +186,22 @@ async fn erase(cluster: &Cluster, account: &str) {
     until("the erasure", async || !call::<bool>(&op, "is_being_erased", account.clone()).await).await;
 }
 
+#[tokio::test]
+async fn an_erasure_goes_to_each_of_its_accounts_calls_in_a_spread_world() {
+    let (payments, cluster) = (Payments::start(|_| None).await, Cluster::new(SHOP));
+    let up = cluster.up_command(&["--nodes", "3", "--cells-per-node", "2", "--", "--placement", "even"]);
+    up.env("SHOP_PAYMENTS", Some(&payments.url)).env("SHOP_PATIENT", Some("1")).succeeds().await;
+    for session in 0..30 {
+        call::<()>(&cluster.client(session % 3, "annabel").await, "ping", json!({})).await;
+    }
+    erase(&cluster, "annabel").await;
+    let calls = export(&cluster, "@call").await;
+    let calls = Vec::from_iter(calls.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()));
+    assert_eq!(Vec::from_iter(calls.iter().map(|it| &it["value"]["caller"])), ["#erased"; 30]);
+    let sixth_of = |it: &Value| unzoned::Key::from(it["key"].as_str().unwrap()).slot().0 * 6 / unzoned::SLOTS;
+    assert!(BTreeSet::from_iter(calls.iter().map(sixth_of)).len() > 1, "all calls were made in one cell");
+}
+
 /// Returns a reader that has just got an event of annabel's, and the arguments of that read.
 async fn read_an_event(cluster: &Cluster) -> (Client, Value) {
     let event = json!({"key": "stall of annabel", "from": 0, "count": 1, "commits": true});
