@@ -129,8 +129,8 @@ impl Moves {
             .map(|other| mover.away.filter(|&(node, _)| node == other).unwrap_or((other, now)));
         let Some((node, since)) = mover.away else { return };
         let is_due = now - since >= policy.after && now >= mover.not_before;
-        // Moves add to a load that is too much long before anything is refused. See journal/410-why-tasks-waited.md.
-        let is_calm = context.limiter.latency() < context.config.target_latency / 4
+        // Answers that are merely slow are no reason to stay, since forwarding is much of that. See journal/531-what-a-move-costs.md.
+        let is_calm = context.limiter.latency() < context.config.target_latency
             && !context.limiter.is_overloaded()
             && now >= context.calm_from
             && self.elected_at.get(&cell).is_none_or(|&at| now - at >= policy.calm);

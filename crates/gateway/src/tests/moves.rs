@@ -168,10 +168,11 @@ fn nobody_is_told_to_move_for_a_second_after_a_cell_has_refused_a_task() {
 }
 
 #[test]
-fn nobody_is_told_to_move_while_answers_are_slow() {
-    let mut scene = Scene { wait_ms: 40, ..Scene::one_player() };
+fn players_are_told_to_move_though_answers_are_slow_but_not_once_they_miss_the_target() {
+    let config = Config { target_latency: Duration::from_millis(50), ..Config::default() };
+    let mut scene = Scene { wait_ms: 60, ..Scene::new(config, 1, true, None) };
     scene.play(&[0], 10_000);
     assert_eq!(scene.play(&[1], 15_000), []);
-    scene.wait_ms = 10;
+    scene.wait_ms = 40;
     assert_ne!(scene.play(&[1], 20_000), []);
 }
