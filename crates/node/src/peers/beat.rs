@@ -18,10 +18,11 @@ use crate::{clock, priority};
 
 /// On the quickest network, sweeps make one write in this time. That takes about a third of a core at the two ends.
 const PAUSE_PER_WRITE: Duration = Duration::from_micros(50);
-/// A sweep of so many links earns as long as a round trip spends in queues, and one of fewer links less. So a packet waits here
-/// about as long as it does on its way, and the fuller the network is, the less it is asked to carry. Mere distance earns nothing.
+/// A sweep of this many links earns so many times as long as a round trip spends in queues, and one of fewer links less. So the
+/// fuller the network is, the less it is asked to carry. Mere distance earns nothing.
 const BROAD_SWEEP: u32 = 8;
-const LONGEST_PAUSE: Duration = Duration::from_millis(8);
+const TIMES_QUEUED: u32 = 2;
+const LONGEST_PAUSE: Duration = Duration::from_millis(16);
 /// Sweeps may run this far ahead of their pauses. A shorter wait would cost a wake-up, and gather next to nothing.
 const SLACK: Duration = Duration::from_millis(1);
 /// A link's quickest round trip counts as this much longer at each echo, in case its way has changed.
@@ -113,7 +114,7 @@ impl Pace {
     }
 
     fn note_sweep(&mut self, now: Time, writes: u32) {
-        let for_the_network = self.queued * writes.min(BROAD_SWEEP) / BROAD_SWEEP;
+        let for_the_network = self.queued * TIMES_QUEUED * writes.min(BROAD_SWEEP) / BROAD_SWEEP;
         let pause = for_the_network.max(PAUSE_PER_WRITE * writes).min(LONGEST_PAUSE);
         self.served_at = self.served_at.max(now) + pause;
     }
@@ -154,15 +155,15 @@ mod tests {
     #[test]
     fn nothing_is_held_back_on_a_network_with_room_however_far_or_by_a_quiet_node() {
         assert_eq!(send(15_000, 79, &[[200, 300], [20_000, 20_200]]), (15_000, 0));
-        assert_eq!(send(500, 11, &[[1000, 7000]]), (500, 0));
+        assert_eq!(send(500, 11, &[[1000, 4000]]), (500, 0));
     }
 
     #[test]
-    fn a_busy_node_writes_to_each_link_once_in_the_time_that_round_trips_queue_whatever_one_sick_node_takes()
-    {
+    fn a_busy_node_writes_to_each_link_once_in_twice_the_time_that_round_trips_queue_whatever_one_sick_node_takes()
+     {
         for third_us in [5000, 900_000] {
             let (writes, longest_us) = send(20_000, 11, &[[1000, 5000], [1000, 5000], [1000, third_us]]);
-            assert!((2700..3300).contains(&writes) && longest_us < 4500, "{writes}, {longest_us}");
+            assert!((1350..1700).contains(&writes) && longest_us < 9000, "{writes}, {longest_us}");
         }
     }
 
