@@ -40,6 +40,8 @@ const FIRST_BUFFER_BYTES: usize = 512;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a player has to hang up once its machine has taken everything. Nothing shows how fast it reads that.
 const HANG_UP_TIMEOUT: Duration = Duration::from_secs(60);
+/// Linux holds back its acknowledgement of a task for 40 ms. A round may have found the task some time after it came.
+const ACKNOWLEDGED_AFTER: Duration = Duration::from_millis(33);
 
 pub enum Received<'a> {
     /// Of the type that its encoding takes, and not yet decoded.
@@ -221,6 +223,15 @@ impl Connection {
         let delivered = self.socket.delivered_bytes();
         let before = std::mem::replace(&mut self.undelivered, delivered..self.socket.written_bytes());
         before.start < delivered && delivered < before.end
+    }
+
+    /// A task's answer should carry TCP's acknowledgement of it. After one that came too late for that, the kernel would send
+    /// the next task a packet of its own at once. So a network that is slow because it is full would get yet more.
+    pub fn note_answer(&mut self, now: Time) {
+        if now - self.conduct.unread_since > ACKNOWLEDGED_AFTER {
+            self.socket.delay_acknowledgements();
+        }
+        self.conduct.answered_at = now;
     }
 
     /// Queues a message, for the next [`Connection::flush`].

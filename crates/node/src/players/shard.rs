@@ -344,7 +344,7 @@ impl Shard {
                 };
                 match *message {
                     ServerMessage::Committed { .. } | ServerMessage::Rejected { .. } => {
-                        connection.conduct.answered_at = now.time
+                        connection.note_answer(now.time)
                     }
                     ServerMessage::Busy { retry_after_ms, .. } => {
                         connection.conduct.note_refusal(now.time, Duration::from_millis(retry_after_ms))

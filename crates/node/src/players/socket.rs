@@ -76,6 +76,12 @@ impl Socket {
         self.wire.written_bytes.saturating_sub(queued as u64)
     }
 
+    /// Lasts until one has waited in vain for something to ride on.
+    pub fn delay_acknowledgements(&self) {
+        #[cfg(target_os = "linux")]
+        let _best_effort = socket2::SockRef::from(&self.wire.stream).set_tcp_quickack(false);
+    }
+
     /// Returns the part of `buffer` that it has filled, which may be none.
     pub fn read<'a>(&mut self, buffer: &'a mut [u8]) -> Result<&'a mut [u8], Gone> {
         let read = match &mut self.tls {

@@ -97,3 +97,17 @@ async fn a_stranger_and_a_player_that_has_vanished_are_not_waited_for() {
         assert_eq!([1, 2].map(|it| connection.is_overdue(at_s(it))), [false, true]);
     }
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn after_a_slow_answer_the_next_task_is_not_acknowledged_at_once() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let socket = Socket::new(mio::net::TcpStream::from_std(stream.try_clone().unwrap()), None);
+    let mut connection = Connection::new(socket, Encoding::Json, None, Strangers::new(1).enter().await);
+    let is_quick_after = [10, 50].map(|ms| {
+        connection.note_answer(Time(ms * 1000));
+        SockRef::from(&stream).tcp_quickack().unwrap()
+    });
+    assert_eq!(is_quick_after, [true, false]);
+}
