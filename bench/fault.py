@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""Usage: fault.py kill|pause|stop|cut|stutter|slow|sync AT_S FOR_S [KEY]
+"""Usage: fault.py kill|pause|stop|cut|lossy|stutter|slow|sync AT_S FOR_S [KEY]
 
 Does the harm for failover.sh, to the cluster in the folder WORLD, and says what it did in the file FAULT.
 It hits the node that owns KEY, or else the one that commits the most.
 `stop` is SIGTERM. `stutter` pauses it for 20 to 80 ms, three times a second. `sync` holds up every node's syncs: see storms.sh.
 `slow` lets it run for only SHARE (0.5) of every 4 ms, as on a host that steals its time, and prints the share that it really had.
+`lossy` drops LOSS (0.02) of the packets on its connections with other nodes, each way.
 """
 
 import json
@@ -17,11 +18,13 @@ import sys
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from pathlib import Path
 
 WORLD = Path(os.environ["WORLD"])
 NODES = json.loads((WORLD / "cluster.json").read_text())["nodes"]
 SHARE = float(os.environ.get("SHARE", "0.5"))
+LOSS = float(os.environ.get("LOSS", "0.02"))
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -111,22 +114,31 @@ def port(node, flag):
     return node["command"][node["command"].index(flag) + 1].rsplit(":", 1)[1]
 
 
-def rules_to_cut(node):
-    """All nodes share an address, so the node's own calls are known by their ports, and nobody may make new ones."""
+def rules_to_drop(node, share: float) -> str:
+    """All nodes share an address, so the node's own calls are known by their ports. During a cut nobody may make new ones."""
     served = {port(node, "--listen"), port(node, "--admin-listen")}
     sockets = subprocess.check_output(["ss", "-Htnp", *(f"sport != :{p}" for p in served)], text=True)
     own = {re.search(r":(\d+)", line)[1] for line in sockets.splitlines() if f"pid={node['pid']}," in line}
     cut = ", ".join(own | {port(node, "--peer-listen")})
     called = ", ".join({port(each, flag) for each in NODES for flag in ("--peer-listen", "--etcd")})
     players = ", ".join(port(each, "--listen") for each in NODES)
+    drop = "drop" if share >= 1 else f"numgen random mod 10000 < {round(10_000 * share)} drop"
+    new_calls = f"tcp dport {{ {called} }} tcp flags syn drop;" if share >= 1 else ""
     return f"""table ip fault {{ chain input {{
         type filter hook input priority 0;
         tcp dport {{ {players} }} accept;
         tcp sport {{ {players} }} accept;
-        tcp sport {{ {cut} }} drop;
-        tcp dport {{ {cut} }} drop;
-        tcp dport {{ {called} }} tcp flags syn drop;
+        tcp sport {{ {cut} }} {drop};
+        tcp dport {{ {cut} }} {drop};
+        {new_calls}
     }}; }}"""
+
+
+def logged(words: str, since_us: int) -> list[tuple[int, str]]:
+    """How many milliseconds later each node has logged these words."""
+    lines = ((node["name"], it) for node in NODES for it in (WORLD / f"{node['name']}.log").read_text(errors="replace").splitlines())
+    times = ((datetime.fromisoformat(line.split("Z")[0] + "+00:00").timestamp(), name) for name, line in lines if words in line)
+    return sorted((round(1000 * at - since_us / 1000), name) for at, name in times if at * 1e6 >= since_us)
 
 
 def main(kind, at_s, for_s, key=None):
@@ -136,16 +148,16 @@ def main(kind, at_s, for_s, key=None):
     time.sleep(max(0, float(at_s) - 0.5))
     index = owner(key) if key else busiest()
     node = json.loads((WORLD / "cluster.json").read_text())["nodes"][index]
-    if kind == "cut":
+    if kind in ("cut", "lossy"):
         # The rules are loaded asleep, so that waking them is quick.
-        asleep = rules_to_cut(node).replace("{", "{ flags dormant;", 1)
+        asleep = rules_to_drop(node, LOSS if kind == "lossy" else 1).replace("{", "{ flags dormant;", 1)
         subprocess.run(["nft", "-f", "-"], input=asleep, text=True, check=True)
     time.sleep(0.5)
 
     fault = {"kind": kind, "node": node["name"], "index": index, "census_unix_us": now_us()}
     answers = census()
     fault["at_unix_us"] = now_us()
-    if kind == "cut":
+    if kind in ("cut", "lossy"):
         subprocess.run(["nft", "add table ip fault"], check=True)
     elif kind == "sync":
         Path(os.environ["HANG_WHILE"]).touch()
@@ -158,7 +170,7 @@ def main(kind, at_s, for_s, key=None):
     time.sleep(0 if kind in ("stutter", "slow") else float(for_s))
 
     fault["back_unix_us"] = now_us()
-    if kind == "cut":
+    if kind in ("cut", "lossy"):
         subprocess.run(["nft", "delete table ip fault"], check=True)
     elif kind == "pause":
         os.kill(node["pid"], signal.SIGCONT)
@@ -166,6 +178,8 @@ def main(kind, at_s, for_s, key=None):
         Path(os.environ["HANG_WHILE"]).unlink()
     elif kind in ("kill", "stop"):
         restart(index)
+    fault["elected"] = logged(": leading term=", fault["at_unix_us"])
+    fault["shunned"] = logged("is shunned as a leader", fault["at_unix_us"])
     Path(os.environ["FAULT"]).write_text(json.dumps({**fault, "census": [json.loads(it) for it in answers]}))
 
 

@@ -13,6 +13,7 @@ The placement is `even` unless the row says otherwise. GAME names another build 
 generator. See also play.sh. Build first: cargo build --release.
 
 Seconds count from the start of the timed part, or from the end of a surge. A late one has over 1% of its tasks over the tick.
+The warm-up is a cold start, so the line has its late seconds and refusals too.
 """
 
 import argparse
@@ -104,8 +105,14 @@ def until(seconds: list[bool]) -> str:
     return f"{sum(seconds)} s" + ("" if not last else " to the end" if last == len(seconds) else f" until {last}")
 
 
+def troubles(seconds: list[Any]) -> str:
+    late = until([100 * it["over_tick"] > it["offered"] for it in seconds])
+    return f"late {late}, refused {sum(it['refused'] for it in seconds)} in {until([it['refused'] > 0 for it in seconds])}"
+
+
 def line(row: str, report: Any) -> str:
-    seconds = report["timeline"][round(report["warm_up_s"]):][:round(report["seconds"])]
+    warm_up = report["timeline"][:round(report["warm_up_s"])]
+    seconds = report["timeline"][len(warm_up):][:round(report["seconds"])]
     per_s = f"{report['committed_per_s']:.0f}/s of {report['offered_per_s']:.0f}"
     if row == "surge":
         during, seconds = seconds[:round(len(seconds) * 2 / 3)], seconds[round(len(seconds) * 2 / 3):]
@@ -116,8 +123,8 @@ def line(row: str, report: Any) -> str:
     return "; ".join([
         f"{row} P={report['players']}: {per_s}",
         f"p50/99 {figure(report['p50_ms'])}/{figure(report['p99_ms'])} {'IN TICK' if report['within_tick'] else 'LATE'}",
-        f"late {until([100 * it['over_tick'] > it['offered'] for it in seconds])}",
-        f"refused {sum(it['refused'] for it in seconds)} in {until([it['refused'] > 0 for it in seconds])}",
+        troubles(seconds),
+        *([f"warm-up {troubles(warm_up)}"] if warm_up else []),
         f"{figure(report['server_cpu_us_per_task'])} us",
         f"waited {figure(counts['crossings'], 2)} loans {figure(counts['loans'], 2)} packets {figure(counts['packets'], 2)} "
         f"repeats {figure(None if None in repeats else sum(repeats), 4)} moved {report['most_moved_per_s']}/s",
