@@ -20,6 +20,7 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from pathlib import Path
+from typing import Any
 
 WORLD = Path(os.environ["WORLD"])
 NODES = json.loads((WORLD / "cluster.json").read_text())["nodes"]
@@ -114,23 +115,36 @@ def port(node, flag):
     return node["command"][node["command"].index(flag) + 1].rsplit(":", 1)[1]
 
 
-def rules_to_drop(node, share: float) -> str:
-    """All nodes share an address, so the node's own calls are known by their ports. During a cut nobody may make new ones."""
+def rules_to_lose(node: Any) -> str:
+    """A connection that stalls is replaced, so these hit all between nodes but those that the others have with each other."""
+    peers, own = [port(each, "--peer-listen") for each in NODES], port(node, "--peer-listen")
+    calls = subprocess.check_output(["ss", "-Htnp", " or ".join(f"dport = :{it}" for it in peers if it != own)], text=True)
+    sound = ", ".join({line.split()[3].rsplit(":", 1)[1] for line in calls.splitlines() if f"pid={node['pid']}," not in line})
+    drop = f"{{ {', '.join(peers)} }} numgen random mod 10000 < {round(10_000 * LOSS)} drop"
+    return f"""table ip fault {{ chain input {{
+        type filter hook input priority 0;
+        tcp sport {{ {sound} }} accept;
+        tcp dport {{ {sound} }} accept;
+        tcp sport {drop};
+        tcp dport {drop};
+    }}; }}"""
+
+
+def rules_to_cut(node):
+    """All nodes share an address, so the node's own calls are known by their ports, and nobody may make new ones."""
     served = {port(node, "--listen"), port(node, "--admin-listen")}
     sockets = subprocess.check_output(["ss", "-Htnp", *(f"sport != :{p}" for p in served)], text=True)
     own = {re.search(r":(\d+)", line)[1] for line in sockets.splitlines() if f"pid={node['pid']}," in line}
     cut = ", ".join(own | {port(node, "--peer-listen")})
     called = ", ".join({port(each, flag) for each in NODES for flag in ("--peer-listen", "--etcd")})
     players = ", ".join(port(each, "--listen") for each in NODES)
-    drop = "drop" if share >= 1 else f"numgen random mod 10000 < {round(10_000 * share)} drop"
-    new_calls = f"tcp dport {{ {called} }} tcp flags syn drop;" if share >= 1 else ""
     return f"""table ip fault {{ chain input {{
         type filter hook input priority 0;
         tcp dport {{ {players} }} accept;
         tcp sport {{ {players} }} accept;
-        tcp sport {{ {cut} }} {drop};
-        tcp dport {{ {cut} }} {drop};
-        {new_calls}
+        tcp sport {{ {cut} }} drop;
+        tcp dport {{ {cut} }} drop;
+        tcp dport {{ {called} }} tcp flags syn drop;
     }}; }}"""
 
 
@@ -150,7 +164,7 @@ def main(kind, at_s, for_s, key=None):
     node = json.loads((WORLD / "cluster.json").read_text())["nodes"][index]
     if kind in ("cut", "lossy"):
         # The rules are loaded asleep, so that waking them is quick.
-        asleep = rules_to_drop(node, LOSS if kind == "lossy" else 1).replace("{", "{ flags dormant;", 1)
+        asleep = (rules_to_cut if kind == "cut" else rules_to_lose)(node).replace("{", "{ flags dormant;", 1)
         subprocess.run(["nft", "-f", "-"], input=asleep, text=True, check=True)
     time.sleep(0.5)
 
