@@ -123,7 +123,11 @@ impl Caller {
             round.decree.is_none()
                 && (round.petition.is_lost(setting.wish) || round.awaits_grant && is_decreed)
         };
-        self.round.take_if(|round| setting.now >= round.deadline || is_lost(round));
+        if self.round.take_if(|round| is_lost(round)).is_some() {
+            // Those who joined it have other identities now, and would ignore a summons to the ones that said hello.
+            self.hellos.clear();
+        }
+        self.round.take_if(|round| setting.now >= round.deadline);
         if let (None, Some(own)) = (&self.round, own) {
             self.round = self.call(setting, own, nonce);
         }

@@ -42,6 +42,26 @@ fn hold_found(stage: &mut Stage, stand_in: NodeId) -> u64 {
     cut
 }
 
+/// See journal/bugs/muster-summons-the-gone.md.
+#[test]
+fn a_muster_that_a_new_edition_has_ended_is_called_again_at_once() {
+    for later_ms in [0, 25, 50] {
+        play(3, 3, |stage| {
+            stage.run_for(SECOND);
+            let reports = stage.cut(only("Report", N3, N1));
+            all(stage, [N1, N2, N3].map(Fault::PowerCut));
+            all(stage, [N1, N2, N3].map(Fault::Start));
+            await_packet(stage, reports);
+            stage.run_for(later_ms * MS);
+            stage.apply(Fault::EtcdElection);
+            stage.run_for(100 * MS);
+            stage.apply(Fault::Heal(reports));
+            stage.run_for(2 * SECOND);
+            assert!(stage.cluster.leader(A).is_some(), "the muster waits out its patience");
+        });
+    }
+}
+
 #[test]
 fn a_stand_in_takes_its_vote_though_word_of_the_founding_comes_late() {
     for delay in [3 * SECOND, 3200 * MS, 5 * SECOND, 30 * SECOND] {
