@@ -3,7 +3,7 @@
 use unzoned_cell::{Config, Event, NodeId};
 use unzoned_sim::{Costs, Cut, Errand, Fault, Hang, MS, SECOND, Setup};
 
-use crate::stage::{A, Stage};
+use crate::stage::{A, B, Stage};
 
 const TICK: u64 = 50 * MS;
 const PLAYERS: usize = 40;
@@ -126,6 +126,28 @@ fn no_task_waits_for_three_ticks_when_a_leader_is_stopped() {
         peak.stage.apply(Fault::Stop(leader));
         let longest = peak.check_recovery(leader, began, 500 * MS);
         assert!(longest < 3 * TICK, "{longest} us");
+    });
+}
+
+/// See journal/bugs/read-outwaits-a-new-leader.md.
+#[test]
+fn a_task_that_was_sent_to_read_at_a_lost_leader_goes_on_as_soon_as_there_is_another() {
+    crate::stage::play(3, 3, |stage| {
+        let (player, lost) = (stage.player_in(A), stage.leader(B));
+        // Only a cell that has just been heard from is sent reads.
+        let list = stage.list_in(B, "seen");
+        stage.commit(player, &[], &[&list]);
+        stage.run_for(50 * MS);
+        let hold = stage.hold(A, "Read(Read");
+        let mark = stage.look(player, &list);
+        stage.until("the read", |world| world.held(hold) > 0);
+        stage.apply(Fault::Crash(lost));
+        suspect(stage, lost);
+        stage.until("a new leader", |world| world.cluster.leader(B).is_some());
+        let elected_at = stage.now();
+        stage.await_answer(mark);
+        assert!(stage.now() - elected_at < TICK, "{} us", stage.now() - elected_at);
+        stage.apply(Fault::Start(lost));
     });
 }
 

@@ -56,6 +56,7 @@ impl Inbox<'_> {
             placement.handle_new_leader();
             peers.resend(cx, objects, news.cell);
             broker.ask_again();
+            self.0.give_up_reads();
         }
     }
 

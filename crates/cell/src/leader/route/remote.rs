@@ -115,6 +115,16 @@ impl Dispatch<'_> {
         self.peers.hint(by, Hint::ReadDeclined(ticket));
     }
 
+    /// A cell has a new leader, and any read may have been with the last. They gather their objects instead.
+    pub fn give_up_reads(&mut self) {
+        let (now, waiting) = (self.cx.now.time, &mut self.jobs.waiting);
+        let is_away = |job: &Job| job.turn.awaits_read(now);
+        let away = waiting.iter().filter(|(_, job)| is_away(job));
+        for session in Vec::from_iter(away.filter_map(|(_, job)| job.errand.anchor().cloned())) {
+            waiting.wake_one(now, &session, is_away).into_iter().for_each(|turn| turn.remote = Remote::Failed);
+        }
+    }
+
     /// `None` if the read was declined.
     pub fn handle_read_answer(&mut self, ReadTicket { session, number }: ReadTicket, answer: Option<Answer>) {
         let is_waiting =
