@@ -19,9 +19,9 @@ The first fix had a smaller margin, and none for lost packets. In three more run
 It was full mostly because players moved during the overload. In three runs without moves, none was shunned for that.
 Fellows that are shunned, and so idle, no longer count in how busy the others are.
 
-The price is that a link with a standing queue of 20 to 100 ms keeps its lead. So does one that loses 2% of its packets, in a spread world whose leaders are over 40% busy.
+The price is that a link with a standing queue of 20 to 100 ms keeps its lead. So did one that lost 2% of its packets, in a spread world whose leaders were over 40% busy. [Now](../540-sick-machines-at-peak.md) only packets that are lost behind a queue are excused.
 
 ## Tests
 
-`a_queue_of_tens_of_milliseconds_on_all_links_is_no_ailment_and_one_of_hundreds_is`, `a_node_that_loses_packets_keeps_its_leads_beside_fellows_that_are_full_or_shunned_already`, `beside_busy_fellows_only_a_grave_ailment_of_the_processor_costs_a_node_its_leads` and
+`a_queue_of_tens_of_milliseconds_on_all_links_is_no_ailment_and_one_of_hundreds_is`, `a_node_that_loses_packets_behind_a_queue_keeps_its_leads_beside_fellows_that_are_full_or_shunned_already`, `beside_busy_fellows_only_a_grave_ailment_of_the_processor_costs_a_node_its_leads` and
 `a_node_stays_away_while_its_successors_fare_as_badly_unless_they_are_all_busy`, in `host/src/checkup`. All four fail with the old rules.

@@ -20,7 +20,7 @@ Its test is `known_bug_a_node_whose_link_is_still_broken_is_not_tried_again_at_t
 
 ## A processor that is evenly slow
 
-A node judges its processor by late wake-ups. One that is too hot, or of an older kind, is never late. Its leader only gets less done. One that was stopped for 2.8 ms of every 4 was missed too, on a noisy machine.
+A node judges its processor by late wake-ups. One that is too hot, or of an older kind, is never late. Its leader only gets less done. One that is stopped for under a millisecond at a time is missed too.
 
 A fixed piece of work could be timed, but an idle follower's core has lowered its clock, and would look slower still. That has not been tried.
 

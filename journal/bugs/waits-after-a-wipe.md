@@ -25,6 +25,10 @@ The independent check has shown it too.
 - `blackout` with `--rebuild`, with [seeds 91019](../167-runs-of-the-independent-check.md#on-b4a63c8), [92041, 92052](../167-runs-of-the-independent-check.md#on-b4e5069), [93041 and 93052](../167-runs-of-the-independent-check.md#on-517444c), and probably 80019.
   A node got a disk from before a replica was rebuilt on it, and so was empty for that cell, and the others rebooted. That is the case that stays.
 
+`chaos run --seconds 90 --seed 9101` met it on 2786ff00. All nodes lost power, one's store was damaged and set aside, and etcd lost power 1.3 s after the last node was back. The five cells with a replica on that disk that had not yet held a muster waited.
+That is no regression: `check_no_move_is_forgotten` is as in 92b0118b, which doubted the rolls at every election too. The doubt from etcd's restart earlier in that round had ended 1.2 s before the power failed.
+The musters [were slow](muster-summons-the-gone.md), which is fixed. So the window is shorter, but `chaos` can still draw etcd's fault into it.
+
 It could also strike after the doubt had ended. [Every voter was then a holder](holder-by-an-old-map.md#what-it-cost), even a blank newcomer for which a muster had only kept a vote. If another disk was emptied before that one had data, the cell said that two were empty.
 That is [fixed](refused-again-after-recover.md#a-second-case).
 

@@ -17,11 +17,13 @@ const PROBED: usize = 3;
 const LATE: Duration = Duration::from_millis(100);
 /// One stall counts for no more, however long it is. A cut that has healed says nothing of the future.
 const LONGEST_STALL: Duration = Duration::from_millis(250);
-/// A link that has been silent for so long says nothing of this end.
+/// A link that has been silent for so much longer than another says nothing of this end.
 const SILENT_AFTER: Duration = Duration::from_secs(2);
 /// A link that loses a packet in a hundred stalls for up to a tenth of the time, and more when it is busy. Lost packets are
 /// far more frequent than stalls, so they tell much sooner.
 const STALL_PER_LOSS: f64 = 10.0;
+/// A network that is full keeps packets waiting for longer than this before it drops any. A broken one drops them at once.
+pub(super) const STANDING_QUEUE: Duration = Duration::from_millis(3);
 const LONGEST_SAMPLE: Duration = Duration::from_millis(100);
 /// A leader that is cut off has lost its lead by then.
 const OVERDUE: Duration = Duration::from_millis(600);
@@ -43,6 +45,8 @@ struct Link {
     stalls: Meter,
     sampled_at: Time,
     losses: Meter,
+    /// The part of those that no queue explains.
+    unforced_losses: Meter,
 }
 
 impl Links {
@@ -87,25 +91,34 @@ impl Links {
         }
     }
 
-    /// Since the last call, the connection has sent so many packets, and lost so many.
-    pub fn note_losses(&mut self, now: Time, to: NodeId, sent: u32, lost: u32) {
+    pub fn note_losses(&mut self, now: Time, to: NodeId, sent: u32, lost: u32, queued: Duration) {
         let Some(link) = self.probed.get_mut(&to) else { return };
         let sample = (now - std::mem::replace(&mut link.sampled_at, now)).min(LONGEST_SAMPLE);
         let share = STALL_PER_LOSS * f64::from(lost) / f64::from(sent.max(1));
-        link.losses.add(now, sample.mul_f64(share.min(1.0)));
+        let lost = sample.mul_f64(share.min(1.0));
+        link.losses.add(now, lost);
+        if queued < STANDING_QUEUE {
+            link.unforced_losses.add(now, lost);
+        }
     }
 
     pub fn stalls(&self, now: Time) -> Reading {
-        self.live(now).map(|link| link.stalls.read(now)).min().unwrap_or_default()
+        self.live().map(|link| link.stalls.read(now)).min().unwrap_or_default()
     }
 
     pub fn losses(&self, now: Time) -> Reading {
-        self.live(now).map(|link| link.losses.read(now)).min().unwrap_or_default()
+        self.live().map(|link| link.losses.read(now)).min().unwrap_or_default()
     }
 
-    fn live(&self, now: Time) -> impl Iterator<Item = &Link> {
+    pub fn unforced_losses(&self, now: Time) -> Reading {
+        self.live().map(|link| link.unforced_losses.read(now)).min().unwrap_or_default()
+    }
+
+    /// When all fall silent together, the one that is slowest to answer must not be the last that counts.
+    fn live(&self) -> impl Iterator<Item = &Link> {
+        let latest = self.probed.values().map(|link| link.answered_at).max().unwrap_or_default();
         let is_silent =
-            move |link: &Link| !link.unanswered.is_empty() && now - link.answered_at > SILENT_AFTER;
+            move |link: &Link| !link.unanswered.is_empty() && latest - link.answered_at > SILENT_AFTER;
         self.probed.values().filter(move |link| link.quickest.is_some() && !is_silent(link))
     }
 }

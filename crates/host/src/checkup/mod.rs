@@ -18,7 +18,7 @@ use std::time::Duration;
 use unzoned_cell::{Ailment, Fitness, Layout, LostTime, NodeId, Role, Status, Time};
 
 use self::falls::Falls;
-use self::links::Links;
+use self::links::{Links, STANDING_QUEUE};
 use self::meter::{Meter, Reading};
 use self::shunning::Shunning;
 use crate::leads::BUSY_PERCENT;
@@ -28,7 +28,7 @@ const KNOWN_AFTER: Duration = Duration::from_secs(10);
 /// A meter has all but forgotten what is older than this.
 const FULL_AGE_S: u64 = 30;
 /// A thread that is late by this much, and was not waiting for a core, has been frozen with its process or its machine.
-const FROZEN: Duration = Duration::from_millis(2);
+const FROZEN: Duration = Duration::from_millis(1);
 /// It waits less than this for a core, even on a machine that is busy with the node's own work.
 const CROWDED_OUT: Duration = Duration::from_millis(8);
 /// One pause counts for no more, however long it is.
@@ -42,6 +42,7 @@ const OVERLOADED_PERCENT: u64 = 90;
 pub struct Checkup {
     started_at: Option<Time>,
     processor: Meter,
+    wakes: u32,
     /// When it last stood still for long enough to lose an election.
     paused_at: Option<Time>,
     links: Links,
@@ -66,9 +67,17 @@ pub struct Findings {
 }
 
 impl Checkup {
+    /// How long to sleep next, for so long `on_average`. Equal naps would fall into step with a machine that is stopped at even
+    /// intervals, and end only while it runs.
+    pub fn next_nap(&self, on_average: Duration) -> Duration {
+        const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
+        on_average.mul_f64(0.75 + (f64::from(self.wakes) * GOLDEN_RATIO).fract() / 2.0)
+    }
+
     /// A thread that does little but sleep has slept for `nap`, and then been `late`. For `queued` of that it has waited
     /// for a core. Its wake-ups are samples: each that is late stands for a whole nap.
     pub fn note_wake(&mut self, now: Time, nap: Duration, late: Duration, queued: Duration) {
+        self.wakes = self.wakes.wrapping_add(1);
         if late >= LONGEST_PAUSE {
             self.paused_at = Some(now);
         }
@@ -81,9 +90,11 @@ impl Checkup {
         self.links.note_echo(now, from, sent_at, self.is_overloaded);
     }
 
-    /// Since the last call, the connection to that node has sent so many packets, and lost so many.
-    pub fn note_losses(&mut self, now: Time, to: NodeId, sent: u32, lost: u32) {
-        self.links.note_losses(now, to, sent, if self.is_overloaded { 0 } else { lost });
+    /// Since the last call, the connection to that node has sent so many packets, and lost so many. They are `queued` in the
+    /// network for so long.
+    pub fn note_losses(&mut self, now: Time, to: NodeId, sent: u32, lost: u32, queued: Duration) {
+        let is_excused = self.is_overloaded && queued >= STANDING_QUEUE;
+        self.links.note_losses(now, to, sent, if is_excused { 0 } else { lost }, queued);
     }
 
     pub fn findings(&self) -> Findings {
@@ -118,9 +129,11 @@ impl Checkup {
         let working = fellows.values().filter(|it| !it.is_shunned);
         let their_busy_percent = median(working.clone().map(|it| it.busy_percent)).unwrap_or(0);
         let is_spread = working.filter(|it| u64::from(it.busy_percent) >= BUSY_PERCENT).count() > 1;
+        let beyond_load = Ailment::ALL.map(|ailment| self.read_beyond_load(now, ailment));
         let is_worse = |lost: LostTime, at: usize| {
             let LostTime(borne) = borne_beside(their_busy_percent, Ailment::ALL[at]);
-            usual[at].is_some_and(|it| LostTime(lost.0.saturating_sub(borne)).is_clearly_more_than(it))
+            let unexcused = LostTime(lost.0.saturating_sub(borne)).max(beyond_load[at]);
+            usual[at].is_some_and(|it| unexcused.is_clearly_more_than(it))
         };
         for (at, ailment) in Ailment::ALL.into_iter().enumerate() {
             // If several are busy and fare as badly, they need this node back.
@@ -151,6 +164,14 @@ impl Checkup {
             Ailment::Links => self.links.stalls(now),
             Ailment::Disk => Reading::all_if(replicas.iter().any(|it| it.is_often_ahead_of_disk)),
             Ailment::Elections => Reading::all_if(self.falls.ails(now)),
+        }
+    }
+
+    /// The part of an ailment that no load can have caused.
+    fn read_beyond_load(&self, now: Time, ailment: Ailment) -> LostTime {
+        match ailment {
+            Ailment::PacketLoss => self.links.unforced_losses(now).lately,
+            _ => LostTime(0),
         }
     }
 

@@ -42,9 +42,10 @@ impl Patient {
     ) -> f64 {
         let (began, before, layout) = (self.now, self.shunned_for(), Layout::founded(vec![], vec![], true));
         while self.now - began < Duration::from_secs(seconds) && self.shunned_for() == before {
-            let (late, queued) = wake(self.now);
-            self.now = self.now + NAP + late;
-            self.checkup.note_wake(self.now, NAP, late, queued);
+            let nap = self.checkup.next_nap(NAP);
+            let (late, queued) = wake(self.now + nap);
+            self.now = self.now + nap + late;
+            self.checkup.note_wake(self.now, nap, late, queued);
             for (due, from, sent_at) in self.echoes.extract_if(.., |it| it.0 <= self.now) {
                 self.checkup.note_echo(due, from, sent_at);
             }
@@ -85,6 +86,17 @@ fn a_process_that_runs_for_a_third_of_every_ten_milliseconds_is_shunned_within_a
     let mut patient = Patient::beside([0, 0]);
     assert!(patient.freeze_often(60) < 1.0);
     assert_eq!(patient.shunned_for(), Some(Ailment::Processor));
+}
+
+/// See journal/bugs/naps-fall-into-step.md.
+#[test]
+fn a_process_that_is_stopped_for_a_few_milliseconds_at_even_intervals_is_shunned_within_two_seconds() {
+    for period_us in [4000, 4150, 5000, 8333] {
+        let (mut patient, runs_us) = (Patient::beside([0, 0]), period_us * 3 / 10);
+        let late = |due: Time| Some(due.0 % period_us).filter(|&at| at >= runs_us).map_or(0, |at| period_us - at);
+        let took_s = patient.live(60, |due| (Duration::from_micros(late(due)), ZERO), |_, _| ms(2));
+        assert!(took_s < 2.0, "{took_s} s, with a period of {period_us} us");
+    }
 }
 
 #[test]
@@ -164,7 +176,7 @@ fn a_node_that_loses_two_packets_in_a_hundred_is_shunned_within_five_seconds_and
             patient.now = patient.now + ms(100);
             [2, 3]
                 .into_iter()
-                .for_each(|to| patient.checkup.note_losses(patient.now, NodeId(to), 1000, lost));
+                .for_each(|to| patient.checkup.note_losses(patient.now, NodeId(to), 1000, lost, ZERO));
         }
         patient.rest(1);
         assert_eq!(patient.shunned_for(), shunned_for);
@@ -239,7 +251,7 @@ fn a_node_stays_away_while_its_successors_fare_as_badly_unless_they_are_all_busy
 }
 
 #[test]
-fn a_node_that_loses_packets_keeps_its_leads_beside_fellows_that_are_full_or_shunned_already() {
+fn a_node_that_loses_packets_behind_a_queue_keeps_its_leads_beside_fellows_that_are_full_or_shunned_already() {
     let cases = [([(30, false); 2], true), ([(75, false); 2], false), ([(75, false), (0, true)], false)];
     for (fellows, is_shunned) in cases {
         let mut patient = Patient::beside([0, 0]);
@@ -248,9 +260,23 @@ fn a_node_that_loses_packets_keeps_its_leads_beside_fellows_that_are_full_or_shu
         }
         for _ in 0..300 {
             patient.now = patient.now + ms(100);
-            [2, 3].into_iter().for_each(|to| patient.checkup.note_losses(patient.now, NodeId(to), 1000, 40));
+            [2, 3].into_iter().for_each(|to| patient.checkup.note_losses(patient.now, NodeId(to), 1000, 40, ms(11)));
         }
         patient.rest(1);
         assert_eq!(patient.shunned_for().is_some(), is_shunned, "{fellows:?}");
     }
+}
+
+#[test]
+fn a_node_that_loses_packets_with_no_queue_is_shunned_within_five_seconds_beside_fellows_that_are_full() {
+    let mut patient = Patient::beside([0, 0]);
+    patient.status.fellows.iter_mut().for_each(|(_, fellow)| fellow.busy_percent = 75);
+    patient.status.busy_percent = 95;
+    patient.rest(1);
+    for _ in 0..50 {
+        patient.now = patient.now + ms(100);
+        [2, 3].into_iter().for_each(|to| patient.checkup.note_losses(patient.now, NodeId(to), 1000, 20, ms(1)));
+    }
+    patient.rest(1);
+    assert_eq!(patient.shunned_for(), Some(Ailment::PacketLoss));
 }

@@ -51,20 +51,21 @@ impl Connection {
 
     /// Returns why the connection ended. If it is cancelled instead, it may have written half a frame.
     ///
-    /// At each receipt, `on_losses` is told how many packets have been sent since the last, and how many of them were lost.
+    /// At each receipt, `on_losses` is told how many packets have been sent since the last, how many of them were lost, and
+    /// for how long they queue in the network.
     pub async fn carry(
         &mut self,
         outbox: &Outbox,
         lock: &Lock,
         doubt: &Doubt,
-        on_losses: impl Fn(u32, u32),
+        on_losses: impl Fn(u32, u32, Duration),
     ) -> anyhow::Error {
         let mut tally = (0, 0);
         let on_receipt = || {
             self.predecessor = None;
-            let (sent, lost) = self.wire.with_stream(|stream| sent_and_lost(stream.socket()));
+            let (sent, lost, queued) = self.wire.with_stream(|stream| sent_and_lost(stream.socket()));
             let before = std::mem::replace(&mut tally, (sent, lost));
-            on_losses(sent.wrapping_sub(before.0), lost.saturating_sub(before.1));
+            on_losses(sent.wrapping_sub(before.0), lost.saturating_sub(before.1), queued);
         };
         let distrust = self.wire.with_stream(|stream| lock.distrust(stream));
         let _lent = outbox.lend(self.wire.clone(), doubt.subscribe());
@@ -87,11 +88,14 @@ impl Drop for Connection {
 }
 
 /// The socket's packets so far, and those that it had to send again. One that turns out to have arrived twice was not lost.
+/// And how much longer its round trip is than the quickest.
 #[allow(unsafe_code, reason = "no library that we use wraps TCP_INFO")]
-fn sent_and_lost(socket: &TcpStream) -> (u32, u32) {
+fn sent_and_lost(socket: &TcpStream) -> (u32, u32, Duration) {
     // In Linux's `tcp_info`, which only ever grows at its end. `libc` has only its beginning.
+    const RTT_US: usize = 17;
     const TOTAL_RETRANS: usize = 25;
     const SEGS_OUT: usize = 34;
+    const MIN_RTT_US: usize = 37;
     const DSACK_DUPS: usize = 54;
     let mut info = [0u32; DSACK_DUPS + 1];
     let mut length = size_of_val(&info) as libc::socklen_t;
@@ -105,7 +109,8 @@ fn sent_and_lost(socket: &TcpStream) -> (u32, u32) {
             &raw mut length,
         )
     };
-    (info[SEGS_OUT], info[TOTAL_RETRANS].saturating_sub(info[DSACK_DUPS]))
+    let queued = Duration::from_micros(info[RTT_US].saturating_sub(info[MIN_RTT_US]).into());
+    (info[SEGS_OUT], info[TOTAL_RETRANS].saturating_sub(info[DSACK_DUPS]), queued)
 }
 
 async fn write(wire: &Wire, outbox: &Outbox, doubt: &Doubt) -> anyhow::Result<Infallible> {

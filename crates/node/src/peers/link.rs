@@ -49,8 +49,9 @@ impl Link {
     pub async fn run(self) {
         let (mut complaint, mut stay, mut returned_at) = (None, RETURN_PAUSE, None::<Instant>);
         let mut connection = self.connect(&mut complaint).await;
-        let on_losses =
-            |sent, lost| self.board.checkup.lock().note_losses(clock::time(), self.to, sent, lost);
+        let on_losses = |sent, lost, queued| {
+            self.board.checkup.lock().note_losses(clock::time(), self.to, sent, lost, queued)
+        };
         loop {
             let (relay, doubt) = (connection.relay, Doubt::new(false));
             self.outbox.is_indirect.store(relay.is_some(), Relaxed);

@@ -20,30 +20,46 @@ pub struct Examiner {
     logging: Throttle,
 }
 
+/// For how long in all, and how often, a thread has waited for a core.
+#[derive(Clone, Copy)]
+struct Waits {
+    total: Duration,
+    count: u64,
+}
+
+impl Waits {
+    fn parse(schedstat: &str) -> Option<Waits> {
+        let mut numbers = schedstat.split_whitespace().skip(1).map(|it| it.parse().ok());
+        let (total, count) = (Duration::from_nanos(numbers.next()??), numbers.next()??);
+        (!total.is_zero()).then_some(Waits { total, count })
+    }
+
+    /// Each stop of the process wakes a sleeping thread twice, and only the last wait of a nap has made it late.
+    fn each_since(self, before: Waits) -> Duration {
+        self.total.saturating_sub(before.total).div_f64(self.count.saturating_sub(before.count).max(1) as f64)
+    }
+}
+
 impl Examiner {
     pub fn new() -> Examiner {
         let schedstat = File::open("/proc/thread-self/schedstat").ok();
         Examiner { schedstat, last: Findings::default(), logging: Throttle::new() }
     }
 
-    pub fn sleep(&self, board: &Board, nap: Duration) {
-        let (queued_before, due_at) = (self.queued(), clock::time() + nap);
+    pub fn sleep(&self, board: &Board, on_average: Duration) {
+        let nap = board.checkup.lock().next_nap(on_average);
+        let (before, due_at) = (self.waits(), clock::time() + nap);
         thread::sleep(nap);
         let now = clock::time();
         // Without the kernel's figure, any of the delay may have been a wait for a core.
-        let queued = self
-            .queued()
-            .zip(queued_before)
-            .map_or(Duration::MAX, |(after, before)| after.saturating_sub(before));
+        let queued = self.waits().zip(before).map_or(Duration::MAX, |(after, before)| after.each_since(before));
         board.checkup.lock().note_wake(now, nap, now - due_at, queued);
     }
 
-    /// For how long this thread has waited for a core in its life.
-    fn queued(&self) -> Option<Duration> {
+    fn waits(&self) -> Option<Waits> {
         let mut text = [0; 64];
         let length = self.schedstat.as_ref()?.read_at(&mut text, 0).ok()?;
-        let nanos = str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
-        Some(Duration::from_nanos(nanos)).filter(|it| !it.is_zero())
+        Waits::parse(str::from_utf8(&text[..length]).ok()?)
     }
 
     pub fn look(&mut self, Router { id, board, links, gateways, .. }: &Router, layout: &Layout) {
@@ -67,5 +83,16 @@ impl Examiner {
         if last.sends_players_away != findings.sends_players_away {
             gateways.iter().for_each(|mailbox| mailbox.push_unsteady(findings.sends_players_away));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_waits_of_a_nap_that_was_often_interrupted_do_not_add_up_to_excuse_its_end() {
+        let since_start = |text| Waits::parse(text).unwrap().each_since(Waits::parse("7 1000000 40\n").unwrap());
+        assert_eq!(["8 4000000 41\n", "8 4000000 52\n"].map(|it| since_start(it).as_micros()), [3000, 250]);
     }
 }

@@ -85,7 +85,7 @@ async fn frames_of_many_senders_arrive_whole_and_in_order_through_a_socket_that_
     };
     tokio::select! {
         biased;
-        error = connection.carry(&outbox, &lock, &doubt, |_, _| ()) => panic!("{error}"),
+        error = connection.carry(&outbox, &lock, &doubt, |_, _, _| ()) => panic!("{error}"),
         () = receive => {}
     }
 }
