@@ -258,3 +258,4 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [451](451-forty-servers.md) Forty servers, and what players' moves cost them
 - [452](452-one-machine-measured.md) One machine, measured beside the last release
 - [453](453-earlier-figures.md) Earlier figures, which the manual once had
+- [540](540-sick-machines-at-peak.md) Faults and sick machines at 100,000 tasks a second

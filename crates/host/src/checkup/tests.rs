@@ -93,7 +93,8 @@ fn a_process_that_runs_for_a_third_of_every_ten_milliseconds_is_shunned_within_a
 fn a_process_that_is_stopped_for_a_few_milliseconds_at_even_intervals_is_shunned_within_two_seconds() {
     for period_us in [4000, 4150, 5000, 8333] {
         let (mut patient, runs_us) = (Patient::beside([0, 0]), period_us * 3 / 10);
-        let late = |due: Time| Some(due.0 % period_us).filter(|&at| at >= runs_us).map_or(0, |at| period_us - at);
+        let late =
+            |due: Time| Some(due.0 % period_us).filter(|&at| at >= runs_us).map_or(0, |at| period_us - at);
         let took_s = patient.live(60, |due| (Duration::from_micros(late(due)), ZERO), |_, _| ms(2));
         assert!(took_s < 2.0, "{took_s} s, with a period of {period_us} us");
     }
@@ -251,7 +252,8 @@ fn a_node_stays_away_while_its_successors_fare_as_badly_unless_they_are_all_busy
 }
 
 #[test]
-fn a_node_that_loses_packets_behind_a_queue_keeps_its_leads_beside_fellows_that_are_full_or_shunned_already() {
+fn a_node_that_loses_packets_behind_a_queue_keeps_its_leads_beside_fellows_that_are_full_or_shunned_already()
+{
     let cases = [([(30, false); 2], true), ([(75, false); 2], false), ([(75, false), (0, true)], false)];
     for (fellows, is_shunned) in cases {
         let mut patient = Patient::beside([0, 0]);
@@ -260,7 +262,9 @@ fn a_node_that_loses_packets_behind_a_queue_keeps_its_leads_beside_fellows_that_
         }
         for _ in 0..300 {
             patient.now = patient.now + ms(100);
-            [2, 3].into_iter().for_each(|to| patient.checkup.note_losses(patient.now, NodeId(to), 1000, 40, ms(11)));
+            [2, 3]
+                .into_iter()
+                .for_each(|to| patient.checkup.note_losses(patient.now, NodeId(to), 1000, 40, ms(11)));
         }
         patient.rest(1);
         assert_eq!(patient.shunned_for().is_some(), is_shunned, "{fellows:?}");
@@ -275,7 +279,9 @@ fn a_node_that_loses_packets_with_no_queue_is_shunned_within_five_seconds_beside
     patient.rest(1);
     for _ in 0..50 {
         patient.now = patient.now + ms(100);
-        [2, 3].into_iter().for_each(|to| patient.checkup.note_losses(patient.now, NodeId(to), 1000, 20, ms(1)));
+        [2, 3]
+            .into_iter()
+            .for_each(|to| patient.checkup.note_losses(patient.now, NodeId(to), 1000, 20, ms(1)));
     }
     patient.rest(1);
     assert_eq!(patient.shunned_for(), Some(Ailment::PacketLoss));

@@ -52,7 +52,8 @@ impl Examiner {
         thread::sleep(nap);
         let now = clock::time();
         // Without the kernel's figure, any of the delay may have been a wait for a core.
-        let queued = self.waits().zip(before).map_or(Duration::MAX, |(after, before)| after.each_since(before));
+        let queued =
+            self.waits().zip(before).map_or(Duration::MAX, |(after, before)| after.each_since(before));
         board.checkup.lock().note_wake(now, nap, now - due_at, queued);
     }
 
@@ -92,7 +93,8 @@ mod tests {
 
     #[test]
     fn the_waits_of_a_nap_that_was_often_interrupted_do_not_add_up_to_excuse_its_end() {
-        let since_start = |text| Waits::parse(text).unwrap().each_since(Waits::parse("7 1000000 40\n").unwrap());
+        let since_start =
+            |text| Waits::parse(text).unwrap().each_since(Waits::parse("7 1000000 40\n").unwrap());
         assert_eq!(["8 4000000 41\n", "8 4000000 52\n"].map(|it| since_start(it).as_micros()), [3000, 250]);
     }
 }

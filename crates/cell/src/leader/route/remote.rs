@@ -121,7 +121,10 @@ impl Dispatch<'_> {
         let is_away = |job: &Job| job.turn.awaits_read(now);
         let away = waiting.iter().filter(|(_, job)| is_away(job));
         for session in Vec::from_iter(away.filter_map(|(_, job)| job.errand.anchor().cloned())) {
-            waiting.wake_one(now, &session, is_away).into_iter().for_each(|turn| turn.remote = Remote::Failed);
+            waiting
+                .wake_one(now, &session, is_away)
+                .into_iter()
+                .for_each(|turn| turn.remote = Remote::Failed);
         }
     }
 
