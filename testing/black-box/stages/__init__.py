@@ -18,6 +18,7 @@ from stages.protocol import Protocol
 from stages.readiness import Readiness
 from stages.recoveries import Recoveries
 from stages.releases import Releases
+from stages.routines import Routines
 from stages.sizes import Sizes
 from stages.storms import Storms
 from stages.successions import Successions
@@ -25,7 +26,7 @@ from stages.waits import Waits
 
 STAGES = {
     name: kind
-    for kind in (Accounts, Beginnings, Clocks, Deaths, Defaults, Disks, Dismissals, Drains, Endings, Handlers, Maps, Memory, Protocol, Readiness, Recoveries, Releases, Sizes, Storms, Successions, Waits)
+    for kind in (Accounts, Beginnings, Clocks, Deaths, Defaults, Disks, Dismissals, Drains, Endings, Handlers, Maps, Memory, Protocol, Readiness, Recoveries, Releases, Routines, Sizes, Storms, Successions, Waits)
     for name, method in vars(kind).items()
     if inspect.isfunction(method) and list(inspect.signature(method).parameters) == ["self", "how"] and not name.startswith("before_")
 }
