@@ -57,7 +57,9 @@ class Deaths(Stage):
     async def changed_voters(self, away, seconds):
         """Waits until the voters begin to change in a cell that had this node. Returns a replica that shows it, and the node of another
         voter that was kept and does not lead. A replica that is catching up shows older voters, which is no change."""
-        replicas = [replica for status in (await self.statuses()).values() for replica in status["replicas"]]
+        statuses = (await self.statuses()).values()
+        replicas = [replica for status in statuses for replica in status["replicas"]]
+        names = {int(number): name for status in statuses for number, name in status["names"].items()}  # A later status names only later voters.
         before = {replica["cell"]: replica for replica in sorted(replicas, key=lambda it: it["applied"])}
         async with asyncio.timeout(seconds):
             while True:
@@ -68,7 +70,7 @@ class Deaths(Stage):
                             continue
                         kept = [self.named(status, voter) for voter in set(old["voters"]) & set(replica["voters"]) - {replica["leader"]}]
                         others = [node for node in kept if node is not away]
-                        if others and any(self.named(status, voter) is away for voter in old["voters"]):
+                        if others and any(names[voter] == away.name for voter in old["voters"]):
                             return replica, others[0]
 
     async def death_in_replacement(self, how):
