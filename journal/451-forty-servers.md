@@ -61,6 +61,8 @@ Bytes are between nodes, for each task. The floor's refused tasks are those that
 
 ## Players' moves halved the commits
 
+[The cause was found later](531-what-a-move-costs.md), in the rig.
+
 After the last runs we guessed that forwarding made an overload worse, and let players move during one. **That was wrong.** With 4,500 to 6,300 moves a second, three dozens committed 120,000, 144,000 and 127,000. With `--no-player-moves`, the same build on the same servers had 243,000, 221,000 and 160,000, though it forwarded 92% of tasks.
 Sound servers were also shunned for lost packets 13 times with moves, and never without. We did not find why a move costs so much. The nodes' own share was only 7 µs a task, so we suspect the tunnel, or the small loaders.
 

@@ -1,0 +1,35 @@
+# What a player's move costs
+
+**The problem.** On twelve rented servers, [players' moves halved the commits](451-forty-servers.md#players-moves-halved-the-commits), and nobody knew why. So a gateway advised none once its answers took 25 ms.
+
+## It was the rig
+
+A loader plays the players whose number leaves a certain remainder by the number of loaders. A player first connects to the node that its remainder by the number of nodes names.
+With twelve of each, or forty, **each loader talked to exactly one server, until its players moved.** The tunnel merges packets only for the same host. The floor's loaders always talked to all.
+
+So the runs without moves were flattered, and the move itself was not to blame. At 240,000 tasks a second with nobody moving, one run each, with [the first beat](530-one-write-for-each-beat.md):
+
+| loaders that a server talks to | p50, ms | round trip | the tunnel's packets out, a second |
+|--:|--:|--:|--:|
+| 1 | 24 | 5.6 | 16,000 |
+| 11 | 42 | 10.6 | 23,000 |
+| 23 | 73 | 18.0 | 25,000, which is about its limit |
+
+We did not run the old build on a fair rig, so it is not shown that this is the whole of that half.
+
+## The rule
+
+With eleven loaders that each talk to all servers, at 240,000 a second. The runs are in their order, and each passed its shrunken check and its audit:
+
+| moves stop once answers take | moves | tasks that came in beside their cell | committed | p50 / p99, ms | on the way to the cell, ms | refused | stolen, % |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 100 ms | 57,358 | 60% | 239,828 | 33 / 967 | 8.8 | 30 | 6 |
+| 25 ms | 20,509 | 51% | 236,919 | 38 / 1,084 | 12.7 | 0 | 8 |
+| 100 ms | 46,184 | 83% | 240,253 | 27 / 127 | 4.8 | 0 | 8 |
+| 25 ms | 31,273 | 72% | 238,409 | 29 / 757 | 5.8 | 0 | 9 |
+
+Moving won both pairs, by less than the pairs differ. The first run had the worst ramp, with a median of 100 ms for five seconds, and moves may have added to that.
+
+The old rule also fed on itself. Forwarding makes answers slow, and slow answers stopped the moves that end it: in one run with 23 loaders, only 1,293 players moved, and tasks spent 19 ms of a median 49 on their way.
+
+**So players now move until answers miss the gateway's target of 100 ms,** or anything is refused. We kept a limit since moves in a full overload have not been run on a fair rig.
