@@ -40,6 +40,11 @@ It says what changed at the time, so some of it has changed again since. [bugs.m
 - A node that does clearly worse than its fellows is [shunned](../docs/operate/troubleshooting.md#sick-machines): it gives up its leads and its players, for a slow processor, a slow disk, or a lossy, narrow or half-broken link. `status` and the metrics `shunned` and `lost_time_ratio` say why.
 - A node is given only the replicas that fit on its disk, keeps up to 256 MiB free of them, and can start beside its own half-pulled snapshot. A rebuild could fill a disk and stop cells, but lost nothing. ([rebuild-fills-a-disk](bugs/rebuild-fills-a-disk.md))
 - A quiet cell frees the space of objects that were deleted or moved away. ([space-stays-after-growth](bugs/space-stays-after-growth.md))
+- A leader that is stopped in short slices, or loses packets in a busy world, is shunned. A planned handover no longer holds remote reads for 200 ms, and cells start up to 3 s sooner after a power cut.
+- A busy node on a full network gathers forwarded tasks, answers and mail into one write for each node, for up to 16 ms. A network with room is not slowed.
+- Players are told to move until answers take 100 ms on average.
+- Gateways and the Rust client let TCP's acknowledgements ride on tasks and answers, which saves about a tenth of players' packets.
+- An erasure no longer borrows outside calls, and an unfinished sweep keeps no key.
 
 ## 0.3
 
