@@ -78,6 +78,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [raiders-take-every-place-in-line](bugs/raiders-take-every-place-in-line.md) | A large raid could have others refused who needed the boss's cell |
 | [favourites-pass-for-a-storm](bugs/favourites-pass-for-a-storm.md) | A full cell with Zipf traffic sorted it as a storm |
 | [waits-hide-an-overload](bugs/waits-hide-an-overload.md) | When all cells were full, the median task waited for seconds and few were refused |
+| [prompt-answers-hide-a-backlog](bugs/prompt-answers-hide-a-backlog.md) | A surge piled up for seconds behind the busiest players, and outlasted its cause |
 | [renewals-fill-a-cell](bugs/renewals-fill-a-cell.md) | Slow rules for watches kept a cell overloaded, and its tasks waited |
 | [resume-restarts-a-slow-task](bugs/resume-restarts-a-slow-task.md) | A task that searched for longer than a connection lasted never ended |
 | [snapshot-again-and-again](bugs/snapshot-again-and-again.md) | A replica whose install took over 1.2 s pulled one snapshot after another, and never caught up |

@@ -2,7 +2,8 @@
 //!
 //! It goes by the time that requests spend in queues. A wait for another cell's objects is no overload, and the cells limit that.
 //! But when all cells are full, the backlog stands in those waits, and behind each player's own earlier tasks. So it is overload
-//! too if hardly any task is answered promptly, whatever it has waited for.
+//! too if hardly any task is answered promptly, whatever it has waited for. And if the tasks that are here would take long to finish,
+//! though many are answered promptly, then some players have piled them up. Only those are held to the limit.
 //!
 //! In a healthy system the limit rests at its maximum, where bursts do not reach it. Once most answers
 //! have been slow for seconds, or a second's work has piled up, a queue is standing somewhere. The limit then drops to about what the
@@ -14,6 +15,7 @@ use std::time::Duration;
 use unzoned_wire::{Path, Time};
 
 use crate::Config;
+use crate::context::Load;
 
 /// Latency is judged once in each of these.
 const WINDOW: Duration = Duration::from_millis(100);
@@ -34,6 +36,8 @@ pub(crate) struct Limiter {
     /// A moving average, with the waits for other cells.
     latency: Duration,
     slow_windows: u32,
+    /// In the last slow window, hardly anybody was spared.
+    is_general: bool,
     window: Window,
 }
 
@@ -81,6 +85,7 @@ impl Limiter {
             base: Duration::MAX,
             latency: Duration::ZERO,
             slow_windows: 0,
+            is_general: false,
             window: Window::default(),
         }
     }
@@ -105,18 +110,27 @@ impl Limiter {
         admitted
     }
 
+    /// Whether the limit is only for players who are further behind than one whose oldest task has waited so long.
+    pub fn spares(&self, waited: Duration) -> bool {
+        self.is_overloaded() && !self.is_general && !self.is_late(waited)
+    }
+
+    fn is_late(&self, waited: Duration) -> bool {
+        waited / 2 > self.tolerated()
+    }
+
     pub fn task_finished(&mut self, took: Duration) {
         self.window.finished += 1;
-        self.window.late += usize::from(took / 2 > self.tolerated());
+        self.window.late += usize::from(self.is_late(took));
     }
 
     /// Takes the time from sending a request to its first answer, and where that went.
-    pub fn sample(&mut self, now: Time, took: Duration, path: &Path, tasks_here: usize) {
+    pub fn sample(&mut self, now: Time, took: Duration, path: &Path, load: Load) {
         let waited_us = path.waits_us.into_iter().chain([path.behind_us]).map(u64::from).sum();
         let latency = took.saturating_sub(Duration::from_micros(waited_us));
         if now - self.window.began >= WINDOW && self.window.samples >= MIN_SAMPLES {
             let window = std::mem::replace(&mut self.window, Window { began: now, ..Window::default() });
-            self.adjust(&window, now - window.began, tasks_here);
+            self.adjust(&window, now - window.began, load);
         }
         self.base = self.base.min(latency);
         self.latency = (self.latency * 31 + took) / 32;
@@ -129,11 +143,13 @@ impl Limiter {
         self.target.max(self.base.saturating_mul(2))
     }
 
-    fn adjust(&mut self, window: &Window, length: Duration, tasks_here: usize) {
+    fn adjust(&mut self, window: &Window, length: Duration, load: Load) {
         let is_queued = window.slow_samples * 2 > window.samples;
-        let is_slow = is_queued || window.late * 10 > window.finished * 9;
+        let is_general = is_queued || window.late * 10 > window.finished * 9;
         let finishes_in = |time: Duration| (window.finished as f64 * time.div_duration_f64(length)) as usize;
-        let weight = if tasks_here > finishes_in(LONG_BACKLOG * WINDOW) { LONG_BACKLOG } else { 1 };
+        let is_slow = is_general || load.moving_tasks > finishes_in(3 * self.tolerated());
+        let weight = if load.tasks > finishes_in(LONG_BACKLOG * WINDOW) { LONG_BACKLOG } else { 1 };
+        self.is_general = if is_slow { is_general } else { self.is_general };
         self.slow_windows = if is_slow { self.slow_windows.saturating_add(weight) } else { 0 };
         // Little's law: with this many in flight, answers would take just as long as is tolerated.
         let fitting = finishes_in(self.tolerated()) * if is_queued { 1 } else { 2 };

@@ -63,7 +63,7 @@ impl Session {
             }
             Standing::Next => self
                 .lacks_room(context)
-                .or_else(|| self.must_wait(now.time, is_stalled, context))
+                .or_else(|| self.must_wait(now, is_stalled, context))
                 .or_else(|| self.is_too_fast(now.time, args.len(), &context.config)),
         };
         match refusal {
@@ -158,7 +158,9 @@ impl Session {
         copies
     }
 
-    fn must_wait(&mut self, now: Time, is_stalled: bool, context: &mut Context) -> Option<Event> {
+    fn must_wait(&mut self, now: Now, is_stalled: bool, context: &mut Context) -> Option<Event> {
+        let waited_us = self.line.oldest().map_or(0, |oldest| now.wall_us.saturating_sub(oldest.born_us));
+        let now = now.time;
         if context.cells.is_unreachable(now, self.at) {
             // The probe is a keep-alive, so that no player's task is put in doubt to find out.
             if context.cells.take_probe(now, self.at) {
@@ -169,7 +171,9 @@ impl Session {
         let is_admitted = if is_stalled {
             // Its tasks do not count against others, so it may queue only in room that nobody else needs.
             !context.limiter.is_overloaded() && context.load.tasks + self.line.len() < context.limiter.limit()
-        } else if self.promptness != Promptness::Queued && self.line.len() < BYSTANDER_TASKS {
+        } else if self.promptness != Promptness::Queued && self.line.len() < BYSTANDER_TASKS
+            || context.limiter.spares(Duration::from_micros(waited_us))
+        {
             context.load.moving_tasks < context.config.max_in_flight
         } else {
             context.limiter.admits(context.load.moving_tasks, self.line.len())

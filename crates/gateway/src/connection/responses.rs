@@ -148,7 +148,7 @@ impl Connection {
         let path = if let Fate::Finished(_, path) = fate { path } else { Default::default() };
         if session.line.settle(seq, fate) {
             if let Some(latency) = flight.progressed(now.time, context.resend_after()) {
-                context.limiter.sample(now.time, latency, &path, context.load.tasks);
+                context.limiter.sample(now.time, latency, &path, context.load);
             }
             session.answer(now, self.id, context);
             session.line.oldest().into_iter().for_each(|next| flight.go_on_from(next.task.seq, next.born_us));

@@ -1,6 +1,6 @@
 //! Many connections against a queue of known capacity, in virtual time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use unzoned_api::Key;
@@ -26,10 +26,14 @@ struct Scenario {
     delay_ms: u64,
     /// A third of the sessions are in a cell that answers no tasks.
     has_dead_cell: bool,
-    /// A hundredth of the clients need nothing that the others queue for, and only their refusals are counted.
-    has_bystanders: bool,
+    /// So many in a hundred clients need nothing that the others queue for, and only their refusals are counted.
+    bystanders: u64,
+    /// Their answers take this long all the same.
+    bystanders_wait_ms: u64,
     /// The cell says that the time in the queue was a wait for another cell.
     queues_elsewhere: bool,
+    /// A task that is sent again takes no second place in the queue.
+    merges_repeats: bool,
 }
 
 const QUIET: Scenario = Scenario {
@@ -37,8 +41,10 @@ const QUIET: Scenario = Scenario {
     flood: 0,
     delay_ms: 2,
     has_dead_cell: false,
-    has_bystanders: false,
+    bystanders: 0,
+    bystanders_wait_ms: 0,
     queues_elsewhere: false,
+    merges_repeats: false,
 };
 
 /// All but `most_tasks` are counted after the warm-up.
@@ -54,8 +60,8 @@ struct Figures {
 fn run(scenario: Scenario) -> Figures {
     let mut gateway = gateway(Config::default());
     let is_dead = |client: u64| scenario.has_dead_cell && client % 3 == 2;
-    let is_bystander = |client: u64| scenario.has_bystanders && client % 100 == 1;
-    let mut bystanders = Vec::new();
+    let is_bystander = |client: u64| (1..=scenario.bystanders).contains(&(client % 100));
+    let mut bystanders = BTreeSet::new();
     for client in 0..CLIENTS {
         gateway.handle_connected(at_ms(0), ConnectionId(client));
         gateway.handle_message(
@@ -87,6 +93,7 @@ fn run(scenario: Scenario) -> Figures {
     let mut figures = Figures::default();
     let mut next = vec![1; CLIENTS as usize];
     let (mut queue, mut aside) = (VecDeque::<(u64, Response)>::new(), VecDeque::new());
+    let mut queued = BTreeSet::new();
     let mut turns = (1..CLIENTS).cycle();
     for ms in 1..=RUN_MS {
         let (now, counts) = (at_ms(ms), ms > WARM_UP_MS);
@@ -103,11 +110,16 @@ fn run(scenario: Scenario) -> Figures {
             figures.longest_queue_ms = figures.longest_queue_ms.max(if counts { ms - due_ms } else { 0 });
             gateway.handle_responses(now, vec![response]);
         }
-        gateway.handle_responses(now, Vec::from_iter(aside.drain(..).map(|(_, response)| response)));
+        let is_due =
+            |(due_ms, _): &mut (u64, _)| *due_ms + scenario.bystanders_wait_ms <= ms + scenario.delay_ms;
+        let due = std::iter::from_fn(|| aside.pop_front_if(is_due));
+        gateway.handle_responses(now, Vec::from_iter(due.map(|(_, response)| response)));
         for (session_at, request) in gateway.take_requests(now).into_iter().filter(|(cell, _)| cell.0 != 2) {
             let Work::Tasks { tasks, .. } = request.work else { unreachable!() };
             let queue = if bystanders.contains(&request.connection.number) { &mut aside } else { &mut queue };
-            queue.extend(tasks.iter().map(|task| {
+            let mut is_new =
+                |seq| !scenario.merges_repeats || queued.insert((request.connection.number, seq));
+            queue.extend(tasks.iter().filter(|task| is_new(task.seq)).map(|task| {
                 let outcome = Outcome::Finished { seq: task.seq, answer: Ok(Bytes::new()) };
                 let (connection, ticket) = (request.connection.number, request.ticket);
                 (
@@ -127,7 +139,7 @@ fn run(scenario: Scenario) -> Figures {
                     next[client as usize] = next[client as usize].min(seq);
                     figures.busy += u64::from(
                         counts
-                            && is_bystander(client) == scenario.has_bystanders
+                            && is_bystander(client) == (scenario.bystanders > 0)
                             && client != 0
                             && !is_dead(client),
                     );
@@ -155,6 +167,22 @@ fn at_ten_times_capacity_commits_stay_high_and_the_queue_stays_short() {
 fn a_queue_that_shows_only_as_waits_for_other_cells_is_kept_short_too() {
     let figures = run(Scenario { offered: |_| 2 * CAPACITY, queues_elsewhere: true, ..QUIET });
     assert!(figures.share_of_capacity > 0.9 && figures.longest_queue_ms < 500);
+}
+
+/// See journal/bugs/prompt-answers-hide-a-backlog.md.
+#[test]
+fn a_backlog_is_kept_short_though_many_others_are_answered_and_none_of_those_is_refused() {
+    let offered = |_| 3 * CAPACITY;
+    let figures = run(Scenario {
+        offered,
+        bystanders: 30,
+        bystanders_wait_ms: 80,
+        queues_elsewhere: true,
+        merges_repeats: true,
+        ..QUIET
+    });
+    assert_eq!(figures.busy, 0);
+    assert!(figures.longest_queue_ms < 800);
 }
 
 #[test]
@@ -193,7 +221,7 @@ fn a_dead_cell_does_not_use_up_the_allowance_of_the_others() {
 #[test]
 fn a_storm_that_is_refused_at_the_door_does_not_shut_it_to_those_who_are_answered_promptly() {
     let offered = |ms| if ms < 1000 { CAPACITY / 2 } else { 3 * CAPACITY };
-    let figures = run(Scenario { offered, has_bystanders: true, ..QUIET });
+    let figures = run(Scenario { offered, bystanders: 1, ..QUIET });
     assert_eq!(figures.busy, 0);
     assert!(figures.share_of_capacity > 0.9 && figures.longest_queue_ms < 250);
 }
