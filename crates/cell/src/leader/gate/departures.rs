@@ -161,11 +161,13 @@ impl Dispatch<'_> {
         departures.lines.retain(|&cell, lines| {
             self.peers.ask_for_credit(now, cell);
             let is_awake = self.peers.is_awake(now, cell);
-            let is_in_storm = self.peers.heard(cell).is_some_and(|(_, load)| load.is_in_storm);
+            let load = self.peers.heard(cell).map(|(_, load)| load).unwrap_or_default();
+            let is_behind = load.is_drowning && load.mail_lag >= MAX_DELAY;
             lines.retain_mut(|Line { purpose, began, jobs, .. }| {
-                // A storm is no burst that will pass.
+                // A storm is no burst that will pass, and nor is a lag that credits have not cured.
                 let is_too_long = |waited| match *purpose {
-                    Purpose::Hot(_) if is_in_storm => is_stale(waited, MAX_DELAY),
+                    _ if is_behind => true,
+                    Purpose::Hot(_) if load.is_in_storm => is_stale(waited, MAX_DELAY),
                     _ => waited >= max_delay(now, *began),
                 };
                 let is_stale =
