@@ -169,6 +169,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [400](400-a-cheaper-crossing.md) A cheaper crossing, and the second books on another thread
 - [430](430-what-a-run-costs.md) What a run costs, and a quarter of it gone
 - [500](500-what-stands-in-the-leaders-way.md) What stands in the leader's way: bytes by kind, and three flat profiles
+- [501](501-long-round-trips.md) The leader on long round trips: more entries in flight, and a read that lost
 - [176](176-logins-wait-for-their-objects.md) Logins wait for their objects
 - [220](220-crowds-queue-apart.md) Crowds queue apart
 - [221](221-storms-that-fed-themselves.md) Storms that fed themselves
