@@ -309,6 +309,9 @@ impl Placement {
         if self.balance.sweep(cx, &objects, peers, rng) {
             let world = self.balance.packing.working(&cx.layout).count();
             self.anchors.listen(now, peers, self.tasks_per_s(), world);
+            if !self.balance.packing.works_alone(objects.here()) {
+                self.newcomers.give_up();
+            }
             self.anchors.is_eager = self.balance.shedding.has_excess();
         }
         self.shed_recent(cx, &mut objects, rng);

@@ -253,7 +253,6 @@ impl Placement {
         let home = objects.draft.home(key);
         let goes = home != objects.here()
             && !self.anchors.belongings.includes(key)
-            && !is_tied(heat, now)
             && objects.draft.may_settle(home)
             && peers.heard(home).is_some_and(|(at, load)| now - at < SETTLING && !load.stuck)
             && !peers.is_quiet(now, home)
@@ -277,9 +276,10 @@ impl Placement {
         let ours =
             ours.filter(|(key, heat)| is_free(heat, heat.weight(now)) && is_loose(key, heat.weight(now)));
         let (heaviest, heat) = ours.clone().max_by(|a, b| a.1.weight(now).total_cmp(&b.1.weight(now)))?;
-        let leaving = ours.filter(|&(key, heat)| all_go || key == heaviest || is_tied(heat, now));
+        let is_tied = |heat: &Heat| heat.tied >= TIED && heat.weight(now) >= HEAVY;
+        let leaving = ours.filter(|&(key, heat)| all_go || key == heaviest || is_tied(heat));
         let leaving = SmallVec::from_iter(leaving.map(|(key, _)| key.clone()));
-        let is_whole = all_go || !is_tied(heat, now) || leaving.len() > 1;
+        let is_whole = all_go || !is_tied(heat) || leaving.len() > 1;
         if !is_whole || !self.has_rested(now, heat, SETTLING) {
             return None;
         }
@@ -329,10 +329,6 @@ impl Placement {
         let belongings = self.anchors.belongings.kinds().map(|kind| Key::new(kind, player));
         belongings.filter(goes_along).chain([session.clone()]).collect()
     }
-}
-
-fn is_tied(heat: &Heat, now: Time) -> bool {
-    heat.tied >= TIED && heat.weight(now) >= HEAVY
 }
 
 /// A player's own object moves only with its household, unless it has become an attraction.

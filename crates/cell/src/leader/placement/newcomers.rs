@@ -41,6 +41,11 @@ impl Newcomers {
         }
     }
 
+    /// The cell no longer works alone, so the players are likely to leave.
+    pub fn give_up(&mut self) {
+        self.accounts.clear();
+    }
+
     /// Whether more logins should wait.
     pub fn is_behind(&self) -> bool {
         self.accounts.len() >= AT_A_TIME
