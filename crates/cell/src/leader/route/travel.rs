@@ -45,7 +45,7 @@ pub(super) fn references(logic: &dyn Logic, task: &Task) -> Option<Vec<Key>> {
     (task.id.is_none() && logic.peek_references(&task.name, &task.args, &mut keys)).then_some(keys)
 }
 
-/// Sends a job to another cell, with those of its objects that are light and free.
+/// Sends a job to another cell, with those of its objects that are free, and lighter than what draws it.
 pub(crate) fn travel(
     here: &mut Tending<impl Demands>,
     mut job: Job,
@@ -84,7 +84,7 @@ pub(crate) fn travel(
             && here.placement.holds(now, key).is_none()
             && here.demands.demand(key).is_none_or(|demand| job.age < demand.oldest);
         let Some(heat) = here.objects.heat_mut(key).filter(|_| is_free) else { continue };
-        let is_light = heat.weight(now) < HEAVY.max(drawn_by.1 / 4.0) || key.is_internal();
+        let is_light = heat.weight(now) < HEAVY.max(drawn_by.1) || key.is_internal();
         if is_light && (*access == Access::Write || !heat.is_read_mostly()) {
             heat.note_uses(now, *access, 1);
             let stays = household.extract_if(.., |own| own == key).count() > 0;
