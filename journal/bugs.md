@@ -63,6 +63,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [snapshot-run-mints-other-names](bugs/snapshot-run-mints-other-names.md) | A task that ran again after a conflict in its batch minted other names |
 | [split-takes-every-cell](bugs/split-takes-every-cell.md) | A load that needed three cells was spread over all six |
 | [namesakes](bugs/namesakes.md) | Twice as many tasks of a spread world waited for another cell as had to |
+| [one-write-stalls-all-readers](bugs/one-write-stalls-all-readers.md) | In a large world, one write to an object that every cell reads stopped its readers for seconds |
 | [put-off-login-still-times-out](bugs/put-off-login-still-times-out.md) | In a rollout, resting cells handed every login to the one node that could not run it |
 | [rebuild-fills-a-disk](bugs/rebuild-fills-a-disk.md) | One death filled another node's disk, and cells lost their majority |
 | [space-stays-after-growth](bugs/space-stays-after-growth.md) | A node that gave most of its objects away kept their space |

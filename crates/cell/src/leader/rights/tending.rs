@@ -23,6 +23,8 @@ const USES_TO_KEEP: u32 = 6;
 /// An object that is asked away this often rests for [`REST`] between loans, though no want waits longer.
 const RESTLESS_PER_S: f32 = 10.0;
 const REST: Duration = Duration::from_millis(22);
+/// These take well over a second. A reader then goes by its age, so that no run of writers keeps it waiting for ever.
+const TRIES_THAT_GIVE_WAY: u8 = 3;
 /// One letter lends no more than this.
 const MAX_TOGETHER: usize = 16;
 const MAX_TOGETHER_BYTES: usize = 256 << 10;
@@ -195,9 +197,14 @@ impl<D: Demands> Tending<'_, D> {
         } else if now < rests_until {
             self.cx.counters.count(Event::LoansDelayed);
             self.broker.later.push(Reverse((rests_until, key.clone())));
-        } else if is_loaded && !is_copied && demand.is_none_or(|demand| wants[0].want.age < demand.oldest) {
+        } else if is_loaded
+            && !is_copied
+            && let Some(first) =
+                wants.iter().position(|it| !self.gives_way(&key, it.want.access, it.want.tries))
+            && demand.is_none_or(|demand| wants[first].want.age < demand.oldest)
+        {
             // A reader that competes with a writer gets a loan too, because only a loan can be pinned.
-            if let Some(Queued { want, gift, .. }) = self.find_room(wants.remove(0)) {
+            if let Some(Queued { want, gift, .. }) = self.find_room(wants.remove(first)) {
                 self.cx.counters.add(Event::PinsBroken, demand.is_some().into());
                 let why = if gift { Lending::Gift } else { Lending::Asked { follows: want.follows } };
                 let keep = self.note_loan(&key, want.by, why);
@@ -210,6 +217,16 @@ impl<D: Demands> Tending<'_, D> {
         if !wants.is_empty() {
             self.broker.wants.insert(key, wants);
         }
+    }
+
+    /// Whether one who has asked so often before is to wait for a writer, though it be the older.
+    ///
+    /// A popular object has older readers in every cell, and to lend it to each in turn would stop all others for seconds.
+    /// If a reader has pinned what the writer needs, it lets go when its patience runs out.
+    fn gives_way(&self, key: &Key, access: Access, tries: u8) -> bool {
+        access == Access::Read
+            && tries < TRIES_THAT_GIVE_WAY
+            && self.objects.cached(key).is_some_and(|it| it.heat.is_read_mostly())
     }
 
     /// Hands the want back if its object, which is in memory, can be sent now.
@@ -237,11 +254,12 @@ impl<D: Demands> Tending<'_, D> {
             .into_iter()
             .flatten()
             .filter(|queued| queued.want.by != to && !queued.gift);
-        let Some(age) = others.map(|queued| queued.want.age).chain(demand.map(|demand| demand.oldest)).min()
-        else {
-            return;
-        };
         let before = self.broker.asked.get(&key).copied();
+        let ours = demand.map(|it| (it.oldest, it.access, before.map_or(0, |before| before.tries)));
+        let all = others.map(|Queued { want, .. }| (want.age, want.access, want.tries)).chain(ours);
+        let rank =
+            |(age, access, tries)| if self.gives_way(&key, access, tries) { Age::YOUNGEST } else { age };
+        let Some(age) = all.map(rank).min() else { return };
         let is_overdue =
             before.is_some_and(|before| now - before.at >= self.peers.patience_after(to, before.tries));
         if before.is_some_and(|before| before.age <= age) && !is_overdue {
@@ -401,6 +419,24 @@ mod tests {
         assert_eq!(borrower(Waiter(None), [(B, 7), (C, 5)]), Some(C));
         assert_eq!(borrower(Waiter(Some(6)), [(B, 5), (C, 7)]), Some(B));
         assert_eq!(borrower(Waiter(Some(4)), [(B, 5), (C, 7)]), None);
+    }
+
+    /// See journal/bugs/one-write-stalls-all-readers.md.
+    #[test]
+    fn a_popular_object_goes_to_its_writer_before_an_older_reader_unless_that_has_waited_long() {
+        let borrower = |reads, tries| {
+            let Bench { cx, objects, peers } = &mut Bench::owner("value");
+            let (broker, placement) = (&mut Broker::default(), &mut Placement::default());
+            objects.heat_mut(&x()).unwrap().note_copied_reads(reads);
+            for (by, born_us, access) in [(B, 1, Access::Read), (C, 2, Access::Write)] {
+                let age = Age { born_us, cell: by };
+                let want = Want { key: x(), by, access, age, pull: 9.0, follows: false, hops: 0, tries };
+                broker.handle_want(cx, objects, peers, placement, want);
+            }
+            Tending { cx, objects, peers, placement, broker, demands: &Waiter(None) }.tend_all();
+            if let Tenure::Lent { to, .. } = objects.tenure(&x()) { Some(to) } else { None }
+        };
+        assert_eq!([borrower(0, 0), borrower(100, 0), borrower(100, 3)], [B, C, B].map(Some));
     }
 
     /// See journal/bugs/repeated-want-lends-again.md.
