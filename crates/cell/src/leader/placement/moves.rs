@@ -271,6 +271,8 @@ impl Placement {
     ) -> Option<(SmallVec<[Key; 2]>, CellId)> {
         let all_go = self.balance.gives_all_away();
         let ours = task.shared.iter().filter_map(|key| Some((key, &objects.cached(key)?.heat)));
+        // What has been used only once, as by a bulk load, may never be needed by a cell that works.
+        let ours = ours.filter(|(_, heat)| !all_go || heat.is_in_use(now));
         // Few tasks are looked at, so an object may well be with its player though that has not been seen.
         let is_loose = |key, weight| self.is_hurried() || weight >= HOT || !self.anchors.holds_in_place(key);
         let ours =
