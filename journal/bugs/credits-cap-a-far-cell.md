@@ -18,4 +18,5 @@ A sender adds to its grant what the reader has lately read in two commits' time.
 
 ## Test
 
-`a_far_cell_that_reads_all_that_it_is_sent_is_sent_ever_more_though_it_grants_the_least`, in `crates/cell/src/leader/peers/credits.rs`.
+`a_far_cell_that_reads_all_that_it_is_sent_is_sent_ever_more_though_it_grants_the_least`, in `crates/cell/src/leader/peers/credits.rs`, and
+`a_credit_that_comes_back_is_not_taken_by_a_job_that_is_looked_at_before_the_line`, in `gate/crowds/tests.rs`.

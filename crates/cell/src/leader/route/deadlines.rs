@@ -1,5 +1,7 @@
 //! Finds the jobs that have waited too long.
 
+use std::time::Duration;
+
 use super::job::{Job, Phase};
 use crate::leader::peers::LAGS_TO_ANSWER;
 use crate::leader::scheduler::Dispatch;
@@ -23,10 +25,11 @@ impl Dispatch<'_> {
         let (any_silent, mut overdue, mut hopeless) = (self.peers.any_silent(), Vec::new(), Vec::new());
         for (id, job) in waiting.iter() {
             let is_lost = |need: &Need| reach.is_lost(&need.key, need.access);
-            if job.turn.is_out_of_patience(patient, self.peers.commit_time())
-                || job.turn.is_left_behind(now)
-                || is_late(job)
-            {
+            // One in line is told `busy` as soon as ever.
+            let is_out_of_patience = job.turn.is_out_of_patience(patient, Duration::ZERO)
+                && (job.turn.is_out_of_patience(patient, self.peers.commit_time())
+                    || waiting.is_in_line(id, job));
+            if is_out_of_patience || job.turn.is_left_behind(now) || is_late(job) {
                 overdue.push((id, waiting.is_in_line(id, job)));
             } else if job.turn.is_read_overdue(now) || any_silent && job.needs.iter().any(is_lost) {
                 hopeless.push(id);

@@ -15,9 +15,10 @@ use crate::leader::scheduler::Scheduler;
 use crate::leader::testing::{A, B, Bench};
 use crate::packet::Body;
 use crate::request::{Connection, Header, Identity, Outcome, Requests, TaskRef};
+use crate::state::books::Letter;
 use crate::state::session::Session;
 use crate::wire::errand::{Errand, Need};
-use crate::wire::mail::{Location, Mail, Visit};
+use crate::wire::mail::{Hint, Load, Location, Mail, Unnumbered, Visit};
 use crate::{Event, GatewayId, NodeId, Time};
 
 const GATEWAY: GatewayId = GatewayId { node: NodeId(1), shard: 0 };
@@ -250,6 +251,94 @@ fn only_tasks_with_credit_set_out_for_another_cells_hot_object_and_the_rest_hold
     stage.bench.peers.note_mail(stage.bench.cx.now.time, &mail);
     stage.with(|dispatch| dispatch.sweep());
     assert_eq!(stage.work(), Vec::from_iter((32..200).map(|player| (player, Outcome::Busy { seq: 1 }))));
+}
+
+/// Two raiders have set out for another cell's hot object, and a third is in line. Also returns that cell's last mail.
+fn one_in_line() -> (Stage, Mail) {
+    let (mut stage, mut host) = (Stage::new(Game { shows_references: true }, 4), Bench::new(B));
+    host.peers.send_receipt(A);
+    let mut mail = host.sent().remove(0).1;
+    stage.bench.peers.note_mail(CLOCK.get(), &mail);
+    stage.placement.locations.note(FAR.into(), Location { owner: B, weight: 1000.0, read_mostly: false });
+    (0..3).for_each(|player| stage.send(player, 1, "hit", FAR));
+    stage.work();
+    assert_eq!(stage.jobs.waiting.aside(), 1);
+    mail.asks.read = Some(0);
+    (stage, mail)
+}
+
+/// See journal/bugs/credits-cap-a-far-cell.md.
+#[test]
+fn a_credit_that_comes_back_is_not_taken_by_a_job_that_is_looked_at_before_the_line() {
+    let (mut stage, mut mail) = one_in_line();
+    mail.asks.read = Some(1);
+    stage.bench.peers.note_mail(CLOCK.get(), &mail);
+    assert!(stage.bench.peers.has_credit(B));
+    stage.with(|dispatch| {
+        let mut job = dispatch.job(Errand::Begin, 1);
+        job.needs = vec![Need::sure(&FAR.into(), Access::Write)];
+        dispatch.wait(Box::new(job))
+    });
+    assert_eq!(stage.jobs.waiting.aside(), 2);
+}
+
+#[test]
+fn a_line_rides_out_a_burst_but_not_a_storm_or_a_cell_that_is_behind_in_spite_of_its_credits() {
+    let is_refused = |(waited_ms, load)| {
+        let (mut stage, mail) = one_in_line();
+        stage.bench.pass(waited_ms);
+        stage.bench.peers.note_mail(stage.bench.cx.now.time, &Mail { load, ..mail });
+        stage.with(|dispatch| dispatch.sweep());
+        stage.work() == [(2, Outcome::Busy { seq: 1 })]
+    };
+    let stalled = Load { mail_lag: Duration::from_millis(150), ..Load::default() };
+    let (storm, behind) =
+        (Load { is_in_storm: true, ..Load::default() }, Load { is_drowning: true, ..stalled });
+    let cases = [(700, stalled), (190, storm), (210, storm), (0, behind)];
+    assert_eq!(cases.map(is_refused), [false, false, true, true]);
+}
+
+#[test]
+fn a_cell_in_a_storm_runs_a_visitors_hits_and_sends_its_other_tasks_home_untried_with_the_session() {
+    let (mut stage, mut home) = (Stage::new(Game { shows_references: true }, 20), Bench::new(B));
+    for player in 0..20 {
+        stage.send(player, 1, "hit", HOT);
+        stage.work();
+    }
+    let (session, identity) = (Key::from("$s/~2000.1"), Identity { account: "7".into(), operator: false });
+    let stored = Session::new(identity, Connection { gateway: GATEWAY, number: 99 }, 0, 1);
+    home.objects.write(home.cx.now.time, session.clone(), Some(stored.to_value()));
+    home.objects.lend_together(&mut home.cx, vec![session.clone()], A);
+    home.commit();
+    let parcel = home.sent().remove(0).1.parcels.remove(0);
+    let Letter::Loans(loans) = parcel.letter else { panic!("it goes as luggage") };
+
+    let mut requests = Requests::new(GATEWAY);
+    let header =
+        Header { connection: 99, ticket: 1, born_us: 1, session: session.as_str(), epoch: 1, ack: 0 };
+    let tasks = [(1, "hit", HOT), (2, "hit", HOT), (3, "sail", FAR), (4, "hit", HOT)];
+    requests.push_tasks(
+        header,
+        tasks.map(|(seq, name, key)| TaskRef { seq, name, args: key.as_bytes(), id: None }),
+    );
+    let errand = Errand::Request(requests.owned().next().unwrap());
+    stage.with(|dispatch| {
+        let luggage = dispatch.objects.take_luggage(dispatch.cx, B, loans, parcel.cargo);
+        let ((needs, minted, path, retries, loans), drawn_by) = (Default::default(), (HOT.into(), 100.0));
+        let visit = Visit { errand, born_us: 1, needs, travels: 1, minted, path, retries, drawn_by, loans };
+        // Time stands still, or it would yield after each hit.
+        dispatch.cx.stopwatch = Default::default();
+        dispatch.handle_visit(B, visit, luggage);
+        dispatch.work();
+    });
+    stage.bench.commit();
+    let (_, mail) = stage.bench.sent().remove(0);
+    let next = mail.unnumbered.iter().find_map(|it| match it {
+        Unnumbered::Hint(Hint::Forward(forward)) => Some(forward.errand.next_task()?.seq),
+        _ => None,
+    });
+    assert_eq!((next, mail.parcels.len()), (Some(3), 1));
+    assert_eq!(stage.bench.cx.counters.get(Event::AttemptsAbandoned), 0);
 }
 
 /// See journal/bugs/raiders-take-every-place-in-line.md.
