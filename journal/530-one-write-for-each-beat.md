@@ -42,6 +42,16 @@ At 230,000 a second, with eleven loaders and players who move. Waits are in ms, 
 
 Longer ones were not tried. Separate runs at 240,000, with 23 loaders and nobody moving, were both overloaded: the mean round trip was 119 ms without a beat, and 18 with the first rule below.
 
+**On forty servers,** at 400,000 a second, fixed pauses took turns. By their round trips, the rule would give 8 to 16 ms. With 8 ms as its limit and 800,000 offered, a server made 4,500 writes a second.
+
+| pause | writes a task | all packets out | round trip | commit | p50 / p99 |
+|---|--:|--:|--:|--:|--:|
+| 4 ms | 0.77 | 2.50 | 13.9 | 9.2 | 53 / 437 |
+| 8 ms | 0.57 | 2.20 | 10.5 | 7.7 | 46 / 275 |
+| 16 ms | 0.41 | 1.95 | 8.4 | 6.1 | 46 / 282 |
+
+Without a beat they would have asked for 1.2 writes a task. The hosts' drift was as large as the differences in the last column.
+
 **Below the tunnel's limit it is a draw.** At 160,000 a second, with 23 loaders and nobody moving:
 
 | pause | writes a task | round trip | commit | p50 / p99 |

@@ -32,4 +32,4 @@ Moving won both pairs, by less than the pairs differ. The first run had the wors
 
 The old rule also fed on itself. Forwarding makes answers slow, and slow answers stopped the moves that end it: in one run with 23 loaders, only 1,293 players moved, and tasks spent 19 ms of a median 49 on their way.
 
-**So players now move until answers miss the gateway's target of 100 ms,** or anything is refused. We kept a limit since moves in a full overload have not been run on a fair rig.
+**So players now move until answers miss the gateway's target of 100 ms,** or a player is refused. On forty servers [a bug](bugs/resend-passes-for-overload.md) still kept most of them where they were. We kept a limit since moves in a full overload have not been run on a fair rig.

@@ -24,6 +24,8 @@ pub(crate) struct Context {
     pub load: Load,
     /// No task is sent early before this. Behind one that is refused, it would only wait in vain and take up room.
     pub calm_from: unzoned_wire::Time,
+    /// No move is advised before this. A cell also refuses a copy that a newer one replaces, which does not show that it is full.
+    pub moves_from: unzoned_wire::Time,
     pub counters: Counters,
     pub latencies: Latencies,
     /// Since the driver last took them.

@@ -83,6 +83,7 @@ impl Gateway {
             latencies: Latencies::default(),
             paths: Default::default(),
             calm_from: Time(0),
+            moves_from: Time(0),
             clients: Vec::new(),
             tape: None,
         };

@@ -132,7 +132,7 @@ impl Moves {
         // Answers that are merely slow are no reason to stay, since forwarding is much of that. See journal/531-what-a-move-costs.md.
         let is_calm = context.limiter.latency() < context.config.target_latency
             && !context.limiter.is_overloaded()
-            && now >= context.calm_from
+            && now >= context.moves_from
             && self.elected_at.get(&cell).is_none_or(|&at| now - at >= policy.calm);
         // A machine that stalls is never calm.
         if !is_due || !is_calm && self.evacuees.is_none() {

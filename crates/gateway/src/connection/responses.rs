@@ -12,7 +12,7 @@ use crate::pause::RETRY_AFTER;
 use crate::session::Session;
 use crate::{Event, Pace, ToClient};
 
-/// How long after a cell's refusal the gateway sends nothing early.
+/// How long after a cell's refusal the gateway sends nothing early, and advises no move if a player is told of it.
 const UNSETTLED_FOR: std::time::Duration = std::time::Duration::from_secs(1);
 
 impl Connection {
@@ -164,7 +164,7 @@ impl Connection {
                 // If another request may yet run some of these tasks, `busy` could be a lie. The resends carry on.
                 context.counters.add(Event::BusyWithheld, (!is_whole).into());
                 for seq in session.line.take_back(from, was_early) {
-                    session.promptness = Promptness::Queued;
+                    (session.promptness, context.moves_from) = (Promptness::Queued, now + UNSETTLED_FOR);
                     context.busy(self.id, seq, Event::BusyFromCell);
                 }
             }

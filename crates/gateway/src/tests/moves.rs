@@ -176,3 +176,18 @@ fn players_are_told_to_move_though_answers_are_slow_but_not_once_they_miss_the_t
     scene.wait_ms = 40;
     assert_ne!(scene.play(&[1], 20_000), []);
 }
+
+#[test]
+fn a_copy_that_a_cell_drops_for_a_newer_one_keeps_nobody_from_moving() {
+    let mut scene = Scene::one_player();
+    scene.play(&[0], 2000);
+    scene.seq += 1;
+    scene.gateway.handle_message(at_ms(2000), ConnectionId(0), task(scene.seq, scene.seq - 1));
+    let (_, first) = scene.gateway.take_requests(at_ms(2000)).pop().unwrap();
+    let (_, again) = scene.gateway.take_requests(at_ms(2300)).pop().unwrap();
+    let finished = Outcome::Finished { seq: scene.seq, answer: Ok(Bytes::new()) };
+    let responses = [first.response(CellId(0), first.busy()), again.response(CellId(0), finished)];
+    scene.gateway.handle_responses(at_ms(2300), Vec::from(responses));
+    scene.now_ms = 2300;
+    assert_eq!(scene.play(&[1], 3000).len(), 1);
+}
