@@ -4,6 +4,7 @@
 #   ETCD               the same, for etcd's machines [the first server]
 #   NODES_PER_SERVER   [1]
 #   ZONES              how many zones the servers are dealt into, in turn [one for each]
+#   FOUNDERS           how many of the servers a new world waits for [all]
 #   LOADERS            how many machines the players are on
 #   STATE              a folder on this machine for what is large: the nodes' data, and the players' histories
 #   RESULTS            a folder on this machine for what is small and worth bringing home: summaries and logs
@@ -46,15 +47,20 @@ start() {
     echo $! >"$STATE/$1.pid"
 }
 
-# Usage: load NAME COMMAND FLAGS... Does this machine's part, keeps a log, and prints only the end of it.
-load() {
-    local cluster="" nth port server status=0
-    # Neighbours in the list are on different servers.
+# Of all nodes, for tidefall-load. Neighbours in the list are on different servers.
+addresses() {
+    local cluster="" nth port server
     for ((nth = 0; nth < NODES_PER_SERVER; nth++)); do
         port=$(play_port $nth)
         for server in "${servers[@]}"; do cluster+=",ws://$server:$port,http://$server:$((port + 1))"; done
     done
-    tidefall-load "${@:2}" --cluster "${cluster#,}" --part "$((index + 1))/$LOADERS" \
+    echo "${cluster#,}"
+}
+
+# Usage: load NAME COMMAND FLAGS... Does this machine's part, keeps a log, and prints only the end of it.
+load() {
+    local status=0
+    tidefall-load "${@:2}" --cluster "$(addresses)" --part "$((index + 1))/$LOADERS" \
         --summary "$RESULTS/$1.summary" >>"$RESULTS/$1.log" 2>&1 || status=$?
     tail -n 3 "$RESULTS/$1.log"
     return $status

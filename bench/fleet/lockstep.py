@@ -24,7 +24,7 @@ class OutOfStep(Exception):
     """The machines cannot go on together."""
 
 
-def get(host, port, path, timeout_s):
+def get(host: str, port: int, path: str, timeout_s: float) -> tuple[int, bytes]:
     """The status and the body. It goes through no proxy, whatever the environment says."""
     connection = http.client.HTTPConnection(host, port, timeout=timeout_s)
     try:

@@ -25,5 +25,5 @@ if ((index == 0 && is_new)); then
     # The `found` of a release that is measured for comparison may not wait for its node.
     for _ in {1..50}; do [[ -e $STATE/s0-0/node.lock ]] || sleep 0.1; done
     # It fails if the node has already joined a world that the others have.
-    tidefall found --nodes $((${#servers[@]} * NODES_PER_SERVER)) --data "$STATE/s0-0" || true
+    tidefall found --nodes $((${FOUNDERS:-${#servers[@]}} * NODES_PER_SERVER)) --data "$STATE/s0-0" || true
 fi

@@ -10,8 +10,11 @@ TASKS_PER_PLAYER_PER_S = 5
 RATE_IN_A_BURST = 3.25
 STORMS = {"boss", "auction", "thrash", "roaming", "celebrities", "fickle", "untidy"}
 BURSTS = {"bursts", "untidy"}
-# How long a killed server stays down.
+# How far into the timed part something is done to the servers, and how long one that is stopped stays down.
+DEED_AT_S = 5
 DOWN_FOR_S = 10
+# What these acts last beyond --seconds. A lost node is only replaced after a minute.
+LONGER_BY_S = {"grow": 20, "zone": 75}
 
 
 @dataclass
@@ -46,14 +49,13 @@ class Plan:
     zones: int
     port: int
     runs: int
-    scenario: str
+    acts: list[str]
     players: int
     accounts: int
     shrunk: bool
     warm_up: int
     seconds: int
     ramp: int | None
-    kill_at: int | None
     storm_rate: int
     seed: int
     login_s: int
@@ -67,7 +69,7 @@ class Plan:
     def flags(self):
         """The command line that gives these settings, without the builds."""
         values = {name: getattr(self, name) for name in self.settings()}
-        values.update(hosts=",".join(self.hosts), node_flags=shlex.join(self.node_flags))
+        values.update(hosts=",".join(self.hosts), acts=",".join(self.acts), node_flags=shlex.join(self.node_flags))
         given = ((name.replace("_", "-"), value) for name, value in values.items())
         return [f"--{flag}" if value is True else f"--{flag}={value}"
                 for flag, value in given if value is not None and value is not False]
@@ -85,6 +87,19 @@ class Plan:
     @property
     def server_hosts(self):
         return self.hosts[:self.servers]
+
+    @property
+    def newcomers(self) -> list[str]:
+        """The servers that stay out until the act `grow`, and then make a third more."""
+        return self.server_hosts[self.servers - self.servers // 4:] if "grow" in self.acts else []
+
+    @property
+    def last_zone(self) -> list[str]:
+        zones = self.zones or self.servers
+        return self.server_hosts[zones - 1::zones]
+
+    def seconds_of(self, act: str) -> int:
+        return self.seconds + LONGER_BY_S.get(act, 0)
 
     @property
     def etcd_host(self):
@@ -106,5 +121,5 @@ class Plan:
 
     @property
     def most_tasks_per_s(self):
-        ordinary = self.players * TASKS_PER_PLAYER_PER_S * (RATE_IN_A_BURST if self.scenario in BURSTS else 1)
-        return ordinary + (self.storm_rate if self.scenario in STORMS else 0)
+        ordinary = self.players * TASKS_PER_PLAYER_PER_S * (RATE_IN_A_BURST if BURSTS & {*self.acts} else 1)
+        return ordinary + (self.storm_rate if STORMS & {*self.acts} else 0)

@@ -20,9 +20,10 @@ import sys
 from pathlib import Path
 
 import remote
+from acts import DEEDS
 from lockstep import OutOfStep
 from machine import Machine
-from plan import DOWN_FOR_S, Build, Plan
+from plan import DEED_AT_S, DOWN_FOR_S, Build, Plan
 
 # On rented machines, one loader's network gave out at about three times this.
 TASKS_PER_LOADER_PER_S = 20_000
@@ -66,18 +67,17 @@ def command_line():
         help="a folder with tidefall and tidefall-load, and after it any flags for this build's nodes. "
         "Give several to have them take turns. One named floor is the floor, and needs only peers [target/release]")
     add("--runs", type=positive, default=1, metavar="N", help="how many of each build [1]")
-    add("--scenario", default="peak", metavar="NAME", help="[peak]")
+    add("--acts", default=["peak"], type=lambda text: text.split(","), metavar="A,B,...",
+        help=f"what is played in each world, in turn: scenarios, and peak with {', '.join(DEEDS)} [peak]")
     add("--players", required=True, type=positive, metavar="P")
     add("--accounts", type=positive, metavar="A", help="[4 for each player]")
     add("--shrunk", action="store_true", help="make each offline account about 1 KB, and not 20")
     add("--warm-up", type=int, default=30, metavar="S", help="[30]")
     add("--seconds", type=positive, default=60, metavar="S", help="the timed part [60]")
     add("--ramp", type=positive, metavar="S", help="players come in evenly over this long, and not all at once")
-    add("--kill-at", type=positive, metavar="S",
-        help=f"kill the last server's nodes this far into the timed part, and start them again after {DOWN_FOR_S} s")
     add("--storm-rate", type=positive, default=30_000, metavar="N", help="the tasks a second that a storm adds [30000]")
     add("--seed", type=int, default=1, metavar="K", help="of each build's first run. The next has one more [1]")
-    add("--login-s", type=positive, metavar="S", help="how long the players have to log in [8, and 1 for each 4,000]")
+    add("--login-s", type=positive, metavar="S", help="how long the players have to log in [8, and with no ramp 1 more for each 4,000]")
     add("--node-flags", type=shlex.split, default=[], metavar="FLAGS", help="for all builds: --node-flags='--memory 4GiB'")
     add("--loader-limit", type=positive, default=TASKS_PER_LOADER_PER_S, metavar="N",
         help="each loader must send fewer tasks a second than this [20000]")
@@ -94,8 +94,10 @@ def main():
     if len(plan.loader_hosts) < needed:
         parser.error(f"up to {plan.most_tasks_per_s:,.0f} tasks a second need {needed} loaders, to keep each below "
                      f"{args.loader_limit:,}, and --hosts leaves {len(plan.loader_hosts)}: add machines at its end")
-    if plan.kill_at and (plan.servers < 3 or plan.kill_at + DOWN_FOR_S >= plan.seconds):
-        parser.error(f"--kill-at needs three servers, and over {DOWN_FOR_S} s of --seconds after it")
+    if DEEDS.keys() & plan.acts and (plan.servers - len(plan.newcomers) < 3 or plan.seconds <= DEED_AT_S + DOWN_FOR_S):
+        parser.error(f"these --acts need three servers from the start, and --seconds over {DEED_AT_S + DOWN_FOR_S}")
+    if len(set(plan.acts)) < len(plan.acts) or "grow" in plan.acts[1:]:
+        parser.error("give each of the --acts once, and grow as the first")
     if len(set(plan.hosts)) < len(plan.hosts) or len({it.name for it in builds}) < len(builds):
         parser.error("a host or a build's name is given twice")
     if args.via is None and not 0 <= args.index < len(plan.hosts):

@@ -1,10 +1,12 @@
 """The table of all runs, in the order in which they were made. None is left out, and nothing is averaged."""
 
 import json
+import math
 from bisect import bisect_left
 from itertools import accumulate
 
-from gauges import WAITS
+import breakdown
+from gauges import STATES, WAITS
 
 # What a report has in place of a wait that never ended.
 FOREVER_MS = 3_600_000
@@ -41,7 +43,7 @@ def cells(plan, row):
         return figure(1000 * seconds / count if count else None, 1)
 
     def stolen(machines):
-        return [100 * it.get("stolen_ticks", 0) / it["all_ticks"] for it in machines]
+        return [100 * it.get("stolen", 0) / sum(it.get(state, 0) for state in STATES) for it in machines]
 
     def mean(values):
         return sum(values) / len(values) if values else None
@@ -77,27 +79,28 @@ def recovery(run: str, outage: dict) -> str:
     took_ms = outage["time_to_recover_ms"]
     refused = sum(outage[group]["refused"] + outage[group]["unavailable"] for group in ("affected", "others"))
     back = "never got back within the tick" if took_ms is None else f"was back within the tick after {took_ms:,} ms"
-    return f"{run} lost a server, and {back}. Its players waited {figure(outage['affected']['max_ms'])} ms at most, and {refused:,} tasks were refused."
+    return f"{run} {back}. Its players waited {figure(outage['affected']['max_ms'])} ms at most, and {refused:,} tasks were refused."
 
 
 def text(plan, rows):
-    """In Markdown, and aligned for a terminal."""
-    body = [cells(plan, row) for row in rows]
-    widths = {title: max(len(title), *(len(row[title]) for row in body)) for title in body[0]}
-    head = [{title: title for title in widths}, {title: "-" * (width - 1) + ":" for title, width in widths.items()}]
-    lines = ["| " + " | ".join(row[title].rjust(width) for title, width in widths.items()) + " |" for row in head + body]
-    title = (f"{plan.scenario}, {plan.players:,} players, {plan.seconds} s timed after {plan.warm_up} s. "
+    title = (f"{', '.join(plan.acts)}, {plan.players:,} players, {plan.seconds} s timed after {plan.warm_up} s. "
              f"Servers: {plan.servers}. Loaders: {len(plan.loader_hosts)}. Seeds from {plan.seed}.")
     notes = [f"{row['run']} failed at {row['failure']}" for row in rows if "failure" in row]
+    notes += [f"In {row['run']}, {remark}." for row in rows for remark in row.get("remarks", [])]
+    if (factor := math.gcd(plan.servers, len(plan.loader_hosts))) > 1:
+        notes.append(f"Until they move, a loader's players are on only 1 in {factor} of the servers. That flatters a network "
+                     "which merges packets: choose numbers of servers and loaders that have no common factor.")
     notes += [recovery(row["run"], row["report"]["recovery"]) for row in rows if row.get("report", {}).get("recovery")]
     notes += [f"{row['run']} had simulated delays: {row['report']['simulated']}."
               for row in rows if row.get("report", {}).get("simulated")]
-    return "\n\n".join([title, "\n".join(lines), LEGEND, *notes]) + "\n"
+    return "\n\n".join([title, breakdown.markdown([cells(plan, row) for row in rows]), LEGEND, *notes]) + "\n"
 
 
 def save(plan, rows, folder):
     """After each run, so that a series that is cut short still leaves its table."""
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "table.md").write_text(text(plan, rows), encoding="utf-8")
+    tables = [breakdown.text(row, plan.server_hosts, plan.loader_hosts) for row in rows if "machines" in row]
+    (folder / "time.md").write_text("\n\n".join([breakdown.LEGEND, *tables]) + "\n", encoding="utf-8")
     runs = [{name: value for name, value in row.items() if name != "report"} for row in rows]
-    (folder / "runs.json").write_text(json.dumps({"flags": plan.flags(), "runs": runs}, indent=1) + "\n")
+    (folder / "runs.json").write_text(json.dumps({"flags": plan.flags(), "runs": runs}, separators=(",", ":")) + "\n")
