@@ -79,6 +79,16 @@ impl Connections {
         Ok(())
     }
 
+    /// Lets TCP's acknowledgement of the next answer wait for a task to ride on, as Unzoned's client does.
+    pub fn delay_acknowledgement(&self, number: usize) {
+        #[cfg(target_os = "linux")]
+        if let Some(Connection { stream, .. }) = &self.all[number] {
+            let _best_effort = rustix::net::sockopt::set_tcp_quickack(stream, false);
+        }
+        #[cfg(not(target_os = "linux"))]
+        let _ = number;
+    }
+
     pub fn send(&mut self, number: usize, bytes: &[u8]) {
         let Some(Connection { stream, unsent, .. }) = &mut self.all[number] else { return };
         let sent = if unsent.is_empty() { stream.write(bytes).unwrap_or(0) } else { 0 };

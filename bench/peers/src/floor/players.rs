@@ -61,7 +61,9 @@ fn send_on_time(connections: &mut Connections, players: usize, timed: Range<Dura
         let now = began.elapsed();
         while due < now.min(timed.end) {
             request[..8].copy_from_slice(&(due.as_nanos() as u64).to_le_bytes());
-            connections.send(random.random_range(0..players), &request);
+            let player = random.random_range(0..players);
+            connections.delay_acknowledgement(player);
+            connections.send(player, &request);
             unanswered += u64::from(timed.contains(&due));
             due += mean_gap.mul_f64(random.sample(Exp1));
         }
