@@ -2,10 +2,12 @@
 """Usage: plot.py load [LABEL=]FILE... > load.svg
        plot.py failover FILE > failover.svg
        plot.py seconds FILE CAPTION > seconds.svg
+       plot.py servers FILE > servers.svg
 
 A FILE is a report of tidefall-load, or holds lines from compact.py. `load` draws latency against load, with a
 curve for each LABEL, or else for each scenario and number of nodes. `failover` draws the last run in the file.
 For `seconds`, each line of FILE is a label, a colon, and the p99 by second that DETAILS=1 line.py prints.
+For `servers`, FILE is a page whose first table begins with the columns servers, build, offered, committed and refused.
 """
 
 import math
@@ -173,6 +175,34 @@ def seconds(path: str, caption: str) -> Picture:
     return picture
 
 
+def servers(path: str) -> Picture:
+    with open(path, encoding="utf-8-sig") as file:
+        table = next((part for part in file.read().split("\n\n") if part.startswith("| servers |")), "")
+    rows = [[word.strip() for word in line.replace(",", "").split("|")[1:6]] for line in table.splitlines()[2:]]
+    try:
+        runs = [(int(count), build, int(committed), int(refused)) for count, build, _, committed, refused in rows]
+    except ValueError as error:
+        sys.exit(f"{path}: {error}")
+    builds = list(dict.fromkeys(build for _, build, _, _ in runs))
+    if not 1 <= len(builds) <= len(COLOURS):
+        sys.exit(f"{path} needs a table of 1 to {len(COLOURS)} builds, whose first column is `servers`")
+
+    picture = Picture(440, "Tasks committed a second", "Each dot is a run, and is filled if nobody was refused.")
+    picture.legend(builds)
+    most_servers, most_per_s = max(run[0] for run in runs), max(run[2] for run in runs)
+    x = picture.x_axis(388, 0, 1.1 * most_servers, "servers")
+
+    def y(per_s: float) -> float:
+        return 388 - per_s / most_per_s * 290
+    for per_s in round_values(0, most_per_s, 8):
+        picture.rule(y(per_s), short(per_s))
+    for count, build, committed, refused in runs:
+        # Side by side, so that equal rates do not hide each other.
+        nth = builds.index(build)
+        picture.dot(x(count) + 10 * nth - 5 * (len(builds) - 1), y(committed), COLOURS[nth], refused == 0)
+    return picture
+
+
 match sys.argv[1:]:
     case ["load", *files] if files:
         print(load(*files))
@@ -180,5 +210,7 @@ match sys.argv[1:]:
         print(failover(file))
     case ["seconds", file, caption]:
         print(seconds(file, caption))
+    case ["servers", file]:
+        print(servers(file))
     case _:
         sys.exit(__doc__)
