@@ -18,7 +18,7 @@ const GAIN: (f32, f32) = (1.45, 1.3);
 /// With so many nodes, even cheap tasks are likely to outgrow one cell. They are then spread while there is still time for that.
 pub(super) const MANY_NODES: usize = 8;
 /// The time to spare, in multiples of what crossings take: for a steady load, and for one that is all new.
-const SPARE: (f32, f32) = (0.5, 2.0);
+const SPARE: (f32, f32) = (0.4, 2.0);
 /// So many recent logins are a *rush*. Their players' objects would fill one node's link, on their way in and again on their way out.
 const RUSH: f32 = 4000.0;
 
