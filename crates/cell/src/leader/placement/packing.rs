@@ -311,7 +311,7 @@ mod tests {
     #[test]
     fn a_steady_load_that_one_cell_holds_with_ease_stays_there_however_many_nodes_there_are() {
         for nodes in [12, 40, 400] {
-            assert_eq!([60e3, 70e3].map(|rate| split((nodes, nodes), rate, 4.0, 0.17, 0.02)), [1, nodes]);
+            assert_eq!([55e3, 65e3].map(|rate| split((nodes, nodes), rate, 4.0, 0.17, 0.02)), [1, nodes]);
         }
     }
 
