@@ -71,6 +71,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [lossy-node-keeps-its-lead](bugs/lossy-node-keeps-its-lead.md) | A leader that lost 2% of its packets kept the whole world outside the tick |
 | [lead-returns-to-a-broken-link](bugs/lead-returns-to-a-broken-link.md) | A node with a wrong MTU was handed the lead again and again |
 | [queued-watch-passes-for-silence](bugs/queued-watch-passes-for-silence.md) | In a world that renewals kept full, a watch got no new value |
+| [helper-threads-reserve-large-stacks](bugs/helper-threads-reserve-large-stacks.md) | Under a limit on its data, a node that caught up died at every start |
 | [resend-passes-for-overload](bugs/resend-passes-for-overload.md) | In a large cluster players hardly moved to their cells' nodes |
 | [muster-summons-the-gone](bugs/muster-summons-the-gone.md) | After a power cut, most cells waited three seconds more than they had to |
 | [read-outwaits-a-new-leader](bugs/read-outwaits-a-new-leader.md) | A planned handover held some tasks for over 200 ms |

@@ -109,7 +109,7 @@ impl Driver {
         let (mut questions, mut turn_at) = (Questions::default(), clock::time());
         let (mut askers, mut starvation) = (Askers::default(), clock::Starvation::default());
         let filing = Stage::new(format!("file-{}", self.cell), |filing: Filing| filing.run());
-        let freeing = Stage::new(format!("free-{}", self.cell), drop);
+        let freeing = Stage::freeing(format!("free-{}", self.cell));
         let mut post_at = clock::time();
         let (mut wake_at, mut listens_from) = (post_at, post_at);
         loop {

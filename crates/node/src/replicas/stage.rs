@@ -11,9 +11,10 @@ use crate::threads::SpawnOwn;
 const ENDS_AFTER: Duration = Duration::from_secs(5);
 /// With this many items queued, the replica waits.
 const MAX_QUEUED: usize = 64;
-/// A former leader's objects are dropped on one of these threads. An object of 1 MiB may be a list of a million links, each of
-/// which takes a frame. Only what is touched takes memory.
-const STACK_BYTES: usize = 256 << 20;
+const STACK_BYTES: usize = 2 << 20;
+/// An object of 1 MiB may be a list of a million links, and to drop it takes a frame for each. Only what is touched takes
+/// memory, but all of it counts against a limit on the process's data.
+const FREEING_STACK_BYTES: usize = 256 << 20;
 
 pub struct Stage<T>(Arc<Shared<T>>);
 
@@ -23,6 +24,7 @@ type Work<T> = dyn Fn(T, More<T>) + Send + Sync;
 
 struct Shared<T> {
     name: String,
+    stack_bytes: usize,
     work: Box<Work<T>>,
     state: Mutex<State<T>>,
     change: Condvar,
@@ -41,8 +43,17 @@ impl<T: Send + 'static> Stage<T> {
 
     /// For work that can take in later items as it goes.
     pub fn merging(name: String, work: impl Fn(T, More<T>) + Send + Sync + 'static) -> Stage<T> {
+        Stage::with_stack(name, STACK_BYTES, Box::new(work))
+    }
+
+    /// For dropping a game's objects.
+    pub fn freeing(name: String) -> Stage<T> {
+        Stage::with_stack(name, FREEING_STACK_BYTES, Box::new(|item, _| drop(item)))
+    }
+
+    fn with_stack(name: String, stack_bytes: usize, work: Box<Work<T>>) -> Stage<T> {
         let state = Mutex::new(State { queue: VecDeque::new(), has_thread: false, is_working: false });
-        Stage(Arc::new(Shared { name, work: Box::new(work), state, change: Condvar::new() }))
+        Stage(Arc::new(Shared { name, stack_bytes, work, state, change: Condvar::new() }))
     }
 
     /// Whether all that was pushed is done.
@@ -58,7 +69,7 @@ impl<T: Send + 'static> Stage<T> {
         let spawn = || {
             std::thread::Builder::new()
                 .name(self.0.name.clone())
-                .stack_size(STACK_BYTES)
+                .stack_size(self.0.stack_bytes)
                 .spawn_own(move || shared.serve())
         };
         state.has_thread = state.has_thread || spawn().is_ok();
@@ -118,12 +129,10 @@ mod tests {
     #[test]
     fn a_long_linked_list_can_be_dropped() {
         struct Link(#[expect(dead_code)] Option<Arc<Link>>);
-        let (sender, done) = std::sync::mpsc::channel();
-        let stage = Stage::new("test".into(), move |list: Link| {
-            drop(list);
-            sender.send(()).unwrap()
-        });
-        stage.push((0..500_000).fold(Link(None), |rest, _| Link(Some(Arc::new(rest)))));
-        assert_eq!(done.recv(), Ok(()));
+        let (sender, done) = std::sync::mpsc::channel::<()>();
+        let list = (0..500_000).fold(Link(None), |rest, _| Link(Some(Arc::new(rest))));
+        // The sender is dropped after the list.
+        Stage::freeing("test".into()).push((list, sender));
+        assert!(done.recv().is_err());
     }
 }
