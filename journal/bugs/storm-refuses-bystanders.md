@@ -16,6 +16,8 @@ On three nodes, 200 players stormed one object with a handler of 3 ms. 200 other
 
 A job that has gathered a hot object is refused once the cell is 75 ms behind, if hot objects are to blame. That is half the delay at which everybody is. An object whose slow tasks take two thirds of all tasks' time is not given away, unless its cell retires. One that takes a twentieth of the thread weighs as hot, however few its uses.
 
+The first of these rules is gone since visitors [have a queue and credits of their own](../350-credits-between-cells.md). Its test passes without it.
+
 ## Wrong guesses
 
 We first took it that the object was drawn away for being too light. Weighing it by time alone left 2,991 refusals. Refusing its visitors left 514, and a trace then showed that no job had asked for it.

@@ -2,15 +2,13 @@
 
 use std::time::Duration;
 
-use unzoned_api::host::Access;
-
 use super::{BURST_DELAY, MAX_ARRIVED_BYTES, MAX_DELAY, SHORT_DELAY, is_stale, max_delay};
 use crate::Time;
 use crate::leader::Context;
 use crate::leader::commit::Draft;
 use crate::leader::route::job::Job;
 use crate::leader::scheduler::Scheduler;
-use crate::wire::errand::{Errand, Need};
+use crate::wire::errand::Errand;
 
 /// But only after this many slices in a row have run out. Otherwise the queue is cheap and the thread was
 /// merely kept waiting, and to refuse a job would cost about as much as to finish it.
@@ -94,21 +92,6 @@ impl Scheduler {
 
     pub fn is_stale(&self, now: Time, job: &Job, ready_since: Time) -> bool {
         self.is_too_late(now, ready_since) && matches!(job.errand, Errand::Request(_))
-    }
-
-    /// Whether it is a player's, and has gathered a hot object whose tasks keep the cell behind. Such jobs go before all
-    /// arrivals, and are in no crowd. So they are refused well before everybody would be.
-    pub fn holds_up_others(&self, cx: &Context, job: &Job) -> bool {
-        let spots = &self.runner.hot_spots;
-        let is_hot = |need: &Need| {
-            need.sure && need.access == Access::Write && spots.keys().any(|key| *key == need.key)
-        };
-        self.full_slices >= FULL_SLICES
-            && job.needs.iter().any(is_hot)
-            && job.errand.next_task().is_some()
-            && self.delay(cx) > MAX_DELAY / 2
-            && (self.has_queue() || self.arrivals.since().is_some())
-            && spots.are_to_blame()
     }
 
     pub fn is_too_late(&self, now: Time, ready_since: Time) -> bool {

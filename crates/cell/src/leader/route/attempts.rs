@@ -18,10 +18,8 @@ use crate::wire::path::Step;
 impl Dispatch<'_> {
     /// Has the job run in the next batch, unless it is refused.
     pub fn attempt(&mut self, mut job: Box<Job>) {
-        let holds_up_others = self.jobs.holds_up_others(self.cx, &job);
-        self.cx.counters.add(Event::CrowdsRefused, holds_up_others.into());
         // Without a slot it could mint no keys.
-        if holds_up_others || self.objects.draft.books().slots() == 0 {
+        if self.objects.draft.books().slots() == 0 {
             return self.refuse(&job.errand);
         }
         job.path.enter(self.cx.now.time, Step::Queued);
