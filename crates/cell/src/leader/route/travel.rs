@@ -12,7 +12,7 @@ use crate::leader::run::mint::is_unclaimed;
 use crate::leader::scheduler::Dispatch;
 use crate::request::Task;
 use crate::state::session::Session;
-use crate::wire::errand::{Need, Needs};
+use crate::wire::errand::{Errand, Need, Needs};
 use crate::wire::mail::{Hint, Unnumbered, Visit};
 use crate::{CellId, Event};
 
@@ -75,6 +75,8 @@ pub(crate) fn travel(
     if drawn_by.1 < HOT && job.errand.next_task().is_some_and(expects_more) {
         here.peers.hint(to, Hint::Announce { key: drawn_by.0.clone(), age: job.age });
     }
+    // A timer comes again and again, so it soon keeps what it borrows. Luggage would go back each time.
+    let most_weight = if matches!(job.errand, Errand::Request(_)) { drawn_by.1 } else { drawn_by.1 / 4.0 };
     let mut luggage = SmallVec::<[_; 4]>::new();
     for Need { key, access, .. } in &job.needs {
         let is_free = here.objects.can_lend(key)
@@ -84,7 +86,7 @@ pub(crate) fn travel(
             && here.placement.holds(now, key).is_none()
             && here.demands.demand(key).is_none_or(|demand| job.age < demand.oldest);
         let Some(heat) = here.objects.heat_mut(key).filter(|_| is_free) else { continue };
-        let is_light = heat.weight(now) < HEAVY.max(drawn_by.1) || key.is_internal();
+        let is_light = heat.weight(now) < HEAVY.max(most_weight) || key.is_internal();
         if is_light && (*access == Access::Write || !heat.is_read_mostly()) {
             heat.note_uses(now, *access, 1);
             let stays = household.extract_if(.., |own| own == key).count() > 0;
