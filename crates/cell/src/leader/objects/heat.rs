@@ -173,6 +173,11 @@ impl Heat {
             && self.reads >= 1.5 + READS_PER_COPIED_WRITE * self.writes
     }
 
+    /// It is seldom written, and has been read about twice a second or more. A few first reads do not make it so.
+    pub fn is_popular(&self) -> bool {
+        self.is_read_mostly() && self.reads >= 2.0 * MIX_SECONDS
+    }
+
     /// Counts votes for `borrower`, or for the owner itself. Returns that cell's lead, if it is a borrower's.
     pub fn court(&mut self, borrower: Option<CellId>, votes: u8) -> u8 {
         self.suitor = match self.suitor {

@@ -226,7 +226,7 @@ impl<D: Demands> Tending<'_, D> {
     fn gives_way(&self, key: &Key, access: Access, tries: u8) -> bool {
         access == Access::Read
             && tries < TRIES_THAT_GIVE_WAY
-            && self.objects.cached(key).is_some_and(|it| it.heat.is_read_mostly())
+            && self.objects.cached(key).is_some_and(|it| it.heat.is_popular())
     }
 
     /// Hands the want back if its object, which is in memory, can be sent now.
@@ -436,7 +436,7 @@ mod tests {
             Tending { cx, objects, peers, placement, broker, demands: &Waiter(None) }.tend_all();
             if let Tenure::Lent { to, .. } = objects.tenure(&x()) { Some(to) } else { None }
         };
-        assert_eq!([borrower(0, 0), borrower(100, 0), borrower(100, 3)], [B, C, B].map(Some));
+        assert_eq!([borrower(12, 0), borrower(100, 0), borrower(100, 3)], [B, C, B].map(Some));
     }
 
     /// See journal/bugs/repeated-want-lends-again.md.
