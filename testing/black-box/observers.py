@@ -110,7 +110,7 @@ class Observers:
             await asyncio.sleep(0.5)
 
     async def note_cuts(self) -> None:
-        """Each is taken for a backup that began when its manifest says, and had ended by the time that it is known by."""
+        """Each is taken for a backup that began when its manifest says, but not before the last had ended, and had ended by the time that it is known by."""
         folder, start = f"{self.fleet.data}/cuts", time.time() - self.now()
         while not await until(lambda: self.over, 0.5):
             status, said = await run([self.options.binary, "inspect", "$world", "--from", folder, "--json"], 30)
@@ -118,7 +118,8 @@ class Observers:
                 at_ms = round(datetime.datetime.fromisoformat(at).timestamp() * 1000)
                 manifests = (json.loads(path.read_text()) for path in sorted(pathlib.Path(folder).glob("*backup.json"), reverse=True))
                 began_ms = next(it["origin"]["began_ms"] for it in manifests if it["taken_ms"] == at_ms)
-                span = {"began": began_ms / 1000 - start, "ended": (at_ms + 1) / 1000 - start}
+                began = max([began_ms / 1000 - start, *(it["ended"] - 0.005 for it in self.backups)])
+                span = {"began": began, "ended": (at_ms + 1) / 1000 - start}
                 self.backups.append(cut := {"folder": folder, "at": at, **span, "nodes": len(self.fleet.nodes)})
                 self.record.add("backup", 0, cut)
         for cut in self.backups[::5]:
