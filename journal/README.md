@@ -226,6 +226,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [355](355-anchors-and-thread-time.md) Households follow anchors, and a full cell sheds by its thread's time
 - [410](410-why-tasks-waited.md) Why twice as many tasks waited as had to
 - [411](411-spreading-in-time.md) Spreading in time, with no flag
+- [510](510-spreading-at-the-logins.md) Spreading at the logins
+- [511](511-what-a-long-round-trip-adds.md) What a long round trip adds: lent sectors, and one write that stopped every bid
 - [420](420-a-slow-cell-drowns-in-repeats.md) A slow cell drowns in repeats; storms, bursts and surges traced
 - [324](324-slow-and-full-cells.md) Scenarios of slow and full cells
 - [325](325-tests-that-hang-on-luck.md) Which scenarios hang on their seeds' luck

@@ -14,7 +14,7 @@ That took about 200 ms for each cell, at a round trip of 25 ms. Cells that had b
 
 ## Fix
 
-A reader of an object that is often read and seldom written gives way to a writer, whatever their ages, until it has asked three times. See `gives_way` in `rights/tending.rs`.
+A reader of an object that is often read and seldom written gives way to a writer, whatever their ages, until it has asked three times. See `gives_way` in `rights/tending.rs`, and [the designs that lost](../511-what-a-long-round-trip-adds.md#one-write-stopped-every-bid).
 
 If such a reader has pinned something else that the writer needs, both now wait until the reader's patience runs out, after 250 ms. Its age used to settle that at once.
 
