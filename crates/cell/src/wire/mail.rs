@@ -91,6 +91,11 @@ pub(crate) struct Crew {
     pub last: CellId,
 }
 
+impl Crew {
+    /// As `last`: every cell works.
+    pub const ALL: CellId = CellId(u32::MAX);
+}
+
 /// What the cell that decides on the [`Crew`] must know of another's load.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {

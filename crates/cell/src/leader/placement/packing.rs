@@ -78,7 +78,7 @@ impl Packing {
     }
 
     pub fn crew(&self) -> Crew {
-        if self.aim.is_some() { self.crew } else { Crew { last: CellId(u32::MAX), ..self.crew } }
+        if self.aim.is_some() { self.crew } else { Crew { last: Crew::ALL, ..self.crew } }
     }
 
     /// For how long the same cells have worked.
@@ -162,7 +162,9 @@ impl Packing {
             tracing::info!(from = cells, to = wanted, "the load needs another number of cells");
             tracing::debug!(?forecast, ?measured);
             cx.counters.count(if wanted > cells { Event::Spreads } else { Event::Gatherings });
+            // If all are needed, so are any that join later.
             let last = self.candidates(&cx.layout).nth(wanted - 1).unwrap_or(here);
+            let last = if wanted >= most { Crew::ALL } else { last };
             self.crew = Crew { edition: self.crew.edition.saturating_add(1), last };
             self.note_crew(now, &cx.layout);
             // They learn of it so, and their answers show that load can be sent to them.
@@ -255,6 +257,7 @@ fn lasted(since: &mut Option<Time>, now: Time, is_so: bool) -> Option<Duration> 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::leader::testing::{A, Bench};
 
     /// Each step is so many rounds with so many threads' worth of work that has no ties. Returns the cells after each.
     fn cells_after<const N: usize>(steps: [(u32, f32); N]) -> [usize; N] {
@@ -284,6 +287,18 @@ mod tests {
     #[test]
     fn cells_split_at_a_higher_load_than_they_gather_at() {
         assert_eq!(cells_after([(50, 0.8), (50, 0.9), (50, 0.8), (50, 0.65), (50, 0.55)]), [1, 2, 2, 2, 1]);
+    }
+
+    #[test]
+    fn a_cell_that_joins_while_all_are_needed_works_at_once() {
+        let Bench { cx, peers, .. } = &mut Bench::new(A);
+        let mut packing = Packing::new(cx);
+        packing.attend(
+            cx,
+            peers,
+            Some(Report { tasks_per_s: 1e4, work: 10.0, strain: 1.0, ..Report::default() }),
+        );
+        assert!(packing.works(CellId(cx.layout.births)));
     }
 
     #[test]
