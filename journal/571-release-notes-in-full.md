@@ -7,7 +7,7 @@ It says what changed at the time, so some of it has changed again since. [bugs.m
 
 - A task that runs again after a conflict in its batch gets the same minted names. Only what a handler logged could show the others. ([snapshot-run-mints-other-names](bugs/snapshot-run-mints-other-names.md))
 - A player's objects follow the zone, match or guild that it keeps using, and no longer a boss or a lot. A cell sheds load by its thread's time, so a slow machine gets less to do. Below 70% it sheds none, so light loads are less even. See [placement](../docs/concepts/placement.md).
-- On eight nodes or more, the default placement [spreads a load](../docs/concepts/placement.md#working-and-resting-cells) long before its cell is full. On fewer, a load of cheap tasks stays in one cell, however many cells each node has: use `--placement even` on a few very large machines. Players are told to move only while answers are quick.
+- On eight nodes or more, the default placement [spreads a load](../docs/concepts/placement.md#working-and-resting-cells) before its cell is full: at about 60,000 cheap tasks a second, sooner if it is growing, and at once for 4,000 logins within a few seconds. A smaller crowd that logs in that fast is gathered again 10 to 20 s later. On fewer, a load of cheap tasks stays in one cell, however many cells each node has: use `--placement even` on a few very large machines.
 - Busy cells answer sooner: a commit takes about 1 ms less, and an answer no longer waits for its gateway's next round.
 - Players can log in while the node that leads the only working cell cannot run `on_login`, as in a rollout. Most timed out, and nothing stored was harmed. ([put-off-login-still-times-out](bugs/put-off-login-still-times-out.md))
 - A failover or a handover under load is over in under a second, where it took several. Followers keep the busy objects' bytes up to date, within the same share of `--memory`, and one that has them is preferred in an election.
@@ -45,6 +45,7 @@ It says what changed at the time, so some of it has changed again since. [bugs.m
 - Players are told to move until answers take 100 ms on average.
 - Gateways and the Rust client let TCP's acknowledgements ride on tasks and answers, which saves about a tenth of players' packets.
 - An erasure no longer borrows outside calls, and an unfinished sweep keeps no key.
+- In a large world, a write to an object that every cell reads no longer [stalls its readers for seconds](bugs/one-write-stalls-all-readers.md). Seeding a world no longer sends much of it to the first cell.
 
 ## 0.3
 
