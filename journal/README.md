@@ -264,5 +264,6 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [530](530-one-write-for-each-beat.md) One write for each node and beat, and TCP's acknowledgements
 - [531](531-what-a-move-costs.md) What a player's move costs: it was the rig
 - [540](540-sick-machines-at-peak.md) Faults and sick machines at 100,000 tasks a second
+- [541](541-the-figures-of-0.4.md) The figures of 0.4 on one machine, beside 0.3 and the baseline
 - [550](550-what-the-network-charges.md) What the rented network charges, and how the loaders flattered it
 - [551](551-where-the-time-goes.md) Where the time goes on twelve and forty servers
