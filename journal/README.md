@@ -261,6 +261,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [451](451-forty-servers.md) Forty servers, and what players' moves cost them
 - [452](452-one-machine-measured.md) One machine, measured beside the last release
 - [453](453-earlier-figures.md) Earlier figures, which the manual once had
+- [520](520-credits-storms-and-backlogs.md) Credits on a long round trip, a storm's visitors, and a backlog at the door
 - [530](530-one-write-for-each-beat.md) One write for each node and beat, and TCP's acknowledgements
 - [531](531-what-a-move-costs.md) What a player's move costs: it was the rig
 - [540](540-sick-machines-at-peak.md) Faults and sick machines at 100,000 tasks a second

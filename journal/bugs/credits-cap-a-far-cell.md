@@ -10,11 +10,11 @@ In `cells --waits --counted --scenario boss --cells 6 --players 10000 --round-tr
 
 A cell that found a queue cut its grant to three quarters of what one sender had *waiting* there. But the sender took the grant for all that it could have *on its way*, which is far more on a long round trip.
 
-Credits also came back at the start of a turn, and any job that was looked at before the lines took one. More than half of a storm's visits left that way, while others waited in line for 800 ms.
+Credits also came back at the start of a turn, and any job that was looked at before the lines took one. So some raiders set out at once, while others waited in line for 800 ms, and bystanders with them.
 
 ## Fix
 
-A sender adds to its grant what the reader has lately read in two commits' time. A job that needs a cell with a line joins that line.
+A sender adds to its grant what the reader has lately read in two commits' time. A job that needs a cell with a line joins that line. [The numbers](../520-credits-storms-and-backlogs.md#what-each-change-gained).
 
 ## Test
 

@@ -34,7 +34,8 @@ Credits and [shedding by the thread's time](../355-anchors-and-thread-time.md) l
 
 ## What is left
 
-- In an auction that needs a full cell, a bid had no word for 1.1 to 1.4 s, where the test allows 1. That was not traced.
+- In an auction that needs a full cell, a bid had no word for 1.1 to 1.4 s, where the test allows 1. In the seed that we traced, one bid waited 0.9 s at its first step.
+  Another waited six times, and all but 50 ms of its 1.3 s came after the second. Refusing new tasks for a cell that is 150 ms behind does not cure it.
 - The test in which one of 400 settled cells becomes ten times slower passes by little. In four seeds the p99 was back under 0.5 s after 3, 3, 5 and 6 s, and one had ten tasks `unavailable` on the way.
   On an earlier build with the same cure, one seed failed it.
 
