@@ -43,6 +43,7 @@ Yielding lost because a task's age is from its birth, and some are late by a sec
 Bids still stop for 400 ms here. The `settle` holds `house` while it finds three more objects, one at a time. It would be better to find them by a copy, and to call in the others' last. That was not built.
 
 Two scenarios then failed, and the rules were narrowed. A new object with two reads had passed for popular, so it takes 16 now. The tables are from before that.
+In that scenario, one task creates a thousand objects. The rule had only changed how its world began, yet one seed then took 1,866 attempts for the usual 1,002. We did not find out why.
 
 ## Taking the lighter object along
 
