@@ -33,3 +33,13 @@ Moving won both pairs, by less than the pairs differ. The first run had the wors
 The old rule also fed on itself. Forwarding makes answers slow, and slow answers stopped the moves that end it: in one run with 23 loaders, only 1,293 players moved, and tasks spent 19 ms of a median 49 on their way.
 
 **So players now move until answers miss the gateway's target of 100 ms,** or a player is refused. On forty servers [a bug](bugs/resend-passes-for-overload.md) still kept most of them where they were. We kept a limit since moves in a full overload have not been run on a fair rig.
+
+## On forty servers, moves can fill one of them
+
+With that bug mended, 63c41a55 ran once at 400,000 a second with default settings. 85% of tasks came in beside their cell, and the median was 45 ms. **But the p99 was 6.5 s, and 51,000 tasks were refused.**
+
+Two sound servers had taken over the cells of shunned ones, and those cells' players followed. Each then had about 6,500 players, where the median server had 2,100. Their tunnels were full, with a round trip of 460 to 490 ms against 7, and all refusals were at one gateway.
+So this is a real cost of moves: placement evens out the cells' threads, and nothing evens out the servers' packets. A gateway turns arrivals away only once it is overloaded or three quarters full, which is too late, and it sends nobody on.
+
+**That is not mended.** `--no-player-moves` should avoid it, at the price of forwarding, but those hosts were not run with it. An earlier run at that load, on other hosts and with a third of tasks beside their cell, had 48 / 487 ms and 4,188 refused.
+So the new rule is shown to be better on twelve servers, and on forty it may be worse. We would next have a gateway refuse arrivals beyond about one and a half times the mean number of players.

@@ -14,7 +14,7 @@ The player hears of neither. One slow cell among forty makes every gateway send 
 
 ## Fix
 
-Only a `busy` that is passed on to a player stops moves.
+Only a `busy` that is passed on to a player stops moves. Forty servers then had 85% of tasks beside their cell, and [two of them drew too many players](../531-what-a-move-costs.md#on-forty-servers-moves-can-fill-one-of-them).
 
 **Early tasks still stop at any `busy`.** We tried the same rule for them, and two scenarios failed. In `a_settled_world_of_400_cells_keeps_up_when_one_becomes_slow`, 15 tasks were refused and the p99 was 1.7 s, and in
 `an_overloaded_world_gets_its_load_away_from_a_node_that_is_three_times_slower` one was `unavailable`. With only the replaced copies left out, the first still failed. We did not find why.
