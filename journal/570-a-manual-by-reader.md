@@ -30,4 +30,12 @@ All of it worked. Two things would have misled a reader, and are now said:
 - A rollback without `--drop-fields` succeeds, and then rejects tasks as `outdated`. The steps now begin with `check-release`.
 - Flags after `--` in `cluster restart` replace the earlier ones, and an empty list does not clear them. So `--drop-fields` stays for the next release, which refuses it.
 
-The writer of the pages wrote that script, so it shows that the steps work, and not that a stranger finds them.
+The tutorial's test, its commands and `dev` did as it says, and its page was built and served, but not opened in a browser. The game was linked against libraries that were already built, so the first build was not timed again.
+
+The writer of the pages wrote those scripts, so they show that the steps work, and not that a stranger finds them. A second AI model, which knew the project but had not written the pages, then replaced a disk and undid a release from the index alone.
+Every command worked. It stumbled five times, and the pages now answer each: chiefly, `status` said `STRAINED` and `no word from n2` in the middle of a procedure, and nothing said whether to go on.
+
+| words, by `wc -w` | before | after |
+|---|--:|--:|
+| README | 1,602 | about 800 |
+| changelog | 12,280 | about 6,000 |

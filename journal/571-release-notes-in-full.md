@@ -46,6 +46,7 @@ It says what changed at the time, so some of it has changed again since. [bugs.m
 - Gateways and the Rust client let TCP's acknowledgements ride on tasks and answers, which saves about a tenth of players' packets.
 - An erasure no longer borrows outside calls, and an unfinished sweep keeps no key.
 - In a large world, a write to an object that every cell reads no longer [stalls its readers for seconds](bugs/one-write-stalls-all-readers.md). Seeding a world no longer sends much of it to the first cell.
+- A node refuses the players who have piled up a backlog even while others are answered promptly, so the tick is back about 3 s after a surge.
 
 ## 0.3
 
