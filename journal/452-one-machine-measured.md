@@ -4,7 +4,30 @@ All runs are on otherwise idle virtual machines with 32 cores of an AMD EPYC, a 
 
 ## 92b0118b and ead5dc2f
 
-[The manual](../docs/reference/performance.md#unzoned) has the table and the method. Both were played by the newer load generator, with seeds 1 to 3. In the six turns the host kept the cores waiting for 2, 4, 3, 38, 50 and 21 s, beginning with the old build's, so the new one had the noisier host in two pairs of three.
+This was the manual's table. *Over* means that more than 1% of tasks were refused or not answered in time, and a † marks a turn in which the host kept the cores waiting for over 20 s.
+
+| | target | now | 92b0118b |
+|---|---|--:|--:|
+| spread `peak`, 100,000 a second: p99, ms | 50 | 33, 35†, 33† | 47, 50, 141† |
+| its median, ms | | 13, 13, 13 | 17, 18, 29 |
+| its CPU, µs | 80, at 250,000 | 114, 116, 113 | 122, 120, 160 |
+| its tasks that wait for another cell | 20% | 18, 18, 18% | 23, 23, 26% |
+| all its players start at once: seconds with a p99 over the tick | 3 | 3, 3†, 3† | 10, 8, over 12† |
+| tasks refused then | 0 | 337; 7,945; 0 | 105,038; 74,121; 167,138 |
+| spread `boss`, 79,000 a second: p99, ms | 50 | 114, over†, 41† | 109, 121, over† |
+| the busiest node of spread `peak` is killed: back within the tick, s | 0.5 | 0.3, 0.7†, 0.7† | 1.3, 1.1, never† |
+| tasks refused then | 0 | 0; 0; 0 | 2,644; 0; 74,780 |
+| packed `peak`, 100,000 a second: p99, ms | 50 | 21, 29†, 34† | 25, 26, 28† |
+| its CPU, µs | no more than before | 73, 90, 102 | 69, 69, 71 |
+| the same again, on a quiet host: p99, ms | 50 | 65, 23, 22 | 31, 26, 27 |
+| its CPU, µs | no more than before | 80, 74, 80 | 77, 73, 76 |
+
+- **The runs are short,** where Tidefall's rules ask for 60 s. Spread `peak` was timed for 10 s after 12, `boss` and packed `peak` for 8 s after 6, and the kill came after 11 s.
+- The second run of spread `peak` and the third of `boss` count as late, though all tasks together were within the tick: each kind of task must be.
+- The commands are `bench/spread.py peak`, `boss --players 10000` and `packed`, and `bench/outages.py peak kill`. The killed node had about 28,000 objects.
+- The runs were as root, so the threads of a busy cell could raise their priority.
+
+Both were played by the newer load generator, with seeds 1 to 3. In the six turns the host kept the cores waiting for 2, 4, 3, 38, 50 and 21 s, beginning with the old build's, so the new one had the noisier host in two pairs of three.
 What the table leaves out:
 
 | | 92b0118b | ead5dc2f |

@@ -51,3 +51,26 @@ The bank had three nodes, no delays and 6,144 clients. Of the hot account's runs
 In the second run of faults, the p99 was 403 ms between the killed node's return and the pause. That was not traced either.
 
 On an earlier commit of the same day, packed `peak` at 180,000 had a p99 of 46 ms in one run, and spread `peak` at 140,000 was still settling after 14 s.
+
+## Spread: 92b0118b and 63c41a55
+
+[The manual](../docs/reference/performance.md#unzoned) has the table. Its rows of packed runs and the bank are those above, since all would not fit into one sitting. Its sick nodes are from [540](540-sick-machines-at-peak.md). What it leaves out:
+
+| | 92b0118b | 63c41a55 |
+|---|--:|--:|
+| `peak` at 100,000: late seconds of 60 | 59, 30, 27 | 0, 0, 0 |
+| stolen | 211, 7, 2 | 3, 2, 1 |
+| the kill: a new leader after, ms | 156, 141, 145 | 142, 237, 141 |
+| its longest wait, ms | 579, refused, refused | 399, 514, 342 |
+| the pause: its longest wait, ms | refused | 421, 544, 366 |
+| the handover: back within the tick, s | | 0.5, 0.5, 0 |
+| `boss`, 8 s after 8: refused | 6,643; 562; 2,769 | 0, 0, 0 |
+| its CPU, µs | 136, 136, 134 | 141, 141, 142 |
+| its bystanders' p99, ms | | 35, 35, 38 |
+| packed `peak` at 100,000, 10 s after 5: p99, ms | | 21, 22, 25 |
+| its CPU, µs | | 70, 76, 75 |
+
+- The search for the highest rate had one run in each turn, of 10 s after 12: 130,000 (39 ms, 105 µs), 115,000 (36 ms, 113 µs) and 100,000 (34 ms, 110 µs). The first two had no late second and yet were judged late, as were two runs of `boss`.
+  That can only be the limit for each kind of task. We did not keep which kind.
+- **The cold start is no better than 2786ff00's,** and may be worse: it refused 17,831, 22,642 and 0 tasks, and 12 in a fourth run. At 115,000 and 130,000 it refused 15,759 and 67,729.
+- The killed node took its lead back and was the busiest again, so the pause and the handover hit a node that had no players. In 92b0118b they hit another. With players, a pause of 2786ff00 took 0.7 s, and handovers held tasks for up to 166 ms.
