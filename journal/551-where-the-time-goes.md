@@ -2,7 +2,8 @@
 
 ## The questions
 
-1. With merged writes and an early spread, do forty servers commit 800,000 tasks a second with default settings? What gives out?
-2. Do storms, a kill, a silence, a lost zone, a power cut, growth and a backup leave a loaded world of that size right?
+1. With default settings, do twelve servers hold 240,000 tasks a second, and forty 800,000? If not, what do they hold, and where does the time go?
+2. Offered twice what they can serve, do they commit no less?
+3. Do storms and faults still leave a loaded world of forty servers right, after the last changes?
 
-Twelve servers cannot say, since a server's packets grow with the number of its peers.
+One machine has neither the cores nor a network, and the targets name these sizes.

@@ -268,3 +268,5 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [541](541-the-figures-of-0.4.md) The figures of 0.4 on one machine, beside 0.3 and the baseline
 - [550](550-what-the-network-charges.md) What the rented network charges, and how the loaders flattered it
 - [551](551-where-the-time-goes.md) Where the time goes on twelve and forty servers
+- [552](552-each-change-on-rented-servers.md) What each change gained on rented servers
+- [553](553-storms-and-faults-on-forty.md) Storms and faults on forty servers
