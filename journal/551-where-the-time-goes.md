@@ -12,7 +12,7 @@ One machine has neither the cores nor a network, and the targets name these size
 1. **No.** At best twelve had 24 ms at the median and 122 at p99 with nobody refused, which is 3.3 and 3.6 times the floor's. The rule allows 1.5 and 2. Forty committed 462,000 of 800,000, and refused some even at 400,000.
 2. **Yes, from 400,000 to 800,000,** in one run each: 394,000 and 462,000. We did not offer 1.6 million.
 
-[The page on scale](../docs/reference/scale.md#on-separate-machines) has every run of this build, 63c41a55. [Earlier builds' runs](552-each-change-on-rented-servers.md) reached 625,000 on other hosts.
+[The page on scale](../docs/reference/scale.md#on-separate-machines) has every run of 63c41a55, which this page measures, and of its late fix. [Earlier builds' runs](552-each-change-on-rented-servers.md) reached 625,000 on other hosts.
 
 ## The table
 
@@ -67,14 +67,27 @@ The loaders finish each phase together, so the tail is among servers, and there 
   In both bad dozens one server sent 60,000 packets a second, and its tunnel dropped 3,000 to 6,000.
 - **Waiting for others.** At 800,000 the median server's tasks took 693 ms and the worst one's 788, though the median round trip was 13 ms. Six servers with round trips over 200 ms held up all forty.
 
-@@MOVES@@
+## A late fix: fewer players for such a server
+
+4347e0e4 sends a node that leads several cells only a part of their players, and none to a node whose own answers are late. Does that help? Three dozens each ran these in turn, at 240,000 a second, timed for 12 s. The figures are p50 / p99 ms, and refusals.
+
+| | first dozen | second | third |
+|---|--:|--:|--:|
+| 63c41a55 with `--no-player-moves` | 67 / over, 46,167 | 47 / 299, 0 | 51 / 372, 0 |
+| 63c41a55 | 35 / 367, 12 | 148 / over, 69,824 | 62 / over, 94,262 |
+| 4347e0e4 | 32 / 178, 0 | 40 / 347, 0 | 34 / 297, 0 |
+| a quarter of an hour before, 2786ff00, from before these pages' changes | 348 / over, 162,619 | 53 / 707, 0 | 38 / 601, 0 |
+
+The last row refused 81,000 to 312,000 more in its ramps, and 4347e0e4 at most 3,333. So once the ramp was over, 63c41a55 was no surer than that older build. Each is one run, on hosts that stole 5 to 18%.
+
+On forty at 400,000 it was mixed. 4347e0e4 had 28 / 901 ms and 26 / 699, with 11,244 and 11,483 refused. 63c41a55, between the two, had 34 / 1,278 with 4,214 refused. The mean round trip fell from 45 ms to 11. The storms, the faults and 800,000 were not run again.
 
 ## What stands in the way
 
 The servers mostly wait: half of their cores are idle in every column.
 
-1. **Nothing limits one server's packets.** Placement and players' moves should count a server's network as they count a cell's thread, and a shunned node's load should be dealt to many. This is the next thing to build.
+1. **Nothing limits one server's packets,** but for that late fix. Placement should count a server's network as they count a cell's thread, and a shunned node's load should be dealt to many. This is the next thing to build.
 2. **Delay makes more work.** From the first column to the third, the tasks that wait for an object double, and a cell's time for a task goes from 28 to 61 µs. At that price one thread is full at 16,000 a second, so 800,000 needs the tail cured first. [Two cells a node](552-each-change-on-rented-servers.md#forty-servers) did not help.
 3. **The median cannot reach 1.5 times the floor's here.** Our commit alone, 7 ms, is the floor's whole wait, since we send 29,000 packets a second into a tunnel that [is full at about that](550-what-the-network-charges.md). We have not run on a network without one.
 
-All of these pages' clusters took @@HOURS@@ core-hours.
+All of these pages' clusters took 632 core-hours.
