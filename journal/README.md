@@ -130,6 +130,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [332](332-one-way-to-run-tested.md) One way to run a handler, tested independently
 - [375](375-testing-credits-luggage-and-anchors.md) Credits, luggage and warm followers, tested independently
 - [480](480-testing-cuts-indexes-and-live-queries.md) Cuts, indexes and live queries, tested independently
+- [580](580-the-whole-check-a-fourth-time.md) The whole check from outside, with warm leaders, credits, shunning, indexes and cuts
 - [333](333-the-evidence-checked.md) The evidence of a loss, checked
 - [190](190-the-map-as-changes.md) The map is kept in etcd as changes
 - [191](191-planning-in-few-rounds.md) Joins, leads and restarts in a few rounds

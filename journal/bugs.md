@@ -512,6 +512,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `8755242c` | Five writes of a large integer behind a float variant must be `bad_value`, where they had to commit. Six expected failures must now pass. | **The old test was wrong, and the new one is stricter.** It never looked at what those five read back, which was a rounded number. The exact case is unchanged, and the six only lost their `should_panic`. |
 | `062cca47`, `d022aa27` | Two helpers in `wipes.rs` and an opening in the model's `newcomers.rs` are made public, and `Extras` takes its default there. | **As strict as before.** No check, size or expected count of those tests changed. |
 | `d39bb6f7` | `forget_a_muster_and_its_witness` takes its first steps as a closure, for a third test. | **As strict.** The two old tests apply the same faults in the same order, and no check changed. |
+| `7c8290cd`, `7e57612d`, `4cb2a767` | A stage that names a former voter, the new judge of cuts, and a lossy node beside full fellows. | The first two were wrong, and the third is narrower, as its rule became. [The journal](580-the-whole-check-a-fourth-time.md#tests-that-changed) has the verdicts. |
 
 ### Since fc20509
 
