@@ -20,6 +20,8 @@ pub(crate) const NO_ROOM: &str = "this node is too busy to take more players; st
 const MIN_HINTS_PER_S: u32 = 20;
 /// A client that has not followed is told again after [`MovePolicy::rest`], doubled up to this often.
 const MAX_DOUBLINGS: u32 = 8;
+/// With fewer nodes, the others have too little room for the players of one that has taken over a cell.
+const MANY_NODES: usize = 8;
 
 /// Where players reach the nodes that they may be sent to, as `host:port`.
 pub type Addresses = Arc<BTreeMap<NodeId, SmolStr>>;
@@ -122,12 +124,15 @@ impl Moves {
             return;
         }
         let (Some(policy), Some(mover)) = (context.config.moves, self.movers.get_mut(&id)) else { return };
-        let mut others = self.addresses.keys().copied().filter(|&node| node != self.node);
-        let share = || id.0 as usize % self.addresses.len().saturating_sub(1).max(1);
+        let refuge = || {
+            let share = id.0 as usize % self.addresses.len().saturating_sub(1).max(1);
+            self.evacuees
+                .and_then(|_| self.addresses.keys().copied().filter(|&it| it != self.node).nth(share))
+        };
         mover.away = other
-            .or_else(|| self.evacuees.and_then(|_| others.nth(share())))
+            .or_else(refuge)
             .map(|other| mover.away.filter(|&(node, _)| node == other).unwrap_or((other, now)));
-        let Some((node, since)) = mover.away else { return };
+        let Some((mut node, since)) = mover.away else { return };
         let is_due = now - since >= policy.after && now >= mover.not_before;
         // Answers that are merely slow are no reason to stay, since forwarding is much of that. See journal/531-what-a-move-costs.md.
         let is_calm = context.limiter.latency() < context.config.target_latency
@@ -137,6 +142,10 @@ impl Moves {
         // A machine that stalls is never calm.
         if !is_due || !is_calm && self.evacuees.is_none() {
             return;
+        }
+        if !is_among_its_share(id, node, context) {
+            let Some(elsewhere) = refuge() else { return mover.not_before = now + policy.rest };
+            node = elsewhere;
         }
         // Behind a load balancer, all nodes may give its address as theirs.
         let address = self.addresses.get(&node).filter(|&it| Some(it) != self.addresses.get(&self.node));
@@ -154,4 +163,15 @@ impl Moves {
     pub fn handle_closed(&mut self, id: ConnectionId) {
         self.movers.remove(&id);
     }
+}
+
+/// A node that leads twice its share of the cells is sent half of their players. Their packets would fill its link long
+/// before their tasks filled its cores, and forwarded tasks share packets. See journal/bugs/players-crowd-an-heir.md.
+fn is_among_its_share(id: ConnectionId, node: NodeId, Context { cells, .. }: &Context) -> bool {
+    let layout = cells.layout();
+    if layout.nodes.len() < MANY_NODES {
+        return true;
+    }
+    let leads = layout.cell_ids().filter(|&cell| cells.leader(cell) == Some(node)).count();
+    id.0 as usize % leads.max(1) < layout.cells.len().div_ceil(layout.nodes.len())
 }

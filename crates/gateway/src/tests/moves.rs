@@ -7,7 +7,7 @@ use unzoned_api::Key;
 use unzoned_protocol::{ClientMessage, ServerMessage};
 use unzoned_wire::LeaderNews;
 use unzoned_wire::request::{Outcome, Response, SESSION_KIND};
-use unzoned_wire::{CellId, NodeId};
+use unzoned_wire::{CellId, Layout, NodeId};
 
 use super::{at_ms, gateway, task};
 use crate::{Addresses, Config, ConnectionId, Event, Gateway, Output, ToClient};
@@ -190,4 +190,21 @@ fn a_copy_that_a_cell_drops_for_a_newer_one_keeps_nobody_from_moving() {
     scene.gateway.handle_responses(at_ms(2300), Vec::from(responses));
     scene.now_ms = 2300;
     assert_eq!(scene.play(&[1], 3000).len(), 1);
+}
+
+/// See journal/bugs/players-crowd-an-heir.md.
+#[test]
+fn among_many_nodes_one_that_leads_three_cells_is_sent_a_third_of_their_players() {
+    let told = |nodes: u16, leads: u16, is_unsteady| {
+        let mut scene = Scene::new(Config::default(), 12, true, None);
+        let seats = (0..nodes).map(|cell| vec![NodeId(if (1..=leads).contains(&cell) { 1 } else { cell })]);
+        scene
+            .gateway
+            .set_layout(Layout::founded((0..nodes).map(NodeId).collect(), seats.collect(), true).into());
+        scene.gateway.set_unsteady(is_unsteady);
+        let hints = scene.play(&[1], 2900);
+        ["b 1", "c 1"].map(|to| hints.iter().filter(|it| it.1 == to).count())
+    };
+    assert_eq!([told(8, 1, false), told(8, 3, false), told(7, 3, false)], [[12, 0], [4, 0], [12, 0]]);
+    assert_eq!(told(8, 3, true), [8, 4], "all leave a sick machine, and those beyond the share go anywhere");
 }
