@@ -87,6 +87,11 @@ impl Cells {
         self.routes.leader(cell)
     }
 
+    /// How long the youngest request that the cell has answered had been out when it was last heard.
+    pub fn lag(&self, cell: CellId) -> Duration {
+        self.health.get(&cell).map_or(Duration::ZERO, |it| it.heard_at - it.answered_up_to)
+    }
+
     /// True if the news is of a new term.
     pub fn learn(&mut self, now: Time, news: LeaderNews) -> bool {
         let is_new = self.routes.learn(news);

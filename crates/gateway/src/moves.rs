@@ -135,7 +135,8 @@ impl Moves {
         let Some((mut node, since)) = mover.away else { return };
         let is_due = now - since >= policy.after && now >= mover.not_before;
         // Answers that are merely slow are no reason to stay, since forwarding is much of that. See journal/531-what-a-move-costs.md.
-        let is_calm = context.limiter.latency() < context.config.target_latency
+        // But a node whose own are late may have all the players that its link can carry, which the mean does not show.
+        let is_calm = context.limiter.latency().max(context.cells.lag(cell)) < context.config.target_latency
             && !context.limiter.is_overloaded()
             && now >= context.moves_from
             && self.elected_at.get(&cell).is_none_or(|&at| now - at >= policy.calm);

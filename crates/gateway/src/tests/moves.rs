@@ -208,3 +208,16 @@ fn among_many_nodes_one_that_leads_three_cells_is_sent_a_third_of_their_players(
     assert_eq!([told(8, 1, false), told(8, 3, false), told(7, 3, false)], [[12, 0], [4, 0], [12, 0]]);
     assert_eq!(told(8, 3, true), [8, 4], "all leave a sick machine, and those beyond the share go anywhere");
 }
+
+/// See journal/bugs/players-crowd-an-heir.md.
+#[test]
+fn nobody_is_sent_to_a_node_that_answers_late_though_all_others_are_prompt() {
+    let config = Config { target_latency: Duration::from_millis(50), ..Config::default() };
+    let mut scene = Scene::new(config, 1, true, None);
+    scene.play(&[0], 5000);
+    scene.wait_ms = 60;
+    // Too few to move the mean.
+    assert_eq!(scene.play(&[1], 6000), []);
+    scene.wait_ms = 10;
+    assert_eq!(scene.play(&[1], 6200).len(), 1);
+}
