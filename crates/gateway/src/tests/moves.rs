@@ -221,3 +221,15 @@ fn nobody_is_sent_to_a_node_that_answers_late_though_all_others_are_prompt() {
     scene.wait_ms = 10;
     assert_eq!(scene.play(&[1], 6200).len(), 1);
 }
+
+/// A known bug: `journal/bugs/players-crowd-an-heir.md`.
+#[test]
+#[should_panic(expected = "one node draws them")]
+fn known_bug_a_node_whose_one_cell_has_most_of_the_load_is_not_sent_most_of_the_players() {
+    let (mut scene, nodes) = (Scene::new(Config::default(), 400, true, None), (0..8).map(NodeId));
+    let seats = nodes.clone().map(|node| vec![node]).collect();
+    scene.gateway.set_layout(Layout::founded(nodes.collect(), seats, true).into());
+    let hints = scene.play(&[1], 2900).len();
+    assert!(hints > 0, "nobody moves");
+    assert!(hints <= 2 * 400 / 8, "one node draws them");
+}
