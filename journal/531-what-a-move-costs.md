@@ -41,5 +41,5 @@ With that bug mended, 63c41a55 ran once at 400,000 a second with default setting
 Two sound servers had taken over the cells of shunned ones, and those cells' players followed. Each then had about 6,500 players, where the median server had 2,100. Their tunnels were full, with a round trip of 460 to 490 ms against 7, and all refusals were at one gateway.
 So this is a real cost of moves: placement evens out the cells' threads, and nothing evens out the servers' packets. A gateway turns arrivals away only once it is overloaded or three quarters full, which is too late, and it sends nobody on.
 
-**That is not mended.** `--no-player-moves` should avoid it, at the price of forwarding, but those hosts were not run with it. An earlier run at that load, on other hosts and with a third of tasks beside their cell, had 48 / 487 ms and 4,188 refused.
+**[That is now partly mended](bugs/players-crowd-an-heir.md).** Those hosts were not run with `--no-player-moves`. An earlier run at that load, on other hosts and with a third of tasks beside their cell, had 48 / 487 ms and 4,188 refused.
 So the new rule is shown to be better on twelve servers, and on forty it may be worse. We would next have a gateway refuse arrivals beyond about one and a half times the mean number of players.

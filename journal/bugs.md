@@ -37,6 +37,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [changed-key-hides-entries](bugs/changed-key-hides-entries.md#what-is-left) | `known_bug_a_range_refuses_an_order_that_has_moved_only_one_real_key_into_it` |
 | [dead-cell-stops-others-calls](bugs/dead-cell-stops-others-calls.md#what-is-left) | `known_bug_a_call_is_tried_again_though_a_cell_dies_that_has_borrowed_it_with_others_for_an_operator` |
 | [snapshot-run-mints-other-names](bugs/snapshot-run-mints-other-names.md#what-is-left) | `known_bug_a_task_that_is_refused_after_an_attempt_gets_the_same_minted_names_when_it_is_sent_again` |
+| [players-crowd-an-heir](bugs/players-crowd-an-heir.md#what-is-left) | `known_bug_a_node_whose_one_cell_has_most_of_the_load_is_not_sent_most_of_the_players` |
 | [some-sick-nodes-are-not-shunned](bugs/some-sick-nodes-are-not-shunned.md) | `known_bug_a_node_that_dies_whenever_it_leads_is_soon_left_without_a_lead`, `known_bug_a_node_whose_link_is_still_broken_is_not_tried_again_at_the_players_cost`, `known_bug_a_leader_whose_processor_is_evenly_slow_hands_over` |
 
 **Suspected, and not reproduced.** The page that is named says more.
