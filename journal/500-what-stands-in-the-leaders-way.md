@@ -33,7 +33,7 @@ We had three designs for those.
 | Lend that part for as long as the household stays, so that no follower is sent it | 280 |
 | A cell remembers what it has given back, and the next loan is a delta against that. It would take the boss's node from 141 MB a second to about 20 | 180 |
 
-None was built. [A test of the network](README.md#measuring) then showed that one write costs as much as 30 to 40 KB, and that a server can take in 175 MB a second. **We had blamed bytes because they rose together with packets.**
+None was built. [A test of the network](550-what-the-network-charges.md) then showed that one write costs as much as 30 to 40 KB, and that a server can take in 175 MB a second. **We had blamed bytes because they rose together with packets.**
 The third design is the one to build on a network of 1 Gbit/s, which the boss's raiders would fill.
 
 ## Where the thread's time goes

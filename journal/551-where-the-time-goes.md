@@ -69,24 +69,24 @@ The loaders finish each phase together, so the tail is among servers, and there 
 
 ## A late fix: fewer players for such a server
 
-4347e0e4 sends a node that leads several cells only a part of their players, and none to a node whose own answers are late. Does that help? Three dozens each ran these in turn, at 240,000 a second, timed for 12 s. The figures are p50 / p99 ms, and refusals.
+2b0c01a6 sends a node that leads several cells only a part of their players, and none to a node whose own answers are late. Does that help? Three dozens each ran these in turn, at 240,000 a second, timed for 12 s. The figures are p50 / p99 ms, and refusals.
 
 | | first dozen | second | third |
 |---|--:|--:|--:|
 | 63c41a55 with `--no-player-moves` | 67 / over, 46,167 | 47 / 299, 0 | 51 / 372, 0 |
 | 63c41a55 | 35 / 367, 12 | 148 / over, 69,824 | 62 / over, 94,262 |
-| 4347e0e4 | 32 / 178, 0 | 40 / 347, 0 | 34 / 297, 0 |
+| 2b0c01a6 | 32 / 178, 0 | 40 / 347, 0 | 34 / 297, 0 |
 | a quarter of an hour before, 2786ff00, from before these pages' changes | 348 / over, 162,619 | 53 / 707, 0 | 38 / 601, 0 |
 
-The last row refused 81,000 to 312,000 more in its ramps, and 4347e0e4 at most 3,333. So once the ramp was over, 63c41a55 was no surer than that older build. Each is one run, on hosts that stole 5 to 18%.
+The last row refused 81,000 to 312,000 more in its ramps, and 2b0c01a6 at most 3,333. So once the ramp was over, 63c41a55 was no surer than that older build. Each is one run, on hosts that stole 5 to 18%.
 
-On forty at 400,000 it was mixed. 4347e0e4 had 28 / 901 ms and 26 / 699, with 11,244 and 11,483 refused. 63c41a55, between the two, had 34 / 1,278 with 4,214 refused. The mean round trip fell from 45 ms to 11. The storms, the faults and 800,000 were not run again.
+On forty at 400,000 it was mixed. 2b0c01a6 had 28 / 901 ms and 26 / 699, with 11,244 and 11,483 refused. 63c41a55, between the two, had 34 / 1,278 with 4,214 refused. The mean round trip fell from 45 ms to 11. The storms, the faults and 800,000 were not run again.
 
 ## What stands in the way
 
 The servers mostly wait: half of their cores are idle in every column.
 
-1. **Nothing limits one server's packets,** but for that late fix. Placement should count a server's network as they count a cell's thread, and a shunned node's load should be dealt to many. This is the next thing to build.
+1. **Nothing limits one server's packets,** but for that late fix. Placement should count a server's network as it counts a cell's thread, and a shunned node's load should be dealt to many. This is the next thing to build.
 2. **Delay makes more work.** From the first column to the third, the tasks that wait for an object double, and a cell's time for a task goes from 28 to 61 µs. At that price one thread is full at 16,000 a second, so 800,000 needs the tail cured first. [Two cells a node](552-each-change-on-rented-servers.md#forty-servers) did not help.
 3. **The median cannot reach 1.5 times the floor's here.** Our commit alone, 7 ms, is the floor's whole wait, since we send 29,000 packets a second into a tunnel that [is full at about that](550-what-the-network-charges.md). We have not run on a network without one.
 

@@ -103,8 +103,9 @@ Each was read by an AI model that had not written the change.
 |---|---|
 | The new judge of cuts | It took a cut's time for its beginning, which the manual left open. That time is its end. The lower bound is now looser by what a cut takes, and the upper one stricter. The failed record then has no such fault |
 | `death_in_replacement` | It looked for a former voter among the names of present ones. As strict |
-| The judge of watches | It leaves the keys of live queries, which no earlier line had, to their own judge. Nobody else read this |
+| The judge of watches | It leaves the keys of live queries, which no earlier line had, to their own judge. As strict: it drops only keys that begin with `@live:` |
 | The simulator's sweeps, the scenes of calls, the model's transcripts of the stopwatch, and the gateway's bystanders | As strict |
+| The test kit's sweeps and indexes | As strict: names are put in the sweep's new order, and more bad steps are refused |
 | A lossy node keeps its leads beside full fellows | Narrower, as its rule became: the losses now come with a queue. A new test demands shunning without one |
 
 ## The manual
