@@ -50,6 +50,11 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 - 1,000 real nodes have never run. With mimics on a real etcd, changes of the map [cost no lease](111-suspicions.md#leases-at-1000-nodes).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
 
+## Fixed since ac1c0aa7
+
+| bug | how it showed |
+|---|---|
+
 ## Fixed since 92b0118b
 
 | bug | how it showed |

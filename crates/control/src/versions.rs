@@ -20,7 +20,7 @@ use unzoned_wire::{FORMAT, NodeId, OLDEST_FORMAT};
 use crate::ClusterMap;
 
 /// Raise `newest` with every change to how packets are encoded, and `oldest` only a release later.
-pub const WIRE: Span = Span { oldest: 12, newest: 12 };
+pub const WIRE: Span = Span { oldest: 13, newest: 13 };
 pub const FORMATS: Span = Span { oldest: OLDEST_FORMAT as u32, newest: FORMAT as u32 };
 
 /// The fields that a newer build has added to a part of the map. They are written back as they were read.

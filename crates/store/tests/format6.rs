@@ -50,7 +50,7 @@ fn all_objects_come_forward_and_the_old_files_go() {
     let dir = OLD.restore();
     drop(Node::unproved(dir.path()));
     assert!(!dir.path().join(JOURNAL).exists() && !dir.path().join("data/objects/keyspaces").exists());
-    assert!(fs::read_to_string(dir.path().join("identity")).unwrap().starts_with("unzoned format 9"));
+    assert!(fs::read_to_string(dir.path().join("identity")).unwrap().starts_with("unzoned format 10"));
     assert!(Node::unproved(dir.path()).contents().unwrap() == *WORLD);
 }
 
