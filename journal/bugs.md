@@ -54,6 +54,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 | bug | how it showed |
 |---|---|
+| [growth-brings-erased-names-back](bugs/growth-brings-erased-names-back.md) | After a node was added or drained, a cut had the names of accounts that had been erased |
 
 ## Fixed since 92b0118b
 

@@ -3,7 +3,7 @@
 //! It says nothing of cells, logs or loans, so it fits a world of any shape, and outlives changes to those.
 //! The manifest is written last. A folder without one is not a backup.
 //!
-//! A cut of a [chain](crate::timeline) has the same files, but only the objects that have changed, and the keys of those that have gone.
+//! A cut of a [chain](crate::timeline) has the same files, but only the objects that have changed, and a list of those that have [gone](crate::gone).
 
 use std::collections::HashSet;
 use std::io::ErrorKind;
@@ -17,10 +17,11 @@ use unzoned_api::channels::Starts;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::frames::{Cursor, Framer, Objects, Part, Reader};
+use crate::gone::Digest;
 use crate::{Folder, InMemory, Time, Timeline};
 
 /// Raise it when the files change, or the encoding of a session, a timer, a collection or a channel does.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 pub(crate) const MANIFEST: &str = "backup.json";
 
 /// Whose backup it is.
@@ -54,7 +55,7 @@ pub struct Manifest {
     /// For a cut: the layer that it changes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) after: Option<Link>,
-    /// For a cut: keys without values. Their objects have been deleted, unless one of its parts has them.
+    /// For a cut: digests of keys, without values. Their objects have been deleted, unless one of its parts has them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) gone: Option<Part>,
     /// For a layer that was [folded](crate::fold) from others: the cut whose moment it has.
@@ -100,7 +101,7 @@ impl Manifest {
 
     /// The same moment, as these files have it.
     pub(crate) fn folded(&self, after: Option<Link>, parts: Vec<Part>, gone: Option<Part>) -> Manifest {
-        Manifest { after, parts, gone, stands_for: Some(self.link()), ..self.clone() }
+        Manifest { format: FORMAT, after, parts, gone, stands_for: Some(self.link()), ..self.clone() }
     }
 
     /// Whether it was made of other layers, and not copied from the world.
@@ -154,7 +155,7 @@ impl Manifest {
     pub fn check_game(&self, game: &str) -> Result<()> {
         let ours = &self.origin.game;
         ensure!(
-            ours == game || ours.is_empty(),
+            ours.trim() == game || ours.is_empty(),
             "the backup is of another game: {ours:?}, and not {game:?}. Restore it with its own, or, if this is the \
              same one under a new name, give the nodes --game {ours}"
         );
@@ -286,8 +287,11 @@ impl<F: Folder> Archive<F> {
     /// `None` if no layer says anything of it.
     pub(crate) async fn find(&self, key: &Key) -> Result<Option<Option<Bytes>>> {
         for (layer, part) in self.parts() {
-            if let Some(bytes) = part.find(&self.folder, &layer.prefix, key).await? {
-                return Ok(Some((layer.manifest.gone != Some(part)).then_some(bytes)));
+            let are_gone = layer.manifest.gone == Some(part);
+            let entry = (are_gone && layer.manifest.format > 3).then(|| Digest::of(key).entry());
+            if let Some(bytes) = part.find(&self.folder, &layer.prefix, entry.as_ref().unwrap_or(key)).await?
+            {
+                return Ok(Some((!are_gone).then_some(bytes)));
             }
         }
         Ok(None)
@@ -318,7 +322,7 @@ pub(crate) struct Contents<'a, F> {
     left: Vec<(&'a Layer, Part)>,
     reader: Option<Reader<'a, F>>,
     /// The keys of the cuts so far.
-    decided: HashSet<Key>,
+    decided: HashSet<Digest>,
     /// Of all keys and values so far, whether or not they were the latest.
     pub read_bytes: u64,
 }
@@ -329,7 +333,7 @@ impl<F: Folder> Contents<'_, F> {
         Ok(self.read_any().await?.map(|(objects, are_gone)| if are_gone { Vec::new() } else { objects }))
     }
 
-    /// The same, but also the keys whose objects have been deleted. It says whether these are such.
+    /// The same, but also the entries of objects that have been deleted. It says whether these are such.
     pub async fn read_any(&mut self) -> Result<Option<(Objects, bool)>> {
         while let Some(&(Layer { prefix, manifest }, part)) = self.left.last() {
             let reader = match &mut self.reader {
@@ -342,11 +346,17 @@ impl<F: Folder> Contents<'_, F> {
             };
             self.read_bytes +=
                 objects.iter().map(|(key, it)| (key.as_str().len() + it.len()) as u64).sum::<u64>();
-            objects.retain(|(key, _)| match manifest.after {
-                Some(_) => self.decided.insert(key.clone()),
-                None => !self.decided.contains(key),
+            let are_gone = manifest.gone == Some(part);
+            objects.retain_mut(|(key, _)| match manifest.after {
+                Some(_) if are_gone => {
+                    let digest = Digest::listed_as(key);
+                    *key = digest.entry();
+                    self.decided.insert(digest)
+                }
+                Some(_) => self.decided.insert(Digest::of(key)),
+                None => self.decided.is_empty() || !self.decided.contains(&Digest::of(key)),
             });
-            return Ok(Some((objects, manifest.gone == Some(part))));
+            return Ok(Some((objects, are_gone)));
         }
         Ok(None)
     }
@@ -412,8 +422,8 @@ mod tests {
 
     #[test]
     fn a_newer_format_is_named_as_such_whatever_else_has_changed() {
-        let complaint = complaint(MANIFEST, |file| *file = br#"{"format": 4, "shelves": []}"#.into());
-        assert!(complaint.unwrap().contains("format 4"));
+        let complaint = complaint(MANIFEST, |file| *file = br#"{"format": 5, "shelves": []}"#.into());
+        assert!(complaint.unwrap().contains("format 5"));
     }
 
     /// They read formats 1 and 2, and could not read what this release stores.

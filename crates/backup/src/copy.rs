@@ -20,6 +20,7 @@ use crate::call::{Answer, Caller, Copied, Keys, Moment, Page, PageStart, Selecti
 use crate::claim;
 use crate::cut::make_cut;
 use crate::frames::{Objects, Part, Writer, check_size};
+use crate::gone::Digest;
 use crate::holders::{Holders, MomentLost, NoRoom, Tool};
 use crate::reach::Cluster;
 use crate::{Archive, Dispatch, Folder, InMemory, Manifest, NewFile, Origin, Plan};
@@ -333,8 +334,8 @@ impl<'a, D: Dispatch, F: Folder> Copier<'a, D, F> {
         parts.retain(|part| self.after.is_none() || part.objects > 0);
         let audit = audit.into_inner();
         parts.extend(self.write_part(audit.rescued.clone()).await?);
-        let gone = BTreeSet::from_iter(copied.values().flat_map(|it| &it.gone));
-        let gone = Vec::from_iter(gone.into_iter().map(|key| (key.clone(), Bytes::new())));
+        let gone = BTreeSet::from_iter(copied.values().flat_map(|it| &it.gone).map(Digest::of));
+        let gone = Vec::from_iter(gone.into_iter().map(|it| (it.entry(), Bytes::new())));
 
         let mut manifest = audit.into_manifest(self.origin.clone(), parts);
         (manifest.starts, manifest.taken_ms) = (cut.starts.clone(), Some(taken_ms));

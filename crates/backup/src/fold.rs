@@ -67,6 +67,7 @@ mod tests {
     use xxhash_rust::xxh3::xxh3_128;
 
     use super::*;
+    use crate::gone::Digest;
     use crate::{InMemory, Manifest, Origin, Time, Timeline};
 
     type World = BTreeMap<Key, Bytes>;
@@ -93,6 +94,7 @@ mod tests {
             gone.iter().for_each(|(key, _)| _ = world.remove(key));
             world.extend(changed.clone());
             let prefix = Name { ms: 10 * turn, kind: if turn > 1 { Kind::Cut } else { Kind::Base } }.prefix();
+            let gone = Vec::from_iter(gone.into_iter().map(|(key, it)| (Digest::of(&key).entry(), it)));
             let write = |number, objects| {
                 let mut writer = now(Writer::create(folder, &prefix, number));
                 now(writer.push(objects));

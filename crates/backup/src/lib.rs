@@ -23,6 +23,7 @@ mod fold;
 mod folder;
 mod follow;
 mod frames;
+mod gone;
 mod hold;
 mod holders;
 mod index;

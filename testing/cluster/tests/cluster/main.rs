@@ -19,6 +19,7 @@ mod exporting;
 mod faults;
 mod following;
 mod full_stops;
+mod gone_keys;
 mod histories;
 mod indexes;
 mod load;
