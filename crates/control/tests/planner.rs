@@ -109,7 +109,7 @@ impl World {
         let plan = |map: &ClusterMap| {
             let cells =
                 Vec::from_iter(map.cells.iter().map(|(&cell, wish)| (cell, wish.seats.clone(), wish.stage)));
-            (cells, map.nodes.len(), map.homes.clone(), map.moves.clone(), map.opened)
+            (cells, map.nodes.len(), map.homes.clone(), map.moves.clone(), map.opened, map.waits.clone())
         };
         let (mut changes, mut other_writes) = (0, 0);
         for _ in 0..seconds {
@@ -371,6 +371,65 @@ fn a_node_that_joins_without_room_gets_its_share_only_once_it_has_some() {
         world.room.insert(NodeId(6), room_bytes);
         world.reshape();
         assert_eq!(world.cells_of(NodeId(6)).count() > 0, has_cells);
+    }
+}
+
+/// So many nodes that lead one cell each, with this much room on each disk.
+fn with_one_cell_each(nodes: u16, room_bytes: u64) -> World {
+    let mut world = World::registered("", Policy { nodes: nodes.into(), ..Policy::default() });
+    (0..nodes).for_each(|_| world.join('a', 1));
+    world.room = (1..=nodes).map(|id| (NodeId(id), room_bytes)).collect();
+    world.reshape();
+    world
+}
+
+#[test]
+fn no_cell_retires_until_the_others_have_room_for_its_data_and_the_map_says_so() {
+    let causes: [fn(&mut World); 2] =
+        [|world| world.drain([4]).unwrap(), |world| world.map.nodes[3].profile.share = SPARE];
+    for cause in causes {
+        let mut world = with_one_cell_each(4, CELL_BYTES / 2);
+        let homes = world.homes.clone();
+        cause(&mut world);
+        world.reshape();
+        assert_eq!(world.homes, homes);
+        assert!(world.map.waits[0].starts_with("Retiring a cell waits for room on n1, n2, n3"));
+        world.room.values_mut().for_each(|room| *room = 10 * CELL_BYTES);
+        world.reshape();
+        assert_eq!((world.map.cells.len(), world.map.waits.len()), (3, 0));
+    }
+}
+
+#[test]
+fn a_spare_with_room_lets_a_drain_end_though_the_cell_cannot_retire() {
+    let mut world = with_one_cell_each(4, 0);
+    world.join('a', SPARE);
+    world.drain([4]).unwrap();
+    world.reshape();
+    assert_eq!((world.map.departed.len(), world.map.cells.len()), (1, 4));
+}
+
+#[test]
+fn a_rebuild_that_has_no_room_is_named_in_the_map() {
+    let mut world = with_one_cell_each(4, CELL_BYTES);
+    world.lose(&[4]);
+    world.heal();
+    assert!(world.map.waits[0].starts_with("Rebuilding a replica waits for room on n1, n2, n3."));
+}
+
+#[test]
+fn new_nodes_relieve_disks_that_have_no_room_for_a_new_cell() {
+    for added in [1, 2] {
+        let mut world = with_one_cell_each(3, CELL_BYTES / 2);
+        (0..added).for_each(|_| world.join('a', 1));
+        world.reshape();
+        assert!(world.cells_of(NodeId(4)).count() > 0);
+        assert!(world.map.waits[0].starts_with("Making cells for new nodes waits for room on n1, n2, n3."));
+        for (id, room) in &mut world.room {
+            *room += CELL_BYTES * world.map.cells.values().filter(|it| !it.seats.contains(id)).count() as u64;
+        }
+        world.reshape();
+        assert!(world.map.cells.len() > 3);
     }
 }
 

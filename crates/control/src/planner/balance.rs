@@ -10,14 +10,16 @@ use crate::{ClusterMap, Member};
 
 /// Moves replicas off draining nodes, out of crowded zones, and then from the fullest nodes to the emptiest. A node
 /// takes one at a time.
-pub(super) fn move_replicas(survey: &Survey, next: &mut ClusterMap) {
+///
+/// If the birth or the retirement of cells `is_held_up` for want of room, this may be what makes some.
+pub(super) fn move_replicas(survey: &Survey, room: &mut Room, is_held_up: bool, next: &mut ClusterMap) {
     let map = survey.map;
     let mut taking = survey.taking();
-    let (takers, surplus) = (survey.takers(), survey.surplus());
+    let (takers, surplus) = (survey.takers(), if is_held_up { Vec::new() } else { survey.surplus() });
     // While cells come and go, it is too early to say who has too much.
-    let is_steady =
-        map.cells.values().all(|wish| wish.stage == Stage::Open) && map.cells.len() == map.wanted_cells();
-    let (mut burdens, room) = (Burdens::of(map), Room::of(survey));
+    let is_steady = is_held_up
+        || map.cells.values().all(|wish| wish.stage == Stage::Open) && map.cells.len() == map.wanted_cells();
+    let mut burdens = Burdens::of(map);
     // Usually there are none, and the cells need not each look through all the nodes.
     let short_of_share = |burdens: &Burdens| -> Vec<&Member> {
         takers.iter().copied().filter(|it| burdens.held(it.id) < it.share() * map.replicas).collect()
@@ -55,7 +57,7 @@ pub(super) fn move_replicas(survey: &Survey, next: &mut ClusterMap) {
             None => &short,
         };
         let others: Vec<&Member> =
-            candidates.iter().copied().filter(|it| it.id != leaving.id).filter(is_better).collect();
+            candidates.iter().copied().filter(|it| !wish.seats.contains(&it.id)).filter(is_better).collect();
         let Some(newcomer) = burdens.newcomer(&staying, &room.among(&others, *cell)) else { continue };
         if taking.insert(newcomer.id) {
             super::reseat(next, survey, *cell, seat, newcomer.id);

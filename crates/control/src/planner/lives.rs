@@ -44,7 +44,7 @@ pub(super) fn release(survey: &Survey, next: &mut ClusterMap) {
 }
 
 /// Gives new cells to the nodes that lead fewer than their share. The world at most doubles at a time.
-pub(super) fn bear(survey: &Survey, next: &mut ClusterMap) {
+pub(super) fn bear(survey: &Survey, room: &mut Room, next: &mut ClusterMap) {
     let count = |stages: &[Stage]| next.cells.values().filter(|wish| stages.contains(&wish.stage)).count();
     let (open, young) = (count(&[Stage::Open]), count(&[Stage::Founding, Stage::Filling]));
     let takers = survey.sharers();
@@ -53,7 +53,7 @@ pub(super) fn bear(survey: &Survey, next: &mut ClusterMap) {
     if births == 0 || survey.has_forgotten_a_cell() {
         return;
     }
-    let (mut burdens, mut room) = (Burdens::of(next), Room::of(survey));
+    let mut burdens = Burdens::of(next);
     for _ in 0..births {
         let takers = room.among(&takers, CellId(next.births));
         if takers.len() < next.replicas {
@@ -76,15 +76,27 @@ pub(super) fn bear(survey: &Survey, next: &mut ClusterMap) {
     }
 }
 
-/// Retires the cells that are too many, a quarter of the world at a time.
-pub(super) fn retire(survey: &Survey, next: &mut ClusterMap) {
-    let retiring = next.cells.values().filter(|wish| wish.stage == Stage::Retiring).count();
-    let room = next.cells.len().div_ceil(4).saturating_sub(retiring);
+/// Retires the cells that are too many, a quarter of the world at a time. That cannot be undone, so the cells that stay
+/// must have room for all of a cell's data before it begins.
+pub(super) fn retire(survey: &Survey, room: &mut Room, next: &mut ClusterMap) {
+    let (cells, surplus) = (&survey.map.cells, survey.surplus());
+    if surplus.is_empty() {
+        return;
+    }
+    let staying = cells.iter().filter(|(cell, it)| it.stage < Stage::Retiring && !surplus.contains(cell));
+    let heirs = Vec::from_iter(staying.map(|(_, wish)| &wish.seats[..]));
+    let retiring = Vec::from_iter(cells.iter().filter(|(_, wish)| wish.stage == Stage::Retiring));
+    if !retiring.iter().all(|(cell, _)| room.share_out(**cell, &heirs)) {
+        return;
+    }
+    let most = cells.len().div_ceil(4).saturating_sub(retiring.len());
     let is_taking = |cell: &CellId| survey.map.moves.iter().any(|order| order.to == *cell);
-    for cell in survey.surplus().into_iter().filter(|cell| !is_taking(cell)).take(room) {
+    for &cell in surplus.iter().filter(|cell| !is_taking(cell)).take(most) {
         // Only an open cell takes new sessions.
         let is_last = next.cells.iter().all(|(other, wish)| *other == cell || wish.stage != Stage::Open);
-        if let Some(wish) = next.cells.get_mut(&cell).filter(|it| it.stage != Stage::Founding && !is_last) {
+        if let Some(wish) = next.cells.get_mut(&cell).filter(|it| it.stage != Stage::Founding && !is_last)
+            && room.share_out(cell, &heirs)
+        {
             wish.stage = Stage::Retiring;
         }
     }

@@ -6,7 +6,8 @@
 //!
 //! From then on, a lost node's replicas come first ([`rebuilds`]). While no node is missing, cells get the
 //! [`replicas`] that were asked for, are born and retired ([`lives`]), [`slots`] follow, and replicas ([`balance`]) and
-//! [`leads`] are evened out. The cells' [`rolls`] are kept at all times.
+//! [`leads`] are evened out. The cells' [`rolls`] are kept at all times. No step sends a node more than it has [`room`] for, and
+//! operators are told what [`waits`].
 //!
 //! It has no I/O, clock or randomness, and remembers nothing that matters: a new planner can take over
 //! at any moment, and is only slower to conclude that a node is lost.
@@ -22,6 +23,7 @@ mod rolls;
 mod room;
 mod slots;
 mod survey;
+mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -150,16 +152,23 @@ impl Planner {
 
     /// Takes the first kind of step that is due, so that each kind sees the map as it is.
     fn tend(&mut self, now: Time, survey: &Survey, next: &mut ClusterMap) {
-        self.replace(now, survey, next);
-        let mut steps: Vec<fn(&Survey, &mut ClusterMap)> = vec![slots::learn, lives::advance, lives::release];
-        let may_reshape = survey.is_calm() && now - self.shares.1 >= self.policy.reshape_after;
-        if may_reshape {
-            steps.extend([replicas::grow, lives::bear, lives::retire, slots::plan, balance::move_replicas]);
+        let lost = self.give_up_on_lost(now, survey, next);
+        let mut waits = Vec::new();
+        if next.cells == survey.map.cells && (!lost.is_empty() || survey.health.values().any(Report::is_full))
+        {
+            let rebuild = |survey: &Survey, room: &mut Room, next: &mut ClusterMap| {
+                rebuilds::start(survey, room, &lost, self.policy.rebuilds_per_node, next)
+            };
+            waits.extend(waits::attempt("Rebuilding a replica", rebuild, survey, next));
         }
-        for step in steps {
+        for step in [slots::learn, lives::advance, lives::release] {
             if next == survey.map {
                 step(survey, next);
             }
+        }
+        let may_reshape = survey.is_calm() && now - self.shares.1 >= self.policy.reshape_after;
+        if may_reshape {
+            waits.extend(reshape(survey, next));
         }
         let is_rested = now - self.leader_moved_at >= self.policy.reshape_after;
         if may_reshape && is_rested && next == survey.map {
@@ -167,6 +176,10 @@ impl Planner {
             if next != survey.map {
                 self.leader_moved_at = now;
             }
+        }
+        // After a step, the later ones have not been looked at.
+        if next == survey.map {
+            next.waits = waits;
         }
     }
 
@@ -216,8 +229,8 @@ impl Planner {
         next.settle_founders();
     }
 
-    /// Gives the replicas of lost nodes to others.
-    fn replace(&self, now: Time, survey: &Survey, next: &mut ClusterMap) {
+    /// Returns the nodes whose replicas should go to others.
+    fn give_up_on_lost(&self, now: Time, survey: &Survey, next: &mut ClusterMap) -> BTreeSet<NodeId> {
         for member in &mut next.nodes {
             let is_overdue =
                 self.away_for(now, member.id).is_some_and(|time| time >= self.policy.replace_after);
@@ -231,11 +244,33 @@ impl Planner {
             wish.stage == Stage::Founding && wish.seats.iter().any(|id| lost.contains(id))
         });
         next.ancestry.abandoned.extend(abandoned.map(|(cell, _)| cell));
-        let is_any_full = survey.health.values().any(Report::is_full);
-        if (!lost.is_empty() || is_any_full) && next.cells == survey.map.cells {
-            rebuilds::start(survey, &lost, self.policy.rebuilds_per_node, next);
+        lost
+    }
+}
+
+/// Takes the first step that is due towards the shape that the nodes ask for. Returns those that wait for room.
+fn reshape(survey: &Survey, next: &mut ClusterMap) -> Vec<String> {
+    type Step = fn(&Survey, &mut Room, &mut ClusterMap);
+    let steps: [(&str, Step); 4] = [
+        ("Giving cells more replicas", replicas::grow),
+        ("Making cells for new nodes", lives::bear),
+        ("Retiring a cell", lives::retire),
+        ("Moving data between cells", slots::plan),
+    ];
+    let mut waits = Vec::new();
+    for (what, step) in steps {
+        if next == survey.map {
+            waits.extend(waits::attempt(what, step, survey, next));
         }
     }
+    if next == survey.map {
+        let is_held_up = !waits.is_empty() && next.moves.is_empty();
+        let step = |survey: &Survey, room: &mut Room, next: &mut ClusterMap| {
+            balance::move_replicas(survey, room, is_held_up, next)
+        };
+        waits.extend(waits::attempt("Moving a replica", step, survey, next));
+    }
+    waits
 }
 
 /// Puts `newcomer` in a seat. If that was the leader's, the live replica that leads least is to lead.

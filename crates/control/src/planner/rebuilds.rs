@@ -12,7 +12,13 @@ use crate::placement::{Burdens, zone_mates};
 use crate::{ClusterMap, LedCell, Member, Report};
 
 /// Starts every rebuild that there is room for: one to a cell, and first in the cells with the fewest live voters.
-pub(super) fn start(survey: &Survey, lost: &BTreeSet<NodeId>, per_node: usize, next: &mut ClusterMap) {
+pub(super) fn start(
+    survey: &Survey,
+    room: &mut Room,
+    lost: &BTreeSet<NodeId>,
+    per_node: usize,
+    next: &mut ClusterMap,
+) {
     let Survey { map, health, .. } = *survey;
     let (mut sending, mut taking) = (Counts::default(), Counts::default());
     let mut needy: Vec<(usize, NodeId, &LedCell)> = Vec::new();
@@ -34,7 +40,7 @@ pub(super) fn start(survey: &Survey, lost: &BTreeSet<NodeId>, per_node: usize, n
     }
     needy.sort_by_key(|&(live, _, led)| (live, led.cell));
 
-    let (takers, mut burdens, mut room) = (survey.takers(), Burdens::of(map), Room::of(survey));
+    let (takers, mut burdens) = (survey.takers(), Burdens::of(map));
     let has_spare_for_each = takers.iter().filter(|member| member.share() == 0).count() >= lost.len();
     for (_, leader, led) in needy {
         let seats = survey.seats(led.cell);
@@ -42,7 +48,8 @@ pub(super) fn start(survey: &Survey, lost: &BTreeSet<NodeId>, per_node: usize, n
         let Some(seat) = seat.filter(|_| sending.of(leader) < per_node) else { continue };
         let staying: Vec<&Member> =
             seats.iter().filter(|&&id| id != seats[seat]).filter_map(|&id| map.member(id)).collect();
-        let takers = room.among(&takers, led.cell);
+        let unseated = Vec::from_iter(takers.iter().copied().filter(|it| !seats.contains(&it.id)));
+        let takers = room.among(&unseated, led.cell);
         let Some(best) = burdens.newcomer(&staying, &takers) else { continue };
         // If the best is busy another will do, unless that would crowd a zone, or take a spare's job from it.
         let will_do = |other: &&Member| {

@@ -16,7 +16,7 @@ pub(super) fn asked(map: &ClusterMap, default: usize) -> usize {
 }
 
 /// Adds a seat to each cell that is short of one, and ready for it. A node takes one at a time.
-pub(super) fn grow(survey: &Survey, next: &mut ClusterMap) {
+pub(super) fn grow(survey: &Survey, room: &mut Room, next: &mut ClusterMap) {
     let (map, sharers) = (survey.map, survey.sharers());
     next.replicas = map.asked_replicas.min(sharers.len()).max(map.replicas);
     let is_short = |wish: &Wish| wish.stage == Stage::Open && wish.seats.len() < next.replicas;
@@ -24,7 +24,7 @@ pub(super) fn grow(survey: &Survey, next: &mut ClusterMap) {
     if short.is_empty() {
         return;
     }
-    let (mut burdens, mut taking, room) = (Burdens::of(map), survey.taking(), Room::of(survey));
+    let (mut burdens, mut taking) = (Burdens::of(map), survey.taking());
     for (&cell, wish) in short.into_iter().filter(|(cell, wish)| is_settled(survey, **cell, wish)) {
         let seated: Vec<&Member> = wish.seats.iter().filter_map(|&id| map.member(id)).collect();
         let roomy = room.among(&sharers, cell);

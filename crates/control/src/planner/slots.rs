@@ -7,7 +7,7 @@ use std::iter;
 use unzoned_base::{SLOTS, Slot};
 use unzoned_wire::{CellId, Move, Run, Stage};
 
-use super::Survey;
+use super::{Room, Survey};
 use crate::ClusterMap;
 
 /// A new cell takes its slots from this many at once. Each gives at least that part of a share, though it may then be a
@@ -27,7 +27,7 @@ pub(super) fn learn(survey: &Survey, next: &mut ClusterMap) {
     }
 }
 
-pub(super) fn plan(survey: &Survey, next: &mut ClusterMap) {
+pub(super) fn plan(survey: &Survey, room: &mut Room, next: &mut ClusterMap) {
     let mut held: BTreeMap<CellId, Vec<Run>> = BTreeMap::new();
     next.homes.runs().for_each(|run| held.entry(run.holder).or_default().push(run));
     let count =
@@ -52,9 +52,10 @@ pub(super) fn plan(survey: &Survey, next: &mut ClusterMap) {
     }
     givers.sort_by_key(|&giver| Reverse(giver));
     takers.sort();
+    takers.retain(|&(_, cell)| room.take(survey.seats(cell), 0));
     // Shares are rounded, and cells come and go, so there may be slots to place and nobody who is short of them.
     if takers.is_empty() && next.moves.is_empty() && matches!(givers.first(), Some((true, ..))) {
-        let open = next.cells.iter().filter(|(_, wish)| wish.stage == Stage::Open);
+        let open = next.cells.iter().filter(|(_, it)| it.stage == Stage::Open && room.take(&it.seats, 0));
         takers.extend(open.map(|(cell, _)| (count(cell), *cell)).min());
         // That one may have been about to give.
         givers.retain(|&(is_retiring, ..)| is_retiring);
@@ -100,7 +101,7 @@ mod tests {
         map.homes = SlotMap::founded(3);
         map.homes.learn(Run { holder: CellId(1), version: 1, ..map.homes.run(Slot(SLOTS - 1)) });
         let mut next = map.clone();
-        plan(&Survey::new(&map, &Health::new()), &mut next);
+        plan(&Survey::new(&map, &Health::new()), &mut Room::default(), &mut next);
         assert_eq!(Vec::from_iter(next.moves.iter().map(|it| (it.from.0, it.to.0))), [(1, 0)]);
     }
 }

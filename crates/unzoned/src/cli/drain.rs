@@ -125,6 +125,8 @@ fn progress(map: &ClusterMap, names: &[String]) -> String {
         format!(
             "{work}. But etcd may have lost data, so no node may leave until every cell has confirmed its replicas: see `status`"
         )
+    } else if !map.waits.is_empty() {
+        format!("{work}. {}", map.waits.join(". "))
     } else if replicas == 0 {
         format!(
             "{work}. A node leaves once every cell has a leader that does without it. If this lasts, see `status`"
@@ -163,5 +165,11 @@ mod tests {
         // The leader has confirmed a roll with a node that the map does not know.
         map.cells.get_mut(&CellId(0)).unwrap().roll.nodes.insert(NodeId(4));
         assert_eq!(outlook(&map, &names), Outlook::Leaving);
+    }
+
+    #[test]
+    fn a_drain_says_what_the_planner_waits_for() {
+        let map = ClusterMap { waits: vec!["It waits for room".into()], ..ClusterMap::new(ClusterId(1)) };
+        assert!(progress(&map, &[]).ends_with("It waits for room"));
     }
 }

@@ -9,6 +9,7 @@ use bytesize::ByteSize;
 use serde::Serialize;
 use serde_json::{Value, json};
 use unzoned_cell::{CellId, NodeId, Role};
+use unzoned_control::Member;
 use unzoned_control::local::{Addresses, ClusterFile};
 use unzoned_node::{AdminAccess, AdminError, NodeStatus};
 
@@ -56,7 +57,7 @@ struct Cell {
 
 impl Status {
     pub fn run(self, game: &unzoned_api::Handlers) -> anyhow::Result<()> {
-        let nodes = self.ask()?;
+        let (nodes, waits) = self.ask()?;
         let cells = cells(&nodes);
         // The inspector would wait for a cell that has no leader.
         let are_led = !cells.is_empty() && cells.iter().all(|cell| cell.is_led);
@@ -64,13 +65,13 @@ impl Status {
         let text = if self.json {
             format!(
                 "{:#}",
-                json!({"nodes": nodes.iter().map(Node::json).collect::<Vec<_>>(), "cells": cells, "sweeps": sweeps})
+                json!({"nodes": nodes.iter().map(Node::json).collect::<Vec<_>>(), "cells": cells, "sweeps": sweeps, "waits": waits})
             )
         } else {
             let mut left = sweeps.unwrap_or_default();
             left.retain(|it| it.run.as_ref().is_none_or(|run| !run.is_done));
             let left = (!left.is_empty()).then(|| format!("\n\n{}", sweep::progress_table(&left)));
-            tables(&nodes, &cells) + &left.unwrap_or_default()
+            tables(&nodes, &cells, &waits) + &left.unwrap_or_default()
         };
         output::print(&text)?;
         for node in &nodes {
@@ -82,7 +83,8 @@ impl Status {
         Ok(())
     }
 
-    fn ask(&self) -> anyhow::Result<Vec<Node>> {
+    /// Returns the nodes, and what the planner waits for.
+    fn ask(&self) -> anyhow::Result<(Vec<Node>, Vec<String>)> {
         let cluster = self.cluster.parse::<Addresses>()?;
         ensure!(
             !cluster.admin.is_empty(),
@@ -97,23 +99,23 @@ impl Status {
             Node { admin, name, answer }
         });
         let mut nodes = Vec::from_iter(nodes);
+        let mut joined = nodes.iter().filter(|node| node.status().is_some_and(|it| it.format.is_some()));
+        let Some((source, map)) = joined.find_map(|node| Some((&node.admin, admin.map(&node.admin).ok()?)))
+        else {
+            return Ok((nodes, Vec::new()));
+        };
         if listed.is_empty() {
-            nodes.extend(ask_the_rest(&admin, &nodes));
+            nodes.extend(ask_the_rest(&admin, &nodes, source, map.nodes));
         }
-        Ok(nodes)
+        Ok((nodes, map.waits))
     }
 }
 
-/// The nodes in the map that are not among those `asked`.
-fn ask_the_rest(admin: &Admin, asked: &[Node]) -> Vec<Node> {
-    let mut joined = asked.iter().filter(|node| node.status().is_some_and(|status| status.format.is_some()));
-    let Some((source, map)) = joined.find_map(|node| Some((&node.admin, admin.map(&node.admin).ok()?)))
-    else {
-        return Vec::new();
-    };
+/// The `members` that are not among those `asked`. The map came from `source`.
+fn ask_the_rest(admin: &Admin, asked: &[Node], source: &str, members: Vec<Member>) -> Vec<Node> {
     let scheme = source.split_once("://").map_or("http", |(scheme, _)| scheme);
     let announced =
-        map.nodes.into_iter().map(|it| (it.profile.name, format!("{scheme}://{}", it.profile.admin)));
+        members.into_iter().map(|it| (it.profile.name, format!("{scheme}://{}", it.profile.admin)));
     let is_new = |(name, address): &(String, String)| {
         asked.iter().all(|node| node.name.as_ref() != Some(name) && node.admin != *address)
     };
@@ -211,7 +213,7 @@ fn cells(nodes: &[Node]) -> Vec<Cell> {
     cells.collect()
 }
 
-fn tables(nodes: &[Node], cells: &[Cell]) -> String {
+fn tables(nodes: &[Node], cells: &[Cell], waits: &[String]) -> String {
     let mut text = table(
         ["NODE", "ADMIN", "STATE", "ID", "LEADS", "SESSIONS", "TASKS/S", "MEMORY", "VMCLOCK", "BUILD"],
         nodes.iter().map(Node::row),
@@ -244,6 +246,7 @@ fn tables(nodes: &[Node], cells: &[Cell]) -> String {
              nodes are up that are no spares."
         );
     }
+    text.extend(waits.iter().map(|wait| format!("\n\nWAITING: {wait}.")));
     for (strain, names) in by_remark(nodes, |node| &node.conditions.strains) {
         text += &format!("\n\nSTRAINED at {names}: {strain}.");
     }
@@ -308,7 +311,7 @@ mod tests {
             });
             Node { admin: String::new(), name: None, answer: Ok(serde_json::from_value(status).unwrap()) }
         });
-        tables(&nodes, &cells(&nodes))
+        tables(&nodes, &cells(&nodes), &[])
     }
 
     #[test]
