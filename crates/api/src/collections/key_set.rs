@@ -62,8 +62,9 @@ impl<'t, 'a> KeySet<'t, 'a> {
         Ok((page.entries.into_iter().take(limit).map(|(key, _)| key).collect(), has_more))
     }
 
-    /// Whether this is a set's branch, which has been decoded. It only shows the way: no key comes into a leaf's stretch, and
-    /// none of that stretch goes to another leaf, unless the leaf is written.
+    /// Whether this is a set's branch, which has been decoded. It only shows the way: while a leaf has the same bytes, it
+    /// has lost none of its stretch. That begins at its least key, unless the leaf is the first, and its end moves down only in a
+    /// split, which the leaf counts.
     pub fn is_branch(value: &Value) -> bool {
         value
             .decoded()

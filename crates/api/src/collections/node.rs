@@ -36,6 +36,14 @@ pub(super) struct Node<K> {
     /// The root, for operators. Any other node has it, unless an earlier release was the last to change it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub of: Option<Key>,
+    /// How often a set's leaf has given up the end of its stretch. It may then have just the keys that it had before it grew,
+    /// and [live queries](super::KeySet::is_branch) go by its bytes. Its new bound would do too, but may name an erased account.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub splits: u64,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 /// Where a node's keys must lie, by the branches above it.
@@ -64,7 +72,7 @@ impl<K: Clone> Clone for Node<K> {
             copy.extend_from_slice(items);
             copy
         }
-        let Node { height, keys, values, children, counts, samples, of } = self;
+        let Node { height, keys, values, children, counts, samples, of, splits } = self;
         let (keys, values) = (with_room(keys), with_room(values));
         Node {
             height: *height,
@@ -74,11 +82,12 @@ impl<K: Clone> Clone for Node<K> {
             counts: counts.clone(),
             samples: samples.clone(),
             of: of.clone(),
+            splits: *splits,
         }
     }
 }
 
-/// The derive cannot leave a field out. Without the last two, a node is just what format 8 has stored, and keeps its fast path.
+/// The derive cannot leave a field out. Without the last three, a node is just what format 8 has stored, and keeps its fast path.
 macro_rules! impl_codec {
     ($($field:ident $name:literal)*) => {
         impl<K: Sortable + Codec> Codec for Node<K> {
@@ -86,7 +95,7 @@ macro_rules! impl_codec {
 
             #[inline]
             fn encode<S: Sink>(&self, sink: &mut S) {
-                sink.put(&[FIVE_FIELDS[0] + u8::from(!self.samples.is_empty()) + u8::from(self.of.is_some())]);
+                sink.put(&[FIVE_FIELDS[0] + self.optional_fields().map(u8::from).iter().sum::<u8>()]);
                 $(sink.put($name); self.$field.encode(sink);)*
                 if !self.samples.is_empty() {
                     sink.put(SAMPLES);
@@ -96,31 +105,38 @@ macro_rules! impl_codec {
                     sink.put(OF);
                     self.of.encode(sink);
                 }
+                if self.splits > 0 {
+                    sink.put(SPLITS);
+                    self.splits.encode(sink);
+                }
             }
 
             #[inline]
             fn decode(input: &mut Input<'_>) -> Option<Self> {
-                let has_sixth = input.expect(FIVE_FIELDS).is_none();
-                if has_sixth {
-                    input.expect(SIX_FIELDS)?;
-                }
+                let mut left = input.entries()?.checked_sub(5)?;
                 $(input.expect($name)?; let $field = Codec::decode(input)?;)*
-                let (samples, of) = match has_sixth {
-                    true if input.expect(OF).is_some() => (Bytes::new(), Some(<Key as Codec>::decode(input)?)),
-                    true => (input.expect(SAMPLES).and_then(|()| Bytes::decode(input)).filter(|it| !it.is_empty())?, None),
-                    false => (Bytes::new(), None),
-                };
-                Some(Node { $($field,)* samples, of })
+                let mut node = Node { $($field,)* samples: Bytes::new(), of: None, splits: 0 };
+                if left > 0 && input.expect(SAMPLES).is_some() {
+                    (node.samples, left) = (Bytes::decode(input).filter(|it| !it.is_empty())?, left - 1);
+                }
+                if left > 0 && input.expect(OF).is_some() {
+                    (node.of, left) = (Some(<Key as Codec>::decode(input)?), left - 1);
+                }
+                if left > 0 && input.expect(SPLITS).is_some() {
+                    (node.splits, left) = (<u64 as Codec>::decode(input).filter(|&it| it > 0)?, left - 1);
+                }
+                (left == 0).then_some(node)
             }
 
             #[inline]
             fn is_same(&self, other: &Self) -> bool {
-                $(self.$field.is_same(&other.$field) &&)* self.samples.is_same(&other.samples) && self.of == other.of
+                $(self.$field.is_same(&other.$field) &&)* self.samples.is_same(&other.samples)
+                    && (&self.of, self.splits) == (&other.of, other.splits)
             }
 
             #[inline]
             fn compare(&self, old: &Self, changes: &mut Changes) {
-                if self.samples.is_empty() != old.samples.is_empty() || self.of.is_some() != old.of.is_some() {
+                if self.optional_fields() != old.optional_fields() {
                     return changes.replace(old, self);
                 }
                 changes.keep(FIVE_FIELDS.len());
@@ -133,15 +149,19 @@ macro_rules! impl_codec {
                     changes.keep(OF.len());
                     self.of.compare(&old.of, changes);
                 }
+                if self.splits > 0 {
+                    changes.keep(SPLITS.len());
+                    self.splits.compare(&old.splits, changes);
+                }
             }
         }
     };
 }
 
 const FIVE_FIELDS: &[u8; 1] = b"\x85";
-const SIX_FIELDS: &[u8; 1] = b"\x86";
 const SAMPLES: &[u8; 8] = b"\xa7samples";
 const OF: &[u8; 3] = b"\xa2of";
+const SPLITS: &[u8; 7] = b"\xa6splits";
 pub(super) const KIND: &str = "@node";
 
 impl_codec!(height b"\xa6height" keys b"\xa4keys" values b"\xa6values" children b"\xa8children" counts b"\xa6counts");
@@ -176,8 +196,13 @@ impl<K: Sortable> Object for Node<K> {
 
 impl<K: Sortable> Node<K> {
     pub fn empty() -> Node<K> {
-        let (keys, values, children, counts, samples, of) = Default::default();
-        Node { height: 0, keys, values, children, counts, samples, of }
+        let (keys, values, children, counts, samples, of, splits) = Default::default();
+        Node { height: 0, keys, values, children, counts, samples, of, splits }
+    }
+
+    /// Whether each of those is stored.
+    fn optional_fields(&self) -> [bool; 3] {
+        [!self.samples.is_empty(), self.of.is_some(), self.splits > 0]
     }
 
     pub fn is_leaf(&self) -> bool {
@@ -267,6 +292,7 @@ impl<K: Sortable> Node<K> {
                 left.checked_sub(weight(self.value_at(place))).map(|rest| left = rest).is_some()
             };
             let middle = (0..self.keys.len()).take_while(fits).count().max(1);
+            self.splits += u64::from(self.values.is_empty());
             upper.keys = self.keys.split_off(middle);
             upper.values = self.values.split_off(middle.min(self.values.len()));
             return (upper.keys[0].clone(), upper);

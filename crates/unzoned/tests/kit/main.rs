@@ -6,6 +6,7 @@ mod duties;
 mod elsewhere;
 mod erasure;
 mod events;
+mod following;
 mod ids;
 mod indexes;
 mod live;
