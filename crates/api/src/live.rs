@@ -38,6 +38,9 @@ use crate::shape::Signature;
 use crate::value::Value;
 use crate::{Handler, Handlers, Key, Result, Task, Tx, arguments, code, guessable, reject, watch};
 
+/// The most objects that a live query may read. Each is a subscription at each node that has watchers.
+const MAX_READS: usize = 512;
+
 /// A rule that lets in everybody who has logged in.
 pub fn anyone<Arguments>(_: &Tx<'_>, _: &Arguments) -> Result<bool> {
     Ok(true)
@@ -124,7 +127,7 @@ fn arguments_in(key: &Key) -> Result<Vec<u8>> {
 }
 
 fn run<T: Task>(handlers: &Handlers, call: &Call<'_>, host: &mut dyn Host, args: &[u8]) -> Result<Effects> {
-    let (name, mut host) = (T::NAME, Noting { host, read: Vec::new() });
+    let (name, mut host) = (T::NAME, Noting { host, read: BTreeMap::new() });
     let effects = Tx::attempt(handlers, call, &mut host, |tx| {
         let reply = arguments::decode_arguments::<T>(args)?.run(tx);
         if tx.is_fickle.get() {
@@ -142,23 +145,29 @@ fn run<T: Task>(handlers: &Handlers, call: &Call<'_>, host: &mut dyn Host, args:
             "the live query `{name}` tried to change the world: it may only read"
         ));
     }
-    let passed = host.read.into_iter().filter(|(_, value)| KeySet::is_branch(value)).map(|(key, _)| key);
-    let reply = rmp_serde::to_vec(&LiveReply { shown: effects.reply, passed: passed.collect() });
+    if host.read.len() > MAX_READS {
+        return Err(reject!(
+            code = code::TOO_LARGE,
+            "a live query may read {MAX_READS} objects, and this one has read {}",
+            host.read.len()
+        ));
+    }
+    let passed = host.read.into_iter().filter(|(_, value)| value.as_ref().is_some_and(KeySet::is_branch));
+    let reply =
+        rmp_serde::to_vec(&LiveReply { shown: effects.reply, passed: passed.map(|it| it.0).collect() });
     Ok(Effects { reply: reply.expect("it is plain data").into(), ..effects })
 }
 
-/// Notes which of the runtime's own objects are read.
+/// Notes what is read.
 struct Noting<'a> {
     host: &'a mut dyn Host,
-    read: Vec<(Key, Value)>,
+    read: BTreeMap<Key, Option<Value>>,
 }
 
 impl Host for Noting<'_> {
     fn get(&mut self, key: &Key, access: Access) -> Result<Option<Value>, Missing> {
         let value = self.host.get(key, access)?;
-        self.read.extend(
-            value.iter().filter(|_| key.as_str().starts_with('@')).map(|it| (key.clone(), it.clone())),
-        );
+        self.read.insert(key.clone(), value.clone());
         Ok(value)
     }
 

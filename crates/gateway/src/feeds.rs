@@ -38,6 +38,8 @@ pub(crate) struct Feeds {
     round: Round,
     /// The subscriptions to live queries, which are not with cells.
     pub wishes: Wishes,
+    /// These cells have a feed even without subscriptions, since its pushes show who leads them.
+    kept: BTreeSet<CellId>,
 }
 
 struct Subscription {
@@ -69,8 +71,8 @@ struct Feed {
 
 impl Feeds {
     pub fn new(gateway: GatewayId, shards: u16, seed: u64) -> Feeds {
-        let ((subscriptions, feeds), wishes) = (Default::default(), Wishes::new(gateway.shard, shards));
-        Feeds { gateway, subscriptions, feeds, last_id: 0, last_name: seed, round: Round(1), wishes }
+        let ((subscriptions, feeds, kept), wishes) = (Default::default(), Wishes::new(gateway.shard, shards));
+        Feeds { gateway, subscriptions, feeds, last_id: 0, last_name: seed, round: Round(1), wishes, kept }
     }
 
     /// The search begins at `cell`: the key's home, or where the object was last heard of.
@@ -86,6 +88,14 @@ impl Feeds {
         self.last_id += 1;
         self.wishes.add(SubscriptionId(self.last_id), wish);
         SubscriptionId(self.last_id)
+    }
+
+    pub fn set_kept(&mut self, cell: CellId, is_kept: bool) {
+        if !is_kept {
+            self.kept.remove(&cell);
+        } else if self.kept.insert(cell) {
+            self.feed(cell);
+        }
     }
 
     /// Asks for an update whether or not anything has changed. Those of the returned round, and of later ones,
@@ -185,10 +195,12 @@ impl Feeds {
     }
 
     /// An object may have left a cell that has gone, or has been silent for long. Its home knows where it went.
-    fn fall_back_on_homes(&mut self, now: Time, layout: &Layout) {
-        let mut strays = Vec::new();
+    /// Call this before each poll. Returns those cells.
+    pub fn fall_back_on_homes(&mut self, now: Time, layout: &Layout) -> Vec<CellId> {
+        let (mut lost, mut strays) = (Vec::new(), Vec::new());
         for (&cell, feed) in &mut self.feeds {
             if layout.is_gone(cell) || feed.silent_since.take_if(|since| now - *since >= LEASE).is_some() {
+                lost.push(cell);
                 strays.extend(
                     feed.members.iter().filter(|id| layout.home(&self.subscriptions[id].key) != cell),
                 );
@@ -199,17 +211,18 @@ impl Feeds {
             let cell = layout.home(&subscription.key);
             self.place(id, Subscription { cell, since: self.round, ..subscription });
         }
+        lost
     }
 
     /// Sends the orders that are due, and says when more may be.
     pub fn poll(&mut self, now: Now, context: &mut Context) -> Option<Time> {
-        self.fall_back_on_homes(now.time, context.cells.layout());
         self.feeds.retain(|&cell, feed| {
             let has_news = !feed.untold.is_empty() || feed.unconfirmed_bytes >= CONFIRM_BYTES;
             if now.time < feed.send_at && (feed.untaken.is_some() || !has_news) {
                 return true;
             }
-            if feed.members.is_empty() && (feed.untold.is_empty() || feed.untaken.is_some()) {
+            let is_needless = feed.members.is_empty() && !self.kept.contains(&cell);
+            if is_needless && (feed.untold.is_empty() || feed.untaken.is_some()) {
                 // Whatever the cell still has lapses with the feed.
                 return false;
             }

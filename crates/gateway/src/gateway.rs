@@ -266,6 +266,7 @@ impl Gateway {
                 Outcome::Push(push) => {
                     let from = (response.session_at, response.connection);
                     context.eras.extend(&push.eras);
+                    self.live.handle_term(now.time, from.0, push.term, feeds);
                     for update in feeds.handle_push(now.time, from, *push, context) {
                         match self.listeners.has(update.id) {
                             true => self.listeners.handle_update(update, feeds, context),
@@ -418,6 +419,9 @@ impl Gateway {
             self.with(now, id, |connection, context| connection.poll(now, context));
         }
         self.pass_notes(now);
+        for cell in self.feeds.fall_back_on_homes(now.time, self.context.cells.layout()) {
+            self.live.handle_lost(now.time, cell, &mut self.feeds);
+        }
         let live_at = self.live.poll(now, &mut self.context);
         let asker = |id| self.connections.get(&id)?.connection.asker();
         let watches_at = self.watches.poll(now, asker, &mut self.feeds, &mut self.context);

@@ -6,12 +6,14 @@
 //!   audience ── Want, round 7 ──> runner ── Work::Query ────────> a cell      at most once a tick, one at a time
 //!            <─ Update, round 7 ─        <─ the reply, and a digest of each object that it has read
 //!                                        <─ feeds: those objects' digests     if one differs, it runs again
+//!                                        <─ feeds: that cell's term           and so it does under a new leader
 //! ```
 //!
 //! An update of round R is from a run that was sent after the `Want` of round R had come, just as in a
 //! [feed](unzoned_wire::feed). Each run is sent after the last was answered, so none sees an older world.
 
 mod inputs;
+mod leaders;
 mod places;
 mod runner;
 

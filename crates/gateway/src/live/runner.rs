@@ -1,4 +1,5 @@
-//! Has the queries run that are this gateway's to run: when somebody new wants one, and when what it read has changed.
+//! Has the queries run that are this gateway's to run: when somebody new wants one, and when anything
+//! that its reply depends on has changed: what it read, or the leader whose build ran it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,6 +12,7 @@ use unzoned_wire::request::{Connection, Request, Work};
 use unzoned_wire::{CellId, GatewayId, Now, Time};
 
 use super::inputs::Inputs;
+use super::leaders::Leaders;
 use super::places::{Places, Streak};
 use super::{Body, Wish};
 use crate::Event;
@@ -20,8 +22,12 @@ use crate::names::salt;
 
 /// A run that is unanswered for this long is tried in another cell. A task would have been given up by then.
 const MOVE_AFTER_SILENCE: Duration = Duration::from_secs(5);
+/// The queries of a leader that has gone run again this far apart, since its successor has just got all tasks too.
+const RERUN_INTERVAL: Duration = Duration::from_millis(1);
+/// But all within this time.
+const RERUNS_WITHIN: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct QueryId(u64);
 
 /// A gateway of this node, and its name for the subscription.
@@ -37,6 +43,7 @@ pub(crate) struct Runner {
     /// At most one for each query.
     alarms: BTreeSet<(Time, QueryId)>,
     inputs: Inputs,
+    leaders: Leaders,
     places: Places,
     last_id: u64,
     /// Starts at random.
@@ -80,7 +87,8 @@ struct Flight {
 
 impl Runner {
     pub fn new(gateway: GatewayId, seed: u64) -> Runner {
-        let (ids, queries, subscribers, flights, alarms, inputs, places, last_id, notes) = Default::default();
+        let (ids, queries, subscribers, flights, alarms, inputs, leaders, places, last_id, notes) =
+            Default::default();
         Runner {
             gateway,
             ids,
@@ -89,6 +97,7 @@ impl Runner {
             flights,
             alarms,
             inputs,
+            leaders,
             places,
             last_id,
             last_number: seed,
@@ -128,6 +137,7 @@ impl Runner {
             flight.into_iter().for_each(|flight| _ = self.flights.remove(&flight.number));
             alarm.into_iter().for_each(|at| _ = self.alarms.remove(&(at, id)));
             self.inputs.set(id, Vec::new(), cell, feeds);
+            self.leaders.set(id, None, feeds);
         }
     }
 
@@ -150,7 +160,7 @@ impl Runner {
     ) {
         let Some(&id) = self.flights.get(&number) else { return };
         context.cells.reached(now, cell);
-        let (content, reads) = match run {
+        let (content, reads, leader) = match run {
             Run::Busy => {
                 let flight = self.query(id).flight.as_mut().expect("a number goes with its flight");
                 (flight.unanswered_since, flight.heard_at) = (None, now);
@@ -160,15 +170,16 @@ impl Runner {
                 if self.inputs.reads_besides(id) + reads.len() > context.config.total_watches =>
             {
                 let message = "this node has as many live queries as it can; try later, or at another node";
-                (Content::Failed(Rejection::new(code::TOO_MANY_WATCHES, message)), Vec::new())
+                (Content::Failed(Rejection::new(code::TOO_MANY_WATCHES, message)), Vec::new(), None)
             }
-            Run::Replied { reply, reads } => (Content::Shown(Some(reply)), reads),
-            Run::Failed(why) => (Content::Failed(why), Vec::new()),
-            Run::OtherBuild => (Content::OtherBuild(cell), Vec::new()),
+            Run::Replied { reply, reads, term } => (Content::Shown(Some(reply)), reads, Some((cell, term))),
+            Run::Failed(why) => (Content::Failed(why), Vec::new(), None),
+            Run::OtherBuild => (Content::OtherBuild(cell), Vec::new(), None),
         };
         context.counters.count(Event::LiveQueriesRun);
         self.flights.remove(&number);
         self.inputs.set(id, reads, cell, feeds);
+        self.leaders.set(id, leader, feeds);
         let query = self.queries.get_mut(&id).expect("a flight goes with its query");
         let reply = if let Content::Shown(reply) = &content { reply.clone() } else { None };
         let is_news = reply.is_none() || reply != query.reply;
@@ -182,7 +193,23 @@ impl Runner {
         self.wake(now, id);
     }
 
-    /// These cells have new leaders.
+    /// A push shows that the cell has got to this term.
+    pub fn handle_term(&mut self, now: Time, cell: CellId, term: u64, feeds: &mut Feeds) {
+        let outdated = self.leaders.depose(cell, term, feeds);
+        let interval = RERUN_INTERVAL.min(RERUNS_WITHIN / outdated.len().max(1) as u32);
+        for (nth, id) in (0..).zip(outdated) {
+            if self.query(id).alarm.is_none() {
+                self.wake(now + interval * nth, id);
+            }
+        }
+    }
+
+    /// The cell has gone, or has been silent for so long that nothing shows whether its leader's build is still in use.
+    pub fn handle_lost(&mut self, now: Time, cell: CellId, feeds: &mut Feeds) {
+        self.handle_term(now, cell, u64::MAX, feeds);
+    }
+
+    /// There is news that these cells have new leaders, which have not had the runs that are under way.
     pub fn handle_new_terms(&mut self, now: Time, cells: &[CellId]) {
         for id in Vec::from_iter(self.flights.values().copied()) {
             let Query { cell, flight: Some(flight), .. } = self.query(id) else { continue };
@@ -201,7 +228,7 @@ impl Runner {
     fn wake(&mut self, now: Time, id: QueryId) {
         let query = self.query(id);
         // From the answer, so that no reply has to wait for its watchers' tick as well.
-        let rested_at = query.answered_at.map_or(now, |at| at + TICK);
+        let rested_at = query.answered_at.map_or(now, |at| now.max(at + TICK));
         let at = query.flight.as_ref().map_or(rested_at, |flight| flight.send_at);
         if let Some(other) = query.alarm.replace(at) {
             self.alarms.remove(&(other, id));
@@ -217,7 +244,8 @@ impl Runner {
             query.alarm = None;
             if query.flight.is_none() {
                 let is_owed = query.subscribers.values().any(|it| it.answered != Some(it.wanted));
-                if !is_owed && !self.inputs.have_changed(id) {
+                let is_orphan = query.reply.is_some() && !self.leaders.has(id);
+                if !is_owed && !is_orphan && !self.inputs.have_changed(id) {
                     continue;
                 }
                 // After a snapshot's return it must not get the number of a run that its machine has forgotten.

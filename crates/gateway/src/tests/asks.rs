@@ -77,7 +77,14 @@ impl Scene {
             let updates = Vec::from_iter(subscription.map(|(id, round)| Update { id, round, content }));
             let (name, push) = (
                 *name,
-                Push { incarnation: 1, number: *pushes, taken: *taken, eras: Default::default(), updates },
+                Push {
+                    incarnation: 1,
+                    term: 1,
+                    number: *pushes,
+                    taken: *taken,
+                    eras: Default::default(),
+                    updates,
+                },
             );
             self.respond(0, name, 0, Outcome::Push(Box::new(push)));
         }
@@ -144,7 +151,8 @@ impl Scene {
         let ((id, round), name) = (subscription.expect("the vault is watched"), *name);
         *pushes += 1;
         let updates = vec![Update { id, round, content: Content::OtherBuild(JUDGE) }];
-        let push = Push { incarnation: 1, number: *pushes, taken: *taken, eras: Vec::new(), updates };
+        let push =
+            Push { incarnation: 1, term: 1, number: *pushes, taken: *taken, eras: Vec::new(), updates };
         self.respond(0, name, 0, Outcome::Push(Box::new(push)));
     }
 

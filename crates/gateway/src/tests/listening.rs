@@ -200,7 +200,14 @@ impl Scene {
             cell,
             name,
             0,
-            Outcome::Push(Box::new(Push { incarnation: 1, number, taken, eras: self.eras.clone(), updates })),
+            Outcome::Push(Box::new(Push {
+                incarnation: 1,
+                term: 1,
+                number,
+                taken,
+                eras: self.eras.clone(),
+                updates,
+            })),
         );
     }
 

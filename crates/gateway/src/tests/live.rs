@@ -21,6 +21,10 @@ struct Scene {
     value: u8,
     /// The cell that has the object.
     owner: u32,
+    /// Of each cell. With each new one, its leader is in another process, whose build adds 100 to replies.
+    terms: [u64; 3],
+    /// A cell that answers nothing.
+    silent: Option<u32>,
     /// A cell that says `busy` to rules and runs.
     refusing: Option<u32>,
     /// By gateway and cell.
@@ -47,9 +51,20 @@ impl Scene {
                 (GatewayId { node: NodeId(0), shard }, Config { shards: 2, ..Config::default() });
             Gateway::new(id, config, layout(true), Box::new(DevTokens), shard.into())
         });
-        let (refusing, feeds, runs, held, said) = Default::default();
-        let mut scene =
-            Scene { gateways, now_ms: 1000, value: 1, owner: 0, refusing, feeds, runs, held, said };
+        let (terms, silent, refusing, feeds, runs, held, said) = Default::default();
+        let mut scene = Scene {
+            gateways,
+            now_ms: 1000,
+            value: 1,
+            owner: 0,
+            terms,
+            silent,
+            refusing,
+            feeds,
+            runs,
+            held,
+            said,
+        };
         (1..=watchers).for_each(|id| scene.join(id));
         scene
     }
@@ -89,18 +104,22 @@ impl Scene {
     }
 
     fn serve(&mut self, shard: usize, cell: u32, request: Request) {
+        let term = self.terms[cell as usize];
+        let permit = ViewId(cell + 3 * term as u32);
         let outcome = match request.work.clone() {
+            _ if self.silent == Some(cell) => return,
             Work::WatchHere { .. } | Work::Query { .. } if self.refusing == Some(cell) => request.busy(),
             Work::Watch { .. } | Work::WatchHere { .. } => {
-                Outcome::Verdict(Verdict::Allowed { view: ViewId(cell), may_lapse: false })
+                Outcome::Verdict(Verdict::Allowed { view: permit, may_lapse: false })
             }
             Work::Query { view, .. } => {
                 self.runs.push(cell);
                 Outcome::Ran(Box::new(match self.value {
-                    _ if view != ViewId(cell) => Run::OtherBuild,
+                    _ if view != permit => Run::OtherBuild,
                     0 => Run::Failed(Rejection::new("not_found", "")),
                     value => Run::Replied {
-                        reply: vec![value].into(),
+                        reply: vec![value + 100 * term as u8].into(),
+                        term,
                         reads: vec![("lot/1".into(), self.digest())],
                     },
                 }))
@@ -143,12 +162,19 @@ impl Scene {
         } else {
             Content::Moved(CellId(self.owner))
         };
-        let feed = self.feeds.get_mut(&(shard, cell)).unwrap();
+        let (feed, term) = (self.feeds.get_mut(&(shard, cell)).unwrap(), self.terms[cell as usize]);
         let update = |(&id, &round)| Update { id, round, content: content.clone() };
         let updates = feed.subscriptions.iter().map(update).collect();
         feed.subscriptions.retain(|_, _| cell == self.owner);
         feed.pushes += 1;
-        let push = Push { incarnation: 1, number: feed.pushes, taken: feed.taken, eras: Vec::new(), updates };
+        let push = Push {
+            incarnation: term,
+            term,
+            number: feed.pushes,
+            taken: feed.taken,
+            eras: Vec::new(),
+            updates,
+        };
         let (connection, outcome) = (feed.name, Outcome::Push(push.into()));
         let response =
             Response { connection, ticket: 0, session_at: CellId(cell), outcome, path: Default::default() };
@@ -265,6 +291,47 @@ fn a_query_leaves_a_cell_that_is_being_retired() {
     scene.refusing = Some(0);
     scene.write(2);
     assert_eq!(scene.pass(1000), "1:2");
+}
+
+/// The query has run in cell 0, and its object is in cell 1.
+fn quiet_scene() -> Scene {
+    let mut scene = Scene::new(1);
+    scene.owner = 1;
+    assert_eq!(scene.pass(2000), "1:1");
+    scene
+}
+
+#[test]
+fn a_quiet_query_runs_again_under_a_new_leader_though_no_news_of_that_comes() {
+    let mut scene = quiet_scene();
+    scene.terms[0] = 1;
+    assert_eq!(scene.pass(1000), "1:101");
+    scene.runs.clear();
+    assert_eq!((&*scene.pass(10_000), scene.runs.len()), ("", 0));
+}
+
+#[test]
+fn a_query_runs_again_if_its_leader_has_changed_while_the_reply_was_on_its_way() {
+    let mut scene = Scene::new(1);
+    scene.held = Some(Vec::new());
+    scene.pass(10);
+    scene.terms[0] = 1;
+    scene.release();
+    assert_eq!(scene.pass(1000), "1:1 1:101");
+}
+
+#[test]
+fn a_quiet_query_runs_again_elsewhere_once_its_cell_is_gone_or_silent() {
+    for is_gone in [true, false] {
+        let mut scene = quiet_scene();
+        (scene.silent, scene.terms) = (Some(0), [0, 1, 1]);
+        if is_gone {
+            let mut layout = (*layout(true)).clone();
+            layout.cells.remove(&CellId(0));
+            scene.gateways.iter_mut().for_each(|gateway| gateway.set_layout(layout.clone().into()));
+        }
+        assert_eq!(scene.pass(if is_gone { 1000 } else { 15_000 }), "1:101");
+    }
 }
 
 #[test]

@@ -123,6 +123,7 @@ impl Scene {
             feed.name,
             Push {
                 incarnation: 1,
+                term: 1,
                 number: feed.pushes,
                 taken: feed.taken,
                 eras: Default::default(),

@@ -1,8 +1,10 @@
 //! What a live query may do, and who may watch it.
 
 use serde_json::json;
+use unzoned::host::{Access, Call, Host, Logic, Missing, Origin, Value, ViewId};
 use unzoned::prelude::*;
 use unzoned::testing::World;
+use unzoned::{Handlers, Key};
 
 #[derive(Object, Codec, Clone)]
 #[index(by_owner = (owner, worth))]
@@ -39,8 +41,14 @@ fn length(tx: &Tx, queue: Queue<u8>) -> Result<bool> {
     queue.is_empty(tx)
 }
 
+/// It reads each gem twice.
+#[task]
+fn search(tx: &Tx, gems: u32) -> Result<()> {
+    (0..2 * gems).try_for_each(|it| tx.exists(Ref::<Gem>::named(it % gems)).map(drop))
+}
+
 fn world() -> World {
-    let game = Game::new().indexes::<Gem>().task(dig);
+    let game = Game::new().indexes::<Gem>().task(dig).live_query(live::anyone, search);
     let game = game.live_query(|tx, (owner, _)| Ok(owner == tx.caller()), best_of);
     World::new(game.live_query(live::anyone, misbehave).live_query(live::anyone, length))
 }
@@ -79,4 +87,36 @@ fn a_live_querys_arguments_are_checked_as_a_tasks_are() {
     assert_eq!(code("best_of", json!(["ann", 2])), "bad_arguments");
     assert_eq!(code("best_of", json!({"owner": "ann", "count": 999})), "too_large");
     assert_eq!(code("length", json!({"queue": Queue::<u8>::named("secret")})), "forbidden");
+}
+
+#[test]
+fn a_live_query_may_read_512_objects_and_no_more() {
+    let ann = world().player("ann");
+    assert_eq!(ann.live(search(512)), Ok(()));
+    assert_eq!(ann.live(search(513)).unwrap_err().code, "too_large");
+}
+
+/// A cell that has handed all of its slots over.
+struct Nameless;
+
+impl Host for Nameless {
+    fn get(&mut self, _: &Key, _: Access) -> Result<Option<Value>, Missing> {
+        Ok(None)
+    }
+
+    fn mint(&mut self, kind: &str) -> Key {
+        panic!("it has no name for a `{kind}`")
+    }
+}
+
+#[test]
+fn neither_a_live_query_nor_a_rule_asks_its_cell_for_a_name() {
+    let rule = |tx: &Tx, _: &(u8,)| tx.insert(Gem { owner: "nobody".into(), worth: 1 }).map(|_| true);
+    let game = Handlers::new().indexes::<Gem>().live_query(rule, misbehave).number_views_from_zero();
+    for origin in [Origin::Watcher { operator: false }, Origin::View(ViewId(0))] {
+        let args = br#"@live:misbehave/{"how":4}"#;
+        let call = Call { name: "watch", args, caller: "", origin, now_ms: 0, seed: &0 };
+        let why = game.run(&call, &mut Nameless).unwrap_err();
+        assert!(why.code == "forbidden" && why.message.contains("may only read"), "{why}");
+    }
 }

@@ -37,8 +37,6 @@ pub const WINDOW_BYTES: usize = 512 << 10;
 pub const NODE_WINDOW_BYTES: usize = 2 * WINDOW_BYTES;
 /// The cells that one node leads share that link too. If they are many, each gets a part of this instead.
 pub const LINK_WINDOW_BYTES: usize = 8 * NODE_WINDOW_BYTES;
-/// The most objects that a live query may read. Each is a subscription.
-pub const MAX_LIVE_READS: usize = 512;
 
 /// A gateway's name for one of its subscriptions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -93,6 +91,8 @@ pub enum Order {
 pub struct Push {
     /// Drawn when the leader takes up the feed. If it changes, the subscriptions have been lost.
     pub incarnation: u64,
+    /// The leader's.
+    pub term: u64,
     /// From 1, without gaps.
     pub number: u64,
     /// The last orders that have been taken.
@@ -133,6 +133,8 @@ pub enum Run {
         reply: Bytes,
         /// All that the reply depends on, each key once.
         reads: Vec<(Key, Digest)>,
+        /// That of the leader whose build has run it.
+        term: u64,
     },
     Failed(Rejection),
     /// As [`Content::OtherBuild`].

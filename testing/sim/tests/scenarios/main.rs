@@ -24,6 +24,7 @@ mod lanes;
 mod large_worlds;
 mod late_founding;
 mod live;
+mod live_and_tasks;
 mod lone_voter;
 mod lost_disks;
 mod moves;

@@ -226,7 +226,7 @@ impl Dispatch<'_> {
 
     /// Returns how many have run.
     fn run_lanes(&mut self, threads: usize, shares: &[Share], lanes: &mut [Lane]) -> (usize, Spent) {
-        let Dispatch { cx, objects, placement, jobs, .. } = self;
+        let Dispatch { cx, objects, peers, placement, jobs, .. } = self;
         let (is_parallel, runner) = (threads > 1, &jobs.runner);
         if is_parallel {
             // The lanes find changes from the values in the cache, so the log must have those.
@@ -237,6 +237,7 @@ impl Dispatch<'_> {
             waiting: &jobs.waiting,
             mint: &runner.mint,
             config: &cx.config,
+            term: peers.term(),
             patience: runner.patience,
             first_turn: Turn::new(cx.now.time, None),
             now: cx.now,

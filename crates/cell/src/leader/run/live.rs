@@ -6,7 +6,7 @@ use unzoned_api::{Key, code};
 use super::attempt::Attempt;
 use super::deeds::Deed;
 use super::serving::Serving;
-use crate::feed::{Digest, MAX_LIVE_READS, Run, call_name};
+use crate::feed::{Digest, Run, call_name};
 use crate::wire::errand::Needs;
 
 pub(super) fn run(serving: &mut Serving, key: &Key, view: ViewId) -> Result<Run, Needs> {
@@ -17,13 +17,6 @@ pub(super) fn run(serving: &mut Serving, key: &Key, view: ViewId) -> Result<Run,
     Ok(match result {
         Err(why) if why.code == OTHER_PROCESS => Run::OtherBuild,
         Err(why) => Run::Failed(why),
-        Ok(_) if touched.len() > MAX_LIVE_READS => Run::Failed(Rejection::new(
-            code::TOO_LARGE,
-            format!(
-                "a live query may read {MAX_LIVE_READS} objects, and this one has read {}",
-                touched.len()
-            ),
-        )),
         Ok(effects) => {
             touched.iter().for_each(|need| txn.deed(Deed::Used(need.key.clone(), Access::Read, 1)));
             let Some(LiveReply { shown, passed }) = LiveReply::from_reply(&effects.reply) else {
@@ -33,7 +26,7 @@ pub(super) fn run(serving: &mut Serving, key: &Key, view: ViewId) -> Result<Run,
                 let value = txn.get(&need.key, Access::Read).expect("the run has just read it");
                 (need.key, Digest::of(scene.config.secret, value.as_ref().map(|it| &it.bytes()[..])))
             });
-            Run::Replied { reply: shown, reads: reads.collect() }
+            Run::Replied { reply: shown, reads: reads.collect(), term: scene.term }
         }
     })
 }

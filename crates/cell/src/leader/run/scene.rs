@@ -14,6 +14,7 @@ pub(crate) struct Scene<'a> {
     pub waiting: &'a Waiting,
     pub mint: &'a Mint,
     pub config: &'a Config,
+    pub term: u64,
     /// `None` if the game has no hooks.
     pub patience: Option<Patience>,
     /// That of a task which has not been tried before.

@@ -350,6 +350,7 @@ impl Publisher {
             let is_news = std::mem::replace(&mut feed.eras, eras.len()) != eras.len();
             let push = Push {
                 incarnation: feed.incarnation,
+                term: peers.term(),
                 number: feed.pushes,
                 taken: feed.taken,
                 eras: if is_news { eras.iter().copied().collect() } else { Vec::new() },
