@@ -49,8 +49,17 @@ struct Watcher {
     next_at: Time,
     /// Its right lapses then, unless it has been renewed.
     allowed_until: Time,
+    /// The view has failed while its right had lapsed. So the audience's value is not the latest, and no update may follow.
+    has_missed_failure: bool,
     /// Its [`Past::sent`], until it has had its first turn here.
     sent_before: Option<Box<Option<Bytes>>>,
+}
+
+impl Watcher {
+    /// The one rule for values and errors alike, since both tell of the world.
+    fn may_see(&self, now: Time, round: Round) -> bool {
+        self.needs <= round && now < self.allowed_until
+    }
 }
 
 /// What a watcher takes from one view of an object to the next.
@@ -62,16 +71,17 @@ pub(crate) struct Past {
 }
 
 impl Audiences {
-    /// The watcher is sent nothing until it has been allowed. A new audience gets its subscription from `subscribe`.
+    /// The watcher is sent nothing until it has been allowed. `subscribe` is given the audience's subscription, if it has one.
     pub fn join(
         &mut self,
         who: ConnectionId,
         (key, view): (&Key, ViewId),
         Past { next_at, sent }: Past,
-        subscribe: impl FnOnce(&mut Feeds) -> SubscriptionId,
+        subscribe: impl FnOnce(Option<SubscriptionId>, &mut Feeds) -> SubscriptionId,
         feeds: &mut Feeds,
     ) {
-        let id = *self.ids.entry((key.clone(), view)).or_insert_with(|| subscribe(feeds));
+        let id = subscribe(self.ids.get(&(key.clone(), view)).copied(), feeds);
+        self.ids.insert((key.clone(), view), id);
         let audience = self.all.entry(id).or_insert_with(|| {
             let (value, edition, round, watchers, alarm) = Default::default();
             Audience {
@@ -90,16 +100,27 @@ impl Audiences {
             edition: 0,
             next_at,
             allowed_until: Time(0),
+            has_missed_failure: false,
             sent_before: sent,
         };
         audience.watchers.insert(who, watcher);
     }
 
-    pub fn allow(&mut self, now: Time, who: ConnectionId, (key, view): (&Key, ViewId), until: Time) {
+    pub fn allow(
+        &mut self,
+        now: Time,
+        who: ConnectionId,
+        (key, view): (&Key, ViewId),
+        until: Time,
+        feeds: &mut Feeds,
+    ) {
         let id = self.ids[&(key.clone(), view)];
         let audience = self.all.get_mut(&id).expect("an id goes with its audience");
         let watcher = audience.watchers.get_mut(&who).expect("only a watcher is allowed");
         let had_lapsed = std::mem::replace(&mut watcher.allowed_until, until) <= now;
+        if now < until && std::mem::take(&mut watcher.has_missed_failure) {
+            watcher.needs = feeds.refresh(id);
+        }
         if had_lapsed && watcher.needs <= audience.round {
             self.wake(now, id);
         }
@@ -134,6 +155,19 @@ impl Audiences {
         let mut members = self.members(id);
         members.retain(|(who, _)| self.all[&id].watchers[who].needs <= round);
         members
+    }
+
+    /// Returns those who are to be told. Any other gets a fresh look when it may see again.
+    pub fn handle_failure(
+        &mut self,
+        now: Time,
+        id: SubscriptionId,
+        round: Round,
+    ) -> Vec<(ConnectionId, Key)> {
+        let Some(Audience { key, watchers, .. }) = self.all.get_mut(&id) else { return Vec::new() };
+        watchers.values_mut().for_each(|it| it.has_missed_failure |= it.needs <= round);
+        let told = watchers.iter().filter(|(_, it)| it.may_see(now, round));
+        told.map(|(&who, _)| (who, key.clone())).collect()
     }
 
     pub fn handle_value(&mut self, now: Time, id: SubscriptionId, round: Round, value: Option<Bytes>) {
@@ -181,8 +215,8 @@ impl Audiences {
                 self.all.get_mut(&id).expect("an alarm goes with its audience");
             *alarm = None;
             for (&who, watcher) in watchers {
-                let has_news = watcher.edition != *edition && watcher.needs <= *round;
-                if !has_news || watcher.allowed_until <= now || self.stalled.contains(&who) {
+                if watcher.edition == *edition || !watcher.may_see(now, *round) || self.stalled.contains(&who)
+                {
                     continue;
                 }
                 let sent_bytes = sent_bytes.entry(who).or_default();

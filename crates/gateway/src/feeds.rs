@@ -83,11 +83,12 @@ impl Feeds {
         id
     }
 
-    /// Nothing is asked for until it is refreshed.
-    pub fn subscribe_to_query(&mut self, wish: Wish) -> SubscriptionId {
-        self.last_id += 1;
-        self.wishes.add(SubscriptionId(self.last_id), wish);
-        SubscriptionId(self.last_id)
+    /// Replaces the wish of a subscription that is `known`. Nothing is asked for until it is refreshed.
+    pub fn subscribe_to_query(&mut self, known: Option<SubscriptionId>, wish: Wish) -> SubscriptionId {
+        self.last_id += u64::from(known.is_none());
+        let id = known.unwrap_or(SubscriptionId(self.last_id));
+        self.wishes.add(id, wish);
+        id
     }
 
     pub fn set_kept(&mut self, cell: CellId, is_kept: bool) {

@@ -45,7 +45,7 @@ pub(crate) struct Wish {
     pub view: ViewId,
     /// Whose rules have allowed it.
     pub cell: CellId,
-    /// A run has been turned down there, and so that cell was asked.
+    /// A run has been turned down there, and so that cell has just been asked.
     pub is_judge: bool,
 }
 
@@ -70,8 +70,9 @@ impl Wishes {
 
     /// False if the subscription is not a query's.
     pub fn refresh(&mut self, id: SubscriptionId, round: Round) -> bool {
-        let Some(wish) = self.all.get(&id) else { return false };
-        self.notes.push((self.runner_of(&wish.key), Body::Want(id, wish.clone(), round)));
+        let Some(kept) = self.all.get_mut(&id) else { return false };
+        let wish = Wish { is_judge: std::mem::take(&mut kept.is_judge), ..kept.clone() };
+        self.notes.push((self.runner_of(&wish.key), Body::Want(id, wish, round)));
         true
     }
 

@@ -13,7 +13,7 @@ use unzoned_wire::{CellId, GatewayId, Now, Time};
 
 use super::inputs::Inputs;
 use super::leaders::Leaders;
-use super::places::{Places, Streak};
+use super::places::{Places, Stay};
 use super::{Body, Wish};
 use crate::Event;
 use crate::context::Context;
@@ -56,7 +56,7 @@ struct Query {
     key: Key,
     view: ViewId,
     cell: CellId,
-    changes: Streak,
+    stay: Stay,
     subscribers: BTreeMap<Subscriber, Rounds>,
     /// That of the last run, unless it failed.
     reply: Option<Bytes>,
@@ -81,7 +81,7 @@ struct Flight {
     send_at: Time,
     /// When the last copy was sent, unless it has met `busy` or a change of leader.
     unanswered_since: Option<Time>,
-    /// When it came to this cell, or that last said `busy`.
+    /// When it came to its cell, or that last said `busy`.
     heard_at: Time,
 }
 
@@ -110,20 +110,27 @@ impl Runner {
     }
 
     pub fn handle_want(&mut self, now: Time, who: Subscriber, wish: Wish, round: Round) {
-        let id = self.ids.get(&(wish.key.clone(), wish.view)).copied().unwrap_or_else(|| self.add(wish));
+        let known = self.ids.get(&(wish.key.clone(), wish.view)).copied();
+        let id = known.unwrap_or_else(|| self.add(wish.key, wish.view, wish.cell));
+        if wish.is_judge {
+            // Its permit holds there. Left in a cell that turns it down, it would send this watcher on, perhaps in a circle.
+            let query = self.query(id);
+            query.stay.note_judged(now, known.is_none() || query.cell != wish.cell);
+            query.cell = wish.cell;
+        }
         self.subscribers.insert(who, id);
         self.query(id).subscribers.entry(who).or_default().wanted = round;
         self.wake(now, id);
     }
 
-    fn add(&mut self, Wish { key, view, cell, is_judge }: Wish) -> QueryId {
-        let cell = self.places.usual(&key).filter(|_| !is_judge).unwrap_or(cell);
+    fn add(&mut self, key: Key, view: ViewId, cell: CellId) -> QueryId {
+        let cell = self.places.usual(&key).unwrap_or(cell);
         self.last_id += 1;
-        let (id, (changes, subscribers, reply, answered_at, flight, alarm)) =
+        let (id, (stay, subscribers, reply, answered_at, flight, alarm)) =
             (QueryId(self.last_id), Default::default());
         self.ids.insert((key.clone(), view), id);
         self.queries
-            .insert(id, Query { key, view, cell, changes, subscribers, reply, answered_at, flight, alarm });
+            .insert(id, Query { key, view, cell, stay, subscribers, reply, answered_at, flight, alarm });
         id
     }
 
@@ -145,7 +152,7 @@ impl Runner {
         let Content::Digest(digest) = update.content else { return };
         for id in self.inputs.handle_digest(update.id, digest) {
             let query = self.queries.get_mut(&id).expect("a reader is a query");
-            self.places.note_change(&query.key, &mut query.changes, from);
+            self.places.note_change(&query.key, &mut query.stay, from);
             self.wake(now, id);
         }
     }
@@ -251,7 +258,7 @@ impl Runner {
                 // After a snapshot's return it must not get the number of a run that its machine has forgotten.
                 self.last_number = self.last_number.wrapping_add(1 + u64::from(salt(now) as u32));
                 self.flights.insert(self.last_number, id);
-                query.cell = self.places.better(&query.key, &mut query.changes).unwrap_or(query.cell);
+                query.cell = self.places.better(now.time, &query.key, &mut query.stay).unwrap_or(query.cell);
                 query.launch(now, self.last_number);
             }
             query.send(now.time, self.gateway, context);

@@ -23,6 +23,12 @@ struct Scene {
     owner: u32,
     /// Of each cell. With each new one, its leader is in another process, whose build adds 100 to replies.
     terms: [u64; 3],
+    /// Whether the rules give leases.
+    may_lapse: bool,
+    /// While this is some, the rules say `busy` to all but these accounts, each of which is judged once.
+    judged: Option<Vec<String>>,
+    /// How often the rules have been asked.
+    asks: usize,
     /// A cell that answers nothing.
     silent: Option<u32>,
     /// A cell that says `busy` to rules and runs.
@@ -52,12 +58,16 @@ impl Scene {
             Gateway::new(id, config, layout(true), Box::new(DevTokens), shard.into())
         });
         let (terms, silent, refusing, feeds, runs, held, said) = Default::default();
+        let (may_lapse, judged, asks) = Default::default();
         let mut scene = Scene {
             gateways,
             now_ms: 1000,
             value: 1,
             owner: 0,
             terms,
+            may_lapse,
+            judged,
+            asks,
             silent,
             refusing,
             feeds,
@@ -109,8 +119,18 @@ impl Scene {
         let outcome = match request.work.clone() {
             _ if self.silent == Some(cell) => return,
             Work::WatchHere { .. } | Work::Query { .. } if self.refusing == Some(cell) => request.busy(),
+            Work::Watch { .. } if self.judged.is_some() => request.busy(),
+            Work::WatchHere { identity, .. }
+                if self
+                    .judged
+                    .as_mut()
+                    .is_some_and(|all| all.pop_if(|it| *it == identity.account).is_none()) =>
+            {
+                request.busy()
+            }
             Work::Watch { .. } | Work::WatchHere { .. } => {
-                Outcome::Verdict(Verdict::Allowed { view: permit, may_lapse: false })
+                self.asks += 1;
+                Outcome::Verdict(Verdict::Allowed { view: permit, may_lapse: self.may_lapse })
             }
             Work::Query { view, .. } => {
                 self.runs.push(cell);
@@ -332,6 +352,63 @@ fn a_quiet_query_runs_again_elsewhere_once_its_cell_is_gone_or_silent() {
         }
         assert_eq!(scene.pass(if is_gone { 1000 } else { 15_000 }), "1:101");
     }
+}
+
+#[test]
+fn a_watcher_whose_lease_has_lapsed_is_told_no_error_and_gets_a_fresh_run_once_it_is_renewed() {
+    for (value, said) in [(0, "1:not_found"), (2, "1:2")] {
+        let mut scene = Scene::new(0);
+        scene.may_lapse = true;
+        scene.join(1);
+        assert_eq!(scene.pass(100), "1:1");
+        scene.judged = Some(Vec::new());
+        scene.pass(6000);
+        scene.write(0);
+        assert_eq!(scene.pass(1000), "");
+        scene.write(value);
+        scene.judged = None;
+        assert_eq!(scene.pass(5000), said);
+    }
+}
+
+impl Scene {
+    /// Enough changes to draw the query to this cell. The last is `value`.
+    fn write_in(&mut self, cell: u32, value: u8) {
+        self.owner = cell;
+        for value in value - 11..=value {
+            self.write(value);
+            self.pass(60);
+        }
+    }
+
+    fn judge_only(&mut self, watcher: u64) -> String {
+        self.judged = Some(vec![watcher.to_string()]);
+        self.pass(5000)
+    }
+}
+
+#[test]
+fn watchers_that_are_judged_in_turns_are_not_sent_to_and_fro_between_two_cells() {
+    let mut scene = Scene::new(4);
+    scene.pass(100);
+    // Two watchers follow the query to cell 2, and the others are slow to.
+    scene.judged = Some(Vec::new());
+    scene.write_in(2, 20);
+    assert_eq!([1, 2].map(|it| scene.judge_only(it)), ["1:20", "2:20"]);
+    // There it is drawn back, so each watcher is on its way to the query that the others are about to leave.
+    scene.write_in(0, 40);
+    let said = [3, 1, 4, 2].map(|it| scene.judge_only(it)).join(" ");
+    assert!((1..=4).all(|it| said.contains(&format!("{it}:40"))), "{said}");
+}
+
+#[test]
+fn a_query_whose_objects_change_in_two_cells_has_its_watchers_judged_seldom() {
+    let mut scene = Scene::new(2);
+    scene.pass(100);
+    scene.asks = 0;
+    (0..20).for_each(|turn| scene.write_in(2 - turn % 2 * 2, 20));
+    // That took 14 s.
+    assert!((2..=2 * 7).contains(&scene.asks), "{}", scene.asks);
 }
 
 #[test]

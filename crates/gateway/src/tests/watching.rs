@@ -23,6 +23,8 @@ struct Scene {
     lost: Option<u32>,
     /// The cells that have been asked for their own verdicts.
     judges: Vec<u32>,
+    /// Whether the rules give leases.
+    may_lapse: bool,
 }
 
 /// A cell's side.
@@ -44,6 +46,7 @@ impl Scene {
             feeds: BTreeMap::new(),
             lost: None,
             judges: Vec::new(),
+            may_lapse: false,
         };
         (1..=watchers).for_each(|id| scene.join(id));
         assert_eq!(scene.settle(), "");
@@ -84,7 +87,9 @@ impl Scene {
     fn serve(&mut self, cell: u32, Request { connection, ticket, work, .. }: Request) {
         let outcome = match work {
             _ if self.lost == Some(cell) => return,
-            Work::Watch { .. } => Outcome::Verdict(Verdict::Allowed { view: ViewId(0), may_lapse: false }),
+            Work::Watch { .. } => {
+                Outcome::Verdict(Verdict::Allowed { view: ViewId(0), may_lapse: self.may_lapse })
+            }
             Work::WatchHere { identity, .. } => {
                 self.judges.push(cell);
                 Outcome::Verdict(match (&*identity.account, identity.operator) {
@@ -178,6 +183,19 @@ fn values_that_come_together_leave_a_tick_apart_and_one_that_looks_the_same_not_
     assert_eq!([9, 8, 7].map(|hp| scene.show(0, hp)), ["1:9", "", ""]);
     assert_eq!([49, 1, 50].map(|ms| scene.wait(ms)), ["", "1:7", ""]);
     assert_eq!(scene.show(0, 7), "");
+}
+
+#[test]
+fn a_watcher_whose_lease_has_lapsed_is_not_told_that_the_view_fails() {
+    let mut scene = Scene::new(1, Config::default());
+    scene.may_lapse = true;
+    scene.join(2);
+    scene.settle();
+    assert_eq!(scene.show(0, 9), "1:9 2:9");
+    scene.now_ms += 6000;
+    scene.push(0, scene.updates(0, Content::Failed(Rejection::new("panicked", ""))));
+    assert_eq!(scene.settle(), "1:panicked");
+    assert_eq!(scene.show(0, 8), "2:8");
 }
 
 #[test]
