@@ -57,6 +57,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [385](385-indexes.md) Indexes that keep themselves, and sweeps
 - [386](386-live-queries.md) Live queries: the first design
 - [460](460-live-queries.md) Live queries
+- [610](610-what-a-live-query-depends-on.md) What a live query depends on
 - [461](461-timing-the-market.md) Timing the market
 
 ## Players and gateways
