@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use tracing::{error, info};
 use unzoned_cell::disk::MapWrite;
 use unzoned_control::{ClusterMap, saved_map};
-use unzoned_store::Store;
+use unzoned_store::{Shortfall, Store};
 
 use crate::NodeConfig;
 use crate::admin::Admin;
@@ -41,11 +41,38 @@ pub(crate) fn earlier_maps(config: &NodeConfig) -> Vec<MapWrite> {
 
 /// What a node with such a disk is waiting for.
 pub(crate) fn advice(data: &Path, code: &str) -> String {
+    let ways_out = ways_out(data, code);
     format!(
-        "other replicas to make good the synced writes that its disk has lost. If they cannot, put its data back, or \
-         give up the tasks in those writes with `accept-loss {code} --data {}`",
+        "other replicas to make good the synced writes that its disk has lost. If they cannot, {ways_out}"
+    )
+}
+
+pub(crate) fn advice_on(shortfall: &Shortfall, data: &Path) -> String {
+    let ways_out = ways_out(data, shortfall.code());
+    format!(
+        "an operator, since its log has lost synced writes, and no other replica is sure to have them: {ways_out}"
+    )
+}
+
+fn ways_out(data: &Path, code: &str) -> String {
+    format!(
+        "stop the node and put its data back, or give up the tasks in those writes with `accept-loss {code} --data {}`",
         data.display()
     )
+}
+
+/// The store in `dir` stays closed meanwhile, so that its files can still be mended.
+pub(crate) async fn await_consent(admin: &Admin, dir: &Path, shortfall: &Shortfall) -> anyhow::Result<()> {
+    error!("this node waits for {}", advice_on(shortfall, &admin.observer.config.data));
+    *admin.shortfall.lock() = Some(shortfall.clone());
+    let changed =
+        || format!("the data folder {} has changed under the node, so start it again", dir.display());
+    while !shortfall.is_accepted(dir).with_context(changed)? {
+        tokio::time::sleep(INTERVAL).await;
+    }
+    *admin.shortfall.lock() = None;
+    info!("the loss of writes has been accepted");
+    Ok(())
 }
 
 /// Returns only if the disk has failed.

@@ -17,7 +17,7 @@ use unzoned_cell::GatewayId;
 use unzoned_cell::disk::MapWrite;
 use unzoned_control::{Backend, Control, ControlError, Owner, Policy, Profile, Settings, generation};
 use unzoned_gateway::Gateway;
-use unzoned_store::{Identity, Store};
+use unzoned_store::{Identity, OpenError, Store};
 
 use crate::admin::{self, Admin};
 use crate::board::Board;
@@ -145,6 +145,7 @@ async fn serve(
         name: config.name.clone(),
         board,
         joined: OnceLock::new(),
+        shortfall: Default::default(),
         router: OnceLock::new(),
         client: AdminClient::of_node(&config, certificate.clone())?,
         build: profile.build.clone(),
@@ -170,7 +171,7 @@ async fn serve(
     let control = Control::join(settings).await?;
     contents.set_aside_if_nameless()?;
     let cluster = control.map().cluster;
-    let store = Arc::new(open_store(&config, &control, earlier_maps, fatal.clone()).await?);
+    let store = Arc::new(open_store(&config, &control, &admin, earlier_maps, fatal.clone()).await?);
     // Only now is it certain that the folder is this node's.
     unzoned_store::make_private(&config.data).context("cannot close the data folder to other users")?;
     admin.joined.get_or_init(|| (control.clone(), store.clone()));
@@ -331,6 +332,7 @@ fn control_settings(config: &NodeConfig, profile: Profile, owner: Option<Owner>)
 async fn open_store(
     config: &NodeConfig,
     control: &Control,
+    admin: &Admin,
     earlier_maps: Vec<MapWrite>,
     fatal: Fatal,
 ) -> anyhow::Result<Store> {
@@ -340,7 +342,16 @@ async fn open_store(
         config.store(Identity { cluster: map.cluster.to_string(), node: config.name.clone() }, replicas);
     let is_only_copy = map.cells.values().any(|wish| unzoned_host::has_only_copy(wish, control.id()));
     let options = unzoned_store::Options { is_only_copy, earlier_maps, ..options };
-    Ok(tokio::task::spawn_blocking(|| Store::open(options, move |fault| fatal.raise(fault))).await??)
+    loop {
+        let (options, fatal) = (options.clone(), fatal.clone());
+        match tokio::task::spawn_blocking(|| Store::open(options, move |fault| fatal.raise(fault))).await? {
+            Err(ref refusal @ OpenError::ShortLog { ref dir, ref shortfall }) => {
+                error!("{refusal}");
+                crate::loss::await_consent(admin, dir, shortfall).await?;
+            }
+            opened => return Ok(opened?),
+        }
+    }
 }
 
 fn gateway(

@@ -33,11 +33,20 @@ impl Alarm {
         contain(work).map_err(|trouble| self.raise(trouble))
     }
 
+    /// For a folder that may no longer be this store's, so nothing is noted in it.
+    pub(crate) fn stop(&self, cause: std::io::Error) -> Fault {
+        self.raise_with(|| Fault::Changed { dir: self.folder.root().into(), cause: cause.to_string() })
+    }
+
     fn raise(&self, trouble: Trouble) -> Fault {
+        self.raise_with(|| self.record(trouble))
+    }
+
+    fn raise_with(&self, fault: impl FnOnce() -> Fault) -> Fault {
         let mut first = false;
         let fault = self.fault.get_or_init(|| {
             first = true;
-            self.record(trouble)
+            fault()
         });
         if first {
             tracing::error!("{fault}");

@@ -10,6 +10,8 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
+use crate::Shortfall;
+
 /// Why a folder cannot be used. The message says what to do.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -50,6 +52,11 @@ pub enum OpenError {
     )]
     OnlyCopyDamaged { dir: PathBuf, cause: String },
     #[error(
+        "the end of the log in {dir} is damaged or missing, though it had been synced and may have been answered. There \
+         is no other replica to mend it from, so it is left as it is"
+    )]
+    ShortLog { dir: PathBuf, shortfall: Shortfall },
+    #[error(
         "cannot open the data folder {dir}: {cause}. Check its permissions, the free space and the \
          limit on open files"
     )]
@@ -80,6 +87,8 @@ pub enum Fault {
          again: it will verify all of its data first"
     )]
     Unexplained { dir: PathBuf, cause: String },
+    #[error("the data folder {dir} has changed under the node: {cause}. Start the node again")]
+    Changed { dir: PathBuf, cause: String },
 }
 
 /// An error inside the store.

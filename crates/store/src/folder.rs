@@ -25,6 +25,7 @@ pub(crate) enum Mark {
 /// A folder that is ours, and locked until this is dropped.
 pub(crate) struct Folder {
     root: PathBuf,
+    identity: Identity,
     _lock: File,
 }
 
@@ -39,9 +40,18 @@ impl Folder {
             TryLockError::WouldBlock => OpenError::InUse(root.clone()),
             TryLockError::Error(error) => failed(error),
         })?;
-        identity.claim(&root)?;
+        identity.check(&root)?;
         make_private(&root).map_err(failed)?;
-        Ok(Folder { root, _lock: lock })
+        Ok(Folder { root, identity: identity.clone(), _lock: lock })
+    }
+
+    /// Says whose it is, and that it has this build's format. No earlier build opens it afterwards.
+    pub(crate) fn stamp(&self) -> io::Result<()> {
+        self.identity.write(&self.root)
+    }
+
+    pub(crate) fn has_data(&self) -> io::Result<bool> {
+        Ok(self.data().try_exists()? && !self.has(Mark::Creating)?)
     }
 
     pub(crate) fn root(&self) -> &Path {
@@ -62,8 +72,7 @@ impl Folder {
     }
 
     pub(crate) fn unmark(&self, mark: Mark) -> io::Result<()> {
-        fs::remove_file(self.path(mark))?;
-        self.sync_parent(mark)
+        if_present(fs::remove_file(self.path(mark)))?.map_or(Ok(()), |()| self.sync_parent(mark))
     }
 
     /// Leaves an empty `data/`, marked as [`Mark::Creating`].

@@ -57,8 +57,8 @@ impl Identity {
         }
     }
 
-    /// Makes an empty folder ours, or checks that it already is. The caller holds its lock.
-    pub(crate) fn claim(&self, dir: &Path) -> Result<(), OpenError> {
+    /// That a folder is ours, or empty.
+    pub(crate) fn check(&self, dir: &Path) -> Result<(), OpenError> {
         match Identity::read(dir)? {
             Some(Identity { cluster: found, .. }) if found != self.cluster => {
                 Err(OpenError::OtherCluster { dir: dir.into(), found, wanted: self.cluster.clone() })
@@ -66,11 +66,12 @@ impl Identity {
             Some(Identity { node: found, .. }) if found != self.node => {
                 Err(OpenError::OtherNode { dir: dir.into(), found, wanted: self.node.clone() })
             }
-            _ => self.write(dir).map_err(|error| OpenError::io(dir, error)),
+            _ => Ok(()),
         }
     }
 
-    fn write(&self, dir: &Path) -> io::Result<()> {
+    /// The caller holds the folder's lock, and has checked it.
+    pub(crate) fn write(&self, dir: &Path) -> io::Result<()> {
         let text = self.text(FORMAT);
         if parse(text.as_bytes()) != Some(Parsed::Known(self.clone())) {
             return Err(io::Error::other("the names of the cluster and the node must be one line each"));
@@ -144,7 +145,7 @@ mod tests {
             let dir = tempfile::tempdir().unwrap();
             let identity = Identity { cluster: "c".into(), node: "n".into() };
             fs::write(dir.path().join(FILES[0]), identity.text(format)).unwrap();
-            assert!(matches!(identity.claim(dir.path()), Err(OpenError::OtherFormat { .. })));
+            assert!(matches!(identity.check(dir.path()), Err(OpenError::OtherFormat { .. })));
             assert_eq!(fs::read_to_string(dir.path().join(FILES[0])).unwrap(), identity.text(format));
             assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
         }
@@ -156,14 +157,14 @@ mod tests {
         let identity = Identity { cluster: "c".into(), node: "n".into() };
         for unreadable in [&FILES[..1], &FILES[1..], &FILES] {
             let dir = tempfile::tempdir().unwrap();
-            identity.claim(dir.path()).unwrap();
+            identity.write(dir.path()).unwrap();
             for path in unreadable.iter().map(|file| dir.path().join(file)) {
                 // To read the first page of a process's memory gives EIO.
                 fs::remove_file(&path)
                     .and_then(|()| std::os::unix::fs::symlink("/proc/self/mem", path))
                     .unwrap();
             }
-            let is_claimed = identity.claim(dir.path()).is_ok();
+            let is_claimed = identity.check(dir.path()).is_ok() && identity.write(dir.path()).is_ok();
             let is_mended = fs::read(dir.path().join(unreadable[0])).is_ok();
             assert_eq!([is_claimed, is_mended], [unreadable.len() == 1; 2]);
         }

@@ -6,6 +6,8 @@
 //! ```text
 //! identity, identity.copy    whose folder this is
 //! lost-writes-CODE           the disk is known to lack synced writes, and nobody has made that good
+//! short-log-CODE             the only copy's log ends before its receipt, so the store was not opened
+//! accepted-loss-CODE         an operator has given up what either of those lacks
 //! data/log/, data/objects/   the two engines
 //! data/receipt               the number of the log's last write, if a cell has had no other replica
 //! damaged/                   the last `data/` that failed its checks, and any before it that may be the only copy
@@ -32,6 +34,7 @@ mod identity;
 mod lineage;
 mod log;
 mod objects;
+mod opening;
 mod preserved;
 mod progress;
 mod record;
@@ -45,7 +48,7 @@ pub use disk::Disk;
 pub use error::{Fault, OpenError, contains_panic};
 pub use folder::{DAMAGED, create_folder, make_private};
 pub use identity::Identity;
-pub use lineage::{CaughtUp, DEFAULT_PROOF_DIR, Doubt, accept_loss, drop_proof};
+pub use lineage::{CaughtUp, DEFAULT_PROOF_DIR, Doubt, Shortfall, accept_loss, drop_proof};
 pub use objects::snapshot::Snapshot;
 pub use objects::written::WrittenKeys;
 pub use preserved::{PRESERVED, join_copies};

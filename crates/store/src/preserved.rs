@@ -68,7 +68,7 @@ pub fn join_copies(copies: &[PathBuf], to: &Path) -> Result<(), OpenError> {
         }
         let options = Options { is_only_copy: true, ..of_copy(&Options::new(path, identity), path) };
         let folder = Folder::claim(path, &options.identity)?;
-        let engines = Engines::open(&folder, &options).map_err(|error| OpenError::io(path, error))?;
+        let engines = crate::opening::open(&folder, &options)?;
         for cell in engines.cells() {
             if let Some(other) = sources.insert(cell, path) {
                 return Err(refuse(format!(

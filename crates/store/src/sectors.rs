@@ -29,7 +29,12 @@ pub(crate) fn read_again(folder: &Folder) -> Result<()> {
         read_from_disk(&note, |_| {})?;
         return Err(Trouble::Damaged(format!("{} stays unreadable, on a disk that works", file.display())));
     }
-    Ok(fs::remove_file(note)?)
+    Ok(())
+}
+
+/// For when it has been read.
+pub(crate) fn forget(folder: &Folder) -> io::Result<()> {
+    if_present(fs::remove_file(folder.data().join(NOTE))).map(drop)
 }
 
 /// Reads all of a file. A sound copy in the kernel's cache would hide a bad one on the disk.

@@ -15,12 +15,12 @@ use unzoned_wire::{CellId, Latencies};
 use crate::alarm::Alarm;
 use crate::disk::Tenant;
 use crate::engines::Engines;
-use crate::error::{Trouble, contain};
 use crate::folder::Folder;
 use crate::lineage::{CaughtUp, History, Loss};
-use crate::objects::Objects;
 use crate::workers::{self, Queues, Thread};
-use crate::{DEFAULT_PROOF_DIR, Disk, Doubt, Fault, Identity, OpenError, PRESERVED, Snapshot, preserved};
+use crate::{
+    DEFAULT_PROOF_DIR, Disk, Doubt, Fault, Identity, OpenError, PRESERVED, Snapshot, opening, preserved,
+};
 
 /// A replica starts with so much of its log from before its checkpoint. What it had kept for others may not fit in memory.
 const EARLIER_LOG_BYTES: usize = 8 << 20;
@@ -49,7 +49,7 @@ pub struct Options {
     pub scrub_pause: Duration,
     /// The first scrub has no pause before it, and takes half of the disk's time.
     pub scrubs_at_once: bool,
-    /// Some of its data has no other replica. A damaged store is then refused, and not set aside.
+    /// Some of its data has no other replica. A store that is damaged, or whose log is short, is then refused as it is.
     pub is_only_copy: bool,
     /// How far the log grows before its oldest files are deleted. Entries that are still needed by then are
     /// written a second time, so it should exceed the log that the cells keep.
@@ -129,13 +129,7 @@ impl Store {
         on_fault: impl Fn(Fault) + Send + Sync + 'static,
     ) -> Result<Store, OpenError> {
         let folder = Arc::new(Folder::claim(&options.dir, &options.identity)?);
-        let engines = Engines::open(&folder, &options).map_err(|error| match error {
-            Trouble::Damaged(cause) if options.is_only_copy => {
-                OpenError::OnlyCopyDamaged { dir: folder.root().into(), cause }
-            }
-            other => OpenError::io(folder.root(), other),
-        })?;
-        let engines = Arc::new(engines);
+        let engines = Arc::new(opening::open(&folder, &options)?);
         let alarm = Arc::new(Alarm::new(folder.clone(), engines.synced.clone(), on_fault));
         let (queues, threads) = workers::start(&engines, &alarm, &options)
             .map_err(|error| OpenError::io(folder.root(), error))?;
@@ -259,13 +253,14 @@ impl Store {
         self.engines.loss.lock().code().map(String::from)
     }
 
-    /// Ends a loss if an operator has accepted it, or if every replica has caught up under the present lineage.
+    /// Ends a loss if an operator has accepted it, or if every replica has caught up under the present lineage. It is a fault if
+    /// its mark has gone otherwise.
     pub fn review_loss(&self, caught_up_under: Option<u64>) -> Result<(), Fault> {
         let mut loss = self.engines.loss.lock();
         if caught_up_under == Some(self.lineage()) {
             self.amend_history(&mut loss, History::end_loss)?;
             self.alarm.guard(|| Ok(loss.forget().and_then(|()| loss.forget_accepted())?))?;
-        } else if self.alarm.guard(|| Ok(loss.is_accepted()?))? {
+        } else if loss.is_accepted().map_err(|error| self.alarm.stop(error))? {
             self.amend_history(&mut loss, History::accept_loss)?;
             self.alarm.guard(|| Ok(loss.forget()?))?;
         }
@@ -288,9 +283,9 @@ impl Store {
     }
 
     /// Deletes what the last process left half written in `dir`, such as a snapshot, for a start that would otherwise have no
-    /// room for its first write. The store must not be open. If anything is amiss, that is left for [`Store::open`] to find.
+    /// room for its first write. The store must not be open. It is judged as for [`Store::open`], and left alone if anything is amiss.
     pub fn make_room(dir: &Path) {
-        let _ = contain(|| Objects::delete_strays(&dir.join("data/objects")));
+        opening::make_room(dir);
     }
 
     /// The cell's objects and checkpoint as they are now. It costs nothing to take.

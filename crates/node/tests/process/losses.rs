@@ -104,6 +104,35 @@ async fn a_lone_node_that_has_lost_writes_waits_through_restarts_until_that_very
 }
 
 #[tokio::test]
+async fn a_lone_node_whose_log_is_short_goes_on_once_that_is_mended_or_accepted() {
+    let mut world = World::start(1).await;
+    let data = world.configs[0].data.clone();
+    let [log, old, right] = [data.join("store/data/log"), data.join("old"), data.join("right")];
+    // Before the first checkpoint, which would show the log to be older than the objects.
+    count(&world.player().await).await;
+    copy(&log, &old);
+    count(&world.player().await).await;
+    kill(&mut world).await;
+    copy(&log, &right);
+
+    for is_mended in [true, false] {
+        copy(&old, &log);
+        start(&mut world);
+        let code = refusal(&world).await;
+        if is_mended {
+            kill(&mut world).await;
+            copy(&right, &log);
+            start(&mut world);
+        } else {
+            accept_loss(&data, &code).unwrap();
+        }
+        world.ready().await;
+        assert_eq!(count(&world.player().await).await, if is_mended { 3 } else { 2 });
+        kill(&mut world).await;
+    }
+}
+
+#[tokio::test]
 async fn a_cell_waits_if_two_of_its_three_disks_have_lost_writes() {
     let mut world = World::start(3).await;
     lose_five_counts(&mut world, 2).await;

@@ -192,6 +192,10 @@ impl History {
             if self.has(log, record) {
                 continue;
             }
+            if record.write.is_some_and(|write| loss.has_forgone(write)) {
+                self.give_up(log, record.end);
+                continue;
+            }
             // Its own entries may have raised the record.
             let known = self.owed.get(&log).copied().max(self.own_end(log));
             news.extend((!loss.is_lost(log.cell) || Some(record.end) > known).then_some(log.cell));
@@ -244,10 +248,14 @@ impl History {
     pub(crate) fn accept_loss(&mut self) {
         self.inheritance.accept_loss();
         for (log, owed) in std::mem::take(&mut self.owed) {
-            let (log, bound) = (self.resolve(log), owed.max(self.own_end(log).unwrap_or_default()));
-            raise(&mut self.bounds, log, bound);
-            self.given_up.insert(log.cell);
+            self.give_up(log, owed);
         }
+    }
+
+    fn give_up(&mut self, log: LogId, end: Position) {
+        let (log, bound) = (self.resolve(log), end.max(self.own_end(log).unwrap_or_default()));
+        raise(&mut self.bounds, log, bound);
+        self.given_up.insert(log.cell);
     }
 
     /// Every replica has caught up.

@@ -37,7 +37,7 @@ pub use self::folder::{DEFAULT_PROOF_DIR, drop_proof};
 pub use self::history::CaughtUp;
 pub(crate) use self::history::{Ends, History};
 pub(crate) use self::loss::Loss;
-pub use self::loss::accept_loss;
+pub use self::loss::{Shortfall, accept_loss};
 pub(crate) use self::note::Note;
 use self::note::{NoteFile, RETRACTED, Sequel};
 use crate::Options;
@@ -234,6 +234,9 @@ impl Witness {
         };
         if loss.code().is_none() && loss.has_any_mark() {
             history.accept_loss();
+        } else if loss.code().is_none() && !history.owed.is_empty() {
+            // The mark has been deleted.
+            loss.record(false)?;
         }
         loss.follow(history);
         if let Ok(reading) = &mut reading {

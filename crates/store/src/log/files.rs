@@ -77,7 +77,8 @@ pub(super) struct Files(pub(super) Arc<Meter>);
 
 impl Files {
     fn open_with(&self, path: &Path, writable: bool, create: bool) -> io::Result<LogFile> {
-        let open = || File::options().read(true).write(writable).create(create).open(path);
+        let place = if create { self.0.cuts.place_for(path) } else { path.into() };
+        let open = || File::options().read(true).write(writable).create(create).truncate(create).open(place);
         let file = self.0.attempt("opening", open)?;
         if writable && !create && self.0.cuts.are_held() {
             // The last process may have been killed before its sync, and there must never be two writes that can tear.

@@ -88,7 +88,11 @@ impl Log {
             ..raft_engine::Config::default()
         };
         let meter = Arc::new(Meter::new(options.sync_delay.clone()));
-        meter.expect(survey::survey(dir, &meter.cuts)?);
+        let found = survey::survey(dir, &meter.cuts)?;
+        if found.is_empty() && matches!(start, Start::Existing) {
+            return Err(Trouble::damaged("the log has no files"));
+        }
+        meter.expect(found);
         let (engine, ledger) = checked(&meter, || {
             let files = Arc::new(Files(meter.clone()));
             let engine = contain_with_pool(|| Ok(Engine::open_with_file_system(config, files)?));

@@ -38,19 +38,19 @@ impl Receipts {
         Receipts { dir: dir.into(), are_wanted: false.into(), file: OnceLock::new() }
     }
 
-    /// Whether there is one for a later write than the log's `last`. One that is itself damaged shows nothing.
-    pub(crate) fn show_a_write_after(&self, last: Pairing) -> io::Result<bool> {
+    /// The last write of the pair `id` that has one. One that is itself damaged shows nothing.
+    pub(crate) fn last(&self, id: u64) -> io::Result<Option<u64>> {
         let bytes = match if_present(fs::read(self.dir.join(NAME))) {
             Err(error) if is_disks_error(&error) => None,
             other => other?,
         };
         let decode =
             |slot: &[u8]| record::decode::<Receipt>(NAME.as_bytes(), slot.get(..RECEIPT_BYTES)?).ok();
-        let mut receipts = bytes.iter().flat_map(|it| it.chunks(SLOT_BYTES)).filter_map(decode);
-        Ok(receipts.any(|(id, own)| u64::from_le_bytes(id) == last.id && u64::from_le_bytes(own) > last.own))
+        let receipts = bytes.iter().flat_map(|it| it.chunks(SLOT_BYTES)).filter_map(decode);
+        Ok(receipts.filter(|it| it.0 == id.to_le_bytes()).map(|(_, own)| u64::from_le_bytes(own)).max())
     }
 
-    /// For when the loss that they show has been recorded, since the log will use those numbers again.
+    /// For when the loss that they show has been recorded or accepted, since the log will use those numbers again.
     pub(crate) fn discard(&self) -> io::Result<()> {
         fs::remove_file(self.dir.join(NAME))?;
         sync_dir(&self.dir)
