@@ -3,48 +3,74 @@
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-/// The codes of rejections. Clients may depend on them, so they never change.
-pub mod code {
+/// Makes each code a constant and a variant, so that none can be added without a place in [`Rejection::is_verdict`].
+macro_rules! codes {
+    ($(#[$doc:meta] $name:ident = $text:literal,)*) => {
+        /// The codes of rejections. Clients may depend on them, so they never change.
+        pub mod code {
+            $(#[$doc] pub const $name: &str = $text;)*
+        }
+
+        #[allow(non_camel_case_types, clippy::upper_case_acronyms, reason = "they are named after the constants")]
+        enum Code {
+            $($name,)*
+            OfTheGame,
+        }
+
+        impl Code {
+            fn of(text: &str) -> Code {
+                match text {
+                    $($text => Code::$name,)*
+                    _ => Code::OfTheGame,
+                }
+            }
+        }
+    };
+}
+
+codes! {
     /// The handler said no, with `reject!` or by passing on another library's error.
-    pub const REJECTED: &str = "rejected";
+    REJECTED = "rejected",
     /// No task of that name is registered.
-    pub const UNKNOWN_TASK: &str = "unknown_task";
+    UNKNOWN_TASK = "unknown_task",
     /// The task is not open to this caller.
-    pub const FORBIDDEN: &str = "forbidden";
+    FORBIDDEN = "forbidden",
     /// An argument is missing, unknown or malformed.
-    pub const BAD_ARGUMENTS: &str = "bad_arguments";
+    BAD_ARGUMENTS = "bad_arguments",
     /// The object does not exist.
-    pub const NOT_FOUND: &str = "not_found";
+    NOT_FOUND = "not_found",
     /// The object to be created exists.
-    pub const ALREADY_EXISTS: &str = "already_exists";
+    ALREADY_EXISTS = "already_exists",
     /// Two objects would have the same fields in a unique index.
-    pub const DUPLICATE: &str = "duplicate";
+    DUPLICATE = "duplicate",
     /// An index cannot answer, as when it has not been filled yet.
-    pub const UNINDEXED: &str = "unindexed";
+    UNINDEXED = "unindexed",
     /// A reference is to another kind of object, or a stored object does not fit its Rust type.
-    pub const WRONG_TYPE: &str = "wrong_type";
+    WRONG_TYPE = "wrong_type",
     /// A newer build of the game has stored something that this one cannot read, or would lose.
-    pub const OUTDATED: &str = "outdated";
+    OUTDATED = "outdated",
     /// A name is too long, or is one that only the runtime may give.
-    pub const BAD_NAME: &str = "bad_name";
+    BAD_NAME = "bad_name",
     /// The handler asked for an object while it held that object's write guard.
-    pub const IN_USE: &str = "in_use";
+    IN_USE = "in_use",
     /// An object, a reply or the task as a whole is over a limit.
-    pub const TOO_LARGE: &str = "too_large";
+    TOO_LARGE = "too_large",
     /// An object, a reply or a scheduled task's arguments could not be encoded.
-    pub const BAD_VALUE: &str = "bad_value";
+    BAD_VALUE = "bad_value",
     /// The handler panicked.
-    pub const PANICKED: &str = "panicked";
+    PANICKED = "panicked",
     /// The task would take an account over its limit of scheduled tasks, or of ids for tasks.
-    pub const OVER_QUOTA: &str = "over_quota";
+    OVER_QUOTA = "over_quota",
     /// Each attempt at the task asked for other objects than the last.
-    pub const UNSETTLED: &str = "unsettled";
+    UNSETTLED = "unsettled",
     /// The handler has looped, blocked or ended its process, and the call or the whole task is barred.
-    pub const RUNAWAY: &str = "runaway";
+    RUNAWAY = "runaway",
     /// A task with this operator's `id` has committed, and `mend` has withdrawn its reply.
-    pub const WITHDRAWN: &str = "withdrawn";
+    WITHDRAWN = "withdrawn",
+    /// An object that the task needs was out of reach.
+    UNAVAILABLE = "unavailable",
     /// One of the runtime's own tasks, such as a step of an erasure, has failed. It is tried again, and no client sees this.
-    pub const UNFINISHED: &str = "unfinished";
+    UNFINISHED = "unfinished",
 }
 
 /// How a message begins that is not for players, where its code does not say so.
@@ -86,22 +112,13 @@ impl Rejection {
     /// Whether this is the handler's own answer: it said no, panicked, or passed on that an object does or does
     /// not exist. Only that uses up a timer or a hook. Otherwise the runtime has refused it, and it stays pending.
     pub fn is_verdict(&self) -> bool {
-        !matches!(
-            &*self.code,
-            code::OUTDATED
-                | code::WRONG_TYPE
-                | code::UNINDEXED
-                | code::UNKNOWN_TASK
-                | code::BAD_ARGUMENTS
-                | code::BAD_NAME
-                | code::BAD_VALUE
-                | code::IN_USE
-                | code::TOO_LARGE
-                | code::OVER_QUOTA
-                | code::UNSETTLED
-                | code::RUNAWAY
-                | code::UNFINISHED
-        )
+        use Code::*;
+        match Code::of(&self.code) {
+            OfTheGame | REJECTED | PANICKED | NOT_FOUND | ALREADY_EXISTS | FORBIDDEN => true,
+            UNKNOWN_TASK | BAD_ARGUMENTS | DUPLICATE | UNINDEXED | WRONG_TYPE | OUTDATED | BAD_NAME
+            | IN_USE | TOO_LARGE | BAD_VALUE | OVER_QUOTA | UNSETTLED | RUNAWAY | WITHDRAWN | UNAVAILABLE
+            | UNFINISHED => false,
+        }
     }
 }
 

@@ -81,7 +81,7 @@ impl Rollout {
         }
         let message =
             format!("the game is being upgraded, so try again soon. For now, {}", rejection.message);
-        Rejection::new("unavailable", message)
+        Rejection::new(code::UNAVAILABLE, message)
     }
 
     /// See [`unzoned_api::host::Host::is_only_build`]. Without etcd, the map may be out of date.

@@ -309,8 +309,8 @@ mod other_builds {
         assert!(
             ["rejected", "too_poor", "not_found", "already_exists", "panicked"].into_iter().all(is_verdict)
         );
-        assert!(
-            !["outdated", "wrong_type", "over_quota", "unsettled", "runaway"].into_iter().any(is_verdict)
-        );
+        let of_the_runtime =
+            ["outdated", "wrong_type", "over_quota", "unsettled", "runaway", "duplicate", "unavailable"];
+        assert!(!of_the_runtime.into_iter().any(is_verdict));
     }
 }

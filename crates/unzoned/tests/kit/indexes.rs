@@ -220,6 +220,17 @@ fn a_duplicate_rejects_the_whole_task_but_two_objects_can_swap() {
 }
 
 #[test]
+fn a_timer_that_would_make_a_duplicate_is_stuck_until_the_value_is_free() {
+    let world = stocked();
+    world.run(|tx| tx.schedule(put("d".into(), sword("a", 1))).map(drop)).unwrap();
+    world.settle();
+    assert_eq!((world.take_unheard().len(), world.all::<Lot>().len()), (1, 3));
+    world.run(|tx| tx.delete(lot("a"))).unwrap();
+    world.advance(Duration::from_secs(60));
+    assert_eq!(names(&world, Lot::by_title()).unwrap(), "dbc");
+}
+
+#[test]
 fn what_is_past_a_limit_or_not_registered_is_rejected() {
     let world = stocked();
     assert_eq!(code(world.run(|tx| Lot::by_price().page(tx, MAX_FOUND + 1))), "too_large");

@@ -269,7 +269,7 @@ impl Serving<'_> {
             return Ok(runner::reject(
                 self,
                 &assignment,
-                Rejection::new("unavailable", message),
+                Rejection::new(unzoned_api::code::UNAVAILABLE, message),
                 Some(complaint),
             ));
         }
