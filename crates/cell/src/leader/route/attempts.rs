@@ -1,6 +1,9 @@
 //! Hands a job to a batch, and takes up what its run has left.
 
-use unzoned_api::host::Access;
+use std::hash::BuildHasher;
+
+use rustc_hash::FxBuildHasher;
+use unzoned_api::host::{Access, Value};
 
 use super::job::{Job, Phase, Remote, Turn};
 use crate::Event;
@@ -130,8 +133,13 @@ impl Dispatch<'_> {
         let was_reserving = job.turn.is_reserving();
         // A slow handler would otherwise use up its own patience, and never have two objects at once.
         job.revise_needs(self.cx.fresh_time(), needs);
-        if job.needs.iter().skip(1).any(|need| need.sure && self.jobs.waiting.has_writers(&need.key)) {
-            job.turn.note_contention();
+        if job.turn.is_erratic == Some(false) {
+            let digest = |need: &Need| {
+                let value = self.objects.get(&need.key, Access::Read)?;
+                Some((need.key.clone(), FxBuildHasher.hash_one(value.as_ref().map(Value::bytes))))
+            };
+            job.turn
+                .note_inputs(job.needs.iter().skip(1).filter(|need| need.sure).filter_map(digest).collect());
         }
         self.cx.counters.add(Event::TasksReserving, (job.turn.is_reserving() && !was_reserving).into());
         job.turn.note_held(self.held(&job));

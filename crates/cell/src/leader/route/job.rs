@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use smol_str::SmolStr;
 use unzoned_api::Key;
 use unzoned_api::host::Access;
@@ -60,6 +61,8 @@ pub(crate) struct Turn {
     pub has_paused: bool,
     /// Whether two attempts have asked for different objects, with no change between them. `None` if not tried.
     pub is_erratic: Option<bool>,
+    /// See [`Turn::note_inputs`].
+    inputs: FxHashMap<Key, u64>,
     tried_at: Time,
     futile_attempts: u8,
     changes: u8,
@@ -126,6 +129,7 @@ impl Turn {
             remote: Remote::Untried(None),
             has_paused: false,
             is_erratic: None,
+            inputs: FxHashMap::default(),
             tried_at: now,
             futile_attempts: 0,
             changes: 0,
@@ -224,11 +228,13 @@ impl Turn {
         is_due
     }
 
-    /// Others write what its last attempt has used. If it asks for the same whenever they do not, the attempt was spoilt.
-    pub fn note_contention(&mut self) {
-        if self.is_erratic == Some(false) {
+    /// Takes digests of what the last attempt has used, for a task that asks for the same whenever that is the same. If
+    /// any of it has changed since the attempt before, others have spoilt that one, and the handler is not to blame.
+    pub fn note_inputs(&mut self, inputs: FxHashMap<Key, u64>) {
+        if inputs.iter().any(|(key, new)| self.inputs.get(key).is_some_and(|old| old != new)) {
             self.futile_attempts = self.futile_attempts.min(FUTILE_ATTEMPTS / 2);
         }
+        self.inputs = inputs;
     }
 
     /// Its patience and its time start afresh.

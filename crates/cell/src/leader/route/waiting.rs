@@ -241,10 +241,6 @@ impl Waiting {
         self.pins.get(key).map_or(0, |pins| pins.queue.len())
     }
 
-    pub fn has_writers(&self, key: &Key) -> bool {
-        self.pins.get(key).is_some_and(|pins| pins.writers > 0)
-    }
-
     /// The copy of this errand that is waiting already.
     pub fn copy_of(&mut self, errand: &Errand) -> Option<&mut Errand> {
         let id = self.by_errand.get(&errand.id())?;

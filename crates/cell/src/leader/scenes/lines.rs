@@ -1,6 +1,7 @@
 //! Each task adds one to a counter, and creates the object with that number, whose absence only the disk can show.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use unzoned_api::Key;
@@ -128,4 +129,44 @@ fn timers_keep_their_places_in_a_line_that_is_too_long_for_requests_and_take_non
     });
     assert_eq!(bench.cx.counters.get(Event::CrowdsRefused), 0);
     assert_eq!(bench.read(Access::Read), Some(TIMERS.to_string().as_bytes()));
+}
+
+/// The rejections that one task gets, while `meanwhile` is done before each of 300 reads of the disk.
+fn rejections(game: &Arc<dyn Logic>, meanwhile: impl Fn(&mut Dispatch, u64)) -> Vec<String> {
+    let mut outcomes = Vec::new();
+    lead(&mut Bench::owner("0"), game, 1, |leader| {
+        send_born(leader, 9_990_000, (1, 1, "list", b""));
+        for read in 1..=302 {
+            super::mail_of(leader, &mut outcomes);
+            if read <= 300 {
+                meanwhile(&mut leader.0, read);
+            }
+            answer_reads(&mut leader.0);
+        }
+    });
+    let answers = outcomes.into_iter().filter_map(|it| match it {
+        Outcome::Finished { answer, .. } => Some(answer),
+        _ => None,
+    });
+    let [answer] = Vec::from_iter(answers).try_into().expect("it has one answer");
+    Vec::from_iter(answer.err().map(|it| it.code.into()))
+}
+
+#[test]
+fn a_task_is_not_unsettled_by_older_writers_of_its_counter_that_never_wait() {
+    let count = |cell: &mut Dispatch, number: u64| {
+        cell.objects.write(cell.cx.now.time, x(), Some(Value::new(number.to_string().into())));
+    };
+    assert_eq!(rejections(&numbering(), count), [""; 0]);
+}
+
+#[test]
+fn a_task_that_takes_a_name_from_a_slow_clock_of_its_own_is_unsettled() {
+    static CLOCK: AtomicU64 = AtomicU64::new(0);
+    let game: Arc<dyn Logic> = Arc::new(Game(|_: &Call, host: &mut dyn Host| {
+        let keys = [x(), Key::new("lot", &format!("~0.{}", CLOCK.load(Relaxed)))];
+        let found = keys.iter().try_for_each(|key| host.get(key, Access::Write).map(drop));
+        found.map(|()| Effects::default()).map_err(|_| Rejection::new("missing", ""))
+    }));
+    assert_eq!(rejections(&game, |_, read| CLOCK.store(read, Relaxed)), ["unsettled"]);
 }
