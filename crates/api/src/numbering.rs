@@ -44,9 +44,9 @@ pub(crate) struct Skips {
     recovery: u64,
 }
 
-/// Whether the last of a cursor's far jumps went backwards.
+/// Whether any of a cursor's far jumps went backwards.
 pub fn was_taken_back(trail: &[(u64, u64)]) -> bool {
-    trail.last().is_some_and(|(from, to)| to < from)
+    trail.iter().any(|(from, to)| to < from)
 }
 
 impl Skips {
@@ -109,7 +109,6 @@ impl Skips {
         let follows = |number: u64| cursor.checked_sub(number).is_some_and(|by| by <= FAR_AHEAD);
         let mut ends = self.stretches.iter().flat_map(|&(after, until)| [after, until]).chain([0, last]);
         cursor >= LEAST_SKIP
-            && !lineage.is_empty()
             && (cursor > last || self.has(cursor))
             && !ends.any(|end| follows(end) || lineage.iter().any(|&start| follows(end_of_skip(end, start))))
     }
@@ -145,13 +144,19 @@ impl Skips {
             let mut starts = lineage.iter().chain(self.stretches.iter().map(|(_, until)| until));
             return starts.any(|&start| cursor < start && start <= place).then_some(place);
         }
-        ours.last().copied().or_else(|| self.begin_below(cursor, lineage)).filter(|_| !ours.contains(&cursor))
+        ours.last()
+            .copied()
+            .or_else(|| self.begin_below(cursor, last, lineage))
+            .filter(|_| !ours.contains(&cursor))
     }
 
-    fn begin_below(&self, cursor: u64, lineage: &Lineage) -> Option<u64> {
+    fn begin_below(&self, cursor: u64, last: u64, lineage: &Lineage) -> Option<u64> {
         let begin = if self.start > 0 {
             let own = self.stretches.iter().find(|&&(after, until)| until == end_of_skip(after, self.start));
             own.map_or(self.past(self.start), |&(_, until)| until)
+        } else if lineage.is_empty() {
+            // The first world, to which others' players have come back. No skip will mark where they left it.
+            last
         } else {
             self.stretches.last().filter(|_| lineage.last() < Some(&cursor))?.1
         };

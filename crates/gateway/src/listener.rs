@@ -197,20 +197,20 @@ impl Listener {
                     if let Some(view) = view(&channel).filter(|_| !is_missing) {
                         relay(&channel, view, after..until, history, &self.trail, cursors, turn);
                     }
-                    if let Some(&cursor) = cursors.channels.get(&channel).filter(|&&cursor| cursor < until) {
-                        if self.written_off != Some(number) {
+                    // One beyond the end is of another history, and only the channel can tell what its holder has had.
+                    if let Some(&cursor) = cursors.channels.get(&channel).filter(|&&cursor| cursor != until) {
+                        if (cursor < until || is_missing) && self.written_off != Some(number) {
                             turn.missing = is_missing.then_some((channel, number));
                             break;
                         }
-                        if !history.is_whole() {
-                            break;
+                        let Some(view) = view(&channel).filter(|_| history.is_whole()) else { break };
+                        let (trail, lineage) = (self.trail.of(Some(&channel)), &history.lineage);
+                        let place = view.log.rewind(cursor, trail, lineage).filter(|_| !trail.is_empty());
+                        let from = place.map_or(cursor, |place| place.max(after));
+                        let missed = view.log.missed(after, from, until, trail, lineage);
+                        if cursor < until || missed != Missed::Exactly(0) {
+                            turn.give(cursors, gap(Some(channel.clone()), until, missed));
                         }
-                        let trail = self.trail.of(Some(&channel));
-                        let count = |view: &ChannelView| {
-                            view.log.missed(after, cursor, until, trail, &history.lineage)
-                        };
-                        let missed = view(&channel).map_or(Missed::Unsure(0), count);
-                        turn.give(cursors, gap(Some(channel.clone()), until, missed));
                     }
                     memberships.remove(&channel);
                     Delivery::Left { channel, number }

@@ -636,3 +636,54 @@ fn a_cursor_of_another_history_gets_this_worlds_messages_after_a_recovery_that_t
     let heard = scene.listen(3, &[("b", NOON + 5 * S)]);
     assert!(heard.contains(&format!("b{}", NOON + 1)), "passed over: {heard}");
 }
+
+#[test]
+fn a_leaver_whose_cursor_is_of_a_world_that_was_given_up_gets_its_last_messages_or_a_gap() {
+    let heard = |foreign, trail, is_deleted| {
+        let mut scene = Scene::new();
+        scene.commit(|tx| tx.join("b", "bob").and(tx.join("b", "ann")).map(drop));
+        scene.commit(|tx| tx.send("b", "one").and(tx.send("b", "two")).and(tx.leave("b", "ann")).map(drop));
+        if is_deleted {
+            scene.commit(|tx| tx.leave("b", "bob").and(tx.forget_messages("b")));
+        }
+        scene.restore_at(NOON);
+        scene.listen_with(1, &[("b", foreign)], trail)
+    };
+    for foreign in [NOON - 5 * S, NOON + 5 * S] {
+        assert_eq!(heard(foreign, trail(&[], &[(0, foreign - 1)]), false), "gap to 0, b1, b2, left b");
+        assert_eq!(heard(foreign, trail(&[], &[(0, foreign - 1)]), true), "gap to 2, left b");
+        for is_deleted in [false, true] {
+            let heard = heard(foreign, Trail::default(), is_deleted);
+            assert!([2, NOON].iter().any(|to| heard == format!("1? missed to {to}, left b")), "{heard}");
+        }
+    }
+}
+
+#[test]
+fn a_listener_that_returns_from_a_restored_world_to_the_first_goes_on_where_it_was() {
+    let scene = || {
+        let mut scene = Scene::new();
+        scene.commit(|tx| tx.join("b", "ann").map(drop));
+        (0..2).for_each(|_| scene.commit(|tx| tx.send("b", "old").and(tx.send_to("ann", "old"))));
+        scene
+    };
+    let heard = scene().listen_with(NOON + 1, &[("b", NOON + 1)], trail(&[(2, NOON)], &[(1, NOON)]));
+    assert_eq!(heard, "gap to 2, 3, gap to 1, b2");
+
+    let mut without_a_trail = scene();
+    assert_eq!(without_a_trail.listen(3, &[("b", NOON + 1)]), "1? missed to 2");
+    without_a_trail.commit(|tx| tx.send("b", "new"));
+    assert_eq!(without_a_trail.publish(""), "b3");
+}
+
+#[test]
+fn a_cursor_that_was_taken_back_and_then_part_of_the_way_forward_gets_nothing_twice() {
+    let mut scene = scene_of_a_backup();
+    scene.commit(|tx| tx.send_to("ann", "in the second world"));
+    let third = NOON + 9 * S;
+    scene.restore_at(third);
+    (0..2).for_each(|_| scene.commit(|tx| tx.send_to("ann", "in the third")));
+    let trail = trail(&[(3, NOON), (NOON + 1, third), (third + 1, 3), (3, NOON + 1)], &[]);
+    let heard = scene.listen_with(NOON + 1, &[("b", 2)], trail);
+    assert_eq!(heard, format!("0 missed to {}, {}", third + 1, third + 2));
+}
