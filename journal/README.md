@@ -12,6 +12,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 
 ## Cells and replication
 
+- [590](590-judge-first-write-afterwards.md) A store is judged first, and written to afterwards
 - [03](03-followers-do-not-apply.md) Followers file deltas, and do not apply them
 - [04](04-restarts-are-new-members.md) A restarted replica is a new member
 - [90](90-the-roll.md) etcd says whom a muster must hear
