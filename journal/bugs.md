@@ -62,13 +62,14 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [live-error-reaches-ex-members](bugs/live-error-reaches-ex-members.md) | A live query's rejection, with the game's words, went to watchers whose right had lapsed |
 | [live-watchers-bounce](bugs/live-watchers-bounce.md) | A live query's watchers were sent to and fro between two cells, and shown nothing |
 | [kit-passes-a-large-live-query](bugs/kit-passes-a-large-live-query.md) | The test kit let a live query read over 512 objects |
+| [salvage-has-keys-twice](bugs/salvage-has-keys-twice.md) | A salvage had stale second values for the objects of slots that had moved |
 | [duplicate-uses-up-a-purchase, duplicate-uses-up-a-timer](bugs/duplicate-uses-up-a-purchase.md) | A paid purchase, a timer or a hook that broke a unique index was deleted |
 | [timers-unsettle-a-sound-task](bugs/timers-unsettle-a-sound-task.md) | A sound task was rejected for good while many timers were due |
 | [swapped-folder-accepts-the-loss](bugs/swapped-folder-accepts-the-loss.md) | A waiting node served an old state when its folder was swapped |
 | [full-disk-start-deletes-the-only-copy](bugs/full-disk-start-deletes-the-only-copy.md) | A refused start on a full disk deleted most objects |
 | [bad-bit-erases-the-last-write](bugs/bad-bit-erases-the-last-write.md) | A start cut off an answered write that had one bad bit |
 | [mended-log-still-counts-as-lost](bugs/mended-log-still-counts-as-lost.md) | A log file that came late could not be put back |
-| [second-restore-skips-a-leavers-messages](bugs/second-restore-skips-a-leavers-messages.md) | After two restores, a leave came without the messages before it |
+| [second-restore-skips-a-leavers-messages, message-comes-twice-after-restores](bugs/second-restore-skips-a-leavers-messages.md) | After two restores, a leave came without the messages before it |
 | [return-to-the-first-world-mutes-listeners](bugs/return-to-the-first-world-mutes-listeners.md) | Back from a restored world, a channel stayed silent |
 
 ## Fixed since 92b0118b

@@ -1,13 +1,15 @@
 //! Checks that the cells agree at the cut, before any is copied. So a cut that does not add up is found on a day when
 //! another can be taken. A salvage goes on all the same, and notes its doubts.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use unzoned_api::{Key, SLOTS};
 use unzoned_cell::flatten::Dealings;
-use unzoned_cell::{CellId, SlotMap};
+use unzoned_cell::{CellId, Run, SlotMap};
 
+use crate::ceded::Ceded;
 use crate::cut::Cut;
 use crate::frames::{Objects, Part};
 use crate::orphans::Orphans;
@@ -119,27 +121,25 @@ impl<'a> Audit<'a> {
         self.travellers.keys().cloned().collect()
     }
 
-    /// Each slot must have one home, and each traveller one owner. Returns the keys that each cell must leave to another.
-    pub fn check_owners(
-        &mut self,
-        estates: BTreeMap<CellId, Estate>,
-    ) -> Result<BTreeMap<CellId, BTreeSet<Key>>> {
+    /// Each slot must have one home, and each traveller one owner. Returns what each cell must leave to another.
+    pub fn check_owners(&mut self, estates: BTreeMap<CellId, Estate>) -> Result<BTreeMap<CellId, Ceded>> {
+        let mut all_ceded = self.check_homes(&estates)?;
         // Of two cells that own one object, the one that has forgotten nothing has the later value.
         let mut estates = Vec::from_iter(estates);
         estates.sort_by_key(|(cell, _)| self.forgetful.contains(cell));
-        let (mut slots, mut all_taken) = (Vec::new(), BTreeMap::<_, BTreeSet<Key>>::new());
         for (cell, (doubts, homes, owned)) in estates {
             doubts.into_iter().try_for_each(|doubt| self.doubt(doubt))?;
-            slots.extend(homes.runs_of(cell).map(|run| run.slots));
             self.latest_slot_version = self.latest_slot_version.max(latest_version(&homes));
-            let taken = all_taken.entry(cell).or_default();
+            let ceded = all_ceded.entry(cell).or_default();
             for key in owned {
                 let first = *self.travellers.entry(key.clone()).or_default().get_or_insert(cell);
                 if first != cell {
                     self.doubt(format!(
                         "{key} was in cells {first} and {cell}, and has the value from cell {first}"
                     ))?;
-                    taken.insert(key);
+                    ceded.keys.insert(key);
+                } else if ceded.has_slot_of(&key) {
+                    ceded.spared.insert(key);
                 }
             }
         }
@@ -153,10 +153,69 @@ impl<'a> Audit<'a> {
                 "{key} is lost, if it existed: it had moved to a cell that does not have it"
             ))?;
         }
-        slots.sort_by_key(|slots| slots.start);
-        if slots.iter().try_fold(0, |end, slots| (slots.start == end).then_some(slots.end)) != Some(SLOTS) {
-            self.doubt("some slots have two homes, or none".into())?;
+        Ok(all_ceded)
+    }
+
+    /// Of two cells that hold one slot, the one with the later version of it is its home.
+    fn check_homes(&mut self, estates: &BTreeMap<CellId, Estate>) -> Result<BTreeMap<CellId, Ceded>> {
+        let mut runs = Vec::from_iter(estates.iter().flat_map(|(&cell, (_, homes, _))| homes.runs_of(cell)));
+        runs.sort_by_key(|run| Reverse(run.version));
+        let (mut homes, mut all_ceded) = (vec![None; SLOTS as usize], BTreeMap::<_, Ceded>::new());
+        for Run { slots, holder, .. } in runs {
+            let mut start = slots.start;
+            for stretch in homes[slots.start as usize..slots.end as usize].chunk_by_mut(PartialEq::eq) {
+                let end = start + stretch.len() as u32;
+                match stretch[0] {
+                    None => stretch.fill(Some(holder)),
+                    Some(home) => {
+                        self.doubt(format!(
+                            "slots {start} to {} were at home in cells {holder} and {home}, and their objects are as cell {home} has them",
+                            end - 1
+                        ))?;
+                        all_ceded.entry(holder).or_default().slots.push(start..end);
+                    }
+                }
+                start = end;
+            }
         }
-        Ok(all_taken)
+        if homes.contains(&None) {
+            self.doubt("some slots have no home".into())?;
+        }
+        Ok(all_ceded)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use unzoned_cell::{Layout, NodeId};
+
+    use super::*;
+
+    #[test]
+    fn a_cell_that_has_forgotten_a_handover_of_slots_keeps_of_them_only_what_had_yet_to_move() {
+        let (stale, new) = (CellId(0), CellId(1));
+        let mut handed_over = SlotMap::founded(1);
+        handed_over.learn(Run { slots: SLOTS / 2..SLOTS, holder: new, version: 1 });
+        let keys = Vec::from_iter((0..100).map(|number| Key::new("account", &number.to_string())));
+        let (stayed, moved): (Vec<_>, Vec<_>) = keys.into_iter().partition(|key| key.slot().0 < SLOTS / 2);
+        let [yet_to_move, in_both] = [moved[0].clone(), moved[1].clone()];
+
+        let plan = Plan { salvage: true, ..Plan::new(Origin::default()) };
+        let layout = Layout::founded(vec![NodeId(1)], vec![vec![NodeId(1)]], true);
+        let cut = Cut { layout, cells: vec![stale, new], tears: Vec::new(), starts: Default::default() };
+        let mut audit = Audit::new(&plan, &cut);
+        audit.forgetful.insert(stale);
+        let travellers = audit.note_travellers([yet_to_move.clone(), in_both.clone()].into_iter());
+        let estates = [
+            (stale, (Vec::new(), SlotMap::founded(1), travellers)),
+            (new, (Vec::new(), handed_over, vec![in_both])),
+        ];
+        let ceded = audit.check_owners(estates.into()).unwrap();
+
+        let kept_by =
+            |cell, keys: &[Key]| Vec::from_iter(keys.iter().filter(|it| !ceded[&cell].has(it)).cloned());
+        assert_eq!(kept_by(stale, &moved), [yet_to_move]);
+        assert_eq!((kept_by(stale, &stayed), kept_by(new, &moved)), (stayed, moved));
+        assert!(audit.doubts[0].starts_with("slots 8192 to 16383 were at home in cells 0 and 1"));
     }
 }

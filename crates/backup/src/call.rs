@@ -12,6 +12,7 @@ use unzoned_api::{Key, sweeps};
 use unzoned_cell::flatten::Dealings;
 use unzoned_cell::{CellId, Era, NodeId, SlotMap};
 
+use crate::ceded::Ceded;
 use crate::frames::{Cursor, Part};
 use crate::reach::RETRY;
 use crate::{Place, Reach};
@@ -119,8 +120,7 @@ impl Keys {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Selection {
     pub keys: Keys,
-    /// In a salvage: keys that another cell has too.
-    pub except: BTreeSet<Key>,
+    pub except: Ceded,
     pub page: Option<Page>,
     /// For a cut of a chain.
     pub since: Option<Since>,

@@ -16,6 +16,7 @@
 mod archive;
 mod audit;
 mod call;
+mod ceded;
 mod claim;
 mod copy;
 mod cut;

@@ -41,7 +41,7 @@ enum Next {
 
 impl Selection {
     fn has(&self, key: &Key) -> bool {
-        self.keys.has(key) && !self.except.contains(key)
+        self.keys.has(key) && !self.except.has(key)
     }
 }
 
