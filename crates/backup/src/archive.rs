@@ -1,236 +1,46 @@
-//! A finished backup: parts that hold keys and values, and a manifest that lists them.
-//!
-//! It says nothing of cells, logs or loans, so it fits a world of any shape, and outlives changes to those.
-//! The manifest is written last. A folder without one is not a backup.
-//!
-//! A cut of a [chain](crate::timeline) has the same files, but only the objects that have changed, and a list of those that have [gone](crate::gone).
+//! One moment of a world, as its files have it: a plain backup, or the layers of a chain.
 
-use std::collections::HashSet;
-use std::io::ErrorKind;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeSet, HashSet};
+use std::ops::RangeInclusive;
+use std::rc::Rc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result};
 use bytes::Bytes;
-use futures_util::FutureExt;
-use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
-use unzoned_api::channels::Starts;
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::frames::{Cursor, Framer, Objects, Part, Reader};
+use crate::frames::{Cursor, Objects, Part, Reader};
 use crate::gone::Digest;
-use crate::{Folder, InMemory, Time, Timeline};
+use crate::manifest::{Layer, Link};
+use crate::name::{Name, Number};
+use crate::{Folder, Manifest, Time, Timeline, way};
 
-/// Raise it when the files change, or the encoding of a session, a timer, a collection or a channel does.
-const FORMAT: u32 = 4;
-pub(crate) const MANIFEST: &str = "backup.json";
-
-/// Whose backup it is.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Origin {
-    /// Random. A world that holds part of this backup takes no other.
-    pub id: u64,
-    /// The id of the cluster.
-    pub world: String,
-    pub game: String,
-    /// Since the Unix epoch. All that was acknowledged before then is in the backup.
-    pub began_ms: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Manifest {
-    format: u32,
-    pub origin: Origin,
-    /// What a salvage found to be lost or had to guess. `None` for a true backup.
-    pub doubts: Option<Vec<String>>,
-    /// No key was minted in a slot of this version or a later one.
-    pub(crate) slot_version: u32,
-    pub(crate) parts: Vec<Part>,
-    /// Of the world that it was made of.
-    #[serde(default, skip_serializing_if = "Starts::is_empty")]
-    pub starts: Starts,
-    /// Nothing that was sent after this time is in the backup. Formats 1 and 2 lack it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) taken_ms: Option<u64>,
-    /// For a cut: the layer that it changes.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) after: Option<Link>,
-    /// For a cut: digests of keys, without values. Their objects have been deleted, unless one of its parts has them.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) gone: Option<Part>,
-    /// For a layer that was [folded](crate::fold) from others: the cut whose moment it has.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    stands_for: Option<Link>,
-    /// Of this manifest with 0 here.
-    checksum: u64,
-}
-
-/// Names a manifest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Link {
-    pub began_ms: u64,
-    checksum: u64,
-}
-
-impl Manifest {
-    pub(crate) fn new(
-        origin: Origin,
-        slot_version: u32,
-        parts: Vec<Part>,
-        doubts: Option<Vec<String>>,
-    ) -> Manifest {
-        let (starts, taken_ms, after, gone, stands_for, checksum) = Default::default();
-        Manifest {
-            format: FORMAT,
-            origin,
-            doubts,
-            slot_version,
-            parts,
-            starts,
-            taken_ms,
-            after,
-            gone,
-            stands_for,
-            checksum,
-        }
-    }
-
-    pub(crate) fn link(&self) -> Link {
-        self.stands_for.unwrap_or_else(|| Link { began_ms: self.origin.began_ms, checksum: self.reckon() })
-    }
-
-    /// The same moment, as these files have it.
-    pub(crate) fn folded(&self, after: Option<Link>, parts: Vec<Part>, gone: Option<Part>) -> Manifest {
-        Manifest { format: FORMAT, after, parts, gone, stands_for: Some(self.link()), ..self.clone() }
-    }
-
-    /// Whether it was made of other layers, and not copied from the world.
-    pub fn is_folded(&self) -> bool {
-        self.stands_for.is_some()
-    }
-
-    /// Whether it has only what has changed since another.
-    pub fn is_a_cut(&self) -> bool {
-        self.after.is_some()
-    }
-
-    /// The time of its moment.
-    pub fn taken(&self) -> Time {
-        Time(self.taken_ms.unwrap_or(self.origin.began_ms))
-    }
-
-    /// The gone keys come last.
-    pub(crate) fn all_parts(&self) -> impl Iterator<Item = &Part> {
-        self.parts.iter().chain(&self.gone)
-    }
-
-    /// Writes a backup that has these objects in each of two parts.
-    #[doc(hidden)]
-    pub fn for_tests(folder: &InMemory, frames: &[Vec<(Key, Bytes)>]) -> Manifest {
-        let part = |number: u32| {
-            let (mut framer, mut file) = (Framer::new(number), Vec::new());
-            framer.frame(&[(Key::new("part", &number.to_string()), Bytes::new())], &mut file);
-            frames.iter().for_each(|objects| _ = framer.frame(objects, &mut file));
-            framer.close(&mut file);
-            folder.0.borrow_mut().insert(framer.part.file(""), file);
-            Part { objects: 0, ..framer.part }
-        };
-        let origin = Origin { game: "chess".into(), ..Origin::default() };
-        let manifest = Manifest::new(origin, 1, vec![part(0), part(7)], None);
-        assert!(
-            matches!(manifest.publish(folder, "").now_or_never(), Some(Ok(()))),
-            "memory takes anything at once"
-        );
-        manifest
-    }
-
-    pub fn objects(&self) -> u64 {
-        self.parts.iter().map(|part| part.objects).fold(0, u64::saturating_add)
-    }
-
-    pub fn bytes(&self) -> u64 {
-        self.all_parts().map(|part| part.bytes).fold(0, u64::saturating_add)
-    }
-
-    pub fn check_game(&self, game: &str) -> Result<()> {
-        let ours = &self.origin.game;
-        ensure!(
-            ours.trim() == game || ours.is_empty(),
-            "the backup is of another game: {ours:?}, and not {game:?}. Restore it with its own, or, if this is the \
-             same one under a new name, give the nodes --game {ours}"
-        );
-        Ok(())
-    }
-
-    /// The parts must have been synced.
-    pub(crate) async fn publish(&self, folder: &impl Folder, prefix: &str) -> Result<()> {
-        let (name, sealed) =
-            (format!("{prefix}{MANIFEST}"), Manifest { checksum: self.reckon(), ..self.clone() });
-        let written = folder.write(&name, serde_json::to_vec_pretty(&sealed)?.into()).await;
-        if written.is_err() {
-            // Only the last sync may have failed, or the store's answer have been lost.
-            _ = folder.remove(&name).await;
-        }
-        written.with_context(|| format!("cannot write {name}"))
-    }
-
-    /// That of a plain backup. It reads none of the parts.
-    pub async fn read(folder: &impl Folder) -> Result<Manifest> {
-        Manifest::read_in(folder, "").await
-    }
-
-    pub(crate) async fn read_in(folder: &impl Folder, prefix: &str) -> Result<Manifest> {
-        #[derive(Deserialize)]
-        struct Versioned {
-            format: u32,
-        }
-
-        let name = format!("{prefix}{MANIFEST}");
-        let text = match folder.read_up_to(&name, 1 << 26).await {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                bail!("it has no {name}, so it is no backup, or one that never finished")
-            }
-            read => read.with_context(|| format!("cannot read {name}"))?,
-        };
-        let damaged = || format!("it is damaged: {name} is not as it was written");
-        let Versioned { format } = serde_json::from_slice(&text).with_context(damaged)?;
-        ensure!(
-            (1..=FORMAT).contains(&format),
-            "it has format {format}, and this program reads formats 1 to {FORMAT}: use a build as new as the one that made it"
-        );
-        let manifest: Manifest = serde_json::from_slice(&text).with_context(damaged)?;
-        ensure!(manifest.checksum == manifest.reckon(), damaged());
-        Ok(manifest)
-    }
-
-    fn reckon(&self) -> u64 {
-        xxh3_64(&serde_json::to_vec(&Manifest { checksum: 0, ..self.clone() }).expect("it is plain data"))
-    }
-}
-
-/// A manifest, and what the names of its files begin with.
-#[derive(Clone)]
-pub(crate) struct Layer {
-    pub prefix: String,
-    pub manifest: Manifest,
-}
-
-/// One moment of a world, in files.
 pub struct Archive<F> {
     /// Of its last layer.
     pub manifest: Manifest,
     pub(crate) folder: F,
-    /// The latest is first.
-    layers: Vec<Layer>,
+    /// All layers of the folder.
+    names: Rc<[Name]>,
+    /// The [way](crate::way) by which it is read. It changes if a file turns out to be damaged.
+    layers: RefCell<Rc<[Layer]>>,
+    /// Whether that has been read from end to end.
+    is_checked: Cell<bool>,
 }
 
 impl<F: Folder> Archive<F> {
+    /// Just these layers, the latest first.
     pub(crate) fn of(folder: F, layers: Vec<Layer>) -> Archive<F> {
-        Archive { manifest: layers[0].manifest.clone(), folder, layers }
+        Archive::among(folder, Rc::default(), layers)
+    }
+
+    /// The same, but the layers that have those `names` may stand in for them.
+    pub(crate) fn among(folder: F, names: Rc<[Name]>, layers: Vec<Layer>) -> Archive<F> {
+        let manifest = layers[0].manifest.clone();
+        Archive { manifest, folder, names, layers: RefCell::new(layers.into()), is_checked: false.into() }
     }
 
     pub(crate) fn plain(folder: F, manifest: Manifest) -> Archive<F> {
-        Archive::of(folder, vec![Layer { prefix: String::new(), manifest }])
+        Archive::of(folder, vec![Layer { name: None, manifest }])
     }
 
     /// Reads a backup's last moment from end to end.
@@ -241,37 +51,66 @@ impl<F: Folder> Archive<F> {
 
     /// The last moment at or before that time. It reads only manifests.
     pub async fn at(folder: F, time: Option<Time>) -> Result<Archive<F>> {
-        let layers = Timeline::read(&folder).await?.layers_at(time).await?;
-        Ok(Archive::of(folder, layers))
+        let found = Timeline::read(&folder).await?.archive_at(time).await?.by(());
+        Ok(found.by(folder))
     }
 
     /// The same moment, by another way to the same files.
     pub fn read_through<G: Folder>(&self, folder: G) -> Archive<G> {
-        Archive::of(folder, self.layers.clone())
+        self.by(folder)
     }
 
     /// Whether it is a backup by itself, and no moment of a chain.
     pub fn is_plain(&self) -> bool {
-        self.layers[0].prefix.is_empty()
+        self.span().is_none()
+    }
+
+    /// From its base to its own moment. `None` for a plain backup.
+    pub(crate) fn span(&self) -> Option<RangeInclusive<Number>> {
+        let layers = self.layers.borrow();
+        Some(layers.last()?.name?.number..=layers[0].name?.number)
+    }
+
+    /// The layer that its oldest one changes, unless that is a base.
+    pub(crate) fn lies_on(&self) -> Option<Link> {
+        self.layers.borrow().last()?.manifest.after
     }
 
     /// Of all its files.
     pub fn bytes(&self) -> u64 {
-        self.layers.iter().map(|it| it.manifest.bytes()).fold(0, u64::saturating_add)
+        self.layers.borrow().iter().map(|it| it.manifest.bytes()).fold(0, u64::saturating_add)
+    }
+
+    /// Fails if a follower has begun to delete it.
+    pub async fn confirm(&self) -> Result<()> {
+        let names = Timeline::read(&self.folder).await?.names;
+        let is_there = |layer: &Layer| layer.name.is_none_or(|name| names.binary_search(&name).is_ok());
+        self.layers.borrow().iter().all(is_there).then_some(()).with_context(|| {
+            format!("the cut of {} has just been deleted, as older than --keep", self.manifest.taken())
+        })
     }
 
     /// Reads all of it. Returns how many objects it has.
     pub async fn check(&self) -> Result<u64> {
-        let mut objects = 0;
-        let count = |_, _| {
-            objects += 1;
-            Ok(())
+        let count = async || {
+            let (mut contents, mut count) = (self.contents(), 0);
+            loop {
+                match contents.read().await {
+                    Ok(Some(objects)) => count += objects.len() as u64,
+                    Ok(None) => return Ok(count),
+                    Err(error) => return Err((contents.layer().and_then(|it| it.name), error)),
+                }
+            }
         };
-        self.for_each(count).await.map(|()| objects)
+        self.by_any_way(count).await.inspect(|_| self.is_checked.set(true))
     }
 
     /// Goes through every object, and checks each frame.
     pub async fn for_each(&self, mut each: impl FnMut(Key, Bytes) -> Result<()>) -> Result<()> {
+        // It is too late for another way once objects have been handed out.
+        if !self.is_checked.get() && self.names.windows(2).any(|two| two[0].number == two[1].number) {
+            self.check().await?;
+        }
         let mut contents = self.contents();
         while let Some(objects) = contents.read().await? {
             objects.into_iter().try_for_each(|(key, bytes)| each(key, bytes))?;
@@ -286,40 +125,71 @@ impl<F: Folder> Archive<F> {
 
     /// `None` if no layer says anything of it.
     pub(crate) async fn find(&self, key: &Key) -> Result<Option<Option<Bytes>>> {
-        for (layer, part) in self.parts() {
-            let are_gone = layer.manifest.gone == Some(part);
-            let entry = (are_gone && layer.manifest.format > 3).then(|| Digest::of(key).entry());
-            if let Some(bytes) = part.find(&self.folder, &layer.prefix, entry.as_ref().unwrap_or(key)).await?
-            {
-                return Ok(Some((!are_gone).then_some(bytes)));
+        let find = async || {
+            let layers = self.layers.borrow().clone();
+            for (at, part) in parts(&layers) {
+                let (layer, prefix) = (&layers[at], layers[at].prefix());
+                let are_gone = layer.manifest.gone == Some(part);
+                let entry = (are_gone && layer.manifest.format > 3).then(|| Digest::of(key).entry());
+                let found = part.find(&self.folder, &prefix, entry.as_ref().unwrap_or(key)).await;
+                if let Some(bytes) = found.map_err(|error| (layer.name, error))? {
+                    return Ok(Some((!are_gone).then_some(bytes)));
+                }
             }
-        }
-        Ok(None)
+            Ok(None)
+        };
+        self.by_any_way(find).await
     }
 
-    /// The first that has a key decides on it.
-    fn parts(&self) -> impl DoubleEndedIterator<Item = (&Layer, Part)> {
-        self.layers
-            .iter()
-            .flat_map(|layer| Vec::from_iter(layer.manifest.all_parts().map(move |&part| (layer, part))))
+    /// Whenever `read` fails in a layer, it is tried again by a way that lacks that one.
+    async fn by_any_way<T>(
+        &self,
+        read: impl AsyncFn() -> Result<T, (Option<Name>, anyhow::Error)>,
+    ) -> Result<T> {
+        let mut shunned = BTreeSet::new();
+        loop {
+            let (name, error) = match read().await {
+                Ok(outcome) => return Ok(outcome),
+                Err(failure) => failure,
+            };
+            let Some((name, span)) = name.zip(self.span()) else { return Err(error) };
+            shunned.insert(name);
+            let moment = (*span.end(), Some(self.manifest.link()));
+            let Ok(way) = way::find(&self.folder, &self.names, moment, &mut shunned).await else {
+                return Err(error);
+            };
+            self.layers.replace(way.into());
+            self.is_checked.set(false);
+        }
     }
 
     pub(crate) fn contents(&self) -> Contents<'_, F> {
-        Contents {
-            folder: &self.folder,
-            left: self.parts().rev().collect(),
-            reader: None,
-            decided: HashSet::new(),
-            read_bytes: 0,
-        }
+        let layers = self.layers.borrow().clone();
+        let left = parts(&layers).rev().collect();
+        Contents { folder: &self.folder, layers, left, reader: None, decided: HashSet::new(), read_bytes: 0 }
     }
+}
+
+impl<F> Archive<F> {
+    fn by<G>(&self, folder: G) -> Archive<G> {
+        let (names, layers, is_checked) = (self.names.clone(), self.layers.clone(), self.is_checked.clone());
+        Archive { manifest: self.manifest.clone(), folder, names, layers, is_checked }
+    }
+}
+
+/// Each with the place of its layer. The first that has a key decides on it.
+fn parts(layers: &[Layer]) -> impl DoubleEndedIterator<Item = (usize, Part)> {
+    let of =
+        |(at, layer): (usize, &Layer)| Vec::from_iter(layer.manifest.all_parts().map(|&part| (at, part)));
+    layers.iter().enumerate().flat_map(of)
 }
 
 /// Reads each object of an archive once, with its latest value.
 pub(crate) struct Contents<'a, F> {
     folder: &'a F,
+    layers: Rc<[Layer]>,
     /// The last is being read.
-    left: Vec<(&'a Layer, Part)>,
+    left: Vec<(usize, Part)>,
     reader: Option<Reader<'a, F>>,
     /// The keys of the cuts so far.
     decided: HashSet<Digest>,
@@ -328,6 +198,11 @@ pub(crate) struct Contents<'a, F> {
 }
 
 impl<F: Folder> Contents<'_, F> {
+    /// The one that is being read.
+    fn layer(&self) -> Option<&Layer> {
+        self.left.last().map(|&(at, _)| &self.layers[at])
+    }
+
     /// `None` at the end.
     pub async fn read(&mut self) -> Result<Option<Objects>> {
         Ok(self.read_any().await?.map(|(objects, are_gone)| if are_gone { Vec::new() } else { objects }))
@@ -335,10 +210,13 @@ impl<F: Folder> Contents<'_, F> {
 
     /// The same, but also the entries of objects that have been deleted. It says whether these are such.
     pub async fn read_any(&mut self) -> Result<Option<(Objects, bool)>> {
-        while let Some(&(Layer { prefix, manifest }, part)) = self.left.last() {
+        while let Some(&(at, part)) = self.left.last() {
+            let layer = &self.layers[at];
             let reader = match &mut self.reader {
                 Some(reader) => reader,
-                none => none.insert(Reader::open(self.folder, prefix, part, Cursor::default()).await?),
+                none => {
+                    none.insert(Reader::open(self.folder, &layer.prefix(), part, Cursor::default()).await?)
+                }
             };
             let Some(mut objects) = reader.read().await? else {
                 (self.reader, _) = (None, self.left.pop());
@@ -346,8 +224,8 @@ impl<F: Folder> Contents<'_, F> {
             };
             self.read_bytes +=
                 objects.iter().map(|(key, it)| (key.as_str().len() + it.len()) as u64).sum::<u64>();
-            let are_gone = manifest.gone == Some(part);
-            objects.retain_mut(|(key, _)| match manifest.after {
+            let are_gone = layer.manifest.gone == Some(part);
+            objects.retain_mut(|(key, _)| match layer.manifest.after {
                 Some(_) if are_gone => {
                     let digest = Digest::listed_as(key);
                     *key = digest.entry();
@@ -359,77 +237,5 @@ impl<F: Folder> Contents<'_, F> {
             return Ok(Some((objects, are_gone)));
         }
         Ok(None)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::InMemory;
-
-    fn backup() -> InMemory {
-        let folder = InMemory::default();
-        Manifest::for_tests(&folder, &[vec![("ship/7".into(), "a ship".into())], vec![fleet()]]);
-        folder
-    }
-
-    fn fleet() -> (Key, Bytes) {
-        ("fleet/1".into(), "a ship, ".repeat(500).into())
-    }
-
-    #[test]
-    fn a_backup_is_compressed_and_reads_back_whole() {
-        let archive = Archive::open(backup()).now_or_never().unwrap().unwrap();
-        assert!(archive.bytes() < 600, "it has {} bytes", archive.bytes());
-        assert_eq!(archive.get(&fleet().0).now_or_never().unwrap().unwrap(), Some(fleet().1));
-    }
-
-    fn complaint(name: &str, harm: impl FnOnce(&mut Vec<u8>)) -> Option<String> {
-        let folder = backup();
-        harm(folder.0.borrow_mut().get_mut(name).unwrap());
-        Archive::open(folder).now_or_never().unwrap().err().map(|error| format!("{error:#}"))
-    }
-
-    #[test]
-    fn a_backup_is_refused_whichever_bit_is_flipped_and_wherever_a_file_ends() {
-        assert_eq!(complaint(MANIFEST, |_| {}), None);
-        for (name, bytes) in backup().0.take() {
-            for at in 0..bytes.len() {
-                assert!(complaint(&name, |file| file.truncate(at)).is_some(), "{name} cut at {at}");
-                // With other whitespace, a manifest still says the same.
-                for bit in (0..8).filter(|_| name != MANIFEST || !bytes[at].is_ascii_whitespace()) {
-                    assert!(
-                        complaint(&name, |file| file[at] ^= 1 << bit).is_some(),
-                        "{name}, bit {bit} of {at}"
-                    );
-                }
-            }
-        }
-    }
-
-    #[test]
-    fn a_backup_is_refused_if_a_file_is_missing_or_is_another_one() {
-        for name in backup().0.take().keys() {
-            let folder = backup();
-            folder.0.borrow_mut().remove(name);
-            assert!(
-                format!("{:#}", Archive::open(folder).now_or_never().unwrap().err().unwrap()).contains(name)
-            );
-        }
-        let other = backup().0.borrow()["7.objects"].clone();
-        assert!(complaint("0.objects", |file| *file = other).unwrap().contains("another backup"));
-    }
-
-    #[test]
-    fn a_newer_format_is_named_as_such_whatever_else_has_changed() {
-        let complaint = complaint(MANIFEST, |file| *file = br#"{"format": 5, "shelves": []}"#.into());
-        assert!(complaint.unwrap().contains("format 5"));
-    }
-
-    /// They read formats 1 and 2, and could not read what this release stores.
-    #[test]
-    fn a_new_backup_has_a_format_that_earlier_releases_refuse() {
-        let manifest: serde_json::Value = serde_json::from_slice(&backup().0.borrow()[MANIFEST]).unwrap();
-        assert!(manifest["format"].as_u64() > Some(2));
     }
 }

@@ -82,8 +82,8 @@ pub(crate) enum Step {
     Settle { moment: Moment, salvage: bool },
     /// Take what the other cells have left for this one. Answered by `Received`.
     Receive { moment: Moment, mail: Vec<Dealings>, travellers: Vec<Key> },
-    /// Begin a part. Answered by `Done`.
-    Begin { moment: Moment, prefix: String, part: u32, selection: Selection, shared: Option<Place> },
+    /// Begin a part. If the folder is `shared`, it must have the tool's claim, which has that name. Answered by `Done`.
+    Begin { moment: Moment, prefix: String, part: u32, selection: Selection, shared: Option<(Place, String)> },
     /// Go on with the part, for about this many bytes of the store. Its steps count from 0. Answered by `Copied`.
     Copy { part: u32, step: u64, bytes: usize },
     /// Check a stretch of a backup, and perhaps load it. Answered by `Read`.

@@ -22,6 +22,8 @@ use crate::cut::make_cut;
 use crate::frames::{Objects, Part, Writer, check_size};
 use crate::gone::Digest;
 use crate::holders::{Holders, MomentLost, NoRoom, Tool};
+use crate::manifest::MANIFEST;
+use crate::prune::discard;
 use crate::reach::Cluster;
 use crate::{Archive, Dispatch, Folder, InMemory, Manifest, NewFile, Origin, Plan};
 
@@ -33,14 +35,19 @@ const OTHER_BUILD: &str = "a node's answer makes no sense: use the same build as
 
 /// Backs the world up into an empty folder. After an error, what is in the folder does not pass for a backup.
 pub async fn back_up(reach: &impl Dispatch, folder: &impl Folder, plan: &Plan) -> Result<Manifest> {
-    claim::make(reach, folder, plan.origin.id).await?;
+    let claim = claim::for_a_backup(reach, folder, plan.origin.id).await?;
     let make = async {
-        let Made { manifest, .. } = copy(reach, folder, plan, Selection::default(), true).await?;
-        claim::check(folder, plan.origin.id).await?;
-        manifest.publish(folder, "").await.map(|()| manifest)
+        let Made { manifest, .. } = copy(reach, folder, plan, Selection::default(), Some(&claim)).await?;
+        claim::check(folder, &claim).await?;
+        let published = manifest.publish(folder, "").await;
+        // Only the last sync may have failed, or the store's answer have been lost.
+        if published.is_err() && claim::check(folder, &claim).await.is_ok() {
+            discard(folder, [MANIFEST]).await;
+        }
+        published.map(|()| manifest)
     };
     let outcome = make.await;
-    claim::withdraw(folder, plan.origin.id).await;
+    discard(folder, [&claim]).await;
     outcome
 }
 
@@ -52,7 +59,7 @@ pub async fn export<F: Folder>(
     keys: Keys,
 ) -> Result<Archive<F>> {
     let selection = Selection { keys, ..Selection::default() };
-    let Made { manifest, .. } = copy(reach, &folder, plan, selection, false).await?;
+    let Made { manifest, .. } = copy(reach, &folder, plan, selection, None).await?;
     Ok(Archive::plain(folder, manifest))
 }
 
@@ -76,7 +83,7 @@ pub async fn list(
 ) -> Result<Listing> {
     let page = Some(Page { start: start.clone(), limit: limit.saturating_add(1) });
     let (folder, selection) = (InMemory::default(), Selection { keys, page, ..Selection::default() });
-    let Made { manifest, matches: total, .. } = copy(reach, &folder, plan, selection, false).await?;
+    let Made { manifest, matches: total, .. } = copy(reach, &folder, plan, selection, None).await?;
     let mut keys = Vec::new();
     let gather = |key, _| {
         keys.extend(start.rank(key));
@@ -93,16 +100,16 @@ async fn copy(
     folder: &impl Folder,
     plan: &Plan,
     selection: Selection,
-    is_claimed: bool,
+    claim: Option<&str>,
 ) -> Result<Made> {
     let (began, run) = (reach.now(), plan.origin.id);
     let (cluster, caller) =
         (Cluster::find(reach, plan.patience).await?, Caller::new(reach, run, plan.patience));
     let tool = Tool { cluster, caller, plan };
     let copier =
-        Copier { selection, began, ..Copier::of_layer(&tool, folder, plan.origin.clone(), "", None) };
+        Copier { selection, began, ..Copier::of_layer(&tool, folder, claim, plan.origin.clone(), "", None) };
     let outcome = tool.caller.during(copier.attempts(plan.max_restarts)).await;
-    copier.remove_unused_parts(&outcome, is_claimed.then_some(run)).await;
+    copier.discard_unused_parts(&outcome).await;
     outcome
 }
 
@@ -123,6 +130,8 @@ pub(crate) struct ChainEnds(CellId);
 pub(crate) struct Copier<'a, D, F> {
     tool: &'a Tool<'a, D>,
     folder: &'a F,
+    /// Nobody else knows of a folder that has none.
+    claim: Option<&'a str>,
     origin: Origin,
     /// The origin's time, by the tool's own clock.
     began: Duration,
@@ -171,6 +180,7 @@ impl<'a, D: Dispatch, F: Folder> Copier<'a, D, F> {
     pub fn of_layer(
         tool: &'a Tool<'a, D>,
         folder: &'a F,
+        claim: Option<&'a str>,
         origin: Origin,
         prefix: &'a str,
         after: Option<&'a Made>,
@@ -180,6 +190,7 @@ impl<'a, D: Dispatch, F: Folder> Copier<'a, D, F> {
         Copier {
             tool,
             folder,
+            claim,
             origin,
             began,
             prefix,
@@ -191,20 +202,17 @@ impl<'a, D: Dispatch, F: Folder> Copier<'a, D, F> {
         }
     }
 
-    /// With the `claim` of a run, only for as long as the folder has that.
-    pub async fn remove_unused_parts(&self, outcome: &Result<Made>, claim: Option<u64>) {
+    pub async fn discard_unused_parts(&self, outcome: &Result<Made>) {
         let is_used =
             |number| outcome.as_ref().is_ok_and(|it| it.manifest.all_parts().any(|it| it.number == number));
-        for number in (0..self.parts_begun.get()).filter(|&number| !is_used(number)) {
-            // Somebody may have emptied the folder while this stalled, and begun another backup there.
-            if let Some(run) = claim
-                && claim::check(self.folder, run).await.is_err()
-            {
-                break;
-            }
-            // No manifest names it, so one that stays only takes room.
-            _ = self.folder.remove(&Part::new(number).file(self.prefix)).await;
+        // Somebody may have emptied the folder while a plain backup stalled, and begun another, whose parts have the same names.
+        if let Some(claim) = self.claim.filter(|_| !self.is_of_a_chain())
+            && claim::check(self.folder, claim).await.is_err()
+        {
+            return;
         }
+        let unused = (0..self.parts_begun.get()).filter(|&number| !is_used(number));
+        discard(self.folder, unused.map(|number| Part::new(number).file(self.prefix))).await;
     }
 
     fn is_of_a_chain(&self) -> bool {
@@ -387,8 +395,8 @@ impl<'a, D: Dispatch, F: Folder> Copier<'a, D, F> {
     ) -> Result<Option<Copied>> {
         let (tool, plan, prefix) = (self.tool, self.tool.plan, self.prefix.into());
         let part = self.parts_begun.replace(self.parts_begun.get() + 1);
-        let begin =
-            Step::Begin { moment: holders.moment, prefix, part, selection, shared: plan.shared.clone() };
+        let shared = plan.shared.clone().zip(self.claim.map(String::from));
+        let begin = Step::Begin { moment: holders.moment, prefix, part, selection, shared };
         if holders.ask_first(tool, begin).await?.is_none() {
             return Ok(None);
         }

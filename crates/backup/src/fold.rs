@@ -4,10 +4,11 @@
 
 use anyhow::Result;
 
-use crate::archive::Layer;
 use crate::frames::{Part, Writer};
-use crate::timeline::{Kind, Name};
-use crate::{Archive, Folder};
+use crate::manifest::Layer;
+use crate::name::Name;
+use crate::prune::discard;
+use crate::{Archive, Folder, Manifest};
 
 /// A bucket's file has a limit, and so may what is lost with one.
 const FULL_PART_BYTES: u64 = 1 << 30;
@@ -15,16 +16,32 @@ const FULL_PART_BYTES: u64 = 1 << 30;
 /// The latest of the `layers` is first. `pace` is told of the bytes that have been read. The manifest is not yet published.
 pub(crate) async fn fold<F: Folder>(
     folder: &F,
+    name: Name,
     layers: Vec<Layer>,
     pace: impl AsyncFn(u64),
 ) -> Result<Layer> {
-    let after = layers.last().and_then(|it| it.manifest.after);
-    let archive = Archive::of(folder, layers);
-    let kind = if after.is_some() { Kind::Fold } else { Kind::Base };
-    let (prefix, mut parts) = (Name { ms: archive.manifest.origin.began_ms, kind }.prefix(), Vec::new());
+    let manifest = merge(&Archive::of(folder, layers), folder, &name.prefix(), pace).await?;
+    Ok(Layer { name: Some(name), manifest })
+}
+
+impl<F: Folder> Archive<F> {
+    /// Writes its moment into an empty folder, where no follower deletes it.
+    pub async fn copy_to<G: Folder>(&self, folder: G) -> Result<Archive<G>> {
+        let manifest = merge(self, &folder, "", async |_| ()).await?;
+        Ok(Archive::plain(folder, manifest))
+    }
+}
+
+async fn merge(
+    archive: &Archive<impl Folder>,
+    folder: &impl Folder,
+    prefix: &str,
+    pace: impl AsyncFn(u64),
+) -> Result<Manifest> {
+    let (after, mut parts) = (archive.lies_on(), Vec::new());
     let write = async {
         let (mut contents, mut gone) = (archive.contents(), Vec::new());
-        let mut writer = Writer::create(folder, &prefix, 0).await?;
+        let mut writer = Writer::create(folder, prefix, 0).await?;
         while let Some((objects, are_gone)) = contents.read_any().await? {
             pace(std::mem::take(&mut contents.read_bytes)).await;
             if are_gone {
@@ -33,7 +50,7 @@ pub(crate) async fn fold<F: Folder>(
                 continue;
             } else if writer.bytes() >= FULL_PART_BYTES {
                 parts.push(writer.finish(folder).await?);
-                writer = Writer::create(folder, &prefix, parts.len() as u32).await?;
+                writer = Writer::create(folder, prefix, parts.len() as u32).await?;
             }
             writer.push(objects).await?;
         }
@@ -41,17 +58,14 @@ pub(crate) async fn fold<F: Folder>(
         if gone.is_empty() {
             return anyhow::Ok(None);
         }
-        let mut writer = Writer::create(folder, &prefix, parts.len() as u32).await?;
+        let mut writer = Writer::create(folder, prefix, parts.len() as u32).await?;
         writer.push(gone).await?;
         writer.finish(folder).await.map(Some)
     };
     match write.await {
-        Ok(gone) => Ok(Layer { manifest: archive.manifest.folded(after, parts, gone), prefix }),
+        Ok(gone) => Ok(archive.manifest.folded(after, parts, gone)),
         Err(error) => {
-            for number in 0..=parts.len() as u32 {
-                // No manifest names it, so one that stays only takes room.
-                _ = folder.remove(&Part::new(number).file(&prefix)).await;
-            }
+            discard(folder, (0..=parts.len() as u32).map(|number| Part::new(number).file(prefix))).await;
             Err(error)
         }
     }
@@ -68,12 +82,17 @@ mod tests {
 
     use super::*;
     use crate::gone::Digest;
-    use crate::{InMemory, Manifest, Origin, Time, Timeline};
+    use crate::name::{Kind, Number};
+    use crate::{InMemory, Origin, Time, Timeline};
 
     type World = BTreeMap<Key, Bytes>;
 
     fn now<T>(work: impl Future<Output = Result<T>>) -> T {
         work.now_or_never().expect("memory never waits").unwrap()
+    }
+
+    fn name_of(ms: u64, kind: Kind) -> Name {
+        Name { number: Number { writer: 0, tick: ms }, kind, attempt: 0, label_ms: ms }
     }
 
     fn ship(number: u64) -> Key {
@@ -93,8 +112,9 @@ mod tests {
             let (changed, gone) = (Vec::from_iter(changed), Vec::from_iter(gone));
             gone.iter().for_each(|(key, _)| _ = world.remove(key));
             world.extend(changed.clone());
-            let prefix = Name { ms: 10 * turn, kind: if turn > 1 { Kind::Cut } else { Kind::Base } }.prefix();
             let gone = Vec::from_iter(gone.into_iter().map(|(key, it)| (Digest::of(&key).entry(), it)));
+            let name = name_of(10 * turn, if turn > 1 { Kind::Cut } else { Kind::Base });
+            let prefix = name.prefix();
             let write = |number, objects| {
                 let mut writer = now(Writer::create(folder, &prefix, number));
                 now(writer.push(objects));
@@ -105,15 +125,17 @@ mod tests {
             (manifest.after, manifest.gone) =
                 layers.last().map(|it| (it.manifest.link(), write(1, gone))).unzip();
             now(manifest.publish(folder, &prefix));
-            layers.push(Layer { prefix, manifest });
+            layers.push(Layer { name: Some(name), manifest });
             worlds.push(world.clone());
         }
         (layers, worlds)
     }
 
     fn fold_up(folder: &InMemory, oldest_first: &[Layer]) -> Layer {
-        let layer = now(fold(folder, oldest_first.iter().rev().cloned().collect(), async |_| ()));
-        now(layer.manifest.publish(folder, &layer.prefix));
+        let kind = if oldest_first[0].manifest.is_a_cut() { Kind::Fold } else { Kind::Base };
+        let name = name_of(oldest_first.last().unwrap().manifest.origin.began_ms, kind);
+        let layer = now(fold(folder, name, oldest_first.iter().rev().cloned().collect(), async |_| ()));
+        now(layer.manifest.publish(folder, &layer.prefix()));
         layer
     }
 
@@ -156,11 +178,39 @@ mod tests {
     }
 
     #[test]
+    fn every_moment_is_the_same_whichever_file_of_a_fold_is_damaged() {
+        let folder = InMemory::default();
+        let (layers, worlds) = chain(&folder);
+        let fold = fold_up(&folder, &layers[1..4]);
+        fold_up(&folder, &[layers[0].clone(), fold, layers[4].clone()]);
+        for file in ["50-base-0.objects", "40-fold-1.objects", "50-base-backup.json"] {
+            folder.0.borrow_mut().get_mut(file).unwrap()[30] ^= 1;
+            assert_has(&folder, &worlds, 0..6);
+        }
+    }
+
+    #[test]
+    fn a_copy_of_a_moment_needs_nothing_of_its_folder() {
+        let folder = InMemory::default();
+        let (_, mut worlds) = chain(&folder);
+        let copy = now(now(Archive::at(&folder, None)).copy_to(InMemory::default()));
+        folder.0.take();
+        now(copy.for_each(|key, bytes| {
+            assert!(worlds[5].remove(&key) == Some(bytes));
+            Ok(())
+        }));
+        assert!(worlds[5].is_empty());
+    }
+
+    #[test]
     fn a_damaged_cut_is_not_folded_and_leaves_nothing_behind() {
         let folder = InMemory::default();
         let (layers, _) = chain(&folder);
         folder.0.borrow_mut().get_mut("20-cut-0.objects").unwrap()[100] ^= 1;
-        let outcome = fold(&folder, layers.into_iter().rev().collect(), async |_| ()).now_or_never().unwrap();
+        let outcome =
+            fold(&folder, name_of(60, Kind::Base), layers.into_iter().rev().collect(), async |_| ())
+                .now_or_never()
+                .unwrap();
         assert!(outcome.is_err() && !folder.0.borrow().keys().any(|name| name.starts_with("60-base")));
     }
 

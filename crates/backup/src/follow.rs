@@ -4,24 +4,32 @@
 //! and another begins. Beside that, the tool [folds](crate::fold) the chain, which keeps it quick to read and lets old layers go.
 
 use std::cell::{Cell, RefCell};
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use futures_util::future::try_join;
+use anyhow::Result;
+use futures_util::future::try_join3;
 
-use crate::archive::{Layer, MANIFEST};
 use crate::call::Caller;
+use crate::claim::{Displaced, Tenure};
 use crate::copy::{ChainEnds, Copier, Made};
 use crate::fold::fold;
 use crate::holders::{MomentLost, Tool};
+use crate::manifest::Layer;
+use crate::name::{Kind, Name, Number};
+use crate::prune::{Pruning, ROUNDS};
 use crate::reach::Cluster;
-use crate::timeline::{Kind, Name, layers_among};
-use crate::{Dispatch, Folder, Manifest, Origin, Plan, claim};
+use crate::{Dispatch, Folder, Manifest, Origin, Plan};
 
-/// All that lies between two bases is deleted together, so at least this many share the time that is kept.
-const BASES_KEPT: u32 = 4;
+/// A base can go once the next is three quarters of the time that is kept old, and must by the end of that time.
+const BASES_KEPT: u32 = 5;
+/// A manifest that was sent and not confirmed, or that a displaced command was about to send, is waited for this long at most.
+const LATE_MANIFESTS_COME_WITHIN: Duration = Duration::from_secs(60);
+/// Each round lists the folder.
+const PRUNE_AT_LEAST_EVERY: Duration = Duration::from_secs(600);
 /// What lies above a base is folded once it has this many times its bytes. A restore reads far faster than it loads: journal 471.
 const MOST_ABOVE_A_BASE: u64 = 3;
 /// Folding reads no node, and must outrun the cuts. So it has this many times their rate.
@@ -36,7 +44,7 @@ const RESTARTS_OF_A_CUT: u32 = 2;
 pub struct Following {
     /// From the start of one cut to that of the next.
     pub every: Duration,
-    /// Nothing older stays, except for the last base.
+    /// Three quarters of it stay. Nothing older than all of it does, unless those need it, or a restore.
     pub keep: Duration,
     /// So much may lie above a base, however small that is.
     pub unfolded_bytes: u64,
@@ -47,28 +55,23 @@ impl Following {
         Following { every, keep, unfolded_bytes: 8 << 20 }
     }
 
-    /// The place from which a chain should be folded now, if it should.
-    fn start_of_a_fold(&self, chain: &[Layer], now_ms: u64) -> Option<usize> {
+    /// The place from which a chain should be folded now, if it should. `age` is that of its base.
+    fn start_of_a_fold(&self, chain: &[Layer], age: Duration, may_be_base: bool) -> Option<usize> {
         let (base, rest) = chain.split_first().filter(|(_, rest)| !rest.is_empty())?;
         let folds = rest.partition_point(|it| it.manifest.is_folded());
         let (cuts, base_bytes) = (rest.len() - folds, base.manifest.bytes());
         let room = self.unfolded_bytes.max(MOST_ABOVE_A_BASE * base_bytes);
         let is_large = rest.iter().map(|it| it.manifest.bytes()).sum::<u64>() > room;
-        let age = Duration::from_millis(now_ms.saturating_sub(base.manifest.origin.began_ms));
-        if age >= self.keep / BASES_KEPT || is_large && rest[0].manifest.bytes() >= base_bytes {
+        let is_due = age >= self.keep / BASES_KEPT || is_large && rest[0].manifest.bytes() >= base_bytes;
+        if is_due && may_be_base {
             Some(0)
         } else if is_large && cuts > 0 {
-            // A fold is named after its last cut, so it needs one that has none yet.
             Some(1)
         } else {
             (cuts >= CUTS_IN_A_FOLD).then_some(1 + folds)
         }
     }
 }
-
-#[derive(Debug, thiserror::Error)]
-#[error("another `backup --follow` has taken the folder over, or the folder has been emptied")]
-struct Displaced;
 
 /// Goes on through any trouble of the cluster's or the folder's, and tells of it. `origin` is for a backup that begins now.
 pub async fn follow(
@@ -78,28 +81,23 @@ pub async fn follow(
     following: Following,
     origin: impl Fn() -> Origin,
 ) -> Result<Infallible> {
-    let (last_ms, run) = (take_over(folder, &plan.origin).await?.into(), origin().id);
-    claim::write(folder, run).await?;
-    let (run, (chain, is_broken, oldest_ms)) = (run.into(), Default::default());
-    let follower =
-        Follower { reach, folder, plan, following, origin, run, last_ms, chain, is_broken, oldest_ms };
-    Ok(try_join(follower.make_chains(), follower.tidy()).await?.0)
-}
-
-/// The folder may have only what earlier followers of this world have left. Returns the time of their last layer.
-async fn take_over(folder: &impl Folder, origin: &Origin) -> Result<u64> {
-    let files = folder.list(usize::MAX).await.context("cannot list what is there")?;
-    if let Some(other) = files.iter().find(|file| Name::of(file).is_none() && !claim::is_one(file)) {
-        anyhow::bail!("it has {other:?}, which `backup --follow` has not written: choose an empty folder");
-    }
-    if let Some(last) = layers_among(&files).last() {
-        let world = last.read(folder).await?.manifest.origin.world;
-        ensure!(world == origin.world, "it follows another world. A restored one needs a folder of its own");
-    }
-    for file in files.iter().filter(|file| claim::is_one(file)) {
-        folder.remove(file).await.with_context(|| format!("cannot remove {file}"))?;
-    }
-    Ok(files.iter().filter_map(|file| Some(Name::of(file)?.0.ms)).max().unwrap_or(0))
+    let tenure = Tenure::take(reach, folder, &origin()).await?;
+    let (began, (last_tick, attempts, open, chain, is_broken)) = (reach.now(), Default::default());
+    let follower = Follower {
+        reach,
+        folder,
+        plan,
+        following,
+        origin,
+        tenure,
+        began,
+        last_tick,
+        attempts,
+        open,
+        chain,
+        is_broken,
+    };
+    Ok(try_join3(follower.make_chains(), follower.make_folds(), follower.prune()).await?.0)
 }
 
 struct Follower<'a, D, F, O> {
@@ -108,16 +106,19 @@ struct Follower<'a, D, F, O> {
     plan: &'a Plan,
     following: Following,
     origin: O,
-    /// The one whose claim is in the folder. Each chain has another.
-    run: Cell<u64>,
-    /// When the last layer began.
-    last_ms: Cell<u64>,
+    tenure: Tenure,
+    /// When it took the folder over.
+    began: Duration,
+    /// That of its last moment.
+    last_tick: Cell<u64>,
+    /// How many tries at a layer it has begun.
+    attempts: Cell<u64>,
+    /// The tries that may yet be published, and until when.
+    open: RefCell<BTreeMap<Name, Duration>>,
     /// The fewest layers that make up the last moment: a base, folds, and cuts.
     chain: RefCell<Vec<Layer>>,
     /// One of them has been found damaged or missing.
     is_broken: Cell<bool>,
-    /// The time of the first base in the folder, or 0 if that is not known.
-    oldest_ms: Cell<u64>,
 }
 
 impl<D: Dispatch, F: Folder, O: Fn() -> Origin> Follower<'_, D, F, O> {
@@ -141,9 +142,7 @@ impl<D: Dispatch, F: Folder, O: Fn() -> Origin> Follower<'_, D, F, O> {
 
     async fn make_chain(&self) -> Result<()> {
         let (reach, patience, run) = (self.reach, self.plan.patience, (self.origin)().id);
-        self.check_claim().await?;
-        claim::write(self.folder, run).await?;
-        claim::withdraw(self.folder, self.run.replace(run)).await;
+        self.tenure.check(self.folder).await?;
         let (cluster, caller) = (Cluster::find(reach, patience).await?, Caller::new(reach, run, patience));
         let tool = Tool { cluster, caller, plan: self.plan };
         let chain = async {
@@ -173,18 +172,22 @@ impl<D: Dispatch, F: Folder, O: Fn() -> Origin> Follower<'_, D, F, O> {
 
     /// A cut if it comes `after` another layer. Otherwise a base.
     async fn make_layer(&self, tool: &Tool<'_, D>, after: Option<&Made>) -> Result<Made> {
-        self.check_claim().await?;
-        let origin = (self.origin)();
-        let ms = origin.began_ms.max(self.last_ms.get() + 1);
-        self.last_ms.set(ms);
-        let prefix = Name { ms, kind: if after.is_some() { Kind::Cut } else { Kind::Base } }.prefix();
-        let copier = Copier::of_layer(tool, self.folder, Origin { began_ms: ms, ..origin }, &prefix, after);
-        let outcome =
-            copier.attempts(if after.is_some() { RESTARTS_OF_A_CUT } else { tool.plan.max_restarts }).await;
-        copier.remove_unused_parts(&outcome, None).await;
-        let made = outcome?;
-        let layer = Layer { prefix, manifest: made.manifest.clone() };
-        self.publish(&layer).await?;
+        self.tenure.check(self.folder).await?;
+        self.last_tick.update(|last| self.tick().max(last + 1));
+        let (origin, number) = ((self.origin)(), Number { tick: self.last_tick.get(), ..self.tenure.first });
+        let (kind, restarts) = if after.is_some() {
+            (Kind::Cut, RESTARTS_OF_A_CUT)
+        } else {
+            (Kind::Base, tool.plan.max_restarts)
+        };
+        let name = self.begin(number, origin.began_ms, kind);
+        let prefix = name.prefix();
+        let copier = Copier::of_layer(tool, self.folder, Some(&self.tenure.claim), origin, &prefix, after);
+        let outcome = copier.attempts(restarts).await;
+        copier.discard_unused_parts(&outcome).await;
+        let made = outcome.inspect_err(|_| self.close(name, Duration::ZERO))?;
+        let layer = Layer { name: Some(name), manifest: made.manifest.clone() };
+        self.publish(name, &layer.manifest).await?;
         if after.is_none() {
             self.chain.take();
             self.is_broken.set(false);
@@ -194,74 +197,102 @@ impl<D: Dispatch, F: Folder, O: Fn() -> Origin> Follower<'_, D, F, O> {
         Ok(made)
     }
 
-    async fn publish(&self, Layer { prefix, manifest }: &Layer) -> Result<()> {
-        self.check_claim().await?;
-        manifest.publish(self.folder, prefix).await?;
+    fn tick(&self) -> u64 {
+        self.tenure.first.tick + (self.reach.now() - self.began).as_millis() as u64
+    }
+
+    /// Names a new try, whose files stay until it is [closed](Self::close).
+    fn begin(&self, number: Number, label_ms: u64, kind: Kind) -> Name {
+        self.attempts.update(|count| count + 1);
+        let name = Name { number, kind, attempt: self.attempts.get(), label_ms };
+        self.open.borrow_mut().insert(name, Duration::MAX);
+        name
+    }
+
+    /// If the try has no manifest by then, its files are deleted.
+    fn close(&self, name: Name, after: Duration) {
+        self.open.borrow_mut().insert(name, self.reach.now() + after);
+    }
+
+    fn wait_for_a_manifest(&self) -> Duration {
+        LATE_MANIFESTS_COME_WITHIN.min(self.following.keep / BASES_KEPT)
+    }
+
+    /// The first check shows that its moment is before any of a later command's. The second shows that such a command will find it.
+    async fn publish(&self, name: Name, manifest: &Manifest) -> Result<()> {
+        self.tenure.check(self.folder).await.inspect_err(|_| self.close(name, Duration::ZERO))?;
+        let published = manifest.publish(self.folder, &name.prefix()).await;
+        self.close(name, if published.is_ok() { Duration::ZERO } else { self.wait_for_a_manifest() });
+        published?;
+        self.tenure.check(self.folder).await?;
         self.reach.tell(&describe(manifest));
         Ok(())
     }
 
-    async fn check_claim(&self) -> Result<()> {
-        loop {
-            let run = self.run.get();
-            match claim::check(self.folder, run).await {
-                Err(_) if self.run.get() != run => {}
-                Err(error) if kind_of(&error) == Some(ErrorKind::NotFound) => return Err(Displaced.into()),
-                outcome => return outcome,
-            }
-        }
+    /// Waits until the rate of folding allows for these bytes.
+    async fn pace(&self, bytes: u64) {
+        let per_s = FOLDS_FASTER * self.plan.bytes_per_s as f64;
+        self.reach.sleep(Duration::from_secs_f64(bytes as f64 / per_s)).await;
     }
 
-    async fn tidy(&self) -> Result<Infallible> {
+    async fn make_folds(&self) -> Result<Infallible> {
+        let mut may_be_base = true;
         loop {
             self.reach.sleep(self.following.every).await;
-            self.fold().await.or_else(|error| self.outlast("cannot fold old cuts", error))?;
-            self.prune().await.or_else(|error| self.outlast("cannot delete old cuts", error))?;
+            let outcome = self.fold(may_be_base).await;
+            // A disk that has no room for a base may have it for a fold, which lets old cuts go.
+            may_be_base = outcome.is_ok() || !may_be_base;
+            outcome.or_else(|error| self.outlast("cannot fold old cuts", error))?;
         }
     }
 
-    async fn fold(&self) -> Result<()> {
-        let start = self.following.start_of_a_fold(&self.chain.borrow(), (self.origin)().began_ms);
+    async fn fold(&self, may_be_base: bool) -> Result<()> {
+        let names = Vec::from_iter(self.chain.borrow().iter().filter_map(|layer| layer.name));
+        let (Some(base), Some(&last)) = (names.first(), names.last()) else { return Ok(()) };
+        let age = Duration::from_millis(self.tick().saturating_sub(base.number.tick));
+        let start = self.following.start_of_a_fold(&self.chain.borrow(), age, may_be_base);
         let Some(start) = start.filter(|_| !self.is_broken.get()) else { return Ok(()) };
         let layers = Vec::from_iter(self.chain.borrow()[start..].iter().rev().cloned());
-        let (end, last) = (start + layers.len(), layers[0].prefix.clone());
         // Another chain may begin meanwhile.
-        let is_same_chain = || self.chain.borrow().get(end - 1).is_some_and(|it| it.prefix == last);
-        let per_s = FOLDS_FASTER * self.plan.bytes_per_s as f64;
-        let pace = async |bytes| self.reach.sleep(Duration::from_secs_f64(bytes as f64 / per_s)).await;
-        let folded = fold(self.folder, layers, pace).await.inspect_err(|error| {
+        let is_same_chain =
+            || self.chain.borrow().get(names.len() - 1).is_some_and(|it| it.name == Some(last));
+        let name = self.begin(last.number, last.label_ms, if start == 0 { Kind::Base } else { Kind::Fold });
+        let folded = fold(self.folder, name, layers, async |bytes| self.pace(bytes).await).await;
+        let folded = folded.inspect_err(|error| {
+            self.close(name, Duration::ZERO);
             let is_lasting = kind_of(error).is_none_or(|it| it == ErrorKind::NotFound);
             self.is_broken.update(|is_broken| is_broken || is_lasting && is_same_chain());
         })?;
-        self.publish(&folded).await?;
+        self.publish(name, &folded.manifest).await?;
         if is_same_chain() {
-            self.chain.borrow_mut().splice(start..end, [folded]);
+            self.chain.borrow_mut().splice(start..names.len(), [folded]);
         }
         Ok(())
     }
 
-    /// Deletes all that comes before the first base that is young enough, or else before the last. The latest manifests go first,
-    /// so what a kill leaves is whole.
-    async fn prune(&self) -> Result<()> {
-        let too_old_ms = (self.origin)().began_ms.saturating_sub(self.following.keep.as_millis() as u64);
-        let own_ms = self.chain.borrow().first().map_or(u64::MAX, |it| it.manifest.origin.began_ms);
-        let kept_ms = too_old_ms.min(own_ms);
-        if self.oldest_ms.get() >= kept_ms {
-            return Ok(());
+    async fn prune(&self) -> Result<Infallible> {
+        let (Follower { reach, folder, tenure, .. }, Following { every, keep, .. }) = (self, self.following);
+        let mut sound = BTreeSet::new();
+        loop {
+            // The first rounds come sooner, since an earlier command may have left the disk full.
+            reach
+                .sleep((reach.now() - self.began).min(keep / ROUNDS).min(PRUNE_AT_LEAST_EVERY).max(every))
+                .await;
+            self.open.borrow_mut().retain(|_, until| *until > reach.now());
+            let mut in_use = BTreeSet::from_iter(self.open.borrow().keys().copied());
+            in_use.extend(self.chain.borrow().iter().filter_map(|layer| layer.name));
+            let (attempts, is_early) =
+                (self.attempts.get(), reach.now() < self.began + self.wait_for_a_manifest());
+            let is_in_use = |name: Name| match name.number.writer.cmp(&tenure.first.writer) {
+                Ordering::Less => is_early,
+                Ordering::Equal => name.attempt > attempts || in_use.contains(&name),
+                Ordering::Greater => true,
+            };
+            let round =
+                Pruning { folder, tenure, keep, now: self.tick(), is_in_use: &is_in_use, sound: &mut sound };
+            let outcome = round.run(async |bytes| self.pace(bytes).await).await;
+            outcome.or_else(|error| self.outlast("cannot delete old cuts", error))?;
         }
-        let files = self.folder.list(usize::MAX).await?;
-        let bases = Vec::from_iter(layers_among(&files).into_iter().filter(|it| it.kind == Kind::Base));
-        let Some(&first) = bases.iter().find(|it| it.ms >= kept_ms).or(bases.last()) else { return Ok(()) };
-        let named =
-            files.iter().filter_map(|file| Name::of(file).map(|(name, rest)| (rest == MANIFEST, name, file)));
-        let mut old = Vec::from_iter(named.filter(|&(_, name, _)| name < first));
-        old.sort_unstable();
-        self.check_claim().await?;
-        for (.., file) in old.into_iter().rev() {
-            self.folder.remove(file).await.with_context(|| format!("cannot remove {file}"))?;
-        }
-        self.oldest_ms.set(first.ms);
-        Ok(())
     }
 }
 
@@ -291,13 +322,17 @@ mod tests {
             let parts = vec![Part { bytes, ..Part::new(0) }];
             let manifest = Manifest::new(Origin::default(), 1, parts.clone(), None);
             Layer {
-                prefix: String::new(),
+                name: None,
                 manifest: if is_folded { manifest.folded(None, parts, None) } else { manifest },
             }
         };
         let above = folds.iter().map(|&it| layer(it, true)).chain(cuts.iter().map(|&it| layer(it, false)));
-        let following = Following { every: Duration::ZERO, keep: Duration::from_secs(4), unfolded_bytes: 50 };
-        following.start_of_a_fold(&Vec::from_iter([layer(base, false)].into_iter().chain(above)), now_ms)
+        let following = Following { every: Duration::ZERO, keep: Duration::from_secs(5), unfolded_bytes: 50 };
+        following.start_of_a_fold(
+            &Vec::from_iter([layer(base, false)].into_iter().chain(above)),
+            Duration::from_millis(now_ms),
+            true,
+        )
     }
 
     #[test]

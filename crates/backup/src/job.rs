@@ -173,7 +173,7 @@ impl<S: Site> Work<'_, S> {
                 Ok(to_receive.get_or_insert_with(receive).clone())
             }
             Step::Begin { moment, prefix, part, selection, shared } => {
-                let (site, run, mut file) = (self.site, self.run, None);
+                let (site, mut file) = (self.site, None);
                 let written = match (&selection.since, self.written.first()) {
                     (Some(Since::Changed { cut, index }), Some((from, written))) if from <= cut => {
                         written.keys(*index).await
@@ -185,10 +185,10 @@ impl<S: Site> Work<'_, S> {
                 let Some((settled, written)) = settled.zip(written) else { return Ok(Answer::Lost) };
                 let packer = Packer::new(part, selection, &settled.rerun, written);
                 let name = packer.framer.part.file(&prefix);
-                if let Some(place) = shared {
+                if let Some((place, claim)) = shared {
                     let folder = site.open(&place)?;
                     let unseen = || format!("it does not see the backup in {place}, as every node must");
-                    claim::check(&folder, run).await.with_context(unseen)?;
+                    claim::check(&folder, &claim).await.with_context(unseen)?;
                     let created = folder.create(&name).await;
                     file = Some(created.with_context(|| format!("it cannot write in {place}"))?);
                 }

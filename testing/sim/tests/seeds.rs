@@ -178,6 +178,30 @@ fn each_cut_of_a_backup_that_follows_a_storm_is_a_moment_of_the_history_and_most
 }
 
 #[test]
+fn every_reported_cut_outlasts_bad_storage_bad_clocks_and_a_second_follower() {
+    let (mut cuts, mut damaged) = (0, 0);
+    for seed in 0..std::env::var("UNZONED_FOLDER_SEEDS").map_or(8, |seeds| seeds.parse().unwrap()) {
+        println!("seed {seed}");
+        let run = unzoned_sim::follow_into_a_bad_folder(seed);
+        (cuts, damaged) = (cuts + run.0, damaged + run.1);
+    }
+    println!("{cuts} cuts were reported, and {damaged} folds damaged");
+    assert!(cuts > 1000 && damaged > 10);
+}
+
+#[test]
+fn of_a_plain_backup_and_a_follower_that_start_together_on_one_folder_just_one_is_refused() {
+    let outcomes = std::collections::BTreeSet::from_iter((0..40).map(unzoned_sim::back_up_beside_a_follower));
+    assert_eq!(Vec::from_iter(outcomes), [[false, true], [true, false]]);
+}
+
+#[test]
+fn a_follower_makes_room_on_a_disk_that_its_last_chain_has_filled() {
+    let [before, after] = unzoned_sim::keep_less_on_a_full_disk();
+    assert!(after < before / 2, "{after} of {before} files are left");
+}
+
+#[test]
 fn the_first_seeds_with_plots_against_the_muster_pass() {
     all_pass(first(40, &["plots"]));
 }

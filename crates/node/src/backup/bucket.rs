@@ -9,14 +9,19 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use object_store::aws::{AmazonS3Builder, AwsCredential};
 use object_store::buffered::BufWriter;
+use object_store::client::HttpConnector;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    Attribute, AttributeValue, GetOptions, ObjectStore, RetryConfig, StaticCredentialProvider,
+    Attribute, AttributeValue, ClientOptions, Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode,
+    RetryConfig, StaticCredentialProvider,
 };
 use reqwest::Url;
 use tokio::io::AsyncWriteExt;
 use unzoned_backup::Bucket;
+
+use super::transfer::Connector;
+use super::versions::Eraser;
 
 /// An upload has at most 10,000 pieces, so this allows 156 GiB for a cell.
 const PIECE_BYTES: usize = 16 << 20;
@@ -27,7 +32,7 @@ const MARK: Attribute = Attribute::Metadata(Cow::Borrowed("upload"));
 
 /// It talks to the bucket's endpoint, and to nothing else. Without credentials of ours, the library would go and ask the
 /// machine's metadata service for some, so there is no way to leave them out.
-pub fn open(bucket: &Bucket) -> anyhow::Result<Arc<dyn ObjectStore>> {
+pub fn open(bucket: &Bucket) -> anyhow::Result<(Arc<dyn ObjectStore>, Eraser)> {
     let Bucket { endpoint, region, name, prefix, key_id, secret, session_token } = bucket.clone();
     // The library panics on what a header or an address cannot hold.
     let is_word = |text: &String| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic());
@@ -51,9 +56,25 @@ pub fn open(bucket: &Bucket) -> anyhow::Result<Arc<dyn ObjectStore>> {
         .with_region(region)
         .with_bucket_name(name)
         .with_allow_http(true)
-        .with_http_connector(super::transfer::Connector)
+        .with_http_connector(Connector)
         .with_retry(RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() });
-    Ok(Arc::new(PrefixStore::new(store.build()?, prefix)))
+    let (store, client) = (store.build()?, Connector.connect(&ClientOptions::new())?);
+    Ok((Arc::new(PrefixStore::new(store.clone(), prefix.clone())), Eraser { store, prefix, client }))
+}
+
+/// See [`unzoned_backup::Folder::publish`].
+pub async fn publish(store: &dyn ObjectStore, name: &str, bytes: Bytes) -> io::Result<()> {
+    let path = Path::from(name);
+    match store.put_opts(&path, bytes.clone().into(), PutMode::Create.into()).await {
+        // A request whose answer was lost is sent again, and then meets its own file.
+        Err(Error::AlreadyExists { .. }) if store.get(&path).await?.bytes().await? == bytes => Ok(()),
+        Err(Error::AlreadyExists { .. }) => Err(io::ErrorKind::AlreadyExists.into()),
+        // Some stores refuse the condition, as others ignore it. Claims keep writers apart there too.
+        Err(error) if error.to_string().contains("501 Not Implemented") => {
+            Ok(store.put(&path, bytes.into()).await.map(drop)?)
+        }
+        put => Ok(put.map(drop)?),
+    }
 }
 
 pub struct Upload {
@@ -113,7 +134,7 @@ mod tests {
         let [region, name, prefix, key_id, secret] = ["word"; 5].map(String::from);
         let endpoint = format!("http://{address}");
         let store = open(&Bucket { endpoint, region, name, prefix, key_id, secret, session_token: None });
-        Upload::new(store.unwrap(), "0.objects")
+        Upload::new(store.unwrap().0, "0.objects")
     }
 
     /// To a store that takes three seconds for each MiB, and falls silent after so many.

@@ -40,14 +40,31 @@ impl Appender {
     }
 }
 
-/// The file gets its name only once all of it is durable.
-pub fn write(folder: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
-    let draft = format!("{name}.draft");
-    let mut file = Appender::create(folder, &draft)?;
-    let written = file.append(bytes).and_then(|()| file.finish());
-    let named = written.and_then(|()| fs::rename(folder.join(&draft), folder.join(name)));
-    named.inspect_err(|_| drop(fs::remove_file(folder.join(draft))))?;
-    File::open(folder)?.sync_all()
+/// The file gets its name only once all of it is durable. An empty one needs no room, so a full disk takes it.
+pub fn publish(folder: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
+    let (path, draft) = (folder.join(name), format!("{name}.draft"));
+    let named = if bytes.is_empty() {
+        Appender::create(folder, name).map(drop)
+    } else {
+        let mut file = Appender::create(folder, &draft)?;
+        let written = file.append(bytes).and_then(|()| file.finish());
+        let named = written.and_then(|()| link(&folder.join(&draft), &path));
+        _ = fs::remove_file(folder.join(draft));
+        named
+    };
+    match named {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists || fs::read(path)? != bytes => Err(error),
+        _ => File::open(folder)?.sync_all(),
+    }
+}
+
+/// Unlike a renaming, it replaces nothing.
+fn link(draft: &Path, path: &Path) -> io::Result<()> {
+    match fs::hard_link(draft, path) {
+        // Some file systems have no links.
+        Err(_) if !path.try_exists()? => fs::rename(draft, path),
+        linked => linked,
+    }
 }
 
 pub fn read(path: &Path, range: Range<u64>) -> io::Result<Bytes> {

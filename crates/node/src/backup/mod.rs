@@ -7,6 +7,7 @@ mod listing;
 mod site;
 mod storage;
 mod transfer;
+mod versions;
 
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};

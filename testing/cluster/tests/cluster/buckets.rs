@@ -17,7 +17,7 @@ struct Minio {
     endpoint: String,
     _process: Running,
     _subnet: Subnet,
-    _folder: TempDir,
+    folder: TempDir,
 }
 
 impl Minio {
@@ -46,7 +46,23 @@ impl Minio {
                 .is_ok_and(|it| it.status().is_success())
         })
         .await;
-        Minio { endpoint, _process: process, _subnet: subnet, _folder: folder }
+        Minio { endpoint, _process: process, _subnet: subnet, folder }
+    }
+
+    /// `path` is below the bucket.
+    async fn put(&self, path: &str, body: &str) {
+        let (user, url) = (format!("{KEY_ID}:{SECRET}"), format!("{}/backups{path}", self.endpoint));
+        let signed = [
+            "--aws-sigv4",
+            "aws:amz:us-east-1:s3",
+            "--user",
+            &user,
+            "-H",
+            "x-amz-content-sha256: UNSIGNED-PAYLOAD",
+        ];
+        let curl =
+            Program::new(["curl", "--fail-with-body", "--noproxy", "*", "-X", "PUT", "-d", body, &url]);
+        curl.args(&signed).succeeds().await;
     }
 
     fn admit(&self, program: Program) -> Program {
@@ -120,6 +136,28 @@ async fn a_world_is_followed_into_a_bucket_which_is_folded_pruned_searched_and_r
 }
 
 #[tokio::test]
+async fn old_cuts_leave_a_bucket_that_keeps_versions_and_a_folders_marker_is_no_file() {
+    let (minio, cluster) = (Minio::start().await, cluster(&["--nodes", "1"]).await);
+    minio
+        .put("?versioning=", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+        .await;
+    minio.put("/cuts/", "").await;
+    let follow = ["backup", "--cluster", "DIR", "--to", "s3://backups/cuts", "--follow", "--every-s", "1"];
+    let _follower =
+        minio.admit(cluster.command(&follow)).args(&["--keep", "2s"]).start(&cluster.log("follower"));
+    // MinIO has a folder for each file of which any version is left.
+    let stored = || {
+        let files =
+            fs::read_dir(minio.folder.path().join("data/backups/cuts")).into_iter().flatten().flatten();
+        Vec::from_iter(files.map(|it| it.path()).filter(|it| !it.to_string_lossy().contains("following-")))
+    };
+    cluster.until_logged("follower", "stored the cut").await;
+    let first = stored();
+    assert!(!first.is_empty());
+    until("every version of the first files to go", async || !first.iter().any(|it| it.exists())).await;
+}
+
+#[tokio::test]
 async fn a_backup_goes_to_its_endpoint_whatever_proxy_the_environment_names() {
     let (minio, cluster) = (Minio::start().await, Cluster::new(TESTBED));
     let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -153,6 +191,7 @@ async fn each_mistake_with_a_bucket_is_named() {
         .await;
     back_up("s3://other/monday").fails_saying(&["NoSuchBucket"]).await;
     back_up("s3://").fails_saying(&["no bucket's name"]).await;
+    back_up("s3:/backups/monday").fails_saying(&["no bucket's address"]).await;
     check().fails_saying(&["it has no backup.json"]).await;
 
     back_up(URL).env("AWS_SECRET_ACCESS_KEY", Some(&format!("{SECRET}\r\n"))).succeeds().await;

@@ -12,14 +12,15 @@ use crate::load::Load;
 use crate::observing::{metrics, sample};
 use crate::{ARCHIVE, append, call, cluster, entries};
 
-const FOLLOW: [&str; 8] = ["backup", "--cluster", "DIR", "--to", "DIR/cuts", "--follow", "--every-s", "1"];
+pub const FOLLOW: [&str; 8] =
+    ["backup", "--cluster", "DIR", "--to", "DIR/cuts", "--follow", "--every-s", "1"];
 
-fn follow(cluster: &Cluster, flags: &[&str]) -> Running {
+pub fn follow(cluster: &Cluster, flags: &[&str]) -> Running {
     cluster.command(&FOLLOW).args(flags).start(&cluster.log("follower"))
 }
 
 /// The manifests, in order.
-fn layers(cluster: &Cluster) -> Vec<(PathBuf, Value)> {
+pub fn layers(cluster: &Cluster) -> Vec<(PathBuf, Value)> {
     let paths = fs::read_dir(cluster.dir().join("cuts")).into_iter().flatten().map(|it| it.unwrap().path());
     let read = |path: PathBuf| Some((path.clone(), serde_json::from_slice(&fs::read(path).ok()?).unwrap()));
     let mut all: Vec<(PathBuf, Value)> =
@@ -33,11 +34,12 @@ fn time_of(path: &std::path::Path) -> String {
 }
 
 /// Waits for a layer that begins after this call. Returns its time.
-async fn next_cut(cluster: &Cluster) -> String {
+pub async fn next_cut(cluster: &Cluster) -> String {
     let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     let is_new = |(_, it): &(PathBuf, Value)| it["origin"]["began_ms"].as_u64() > Some(now_ms);
     until("another cut", async || layers(cluster).last().is_some_and(is_new)).await;
-    let found = cluster.command(&["inspect", "$world", "--from", "DIR/cuts", "--json"]).succeeds().await;
+    let found =
+        cluster.command(&["inspect", "$world", "--from", "DIR/cuts", "--json", "--raw"]).succeeds().await;
     serde_json::from_str::<Value>(&found).unwrap()["at"].as_str().unwrap().into()
 }
 

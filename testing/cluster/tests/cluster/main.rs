@@ -17,6 +17,7 @@ mod dormant;
 mod etcd_copies;
 mod exporting;
 mod faults;
+mod followed_folders;
 mod following;
 mod full_stops;
 mod gone_keys;

@@ -2,6 +2,7 @@
 
 mod format7;
 mod format8;
+mod old_cuts;
 mod old_worlds;
 mod tools;
 

@@ -37,7 +37,7 @@ pub(in crate::cli) struct Backup {
     /// With --follow: the time between two cuts
     #[arg(long, requires = "follow", default_value_t = 10, value_name = "SECONDS", value_parser = value_parser!(u32).range(1..))]
     every_s: u32,
-    /// With --follow: delete what is older than this, such as 90m, 36h or 7d. At least the last three quarters of it stay
+    /// With --follow: delete a cut once the folder has been followed for this long since, such as 90m, 36h or 7d. At least the last three quarters of it stay
     #[arg(long, requires = "follow", default_value = "7d", value_name = "TIME", value_parser = parse_duration)]
     keep: Duration,
     /// Only when `recover` says so: take what can be had of a world whose cells disagree

@@ -2,6 +2,7 @@
 
 mod backup;
 mod past;
+mod pinning;
 mod place;
 mod reading;
 mod recover;

@@ -1,7 +1,9 @@
 //! Where a backup is, as an operator says it.
 
 use anyhow::Context;
+use tokio::runtime::Builder;
 use unzoned_backup::{Bucket, Place};
+use unzoned_node::Storage;
 
 /// The flags that go with `s3://`.
 #[derive(clap::Args)]
@@ -18,6 +20,10 @@ impl S3 {
     /// `text` is a folder's path, or `s3://BUCKET/FOLDER`.
     pub fn place(&self, text: &str) -> anyhow::Result<Place> {
         let Some((scheme, rest)) = text.split_once("://") else {
+            anyhow::ensure!(
+                !text.get(..3).is_some_and(|it| it.eq_ignore_ascii_case("s3:")),
+                "{text:?} is no bucket's address: write s3://BUCKET/FOLDER, or ./{text} for a folder of that name"
+            );
             return Ok(Place::Disk(
                 std::path::absolute(text).with_context(|| format!("{text:?} is no folder"))?,
             ));
@@ -45,6 +51,14 @@ impl S3 {
             session_token: variable("AWS_SESSION_TOKEN"),
         }))
     }
+}
+
+/// A bucket's connections last only as long as their runtime, so each has a folder of its own.
+pub(super) fn within<T>(
+    place: &Place,
+    work: impl AsyncFnOnce(Storage) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    Builder::new_current_thread().enable_all().build()?.block_on(work(Storage::open(place)?))
 }
 
 /// Whether the nodes get at the place themselves.

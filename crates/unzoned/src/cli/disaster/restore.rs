@@ -5,15 +5,20 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use tokio::runtime::Builder;
-use unzoned_backup::{Archive, Place, Restored, Source, Time, Timeline, restore, restore_begun};
+use tempfile::TempDir;
+use unzoned_backup::{Archive, Pin, Place, Restored, Source, Time, Timeline, restore, restore_begun};
 use unzoned_node::{Remote, Storage};
 
 use super::backup::{describe, warn_of_doubts};
-use super::place::{S3, is_shared};
+use super::pinning::Pinned;
+use super::place::{S3, is_shared, within};
 use crate::cli::admin::Admin;
 use crate::cli::target::Target;
 
+/// How long a restore that has failed waits to hear whether it has left anything in the cluster.
+const ASK_AFTER_A_FAILURE_FOR: Duration = Duration::from_secs(2);
+const ANOTHER_HAS_BEGUN: &str = "cannot restore, since another backup or cut has been loaded here. Go on with that one, or start \
+     new nodes with empty folders and another --cluster-name";
 /// In the folder of a local cluster, until its restore has finished.
 const MARKER: &str = "restoring";
 
@@ -58,7 +63,7 @@ impl Restore {
         let backup = backup.or_that_with(begun)?;
         backup.tell();
         let is_shared = is_shared(&backup.place, self.shared) && backup.archive.is_plain();
-        let backup = if is_shared { backup } else { backup.checked()? };
+        let backup = if is_shared { backup } else { backup.secured()? };
         let restored = backup.load(&remote, is_shared, patience)?;
         ensure!(
             restored == Restored::Now,
@@ -97,7 +102,9 @@ impl Restoring {
             is_new || begun_with.is_some(),
             "{shown} holds a world already, and a restore never writes over one: choose a new --dir"
         );
-        let backup = Found::at(self.s3.place(backup)?, self.at).inspect(Found::tell)?.checked()?;
+        let begun_at = begun_with.and_then(|it| it.rsplit_once(" --at ")?.1.parse().ok());
+        let backup =
+            Found::at(self.s3.place(backup)?, self.at.or(begun_at)).inspect(Found::tell)?.secured()?;
         backup.archive.manifest.check_game(game)?;
         if is_new {
             // A folder that is being followed will have later cuts by then.
@@ -122,12 +129,15 @@ pub(in crate::cli) struct Found {
     place: Place,
     archive: Archive<Storage>,
     objects: u64,
+    pinned: Option<Pinned>,
+    /// In place of a pin, where the folder takes none.
+    copy: Option<(Archive<Storage>, TempDir)>,
 }
 
 impl Found {
     fn at(place: Place, at: Option<Time>) -> anyhow::Result<Found> {
         let archive = read(&place, async |folder| Archive::at(folder, at).await)?;
-        Ok(Found { place, objects: archive.manifest.objects(), archive })
+        Ok(Found { place, objects: archive.manifest.objects(), archive, pinned: None, copy: None })
     }
 
     /// The moment of the same folder that has this id, if there is one.
@@ -147,8 +157,47 @@ impl Found {
 
     /// Reads it from end to end.
     fn checked(self) -> anyhow::Result<Found> {
-        let objects = read(&self.place, async |folder| self.archive.read_through(folder).check().await)?;
-        Ok(Found { objects, ..self })
+        let check = async |folder| {
+            let archive = self.archive.read_through(folder);
+            Ok((archive.check().await?, archive))
+        };
+        let (objects, archive) = read(&self.place, check)?;
+        Ok(Found { objects, archive, ..self })
+    }
+
+    /// The same, and a follower will not delete it.
+    fn secured(mut self) -> anyhow::Result<Found> {
+        loop {
+            match Pin::of(&self.archive, rand::random()).map(|pin| Pinned::new(&self.place, pin)).transpose()
+            {
+                Ok(pinned) => self.pinned = pinned,
+                Err(error) => return Ok(self.checked()?.copied(&error)),
+            }
+            read(&self.place, async |folder| self.archive.read_through(folder).confirm().await)?;
+            self = self.checked()?;
+            // The way round a damaged file may lead to an earlier base.
+            if self.pinned.as_ref().is_none_or(|it| it.pin.covers(&self.archive)) {
+                return Ok(self);
+            }
+        }
+    }
+
+    /// A folder that cannot be written may be one that nobody follows, so a lack of room for the copy stops no restore.
+    fn copied(self, why: &anyhow::Error) -> Found {
+        unzoned_node::remark!("The cut cannot be pinned, so it is copied to a temporary folder: {why:#}");
+        let copy = within(&self.place, async |folder| {
+            let scratch = tempfile::tempdir()?;
+            Ok((
+                self.archive.read_through(folder).copy_to(Storage::Disk(scratch.path().into())).await?,
+                scratch,
+            ))
+        });
+        if let Err(error) = &copy {
+            unzoned_node::remark!(
+                "That has failed: {error:#}. Stop any `backup --follow` there until this has ended"
+            );
+        }
+        Found { copy: copy.ok(), ..self }
     }
 
     fn describe(&self) -> String {
@@ -163,9 +212,15 @@ impl Found {
         let source = if nodes_read {
             Source::Shared { manifest, place, run: rand::random() }
         } else {
-            Source::Here(&archive)
+            Source::Here(self.copy.as_ref().map_or(&archive, |(copy, _)| copy))
         };
-        let restored = remote.run(restore(remote, &source, patience)).context("cannot restore")?;
+        let outcome = remote.run(restore(remote, &source, patience));
+        let restored = outcome.map_err(|error| {
+            let begun = remote.run(restore_begun(remote, ASK_AFTER_A_FAILURE_FOR));
+            let is_another = begun.as_ref().is_ok_and(|id| id.is_some_and(|id| id != manifest.origin.id));
+            self.pinned.iter().for_each(|it| it.stays.set(!is_another && !matches!(begun, Ok(None))));
+            error.context(if is_another { ANOTHER_HAS_BEGUN } else { "cannot restore" })
+        })?;
         if restored == Restored::Now {
             say!("Restored {}. The world is open", self.describe());
             warn_of_doubts(manifest);
@@ -174,8 +229,6 @@ impl Found {
     }
 }
 
-/// A bucket's connections last only as long as their runtime, so each has a folder of its own.
 fn read<T>(place: &Place, work: impl AsyncFnOnce(Storage) -> anyhow::Result<T>) -> anyhow::Result<T> {
-    let runtime = Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(work(Storage::open(place)?)).with_context(|| format!("the backup in {place} is refused"))
+    within(place, work).with_context(|| format!("the backup in {place} is refused"))
 }

@@ -1,0 +1,76 @@
+//! Deletes a bucket's file for good. Where versions are kept, a plain deletion would only hide it, with any erased account in it.
+
+use std::io;
+use std::time::Duration;
+
+use object_store::aws::AmazonS3;
+use object_store::client::{HttpClient, HttpRequest, HttpRequestBody};
+use object_store::path::Path;
+use object_store::signer::{SignedUrlOptions, Signer};
+use object_store::{Error, ObjectStoreExt};
+use reqwest_of_object_store::Method;
+
+const SIGNATURE_LASTS: Duration = Duration::from_secs(900);
+/// A file has a further version for each time that its upload was sent again.
+const MAX_VERSIONS: usize = 32;
+/// That of a file from a time when the bucket kept none.
+const NO_VERSION: &str = "null";
+
+pub struct Eraser {
+    pub store: AmazonS3,
+    pub prefix: Path,
+    /// The library has no call that deletes a version, but it signs one.
+    pub client: HttpClient,
+}
+
+impl Eraser {
+    pub async fn erase(&self, name: &str) -> io::Result<()> {
+        let path = Path::from_iter(self.prefix.parts().chain(Path::from(name).parts()));
+        for _ in 0..MAX_VERSIONS {
+            let version = match self.store.head(&path).await {
+                Err(Error::NotFound { .. }) => return Ok(()),
+                file => file?.version,
+            };
+            let Some(version) = version else {
+                if let Some(marker) = self.delete(&path, None).await? {
+                    self.delete(&path, Some(NO_VERSION)).await?;
+                    self.delete(&path, Some(&marker)).await?;
+                }
+                return Ok(());
+            };
+            if let Err(error) = self.delete(&path, Some(&version)).await {
+                // A plain backup needs no more than that its spare files are out of sight.
+                if error.kind() == io::ErrorKind::PermissionDenied {
+                    _ = self.delete(&path, None).await;
+                }
+                return Err(error);
+            }
+        }
+        Err(io::Error::other("the bucket keeps versions of it that it does not delete"))
+    }
+
+    /// Returns the version of the marker that now hides the file, if there is one.
+    async fn delete(&self, path: &Path, version: Option<&str>) -> io::Result<Option<String>> {
+        let options = SignedUrlOptions::default().with_query(version.map(|it| ("versionId", it)));
+        let url = self.store.signed_url_opts(Method::DELETE, path, SIGNATURE_LASTS, &options).await?;
+        let mut request = HttpRequest::new(HttpRequestBody::empty());
+        *request.method_mut() = Method::DELETE;
+        *request.uri_mut() = url.as_str().parse().map_err(io::Error::other)?;
+        let answer = self.client.execute(request).await.map_err(io::Error::other)?;
+        let (status, header) = (answer.status(), |name| answer.headers().get(name)?.to_str().ok());
+        if status.is_success() || status.as_u16() == 404 {
+            let is_hidden = header("x-amz-delete-marker") == Some("true");
+            return Ok(header("x-amz-version-id").filter(|_| is_hidden).map(String::from));
+        }
+        Err(match version.filter(|_| status.is_client_error()) {
+            Some(_) => io::Error::new(
+                io::ErrorKind::PermissionDenied,
+                format!(
+                    "the bucket keeps versions, and answers {status} to deleting one. Allow s3:DeleteObjectVersion, \
+                     and use a bucket without a lock on its objects"
+                ),
+            ),
+            None => io::Error::other(format!("the bucket answers {status}")),
+        })
+    }
+}
