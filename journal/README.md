@@ -140,6 +140,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [145](145-growing-replicas.md) Growing a cell from one replica to three
 - [146](146-the-generation-counter.md) A machine that is resumed with its memory
 - [141](141-etcd-with-users.md) An etcd with users, and later versions of etcd
+- [620](620-which-world-and-which-build.md) Which world, and which build
 
 ## Evidence
 

@@ -44,7 +44,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 - A packed world that spread after a failover never caught up, and cheap tasks commit less under overload. [The cure for the collapse](bugs/collapse-at-full-size.md#what-is-left) may not reach either.
 - A node's id that an old map gives out twice [lost no commit](bugs/number-given-twice.md) when that was staged.
-- A node with `--drop-fields` that has just lost etcd [may hear too late](bugs/drop-fields-left-on.md#a-newer-node-without-etcd) of a newer build.
 - A newcomer never caught up in one seed, in which [heartbeats kept passing an append](bugs/overtaken-appends-are-dropped.md#the-simulators-jitter-did-the-same). By reading, a real link keeps their order.
 - With other seeds, one scenario's cell of four replicas waited though three ran, and another's slow replica did not catch up. [Neither was traced](325-tests-that-hang-on-luck.md#all-scenarios).
 - 1,000 real nodes have never run. With mimics on a real etcd, changes of the map [cost no lease](111-suspicions.md#leases-at-1000-nodes).
@@ -71,6 +70,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [mended-log-still-counts-as-lost](bugs/mended-log-still-counts-as-lost.md) | A log file that came late could not be put back |
 | [second-restore-skips-a-leavers-messages, message-comes-twice-after-restores](bugs/second-restore-skips-a-leavers-messages.md) | After two restores, a leave came without the messages before it |
 | [return-to-the-first-world-mutes-listeners](bugs/return-to-the-first-world-mutes-listeners.md) | Back from a restored world, a channel stayed silent |
+| [late-map-drops-a-fresh-field](bugs/late-map-drops-a-fresh-field.md) | A node with `--drop-fields`, whose watch of etcd had gone silent, dropped a field that a newer build had just stored |
+| [old-image-leaves-an-index-stale](bugs/old-image-leaves-an-index-stale.md) | A machine that came back with an old folder and an old build, while etcd was down, left indexes stale and accounts untracked |
 
 ## Fixed since 92b0118b
 

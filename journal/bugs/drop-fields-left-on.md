@@ -31,7 +31,7 @@ Now the map cannot be wrong in that way. A node registers that it drops fields, 
 | Every new build waits for etcd | No game could be patched during an outage of etcd |
 | The node goes by its own entry in its saved map | The first form. It may have registered, and then started on its old map while there was no planner |
 
-By reading, an older node still learns of the new build only with its next map. Until then, for a moment or until it notices that it has lost etcd, only a frame from the newer node stops it. That was not staged.
+By reading, an older node still learns of the new build only with its next map. Until then, for a moment or until it notices that it has lost etcd, only a frame from the newer node stops it. It was later staged, and fixed, as [late-map-drops-a-fresh-field](late-map-drops-a-fresh-field.md).
 
 ## What it cost
 

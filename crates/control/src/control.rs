@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 use unzoned_wire::NodeId;
 use unzoned_wire::disk::Milestone;
 
@@ -60,6 +61,8 @@ pub struct Control {
     orders: mpsc::Sender<Order>,
     expulsion: watch::Receiver<Option<Arc<ControlError>>>,
     contact: watch::Receiver<Option<u64>>,
+    /// `None` for a node that is a whole cluster by itself.
+    may_drop_until: Option<watch::Receiver<Option<Instant>>>,
     milestones: Arc<Milestones>,
     /// See [`Report::process`].
     process: u64,
@@ -78,11 +81,14 @@ impl Control {
         let (admit, admission) = oneshot::channel();
         let (expel, expulsion) = watch::channel(None);
         let (touch, contact) = watch::channel((settings.backend == Backend::Embedded).then_some(0));
+        let (lease, may_drop_until) = watch::channel(None);
+        let may_drop_until = (settings.backend != Backend::Embedded).then_some(may_drop_until);
         let (orders, mut ordered) = mpsc::channel(16);
         let milestones = Arc::<Milestones>::default();
         let mut link = Link {
             reports: reported,
             contact: touch,
+            may_drop_until: lease,
             milestones: milestones.clone(),
             admit: Some(admit),
             maps: None,
@@ -105,7 +111,18 @@ impl Control {
         });
         let (id, maps) = admission.await.expect("the control plane's task does not panic")?;
         let (process, _task) = (rand::random(), Arc::new(task));
-        Ok(Control { id, maps, reports, orders, expulsion, contact, milestones, process, _task })
+        Ok(Control {
+            id,
+            maps,
+            reports,
+            orders,
+            expulsion,
+            contact,
+            may_drop_until,
+            milestones,
+            process,
+            _task,
+        })
     }
 
     pub fn id(&self) -> NodeId {
@@ -125,6 +142,11 @@ impl Control {
     /// Whether the node holds its lease in etcd, or needs none.
     pub fn is_in_touch(&self) -> bool {
         self.contact.borrow().is_some()
+    }
+
+    /// For a node that drops fields: whether all members run its build and do so too, and no other build can have started.
+    pub fn may_drop_fields(&self) -> bool {
+        self.may_drop_until.as_ref().is_none_or(|until| until.borrow().is_some_and(|it| Instant::now() < it))
     }
 
     /// Names the present spell of being in touch. After any hiccup it is another. There is none while etcd has a
@@ -167,8 +189,8 @@ impl Control {
         tokio::time::timeout(ORDER_TIMEOUT, asking).await.unwrap_or(Err(DrainError::NoAnswer))
     }
 
-    /// Returns only if the node must stop: it has been drained, it cannot save the map, or while it was out of touch
-    /// another process took its name.
+    /// Returns only if the node must stop: it has been drained, it cannot save the map, the map refuses its build, or while it
+    /// was out of touch another process took its name.
     pub async fn expelled(&self) -> Arc<ControlError> {
         let error = self.expulsion.clone().wait_for(Option::is_some).await.ok().and_then(|seen| seen.clone());
         match error {
@@ -190,6 +212,7 @@ type Admission = Result<(NodeId, watch::Receiver<Arc<ClusterMap>>), ControlError
 pub(crate) struct Link {
     pub reports: watch::Receiver<Report>,
     pub contact: watch::Sender<Option<u64>>,
+    pub may_drop_until: watch::Sender<Option<Instant>>,
     pub milestones: Arc<Milestones>,
     admit: Option<oneshot::Sender<Admission>>,
     maps: Option<watch::Sender<Arc<ClusterMap>>>,

@@ -220,7 +220,14 @@ impl ClusterMap {
         self.nodes.iter().map(|member| member.standing.saved_format).fold(self.terms.format, u32::min)
     }
 
-    /// Whether no build without this among its indexed kinds runs, or ever can.
+    /// The id of the build that every member has, if all of them drop fields. Even one that has died and been replaced
+    /// counts, since what it has stored is still there.
+    pub fn only_dropping_build(&self) -> Option<&str> {
+        let id = &self.nodes.first()?.profile.build.id;
+        self.nodes.iter().map(|it| &it.profile.build).all(|it| it.id == *id && it.drops_fields).then_some(id)
+    }
+
+    /// Whether no build without this among its indexed kinds runs, or ever can. One on an old folder gets no link.
     pub fn all_heed_indexes_of(&self, kind: &str) -> bool {
         self.terms.indexed_kinds.contains(kind)
             && self.nodes.iter().all(|it| it.standing.saved_kinds.contains(kind))

@@ -36,9 +36,6 @@ pub fn this_build(config: &NodeConfig, logic: &dyn Logic) -> Build {
 pub struct Rollout {
     is_mixed_in_map: AtomicBool,
     is_mixed_until_us: AtomicU64,
-    /// Every member has this build, and drops fields. So none starts another build before the map shows it. Even one that has
-    /// died and been replaced counts, since what it has stored is still there.
-    do_all_drop: AtomicBool,
     control: Option<Control>,
 }
 
@@ -59,8 +56,6 @@ impl Rollout {
     }
 
     fn read(&self, map: &ClusterMap, id: &str) {
-        let mut builds = map.nodes.iter().map(|it| &it.profile.build);
-        self.do_all_drop.store(builds.all(|build| build.id == id && build.drops_fields), Relaxed);
         // A node that holds nothing does not count, or one that has died would keep the builds mixed for ever.
         let seats = map.cells.values().flat_map(|wish| &wish.seats);
         let is_mixed = seats.filter_map(|&node| map.member(node)).any(|it| it.profile.build.id != id);
@@ -84,11 +79,9 @@ impl Rollout {
         Rejection::new(code::UNAVAILABLE, message)
     }
 
-    /// See [`unzoned_api::host::Host::is_only_build`]. Without etcd, the map may be out of date.
+    /// See [`unzoned_api::host::Host::is_only_build`].
     pub fn is_only_build(&self) -> bool {
-        self.control.as_ref().is_some_and(Control::is_in_touch)
-            && self.do_all_drop.load(Relaxed)
-            && !self.is_mixed()
+        self.control.as_ref().is_some_and(Control::may_drop_fields) && !self.is_mixed()
     }
 
     /// See [`unzoned_api::host::Host::all_heed_indexes_of`]. Once a map has said so it stays true, so an old one will do.

@@ -3,7 +3,7 @@
 use serde_json::Value;
 
 use super::{Etcd, Setback, presence};
-use crate::{ClusterMap, ControlError, Profile, Settings, Terms, admission};
+use crate::{ClusterId, ClusterMap, ControlError, Profile, Settings, Terms, admission};
 
 const LIVE_WORLD: &str = "it has --await-restore, and this etcd holds a live world. To restore a backup beside that, give \
                           the new nodes another --cluster-name. To add a node to the live world, leave the flag out";
@@ -15,10 +15,21 @@ pub(super) fn profile(settings: &Settings) -> Result<Profile, ControlError> {
     Ok(Profile { trust, ..settings.profile.clone() })
 }
 
-/// Looks at the format alone, since a map in another one may not even parse.
-pub(super) fn check_format(json: &[u8], settings: &Settings) -> Result<(), ControlError> {
-    serde_json::from_slice::<Terms>(json)
-        .map_or(Ok(()), |terms| check_terms(&Terms::new(terms.format), settings))
+/// Looks at the format alone, since a map in another one may not even parse. The terms of a cluster that is not `ours` are no
+/// reason to stop a node.
+pub(super) fn check_format(
+    json: &[u8],
+    ours: Option<ClusterId>,
+    settings: &Settings,
+) -> Result<(), ControlError> {
+    let Ok(terms) = serde_json::from_slice::<Terms>(json) else { return Ok(()) };
+    let theirs = terms.unknown.get("cluster").and_then(Value::as_u64).map(ClusterId);
+    check_terms(&Terms::new(terms.format), settings).map_err(|error| match ours.zip(theirs) {
+        Some((ours, theirs)) if ours != theirs => {
+            ControlError::OtherCluster { dir: settings.dir.clone(), ours, theirs }
+        }
+        _ => error,
+    })
 }
 
 pub(super) fn check_terms(terms: &Terms, settings: &Settings) -> Result<(), ControlError> {

@@ -16,6 +16,7 @@ mod alone;
 pub(crate) mod client;
 mod doorstep;
 mod draining;
+mod dropping;
 mod history;
 pub(crate) mod login;
 pub(crate) mod milestones;
@@ -125,6 +126,7 @@ async fn stay(
     loop {
         let Err(setback) = attend(etcd, settings, &mut registry, link, orders, &mut failures).await;
         link.contact.send_replace(None);
+        link.may_drop_until.send_replace(None);
         let complain = failures % ATTEMPTS_PER_COMPLAINT == 0;
         failures += 1;
         match setback {
@@ -135,6 +137,8 @@ async fn stay(
                 | ControlError::OtherId { .. }
                 | ControlError::Forked { .. }),
             ) => return Err(error),
+            // It has started on a map that was out of date, and would do what the terms are there to prevent.
+            Setback::Refused(error @ ControlError::Incompatible { .. }) => return Err(error),
             // It may not act on a map that it could forget, and on the old one it would hold up every cell that it is given.
             Setback::Refused(error @ ControlError::File { .. }) => return Err(error),
             Setback::Refused(error) if !link.is_admitted() => return Err(error),

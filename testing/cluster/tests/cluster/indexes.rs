@@ -135,6 +135,30 @@ async fn a_world_gains_indexes_and_no_build_without_them_leaves_them_stale() {
 }
 
 #[tokio::test]
+async fn a_folder_and_a_build_from_before_the_indexes_get_no_link_without_etcd_and_stop_with_it() {
+    let cluster = Cluster::new(ARCHIVE);
+    start(&cluster, "unindexed", &[]).await;
+    cluster.down().await;
+    let (folder, image) = (cluster.node(2).data, cluster.dir().join("image"));
+    Program::new(["cp".as_ref(), "-a".as_ref(), folder.as_os_str(), image.as_os_str()]).succeeds().await;
+    start(&cluster, "market", &[]).await;
+    let has_heard = |node| cluster.saved_map(node)["nodes"].to_string().matches("saved_kinds").count() == 3;
+    until("word that all nodes have indexes", async || (0..3).all(has_heard)).await;
+
+    cluster.kill(2).await;
+    cluster.kill_etcd().await;
+    std::fs::remove_dir_all(&folder).unwrap();
+    std::fs::rename(&image, &folder).unwrap();
+    let mut old = built_as("unindexed", Program::new(cluster.node(2).command)).start(&cluster.log("old"));
+    let is_refused = || std::fs::read_to_string(cluster.log("n1")).unwrap().contains("--had-indexes listing");
+    until("its link to be refused", async || is_refused()).await;
+
+    let _etcd = Program::new(cluster.etcd().command).start(&cluster.log("etcd"));
+    assert!(!within("it to stop", old.wait()).await.unwrap().success());
+    cluster.until_logged("old", "this build cannot run the cluster in etcd").await;
+}
+
+#[tokio::test]
 async fn a_backup_has_the_indexes_and_opens_only_with_a_build_that_heeds_them() {
     let [old, new] = [(); 2].map(|()| Cluster::new(ARCHIVE));
     start(&old, "market", &["--nodes", "1"]).await;

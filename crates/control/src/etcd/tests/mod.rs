@@ -2,6 +2,7 @@
 
 mod changes;
 mod doorstep;
+mod dropping;
 mod logins;
 mod milestones;
 mod proxy;

@@ -1,4 +1,4 @@
-//! Stands between a node and etcd, and refuses some calls.
+//! Stands between a node and etcd, and refuses or ignores some calls.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -15,10 +15,19 @@ struct Rule {
 
 /// Answers the first `count` calls of the method with this HTTP status and text. Returns the URL that a node should call.
 pub async fn refusing(method: &str, etcd_url: &str, status: u16, text: &str, count: usize) -> String {
-    let port = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", port.local_addr().unwrap());
     let refusal =
         format!("HTTP/1.1 {status} No\r\ncontent-length: {}\r\nconnection: close\r\n\r\n{text}", text.len());
+    answering(method, etcd_url, refusal, count).await
+}
+
+/// Leaves every call of the method open and unanswered.
+pub async fn ignoring(method: &str, etcd_url: &str) -> String {
+    answering(method, etcd_url, String::new(), usize::MAX).await
+}
+
+async fn answering(method: &str, etcd_url: &str, refusal: String, count: usize) -> String {
+    let port = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", port.local_addr().unwrap());
     let rule = Arc::new(Rule { request: format!("POST /v3/{method} "), refusal, left: count.into() });
     let etcd = etcd_url.trim_start_matches("http://").to_owned();
     tokio::spawn(async move {
