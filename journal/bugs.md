@@ -72,6 +72,9 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [return-to-the-first-world-mutes-listeners](bugs/return-to-the-first-world-mutes-listeners.md) | Back from a restored world, a channel stayed silent |
 | [late-map-drops-a-fresh-field](bugs/late-map-drops-a-fresh-field.md) | A node with `--drop-fields`, whose watch of etcd had gone silent, dropped a field that a newer build had just stored |
 | [old-image-leaves-an-index-stale](bugs/old-image-leaves-an-index-stale.md) | A machine that came back with an old folder and an old build, while etcd was down, left indexes stale and accounts untracked |
+| [copy-takes-the-originals-folder](bugs/copy-takes-the-originals-folder.md) | The follower of a copy took over the original's folder of cuts |
+| [follower-loses-a-moved-node](bugs/follower-loses-a-moved-node.md) | A follower stored no cut once the node that it had been given came back at another address |
+| [sweep-lists-another-world, tracking-lists-another-world](bugs/sweep-lists-another-world.md) | With the addresses of two worlds, `sweep` and `track-accounts` listed one and marked the other as done |
 
 ## Fixed since 92b0118b
 

@@ -40,6 +40,7 @@ pub mod channels;
 mod codec;
 pub mod collections;
 mod depth;
+mod echo;
 mod encoding;
 mod error;
 pub mod events;

@@ -56,6 +56,7 @@ pub struct Owner {
 #[derive(Clone, Debug)]
 pub struct Control {
     id: NodeId,
+    world: ClusterId,
     maps: watch::Receiver<Arc<ClusterMap>>,
     reports: watch::Sender<Report>,
     orders: mpsc::Sender<Order>,
@@ -93,7 +94,7 @@ impl Control {
             admit: Some(admit),
             maps: None,
         };
-        let mut task = JoinSet::new();
+        let (mut task, copy) = (JoinSet::new(), settings.profile.copy.clone());
         task.spawn(async move {
             let Err(error) = match &settings.backend {
                 Backend::Embedded => {
@@ -111,7 +112,9 @@ impl Control {
         });
         let (id, maps) = admission.await.expect("the control plane's task does not panic")?;
         let (process, _task) = (rand::random(), Arc::new(task));
+        let world = maps.borrow().cluster.of_copy(copy.as_deref());
         Ok(Control {
+            world,
             id,
             maps,
             reports,
@@ -127,6 +130,11 @@ impl Control {
 
     pub fn id(&self) -> NodeId {
         self.id
+    }
+
+    /// What tells this world from all others, its copies too: see [`ClusterId::of_copy`].
+    pub fn world(&self) -> ClusterId {
+        self.world
     }
 
     /// The latest map. It is always founded, and its version only rises.

@@ -68,6 +68,9 @@ pub struct NodeConfig {
     /// The cluster's name in etcd, so that several can share one, and in its certificates
     #[arg(long, env = "UNZONED_CLUSTER_NAME", default_value = "unzoned", value_name = "NAME")]
     pub cluster_name: String,
+    /// For every node of a copy of a whole cluster, at every start: a name that makes it another world than its original
+    #[arg(long, env = "UNZONED_COPY_NAME", value_name = "NAME")]
+    pub copy_name: Option<String>,
     /// What `status` calls this build, such as 1.4.2. Different builds must differ in it [default: a hash]
     #[arg(long, env = "UNZONED_BUILD", value_name = "NAME")]
     pub build: Option<String>,
@@ -327,7 +330,7 @@ impl NodeConfig {
             "--name {:?} will not do: use up to 128 letters, digits, dots, dashes and underscores",
             self.name
         );
-        for (flag, name) in [("build", &self.build), ("game", &self.game)] {
+        for (flag, name) in [("build", &self.build), ("game", &self.game), ("copy-name", &self.copy_name)] {
             let is_good = name.as_ref().is_none_or(|name| (1..=128).contains(&name.len()));
             ensure!(is_good, "--{flag} will not do: give it 1 to 128 characters");
         }

@@ -125,6 +125,7 @@ async fn serve(
         play: advertised(&config.advertise, &play_port)?,
         admin: advertised(&config.admin_advertise, &admin_port)?,
         build: rollout::this_build(&config, &*logic),
+        copy: config.copy_name.clone(),
         ..Profile::default()
     };
     info!("node {} is starting, with its admin port at {}", profile.name, config.admin_url(&profile.admin));

@@ -32,9 +32,16 @@ pub struct WorldView {
     pub map: Arc<ClusterMap>,
     /// Builds of format 7 and before leave it out.
     wire: Option<Span>,
+    /// Builds of format 9 and before leave it out.
+    world: Option<ClusterId>,
 }
 
 impl WorldView {
+    /// See [`Control::world`].
+    pub fn world(&self) -> ClusterId {
+        self.world.unwrap_or(self.map.cluster)
+    }
+
     /// What the node speaks. Its map may be from before its upgrade, so that comes second.
     pub fn wire(&self) -> Option<Span> {
         self.wire.or_else(|| Some(self.map.member(self.node)?.profile.build.wire))
@@ -54,19 +61,29 @@ async fn world(State(admin): State<Arc<Admin>>) -> Result<Json<WorldView>, Refus
         node: control.id(),
         map: control.map().without_secret().into(),
         wire: Some(admin.build.wire),
+        world: Some(control.world()),
     }))
 }
 
-/// The cluster's id and the map's version. The map of a large cluster is too much to fetch from every node.
-async fn version(State(admin): State<Arc<Admin>>) -> Result<Json<(ClusterId, u64)>, Refusal> {
-    let map = admin.joined.get().ok_or(NOT_JOINED)?.0.map();
-    Ok(Json((map.cluster, map.version)))
+#[derive(Deserialize)]
+struct Addressee {
+    node: Option<u16>,
+}
+
+/// The world's id and the map's version. The map of a large cluster is too much to fetch from every node.
+async fn version(
+    State(admin): State<Arc<Admin>>,
+    axum::extract::Query(Addressee { node }): axum::extract::Query<Addressee>,
+) -> Result<Json<(ClusterId, u64)>, Refusal> {
+    let (control, _) = admin.joined.get().ok_or(NOT_JOINED)?;
+    node.map(|node| check_addressee(&admin, control.world().0, node)).transpose()?;
+    Ok(Json((control.world(), control.map().version)))
 }
 
 /// The path names the node, since the address of one that is dead may have gone to another.
 pub fn check_addressee(admin: &Admin, cluster: u64, node: u16) -> Result<&(Control, Arc<Store>), Refusal> {
     let joined @ (control, _) = admin.joined.get().ok_or(NOT_JOINED)?;
-    let is_ours = (control.map().cluster.0, control.id()) == (cluster, NodeId(node));
+    let is_ours = (control.world().0, control.id()) == (cluster, NodeId(node));
     is_ours
         .then_some(joined)
         .ok_or((StatusCode::NOT_FOUND, "This is another node, or one of another cluster.\n"))

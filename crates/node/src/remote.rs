@@ -10,13 +10,14 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use reqwest::StatusCode;
 use tokio::runtime::{Builder, Runtime};
+use unzoned_api::Key;
 use unzoned_backup::{Answer, Call, Dispatch, Origin, Reach};
 use unzoned_cell::query::{Query, Reply};
 use unzoned_cell::{CellId, Layout, NodeId, Uptime};
 use unzoned_control::local::Addresses;
 use unzoned_control::{Build, ClusterId, ClusterMap, Control, WIRE};
 
-use crate::{AdminClient, AdminError, WorldView, process};
+use crate::{AdminClient, AdminError, Inspection, WorldView, process};
 
 /// Short, since a tool should not wait long for a node that is paused.
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -28,8 +29,13 @@ const OTHER_BUILD: &str = "it and this program do not understand each other: use
 pub struct Remote {
     client: AdminClient,
     runtime: Arc<Runtime>,
+    world: ClusterId,
     /// The addresses that we were given. The other nodes are looked for where the map says.
     given: BTreeMap<NodeId, String>,
+    /// The nodes that have last answered only where the map says, and not where we were told.
+    moved: RefCell<BTreeSet<NodeId>>,
+    /// What a cluster's folder says, which is never doubted.
+    listed: BTreeMap<NodeId, String>,
     map: RefCell<Arc<ClusterMap>>,
     /// If there is one, newer maps come from it, and no other node is asked for them.
     control: Option<Control>,
@@ -41,11 +47,19 @@ pub struct Remote {
 }
 
 impl Remote {
-    pub(crate) fn new(client: AdminClient, runtime: Arc<Runtime>, map: Arc<ClusterMap>) -> Remote {
+    pub(crate) fn new(
+        client: AdminClient,
+        runtime: Arc<Runtime>,
+        world: ClusterId,
+        map: Arc<ClusterMap>,
+    ) -> Remote {
         Remote {
             client,
             runtime,
+            world,
             given: BTreeMap::new(),
+            moved: RefCell::default(),
+            listed: BTreeMap::new(),
             map: map.into(),
             control: None,
             started: Instant::now(),
@@ -56,8 +70,8 @@ impl Remote {
 
     /// For a node's job. If each of those asked every node for its map, their calls would grow with the square of the cluster.
     pub(crate) fn by_own_map(client: AdminClient, runtime: Arc<Runtime>, control: Control) -> Remote {
-        let map = control.map();
-        Remote { control: Some(control), ..Remote::new(client, runtime, map) }
+        let (world, map) = (control.world(), control.map());
+        Remote { control: Some(control), ..Remote::new(client, runtime, world, map) }
     }
 
     /// For a command, which then needs a few open files for each node.
@@ -76,9 +90,10 @@ impl Remote {
             }
         }
         let newest = found.iter().max_by_key(|(_, view)| view.map.version);
-        let (here, WorldView { map, .. }) =
+        let (here, newest) =
             newest.cloned().with_context(|| format!("no node answers. Is the cluster running? {excuse}"))?;
-        if let Some((there, _)) = found.iter().find(|(_, view)| view.map.cluster != map.cluster) {
+        let (world, map) = (newest.world(), newest.map);
+        if let Some((there, _)) = found.iter().find(|(_, view)| view.world() != world) {
             bail!("{here} and {there} are in different clusters: give the addresses of one");
         }
         map.terms
@@ -92,13 +107,13 @@ impl Remote {
             );
         }
         let given = found.into_iter().map(|(address, view)| (view.node, address.clone())).collect();
-        Ok(Remote { given, is_watched: true, ..Remote::new(client, runtime, map) })
+        Ok(Remote { given, is_watched: true, ..Remote::new(client, runtime, world, map) })
     }
 
     /// Looks for the nodes of a cluster's folder where that says.
     pub fn within(mut self, cluster: &Addresses) -> Remote {
         for member in self.map().nodes.iter().filter(|it| cluster.names.contains(&it.profile.name)) {
-            self.given.insert(member.id, cluster.admin_of(&member.profile).into());
+            self.listed.insert(member.id, cluster.admin_of(&member.profile).into());
         }
         self
     }
@@ -110,7 +125,7 @@ impl Remote {
     /// For a backup that begins now.
     pub fn origin(&self) -> Origin {
         let began_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        Origin { id: rand::random(), world: self.map().cluster.to_string(), game: self.game(), began_ms }
+        Origin { id: rand::random(), world: self.world.to_string(), game: self.game(), began_ms }
     }
 
     fn learn(&self, map: Arc<ClusterMap>) {
@@ -134,16 +149,49 @@ impl Remote {
         self.runtime.block_on(work)
     }
 
-    fn address(&self, node: NodeId) -> Option<String> {
-        self.given.get(&node).cloned().or_else(|| Some(self.map().member(node)?.profile.admin.clone()))
+    /// One object as it is now. `None` if no node can show it.
+    pub async fn inspect(&self, key: &Key) -> Option<Inspection> {
+        for member in &self.map().nodes {
+            let Some((_, address)) = self.ask_for_version(member.id).await else { continue };
+            let request = self.client.get(&address, "api/object").query(&[("key", key.as_str())]);
+            if let Ok(response) = self.client.send(request.timeout(LONG_TIMEOUT)).await {
+                return response.json().await.ok();
+            }
+        }
+        None
     }
 
-    /// The version of the node's map, and its address. `None` unless a node of this cluster answers there.
+    /// Where the node may be, the likelier place first.
+    fn addresses(&self, node: NodeId) -> [Option<String>; 2] {
+        let announced = self.map().member(node).map(|it| it.profile.admin.clone());
+        match (self.listed.get(&node).cloned(), self.given.get(&node).cloned()) {
+            (Some(listed), _) => [Some(listed), None],
+            (None, None) => [announced, None],
+            (None, given) if self.moved.borrow().contains(&node) => [announced, given],
+            (None, given) => [given, announced],
+        }
+    }
+
+    /// The version of the node's map, and its address. `None` unless that very node answers.
     async fn ask_for_version(&self, node: NodeId) -> Option<(u64, String)> {
-        let address = self.address(node)?;
-        let (cluster, version): (ClusterId, u64) =
-            self.client.fetch(&address, "world/version", TIMEOUT).await.ok()?;
-        (cluster == self.map().cluster).then_some((version, address))
+        let ask = async |address: Option<String>| {
+            let (address, path) = (address?, format!("world/version?node={node}"));
+            let (world, version): (ClusterId, u64) =
+                self.client.fetch(&address, &path, TIMEOUT).await.ok()?;
+            (world == self.world).then_some((version, address))
+        };
+        let [likelier, other] = self.addresses(node);
+        if let Some(answer) = ask(likelier).await {
+            return Some(answer);
+        }
+        let answer = ask(other).await?;
+        let mut moved = self.moved.borrow_mut();
+        if self.given.get(&node) == Some(&answer.1) {
+            moved.remove(&node)
+        } else {
+            moved.insert(node)
+        };
+        Some(answer)
     }
 
     /// `None` if no node answers.
@@ -160,7 +208,8 @@ impl Remote {
 
     /// The answer is empty if the request was not understood.
     async fn post(&self, node: NodeId, path: &str, body: Vec<u8>, is_quick: bool) -> Option<Bytes> {
-        let request = self.client.post(&self.address(node)?, path).body(body);
+        let [address, _] = self.addresses(node);
+        let request = self.client.post(&address?, path).body(body);
         let response = self.client.send(request.timeout(if is_quick { TIMEOUT } else { LONG_TIMEOUT })).await;
         match response {
             Err(AdminError::Failed { status: StatusCode::BAD_REQUEST, .. }) => Some(Bytes::new()),
@@ -180,7 +229,7 @@ impl Remote {
 
 impl Dispatch for Remote {
     async fn call(&self, node: NodeId, call: &Call) -> Option<Answer> {
-        let path = format!("job/{}/{node}", self.map().cluster.0);
+        let path = format!("job/{}/{node}", self.world.0);
         let body = postcard::to_stdvec(call).ok()?;
         match postcard::from_bytes(&self.post(node, &path, body, call.is_small()).await?) {
             Ok(answer) => Some(answer),
@@ -199,7 +248,7 @@ impl Reach for Remote {
     }
 
     async fn ask(&self, node: NodeId, cell: CellId, query: &Query) -> Option<Reply> {
-        let path = format!("query/{}/{node}/{cell}", self.map().cluster.0);
+        let path = format!("query/{}/{node}/{cell}", self.world.0);
         let is_quick = matches!(query, Query::Look | Query::Refound(_) | Query::Stuck);
         match Reply::decode(&self.post(node, &path, query.encode(), is_quick).await?) {
             None => self.is_there_but_foreign(node).await.then_some(Reply::Later { leader: None }),

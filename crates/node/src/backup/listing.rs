@@ -69,12 +69,13 @@ async fn run_tool<T: Send + 'static>(
     admin: &Admin,
     tool: impl AsyncFnOnce(&Remote, Plan) -> anyhow::Result<T> + Send + 'static,
 ) -> Result<T, Refusal> {
-    let (client, map) = (admin.client.clone(), admin.joined.get().ok_or_else(not_joined)?.0.map());
+    let (control, _) = admin.joined.get().ok_or_else(not_joined)?;
+    let (client, world, map) = (admin.client.clone(), control.world(), control.map());
     let busy = |_| (StatusCode::TOO_MANY_REQUESTS, "Other listings are under way. Ask again.\n".into());
     let turn = admin.backups.listings.clone().try_acquire_owned().map_err(busy)?;
     let (done, outcome) = oneshot::channel();
     let started = admin.backups.spawn(move |runtime| {
-        let cluster = Remote::new(client, runtime, map);
+        let cluster = Remote::new(client, runtime, world, map);
         let outcome = cluster.run(tool(&cluster, Plan { patience: PATIENCE, ..Plan::new(cluster.origin()) }));
         drop(turn);
         _ = done.send(outcome);

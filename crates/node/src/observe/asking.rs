@@ -25,7 +25,7 @@ pub struct Reply<T> {
 
 pub fn reply<T>(admin: &Admin, answer: T) -> Result<Json<Reply<T>>, Refusal> {
     let (control, _) = admin.joined.get().ok_or_else(not_joined)?;
-    Ok(Json(Reply { cluster: control.map().cluster, node: control.id(), answer }))
+    Ok(Json(Reply { cluster: control.world(), node: control.id(), answer }))
 }
 
 /// Fails with a few words on why there is no answer.

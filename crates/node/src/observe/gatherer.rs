@@ -65,7 +65,7 @@ async fn answer(admin: Arc<Admin>, control: Control) -> Answer {
     let mut awaited = Vec::new();
     for member in &map.nodes {
         let Some((since, is_prompt)) = gatherer.gathered.lock().ask(member.id) else { continue };
-        let fetching = tokio::spawn(fetch(admin.clone(), map.cluster, member.clone(), since));
+        let fetching = tokio::spawn(fetch(admin.clone(), control.world(), member.clone(), since));
         awaited.extend(is_prompt.then_some(fetching));
     }
     for fetching in awaited {

@@ -175,7 +175,7 @@ impl Search<'_> {
             return find(self.admin, question.clone()).await;
         }
         let member = map.member(node).ok_or(None)?;
-        asking::ask(&self.admin.client, (map.cluster, member), "api/finding", question)
+        asking::ask(&self.admin.client, (self.control.world(), member), "api/finding", question)
             .await
             .unwrap_or(Err(None))
     }

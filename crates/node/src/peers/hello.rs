@@ -66,6 +66,8 @@ struct Postscript {
     /// The build's.
     indexed_kinds: BTreeSet<String>,
     map_version: u64,
+    /// `None` from a node that has no [`CopyGuard`].
+    world: Option<ClusterId>,
 }
 
 /// What a node's own map asks of the other's build. That one's map may be from an old image of its machine.
@@ -94,7 +96,7 @@ pub struct Accord {
 impl Card {
     pub fn new(map: &ClusterMap, build: &Build) -> Card {
         let Build { game, id, wire, formats, indexed_kinds, .. } = build.clone();
-        let postscript = Postscript { indexed_kinds, map_version: map.version };
+        let postscript = Postscript { indexed_kinds, map_version: map.version, world: None };
         let demands = Demands {
             indexed_kinds: map.terms.indexed_kinds.clone(),
             only_dropping_build: map.only_dropping_build().map(String::from),
@@ -104,7 +106,8 @@ impl Card {
     }
 
     pub fn guarded_by(self, guard: Option<CopyGuard>) -> Card {
-        Card { guard, ..self }
+        let world = guard.as_ref().map(|it| it.control.world());
+        Card { guard, postscript: Postscript { world, ..self.postscript }, ..self }
     }
 
     fn build(&self) -> Build {
@@ -113,7 +116,11 @@ impl Card {
 
     /// For a card that this one agrees with. `rest` begins with its postscript.
     fn admit(&self, other: &Card, rest: &[u8]) -> Result<(), String> {
-        let Postscript { indexed_kinds, map_version } = postcard::from_bytes(rest).map_err(|_| MALFORMED)?;
+        let Postscript { indexed_kinds, map_version, world } =
+            postcard::from_bytes(rest).map_err(|_| MALFORMED)?;
+        if world.zip(self.postscript.world).is_some_and(|(theirs, ours)| theirs != ours) {
+            return Err("one of the two has another --copy-name. It is of a copy of this cluster".into());
+        }
         let (id, Demands { indexed_kinds: needed, only_dropping_build }) =
             (&other.build, self.demands.clone());
         let terms = Terms { indexed_kinds: needed, ..Terms::new(self.format) };

@@ -11,7 +11,7 @@ use unzoned_cell::request::SESSION_KIND;
 use unzoned_client::{Client, Error};
 use unzoned_node::AdminAccess;
 
-use super::login::Login;
+use super::login::{Login, OneWorld};
 use super::output;
 use super::stuck::Listing;
 
@@ -40,16 +40,19 @@ impl Cancel {
     pub fn run(self) -> anyhow::Result<()> {
         let login = self.login.of_operator();
         let Some(task) = self.task else {
-            return cancel_all(&login, self.timers.iter().map(|text| key(text)), self.end_sessions);
+            let timers = checked(self.timers.iter().map(|text| key(text)), self.end_sessions)?;
+            return login.play(async |client: &Client| cancel_all(client, &timers).await);
         };
-        let listing = Listing::gather_patiently(&self.access, &login.addresses()?)?;
-        let mut timers =
-            listing.stuck.iter().filter(|it| it.task == task).map(|it| it.anchor.clone()).peekable();
-        if timers.peek().is_none() {
+        let world = OneWorld::find(&login, &self.access, ANSWER_TIMEOUT)?;
+        let listing = Listing::gather_patiently(&world.remote);
+        let timers = listing.stuck.iter().filter(|it| it.task == task).map(|it| it.anchor.clone());
+        let timers = checked(timers, self.end_sessions)?;
+        // Even with none, since that says nothing if the list is another world's.
+        world.play(async |client: &Client| cancel_all(client, &timers).await)?;
+        if timers.is_empty() {
             listing.check_whole()?;
             bail!("no stuck task is named {task:?}, so nothing was cancelled. `stuck` lists them");
         }
-        cancel_all(&login, timers, self.end_sessions)?;
         listing.check_whole()
     }
 }
@@ -58,35 +61,30 @@ fn key(text: &str) -> Key {
     if text.contains('/') { text.into() } else { Key::new(TIMER_KIND, text) }
 }
 
-fn cancel_all(login: &Login, timers: impl Iterator<Item = Key>, ends_sessions: bool) -> anyhow::Result<()> {
+fn checked(timers: impl Iterator<Item = Key>, ends_sessions: bool) -> anyhow::Result<Vec<Key>> {
     let timers = Vec::from_iter(timers);
     timers.iter().try_for_each(|key| check_kind(key, ends_sessions))?;
-    login.play(async |client: &Client| {
-        let mut outcomes =
-            stream::iter(&timers).map(async |timer| (timer, cancel(client, timer).await)).buffered(IN_FLIGHT);
-        let mut failures = 0;
-        while let Some((timer, outcome)) = outcomes.next().await {
-            match outcome {
-                Ok(true) => _ = output::print(&format!("{timer}: cancelled"))?,
-                Ok(false) => {
-                    output::print(&format!(
-                        "{timer}: no such {}. It has run, or been cancelled",
-                        noun(timer)
-                    ))?;
-                }
-                Err(error) => {
-                    unzoned_node::remark!("{timer}: {error:#}");
-                    failures += 1;
-                }
+    Ok(timers)
+}
+
+async fn cancel_all(client: &Client, timers: &[Key]) -> anyhow::Result<()> {
+    let mut outcomes =
+        stream::iter(timers).map(async |timer| (timer, cancel(client, timer).await)).buffered(IN_FLIGHT);
+    let mut failures = 0;
+    while let Some((timer, outcome)) = outcomes.next().await {
+        match outcome {
+            Ok(true) => _ = output::print(&format!("{timer}: cancelled"))?,
+            Ok(false) => {
+                output::print(&format!("{timer}: no such {}. It has run, or been cancelled", noun(timer)))?;
+            }
+            Err(error) => {
+                unzoned_node::remark!("{timer}: {error:#}");
+                failures += 1;
             }
         }
-        ensure!(
-            failures == 0,
-            "{failures} of {} may not be cancelled. It is safe to try again",
-            timers.len()
-        );
-        Ok(())
-    })
+    }
+    ensure!(failures == 0, "{failures} of {} may not be cancelled. It is safe to try again", timers.len());
+    Ok(())
 }
 
 fn check_kind(key: &Key, ends_sessions: bool) -> anyhow::Result<()> {

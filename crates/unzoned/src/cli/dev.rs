@@ -82,7 +82,7 @@ impl Dev {
         super::run_node(config, logic.built_as(Some(build)))
     }
 
-    /// A copy gets a place for its note, and keeps it.
+    /// A copy gets a name, and a place for its note, and keeps them.
     fn keep_notes_apart(&mut self, last: &NodeEntry, dir: &Path) -> anyhow::Result<()> {
         let is_copy = last.data != dir.join(NAME) && self.relocation.is_copy(dir, &last.data)?;
         let name = if is_copy { Some(notes::new_name()) } else { notes::name_in(&last.command) };
@@ -90,6 +90,7 @@ impl Dev {
             let place = notes::take_for_copy(&mut self.node_flags, &name)?;
             self.node_flags.extend([notes::FLAG.into(), place.display().to_string()]);
         }
+        notes::name_copy(&mut self.node_flags, is_copy, &last.command);
         notes::prepare(&self.node_flags);
         Ok(())
     }

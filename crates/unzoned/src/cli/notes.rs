@@ -1,4 +1,4 @@
-//! Gives a copy of the folder of `dev` or `cluster up` a `--proof-dir` of its own.
+//! Gives a copy of the folder of `dev` or `cluster up` a `--proof-dir` and a `--copy-name` of its own.
 //!
 //! Its nodes have the names of the original's. With the same notes, each of the two would lack what the other has logged.
 //! A folder that was only moved must keep them, or an old copy of it would go unnoticed. Only the user knows which it is.
@@ -8,6 +8,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 pub(super) const FLAG: &str = "--proof-dir";
+pub(super) const NAME_FLAG: &str = "--copy-name";
 const PREFIX: &str = "unzoned-copy-";
 
 #[derive(clap::Args)]
@@ -36,10 +37,22 @@ impl Relocation {
 
 /// Removes the flag from these words, and returns its value.
 pub(super) fn take(words: &mut Vec<String>) -> Option<PathBuf> {
-    let at = words.iter().position(|word| word.split('=').next() == Some(FLAG))?;
+    take_flag(words, FLAG).map(PathBuf::from)
+}
+
+/// Puts the copy's name among these node flags: a new one, or else the one in the `last` command, unless they have one.
+pub(super) fn name_copy(flags: &mut Vec<String>, is_new: bool, last: &[String]) {
+    let last = if is_new { Some(new_name()) } else { take_flag(&mut last.to_vec(), NAME_FLAG) };
+    if let Some(name) = take_flag(flags, NAME_FLAG).filter(|_| !is_new).or(last) {
+        flags.extend([NAME_FLAG.into(), name]);
+    }
+}
+
+pub(super) fn take_flag(words: &mut Vec<String>, flag: &str) -> Option<String> {
+    let at = words.iter().position(|word| word.split('=').next() == Some(flag))?;
     match words.remove(at).split_once('=') {
         Some((_, value)) => Some(value.into()),
-        None => (at < words.len()).then(|| words.remove(at).into()),
+        None => (at < words.len()).then(|| words.remove(at)),
     }
 }
 

@@ -47,7 +47,8 @@ pub(super) struct Listing {
 
 impl ListStuck {
     pub fn run(self) -> anyhow::Result<()> {
-        let listing = Listing::gather(&self.access, &self.cluster.parse()?)?;
+        let cluster: Addresses = self.cluster.parse()?;
+        let listing = Listing::gather(&Remote::find(self.access.client(&cluster)?, &cluster.admin)?);
         let now_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
         output::print(&if self.json {
             output::pretty(&serde_json::to_string(&listing)?)
@@ -69,13 +70,12 @@ pub(super) fn row(Stuck { anchor, task, caller, due_ms, cell, why, .. }: &Stuck,
 }
 
 impl Listing {
-    pub fn gather(access: &AdminAccess, cluster: &Addresses) -> anyhow::Result<Listing> {
-        let remote = Remote::find(access.client(cluster)?, &cluster.admin)?;
+    fn gather(remote: &Remote) -> Listing {
         let layout = remote.map().layout();
-        let ask = async |cell| (cell, ask_leader(&remote, cell, layout.replicas(cell)).await);
-        Ok(Listing::of_rounds(|| {
+        let ask = async |cell| (cell, ask_leader(remote, cell, layout.replicas(cell)).await);
+        Listing::of_rounds(|| {
             remote.run(stream::iter(layout.cell_ids()).map(&ask).buffer_unordered(CELLS_AT_ONCE).collect())
-        }))
+        })
     }
 
     /// Cells answer at different moments, so one round can miss alarms that go from one to another, as when a sheet
@@ -86,8 +86,8 @@ impl Listing {
     }
 
     /// Gives new leaders the time to try what their forerunners had put off.
-    pub fn gather_patiently(access: &AdminAccess, cluster: &Addresses) -> anyhow::Result<Listing> {
-        let (began, mut listing) = (Instant::now(), Listing::gather(access, cluster)?);
+    pub fn gather_patiently(remote: &Remote) -> Listing {
+        let (began, mut listing) = (Instant::now(), Listing::gather(remote));
         if listing.untried > 0 {
             unzoned_node::remark!(
                 "A cell has a new leader. Waiting up to {} s for its list.",
@@ -96,9 +96,10 @@ impl Listing {
         }
         while listing.untried > 0 && began.elapsed() < REFILL {
             std::thread::sleep(Duration::from_secs(1));
-            listing = Listing::gather(access, cluster)?;
+            remote.run(remote.layout());
+            listing = Listing::gather(remote);
         }
-        Ok(listing)
+        listing
     }
 
     fn of(answers: Vec<(CellId, Option<Vec<Stuck>>)>) -> Listing {

@@ -49,15 +49,16 @@ impl Sweep {
             output::print(&progress_table(&all))?;
             return Ok(());
         };
-        let remote = self.target.find(self.login.cluster())?.quiet();
+        let world = self.target.find_for(&self.login)?;
+        let remote = &world.remote;
         let begin = Step::Begin { name: name.clone(), again: self.again };
-        let mut progress = self.login.play(async |client: &Client| only(self.take(client, &begin).await?))?;
+        let mut progress = world.play(async |client: &Client| only(self.take(client, &begin).await?))?;
         while let Some(run) = progress.run.clone().filter(|run| !run.is_done) {
             let plan = Plan { patience: self.target.patience(), ..Plan::new(remote.origin()) };
             let listing =
-                list(&remote, &plan, Keys::OfKind(progress.kind), PageStart::At(run.reached), KEYS_PER_LIST);
+                list(remote, &plan, Keys::OfKind(progress.kind), PageStart::At(run.reached), KEYS_PER_LIST);
             progress = (remote.run(listing).context("cannot list"))
-                .and_then(|keys| self.login.play(async |it: &Client| self.visit(it, &name, run, &keys).await))
+                .and_then(|keys| world.play(async |it: &Client| self.visit(it, &name, run, &keys).await))
                 .with_context(|| format!("the sweep has stopped: `sweep {name}` goes on from there"))?;
         }
         say!("{name}: {}", describe(progress.run.as_ref()));

@@ -8,6 +8,7 @@ use unzoned_control::local::Addresses;
 use unzoned_node::{AdminAccess, Remote};
 
 use super::admin::Admin;
+use super::login::{Login, OneWorld};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -59,6 +60,11 @@ impl Target {
             path,
             query,
         )
+    }
+
+    /// For a command that also logs in.
+    pub fn find_for<'a>(&self, login: &'a Login) -> anyhow::Result<OneWorld<'a>> {
+        OneWorld::find(login, &self.access, self.patience())
     }
 
     pub fn find(&self, cluster: &str) -> anyhow::Result<Remote> {

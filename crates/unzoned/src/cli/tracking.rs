@@ -41,21 +41,22 @@ enum Choice {
 impl TrackAccounts {
     pub fn run(self) -> anyhow::Result<()> {
         let login = self.login.of_operator();
-        let remote = self.target.find(login.cluster())?.quiet();
+        let world = self.target.find_for(&login)?;
+        let remote = &world.remote;
         let plan = Plan { patience: self.target.patience(), ..Plan::new(remote.origin()) };
         let unsigned = match self.unsigned {
             Choice::Forget => Unsigned::Forget,
             Choice::Keep => Unsigned::Keep,
         };
-        login.play(begin)?;
+        world.play(begin)?;
         let mut visited = 0;
         for kind in unsigned.kinds() {
             let mut after = None;
             loop {
                 let listing =
-                    list(&remote, &plan, Keys::OfKind(kind.into()), PageStart::After(after), KEYS_PER_LIST);
+                    list(remote, &plan, Keys::OfKind(kind.into()), PageStart::After(after), KEYS_PER_LIST);
                 let mut listing = remote.run(listing).context("cannot list")?;
-                (login.play(async |client: &Client| visit(client, &listing.keys).await))
+                (world.play(async |client: &Client| visit(client, &listing.keys).await))
                     .context("it has stopped, and erasures go on waiting: run it again")?;
                 visited += listing.keys.len();
                 after = listing.keys.pop();
@@ -64,7 +65,7 @@ impl TrackAccounts {
                 }
             }
         }
-        login.play(async |it: &Client| {
+        world.play(async |it: &Client| {
             Ok(it.call::<(), _>(TRACK_ACCOUNTS, &Tracking::End(unsigned)).await?)
         })?;
         say!("Visited {visited} objects. Erasures can now end");

@@ -96,6 +96,7 @@ async fn ask(admin: &Admin, cluster: &Addresses, map: &ClusterMap, member: &Memb
     let address = cluster.admin_of(&member.profile);
     let status: NodeStatus = admin.client.fetch(address, "status", TIMEOUT).await.ok()?;
     let (id, version): (ClusterId, u64) = admin.client.fetch(address, "world/version", TIMEOUT).await.ok()?;
-    let is_it = (id, status.id, &status.name) == (map.cluster, member.id, &member.profile.name);
+    let world = map.cluster.of_copy(member.profile.copy.as_deref());
+    let is_it = (id, status.id, &status.name) == (world, member.id, &member.profile.name);
     is_it.then(|| Word { address: address.into(), version, is_ready: status.ready })
 }

@@ -42,6 +42,7 @@ mod shop;
 mod timers;
 mod versions;
 mod watching;
+mod which_world;
 
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};

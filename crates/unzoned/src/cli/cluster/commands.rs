@@ -94,6 +94,11 @@ pub(super) fn relocate(file: &mut ClusterFile, dir: &Path) -> bool {
 
 /// For a copy.
 pub(super) fn assign_notes(file: &mut ClusterFile) -> anyhow::Result<()> {
+    let name = notes::new_name();
+    for node in &mut file.nodes {
+        notes::take_flag(&mut node.command, notes::NAME_FLAG);
+        set_flag(&mut node.command, notes::NAME_FLAG, &name);
+    }
     file.nodes.iter_mut().try_for_each(|node| keep_notes_apart(&mut node.command, &notes::new_name()))
 }
 

@@ -1,5 +1,7 @@
 //! The flags with which a command logs in as a player.
 
+mod one_world;
+
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -7,6 +9,8 @@ use anyhow::{Context, ensure};
 use unzoned_client::{Client, Options, Trust};
 use unzoned_control::local::Addresses;
 use unzoned_node::{Signer, read_key_file};
+
+pub(super) use self::one_world::OneWorld;
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(15);
 const LOGOUT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -37,24 +41,25 @@ impl Login {
         Login { operator: true, ..self }
     }
 
-    pub fn cluster(&self) -> &str {
-        &self.cluster
-    }
-
-    pub fn addresses(&self) -> anyhow::Result<Addresses> {
+    /// The admin ports among them are for [`OneWorld`] alone.
+    fn addresses(&self) -> anyhow::Result<Addresses> {
         Ok(self.cluster.parse()?)
     }
 
     /// Runs `play` in a session of its own, which is then ended, so that the game does not wait for a resume.
     pub fn play<R>(&self, play: impl AsyncFnOnce(&Client) -> anyhow::Result<R>) -> anyhow::Result<R> {
-        let options = self.options()?;
-        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            let client = Client::open(options).await?;
-            let outcome = play(&client).await;
-            // If this fails, the session expires by itself.
-            let _ = tokio::time::timeout(LOGOUT_TIMEOUT, client.log_out()).await;
-            outcome
-        })
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(self.in_a_session(play))
+    }
+
+    async fn in_a_session<R>(
+        &self,
+        play: impl AsyncFnOnce(&Client) -> anyhow::Result<R>,
+    ) -> anyhow::Result<R> {
+        let client = Client::open(self.options()?).await?;
+        let outcome = play(&client).await;
+        // If this fails, the session expires by itself.
+        let _ = tokio::time::timeout(LOGOUT_TIMEOUT, client.log_out()).await;
+        outcome
     }
 
     fn options(&self) -> anyhow::Result<Options> {
