@@ -123,6 +123,7 @@ impl StoredType {
             keeps_unknown_fields: false,
             probe: probe::<T>,
             upgrade: |_| Ok(None),
+            marked: |_| Ok(None),
         }
     }
 }

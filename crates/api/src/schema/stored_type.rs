@@ -24,6 +24,8 @@ pub struct StoredType {
     pub probe: fn(&[Step]) -> Option<Asked>,
     /// Reads an object of any version, and encodes it again. `None` if that would drop a field, and for a task.
     pub upgrade: fn(Reading<'_>) -> Result<Option<Vec<u8>>>,
+    /// The same, but its sets are marked, so it is only for comparing.
+    pub marked: fn(Reading<'_>) -> Result<Option<Vec<u8>>>,
 }
 
 inventory::collect!(StoredType);
@@ -39,7 +41,8 @@ impl StoredType {
             defaulted: T::DEFAULTED,
             keeps_unknown_fields: !matches!(T::KEEPS, Keeps::Nothing),
             probe: probe::<T>,
-            upgrade: upgrade::<T>,
+            upgrade: upgrade::<T, false>,
+            marked: upgrade::<T, true>,
         }
     }
 
@@ -50,9 +53,9 @@ impl StoredType {
 }
 
 /// See [`StoredType::upgrade`].
-fn upgrade<T: Object>(stored: Reading<'_>) -> Result<Option<Vec<u8>>> {
+fn upgrade<T: Object, const MARKING: bool>(stored: Reading<'_>) -> Result<Option<Vec<u8>>> {
     match stored.read::<T>()? {
-        (value, None) => stored.rewrite::<T, false>(&value).map(Some),
+        (value, None) => stored.rewrite::<T, MARKING>(&value).map(Some),
         (_, Some(_)) => Ok(None),
     }
 }

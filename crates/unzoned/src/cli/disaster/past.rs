@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
+use unzoned_api::host::probe::Upgrades;
 use unzoned_api::prelude::Bytes;
 use unzoned_api::{Handlers, Key};
 use unzoned_backup::{Archive, Time, Timeline};
@@ -34,11 +35,11 @@ impl History {
     pub fn run(self, game: &Handlers) -> Result<()> {
         let (reader, key) = (Reader::new(&self.from, &self.manner, game)?, parse_key(&self.key));
         reader.check_game(&reader.run(Archive::at(&reader.folder, self.since))?.manifest)?;
-        let (mut lines, mut last) = (Vec::new(), None);
+        let (mut lines, mut last, types) = (Vec::new(), None, Upgrades::of(game));
         let add = |at: Time, bytes: Option<&Bytes>| {
             let object = Shown::of(&reader, &key, bytes);
-            if last.as_ref().is_none_or(|last| object.differs_from(last)) {
-                lines.push(format!(r#"{{"at":"{at}","object":{}}}"#, object.0));
+            if last.as_ref().is_none_or(|last| object.differs_from(last, &key, &types)) {
+                lines.push(format!(r#"{{"at":"{at}","object":{}}}"#, object.line));
             }
             last = Some(object);
             Ok(())
@@ -83,16 +84,16 @@ impl Diff {
             };
             reader.run(reader.find(at)?.for_each(keep))?;
         }
-        let mut count = 0;
+        let (mut count, types) = (0, Upgrades::of(game));
         print(|out| {
             for (key, values) in both.iter().filter(|(_, [before, after])| before != after) {
                 let [before, after] = values.each_ref().map(|bytes| Shown::of(&reader, key, bytes.as_ref()));
-                if after.differs_from(&before) {
+                if after.differs_from(&before, key, &types) {
                     let line = format!(
                         r#"{{"key":{},"before":{},"after":{}}}"#,
                         Value::from(key.as_str()),
-                        before.0,
-                        after.0
+                        before.line,
+                        after.line
                     );
                     writeln!(out, "{}", harmless(&line))?;
                     count += 1;
@@ -105,17 +106,69 @@ impl Diff {
     }
 }
 
-/// An object as `export` prints it, or `null`.
-struct Shown(String);
+struct Shown {
+    /// The object as `export` prints it, or `null`.
+    line: String,
+    bytes: Option<Bytes>,
+}
 
 impl Shown {
     fn of(reader: &Reader<'_>, key: &Key, bytes: Option<&Bytes>) -> Shown {
-        Shown(bytes.map_or("null".into(), |bytes| json_line(key, &reader.upgrade(key, bytes.clone()))))
+        let bytes = bytes.map(|bytes| reader.upgrade(key, bytes.clone()));
+        Shown { line: bytes.as_ref().map_or("null".into(), |bytes| json_line(key, bytes)), bytes }
     }
 
-    /// The order of a map's entries does not count.
-    fn differs_from(&self, other: &Shown) -> bool {
-        let [ours, theirs] = [self, other].map(|it| serde_json::from_str::<Value>(&it.0).ok());
-        self.0 != other.0 && (ours.is_none() || ours != theirs)
+    /// The order of a map's entries, or of a hashed set's, does not count. The runtime's objects have values packed in them,
+    /// which only their JSON shows.
+    fn differs_from(&self, other: &Shown, key: &Key, types: &Upgrades) -> bool {
+        let [ours, theirs] = [self, other].map(|it| serde_json::from_str::<Value>(&it.line).ok());
+        let both = self.bytes.as_ref().zip(other.bytes.as_ref());
+        self.line != other.line
+            && (ours.is_none() || ours != theirs)
+            && !both.is_some_and(|(one, other)| types.are_alike(key, one, other))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{HashMap, HashSet};
+
+    use serde_json::json;
+
+    use super::*;
+
+    #[derive(unzoned_api::Object, serde::Serialize, serde::Deserialize, Clone)]
+    struct Troop {
+        badges: Vec<HashSet<u8>>,
+        camps: HashMap<(u8, u8), u8>,
+        march: Vec<u8>,
+    }
+
+    #[test]
+    fn the_order_of_a_list_is_a_difference_and_that_of_a_set_or_a_map_is_none() {
+        let (key, types) = (Key::new("troop", "1"), Upgrades::of(&Handlers::new()));
+        let shown = |badges: [[u8; 2]; 2], camps: [u8; 2], march: [u8; 2]| {
+            let plain = |it| rmpv::ext::to_value::<Value>(it).unwrap();
+            let camps = rmpv::Value::Map(camps.map(|it| (plain(json!([it, it])), it.into())).into());
+            let fields = [("badges", plain(json!(badges))), ("camps", camps), ("march", plain(json!(march)))];
+            let mut bytes = Vec::new();
+            let value = rmpv::Value::Map(fields.map(|(name, it)| (name.into(), it)).into());
+            rmpv::encode::write_value(&mut bytes, &value).unwrap();
+            let bytes = Bytes::from(bytes);
+            Shown { line: json_line(&key, &bytes), bytes: Some(bytes) }
+        };
+        let first = shown([[1, 2], [3, 4]], [1, 2], [1, 2]);
+        let others = [
+            shown([[1, 2], [3, 4]], [2, 1], [1, 2]),
+            shown([[2, 1], [4, 3]], [2, 1], [1, 2]),
+            shown([[3, 4], [1, 2]], [1, 2], [1, 2]),
+            shown([[1, 5], [3, 4]], [1, 2], [1, 2]),
+            shown([[1, 2], [3, 4]], [1, 3], [1, 2]),
+            shown([[2, 1], [3, 4]], [1, 2], [2, 1]),
+        ];
+        assert_eq!(
+            others.map(|it| it.differs_from(&first, &key, &types)),
+            [false, false, true, true, true, true]
+        );
     }
 }
