@@ -76,6 +76,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [follower-loses-a-moved-node](bugs/follower-loses-a-moved-node.md) | A follower stored no cut once the node that it had been given came back at another address |
 | [sweep-lists-another-world, tracking-lists-another-world](bugs/sweep-lists-another-world.md) | With the addresses of two worlds, `sweep` and `track-accounts` listed one and marked the other as done |
 | [diff-lists-unchanged-objects](bugs/diff-lists-unchanged-objects.md) | `diff` and `history` printed objects whose sets or maps only had another order |
+| [store-outage-swells-the-nodes](bugs/store-outage-swells-the-nodes.md) | While a follower could store no cut, every node's memory grew without bound |
 
 ## Fixed since 92b0118b
 

@@ -73,6 +73,11 @@ impl Budget {
         LogShare { checkpoint_bytes, retained_bytes }
     }
 
+    /// What following backups may have the node remember. It comes on top of the budget.
+    pub fn written_keys(self) -> u64 {
+        (self.0 / 8).max(32 << 20)
+    }
+
     /// These come on top of the budget. The least is what one player may leave unread.
     pub fn gateway_buffers(self, gateways: usize) -> u64 {
         (self.0 / 8 / gateways as u64).clamp(16 << 20, 256 << 20)

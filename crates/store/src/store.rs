@@ -293,9 +293,9 @@ impl Store {
         Snapshot::new(&self.engines.objects, cell, self.alarm.clone())
     }
 
-    /// Begins to note the keys that the cell's checkpoints write.
-    pub fn note_written(&self, cell: CellId) -> crate::WrittenKeys {
-        self.engines.objects.written.begin(cell)
+    /// Begins to note the keys that the cell's checkpoints write. All such notes together may take `max_bytes`.
+    pub fn note_written(&self, cell: CellId, max_bytes: usize) -> crate::WrittenKeys {
+        self.engines.objects.written.begin(cell, max_bytes)
     }
 
     /// The last state that was written to the cell's log.

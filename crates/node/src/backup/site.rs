@@ -52,7 +52,9 @@ impl Site for ThisNode {
     }
 
     async fn note_written(&self, cell: CellId) -> OfCheckpoints {
-        OfCheckpoints(self.store.note_written(cell))
+        OfCheckpoints(
+            self.store.note_written(cell, self.admin.observer.config.budget().written_keys() as usize),
+        )
     }
 
     fn open(&self, place: &Place) -> Result<Storage> {
