@@ -77,6 +77,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [sweep-lists-another-world, tracking-lists-another-world](bugs/sweep-lists-another-world.md) | With the addresses of two worlds, `sweep` and `track-accounts` listed one and marked the other as done |
 | [diff-lists-unchanged-objects](bugs/diff-lists-unchanged-objects.md) | `diff` and `history` printed objects whose sets or maps only had another order |
 | [store-outage-swells-the-nodes](bugs/store-outage-swells-the-nodes.md) | While a follower could store no cut, every node's memory grew without bound |
+| [line-end-makes-another-zone](bugs/line-end-makes-another-zone.md) | A carriage return in `UNZONED_ZONE` made another zone, so a cell had two voters in one |
 
 ## Fixed since 92b0118b
 

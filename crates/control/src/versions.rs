@@ -210,8 +210,9 @@ impl Terms {
     }
 }
 
+/// A world of 0.4 may have a line end in its game's name, which no node can be given any more.
 fn are_different_games(one: &str, other: &str) -> bool {
-    one != other && !one.is_empty() && !other.is_empty()
+    one.trim() != other.trim() && !one.is_empty() && !other.is_empty()
 }
 
 impl ClusterMap {
@@ -364,6 +365,7 @@ mod tests {
     fn a_world_belongs_to_the_game_that_founded_it() {
         let other = Build { game: "go".into(), ..Build::default() };
         assert!(founded().terms.admit(&other).unwrap_err().contains("--game chess"));
+        assert_eq!(Terms { game: "go\r".into(), ..Terms::new(NOW) }.admit(&other), Ok(()));
     }
 
     /// This covers whatever is added to the map later: give a new struct a field of [`Unknown`].

@@ -323,6 +323,7 @@ pub enum Placement {
 impl NodeConfig {
     /// Fails, saying what to change, if no node could run with these settings.
     pub fn validate(&self) -> anyhow::Result<()> {
+        self.check_texts()?;
         ensure!(!self.name.is_empty(), "this node has no name: pass --name, such as --name n1");
         let plain = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
         ensure!(
@@ -394,6 +395,23 @@ impl NodeConfig {
             );
         }
         self.check_upper_bounds()
+    }
+
+    /// A line end or a space that nobody sees would make another zone, folder or cluster.
+    fn check_texts(&self) -> anyhow::Result<()> {
+        // Only a path that is no UTF-8 fails here.
+        let Ok(serde_json::Value::Object(settings)) = serde_json::to_value(self) else { return Ok(()) };
+        for (name, value) in &settings {
+            let values = value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice);
+            let is_stray = |it: &str| it.trim() != it || it.contains(char::is_control);
+            ensure!(
+                !values.iter().filter_map(serde_json::Value::as_str).any(is_stray),
+                "--{} has a line end or another control character, or a space at one end: take that out, and check \
+                 whether its file has Windows line ends",
+                name.replace('_', "-")
+            );
+        }
+        Ok(())
     }
 
     /// These are far beyond any use, and leave room for the sums and products that are made of each setting.
@@ -655,6 +673,17 @@ mod tests {
             check("60000").unwrap();
             let refusal = check("9000000000000000000").unwrap_err().to_string();
             assert!(refusal.starts_with(&format!("{flag} is too large")), "{refusal}");
+        }
+    }
+
+    #[test]
+    fn a_line_end_or_a_stray_space_in_any_setting_is_refused_by_its_name() {
+        for flag in ["--zone", "--cluster-name", "--game", "--token-audience", "--data", "--build"] {
+            let check = |value| parse("insecure = true", &["--name", "n1", flag, value]).unwrap().validate();
+            check("a b").unwrap();
+            for value in ["a\r", "a ", " a", "a\nb"] {
+                assert!(check(value).is_err_and(|it| it.to_string().starts_with(flag)), "{flag} {value:?}");
+            }
         }
     }
 
