@@ -78,6 +78,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [diff-lists-unchanged-objects](bugs/diff-lists-unchanged-objects.md) | `diff` and `history` printed objects whose sets or maps only had another order |
 | [store-outage-swells-the-nodes](bugs/store-outage-swells-the-nodes.md) | While a follower could store no cut, every node's memory grew without bound |
 | [line-end-makes-another-zone](bugs/line-end-makes-another-zone.md) | A carriage return in `UNZONED_ZONE` made another zone, so a cell had two voters in one |
+| [new-events-file-is-not-synced](bugs/new-events-file-is-not-synced.md) | By reading, a power cut could take away a file that `events` had just made, after the cluster had deleted its events |
 
 ## Fixed since 92b0118b
 

@@ -194,6 +194,19 @@ async fn events_that_cannot_be_synced_to_their_file_stay_unread() {
 }
 
 #[tokio::test]
+async fn events_stay_unread_if_the_folder_that_names_their_file_cannot_be_synced() {
+    let world = shop(&[]).await;
+    emit(&world, 0, 3).await;
+    read(&world, &mut 0, 2).await;
+    let script = r#"strace -f -o /dev/null -P "$(realpath "$1")" -e inject=fsync:error=EIO \
+        "$0" events sales --cluster "$1" --as op --once --reader warehouse >> "$1/events""#;
+    Program::new(["sh", "-c", script, SHOP, world.dir().to_str().unwrap()])
+        .fails_saying(&["nothing was read"])
+        .await;
+    assert_eq!(read(&world, &mut 0, 2).await, [0, 1, 2]);
+}
+
+#[tokio::test]
 async fn the_first_event_after_a_line_that_was_cut_short_has_a_line_of_its_own() {
     let (world, cut) = (shop(&[]).await, r#"{"part":3,"num"#);
     let file = world.dir().join("events");

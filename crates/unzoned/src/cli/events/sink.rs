@@ -30,6 +30,7 @@ impl Sink {
              them. Add `>> FILE`, or put `-- PROGRAM` in place of `| PROGRAM`. With `-- cat` they are only shown"
         );
         end_last_line(&out).context("nothing was read, since the output cannot be written")?;
+        sync_name(&out).context("nothing was read, since the folder of the output cannot be synced")?;
         Ok(Sink::File(out))
     }
 
@@ -40,6 +41,19 @@ impl Sink {
             Sink::Consumer { program, args } => feed(Command::new(program).args(args), lines)
                 .with_context(|| format!("the consumer {program:?}")),
         }
+    }
+}
+
+/// The shell may have just made the file, and its own syncs do not cover its name.
+fn sync_name(out: &File) -> io::Result<()> {
+    let folder = std::fs::read_link("/proc/self/fd/1").ok().and_then(|path| File::open(path.parent()?).ok());
+    match folder {
+        Some(folder) => folder.sync_all(),
+        // A supervisor may have opened the file in a folder that we may not read.
+        #[cfg(target_os = "linux")]
+        None => Ok(rustix::fs::syncfs(out)?),
+        #[cfg(not(target_os = "linux"))]
+        None => out.sync_all(),
     }
 }
 
