@@ -40,7 +40,6 @@ pub mod channels;
 mod codec;
 pub mod collections;
 mod depth;
-mod echo;
 mod encoding;
 mod error;
 pub mod events;
@@ -78,6 +77,7 @@ mod tx;
 mod updating;
 mod value;
 pub mod watch;
+mod which_world;
 
 pub use accounts::{ERASED, Unsigned};
 pub use boundary::Leaving;

@@ -1,7 +1,7 @@
 //! The features that every game has. Each registers its own tasks and settings. Others come with what a game adds.
 
 use super::Handlers;
-use crate::{accounts, channels, echo, events, mend, outside, watch};
+use crate::{accounts, channels, events, mend, outside, watch, which_world};
 
 impl Handlers {
     /// A game with no tasks.
@@ -14,7 +14,7 @@ impl Handlers {
             outside::register,
             channels::register,
             mend::register,
-            echo::register,
+            which_world::register,
         ] {
             register(&mut handlers);
         }

@@ -2,10 +2,12 @@
 
 use std::io::BufRead;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use unzoned_api::code;
-use unzoned_api::host::{MEND, TRACK_IDS};
+use unzoned_api::host::{COUNT, MEND, TRACK_IDS};
 use unzoned_client::{Client, Error};
 
 use super::login::Login;
@@ -62,31 +64,45 @@ impl WithExported {
         let keys =
             keys.with_context(|| format!("the input must be what `export --kind '{usual_kind}'` prints"))?;
         self.login.of_operator().play(async |client: &Client| {
+            let mut found = 0;
             for (done, keys) in keys.chunks(KEYS_PER_TASK).enumerate() {
-                let sent = send(client, task, &args, keys).await;
-                sent.with_context(|| format!("stopped after the first {} lines", done * KEYS_PER_TASK))?;
+                let stopped = || format!("stopped after the first {} lines", done * KEYS_PER_TASK);
+                let counts = send(client, COUNT, |keys| json!({"keys": keys}), keys).await;
+                send::<_, ()>(client, task, &args, keys).await.with_context(stopped)?;
+                found += counts.with_context(stopped)?.iter().sum::<usize>();
             }
-            report(keys.len());
+            // An export does not say whose it is, and its objects may have gone since.
+            let missing = keys.len() - found;
+            ensure!(
+                found > 0 || missing == 0,
+                "none of the {missing} objects is in this world. Unless all have gone since, the export is another \
+                 world's: give `export` the same --cluster"
+            );
+            report(found);
+            if missing > 0 {
+                say!("{missing} more are not in this world. They have gone since the export, or it is another world's");
+            }
             Ok(())
         })
     }
 }
 
 /// Sends the keys one at a time if their objects are too much for one task, as a few full sessions are.
-pub(super) async fn send<K>(
+pub(super) async fn send<K, R: Serialize + DeserializeOwned>(
     client: &Client,
     task: &str,
     args: impl Fn(&[K]) -> Value,
     keys: &[K],
-) -> Result<(), Error> {
-    let call = async |keys: &[K]| client.call::<(), _>(task, &args(keys)).await;
+) -> Result<Vec<R>, Error> {
+    let call = async |keys: &[K]| client.call::<R, _>(task, &args(keys)).await;
     match call(keys).await {
         Err(Error::Rejected(rejection)) if rejection.code == code::TOO_LARGE => {
+            let mut replies = Vec::new();
             for key in keys.chunks(1) {
-                call(key).await?;
+                replies.push(call(key).await?);
             }
-            Ok(())
+            Ok(replies)
         }
-        outcome => outcome,
+        outcome => outcome.map(|reply| vec![reply]),
     }
 }

@@ -89,7 +89,7 @@ async fn begin(client: &Client) -> anyhow::Result<()> {
 
 async fn visit(client: &Client, keys: &[Key]) -> anyhow::Result<()> {
     for keys in keys.chunks(KEYS_PER_TASK) {
-        send(client, TRACK_ACCOUNTS, |keys| json!({"visit": keys}), keys).await?;
+        send::<_, ()>(client, TRACK_ACCOUNTS, |keys| json!({"visit": keys}), keys).await?;
     }
     Ok(())
 }

@@ -2,9 +2,12 @@
 
 use std::fs;
 
+use serde_json::{Value, json};
 use unzoned_e2e::{Cluster, Program, until};
 
 use crate::{ARCHIVE, TESTBED, cluster};
+
+const SHOP: &str = env!("CARGO_BIN_EXE_shop");
 
 fn market(program: Program) -> Program {
     program.env("ARCHIVE_BUILD", Some("market"))
@@ -27,6 +30,23 @@ async fn a_command_with_the_players_address_of_one_world_and_the_admin_address_o
     }
     assert_eq!(run(&["sweep"], &one).succeeds().await, before);
     assert!(run(&sweep, &one).succeeds().await.contains("done"));
+}
+
+#[tokio::test]
+async fn mend_and_track_ids_do_not_report_another_worlds_objects_as_done() {
+    let [one, other] = [(); 2].map(|()| Cluster::new(SHOP));
+    for world in [&one, &other] {
+        world.up(&["--nodes", "1"]).await;
+    }
+    crate::call::<Value>(&other.client(0, "ann").await, "note", json!({"text": "hers"})).await;
+    let pipe = |input: &str, command: &str, to: &Cluster| {
+        let script = format!(r#"{input} | "$0" {command} --cluster "$2" --as op"#);
+        Program::new(["sh", "-c", &script, SHOP, other.dir().to_str().unwrap(), to.dir().to_str().unwrap()])
+    };
+    let export = r#""$0" export --cluster "$1" --prefix @account/ann"#;
+    assert!(pipe(export, "mend", &other).succeeds().await.contains("Checked 1 objects"));
+    pipe(export, "mend", &one).fails_saying(&["another world"]).await;
+    pipe(r#"echo '{"key": "$id/3:ann:first"}'"#, "track-ids", &one).fails_saying(&["another world"]).await;
 }
 
 #[tokio::test]
