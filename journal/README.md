@@ -274,3 +274,4 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [551](551-where-the-time-goes.md) Where the time goes on twelve and forty servers
 - [552](552-each-change-on-rented-servers.md) What each change gained on rented servers
 - [553](553-storms-and-faults-on-forty.md) Storms and faults on forty servers
+- [630](630-one-account-of-a-disk.md) One account of a disk, and what gives way when it fills

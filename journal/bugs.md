@@ -79,6 +79,9 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [store-outage-swells-the-nodes](bugs/store-outage-swells-the-nodes.md) | While a follower could store no cut, every node's memory grew without bound |
 | [line-end-makes-another-zone](bugs/line-end-makes-another-zone.md) | A carriage return in `UNZONED_ZONE` made another zone, so a cell had two voters in one |
 | [new-events-file-is-not-synced](bugs/new-events-file-is-not-synced.md) | By reading, a power cut could take away a file that `events` had just made, after the cluster had deleted its events |
+| [slow-follower-fills-the-leaders-disk](bugs/slow-follower-fills-the-leaders-disk.md), [overload-fills-the-leaders-disk](bugs/slow-follower-fills-the-leaders-disk.md) | Under heavy writes, the log that a leader kept for a slow follower filled its disk and stopped it |
+| [growth-fills-a-disk](bugs/growth-fills-a-disk.md) | A world or a restore that outgrew its disks stopped their nodes |
+| [full-voter-never-catches-up](bugs/full-voter-never-catches-up.md), [half-full-disk-never-catches-up](bugs/full-voter-never-catches-up.md) | A replica refused a snapshot that fitted, or pulled one again and again that did not |
 
 ## Fixed since 92b0118b
 

@@ -24,7 +24,7 @@ If no node has room, a cell stays a replica short, and a drain waits. That is be
 
 ## What is left
 
-- Ordinary growth of the world still fills a disk, and that stops the node. Slots are shared out evenly, whatever the disks' sizes.
+- Ordinary growth of the world still filled a disk, and stopped the node, until [growth-fills-a-disk](growth-fills-a-disk.md) was fixed. Slots are shared out evenly, whatever the disks' sizes.
 - What a new replica has taken of the log is freed only when the log's files are next purged.
 
 ## Tests

@@ -22,10 +22,10 @@ pub use state::format::check_readable;
 use unzoned_replica as replication;
 use unzoned_wire::encoding;
 pub use unzoned_wire::{
-    Ailment, CellId, Census, Counters, Counts, Era, Estate, Event, FORMAT, Fitness, GatewayId, Latencies,
-    Layout, LostTime, Move, NodeId, Now, OLDEST_FORMAT, Objection, Origin, Path, Petition, Position,
-    Postmark, Role, Roll, Routes, Run, SlotMap, Stage, Status, Stuck, Time, Uptime, Wish, disk, feed,
-    planted, query, request,
+    Ailment, CellId, Census, Counters, Counts, Era, Estate, Event, FORMAT, Fitness, Fullness, GatewayId,
+    Headroom, Latencies, Layout, LostTime, Move, NodeId, Now, OLDEST_FORMAT, Objection, Origin, Path,
+    Petition, Position, Postmark, Role, Roll, Routes, Run, SlotMap, Stage, Status, Stuck, Time, Uptime, Wish,
+    disk, feed, planted, query, request,
 };
 pub use wire::packet;
 pub use workers::Workers;

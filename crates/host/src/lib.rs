@@ -3,6 +3,7 @@
 //!
 //! There are no sockets, files, threads or clocks here, so the simulator runs the same rules as a real node.
 
+mod account;
 mod checkup;
 mod fate;
 mod inbox;
@@ -11,6 +12,7 @@ mod reach;
 mod roster;
 mod surroundings;
 
+pub use account::{Account, Holding, Reading, reserve_bytes};
 pub use checkup::{Checkup, Findings};
 pub use fate::{Ending, Fate, OnlyCopyDamaged, has_only_copy};
 pub use inbox::{Inbox, Lane};

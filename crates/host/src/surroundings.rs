@@ -1,6 +1,6 @@
 //! What a replica is told of the node that it runs on.
 
-use unzoned_cell::{Fitness, Replica};
+use unzoned_cell::{Fitness, Headroom, Replica};
 
 /// Read the fields in this order, so that no lineage is taken up without the loss that ended the last.
 #[derive(Clone, Copy, Debug)]
@@ -11,7 +11,7 @@ pub struct Surroundings {
     pub etcd_contact: Option<u64>,
     pub is_stopping: bool,
     pub is_stalled: bool,
-    pub is_disk_full: bool,
+    pub headroom: Headroom,
     pub fitness: Option<Fitness>,
 }
 
@@ -24,7 +24,7 @@ impl Surroundings {
         replica.set_accepted_loss(self.has_accepted_loss);
         replica.set_etcd_contact(self.etcd_contact);
         replica.set_stalled(self.is_stalled);
-        replica.set_disk_full(self.is_disk_full);
+        replica.set_headroom(self.headroom);
         replica.set_fitness(self.fitness);
         if self.is_stopping {
             replica.set_stopping();

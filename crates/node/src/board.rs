@@ -22,6 +22,8 @@ pub struct Board {
     /// The node has been told to stop, and is handing over first.
     pub stopping: AtomicBool,
     pub stalls: Stalls,
+    pub account: Mutex<unzoned_host::Account>,
+    /// What the planner is told of that.
     pub space: Mutex<Option<unzoned_control::Space>>,
     pub checkup: Mutex<unzoned_host::Checkup>,
     pub reach: Mutex<unzoned_host::Reach>,
@@ -46,10 +48,6 @@ pub struct Board {
 }
 
 impl Board {
-    pub fn is_disk_full(&self) -> bool {
-        self.space.lock().as_ref().is_some_and(|space| space.room_bytes == 0)
-    }
-
     /// For rare events. Frequent ones are counted by their own thread, and posted through a [`Tally`].
     pub fn count(&self, name: &'static str) {
         *self.counters.lock().entry(name).or_default() += 1;

@@ -516,6 +516,8 @@ impl NodeConfig {
     /// The limits of the store, on a node that holds `replicas`.
     pub(crate) fn store(&self, identity: Identity, replicas: usize) -> unzoned_store::Options {
         let logs = (self.cell(replicas).checkpoint_bytes).saturating_mul(self.planned_replicas(replicas));
+        let default = unzoned_store::Options::new(self.store_dir(), identity);
+        let disk_bytes = crate::space::free_and_size(&self.data).map_or(u64::MAX, |(_, size)| size);
         unzoned_store::Options {
             preserved_dir: self.data.join(unzoned_store::PRESERVED),
             proof_dir: self.proof_dir.clone(),
@@ -524,11 +526,13 @@ impl NodeConfig {
             awaits_check: !self.etcd.is_empty(),
             generation: unzoned_control::generation::current().unwrap_or(0),
             // Half as much again, so that a busy cell's entries are truncated before their file is wanted.
-            log_bytes: (logs as u64 / 2 * 3).clamp(16 << 20, 16 << 30),
+            log_bytes: (logs as u64 / 2 * 3).min(disk_bytes / 8).clamp(16 << 20, 16 << 30),
+            // Garbage is collected a file at a time, which must fit in the reserve.
+            file_bytes: (unzoned_host::reserve_bytes(disk_bytes) / 8).clamp(1 << 20, default.file_bytes),
             readers: self.cores().clamp(3, 8),
             writers: (self.cores() / 3).clamp(1, 3),
             sync_delay: self.sync_delay(),
-            ..unzoned_store::Options::new(self.store_dir(), identity)
+            ..default
         }
     }
 

@@ -1,7 +1,4 @@
-//! Watches the free space on the node's disk, so that a new replica never fills it.
-//!
-//! The planner is told what there is, and gives the node only what fits. If the disk comes down to its *reserve* all the same,
-//! the node builds no replica further, and the planner finds another.
+//! Reads the node's disk for its [account](unzoned_host::Account), and tells the store and the planner what that leaves them.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -9,16 +6,18 @@ use std::thread;
 use std::time::Duration;
 
 use tracing::{info, warn};
-use unzoned_cell::{CellId, Time};
+use unzoned_cell::{CellId, Fullness, Status, Time};
 use unzoned_control::Space;
-use unzoned_store::Store;
+use unzoned_host::{Holding, Reading, reserve_bytes};
+use unzoned_store::{ObjectBytes, Store};
 
 use crate::board::Board;
 use crate::clock;
 
 const TICK: Duration = Duration::from_millis(100);
-/// The reserve is a tenth of the disk, up to this. A snapshot writes far less in one tick.
-const MOST_RESERVE_BYTES: u64 = 256 << 20;
+/// For a disk with so little to spare that a fast load could use it up in a few ticks.
+const QUICK_TICK: Duration = Duration::from_millis(20);
+const QUICK_BELOW_BYTES: u64 = 1 << 30;
 /// A figure is reported again when it is worse by this part, or has been better by as much for so long.
 const COARSENESS: u64 = 8;
 const BETTER_FOR: Duration = Duration::from_secs(30);
@@ -33,33 +32,54 @@ pub fn free_and_size(dir: &Path) -> Option<(u64, u64)> {
 
 /// What is free beyond the reserve.
 pub fn room_bytes(dir: &Path) -> Option<u64> {
-    free_and_size(dir).map(|(free, size)| free.saturating_sub(MOST_RESERVE_BYTES.min(size / 10)))
+    free_and_size(dir).map(|(free, size)| free.saturating_sub(reserve_bytes(size)))
 }
 
 /// On a thread of its own, since it may wait for the disk.
 pub fn watch(dir: &Path, board: &Board, store: &Store) -> anyhow::Result<()> {
     let (mut room, mut cells) = (Coarse::default(), BTreeMap::<CellId, Coarse>::new());
     loop {
-        let now = clock::time();
-        let logged = Vec::from_iter(board.replicas.lock().values().map(|it| (it.cell, it.unmerged_bytes)));
-        cells.retain(|cell, _| logged.iter().any(|it| it.0 == *cell));
-        let size = |(cell, unmerged_bytes)| {
-            let bytes = LEAST_CELL_BYTES.max(store.object_bytes(cell) + unmerged_bytes as u64);
-            (cell, cells.entry(cell).or_default().follow(now, bytes, u64::max))
-        };
-        let cells = logged.into_iter().map(size).collect();
-        let space =
-            room_bytes(dir).map(|bytes| Space { room_bytes: room.follow(now, bytes, u64::min), cells });
-        let was_full = board.is_disk_full();
-        *board.space.lock() = space;
-        match (was_full, board.is_disk_full()) {
-            (false, true) => {
-                warn!("this node's disk is nearly full, so it builds no replica: make room on it")
-            }
-            (true, false) => info!("this node's disk has room again"),
-            _ => {}
+        let (now, mut reading, mut sizes) = (clock::time(), Reading::default(), BTreeMap::new());
+        let posted = |it: &Status| (it.cell, it.unmerged_bytes as u64, it.owed_bytes, it.awaited_bytes);
+        let posted = Vec::from_iter(board.replicas.lock().values().map(posted));
+        for (cell, unmerged_bytes, owed_bytes, awaited_bytes) in posted {
+            let ObjectBytes { files, live, merge } = store.object_bytes(cell);
+            reading
+                .replicas
+                .insert(cell, Holding { file_bytes: files, live_bytes: live, owed_bytes, awaited_bytes });
+            reading.merge_bytes = reading.merge_bytes.max(merge);
+            let bytes = LEAST_CELL_BYTES.max(files + unmerged_bytes);
+            sizes.insert(cell, cells.entry(cell).or_default().follow(now, bytes, u64::max));
         }
-        thread::sleep(TICK);
+        cells.retain(|cell, _| sizes.contains_key(cell));
+        (reading.log_bytes, reading.logged_bytes) = (store.log_bytes(), store.stats().wal_bytes);
+        let disk = free_and_size(dir);
+
+        let mut account = board.account.lock();
+        if let Some((free_bytes, size_bytes)) = disk {
+            account.note(now, Reading { free_bytes, size_bytes, ..reading });
+        }
+        let (fullness, scratch_bytes, room_bytes) =
+            (account.fullness(), account.scratch_bytes(), account.room_bytes());
+        drop(account);
+        store.set_leeway(fullness >= Fullness::Tight, scratch_bytes);
+        let space =
+            room_bytes.map(|bytes| Space { room_bytes: room.follow(now, bytes, u64::min), cells: sizes });
+        post(board, space);
+        thread::sleep(if scratch_bytes < QUICK_BELOW_BYTES { QUICK_TICK } else { TICK });
+    }
+}
+
+fn post(board: &Board, space: Option<Space>) {
+    let is_full = |space: &Option<Space>| space.as_ref().is_some_and(|it| it.room_bytes == 0);
+    let has_filled = is_full(&space);
+    let was_full = is_full(&std::mem::replace(&mut board.space.lock(), space));
+    match (was_full, has_filled) {
+        (false, true) => warn!(
+            "this node's disk is nearly full, so it builds no replica, and tasks that add data may get `busy`: make room on it"
+        ),
+        (true, false) => info!("this node's disk has room again"),
+        _ => {}
     }
 }
 

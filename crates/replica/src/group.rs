@@ -363,6 +363,11 @@ impl Group {
             && !log.match_term(snapshot.index, snapshot.term)
     }
 
+    /// Whether Raft would add this append's entries to its log.
+    pub fn follows_on(&self, append: &eraftpb::Message) -> bool {
+        append.term >= self.term() && self.raft.raft.raft_log.match_term(append.index, append.log_term)
+    }
+
     /// Whether the message shows that this identity has lost what it had acknowledged.
     pub fn has_forgotten(&self, message: &eraftpb::Message, annex: &Annex) -> bool {
         annex.testimony.shows_loss(&self.raft.raft, self.reach(), message)

@@ -10,6 +10,7 @@
 //! | `steward`                    | who joins, who leaves, and who should lead                     |
 //! | `quiescence`                 | how an idle cell saves its ticks and heartbeats                |
 //! | `snapshot`, `supply`         | catching up                                                    |
+//! | `room`                       | what gives way when a disk is full                             |
 //! | `restart`                    | the defence that lets a replica come back with any disk        |
 
 mod config;
@@ -25,6 +26,7 @@ mod quiescence;
 mod reading;
 mod restart;
 mod retention;
+mod room;
 mod rounds;
 mod setting;
 mod snapshot;
@@ -42,8 +44,8 @@ use unzoned_base::Key;
 use unzoned_wire::disk::{self, Checkpoint, Damaged, DiskRequest, Recovered, Stored};
 use unzoned_wire::query::{self, Decree};
 use unzoned_wire::{
-    Counters, Era, Event, Fitness, NodeId, Objection, Origin, Petition, Position, Role, Roll, Time, Uptime,
-    Wish, planted, position,
+    Counters, Era, Event, Fitness, Fullness, Headroom, NodeId, Objection, Origin, Petition, Position, Role,
+    Roll, Time, Uptime, Wish, planted, position,
 };
 
 pub use self::config::Config;
@@ -95,9 +97,9 @@ pub struct Replication {
     silent_until: Time,
     /// Its disk had nothing of the cell when it started.
     is_newcomer: bool,
-    /// The disk is down to its reserve. A replica that is being built, or needs a snapshot, then waits for room.
-    is_disk_full: bool,
-    waits_for_room: bool,
+    headroom: Headroom,
+    /// The size of the last thing that it was sent, if it had no room for that.
+    refused: Option<u64>,
     restart: Restart,
 }
 
@@ -115,8 +117,8 @@ impl Replication {
         Ok(Replication {
             is_newcomer: group.last_index() == 0,
             silent_until: Time(0),
-            is_disk_full: false,
-            waits_for_room: false,
+            headroom: Headroom::default(),
+            refused: None,
             group,
             steward: Steward::default(),
             standing: Standing::default(),
@@ -206,13 +208,7 @@ impl Replication {
             self.steward.note_condition(ReplicaId(message.from), condition);
         }
         let is_snapshot = message.get_msg_type() == MessageType::MsgSnapshot && self.group.needs(&message);
-        let is_being_built = || {
-            self.is_newcomer
-                && !self.group.has_caught_up()
-                && !self.group.membership().voters.contains(&self.group.id)
-        };
-        if self.is_disk_full && (is_snapshot || !message.entries.is_empty() && is_being_built()) {
-            self.waits_for_room = true;
+        if !message.entries.is_empty() && self.group.follows_on(&message) && !self.takes_entries() {
             return;
         }
         if !is_snapshot {
@@ -221,8 +217,12 @@ impl Replication {
         if self.defence().keeps_its_branch(setting, ReplicaId(message.from).node()) {
             return;
         }
+        let bytes = annex.snapshot_bytes.max(1);
         // The leader offers it again if we are not ready for it now.
-        if self.is_store_free() && self.download.handle_offer(now, message, self.group.rng.random()) {
+        if (self.download.is_pulling() || self.takes_snapshot(bytes))
+            && self.is_store_free()
+            && self.download.handle_offer(now, (message, bytes), self.group.rng.random())
+        {
             counters.count(Event::SnapshotsStarted);
         }
     }
@@ -307,11 +307,6 @@ impl Replication {
         self.group.has_accepted_loss = has_accepted_loss;
     }
 
-    pub fn set_disk_full(&mut self, is_disk_full: bool) {
-        self.is_disk_full = is_disk_full;
-        self.waits_for_room &= is_disk_full;
-    }
-
     /// Returns whether that is news.
     pub fn set_etcd_contact(&mut self, contact: Option<u64>) -> bool {
         self.group.vigil.set_contact(contact)
@@ -349,8 +344,13 @@ impl Replication {
 
     pub fn handle_checkpointed(&mut self, setting: &Setting, checkpoint: Checkpoint) {
         self.checkpointing = false;
-        let bookmark = self.bookmarks.earliest(setting.now);
-        self.disk.extend(self.supply.truncate(setting, &mut self.group, checkpoint, bookmark));
+        self.truncate(setting, checkpoint);
+    }
+
+    fn truncate(&mut self, setting: &Setting, checkpoint: Checkpoint) {
+        let (bookmark, is_tight) =
+            (self.bookmarks.earliest(setting.now), self.headroom.fullness >= Fullness::Tight);
+        self.disk.extend(self.supply.truncate(setting, &mut self.group, checkpoint, bookmark, is_tight));
         self.group.keep_marks();
     }
 
@@ -362,9 +362,15 @@ impl Replication {
         }
         self.group.is_founded_for_good = setting.world_opened;
         let leader = self.leader_heard(setting);
-        self.download.abandon_unless(|offer| self.group.needs(offer) && !self.is_disk_full);
+        self.download.abandon_unless(|offer| self.group.needs(offer));
+        self.review_download();
         if self.is_store_free() {
             self.disk.extend(self.download.poll_clearing());
+            if self.headroom.fullness >= Fullness::Tight
+                && let Some(checkpoint) = self.group.log().kept_behind()
+            {
+                self.truncate(setting, checkpoint.clone());
+            }
         }
         let still_stands = |offer: &eraftpb::Message| leader == Some(ReplicaId(offer.from).node());
         if let Some(pull) = self.download.poll_pull(now, config.election_timeout, still_stands) {
@@ -539,10 +545,22 @@ impl Replication {
         message: &mut Message,
     ) {
         let is_heartbeat = message.is_heartbeat();
-        let (Message::Raft(message, annex), true) = (message, is_heartbeat) else { return };
+        let Message::Raft(message, annex) = message else { return };
+        if message.get_msg_type() == MessageType::MsgSnapshot {
+            annex.snapshot_bytes = self.headroom.stored_bytes;
+        }
+        if !is_heartbeat {
+            return;
+        }
         let sync_ms = self.group.writer.times.usual().as_millis().try_into().unwrap_or(u16::MAX);
-        annex.condition =
-            Some(Condition { is_settled: !self.group.vigil.awaits_a_leader(), is_warm, fitness, sync_ms });
+        annex.condition = Some(Condition {
+            is_settled: !self.group.vigil.awaits_a_leader(),
+            is_warm,
+            fitness,
+            sync_ms,
+            fullness: self.own_fullness(),
+            is_crowded_out: self.headroom.is_crowded_out,
+        });
         if message.get_msg_type() == MessageType::MsgHeartbeat && self.group.is_in_office() {
             let survey = Survey { now, group: &self.group, wish, election_timeout: config.election_timeout };
             annex.is_quiescent = self.is_quiescent();

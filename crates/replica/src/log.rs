@@ -317,6 +317,11 @@ impl Log {
         before
     }
 
+    /// The checkpoint, unless the disk is known to keep no entries from before it.
+    pub fn kept_behind(&self) -> Option<&Checkpoint> {
+        self.checkpoint.as_ref().filter(|it| self.on_disk_from < it.index)
+    }
+
     /// For when the disk has nothing from before the checkpoint.
     pub fn forget_spilled(&mut self) {
         while !self.spill.indexes().is_empty() {

@@ -18,7 +18,7 @@ use super::membership::ReplicaId;
 use super::position::Mark;
 use super::position::Position;
 use crate::disk::Stored;
-use crate::{Era, Fitness, NodeId, Uptime};
+use crate::{Era, Fitness, Fullness, NodeId, Uptime};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -115,6 +115,8 @@ pub struct Annex {
     pub is_quiescent: bool,
     /// With a heartbeat, and with its answer.
     pub condition: Option<Condition>,
+    /// With the offer of a snapshot: about what it takes on disk.
+    pub snapshot_bytes: u64,
 }
 
 /// What a leader and its followers tell each other about themselves.
@@ -128,6 +130,9 @@ pub struct Condition {
     pub fitness: Option<Fitness>,
     /// How long a write to its log usually takes.
     pub sync_ms: u16,
+    pub fullness: Fullness,
+    /// See [`Headroom::is_crowded_out`](crate::Headroom::is_crowded_out).
+    pub is_crowded_out: bool,
 }
 
 impl Condition {

@@ -37,6 +37,9 @@ pub(crate) struct Download {
 #[derive(Debug, Default)]
 struct Pull {
     offer: eraftpb::Message,
+    /// The size that the offer gave.
+    offered_bytes: u64,
+    pulled_bytes: u64,
     books: Vec<u8>,
     has_books: bool,
     after: Option<Key>,
@@ -53,6 +56,7 @@ impl Pull {
     fn note_piece(&mut self, now: Time, bytes: usize, bytes_per_s: u64) {
         self.progress_at = now + Duration::from_secs_f64(bytes as f64 / bytes_per_s as f64);
         self.ticket = self.ticket.wrapping_add(1);
+        self.pulled_bytes += bytes as u64;
     }
 
     /// Puts the books in. If the offer makes no sense, that is found again when Raft has taken it.
@@ -70,8 +74,25 @@ impl Download {
         self.pull.is_some() || self.staging
     }
 
+    pub fn is_pulling(&self) -> bool {
+        self.pull.is_some()
+    }
+
+    pub fn awaited_bytes(&self) -> u64 {
+        self.pull.as_ref().map_or(0, |pull| pull.offered_bytes.saturating_sub(pull.pulled_bytes))
+    }
+
+    pub fn pulled_bytes(&self) -> u64 {
+        self.pull.as_ref().map_or(0, |pull| pull.pulled_bytes)
+    }
+
     /// Returns whether this starts a new pull.
-    pub fn handle_offer(&mut self, now: Time, offer: eraftpb::Message, ticket: u64) -> bool {
+    pub fn handle_offer(
+        &mut self,
+        now: Time,
+        (offer, offered_bytes): (eraftpb::Message, u64),
+        ticket: u64,
+    ) -> bool {
         let source = |offer: &eraftpb::Message| (offer.from, offer.get_snapshot().get_metadata().index);
         match &mut self.pull {
             Some(pull) if offer.term < pull.offer.term => false,
@@ -80,7 +101,14 @@ impl Download {
                 false
             }
             _ => {
-                self.pull = Some(Pull { offer, ticket, ask_at: now, progress_at: now, ..Pull::default() });
+                self.pull = Some(Pull {
+                    offer,
+                    offered_bytes,
+                    ticket,
+                    ask_at: now,
+                    progress_at: now,
+                    ..Pull::default()
+                });
                 true
             }
         }
@@ -151,6 +179,7 @@ impl Download {
         let pull = self.pull.as_mut().filter(|pull| pull.ticket == ticket)?;
         let first = pull.after.is_none();
         let bytes: usize = objects.iter().map(|(_, stored)| stored.bytes.len()).sum();
+        pull.pulled_bytes += objects.iter().map(|(key, _)| key.as_str().len() as u64).sum::<u64>();
         pull.note_piece(now, bytes, bytes_per_s);
         pull.after = objects.last().map(|(key, _)| key.clone());
         pull.reflects = pull.reflects.max(reflects);
@@ -260,7 +289,7 @@ mod tests {
     #[test]
     fn a_pull_outlasts_a_disk_that_takes_minutes_over_a_chunk() {
         let (mut download, retry) = (Download::default(), Duration::from_millis(300));
-        download.handle_offer(Time(0), eraftpb::Message::default(), 6);
+        download.handle_offer(Time(0), Default::default(), 6);
         download.handle_books(Time(0), 6, &[], true, 1 << 20);
         download.poll_pull(Time(0), retry, |_| false);
         let chunk = vec![(Key::from("x"), Stored { stamp: 1, bytes: "x".into() })];

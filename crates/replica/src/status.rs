@@ -171,8 +171,15 @@ impl Replication {
     }
 
     pub fn trouble(&self) -> Option<String> {
-        let full = || "its disk is nearly full, so it does not catch up: make room on it".into();
-        self.restart.trouble().or_else(|| self.waits_for_room.then(full))
+        // A figure that changed all the time would be logged all the time.
+        let lack = |bytes: u64| match bytes {
+            ..=1 => "its disk is nearly full, so it takes no more of the log: make room on it".into(),
+            _ => format!(
+                "its disk is too nearly full for the snapshot that it needs: free up to {} MiB more, or start the node on a larger, empty disk",
+                bytes.div_ceil(1 << 20).next_power_of_two()
+            ),
+        };
+        self.restart.trouble().or_else(|| self.lacks_bytes().map(lack))
     }
 
     /// Whether nothing would be lost with this replica's data, or an operator has given it up.

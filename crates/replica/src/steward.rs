@@ -10,7 +10,7 @@ use super::membership::{Health, Membership, ReplicaId};
 use super::message::Condition;
 use super::rounds::Rounds;
 use super::setting::Setting;
-use crate::{Fitness, NodeId, Time, Wish};
+use crate::{Fitness, Fullness, NodeId, Time, Wish};
 
 /// A replica this many entries behind the commit counts as caught up.
 const NEARLY: u64 = 64;
@@ -156,12 +156,20 @@ impl Steward {
         self.stopping.insert(node, now);
     }
 
+    pub fn knows_of_full_disk(&self) -> bool {
+        self.conditions.values().any(|it| it.fullness >= Fullness::Full)
+    }
+
+    pub fn condition_if_there(&self, setting: &Setting, group: &Group, id: ReplicaId) -> Option<Condition> {
+        let is_there = group.silent_for(setting.now, id) <= ABSENT_AFTER * setting.config.election_timeout;
+        self.conditions.get(&id).copied().filter(|_| is_there)
+    }
+
     /// Of the followers that are there.
     pub fn fellows(&self, setting: &Setting, group: &Group) -> impl Iterator<Item = (NodeId, Fitness)> {
-        let is_there =
-            |id| group.silent_for(setting.now, id) <= ABSENT_AFTER * setting.config.election_timeout;
-        let there = self.conditions.iter().filter(move |&(&id, _)| is_there(id));
-        there.filter_map(|(id, it)| Some((id.node(), it.fitness?)))
+        let fitness =
+            move |&id: &ReplicaId| Some((id.node(), self.condition_if_there(setting, group, id)?.fitness?));
+        self.conditions.keys().filter_map(fitness)
     }
 
     /// Whether every member has the whole log, knows that it has committed, and waits for nothing else from its leader.

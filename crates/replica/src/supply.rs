@@ -122,12 +122,14 @@ impl Supply {
     }
 
     /// Drops the log behind a new checkpoint, except for what a backup's `bookmark` and replicas that are catching up still need.
+    /// If the disk `is_tight`, only what fits in memory is kept for them.
     pub fn truncate(
         &mut self,
         setting: &Setting,
         group: &mut Group,
         checkpoint: Checkpoint,
         bookmark: Option<u64>,
+        is_tight: bool,
     ) -> [DiskRequest; 2] {
         let (config, through) = (setting.config, checkpoint.index);
         self.keep_offered_books(group);
@@ -138,14 +140,21 @@ impl Supply {
         let forced = log.truncate(through, self.retention.allowance_bytes(config, &behind), &mut dropped);
         log.truncate(unneeded, config.retained_log_bytes, &mut dropped);
         // A backup reads only from memory.
-        log.spill(bookmark.map_or(through, |it| it.min(through)), config.retained_log_bytes, &mut dropped);
+        let (read, kept_bytes) = (bookmark.map_or(through, |it| it.min(through)), log.bytes());
+        if is_tight {
+            log.forget_spilled();
+            // Checkpoints come early, which leaves their share of the memory.
+            log.truncate(read, config.retained_log_bytes + 2 * config.checkpoint_bytes, &mut dropped);
+        }
+        let forced = forced + kept_bytes - log.bytes();
+        log.spill(read, config.retained_log_bytes, &mut dropped);
         log.spill(through, usual_bytes(config), &mut dropped);
         // Small entries take nearly as much once they are spilled. Without more room, each snapshot would be in vain.
         let room = usual_bytes(config).max(LEAST_MEMORY_BYTES) + self.retention.extra_bytes();
         let crowded_out = log.fit_in_memory(through, room, &mut dropped);
         self.retention.note_dropped(forced + crowded_out);
         // What nobody is known to need is retained only in memory. On disk it would make a start slower.
-        let before = log.release_disk(unneeded.max(log.base().index));
+        let before = log.release_disk(if is_tight { through } else { unneeded.max(log.base().index) });
         [DiskRequest::Truncate { before }, DiskRequest::Free(Garbage::new(dropped))]
     }
 

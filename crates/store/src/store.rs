@@ -19,7 +19,8 @@ use crate::folder::Folder;
 use crate::lineage::{CaughtUp, History, Loss};
 use crate::workers::{self, Queues, Thread};
 use crate::{
-    DEFAULT_PROOF_DIR, Disk, Doubt, Fault, Identity, OpenError, PRESERVED, Snapshot, opening, preserved,
+    DEFAULT_PROOF_DIR, Disk, Doubt, Fault, Identity, ObjectBytes, OpenError, PRESERVED, Snapshot, opening,
+    preserved,
 };
 
 /// A replica starts with so much of its log from before its checkpoint. What it had kept for others may not fit in memory.
@@ -52,7 +53,7 @@ pub struct Options {
     /// Some of its data has no other replica. A store that is damaged, or whose log is short, is then refused as it is.
     pub is_only_copy: bool,
     /// How far the log grows before its oldest files are deleted. Entries that are still needed by then are
-    /// written a second time, so it should exceed the log that the cells keep.
+    /// written a second time, if they are few. So it should exceed what the cells log between checkpoints.
     pub log_bytes: u64,
     /// How many threads load objects.
     pub readers: usize,
@@ -278,8 +279,21 @@ impl Store {
     }
 
     /// The space that the cell's objects take. Never waits for the disk.
-    pub fn object_bytes(&self, cell: CellId) -> u64 {
+    pub fn object_bytes(&self, cell: CellId) -> ObjectBytes {
         self.engines.objects.bytes(cell)
+    }
+
+    /// About what the log's files take. Never waits for the disk.
+    pub fn log_bytes(&self) -> u64 {
+        self.engines.log.bytes()
+    }
+
+    /// While the disk `is_tight`, garbage is collected sooner. No step of that writes over `scratch_bytes` before it frees any.
+    pub fn set_leeway(&self, is_tight: bool, scratch_bytes: u64) {
+        self.engines.objects.leeway.set(is_tight, scratch_bytes);
+        if is_tight {
+            self.queues.tidy_up();
+        }
     }
 
     /// Deletes what the last process left half written in `dir`, such as a snapshot, for a start that would otherwise have no

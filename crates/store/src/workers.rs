@@ -306,7 +306,7 @@ impl Worker {
     fn tidy(&self, woken: &Receiver<()>) -> Result<(), Fault> {
         let Engines { log, objects, .. } = &*self.engines;
         let closing = || woken.try_recv().is_err_and(|error| error.is_disconnected());
-        let step = || self.alarm.guard(|| log.purge().and_then(|()| objects.sweep()));
+        let step = || self.alarm.guard(|| log.purge(&objects.leeway).and_then(|()| objects.sweep()));
         while woken.recv().is_ok() {
             while step()? && !closing() {}
         }

@@ -318,6 +318,43 @@ fn an_idle_cell_does_not_stop_the_log_from_shrinking() {
 }
 
 #[test]
+fn a_log_that_is_kept_for_long_is_not_written_twice() {
+    let dir = tempdir().unwrap();
+    let node = Node::open(dir.path());
+    let busy = node.replica(1).unwrap();
+    let first_file = dir.path().join("data/log/0000000000000001.raftlog");
+    for index in (1..20_000).step_by(50) {
+        busy.ask(append(index..=index + 49, 1)).unwrap();
+        busy.disk.submit(DiskRequest::Truncate { before: index.saturating_sub(5000) });
+    }
+    while first_file.exists() {
+        std::thread::yield_now();
+    }
+    let logged: usize = entries(1..=20_000, 1).iter().map(|it| it.data.len()).sum();
+    assert!(node.store.stats().wal_bytes < logged as u64 * 5 / 4, "{:?}", node.store.stats().wal_bytes);
+}
+
+#[test]
+fn on_a_tight_disk_a_few_deletions_free_their_space() {
+    let dir = tempdir().unwrap();
+    let node = Node::open(dir.path());
+    let replica = node.replica(1).unwrap();
+    let keys = Vec::from_iter((0..400).map(|n| format!("chest/{n}")));
+    let keys = Vec::from_iter(keys.iter().map(String::as_str));
+    replica.ask(checkpoint(1, &keys, &[7; 2000])).unwrap();
+    let before = node.store.object_bytes(CellId(1)).files;
+    let deletions = keys[..100].iter().map(|&key| (key.into(), None));
+    replica.ask(DiskRequest::Checkpoint(CheckpointJob::for_tests(2, 1, deletions.collect()))).unwrap();
+    node.store.set_leeway(true, 64 << 10);
+    let give_up_at = std::time::Instant::now() + std::time::Duration::from_secs(100);
+    while node.store.object_bytes(CellId(1)).files > before / 6 * 5 {
+        assert!(std::time::Instant::now() < give_up_at, "the garbage stays");
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+    assert_eq!(replica.objects().unwrap().len(), 300);
+}
+
+#[test]
 fn a_scan_may_begin_after_a_key_that_is_too_long_to_store() {
     let dir = tempdir().unwrap();
     let node = Node::open(dir.path());

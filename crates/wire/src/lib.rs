@@ -3,6 +3,7 @@
 
 pub mod encoding;
 mod era;
+mod headroom;
 mod ids;
 mod layout;
 pub mod messages;
@@ -14,6 +15,7 @@ mod slots;
 pub mod storage;
 
 pub use era::{Era, Origin, Uptime};
+pub use headroom::{Fullness, Headroom};
 pub use ids::{CellId, GatewayId, NodeId, Now, Time};
 pub use layout::{Layout, Move, Stage, Wish};
 pub use messages::path::Path;

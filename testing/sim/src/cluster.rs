@@ -382,6 +382,11 @@ impl Cluster {
             Fault::Heal(id) => self.network.heal(&mut self.env, id),
             Fault::Weather(weather) => self.network.weather = weather,
             Fault::DiskLatency(id, latency) => self.node_mut(id).machine.latency = latency,
+            Fault::DiskRoom(id, free_bytes) => {
+                self.nodes.iter_mut().for_each(|node| node.machine.counts_bytes = true);
+                let machine = &mut self.node_mut(id).machine;
+                machine.disk_bytes = free_bytes.map(|free| machine.disk.used_bytes() + free);
+            }
             Fault::DiskFull(id, is_full) => self.node_mut(id).machine.is_disk_full = is_full,
             Fault::DiskHang(id, part, lasts) => self.node_mut(id).machine.hang = Some((part, now + lasts)),
             Fault::Load(id, lag, congested) => {

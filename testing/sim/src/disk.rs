@@ -69,6 +69,10 @@ impl LogWrite {
     }
 }
 
+fn size_of(objects: &BTreeMap<Key, Stored>) -> u64 {
+    objects.iter().map(|(key, it)| (key.as_str().len() + it.bytes.len()) as u64).sum()
+}
+
 fn only_lengthens(last: &Append, next: &Append) -> bool {
     let ends = last.entries.last().zip(next.entries.first());
     [last, next].iter().all(|it| !it.reset && it.state.is_none())
@@ -124,6 +128,10 @@ impl Disk {
         Disk { map: self.map.clone(), volumes, preserved: self.preserved.clone() }
     }
 
+    pub fn used_bytes(&self) -> u64 {
+        self.volumes.values().map(|it| it.log_bytes() + it.stored_bytes() + size_of(&it.staged)).sum()
+    }
+
     pub fn step(&mut self, dice: &mut Dice, cell: CellId, job: Job) -> Result<Progress, Damaged> {
         let volume = self.volumes.entry(cell).or_default();
         if let Some(DiskRequest::Preserve { name }) = &job.request {
@@ -148,6 +156,15 @@ impl Disk {
 impl Volume {
     pub fn keys(&self) -> impl Iterator<Item = &Key> {
         self.objects.keys()
+    }
+
+    pub fn log_bytes(&self) -> u64 {
+        self.log.entries.iter().map(|it| it.data.len() as u64).sum()
+    }
+
+    /// Its objects and its checkpoint.
+    pub fn stored_bytes(&self) -> u64 {
+        size_of(&self.objects) + self.checkpoint.as_ref().map_or(0, |it| it.books.len() as u64)
     }
 
     /// How many objects of a snapshot wait to be installed.

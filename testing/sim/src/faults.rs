@@ -34,8 +34,10 @@ pub enum Fault {
     Heal(CutId),
     Weather(Weather),
     DiskLatency(NodeId, Latency),
-    /// Whether the disk is down to its reserve.
+    /// Whether other files have brought the disk down to its reserve.
     DiskFull(NodeId, bool),
+    /// The disk ends so many bytes beyond what it holds now, or has no limit.
+    DiskRoom(NodeId, Option<u64>),
     /// One part of the disk does nothing for this long.
     DiskHang(NodeId, Hang, Micros),
     /// The longest that inputs wait, and whether the node tells its replicas that it is congested.

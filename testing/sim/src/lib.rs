@@ -53,6 +53,7 @@ mod scripts;
 mod seed;
 mod setup;
 mod society;
+mod space;
 mod stand_ins;
 mod storms;
 mod strains;

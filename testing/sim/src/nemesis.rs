@@ -61,6 +61,8 @@ pub enum Menace {
     Snapshot,
     /// etcd is wiped or restored, and gets back seats and rolls that may be old.
     EtcdLoss,
+    /// A disk ends not far beyond what it holds, or other files fill it.
+    FullDisk,
 }
 
 impl Menace {
@@ -79,6 +81,7 @@ impl Menace {
                 | Menace::Hang
                 | Menace::Snapshot
                 | Menace::EtcdLoss
+                | Menace::FullDisk
         )
     }
 }
@@ -186,6 +189,13 @@ impl Nemesis {
             Menace::SlowDisk => {
                 let slow = Latency(dice.scale(10 * MS..=SECOND));
                 (Fault::DiskLatency(node, slow), Fault::DiskLatency(node, setup.disk))
+            }
+            Menace::FullDisk if dice.chance(0.2) => {
+                (Fault::DiskFull(node, true), Fault::DiskFull(node, false))
+            }
+            Menace::FullDisk => {
+                let free_bytes = cluster.disk(node).used_bytes() * dice.scale(1..=100) / 100;
+                (Fault::DiskRoom(node, Some(free_bytes)), Fault::DiskRoom(node, None))
             }
             Menace::Overload => (
                 Fault::Load(node, dice.scale(MS..=200 * MS), dice.chance(0.7)),

@@ -60,6 +60,8 @@ impl Node {
             costs: None,
             congested: false,
             is_disk_full: false,
+            disk_bytes: None,
+            counts_bytes: false,
             corrupted: false,
             has_gone_back: false,
             etcd_contact: None,

@@ -9,7 +9,9 @@ use unzoned_api::host::Logic;
 use unzoned_cell::disk::{Damaged, DiskReply};
 use unzoned_cell::packet::{Body, CellMessage, Packet};
 use unzoned_cell::query::{Query, Reply};
-use unzoned_cell::{CellId, Event, GatewayId, Layout, NodeId, Now, Output, Replica, Role, Status, Time};
+use unzoned_cell::{
+    CellId, Event, GatewayId, Headroom, Layout, NodeId, Now, Output, Replica, Role, Status, Time,
+};
 use unzoned_control::ClusterMap;
 use unzoned_gateway::{ConnectionId, DevTokens, Gateway, ToClient};
 use unzoned_host::{Checkup, Ending, Fate, Inbox, Lane, Roster, Surroundings};
@@ -74,8 +76,12 @@ pub struct Machine {
     /// If they are not the setup's.
     pub costs: Option<Costs>,
     pub congested: bool,
-    /// Its disk is down to its reserve.
+    /// Other files have brought its disk down to its reserve.
     pub is_disk_full: bool,
+    /// Its disk's size, if that has a limit.
+    pub disk_bytes: Option<u64>,
+    /// That takes long, so it begins only when some disk has been given a size.
+    pub counts_bytes: bool,
     /// A fault has made the disk contradict itself, so a replica may rightly call it damaged.
     pub corrupted: bool,
     /// With its memory, so that its lineage may prove too much.
@@ -112,6 +118,7 @@ pub struct Process {
     /// The lineage, the contact with etcd and `stopping`, when the replicas were last woken for them.
     told: Option<(u64, Option<Micros>, bool)>,
     pub checkup: Checkup,
+    space: crate::space::Space,
     pub reach: unzoned_host::Reach,
     replicas: BTreeMap<CellId, Hosted>,
     /// `None` until the node has a map, as is the gateway.
@@ -250,7 +257,12 @@ impl Around<'_> {
         coarsen(self.machine.clock.read(self.env.now), self.setup.strains.cell_grain)
     }
 
-    fn surroundings(&self, is_stopping: bool, fitness: Option<unzoned_cell::Fitness>) -> Surroundings {
+    fn surroundings(
+        &self,
+        is_stopping: bool,
+        fitness: Option<unzoned_cell::Fitness>,
+        headroom: Headroom,
+    ) -> Surroundings {
         let Machine { lineage, etcd_contact, .. } = *self.machine;
         Surroundings {
             lineage,
@@ -259,7 +271,7 @@ impl Around<'_> {
             etcd_contact,
             is_stopping,
             is_stalled: false,
-            is_disk_full: self.machine.is_disk_full,
+            headroom,
             fitness,
         }
     }
@@ -411,6 +423,7 @@ impl Process {
     /// Stops the replicas that their cells have dismissed, starts those that are wanted, and shares out memory.
     pub fn tidy(&mut self, around: &mut Around<'_>) {
         let statuses = Vec::from_iter(self.statuses());
+        self.space.read(around.now().time, around.machine, &statuses);
         if let Some((_, layout)) = &self.roster {
             // A probe is no packet here, so links are not judged.
             self.checkup.look(around.now().time, around.machine.id, layout, &Vec::from_iter(&statuses));
@@ -581,9 +594,13 @@ impl Process {
         }
         trace::enter_cell(cell);
         let node = around.machine.id;
+        self.space.read_if_new(around.now().time, around.machine);
+        let headroom = self.space.headroom(around.machine, cell);
         let handovers = |hosted: &Hosted| hosted.replica.counters().get(Event::LeadershipsHandedOver);
-        let (before, surroundings) =
-            (handovers(hosted), around.surroundings(self.stopping, self.checkup.findings().fitness));
+        let (before, surroundings) = (
+            handovers(hosted),
+            around.surroundings(self.stopping, self.checkup.findings().fitness, headroom),
+        );
         let Some((next, mut output)) = hosted.work(around, cell, surroundings) else { return };
         let unexplained = hosted.replica.counters().get(Event::MailUnexplained);
         assert_eq!(unexplained, 0, "a leader in office got mail that its books cannot explain");

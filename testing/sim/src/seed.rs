@@ -75,6 +75,8 @@ pub enum Mode {
     Overloads,
     /// One node fails soon after every start, and a supervisor starts it again
     CrashLoops,
+    /// Disks have little or no room for a while
+    FullDisks,
 }
 
 impl Mode {
@@ -104,6 +106,7 @@ impl Mode {
             Mode::SlowHandlers => 453..454,
             Mode::Overloads => 454..455,
             Mode::CrashLoops => 455..456,
+            Mode::FullDisks => 460..461,
         }
     }
 
@@ -112,7 +115,7 @@ impl Mode {
         use Mode::*;
         self.takes_late_listings()
             || matches!(self, CalmReshaping | Refusals | Storms | ResumedProcess)
-            || matches!(self, SlowLinks | HugeObjects | SlowHandlers | Overloads | CrashLoops)
+            || matches!(self, SlowLinks | HugeObjects | SlowHandlers | Overloads | CrashLoops | FullDisks)
     }
 
     fn takes_late_listings(self) -> bool {

@@ -160,6 +160,7 @@ impl Setup {
             Storms => crate::storms::draw(seed),
             SlowLinks | HugeObjects | SlowHandlers | Overloads => crate::burdens::draw(seed),
             CrashLoops => crate::supervisor::draw(seed),
+            FullDisks => crate::space::draw(seed),
         }
     }
 

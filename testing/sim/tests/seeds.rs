@@ -69,6 +69,11 @@ fn the_first_seeds_with_a_node_that_fails_at_every_start_pass() {
 }
 
 #[test]
+fn runs_with_full_disks_pass() {
+    all_pass_and_reach(first(24, &["full-disks"]), &["fault_full_disk", "tasks_without_room"]);
+}
+
+#[test]
 fn the_first_seeds_pass_when_strangers_get_no_news_of_leaders() {
     all_pass(first(20, &["plain+watchers+large", "hooks+talk+packed+large", "reshaping+large"]));
 }

@@ -12,12 +12,13 @@ use super::errand::{Age, Errand, Needs};
 use crate::packet::LeaderNews;
 use crate::request::{Answer, answer_size};
 use crate::state::books::{Alarm, Letter, LetterNo, LoanId, Titles};
-use crate::{CellId, Path};
+use crate::{CellId, Fullness, Path};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Mail {
     pub from: LeaderNews,
     pub load: Load,
+    pub fullness: Fullness,
     pub dateline: Dateline,
     /// The last of the receiver's letters that the sender has committed.
     pub taken: LetterNo,

@@ -213,7 +213,7 @@ impl Driver {
             etcd_contact: control.contact(),
             is_stopping: router.board.stopping.load(Relaxed),
             is_stalled: router.board.stalls.any(),
-            is_disk_full: router.board.is_disk_full(),
+            headroom: router.board.account.lock().headroom(self.cell),
             fitness: router.board.checkup.lock().findings().fitness,
         }
     }

@@ -92,7 +92,7 @@ fn keep_for_a_slow_replica(count: u64, bytes: usize, has_pulled_in_vain: bool) -
         if index % (count / 200) == 0 {
             let checkpoint = Checkpoint { index, term: group.term(), books: Default::default() };
             if let [DiskRequest::Truncate { before }, _] =
-                supply.truncate(setting, &mut group, checkpoint, None)
+                supply.truncate(setting, &mut group, checkpoint, None, false)
             {
                 disk.retain(|it| it.index >= before);
             }

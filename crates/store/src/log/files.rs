@@ -35,6 +35,8 @@ pub(super) struct Meter {
     pub(super) shrinking: Shrinking,
     /// The files that the folder has, and the engine has yet to open.
     unopened: Mutex<BTreeSet<PathBuf>>,
+    /// The engine only forgets the files from this number on. See `Log::empty_files`.
+    pub(super) spared_from: AtomicU64,
     failure: OnceLock<Trouble>,
     sync_delay: Option<RangeInclusive<Duration>>,
 }
@@ -73,6 +75,11 @@ impl Meter {
     }
 }
 
+/// That of a file which entries are appended to.
+pub(super) fn number_of(path: &Path) -> Option<u64> {
+    path.file_name()?.to_str()?.strip_suffix(".raftlog")?.parse().ok()
+}
+
 pub(super) struct Files(pub(super) Arc<Meter>);
 
 impl Files {
@@ -106,6 +113,9 @@ impl FileSystem for Files {
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
+        if (1..=number_of(path.as_ref()).unwrap_or(0)).contains(&self.0.spared_from.load(Relaxed)) {
+            return Ok(());
+        }
         self.0.attempt("deleting", || fs::remove_file(path))
     }
 

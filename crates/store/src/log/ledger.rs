@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use unzoned_wire::CellId;
 use unzoned_wire::disk::{Append, Entry};
 
+use super::occupancy::Occupancy;
 use super::outline::Outline;
 use super::{Change, Engine};
 use crate::engines::{Pairing, Synced, writes_in};
@@ -55,7 +56,7 @@ impl Ledger {
     }
 
     /// Reads every entry, which checks its checksum, and compares the whole with the last seal.
-    pub(super) fn audit(engine: &Engine) -> Result<Ledger> {
+    pub(super) fn audit(engine: &Engine, occupancy: &mut Occupancy) -> Result<Ledger> {
         let seal = engine.get(SEAL_REGION, SEAL).ok_or_else(|| Trouble::damaged("the log has no seal"))?;
         let seal: Seal = record::decode(SEAL, &seal)?;
         let (mut outlines, mut digest) = (BTreeMap::new(), 0);
@@ -64,9 +65,13 @@ impl Ledger {
             let Head { cell, first } = record::decode(HEAD, &head)?;
             let mut outline = Outline::empty(region, engine.get(region, STATE).map(Bytes::from));
             if let Some((first, last)) = first.zip(engine.last_index(region)) {
+                let mut bytes = 0;
                 for index in first..=last {
-                    outline.append(&[entry(engine, region, index)?]);
+                    let entry = entry(engine, region, index)?;
+                    bytes += stored_bytes(&entry);
+                    outline.append(&[entry]);
                 }
+                occupancy.note_found(cell, first..last + 1, bytes);
             }
             digest ^= outline.digest(cell);
             outlines.insert(cell, outline);
@@ -213,6 +218,11 @@ pub(super) fn entry(engine: &Engine, region: u64, index: u64) -> Result<Entry> {
 
 pub(super) fn entry_if_kept(engine: &Engine, region: u64, index: u64) -> Result<Option<Entry>> {
     Ok(engine.get_entry::<Entries>(region, index)?)
+}
+
+/// About what it takes in a file.
+pub(super) fn stored_bytes(entry: &Entry) -> u64 {
+    (entry.data.len() + entry.context.len() + 16) as u64
 }
 
 struct Entries;

@@ -4,6 +4,7 @@ mod cuts;
 mod files;
 mod history;
 pub(crate) mod ledger;
+mod occupancy;
 mod outline;
 mod receipt;
 mod shrinking;
@@ -27,11 +28,14 @@ use unzoned_wire::{CellId, Position};
 
 use self::files::{Files, Meter};
 use self::ledger::Ledger;
+use self::occupancy::Occupancy;
+use self::outline::Outline;
 use self::receipt::Receipts;
 use crate::engines::{Pairing, Start, Synced};
 use crate::error::{Result, Trouble, contain, contain_with_pool};
 use crate::lineage::{History, Remains};
 use crate::record::sync_dir;
+use crate::space::Leeway;
 use crate::{Options, Stats};
 
 type Engine = raft_engine::Engine<Files>;
@@ -68,6 +72,10 @@ pub(crate) struct Log {
     /// Each cell's, for readers that must not wait for the ledger, which is locked through each sync.
     regions: Mutex<BTreeMap<CellId, u64>>,
     synced: Arc<Synced>,
+    /// See [`Options::log_bytes`].
+    limit_bytes: u64,
+    /// Locked after the ledger, and only for a moment.
+    occupancy: Mutex<Occupancy>,
     /// The file that was being written at the last purge.
     purged_at: AtomicU64,
     purging: Mutex<()>,
@@ -79,6 +87,7 @@ impl Log {
         let config = raft_engine::Config {
             dir: dir.to_str().ok_or_else(|| Trouble::Io("its path is not valid UTF-8".into()))?.to_owned(),
             target_file_size: ReadableSize(options.log_bytes / FILES),
+            // Only checked against the files' size. `Log::purge` decides what goes.
             purge_threshold: ReadableSize(options.log_bytes),
             // Never: LZ4 saved a sixth of the bytes, for half of this thread's time. See journal 150.
             batch_compression_threshold: ReadableSize(0),
@@ -93,15 +102,17 @@ impl Log {
             return Err(Trouble::damaged("the log has no files"));
         }
         meter.expect(found);
-        let (engine, ledger) = checked(&meter, || {
+        let (engine, ledger, occupancy) = checked(&meter, || {
             let files = Arc::new(Files(meter.clone()));
             let engine = contain_with_pool(|| Ok(Engine::open_with_file_system(config, files)?));
             let engine = meter.check_all_opened().map_err(Trouble::from).and(engine)?;
+            let (file_bytes, (first, last)) = (options.log_bytes / FILES, engine.file_span(LogQueue::Append));
+            let mut occupancy = Occupancy::new(file_bytes, first..=last, copies_bytes(&engine, file_bytes));
             let ledger = match start {
                 Start::New(pairing) => Ledger::new(pairing),
-                Start::Existing => on_fresh_thread(|| Ledger::audit(&engine))?,
+                Start::Existing => on_fresh_thread(|| Ledger::audit(&engine, &mut occupancy))?,
             };
-            Ok((engine, ledger))
+            Ok((engine, ledger, occupancy))
         })?;
         ledger.check_tear(&meter.cuts.tails()?)?;
         let (history, remains) = history::read(&engine, &ledger)?;
@@ -115,6 +126,8 @@ impl Log {
             regions: Mutex::new(ledger.outlines().iter().map(|(&cell, it)| (cell, it.region)).collect()),
             ledger: Mutex::new(ledger),
             synced,
+            limit_bytes: options.log_bytes,
+            occupancy: Mutex::new(occupancy),
             purged_at: AtomicU64::new(0),
             purging: Mutex::new(()),
         })
@@ -185,8 +198,10 @@ impl Log {
     ) -> Result<()> {
         let (mut ledger, mut batch) = (self.ledger.lock(), LogBatch::default());
         let write = Write { run: self.synced.witness.run(), number: ledger.pairing().own + 1 };
+        let mut recorded = Vec::new();
         for (cell, change) in changes {
             ledger.record(&mut batch, cell, change)?;
+            recorded.push((cell, change, ledger.outlines().get(&cell).and_then(Outline::first)));
             match ledger.outlines().get(&cell) {
                 Some(outline) => self.regions.lock().insert(cell, outline.region),
                 None => self.regions.lock().remove(&cell),
@@ -209,10 +224,31 @@ impl Log {
         ledger.seal(&mut batch, &self.synced)?;
         let began = Instant::now();
         checked(&self.meter, || Ok(self.engine.write(&mut batch, true)?))?;
+        self.note_written(&recorded);
         self.receipts.give(ledger.pairing())?;
         self.meter.latencies.lock().record(began.elapsed());
         self.synced.log.store(ledger.pairing().own, Ordering::Release);
         self.synced.witness.log_synced(ledger.pairing().own, history)
+    }
+
+    /// Each change comes with the first entry that it has left its cell.
+    fn note_written(&self, changes: &[(CellId, &Change, Option<u64>)]) {
+        let (file, mut occupancy) = (self.current_file(), self.occupancy.lock());
+        occupancy.note_file(file);
+        for &(cell, change, first) in changes {
+            if let Change::Append(Append { entries, .. }) = change
+                && let Some((from, to)) = entries.first().zip(entries.last())
+            {
+                let bytes = entries.iter().map(ledger::stored_bytes).sum();
+                occupancy.note_entries(cell, file, from.index..to.index + 1, bytes);
+            }
+            occupancy.note_first(cell, first);
+        }
+    }
+
+    /// About what its files take. Never waits for the disk.
+    pub(crate) fn bytes(&self) -> u64 {
+        self.occupancy.lock().bytes()
     }
 
     /// The state and the entries of a cell that is not being written.
@@ -276,25 +312,60 @@ impl Log {
         Ok(entries)
     }
 
-    /// Once for each new file. The engine counts purges to decide when to stop waiting for a truncation.
+    /// Once for each new file.
     pub(crate) fn wants_purge(&self) -> bool {
         self.current_file() != self.purged_at.load(Ordering::Relaxed)
     }
 
     /// Deletes old files, after copying forward what idle cells still have in them.
-    pub(crate) fn purge(&self) -> Result<()> {
-        let no_reads = self.purging.lock();
-        if self.wants_purge() {
-            self.purged_at.store(self.current_file(), Ordering::Relaxed);
-            checked(&self.meter, || Ok(self.engine.purge_expired_files()?))?;
+    pub(crate) fn purge(&self, leeway: &Leeway) -> Result<()> {
+        self.purged_at.store(self.current_file(), Ordering::Relaxed);
+        let file_bytes = self.limit_bytes / FILES;
+        let limit_bytes = if leeway.is_tight() { 2 * file_bytes } else { self.limit_bytes };
+        let due = self.occupancy.lock().due(limit_bytes, self.limit_bytes.min(leeway.scratch_bytes()));
+        if let Some(through) = due {
+            let _no_reads = self.purging.lock();
+            checked(&self.meter, || self.empty_files(through))?;
         }
-        drop(no_reads);
-        Ok(self.meter.shrinking.finish(&self.dir)?)
+        let due = self.occupancy.lock().compaction_due(copies_bytes(&self.engine, file_bytes));
+        if let Some(live_bytes) = due.filter(|&bytes| bytes <= leeway.scratch_bytes()) {
+            let _no_reads = self.purging.lock();
+            checked(&self.meter, || {
+                self.engine.purge_manager().must_rewrite_rewrite_queue();
+                Ok(())
+            })?;
+            self.occupancy.lock().note_compacted(live_bytes);
+        }
+        Ok(self.meter.shrinking.finish(&self.dir, || leeway.is_tight())?)
+    }
+
+    /// The engine first copies the marks that end regions, then the entries, and then deletes every file that nothing is left in.
+    /// A region that ends meanwhile must not lose its mark, or its copies would come back at the next start. So the files that are
+    /// written meanwhile are spared, until the marks have been copied again.
+    fn empty_files(&self, through: u64) -> Result<()> {
+        const ONLY_THE_MARKS: Option<u64> = Some(1);
+        let (purger, newest) = (self.engine.purge_manager(), self.occupancy.lock().newest());
+        self.meter.spared_from.store(newest, Ordering::Relaxed);
+        purger.must_rewrite_append_queue(Some(through), None);
+        let (first, _) = self.engine.file_span(LogQueue::Append);
+        if first > newest {
+            purger.must_rewrite_append_queue(Some(through), ONLY_THE_MARKS);
+            self.meter.check()?;
+            delete_forgotten_files(&self.dir, &self.engine)?;
+        }
+        self.occupancy.lock().note_purged(through, first);
+        Ok(())
     }
 
     fn current_file(&self) -> u64 {
         self.engine.file_span(LogQueue::Append).1
     }
+}
+
+/// About what the files take that old entries have been copied to.
+fn copies_bytes(engine: &Engine, file_bytes: u64) -> u64 {
+    let (first, last) = engine.file_span(LogQueue::Rewrite);
+    (last - first) * file_bytes
 }
 
 /// An error from the files outranks whatever the engine made of it, success included.
@@ -318,10 +389,9 @@ fn on_fresh_thread<T: Send>(read: impl FnOnce() -> Result<T> + Send) -> Result<T
 fn delete_forgotten_files(dir: &Path, engine: &Engine) -> Result<()> {
     let (first, _) = engine.file_span(LogQueue::Append);
     for file in fs::read_dir(dir)? {
-        let file = file?;
-        let number = file.file_name().to_str().and_then(|name| name.strip_suffix(".raftlog")?.parse().ok());
-        if number.is_some_and(|number: u64| number < first) {
-            fs::remove_file(file.path())?;
+        let path = file?.path();
+        if files::number_of(&path).is_some_and(|number| number < first) {
+            fs::remove_file(path)?;
         }
     }
     Ok(())

@@ -36,15 +36,15 @@ impl Shrinking {
         }
     }
 
-    /// They were deleted from `dir`.
-    pub(super) fn finish(&self, dir: &Path) -> io::Result<()> {
+    /// They were deleted from `dir`. If the disk `is_tight`, their space goes back at once.
+    pub(super) fn finish(&self, dir: &Path, is_tight: impl Fn() -> bool) -> io::Result<()> {
         let files = std::mem::take(&mut *self.0.lock());
         if !files.is_empty() {
             // Otherwise a power cut could bring one back without its end, and that would look like damage.
             sync_dir(dir)?;
         }
         for (file, bytes) in files {
-            for steps_left in (0..bytes.div_ceil(STEP_BYTES)).rev() {
+            for steps_left in (0..bytes.div_ceil(STEP_BYTES)).rev().take_while(|_| !is_tight()) {
                 let began = Instant::now();
                 // Closing it frees the rest.
                 let Ok(()) = file.set_len(steps_left * STEP_BYTES) else { break };
@@ -79,7 +79,7 @@ mod tests {
             fs::remove_file(dir.path().join(name)).unwrap();
         }
         files.iter().for_each(|file| shrinking.keep_if_deleted(file));
-        shrinking.finish(dir.path()).unwrap();
+        shrinking.finish(dir.path(), || false).unwrap();
         assert_eq!(
             files.map(|it| it.metadata().unwrap().len()),
             [3 * STEP_BYTES, 3 * STEP_BYTES, 0, MAX_BYTES]

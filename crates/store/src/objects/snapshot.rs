@@ -16,11 +16,12 @@ use crate::alarm::Alarm;
 pub struct Snapshot {
     shelf: Arc<Shelf>,
     alarm: Arc<Alarm>,
+    _counted: Arc<()>,
 }
 
 impl Snapshot {
     pub(crate) fn new(objects: &Objects, cell: CellId, alarm: Arc<Alarm>) -> Snapshot {
-        Snapshot { shelf: objects.shelf(cell), alarm }
+        Snapshot { shelf: objects.shelf(cell), alarm, _counted: objects.snapshots.clone() }
     }
 
     pub fn checkpoint(&self) -> Result<Option<Checkpoint>, Fault> {

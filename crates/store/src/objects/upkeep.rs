@@ -1,6 +1,7 @@
 //! Keeps a shelf's runs few and its garbage small: when that is due, and how it is done.
 //!
-//! Heads and bulks may each take one and a half times their live bytes, and a file or two more.
+//! Heads and bulks may each take one and a half times their live bytes, and a file or two more. On a disk that is tight they may
+//! take a sixteenth more. No step begins unless what it writes fits.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -19,39 +20,66 @@ const SMALL_PER_FILE: u64 = 16;
 /// With this many runs that nobody is merging, a checkpoint first merges the newest third of them itself.
 const MAX_RUNS: usize = 24;
 
+/// What the disk allows.
+#[derive(Clone, Copy)]
+pub(super) struct Means {
+    /// Even a little garbage is worth collecting.
+    pub(super) is_eager: bool,
+    pub(super) scratch_bytes: u64,
+}
+
+impl Means {
+    /// Whether that is too much garbage, beside so many files of it.
+    fn is_wasteful(self, shelf: &Shelf, (garbage, live): (u64, u64), files: u64) -> bool {
+        let slack = files * shelf.files.file_bytes;
+        garbage > if self.is_eager { (live + slack) / 16 } else { live / 2 + slack }
+    }
+}
+
+/// The most that a merge of these runs writes.
+pub(super) fn merged_bytes(shelf: &Shelf, runs: Range<usize>) -> u64 {
+    let most = if runs.start == 0 { shelf.live_head_bytes } else { u64::MAX };
+    shelf.runs[runs].iter().map(|run| run.bytes()).sum::<u64>().min(most)
+}
+
 /// The runs that are due to be merged. They always include the newest.
-pub(super) fn runs_due(shelf: &Shelf) -> Option<Range<usize>> {
+pub(super) fn runs_due(shelf: &Shelf, means: Means) -> Option<Range<usize>> {
     let (count, file_bytes) = (shelf.runs.len(), shelf.files.file_bytes);
-    let bytes: u64 = shelf.runs.iter().map(|run| run.bytes()).sum();
-    if count > 1 && bytes > shelf.live_head_bytes / 2 * 3 + 2 * file_bytes {
+    let (bytes, live) = (shelf.runs.iter().map(|run| run.bytes()).sum::<u64>(), shelf.live_head_bytes);
+    let fits = |runs: &Range<usize>| merged_bytes(shelf, runs.clone()) < means.scratch_bytes;
+    if count > 1 && means.is_wasteful(shelf, (bytes.saturating_sub(live), live), 2) && fits(&(0..count)) {
         return Some(0..count);
     }
     // A run waits until those after it are twice its size, so a head is copied once each time that its run triples.
     let weights = Vec::from_iter(shelf.runs.iter().map(|run| run.bytes().max(file_bytes / SMALL_PER_FILE)));
-    (0..count).find(|&run| weights[run + 1..].iter().sum::<u64>() >= 2 * weights[run]).map(|run| run..count)
+    let is_due = |&run: &usize| weights[run + 1..].iter().sum::<u64>() >= 2 * weights[run];
+    (0..count).filter(is_due).map(|run| run..count).find(fits)
 }
 
 /// The runs that must be merged before another is added. The first `taken` are not to be touched.
-pub(super) fn runs_overdue(shelf: &Shelf, taken: usize) -> Option<Range<usize>> {
+pub(super) fn runs_overdue(shelf: &Shelf, taken: usize, means: Means) -> Option<Range<usize>> {
     let count = shelf.runs.len();
-    (count - taken >= MAX_RUNS).then(|| count - MAX_RUNS / 3..count)
+    (count - taken >= MAX_RUNS)
+        .then(|| count - MAX_RUNS / 3..count)
+        .filter(|runs| merged_bytes(shelf, runs.clone()) < means.scratch_bytes)
 }
 
-/// One run that says what these do. Gives up, with `None`, if `is_wanted` turns false.
+/// One run that says what these do. Gives up, with `None`, if `goes_on` turns false. That is told how much has been written.
 pub(super) fn merge(
     shelf: &Shelf,
     runs: Range<usize>,
-    is_wanted: impl Fn() -> bool,
+    goes_on: impl Fn(u64) -> bool,
 ) -> Result<Option<Vec<Arc<Run>>>> {
-    let (mut merged, hides_older) = (RunWriter::new(&shelf.files), runs.start > 0);
+    let (mut merged, hides_older, mut bytes) = (RunWriter::new(&shelf.files), runs.start > 0, 0);
     for (count, pair) in Heads::new(&shelf.files, &shelf.runs[runs]).from(&[])?.enumerate() {
-        if count % 1024 == 0 && !is_wanted() {
+        if count % 1024 == 0 && !goes_on(bytes) {
             return Ok(None);
         }
         progress::advance();
         let (key, head) = pair?;
         if hides_older || !head.is_empty() {
             merged.push(&key, &head)?;
+            bytes += (key.len() + head.len()) as u64;
         }
     }
     Ok(Some(Vec::from_iter(merged.finish()?)))
@@ -70,11 +98,11 @@ pub(super) fn garbage_is_overdue(shelf: &Shelf) -> bool {
 }
 
 /// The ids of the segments that are due to be emptied. They hold about one file's worth.
-pub(super) fn segments_due(shelf: &Shelf) -> BTreeSet<u64> {
-    let ((garbage, live), file_bytes) = (garbage(shelf), shelf.files.file_bytes);
+pub(super) fn segments_due(shelf: &Shelf, means: Means) -> BTreeSet<u64> {
+    let file_bytes = shelf.files.file_bytes;
     let mut due = Vec::from_iter(shelf.segments.values());
-    if garbage > live / 2 + file_bytes {
-        due.retain(|it| 3 * it.live_bytes < 2 * it.bytes());
+    if means.is_wasteful(shelf, garbage(shelf), 1) {
+        due.retain(|it| means.is_wasteful(shelf, (it.bytes() - it.live_bytes, it.live_bytes), 0));
         due.sort_unstable_by_key(|it| 1000 * it.live_bytes / it.bytes());
     } else {
         due.retain(|it| it.live_bytes < file_bytes / SMALL_PER_FILE);
@@ -87,7 +115,7 @@ pub(super) fn segments_due(shelf: &Shelf) -> BTreeSet<u64> {
         let has_room = taken < file_bytes;
         // A segment that is nearly all garbage still has its keys to be looked up.
         taken += it.live_bytes.max(it.bytes() / SMALL_PER_FILE);
-        has_room
+        has_room && taken <= means.scratch_bytes
     };
     due.into_iter().take_while(fits).map(|it| it.file.id()).collect()
 }

@@ -92,6 +92,8 @@ pub enum Event {
     TasksUnsettled,
     /// A task was rejected, because it would have taken an account over a quota.
     TasksOverQuota,
+    /// A task, a timer or a hook would have written to a disk that is full. It was told `busy`, or stays pending.
+    TasksWithoutRoom,
     /// Work was given up at once, because it needed a cell that is silent.
     NeedsOutOfReach,
     /// An alarm was not answered in time, and will ring again later.

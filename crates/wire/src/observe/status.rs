@@ -78,6 +78,17 @@ pub struct Status {
     /// The log since its last checkpoint.
     #[serde(skip)]
     pub unmerged_bytes: usize,
+    /// What it has taken on, and has yet to write to the log or the store.
+    #[serde(skip)]
+    pub owed_bytes: u64,
+    /// What has come of the snapshot that it is pulling, and what has yet to.
+    #[serde(skip)]
+    pub pulled_bytes: u64,
+    #[serde(skip)]
+    pub awaited_bytes: u64,
+    /// It takes no snapshot, or no log, because its disk lacks at least this much.
+    #[serde(skip)]
+    pub lacks_bytes: Option<u64>,
     /// Whether the cell knows that the world's first handler has run. Until then it opens no sessions.
     pub begun: bool,
     /// It leads a cell that has gone on over an accepted loss, and is held until its node has compared it with the others.

@@ -39,6 +39,7 @@ mod runaways;
 mod security;
 mod sessions;
 mod shop;
+mod small_disks;
 mod timers;
 mod versions;
 mod watching;

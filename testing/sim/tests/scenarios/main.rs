@@ -15,6 +15,7 @@ mod draining;
 mod failovers;
 mod forks;
 mod full_cells;
+mod full_disks;
 mod given_twice;
 mod growing;
 mod hooks;

@@ -248,6 +248,9 @@ impl Dispatch<'_> {
             false_starts: runner.false_starts,
             is_packed: placement.balance.is_packed(),
             is_in_storm: runner.hot_spots.are_to_blame(),
+            fullness: cx.fullness,
+            full_cells: &peers.full_cells,
+            is_any_full: cx.is_full() || !peers.full_cells.is_empty(),
             is_stopping: cx.is_stopping,
         };
         let workers = cx.workers.as_ref().filter(|_| is_parallel);

@@ -86,8 +86,10 @@ impl Inbox<'_> {
         let Dispatch { cx, objects, peers, placement, broker, jobs } = &mut self.0;
         let (keep, uses_per_s) =
             parcel.cargo.first().map_or((false, 0.0), |cargo| (cargo.keep, cargo.uses_per_s));
-        let keep =
-            keep && matches!(parcel.letter, Letter::Loan { keepable: true, .. }) && objects.draft.may_keep();
+        let keep = keep
+            && matches!(parcel.letter, Letter::Loan { keepable: true, .. })
+            && objects.draft.may_keep()
+            && !cx.is_full();
         let location = |weight, read_mostly| Location { owner: from, weight, read_mostly };
         match parcel.letter {
             Letter::Loan { .. } if keep => placement.locations.forget(&key),

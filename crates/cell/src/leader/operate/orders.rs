@@ -1,5 +1,7 @@
 //! What a leader does on an operator's order: it logs a note, or loads a piece of a backup.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use unzoned_api::Key;
 use unzoned_api::host::{TIMER_KIND, Timer, Value};
@@ -16,6 +18,9 @@ use crate::state::books::{Alarm, Note, Op, Ring, Tenure};
 use crate::state::overlay::Change;
 use crate::state::session::Session;
 use crate::{CellId, Era, Stage};
+
+/// A disk that is full for this long, with no checkpoint under way, has freed all that it can.
+const FULL_FOR_GOOD: Duration = Duration::from_secs(10);
 
 /// Whether the world waits for a backup to be loaded. Until it has begun, no task or alarm may see its objects.
 pub(crate) fn awaits_restore(cx: &Context, draft: &Draft) -> bool {
@@ -79,6 +84,11 @@ fn step_of(cx: &Context, draft: &Draft, backup: u64) -> Result<Option<Step>, Opt
 
 /// The objects go past the cache, which has none of them: nothing has run yet.
 fn load(cx: &Context, draft: &mut Draft, objects: Vec<(Key, Bytes)>) -> Result<(), Option<Reply>> {
+    if let Some(since) = cx.full_since {
+        let why = "a disk of its replicas is full: enlarge the disks and run the restore again, or restore into more nodes";
+        let is_for_good = cx.now.time - since >= FULL_FOR_GOOD && !cx.overlay.is_frozen();
+        return Err(is_for_good.then(|| Reply::Refused(why.into())));
+    }
     if cx.inbox_delay > MAX_DELAY || cx.is_ahead_of_disk || draft.uncommitted_bytes() > MAX_UNCOMMITTED_BYTES
     {
         return Err(None);

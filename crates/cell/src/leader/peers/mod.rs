@@ -1,6 +1,7 @@
 //! The leader's dealings with other nodes: it packs mail, resends letters, and knows who is answering.
 
 mod credits;
+mod full_cells;
 mod resending;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,6 +9,7 @@ use std::time::Duration;
 
 use self::credits::{Account, LONGEST_LAG};
 pub(crate) use self::credits::{LAGS_TO_ANSWER, LEAST_CREDITS, PATIENCE};
+pub(crate) use self::full_cells::FullCells;
 use super::Context;
 use super::commit::{Draft, Released, Replies};
 use super::objects::Objects;
@@ -15,7 +17,7 @@ use crate::packet::{Body, CellMessage, Input, LeaderNews, Packet};
 use crate::request::Request;
 use crate::state::books::{Books, LetterNo};
 use crate::wire::mail::{Dateline, Hint, Load, Mail, Parcel, Unnumbered};
-use crate::{CellId, Event, GatewayId, Layout, NodeId, Routes, Stage, Time, Wish};
+use crate::{CellId, Event, Fullness, GatewayId, Layout, NodeId, Routes, Stage, Time, Wish};
 
 const LAST_RESEND: Duration = Duration::from_millis(1200);
 /// A cell that owes us an acknowledgement is quiet once it has said nothing for longer than our patience, or has talked of other
@@ -43,6 +45,7 @@ pub(crate) struct Peers {
     commit_time: Duration,
     /// The cells whose credits jobs have taken since the last sweep.
     debtors: BTreeSet<CellId>,
+    pub full_cells: FullCells,
     routes: Routes,
     peers: BTreeMap<CellId, Peer>,
     /// Includes every peer that is not [settled](Peer::is_settled), so that a sweep need not look at the others.
@@ -118,6 +121,7 @@ impl Peers {
             own,
             commit_time: Duration::ZERO,
             debtors,
+            full_cells: FullCells::default(),
             routes,
             peers,
             unsettled,
@@ -135,6 +139,7 @@ impl Peers {
         self.peers.retain(|&cell, _| !layout.is_gone(cell));
         self.doubted.retain(|&cell, _| !layout.is_gone(cell));
         self.suspected.retain(|&cell, _| !layout.is_gone(cell));
+        self.full_cells.retain(|cell| !layout.is_gone(cell));
         self.routes.set_layout(layout);
         self.suspect_the_lost(cx, Some(&before));
     }
@@ -217,6 +222,7 @@ impl Peers {
 
     pub fn note_mail(&mut self, now: Time, mail: &Mail) {
         self.note_load(now, mail.load);
+        self.full_cells.note(now, mail.from.cell, mail.fullness);
         let (from, patience) = (mail.from.cell, self.patience(mail.from.cell));
         let peer = self.peers.entry(from).or_default();
         if !mail.load.stuck {
@@ -335,8 +341,15 @@ impl Peers {
         self.heard(cell).is_none_or(|(at, _)| now - at >= MISSED_AFTER)
     }
 
+    /// Whether it takes no more data, by its last word.
+    pub fn is_full(&self, cell: CellId) -> bool {
+        self.full_cells.of(cell) >= Fullness::Full
+    }
+
+    /// Whether objects that are to move there should wait.
     pub fn is_congested(&self, now: Time, cell: CellId) -> bool {
-        self.heard(cell).is_some_and(|(at, load)| load.congested && now - at < CONGESTION_LASTS)
+        self.is_full(cell)
+            || self.heard(cell).is_some_and(|(at, load)| load.congested && now - at < CONGESTION_LASTS)
     }
 
     /// The cell's load, when it last wrote.
@@ -348,6 +361,7 @@ impl Peers {
     pub fn sweep(&mut self, cx: &mut Context, objects: &Objects) {
         let now = cx.now.time;
         self.free_unused_credits();
+        self.full_cells.poll_stale(now).into_iter().for_each(|cell| self.hint(cell, Hint::HowBusy));
         let (mut unheard, mut most_probes, mut widest) = (BTreeSet::new(), 0, Ground::Hint);
         for (&cell, (probes, at)) in &mut self.doubted {
             // Probes that came faster than a slow cell reads them would be all that it read.
@@ -442,6 +456,7 @@ impl Peers {
                 let mut mail = Mail {
                     from: self.here,
                     load,
+                    fullness: cx.fullness,
                     dateline,
                     taken,
                     rewinds,

@@ -284,7 +284,7 @@ impl<D: Demands> Tending<'_, D> {
 
     /// The object is borrowed: keep it, return it, or hold on to it for a job that waits here.
     fn end_loan(&mut self, key: Key, demand: Option<Demand>, keepable: bool) {
-        let keepable = keepable && self.objects.draft.may_keep();
+        let keepable = keepable && self.objects.draft.may_keep() && !self.cx.is_full();
         let loan = self.objects.borrowed(&key).expect("a loan without its value is returned at once");
         if loan.is_luggage {
             return;

@@ -15,6 +15,7 @@ pub(super) mod presence;
 mod quota;
 mod reads;
 pub(super) mod ringer;
+mod room;
 mod rules;
 mod runner;
 pub(super) mod scene;

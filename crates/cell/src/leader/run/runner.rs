@@ -15,6 +15,7 @@ use super::dice::Throw;
 use super::outcome::Lack;
 use super::presence::check_endings;
 use super::quota::{self, Bill, Receipts};
+use super::room;
 use super::serving::Serving;
 use super::txn::Txn;
 use crate::Event;
@@ -43,6 +44,8 @@ pub(crate) struct Assignment<'a> {
 pub(crate) struct Finished {
     pub answer: Answer,
     pub wrote: bool,
+    /// A disk is full, so it is as if the task had never come. The answer is only for timers and hooks.
+    pub lacks_room: bool,
 }
 
 /// Finishes the task, or says what it needs first.
@@ -57,7 +60,7 @@ pub(crate) fn run(serving: &mut Serving, task: &Assignment) -> Result<Finished, 
         serving.txn.count(Event::TasksWaited);
         serving.tally(answer.is_ok());
         sample(serving, task, (1, 1, Duration::ZERO), true, answer.as_ref().err());
-        return Ok(Finished { answer: answer.clone(), wrote: false });
+        return Ok(Finished { answer: answer.clone(), wrote: false, lacks_room: false });
     }
     let (seq, count) = (serving.go.seq.expect("the task's turn has started"), serving.draw());
     let seed = &Throw { secret: scene.config.secret, anchor, seq, name, args, origin };
@@ -75,7 +78,7 @@ pub(crate) fn run(serving: &mut Serving, task: &Assignment) -> Result<Finished, 
         Some((repeat @ (Repeat::Answered | Repeat::Refused(_)), reply)) => {
             serving.txn.count(Event::IdsRepeated);
             let answer = if let Repeat::Refused(why) = repeat { Err(why) } else { Ok(reply.bytes().clone()) };
-            return Ok(Finished { answer, wrote: false });
+            return Ok(Finished { answer, wrote: false, lacks_room: false });
         }
     }
     // The handler runs even if the id is missing. Only that shows whether the caller may send the task, and whether
@@ -89,6 +92,14 @@ pub(crate) fn run(serving: &mut Serving, task: &Assignment) -> Result<Finished, 
         result = result.and_then(|it| check_endings(&mut attempt.serving.txn, &it).map(|()| it));
     }
     let lacks_objects = attempt.missed;
+    if scene.is_any_full
+        && !lacks_id
+        && !lacks_objects
+        && result.as_ref().is_ok_and(|it| !room::is_there_for(task, it, new_id.is_some(), &mut attempt))
+    {
+        serving.txn.count(Event::TasksWithoutRoom);
+        return Ok(Finished { answer: Err(room::refusal()), wrote: false, lacks_room: true });
+    }
     let has_timers = |effects: &Effects| effects.writes.iter().any(|(key, _)| quota::is_timer(key));
     let is_free = new_id.is_none() && task.timer.is_none() && !result.as_ref().is_ok_and(has_timers);
     let charged = (!lacks_id && !lacks_objects).then(|| {
@@ -123,11 +134,11 @@ pub(crate) fn run(serving: &mut Serving, task: &Assignment) -> Result<Finished, 
     match repeated.filter(|_| answer.is_ok()) {
         Some(first) => {
             serving.txn.count(Event::IdsRepeated);
-            Ok(Finished { answer: Ok(first.bytes().clone()), wrote })
+            Ok(Finished { answer: Ok(first.bytes().clone()), wrote, lacks_room: false })
         }
         None => {
             serving.tally(answer.is_ok());
-            Ok(Finished { answer, wrote })
+            Ok(Finished { answer, wrote, lacks_room: false })
         }
     }
 }
@@ -313,5 +324,5 @@ pub(super) fn reject(
     }
     serving.tally(false);
     sample(serving, task, (0, 1, Duration::ZERO), false, Some(&rejection));
-    Finished { answer: Err(rejection), wrote: false }
+    Finished { answer: Err(rejection), wrote: false, lacks_room: false }
 }

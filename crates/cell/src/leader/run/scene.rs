@@ -2,11 +2,12 @@
 
 use super::mint::Mint;
 use crate::leader::objects::Snapshot;
+use crate::leader::peers::FullCells;
 use crate::leader::placement::Sampling;
 use crate::leader::route::job::Turn;
 use crate::leader::route::waiting::Waiting;
 use crate::observe::common::Common;
-use crate::{Config, Now, Time};
+use crate::{Config, Fullness, Now, Time};
 use unzoned_api::host::Patience;
 
 pub(crate) struct Scene<'a> {
@@ -29,6 +30,10 @@ pub(crate) struct Scene<'a> {
     pub false_starts: u64,
     pub is_packed: bool,
     pub is_in_storm: bool,
+    pub fullness: Fullness,
+    pub full_cells: &'a FullCells,
+    /// This cell is full, or another is.
+    pub is_any_full: bool,
     /// The node is about to stop.
     pub is_stopping: bool,
 }

@@ -213,6 +213,13 @@ impl Serving<'_> {
                 break;
             } else {
                 match self.run_task(key, session, task) {
+                    Ok(Finished { lacks_room: true, .. }) => {
+                        self.txn.count(Event::RequestsRefused);
+                        self.respond(asker, owner, Outcome::Busy { seq: task.seq });
+                        // Or the session would end while its player keeps trying.
+                        keeps_alive = self.has_long_been_quiet(session);
+                        break;
+                    }
                     Ok(finished) => {
                         session.finish(&finished.answer);
                         self.answer(asker, (owner, std::mem::take(&mut session_bytes)), task, finished);
@@ -284,7 +291,7 @@ impl Serving<'_> {
         task: TaskRef,
         finished: Finished,
     ) {
-        let (Finished { answer, wrote }, Asker { connection, ticket }, seq) = (finished, asker, task.seq);
+        let (Finished { answer, wrote, .. }, Asker { connection, ticket }, seq) = (finished, asker, task.seq);
         let mut path = self.path.finish(self.scene.now.time);
         path.is_of_known_task = answer.is_ok() && task.id.is_none() || self.logic.has_task(task.name);
         (path.is_packed, path.session_bytes) = (self.scene.is_packed, session_bytes);

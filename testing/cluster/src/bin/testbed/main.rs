@@ -131,6 +131,13 @@ fn fill(tx: &mut Tx, blob: Ref<Blob>, bytes: usize) -> Result<()> {
     change(tx, &blob, |blob| blob.filling = vec![7; bytes].into())
 }
 
+/// Deletes the blob, and returns how large it was.
+#[task]
+fn discard(tx: &mut Tx, blob: Ref<Blob>) -> Result<usize> {
+    let bytes = tx.read(&blob)?.filling.len();
+    tx.delete(&blob).map(|_| bytes)
+}
+
 fn is_in_debt(tx: &Tx, _: &Ref<Wallet>) -> Result<bool> {
     Ok(tx.try_read(Ref::<Wallet>::named(tx.caller()))?.is_some_and(|wallet| wallet.gold < 0))
 }
@@ -159,6 +166,7 @@ fn main() -> ExitCode {
         .task(toil)
         .task(recite)
         .task(fill)
+        .task(discard)
         .watch(anyone, |list: &List| list.entries.clone())
         .watch(anyone, |blob: &Blob| "a".repeat(blob.filling.len()))
         .watch(is_still_open, |wallet| wallet.gold)

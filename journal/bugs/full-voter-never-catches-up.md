@@ -1,0 +1,26 @@
+# full-voter-never-catches-up: a snapshot was judged without its size
+
+Two models that had not written the code found its two sides. The other is `half-full-disk-never-catches-up`.
+
+## How it showed
+
+A voter with 39 MiB free refused a snapshot of 2 MB for good, and when another node died nothing could be read. And a node that was 55% full pulled a snapshot that could not fit, threw it away at its reserve, and began again every 33 s.
+
+## Cause
+
+An offer did not say how large its snapshot was. A replica refused all of them at its reserve, and none before.
+
+## Fix
+
+The offer has the size. A replica begins a snapshot only if that fits with an eighth to spare, and gives it up when the rest no longer does. One that replaces the replica's data may use half of the reserve, since that data is then freed.
+Otherwise it says how much it lacks, to operators and to the planner. Of snapshots that do not fit together, the first cell's goes on.
+
+To erase the old data first would make more snapshots fit. That was not done: the replica's log may be one of the two that have a commit.
+
+## What it cost
+
+While a snapshot uses the reserve, the node's other cells may refuse to grow.
+
+## Tests
+
+`a_voter_begins_a_snapshot_only_once_it_fits_and_says_what_it_lacks`, in the simulator.
