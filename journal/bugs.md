@@ -53,6 +53,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 | bug | how it showed |
 |---|---|
+| [restore-after-recover-repeats-messages](bugs/restore-after-recover-repeats-messages.md) | Direct messages came twice if a recovered world was given up for a backup |
+| [quota-refuses-the-answer](bugs/quota-refuses-the-answer.md) | A paid purchase was stuck because its account was at its quota of timers |
 | [growth-brings-erased-names-back](bugs/growth-brings-erased-names-back.md) | After a node was added or drained, a cut had the names of accounts that had been erased |
 | [drain-fills-every-disk](bugs/drain-fills-every-disk.md), [drain-fills-the-other-disks](bugs/drain-fills-every-disk.md) | A drain filled the disks of the nodes that were to stay, and stopped them |
 | [added-nodes-relieve-no-full-disk](bugs/added-nodes-relieve-no-full-disk.md) | New nodes got no data when the old disks were two thirds full, and nothing said why |

@@ -116,15 +116,19 @@ impl Listener {
             && cursors.inbox > inbox.log.last()
             && inbox.log.awaits(history.start.recovery)
         {
-            let gap = source.gap_to(cursors.inbox, inbox.log.last());
-            if source.must_wait(&gap) {
-                return turn;
+            // Otherwise the next entry's skip takes it along, and until then it tells a restored world how far it had got.
+            if cursors.inbox >= history.start.recovery {
+                let gap = source.gap_to(cursors.inbox, inbox.log.last());
+                if source.must_wait(&gap) {
+                    return turn;
+                }
+                turn.give(cursors, gap);
             }
-            turn.give(cursors, gap);
             self.memberships = None;
+        } else {
+            // Such cursors are of another world, and would skip this one's messages in silence.
+            self.cursors.take_if(|cursors| cursors.inbox > inbox.log.last());
         }
-        // Such cursors are of another world, and would skip this one's messages in silence.
-        self.cursors.take_if(|cursors| cursors.inbox > inbox.log.last());
         if self.cursors.is_none() {
             let latest = |(name, membership): (&SmolStr, &Membership)| {
                 Some((name.clone(), view(name)?.log.last().max(membership.after)))

@@ -16,6 +16,7 @@ pub enum Purchase {
 
 pub fn add_to(game: Handlers, payments: Service) -> Handlers {
     let game = game.service("payments", payments).topic("sales", &["warehouse", "audit"]);
+    let game = game.task(subscribe).scheduled(begin_month);
     game.task(buy).task(buy_with_note).scheduled(deliver).task(purchase).task(standing).task(report)
 }
 
@@ -35,6 +36,21 @@ pub fn buy(tx: &mut Tx, receipt: Ref<Purchase>) -> Result<()> {
 pub fn buy_with_note(tx: &mut Tx, receipt: Ref<Purchase>, note: String) -> Result<()> {
     tx.create(&receipt, Purchase::Pending)?;
     tx.call(Request::post("payments", "/charge").json(&note)?, deliver(receipt))
+}
+
+#[task]
+fn subscribe(tx: &mut Tx, receipt: Ref<Purchase>) -> Result<()> {
+    tx.create(&receipt, Purchase::Pending)?;
+    tx.call(Request::post("payments", "/charge"), begin_month(receipt))
+}
+
+/// It sets a timer for each day.
+#[task]
+fn begin_month(tx: &mut Tx, receipt: Ref<Purchase>) -> Result<()> {
+    for day in 1..=30 {
+        tx.schedule_after(std::time::Duration::from_hours(24 * day), purchase(receipt.clone()))?;
+    }
+    tx.write(receipt).map(|mut it| *it = Purchase::Delivered)
 }
 
 /// It would deliver twice if it ran twice.

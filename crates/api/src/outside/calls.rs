@@ -220,6 +220,13 @@ fn split(args: &[u8]) -> Option<(Outcome, &[u8])> {
     Some((rmp_serde::from_read(&mut rest).ok()?, rest))
 }
 
+impl Timer {
+    /// Whether its task takes the answer to an outside call.
+    pub fn takes_an_answer(&self) -> bool {
+        self.args.first() == Some(&HAS_OUTCOME)
+    }
+}
+
 /// A timer's own arguments.
 #[inline]
 pub(crate) fn without_outcome(args: &[u8]) -> &[u8] {

@@ -259,7 +259,20 @@ fn a_listener_whose_last_notices_were_lost_keeps_its_channels_though_the_map_kno
     let mut scene = Scene::new();
     scene.commit(|tx| tx.join("a", "ann").and(tx.send("a", "hello")));
     scene.recover(1);
-    assert_eq!(scene.listen(5, &[("a", 1)]), "gap to 1, a2");
+    assert_eq!(scene.listen(5, &[("a", 1)]), "a2");
+}
+
+/// A trail notes no short step, so one back to the log's end would make a newer backup send the lost entries again.
+#[test]
+fn a_cursor_that_is_ahead_of_a_recovered_inbox_stays_until_the_next_entry() {
+    for earlier in [0, 1] {
+        let mut scene = Scene::new();
+        (0..earlier).for_each(|_| scene.commit(|tx| tx.send_to("ann", "kept")));
+        let start = scene.recover(1);
+        assert_eq!(scene.listen(4, &[("a", 1)]), "left a");
+        scene.commit(|tx| tx.send_to("ann", "new"));
+        assert_eq!(scene.publish(""), format!("0 missed to {start}, {}", start + 1));
+    }
 }
 
 #[test]
@@ -268,8 +281,10 @@ fn a_listener_whose_last_notice_was_lost_with_its_skip_gets_no_older_one_again()
     scene.restore();
     scene.commit(|tx| tx.send_to("ann", "hello"));
     let lost = scene.recover(1) + 1;
-    scene.recover(2);
-    assert_eq!(scene.listen(lost, &[]), "0 missed to 1001");
+    let start = scene.recover(2);
+    assert_eq!(scene.listen(lost, &[]), "");
+    scene.commit(|tx| tx.send_to("ann", "new"));
+    assert_eq!(scene.publish(""), format!("0 missed to {start}, {}", start + 1));
 }
 
 #[test]

@@ -44,6 +44,14 @@ async fn an_answer_is_taken_though_it_is_larger_than_its_callers_quota() {
 }
 
 #[tokio::test]
+async fn an_answer_is_taken_though_its_task_sets_more_timers_than_the_quota_allows() {
+    let payments = Payments::start(|_| Some("1".into_response()));
+    let cluster = shop(&payments.await, &["--", "--account-timers", "20"]).await;
+    call::<()>(&cluster.client(0, "ann").await, "subscribe", json!({"receipt": "first"})).await;
+    until("the delivery", async || export(&cluster, "purchase").await.contains("Delivered")).await;
+}
+
+#[tokio::test]
 async fn a_call_counts_against_the_quota_by_its_size() {
     let cluster = shop(&Payments::start(|_| None).await, &["--", "--account-timers", "20"]).await;
     let ann = cluster.client(0, "ann").await;

@@ -287,8 +287,9 @@ fn charge(
         Err(rejection) => rejection.is_verdict(),
     };
     task.timer.filter(is_used_up).into_iter().for_each(|timer| bill.add_timer(timer, -1));
-    // A player must not be able to have a hook refused, nor a step of what the runtime has taken on.
-    let limits = (!is_builtin(task.name)).then_some(scene.config);
+    // A player must not be able to have a hook refused, nor a step of what the runtime has taken on, nor what has been paid for.
+    let is_owed = is_builtin(task.name) || task.timer.is_some_and(Timer::takes_an_answer);
+    let limits = (!is_owed).then_some(scene.config);
     match bill.settle(limits, scene.now.wall_ms(), attempt)? {
         Ok(receipts) => Ok(receipts),
         Err(rejection) => {
