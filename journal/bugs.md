@@ -57,6 +57,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [quota-refuses-the-answer](bugs/quota-refuses-the-answer.md) | A paid purchase was stuck because its account was at its quota of timers |
 | [growth-brings-erased-names-back](bugs/growth-brings-erased-names-back.md) | After a node was added or drained, a cut had the names of accounts that had been erased |
 | [drain-fills-every-disk](bugs/drain-fills-every-disk.md), [drain-fills-the-other-disks](bugs/drain-fills-every-disk.md) | A drain filled the disks of the nodes that were to stay, and stopped them |
+| [inserts-fill-three-disks](bugs/inserts-fill-three-disks.md) | All objects with minted names lay on three disks of twelve, and filled them |
 | [added-nodes-relieve-no-full-disk](bugs/added-nodes-relieve-no-full-disk.md) | New nodes got no data when the old disks were two thirds full, and nothing said why |
 | [live-query-misses-a-split](bugs/live-query-misses-a-split.md) | A live query on an index stopped for good when a leaf split and kept just the keys that it had |
 | [live-query-outlasts-its-build](bugs/live-query-outlasts-its-build.md), live-query-keeps-the-old-build | After a rollout, a quiet live query kept the old build's reply and rule |

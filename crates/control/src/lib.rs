@@ -42,6 +42,6 @@ pub use founding::order_world;
 pub use map::{ClusterId, ClusterMap, Member, Profile};
 pub use memory::{has_joined, saved_map};
 pub use planner::{Planner, Policy};
-pub use report::{Health, LedCell, Report, Space};
+pub use report::{Health, Homes, LedCell, Report, Space};
 pub use secret::Secret;
 pub use versions::{Build, FORMATS, Span, Standing, Terms, Unknown, WIRE};

@@ -1,6 +1,7 @@
 //! What nodes tell the planner.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use unzoned_wire::{CellId, Estate, NodeId, Objection, Petition, Role, Roll, Status};
@@ -26,6 +27,9 @@ pub struct Report {
     pub lineage: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub space: Option<Space>,
+    /// For the cells that it leads.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub homes: Vec<Homes>,
     pub led: Vec<LedCell>,
     /// The cells in which this node's replica has caught up, and votes.
     pub voting: Vec<CellId>,
@@ -48,6 +52,16 @@ pub struct Space {
     pub room_bytes: u64,
     /// What each replica takes.
     pub cells: BTreeMap<CellId, u64>,
+}
+
+/// Where a cell's bytes are, in figures as coarse.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Homes {
+    pub cell: CellId,
+    /// Of all of its objects, without garbage, and of its log since the last checkpoint.
+    pub bytes: u64,
+    /// Each of its runs of slots, with the bytes that its store has there.
+    pub runs: Vec<(Range<u32>, u64)>,
 }
 
 /// A cell, as its leader sees it.

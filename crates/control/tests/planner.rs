@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use unzoned_base::SLOTS;
 use unzoned_control::{
-    ClusterId, ClusterMap, DrainError, Health, LedCell, Planner, Policy, Profile, Report, Space,
+    ClusterId, ClusterMap, DrainError, Health, Homes, LedCell, Planner, Policy, Profile, Report, Space,
 };
 use unzoned_wire::{CellId, Estate, Move, NodeId, Roll, Run, SlotMap, Stage, Time};
 
@@ -25,14 +25,17 @@ struct World {
     homes: SlotMap,
     /// The room on the disks that tell of it. Each replica there takes [`CELL_BYTES`].
     room: BTreeMap<NodeId, u64>,
+    /// The bytes in each slot, if leaders tell of them.
+    bytes: Vec<u64>,
+    moved_bytes: u64,
 }
 
 impl World {
     /// One node for each letter, which is its zone.
     fn registered(zones: &str, policy: Policy) -> World {
         let (planner, map) = (Planner::new(policy), ClusterMap::new(ClusterId(1)));
-        let (live, voters, homes, room) = Default::default();
-        let mut world = World { planner, map, now: Time(0), live, voters, homes, room };
+        let (live, voters, homes, room, bytes, moved_bytes) = Default::default();
+        let mut world = World { planner, map, now: Time(0), live, voters, homes, room, bytes, moved_bytes };
         zones.chars().for_each(|zone| world.join(zone, 4));
         world
     }
@@ -63,9 +66,32 @@ impl World {
         }
         for Move { slots, from, to } in self.map.moves.clone() {
             for run in Vec::from_iter(self.homes.within(slots).filter(|run| run.holder == from)) {
+                self.moved_bytes += self.bytes_in(&run);
                 self.homes.learn(Run { holder: to, version: run.version + 1, ..run });
             }
         }
+    }
+
+    fn bytes_in(&self, run: &Run) -> u64 {
+        run.slots.clone().filter_map(|slot| self.bytes.get(slot as usize)).sum()
+    }
+
+    fn bytes_of(&self, cell: CellId) -> u64 {
+        self.homes.runs_of(cell).map(|run| self.bytes_in(&run)).sum()
+    }
+
+    /// As the first cell's tasks do: evenly, in the slots that it has.
+    fn insert(&mut self, bytes: u64) {
+        self.bytes.resize(SLOTS as usize, 0);
+        let slots = Vec::from_iter(self.homes.runs_of(CellId(0)).flat_map(|run| run.slots));
+        slots.iter().for_each(|&slot| self.bytes[slot as usize] += bytes / slots.len() as u64);
+    }
+
+    /// The fullest node's bytes, in multiples of the mean.
+    fn unevenness(&self) -> f64 {
+        let held = |id| self.map.layout().cells_on(id).map(|cell| self.bytes_of(cell)).sum::<u64>();
+        let held = Vec::from_iter(self.live.iter().map(|&id| held(id) as f64));
+        held.iter().copied().fold(0.0, f64::max) * held.len() as f64 / held.iter().sum::<f64>()
     }
 
     /// Each cell is reported by its first live voter, even one without a majority, as a deposed leader might.
@@ -78,6 +104,14 @@ impl World {
                 let (slots, stage) =
                     (Vec::from_iter(self.homes.runs_of(cell)), self.map.cells.get(&cell).map(|it| it.stage));
                 let (is_empty, is_closed) = (slots.is_empty(), stage == Some(Stage::Closing));
+                if !self.bytes.is_empty() {
+                    let runs = slots.iter().map(|run| (run.slots.clone(), self.bytes_in(run))).collect();
+                    health.get_mut(leader).unwrap().homes.push(Homes {
+                        cell,
+                        bytes: self.bytes_of(cell),
+                        runs,
+                    });
+                }
                 let estate = Some(Estate { slots, is_empty, is_closed });
                 health.get_mut(leader).unwrap().led.push(LedCell {
                     cell,
@@ -430,6 +464,63 @@ fn new_nodes_relieve_disks_that_have_no_room_for_a_new_cell() {
         }
         world.reshape();
         assert!(world.map.cells.len() > 3);
+    }
+}
+
+const GIB: u64 = 1 << 30;
+
+#[test]
+fn a_world_whose_data_is_all_in_one_cell_is_evened_out_and_no_byte_moves_twice() {
+    // The first of 150 cells has only 110 slots to give.
+    for (nodes, most) in [(4, 1.25), (12, 1.25), (150, 1.5)] {
+        let mut world = with_one_cell_each(nodes, 1000 * GIB);
+        world.insert(100 * GIB);
+        world.reshape();
+        assert!(world.unevenness() < most, "{nodes} nodes: {}", world.unevenness());
+        assert!(world.moved_bytes < 100 * GIB, "{nodes} nodes: {}", world.moved_bytes / GIB);
+        world.assert_even();
+    }
+}
+
+#[test]
+fn the_disks_stay_even_while_one_cell_gets_all_new_data_and_that_cell_keeps_its_share_of_slots() {
+    let mut world = with_one_cell_each(12, 1000 * GIB);
+    for gib in 1..=100 {
+        world.insert(GIB);
+        world.reshape();
+        assert!(world.unevenness() < 1.25, "{gib} GiB: {}", world.unevenness());
+        world.assert_even();
+    }
+    assert!(world.moved_bytes < 200 * GIB, "{}", world.moved_bytes / GIB);
+    assert!(world.homes.runs().count() < 1000, "{}", world.homes.runs().count());
+}
+
+#[test]
+fn one_slot_that_is_larger_than_any_cell_should_be_comes_to_rest() {
+    for slot in [0, 700, 1365] {
+        let mut world = with_one_cell_each(12, 1000 * GIB);
+        world.bytes = vec![1 << 16; SLOTS as usize];
+        world.bytes[slot] = 10 * GIB;
+        world.reshape();
+        let mut late_changes = 0;
+        for hour in 0..6 {
+            late_changes += u64::from(hour > 2) * world.pass(700);
+            world.pass(700);
+            world.reshape();
+        }
+        assert_eq!(late_changes, 0);
+        // Only whole runs are measured, so it is found by cutting them.
+        assert!(world.moved_bytes < 100 * GIB, "{}", world.moved_bytes / GIB);
+    }
+}
+
+#[test]
+fn no_data_is_evened_out_where_every_node_has_all_of_it_or_onto_disks_without_room() {
+    for (nodes, room_bytes, waits) in [(3, 1000 * GIB, 0), (12, GIB, 1)] {
+        let mut world = with_one_cell_each(nodes, room_bytes);
+        world.insert(100 * GIB);
+        world.reshape();
+        assert_eq!((world.moved_bytes, world.map.waits.len()), (0, waits));
     }
 }
 

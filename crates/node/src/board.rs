@@ -25,6 +25,7 @@ pub struct Board {
     pub account: Mutex<unzoned_host::Account>,
     /// What the planner is told of that.
     pub space: Mutex<Option<unzoned_control::Space>>,
+    pub homes: Mutex<Vec<unzoned_control::Homes>>,
     pub checkup: Mutex<unzoned_host::Checkup>,
     pub reach: Mutex<unzoned_host::Reach>,
     /// How many cells the node leads.

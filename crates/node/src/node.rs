@@ -262,6 +262,8 @@ async fn serve(
     spawn("comparison".into(), &fatal, move || crate::comparison::watch(&watched, &map))?;
     let (data, board, watched) = (config.data.clone(), router.board.clone(), store.clone());
     spawn("space".into(), &fatal, move || crate::space::watch(&data, &board, &watched))?;
+    let (board, watched) = (router.board.clone(), store.clone());
+    spawn("homes".into(), &fatal, move || crate::homes::watch(&board, &watched))?;
     let data = config.data.clone();
     spawn("preserved".into(), &fatal, move || crate::preserved::watch(&data))?;
     let store_dir = config.store_dir();

@@ -85,10 +85,10 @@ fn post(board: &Board, space: Option<Space>) {
 
 /// A figure that changes seldom, since each change is a write to etcd, and that errs on the safe side.
 #[derive(Default)]
-struct Coarse(Option<(u64, Time)>);
+pub struct Coarse(Option<(u64, Time)>);
 
 impl Coarse {
-    fn follow(&mut self, now: Time, bytes: u64, worse: fn(u64, u64) -> u64) -> u64 {
+    pub fn follow(&mut self, now: Time, bytes: u64, worse: fn(u64, u64) -> u64) -> u64 {
         let (told, true_at) = self.0.get_or_insert((bytes, now));
         if told.abs_diff(bytes) <= *told / COARSENESS {
             *true_at = now;

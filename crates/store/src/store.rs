@@ -296,6 +296,11 @@ impl Store {
         }
     }
 
+    /// About what the cell's objects in these slots take, without garbage. It reads the disk.
+    pub fn slot_bytes(&self, cell: CellId, slots: std::ops::Range<u32>) -> Result<u64, Fault> {
+        self.alarm.guard(|| self.engines.objects.slot_bytes(cell, slots))
+    }
+
     /// Deletes what the last process left half written in `dir`, such as a snapshot, for a start that would otherwise have no
     /// room for its first write. The store must not be open. It is judged as for [`Store::open`], and left alone if anything is amiss.
     pub fn make_room(dir: &Path) {

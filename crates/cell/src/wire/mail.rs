@@ -70,7 +70,7 @@ pub(crate) struct Load {
     /// The share of its thread that each resting cell may fill.
     pub room: f32,
     pub crew: Crew,
-    /// The share of its time that its thread is in use, whatever for.
+    /// The share of its time that its thread is in use, whatever for, or of its disks that a bulk load takes.
     pub busy: f32,
     /// The mean seconds that a handler takes there, which shows a slow host.
     pub handler_s: f32,
@@ -85,16 +85,16 @@ pub(crate) struct AnchorKind {
     pub tag: u16,
 }
 
-/// The cells that work: those up to `last`. The greater of two is the later.
+/// The cells that work: those up to place `last` in the order in which they are called on. The greater of two is the later.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Crew {
     pub edition: u64,
-    pub last: CellId,
+    pub last: u32,
 }
 
 impl Crew {
     /// As `last`: every cell works.
-    pub const ALL: CellId = CellId(u32::MAX);
+    pub const ALL: u32 = u32::MAX;
 }
 
 /// What the cell that decides on the [`Crew`] must know of another's load.
@@ -110,6 +110,8 @@ pub(crate) struct Report {
     pub strain: f32,
     /// The share of its memory or of its disk that is.
     pub bulk: f32,
+    /// What its tasks add to the world.
+    pub added_bytes_per_s: f32,
     /// The logins that have lately come to it from gateways.
     pub logins: f32,
     /// It refuses tasks, or is taking in many objects, as in a cold start.

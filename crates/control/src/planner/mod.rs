@@ -5,7 +5,7 @@
 //! ```
 //!
 //! From then on, a lost node's replicas come first ([`rebuilds`]). While no node is missing, cells get the
-//! [`replicas`] that were asked for, are born and retired ([`lives`]), [`slots`] follow, and replicas ([`balance`]) and
+//! [`replicas`] that were asked for, are born and retired ([`lives`]), [`slots`] follow, and bytes ([`level`]), replicas ([`balance`]) and
 //! [`leads`] are evened out. The cells' [`rolls`] are kept at all times. No step sends a node more than it has [`room`] for, and
 //! operators are told what [`waits`].
 //!
@@ -15,12 +15,14 @@
 mod balance;
 mod cut_off;
 mod leads;
+mod level;
 mod lives;
 mod rebuilds;
 mod relapses;
 mod replicas;
 mod rolls;
 mod room;
+mod sizes;
 mod slots;
 mod survey;
 mod waits;
@@ -32,6 +34,7 @@ use unzoned_wire::{CellId, Era, Layout, NodeId, Stage, Time, Wish};
 
 use self::relapses::Relapses;
 use self::room::Room;
+use self::sizes::Sizes;
 use self::survey::Survey;
 use crate::map::MAX_CELLS;
 use crate::placement;
@@ -81,6 +84,7 @@ pub struct Planner {
     /// With the time that an earlier planner had counted.
     away_since: BTreeMap<NodeId, (Time, Duration)>,
     relapses: Relapses,
+    sizes: Sizes,
     last_called: Time,
     /// The live nodes' shares, and since when they have been these.
     shares: (Vec<(NodeId, usize)>, Time),
@@ -95,6 +99,7 @@ impl Planner {
             policy,
             away_since: BTreeMap::new(),
             relapses: Relapses::default(),
+            sizes: Sizes::default(),
             last_called: Time(0),
             shares: Default::default(),
             leader_moved_at: Time(0),
@@ -109,13 +114,21 @@ impl Planner {
         let health = &*cut_off::sift(map, health);
         let health = &*self.relapses.sift(now, map, health);
         self.take_attendance(now, map, health);
-        let (survey, mut next) = (Survey::new(map, health), map.clone());
+        let mut sizes = std::mem::take(&mut self.sizes);
+        sizes.learn(now, health);
+        let next = self.decide(now, &Survey::new(map, health, &sizes));
+        self.sizes = sizes;
+        next
+    }
+
+    fn decide(&mut self, now: Time, survey: &Survey) -> Option<ClusterMap> {
+        let (map, mut next) = (survey.map, survey.map.clone());
         if !map.is_founded() {
-            self.found(&survey, &mut next);
+            self.found(survey, &mut next);
         } else if !map.opened {
-            next.opened = self.may_open(&survey);
+            next.opened = self.may_open(survey);
         } else {
-            self.tend(now, &survey, &mut next);
+            self.tend(now, survey, &mut next);
         }
         if next.is_founded() {
             next.asked_replicas = replicas::asked(map, self.policy.replicas);
@@ -127,7 +140,7 @@ impl Planner {
                 wish.past_eras.insert(std::mem::replace(&mut wish.era, era));
             }
         }
-        rolls::keep(&survey, |node| map.opened && self.away_since.contains_key(&node), &mut next);
+        rolls::keep(survey, |node| map.opened && self.away_since.contains_key(&node), &mut next);
         if next == *map {
             return None;
         }
@@ -251,11 +264,12 @@ impl Planner {
 /// Takes the first step that is due towards the shape that the nodes ask for. Returns those that wait for room.
 fn reshape(survey: &Survey, next: &mut ClusterMap) -> Vec<String> {
     type Step = fn(&Survey, &mut Room, &mut ClusterMap);
-    let steps: [(&str, Step); 4] = [
+    let steps: [(&str, Step); 5] = [
         ("Giving cells more replicas", replicas::grow),
         ("Making cells for new nodes", lives::bear),
         ("Retiring a cell", lives::retire),
         ("Moving data between cells", slots::plan),
+        ("Evening out the cells' data", level::plan),
     ];
     let mut waits = Vec::new();
     for (what, step) in steps {

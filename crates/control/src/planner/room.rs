@@ -10,7 +10,7 @@ use crate::Member;
 /// The default knows of no disk, so everything fits.
 #[derive(Clone, Default)]
 pub(super) struct Room {
-    /// What each node has left once its unfinished replicas are whole. One that does not say is taken to have enough.
+    /// What each node has left once its unfinished replicas are whole, and the slots that are moving have come. One that does not say is taken to have enough.
     left: BTreeMap<NodeId, u64>,
     /// What a replica of each cell needs.
     needs: BTreeMap<CellId, u64>,
@@ -41,6 +41,9 @@ impl Room {
                 room.spend(&[id], room.needs.get(cell).copied().unwrap_or(0));
             }
         }
+        for order in &survey.map.moves {
+            room.spend(survey.seats(order.to), with_garbage(survey.sizes.of_slots(&order.slots)));
+        }
         room
     }
 
@@ -58,7 +61,18 @@ impl Room {
         self.spend(&[to], self.need(cell));
     }
 
-    /// Whether all of these nodes have room for so much more data. If so, it is counted.
+    /// The most data that all of these nodes have room for.
+    pub fn most(&self, nodes: &[NodeId]) -> u64 {
+        let least = nodes.iter().filter_map(|id| self.left.get(id)).min();
+        least.map_or(u64::MAX, |left| left.saturating_sub(1) / 3 * 2)
+    }
+
+    /// Whether all of these nodes have room for so much more data.
+    pub fn fits(&mut self, nodes: &[NodeId], bytes: u64) -> bool {
+        self.has(nodes, with_garbage(bytes))
+    }
+
+    /// The same, and if so, it is counted.
     pub fn take(&mut self, nodes: &[NodeId], bytes: u64) -> bool {
         self.take_need(nodes, with_garbage(bytes))
     }

@@ -1,4 +1,5 @@
 //! Every cell that stays should be the home of as many slots. A cell gives one run at a time, and takes several.
+//! Which slots a cell has matters too: see [`level`](super::level).
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -13,6 +14,8 @@ use crate::ClusterMap;
 /// A new cell takes its slots from this many at once. Each gives at least that part of a share, though it may then be a
 /// little short itself. So a cell is filled in one round, in a world of any size.
 const GIVERS: u32 = 8;
+/// Slots that differ by no more than this count as equally full.
+const TRIFLING_BYTES: u64 = 1024;
 
 /// Takes in what the cells hold. A move is made in many steps, and the map changes only after the last.
 pub(super) fn learn(survey: &Survey, next: &mut ClusterMap) {
@@ -52,10 +55,13 @@ pub(super) fn plan(survey: &Survey, room: &mut Room, next: &mut ClusterMap) {
     }
     givers.sort_by_key(|&giver| Reverse(giver));
     takers.sort();
-    takers.retain(|&(_, cell)| room.take(survey.seats(cell), 0));
+    // A cell that has room only for crumbs is left alone.
+    let least_bytes = survey.sizes.density(&(0..SLOTS)) * u64::from(fair / GIVERS);
+    takers.retain(|&(_, cell)| room.fits(survey.seats(cell), least_bytes));
     // Shares are rounded, and cells come and go, so there may be slots to place and nobody who is short of them.
     if takers.is_empty() && next.moves.is_empty() && matches!(givers.first(), Some((true, ..))) {
-        let open = next.cells.iter().filter(|(_, it)| it.stage == Stage::Open && room.take(&it.seats, 0));
+        let open =
+            next.cells.iter().filter(|(_, it)| it.stage == Stage::Open && room.fits(&it.seats, least_bytes));
         takers.extend(open.map(|(cell, _)| (count(cell), *cell)).min());
         // That one may have been about to give.
         givers.retain(|&(is_retiring, ..)| is_retiring);
@@ -72,13 +78,23 @@ pub(super) fn plan(survey: &Survey, room: &mut Room, next: &mut ClusterMap) {
         // Each run of a retiring cell must go anyway, and best where it was cut off.
         let rejoins =
             |run: &Run| is_retiring && next.homes.holder(Slot(run.slots.start.saturating_sub(1))) == to;
-        let run =
-            held[&from].iter().max_by_key(|run| (rejoins(run), run.slots.len())).expect("a giver has slots");
+        // Any other cell gives its emptiest slots. The taker may be short of them for having given its fullest away.
+        let density = |run: &Run| survey.sizes.density(&run.slots);
+        let least = held[&from].iter().map(density).min().unwrap_or(0);
+        let is_light = |run: &Run| is_retiring || density(run) <= least + least / 4 + TRIFLING_BYTES;
+        let runs = held[&from].iter().filter(|run| is_light(run));
+        let run = runs.max_by_key(|run| (rejoins(run), run.slots.len())).expect("a giver has slots");
         // A retiring cell's last slots do not each need a move of their own.
         let wanted = if is_retiring { lacks + fair / GIVERS + 1 } else { lacks.max(1) };
         let spare = if count(&from) > fair { spare.max(fair / GIVERS) } else { spare };
         let given = wanted.min(spare).min(run.slots.len() as u32);
-        next.moves.push(Move { slots: run.slots.end - given..run.slots.end, from, to });
+        let fitting = room.most(survey.seats(to)) / density(run).max(1);
+        let given = u64::from(given).min(fitting.max(1)) as u32;
+        let slots = run.slots.end - given..run.slots.end;
+        if !room.take(survey.seats(to), density(run) * u64::from(given)) {
+            continue;
+        }
+        next.moves.push(Move { slots, from, to });
         takers.extend((given < lacks && turn < GIVERS).then_some((has + given, to, turn + 1)));
     }
 }
@@ -101,7 +117,7 @@ mod tests {
         map.homes = SlotMap::founded(3);
         map.homes.learn(Run { holder: CellId(1), version: 1, ..map.homes.run(Slot(SLOTS - 1)) });
         let mut next = map.clone();
-        plan(&Survey::new(&map, &Health::new()), &mut Room::default(), &mut next);
+        plan(&Survey::new(&map, &Health::new(), &Default::default()), &mut Room::default(), &mut next);
         assert_eq!(Vec::from_iter(next.moves.iter().map(|it| (it.from.0, it.to.0))), [(1, 0)]);
     }
 }

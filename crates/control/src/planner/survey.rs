@@ -4,18 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use unzoned_wire::{CellId, NodeId, Stage};
 
+use super::Sizes;
 use crate::report::led_cells;
 use crate::{ClusterMap, Health, LedCell, Member};
 
 pub(super) struct Survey<'a> {
     pub map: &'a ClusterMap,
     pub health: &'a Health,
+    pub sizes: &'a Sizes,
     pub led: BTreeMap<CellId, &'a LedCell>,
 }
 
 impl<'a> Survey<'a> {
-    pub fn new(map: &'a ClusterMap, health: &'a Health) -> Survey<'a> {
-        Survey { map, health, led: led_cells(health) }
+    pub fn new(map: &'a ClusterMap, health: &'a Health, sizes: &'a Sizes) -> Survey<'a> {
+        Survey { map, health, sizes, led: led_cells(health) }
     }
 
     pub fn seats(&self, cell: CellId) -> &'a [NodeId] {

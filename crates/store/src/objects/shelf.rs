@@ -168,7 +168,7 @@ impl Shelf {
         Ok((slots, keys))
     }
 
-    fn existing(&self, from: &[u8]) -> Result<impl Iterator<Item = Result<(Key, bytes::Bytes)>>> {
+    pub(super) fn existing(&self, from: &[u8]) -> Result<impl Iterator<Item = Result<(Key, bytes::Bytes)>>> {
         let heads = self.heads().from(from)?.inspect(|_| progress::advance());
         let heads = heads.filter(|pair| !pair.as_ref().is_ok_and(|(_, head)| head.is_empty()));
         Ok(heads.map(|pair| pair.and_then(|(key, head)| Ok((key_of(&key)?, head)))))

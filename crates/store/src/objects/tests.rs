@@ -292,3 +292,15 @@ fn damage_to_a_value_that_has_been_replaced_is_found() {
     bench.check();
     assert!(matches!(bench.objects.verify(), Err(Trouble::Damaged(_))));
 }
+
+#[test]
+fn slots_are_weighed_without_their_garbage_and_a_crowded_run_by_a_sample() {
+    let bench = Bench::new();
+    bench.fill(0..20_000, 600);
+    bench.write((0..20_000).filter(|number| number % 3 == 0).map(|number| (number, None)), []);
+    for slots in [0..unzoned_base::SLOTS, 1000..3000] {
+        let inside = bench.expected.lock().keys().filter(|key| slots.contains(&key.slot().0)).count();
+        let each = bench.objects.slot_bytes(CELL, slots).unwrap() / inside as u64;
+        assert!((580..700).contains(&each), "{each} bytes");
+    }
+}

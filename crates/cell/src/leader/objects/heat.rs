@@ -168,6 +168,11 @@ impl Heat {
         self.with != 0 && (self.reads + self.writes) * self.fading(now, MIX_SECONDS) > 1.0
     }
 
+    /// Whether it has come from another cell, or its last use followed another within some twenty seconds.
+    pub fn was_used_again(&self) -> bool {
+        self.kept_at.is_some() || self.reads + self.writes > 1.1
+    }
+
     pub fn is_read_mostly(&self) -> bool {
         self.writes <= MAX_COPIED_WRITES_PER_S * MIX_SECONDS
             && self.reads >= 1.5 + READS_PER_COPIED_WRITE * self.writes

@@ -125,10 +125,13 @@ impl Objects {
     #[inline]
     pub fn exchange(&mut self, now: Time, Place(position): Place, value: &mut Option<Value>, logged: Logged) {
         if let Some(nth) = position.checked_sub(self.cache.entries().len()) {
+            self.growth.note_write(self.loans[nth].logged.len as usize, logged.len as usize);
             self.loans[nth].logged = logged;
             return std::mem::swap(&mut self.loans[nth].value, value);
         }
-        self.growth.note(self.cache.entries()[position].logged.len as usize, logged.len as usize);
+        let old_bytes = self.cache.entries()[position].logged.len as usize;
+        self.growth.note(old_bytes, logged.len as usize);
+        self.growth.note_write(old_bytes, logged.len as usize);
         let key = self.cache.exchange(now, position, self.draft.index(), value, logged);
         self.subjects.note_change(key);
     }

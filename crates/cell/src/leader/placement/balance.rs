@@ -63,6 +63,13 @@ impl Balance {
         self.meter.work.add(CROSSING.as_secs_f32() / 16.0);
     }
 
+    /// Tasks that ran here have added so much to the world.
+    pub fn handle_growth(&mut self, cx: &Context, here: CellId, bytes: i64) {
+        if bytes != 0 && cx.layout.nodes.len() > cx.layout.replicas(here).len() {
+            self.meter.added.add(bytes as f32);
+        }
+    }
+
     /// Whether a session that lives here will probably leave after its next task, and so should fetch nothing for good.
     pub fn is_emptying(&self) -> bool {
         self.gathering.as_ref().is_some_and(Gathering::is_open)
@@ -115,7 +122,7 @@ impl Balance {
         let share = self.meter.share_of(tasks_per_s);
         match &mut self.gathering {
             Some(gathering) => gathering.take(share * self.meter.work.per_s),
-            None => self.shedding.take(share * self.meter.strain(), tasks_per_s * took.as_secs_f32(), rng),
+            None => self.shedding.take(share * self.meter.burden(), tasks_per_s * took.as_secs_f32(), rng),
         }
     }
 
@@ -128,7 +135,7 @@ impl Balance {
 
     /// Whether the cell is so much busier than this one that it would shed load.
     pub(super) fn is_fuller(&self, peers: &Peers, cell: CellId) -> bool {
-        let least = self.packing.pressed().max(UNEVEN * self.meter.strain());
+        let least = self.packing.pressed().max(UNEVEN * self.meter.burden());
         peers.heard(cell).is_some_and(|(_, load)| load.busy > least)
     }
 
@@ -152,7 +159,7 @@ impl Balance {
             stuck,
             room,
             crew,
-            busy: self.meter.strain(),
+            busy: self.meter.burden(),
             handler_s: self.meter.handler_s(),
             ..Load::default()
         }
@@ -236,6 +243,7 @@ impl Balance {
             largest_group_per_s: pace * meter.tasks.per_s * meter.share_of(self.largest_per_s),
             work: demand * meter.work.per_s,
             logins: meter.logins,
+            added_bytes_per_s: meter.added.per_s,
             strain: (strain - self.filling.per_s * FILLING.as_secs_f32()).max(strain / 2.0),
             is_unsettled: meter.demand() > 1.01 || meter.keeps.per_s > (meter.tasks.per_s / 4.0).max(100.0),
             bulk: memory.min(1.0).max(2.0 * self.short_of_disk.per_s),

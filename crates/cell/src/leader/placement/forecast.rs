@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use super::load::BULK_BYTES_PER_S;
 use crate::wire::mail::Report;
 
 /// What two leaders together spend on a task's loans. See journal/411-spreading-in-time.md.
@@ -35,6 +36,7 @@ pub(super) struct Forecast {
     /// The share of them that has only lately been added.
     pub growth: f32,
     logins: f32,
+    added_bytes_per_s: f32,
     pub work: f32,
     /// What loans would add, if no two anchors shared a cell.
     crossings: f32,
@@ -53,6 +55,7 @@ impl Forecast {
                 report.crossings_per_s.max(LEAST_CROSSING * report.tasks_per_s) * CROSSING.as_secs_f32();
             sum.largest = sum.largest.max(report.largest_group_per_s);
             sum.bulk += report.bulk;
+            sum.added_bytes_per_s += report.added_bytes_per_s;
             sum.logins += report.logins;
             sum.tasks_per_s += report.tasks_per_s;
         }
@@ -61,6 +64,13 @@ impl Forecast {
 
     pub fn is_rush(&self) -> bool {
         is_rush(self.nodes, self.logins)
+    }
+
+    /// Whether tasks add data so fast that all disks should share it. If they do already, half of that is enough.
+    ///
+    /// Disks that keep up give no sign of how near their limit they are, so this does not go by them.
+    pub fn is_bulk_load(&self, is_on_all: bool) -> bool {
+        self.added_bytes_per_s >= if is_on_all { BULK_BYTES_PER_S / 2.0 } else { BULK_BYTES_PER_S }
     }
 
     /// The share of each cell's thread, memory or disk that the load needs, if it can be shared evenly.

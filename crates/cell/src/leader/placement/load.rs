@@ -11,6 +11,9 @@ const SLOWEST: f32 = 8.0;
 /// Logins, and a rise of the load, count as recent for about this many seconds.
 pub(super) const RECENT_S: f32 = 5.0;
 
+/// Tasks that add so many bytes a second are a *bulk load*, and are as much as one cell's disks should have to take.
+pub(super) const BULK_BYTES_PER_S: f32 = (32 << 20) as f32;
+
 #[derive(Debug, Default)]
 pub(crate) struct LoadMeter {
     pub tasks: Rate,
@@ -23,6 +26,8 @@ pub(crate) struct LoadMeter {
     pub crossings: Rate,
     /// Objects that have come to stay.
     pub keeps: Rate,
+    /// The bytes that its tasks add to the world, if there are other disks that could take them.
+    pub added: Rate,
     /// The seconds of work that would remain if one cell had all the objects that are in use.
     pub work: Rate,
     /// The seconds for which the thread was awake, whether or not it had a core.
@@ -103,6 +108,11 @@ impl LoadMeter {
         self.awake.per_s.max(self.work.per_s)
     }
 
+    /// The same, or the share of its disks that a bulk load takes, if that is more. Cells even this out.
+    pub fn burden(&self) -> f32 {
+        self.strain().max((self.added.per_s / BULK_BYTES_PER_S).min(1.0))
+    }
+
     /// Whether the thread has suddenly got much to do.
     pub fn is_surging(&self) -> bool {
         self.awake_just_now > SURGE.max(2.0 * self.awake.per_s)
@@ -118,6 +128,7 @@ impl LoadMeter {
                 handling,
                 crossings,
                 keeps,
+                added,
                 work,
                 awake,
                 starved,
@@ -131,7 +142,7 @@ impl LoadMeter {
             for (just_now, rate) in [(awake_just_now, &*awake), (work_just_now, &*work)] {
                 *just_now += (1.0 - (-10.0 * seconds).exp()) * (rate.count / seconds - *just_now);
             }
-            [tasks, refusals, handling, crossings, keeps, work, awake, starved]
+            [tasks, refusals, handling, crossings, keeps, added, work, awake, starved]
                 .into_iter()
                 .for_each(|rate| rate.update(seconds));
             *since = now;

@@ -11,6 +11,7 @@
 //! | what belongs together?                     | [`belongings`], [`anchors`]   |
 //! | what should move, and when?                | [`moves`], [`migration`]      |
 //! | how many cells should work?                | [`packing`], [`forecast`]     |
+//! | which of them?                             | [`order`]                     |
 //! | should this cell give up load?             | [`balance`]                   |
 
 mod anchors;
@@ -23,6 +24,7 @@ mod locations;
 mod migration;
 mod moves;
 mod newcomers;
+mod order;
 mod packing;
 mod prefetch;
 mod reach;

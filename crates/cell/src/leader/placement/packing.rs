@@ -1,6 +1,6 @@
 //! Which cells work, and which rest.
 //!
-//! The world's load is packed into as few cells as it needs, in the order of their numbers. The others *rest*: they are
+//! The world's load is packed into as few cells as it needs, in a fixed [order](super::order). The others *rest*: they are
 //! the homes of cold objects, and hand on whatever load they get. Each cell with any load reports to the first, which
 //! decides. Every mail carries the latest decision that its sender knows.
 
@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::forecast::Forecast;
 use super::load::RECENT_S;
+use super::order::CallOrder;
 use crate::leader::Context;
 use crate::leader::peers::Peers;
 use crate::wire::mail::{Crew, Hint, Report};
@@ -34,6 +35,7 @@ const SOON: Duration = Duration::from_secs(30);
 pub(crate) struct Packing {
     /// `None` if every cell works.
     aim: Option<f32>,
+    order: CallOrder,
     crew: Crew,
     /// As of the last round, with since when.
     last_crew: (Crew, Time),
@@ -53,6 +55,7 @@ pub(crate) struct Packing {
 struct Judge {
     full_since: Option<Time>,
     roomy_since: Option<Time>,
+    bulk_since: Option<Time>,
     gathered_at: Option<Time>,
     doublings: u32,
     /// Not while reports have yet to come, nor soon after a crowd.
@@ -72,9 +75,10 @@ struct Measured {
 
 impl Packing {
     pub fn new(cx: &Context) -> Packing {
-        let first = cx.layout.open_cells().next().unwrap_or_default();
+        let order = CallOrder::of(&cx.layout);
+        let first = order.cells().next().unwrap_or_default();
         let usual_tasks_per_s = cx.last_leaders_tasks_per_s as f32;
-        Packing { aim: cx.config.pack_to, first, usual_tasks_per_s, ..Packing::default() }
+        Packing { aim: cx.config.pack_to, order, first, usual_tasks_per_s, ..Packing::default() }
     }
 
     pub fn crew(&self) -> Crew {
@@ -96,22 +100,23 @@ impl Packing {
     }
 
     pub fn works_alone(&self, cell: CellId) -> bool {
-        cell == self.first && self.crew().last <= cell
+        cell == self.first && self.crew().last <= self.order.place(cell)
     }
 
     pub fn works(&self, cell: CellId) -> bool {
-        cell <= self.crew().last.max(self.first)
+        cell == self.first || self.order.place(cell) <= self.crew().last
     }
 
     /// The open cells that work.
     pub fn working<'a>(&'a self, layout: &'a Layout) -> impl Iterator<Item = CellId> {
-        self.candidates(layout).take_while(|&cell| self.works(cell))
+        // The order may be a round older than the layout.
+        let is_silent = move |&cell: &CellId| self.order.place(cell) < self.order.place(self.first);
+        layout.open_cells().filter(move |cell| self.works(*cell) && !is_silent(cell))
     }
 
     /// Those that could, in the order in which they are called on.
-    fn candidates(&self, layout: &Layout) -> impl Iterator<Item = CellId> {
-        let first = self.first;
-        layout.open_cells().skip_while(move |&cell| cell < first)
+    fn candidates(&self) -> impl Iterator<Item = CellId> {
+        self.order.cells().skip_while(|&cell| cell != self.first)
     }
 
     /// A cell whose thread is busier than this sheds load.
@@ -136,7 +141,8 @@ impl Packing {
     pub fn attend(&mut self, cx: &mut Context, peers: &mut Peers, report: Option<Report>) {
         let (now, here, Some(aim)) = (cx.now.time, peers.news().cell, self.aim) else { return };
         self.note_crew(now, &cx.layout);
-        self.first = cx.layout.open_cells().find(|&cell| !peers.is_silent(cell)).unwrap_or(self.first);
+        self.order.follow(&cx.layout);
+        self.first = self.order.cells().find(|&cell| !peers.is_silent(cell)).unwrap_or(self.first);
         let cells = self.working(&cx.layout).count().max(1);
         let interval = ROUND.max(REPORT_GAP * cells as u32);
         self.reports.retain(|_, (at, _)| now - *at < 3 * interval);
@@ -152,23 +158,24 @@ impl Packing {
         let working = self.reports.iter().filter(|(cell, _)| self.works(**cell));
         let mean = working.map(|(_, (_, report))| report.strain).sum::<f32>() / cells as f32;
         let is_calm = self.reports.values().all(|(_, it)| it.strain < FULL * aim && !it.is_unsettled);
-        let last_loaded =
-            self.reports.iter().rfind(|(_, (_, it))| it.strain >= LOADED).map(|(&cell, _)| cell);
-        let loaded = self.candidates(&cx.layout).take_while(|&cell| Some(cell) <= last_loaded).count();
+        let loaded = self.reports.iter().filter(|(_, (_, it))| it.strain >= LOADED).map(|(&cell, _)| cell);
+        let last_loaded = loaded.map(|cell| self.order.place(cell)).filter(|&place| place != Crew::ALL).max();
+        let loaded =
+            self.candidates().take_while(|&cell| Some(self.order.place(cell)) <= last_loaded).count();
         let measured = Measured { mean, is_calm, loaded };
-        let most = self.candidates(&cx.layout).count();
+        let most = self.candidates().count();
         tracing::trace!(?forecast, ?measured);
         if let Some(wanted) = self.judge.review(now, aim, &forecast, measured, (cells, most)) {
             tracing::info!(from = cells, to = wanted, "the load needs another number of cells");
             tracing::debug!(?forecast, ?measured);
             cx.counters.count(if wanted > cells { Event::Spreads } else { Event::Gatherings });
             // If all are needed, so are any that join later.
-            let last = self.candidates(&cx.layout).nth(wanted - 1).unwrap_or(here);
-            let last = if wanted >= most { Crew::ALL } else { last };
+            let last = self.candidates().nth(wanted - 1).unwrap_or(here);
+            let last = if wanted >= most { Crew::ALL } else { self.order.place(last) };
             self.crew = Crew { edition: self.crew.edition.saturating_add(1), last };
             self.note_crew(now, &cx.layout);
             // They learn of it so, and their answers show that load can be sent to them.
-            self.working(&cx.layout).skip(cells).for_each(|cell| peers.hint(cell, Hint::HowBusy));
+            self.candidates().take(wanted).skip(cells).for_each(|cell| peers.hint(cell, Hint::HowBusy));
         }
     }
 
@@ -205,6 +212,12 @@ impl Judge {
             *believes_from = now + SOON;
         }
         if forecast.is_rush() {
+            (self.full_since, self.roomy_since) = (None, None);
+            return (cells < most).then_some(most);
+        }
+        let is_bulk_load = forecast.is_bulk_load(cells >= most);
+        let has_lasted = lasted(&mut self.bulk_since, now, is_bulk_load) >= Some(SPREAD_AFTER);
+        if is_bulk_load && (has_lasted || cells >= most) {
             (self.full_since, self.roomy_since) = (None, None);
             return (cells < most).then_some(most);
         }
@@ -299,6 +312,40 @@ mod tests {
             Some(Report { tasks_per_s: 1e4, work: 10.0, strain: 1.0, ..Report::default() }),
         );
         assert!(packing.works(CellId(cx.layout.births)));
+    }
+
+    #[test]
+    fn a_bulk_load_gets_all_cells_and_keeps_them_though_few_threads_would_do() {
+        let (mut judge, mut cells, calm) =
+            (Judge::default(), 1, Measured { is_calm: true, ..Measured::default() });
+        let after =
+            [(0, 40e6), (1, 40e6), (2, 20e6), (60, 20e6), (61, 1e6), (70, 1e6)].map(|(seconds, added)| {
+                let report =
+                    Report { tasks_per_s: 2000.0, work: 0.3, added_bytes_per_s: added, ..Report::default() };
+                let forecast = Forecast::of(150, [report].iter());
+                cells = judge
+                    .review(Time(seconds * 1_000_000), 0.6, &forecast, calm, (cells, 150))
+                    .unwrap_or(cells);
+                cells
+            });
+        assert_eq!(after, [1, 150, 150, 150, 150, 1]);
+    }
+
+    #[test]
+    fn working_cells_share_no_node_until_they_must() {
+        let Bench { cx, .. } = &mut Bench::new(A);
+        let ring = |cell: u16| Vec::from_iter((cell..cell + 3).map(|at| crate::NodeId(at % 150)));
+        cx.layout = Layout::founded(Vec::new(), (0..150).map(ring).collect(), true).into();
+        let mut packing = Packing::new(cx);
+        let most_on_a_node = [20, 50, 51, 100, 150].map(|cells| {
+            packing.hear(Crew { edition: cells.into(), last: cells - 1 });
+            let mut held = [0; 150];
+            let seats = packing.working(&cx.layout).flat_map(|cell| cx.layout.replicas(cell));
+            seats.for_each(|node| held[usize::from(node.0)] += 1);
+            assert_eq!(held.iter().sum::<u32>(), 3 * cells);
+            held.into_iter().max().unwrap()
+        });
+        assert_eq!(most_on_a_node, [1, 1, 2, 2, 3]);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! A working cell whose thread is nearly full hands a part of its load to idler ones, at once.
+//! A working cell whose thread is nearly full, or that has a bulk load, hands a part of its load to idler ones, at once.
 //!
 //! It pays for its own moves, so a gentle pace would keep it behind for longer. Each look allows half of the excess to go.
 //! That is spent on whatever the latest tasks have used, so the busiest anchors go first and nothing has to be listed.
@@ -61,7 +61,7 @@ impl Shedding {
         peers: &mut Peers,
         rng: &mut impl Rng,
     ) {
-        let (here, ours) = (peers.news().cell, meter.strain());
+        let (here, ours) = (peers.news().cell, meter.burden());
         let others = || working.iter().copied().filter(|&cell| cell != here && !peers.is_quiet(now, cell));
         let heard =
             others().filter_map(|cell| Some((cell, peers.heard(cell).filter(|it| now - it.0 < SETTLING)?)));

@@ -32,7 +32,7 @@ const REST_PER_KEY: Duration = Duration::from_micros(2);
 /// A batch is at least one in this many of those keys. Or else the mover would slow down as the memory fills, and
 /// players could make new keys faster than it moves them, whatever rate it is allowed.
 const SEEN_PER_MOVE: usize = 32;
-/// An object that has been used this lately is better off where it is.
+/// An object that has been used this lately is better off where it is, unless that was its only use, as when it was made.
 const IN_USE_FOR: Duration = Duration::from_secs(10);
 /// How many objects are read from disk before their turn.
 const READ_AHEAD: usize = 64;
@@ -53,8 +53,8 @@ pub(crate) struct Mover {
     /// Guests that should go home.
     leaving: VecDeque<Key>,
     pace: Pace,
-    /// The share of the cell's slots that had yet to go when it last looked, if there was a move.
-    share_to_go: Option<f64>,
+    /// When it last looked, it had slots to give, or was retiring.
+    is_moving: bool,
     /// The cell is retiring, and has come to its last slot. Until then, what is in use leaves by shedding.
     is_clearing_out: bool,
     /// Where in the books a retiring cell looks for more guests.
@@ -139,7 +139,7 @@ impl Mover {
             seen: 0,
             leaving,
             pace: Pace::new(now),
-            share_to_go: None,
+            is_moving: false,
             is_clearing_out: false,
             position: 0,
         }
@@ -216,8 +216,7 @@ impl Mover {
             // Objects that are still here when the last slot goes could not be used, so the guests go before it.
             let order = next_move(cx, &objects.draft);
             let held = objects.draft.books().slots();
-            let share = order.as_ref().map(|it| it.slots.len() as f64 / f64::from(held));
-            self.share_to_go = if is_retiring(cx, objects) { Some(1.0) } else { share };
+            self.is_moving = order.is_some() || is_retiring(cx, objects);
             self.is_clearing_out = is_retiring(cx, objects) && held <= 1;
             if self.is_clearing_out {
                 self.find_guests(cx, objects, peers);
@@ -305,12 +304,15 @@ impl Mover {
         placement: &mut Placement,
     ) {
         let now = cx.now.time;
-        self.pace.advance(now, cx.config.move_bytes_per_s, objects.take_growth(), self.share_to_go);
+        let growth = objects.take_growth();
+        placement.balance.handle_growth(cx, objects.here(), growth.made_bytes);
+        self.pace.advance(now, cx.config.move_bytes_per_s, self.is_moving.then_some(growth));
         let (mut position, mut skips) = (0, 0);
         while let Some(key) =
             self.leaving.get(position).filter(|_| position < READ_AHEAD && skips < SKIPS_AT_A_TIME)
         {
-            let last_used = objects.cached(key).and_then(|entry| entry.heat.last_used);
+            let heat = objects.cached(key).map(|entry| &entry.heat).filter(|heat| heat.was_used_again());
+            let last_used = heat.and_then(|heat| heat.last_used);
             let stays = !self.is_clearing_out && last_used.is_some_and(|at| now - at < IN_USE_FOR);
             let Some(home) = home_for(now, objects, peers, key, self.is_clearing_out).filter(|_| !stays)
             else {
@@ -394,6 +396,22 @@ mod tests {
             most = most.max(titles);
         }
         most
+    }
+
+    #[test]
+    fn an_object_that_has_only_just_been_made_follows_its_slot_and_one_that_is_in_use_stays() {
+        let Bench { cx, objects, peers } = &mut Bench::new(A);
+        let (now, keys) = (cx.now.time, [1, 2].map(|uses| (Key::new("y", &format!("~0.{uses}")), uses)));
+        for (key, uses) in &keys {
+            objects.write(now, key.clone(), Some(unzoned_api::host::Value::new("value".into())));
+            objects.load(cx, key).heat.note_uses(now, unzoned_api::host::Access::Write, *uses);
+        }
+        let (mut mover, mut placement) = (Mover::new(now, 0), Placement::new(cx, Vec::new()));
+        mover.listing = Some(Listing { to: B, unasked: None, answer: None });
+        mover.handle_listed(0, 0..1, Vec::new());
+        cx.now.time = now + Duration::from_millis(10);
+        mover.work(cx, objects, peers, &mut placement);
+        assert_eq!(Vec::from_iter(placement.take_gifts().map(|gift| gift.key)), [keys[0].0.clone()]);
     }
 
     #[test]

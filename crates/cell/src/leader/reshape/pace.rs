@@ -1,6 +1,7 @@
-//! How fast the mover may send: at the configured rate, and on top of that what tasks add to the slots that have yet to go.
+//! How fast the mover may send: at the configured rate, and on top of that what tasks add to the cell meanwhile.
 //!
-//! Without the second part, a move would take exponentially longer once tasks add faster than that rate. With it, the
+//! Without the second part, a move would take exponentially longer once tasks add faster than that rate, and a cell that
+//! gets all new objects could not give them away as fast. With it, the
 //! mover exceeds the rate by no more bytes than they have added, and no faster than they did in their busiest second.
 
 use std::time::Duration;
@@ -35,11 +36,11 @@ impl Pace {
         Pace { allowed_at: now, ..Pace::default() }
     }
 
-    /// The cell has grown so since the last call, and this `share` of that has to go. None at all ends the move.
-    pub fn advance(&mut self, now: Time, configured_per_s: u64, growth: Growth, share: Option<f64>) {
+    /// The cell has grown so since the last call. `None` ends the move.
+    pub fn advance(&mut self, now: Time, configured_per_s: u64, growth: Option<Growth>) {
         let elapsed_s = (now - std::mem::replace(&mut self.allowed_at, now)).as_secs_f64();
-        self.gain = share.map_or_else(Gain::default, |share| {
-            let gained = share * (MOVE_BYTES * growth.objects as f64 + growth.bytes as f64);
+        self.gain = growth.map_or_else(Gain::default, |growth| {
+            let gained = MOVE_BYTES * growth.objects as f64 + growth.bytes as f64;
             let per_s = self.gain.per_s * (-elapsed_s).exp() + gained;
             Gain { unsent: self.gain.unsent + gained, per_s, most_per_s: self.gain.most_per_s.max(per_s) }
         });
@@ -85,25 +86,29 @@ mod tests {
     use super::*;
 
     /// How many empty objects go in ten seconds, at ten a second, if tasks add so many in each millisecond.
-    fn sent(share: Option<f64>, added: impl Fn(u64) -> i64) -> usize {
+    fn sent(is_moving: bool, added: impl Fn(u64) -> i64) -> usize {
         let mut pace = Pace::new(Time(0));
         let each = |ms| {
-            pace.advance(Time(1000 * ms), 10 * 1024, Growth { objects: added(ms), bytes: 0 }, share);
+            pace.advance(
+                Time(1000 * ms),
+                10 * 1024,
+                is_moving.then(|| Growth { objects: added(ms), ..Growth::default() }),
+            );
             (0..).take_while(|_| pace.take(0)).count()
         };
         (0..10_000).map(each).sum()
     }
 
     #[test]
-    fn the_rate_is_exceeded_by_what_tasks_have_added_to_the_slots_that_go_and_by_no_more() {
+    fn the_rate_is_exceeded_by_what_tasks_have_added_during_a_move_and_by_no_more() {
         let early = |ms| i64::from(ms < 1000);
-        for (share, expected) in [(None, 100), (Some(0.0), 100), (Some(0.5), 600), (Some(1.0), 1100)] {
-            assert!(sent(share, early).abs_diff(expected) <= 5, "{share:?}: {}", sent(share, early));
+        for (is_moving, expected) in [(false, 100), (true, 1100)] {
+            assert!(sent(is_moving, early).abs_diff(expected) <= 5, "{}", sent(is_moving, early));
         }
     }
 
     #[test]
     fn objects_that_are_made_and_deleted_do_not_raise_the_rate() {
-        assert!(sent(Some(1.0), |ms| if ms % 20 < 10 { 1 } else { -1 }) <= 111);
+        assert!(sent(true, |ms| if ms % 20 < 10 { 1 } else { -1 }) <= 111);
     }
 }
