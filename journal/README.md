@@ -277,3 +277,4 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [630](630-one-account-of-a-disk.md) One account of a disk, and what gives way when it fills
 - [640](640-sharing-data-by-its-bytes.md) Sharing data out by its bytes, and what the same names for every attempt would take
 - [641](641-which-cells-work.md) Which cells work, and how many for a bulk load
+- [642](642-replicas-that-get-nowhere.md) One rule for replicas that get nowhere

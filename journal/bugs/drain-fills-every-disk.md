@@ -18,6 +18,8 @@ The retiring cell's own replicas free their space only later.
 - **A cell that cannot retire is treated as one that stays,** so its replicas leave a draining node like any others. A spare with room then lets the drain end.
 - **What waits is said, by one rule** (`planner/waits.rs`): a step that does nothing, and would do something with endless disks, waits for room. The map has the sentence, with the nodes that lack it, and `status` and `drain` print it. That covers rebuilds, births and more replicas too.
 
+With the same scripts no node stops, and both commands say what waits. If a disk fills meanwhile all the same, movers send nothing more to its cells.
+
 To refuse the drain was the other way. But room can go after the order is given, and a lowered share cannot be refused.
 
 ## What it cost

@@ -17,6 +17,7 @@ mod founding;
 #[doc(hidden)]
 pub mod fuzzing;
 pub mod generation;
+mod headway;
 pub mod local;
 mod map;
 mod memory;
@@ -39,6 +40,7 @@ pub use etcd::map_in_etcd;
 pub use etcd_term::EtcdTerm;
 pub use files::write_progress;
 pub use founding::order_world;
+pub use headway::Headway;
 pub use map::{ClusterId, ClusterMap, Member, Profile};
 pub use memory::{has_joined, saved_map};
 pub use planner::{Planner, Policy};

@@ -36,6 +36,12 @@ pub struct Report {
     /// The other cells of which it has data.
     #[serde(default)]
     pub learning: Vec<CellId>,
+    /// The cells in which its replica is behind, and takes no snapshot or log for want of room.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lacks_room: Vec<CellId>,
+    /// Those in which it is behind and [gets no further](crate::Headway), for any reason.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stalled: Vec<CellId>,
     /// The cells of which it has data though it is not among their holders, each with the edition that says so.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub new_holder: Vec<(CellId, u64)>,
@@ -104,6 +110,8 @@ impl Report {
         let learns = |status: &&&Status| status.role == Role::Recovering && status.has_data;
         let mut learning: Vec<CellId> = replicas.iter().filter(learns).map(|status| status.cell).collect();
         learning.sort();
+        let mut lacks_room = Vec::from_iter(replicas.iter().filter_map(|it| it.lacks_bytes.map(|_| it.cell)));
+        lacks_room.sort();
         let mut new_holder = Vec::from_iter(replicas.iter().filter_map(|it| Some((it.cell, it.new_holder?))));
         new_holder.sort();
         let mut objections =
@@ -125,7 +133,7 @@ impl Report {
             .collect();
         led.sort_by_key(|led| led.cell);
         led.iter_mut().for_each(|led| led.voters.sort());
-        Report { led, voting, learning, new_holder, petitions, objections, ..Report::default() }
+        Report { led, voting, learning, lacks_room, new_holder, petitions, objections, ..Report::default() }
     }
 }
 

@@ -28,6 +28,8 @@ struct World {
     /// The bytes in each slot, if leaders tell of them.
     bytes: Vec<u64>,
     moved_bytes: u64,
+    /// What is wrong with some replicas, as their nodes tell it.
+    ailment: fn(NodeId, &mut Report),
 }
 
 impl World {
@@ -35,7 +37,18 @@ impl World {
     fn registered(zones: &str, policy: Policy) -> World {
         let (planner, map) = (Planner::new(policy), ClusterMap::new(ClusterId(1)));
         let (live, voters, homes, room, bytes, moved_bytes) = Default::default();
-        let mut world = World { planner, map, now: Time(0), live, voters, homes, room, bytes, moved_bytes };
+        let mut world = World {
+            planner,
+            map,
+            now: Time(0),
+            live,
+            voters,
+            homes,
+            room,
+            bytes,
+            moved_bytes,
+            ailment: |_, _| {},
+        };
         zones.chars().for_each(|zone| world.join(zone, 4));
         world
     }
@@ -134,6 +147,7 @@ impl World {
         for (id, report) in &mut health {
             let cells = report.voting.iter().map(|&cell| (cell, CELL_BYTES)).collect();
             report.space = self.room.get(id).map(|&room_bytes| Space { room_bytes, cells });
+            (self.ailment)(*id, report);
         }
         health
     }
@@ -465,6 +479,53 @@ fn new_nodes_relieve_disks_that_have_no_room_for_a_new_cell() {
         world.reshape();
         assert!(world.map.cells.len() > 3);
     }
+}
+
+const LACKS_ROOM: fn(NodeId, &mut Report) = |id, it| it.lacks_room.extend((id.0 == 2).then_some(CellId(0)));
+const IS_STALLED: fn(NodeId, &mut Report) = |id, it| it.stalled.extend((id.0 == 2).then_some(CellId(0)));
+
+#[test]
+fn a_voter_that_gets_nowhere_is_replaced_at_once_if_it_lacks_room_and_otherwise_like_a_node_that_is_away() {
+    for (ailment, patience_s) in [(LACKS_ROOM, 0), (IS_STALLED, 60)] {
+        let mut world = with_one_cell_each(4, GIB);
+        world.ailment = ailment;
+        assert_eq!((world.pass(patience_s), world.pass(1)), (0, 1));
+        assert_eq!(world.rebuilds(), [(CellId(0), NodeId(1), NodeId(4))]);
+    }
+}
+
+#[test]
+fn a_node_whose_replica_has_stalled_is_not_soon_given_its_share_back() {
+    let mut world = with_one_cell_each(4, GIB);
+    world.ailment = IS_STALLED;
+    world.heal();
+    assert_eq!(world.cells_of(NodeId(2)).count(), 2);
+    world.ailment = |_, _| {};
+    world.pass(600);
+    assert_eq!(world.cells_of(NodeId(2)).count(), 3);
+}
+
+#[test]
+fn the_map_says_why_a_replica_that_gets_nowhere_cannot_be_replaced() {
+    let cases =
+        [(3, GIB, &[][..], "every node has one"), (4, GIB, &[3], "no majority"), (4, 1, &[], "room on n4")];
+    for (nodes, room_bytes, dead, why) in cases {
+        let mut world = with_one_cell_each(nodes, room_bytes);
+        world.ailment = LACKS_ROOM;
+        world.lose(dead);
+        world.pass(5);
+        assert!(world.rebuilds().is_empty() && world.map.waits[0].contains(why), "{:?}", world.map.waits);
+    }
+}
+
+#[test]
+fn a_node_that_stays_full_gives_up_one_replica_at_a_time() {
+    let mut world = with_one_cell_each(6, GIB);
+    world.room.insert(NodeId(2), 0);
+    assert_eq!((world.pass(60), world.pass(1)), (0, 1));
+    world.pass(1);
+    world.reshape();
+    assert_eq!(world.cells_of(NodeId(2)).count(), 2);
 }
 
 const GIB: u64 = 1 << 30;

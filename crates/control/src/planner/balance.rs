@@ -8,13 +8,13 @@ use super::{Room, Survey};
 use crate::placement::{Burdens, zone_mates};
 use crate::{ClusterMap, Member};
 
-/// Moves replicas off draining nodes, out of crowded zones, and then from the fullest nodes to the emptiest. A node
+/// Moves replicas off draining nodes and full ones, out of crowded zones, and then from the fullest nodes to the emptiest. A node
 /// takes one at a time.
 ///
 /// If the birth or the retirement of cells `is_held_up` for want of room, this may be what makes some.
 pub(super) fn move_replicas(survey: &Survey, room: &mut Room, is_held_up: bool, next: &mut ClusterMap) {
     let map = survey.map;
-    let mut taking = survey.taking();
+    let (mut taking, mut overfull) = (survey.taking(), survey.stalls.overfull().clone());
     let (takers, surplus) = (survey.takers(), if is_held_up { Vec::new() } else { survey.surplus() });
     // While cells come and go, it is too early to say who has too much.
     let is_steady = is_held_up
@@ -22,7 +22,8 @@ pub(super) fn move_replicas(survey: &Survey, room: &mut Room, is_held_up: bool, 
     let mut burdens = Burdens::of(map);
     // Usually there are none, and the cells need not each look through all the nodes.
     let short_of_share = |burdens: &Burdens| -> Vec<&Member> {
-        takers.iter().copied().filter(|it| burdens.held(it.id) < it.share() * map.replicas).collect()
+        let is_short = |it: &&Member| burdens.held(it.id) < it.share() * map.replicas;
+        takers.iter().copied().filter(is_short).collect()
     };
     let mut short = short_of_share(&burdens);
     let sharers = survey.sharers();
@@ -34,25 +35,28 @@ pub(super) fn move_replicas(survey: &Survey, room: &mut Room, is_held_up: bool, 
         }
         let seated: Vec<&Member> = wish.seats.iter().filter_map(|&id| map.member(id)).collect();
         let draining = seated.iter().position(|member| member.draining);
+        let full = seated.iter().position(|member| overfull.contains(&member.id));
         // A leader stays where it is, unless it must go.
         let fullest =
             (1..seated.len()).max_by_key(|&seat| burdens.fullness(seated[seat], 0)).filter(|_| is_steady);
         let crowded = (1..seated.len())
             .filter(|&seat| has_roomier_zone(&seated, seat, &zones))
             .max_by_key(|&seat| burdens.fullness(seated[seat], 0));
-        let Some(seat) = draining.or(crowded).or(fullest) else { continue };
+        let Some(seat) = draining.or(full).or(crowded).or(fullest) else { continue };
         let mut staying = seated.clone();
         let leaving = staying.remove(seat);
         let is_better = |taker: &&Member| {
             let (mates, mates_now) = (zone_mates(&staying, taker), zone_mates(&staying, leaving));
             match crowded {
                 _ if leaving.draining => true,
+                _ if survey.stalls.is_avoided(taker.id) => false,
+                _ if full.is_some() => mates <= mates_now,
                 Some(_) => mates < mates_now,
                 None => mates <= mates_now && burdens.fullness(taker, 1) < burdens.fullness(leaving, 0),
             }
         };
         let candidates = match crowded {
-            _ if leaving.draining => &takers,
+            _ if leaving.draining || full.is_some() => &takers,
             Some(_) => &sharers,
             None => &short,
         };
@@ -62,6 +66,7 @@ pub(super) fn move_replicas(survey: &Survey, room: &mut Room, is_held_up: bool, 
         if taking.insert(newcomer.id) {
             super::reseat(next, survey, *cell, seat, newcomer.id);
             burdens.shift(leaving.id, newcomer.id);
+            overfull.remove(&leaving.id);
             short = short_of_share(&burdens);
         }
     }

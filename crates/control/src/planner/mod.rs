@@ -4,7 +4,7 @@
 //! registering ──enough nodes──> founded ──every cell has been whole──> opened
 //! ```
 //!
-//! From then on, a lost node's replicas come first ([`rebuilds`]). While no node is missing, cells get the
+//! From then on, a lost node's replicas, and those that get nowhere ([`stalls`]), come first ([`rebuilds`]). While no node is missing, cells get the
 //! [`replicas`] that were asked for, are born and retired ([`lives`]), [`slots`] follow, and bytes ([`level`]), replicas ([`balance`]) and
 //! [`leads`] are evened out. The cells' [`rolls`] are kept at all times. No step sends a node more than it has [`room`] for, and
 //! operators are told what [`waits`].
@@ -24,6 +24,7 @@ mod rolls;
 mod room;
 mod sizes;
 mod slots;
+mod stalls;
 mod survey;
 mod waits;
 
@@ -35,10 +36,11 @@ use unzoned_wire::{CellId, Era, Layout, NodeId, Stage, Time, Wish};
 use self::relapses::Relapses;
 use self::room::Room;
 use self::sizes::Sizes;
+use self::stalls::Stalls;
 use self::survey::Survey;
 use crate::map::MAX_CELLS;
 use crate::placement;
-use crate::{ClusterMap, Health, Report};
+use crate::{ClusterMap, Health};
 
 /// A planner that was not called for this long was paused or cut off, and cannot say who else was.
 const LONGEST_BLINK: Duration = Duration::from_secs(5);
@@ -54,7 +56,7 @@ pub struct Policy {
     pub restored: bool,
     /// The time of day for a world that this planner founds, in microseconds since 1970.
     pub founded_us: Option<u64>,
-    /// How long a node may stay away before its replicas are rebuilt elsewhere.
+    /// How long a node may stay away or full, or a replica may get nowhere, before that is rebuilt elsewhere.
     pub replace_after: Duration,
     /// The most replicas that one node is given to rebuild at once, and the most that it is to send.
     pub rebuilds_per_node: usize,
@@ -85,6 +87,7 @@ pub struct Planner {
     away_since: BTreeMap<NodeId, (Time, Duration)>,
     relapses: Relapses,
     sizes: Sizes,
+    stalls: Stalls,
     last_called: Time,
     /// The live nodes' shares, and since when they have been these.
     shares: (Vec<(NodeId, usize)>, Time),
@@ -100,6 +103,7 @@ impl Planner {
             away_since: BTreeMap::new(),
             relapses: Relapses::default(),
             sizes: Sizes::default(),
+            stalls: Stalls::default(),
             last_called: Time(0),
             shares: Default::default(),
             leader_moved_at: Time(0),
@@ -114,10 +118,11 @@ impl Planner {
         let health = &*cut_off::sift(map, health);
         let health = &*self.relapses.sift(now, map, health);
         self.take_attendance(now, map, health);
-        let mut sizes = std::mem::take(&mut self.sizes);
+        let (mut sizes, mut stalls) = (std::mem::take(&mut self.sizes), std::mem::take(&mut self.stalls));
         sizes.learn(now, health);
-        let next = self.decide(now, &Survey::new(map, health, &sizes));
-        self.sizes = sizes;
+        stalls.learn(now, map, health, self.policy.replace_after);
+        let next = self.decide(now, &Survey::new(map, health, &sizes, &stalls));
+        (self.sizes, self.stalls) = (sizes, stalls);
         next
     }
 
@@ -167,12 +172,12 @@ impl Planner {
     fn tend(&mut self, now: Time, survey: &Survey, next: &mut ClusterMap) {
         let lost = self.give_up_on_lost(now, survey, next);
         let mut waits = Vec::new();
-        if next.cells == survey.map.cells && (!lost.is_empty() || survey.health.values().any(Report::is_full))
-        {
+        if next.cells == survey.map.cells && (!lost.is_empty() || !survey.stalls.hopeless().is_empty()) {
             let rebuild = |survey: &Survey, room: &mut Room, next: &mut ClusterMap| {
                 rebuilds::start(survey, room, &lost, self.policy.rebuilds_per_node, next)
             };
             waits.extend(waits::attempt("Rebuilding a replica", rebuild, survey, next));
+            waits.extend(rebuilds::obstacles(survey));
         }
         for step in [slots::learn, lives::advance, lives::release] {
             if next == survey.map {

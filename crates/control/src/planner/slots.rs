@@ -117,7 +117,11 @@ mod tests {
         map.homes = SlotMap::founded(3);
         map.homes.learn(Run { holder: CellId(1), version: 1, ..map.homes.run(Slot(SLOTS - 1)) });
         let mut next = map.clone();
-        plan(&Survey::new(&map, &Health::new(), &Default::default()), &mut Room::default(), &mut next);
+        plan(
+            &Survey::new(&map, &Health::new(), &Default::default(), &Default::default()),
+            &mut Room::default(),
+            &mut next,
+        );
         assert_eq!(Vec::from_iter(next.moves.iter().map(|it| (it.from.0, it.to.0))), [(1, 0)]);
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use unzoned_wire::{CellId, NodeId, Stage};
 
-use super::Sizes;
+use super::{Sizes, Stalls};
 use crate::report::led_cells;
 use crate::{ClusterMap, Health, LedCell, Member};
 
@@ -12,12 +12,13 @@ pub(super) struct Survey<'a> {
     pub map: &'a ClusterMap,
     pub health: &'a Health,
     pub sizes: &'a Sizes,
+    pub stalls: &'a Stalls,
     pub led: BTreeMap<CellId, &'a LedCell>,
 }
 
 impl<'a> Survey<'a> {
-    pub fn new(map: &'a ClusterMap, health: &'a Health, sizes: &'a Sizes) -> Survey<'a> {
-        Survey { map, health, sizes, led: led_cells(health) }
+    pub fn new(map: &'a ClusterMap, health: &'a Health, sizes: &'a Sizes, stalls: &'a Stalls) -> Survey<'a> {
+        Survey { map, health, sizes, stalls, led: led_cells(health) }
     }
 
     pub fn seats(&self, cell: CellId) -> &'a [NodeId] {
