@@ -59,6 +59,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [386](386-live-queries.md) Live queries: the first design
 - [460](460-live-queries.md) Live queries
 - [610](610-what-a-live-query-depends-on.md) What a live query depends on
+- [611](611-what-watches-may-hold.md) What watches may hold
 - [461](461-timing-the-market.md) Timing the market
 
 ## Players and gateways

@@ -14,7 +14,7 @@ use unzoned_wire::feed::{Round, SubscriptionId, TICK};
 
 use crate::context::Context;
 use crate::feeds::Feeds;
-use crate::{ConnectionId, Event};
+use crate::{ConnectionId, Event, room};
 
 /// About how much one poll sends to one connection. The driver can then say whether it has room for more. All the
 /// values that a watcher has waited for could overflow its backlog, or put it in debt for half a minute.
@@ -28,6 +28,8 @@ pub(crate) struct Audiences {
     alarms: BTreeSet<(Time, SubscriptionId)>,
     /// Connections whose clients are not taking what they have been sent, or have had more than their rate allows.
     stalled: SaltedSet<ConnectionId>,
+    /// Of all audiences.
+    bytes: usize,
 }
 
 struct Audience {
@@ -40,6 +42,16 @@ struct Audience {
     round: Round,
     watchers: BTreeMap<ConnectionId, Watcher>,
     alarm: Option<Time>,
+    /// What a live query's runner holds for it, besides the value.
+    runner_bytes: usize,
+    /// All watchers have been stalled since the value came, so a live query need not run.
+    is_paused: bool,
+}
+
+impl Audience {
+    fn bytes(&self) -> usize {
+        room::subscription_bytes(&self.key) + self.value.as_ref().map_or(0, Bytes::len) + self.runner_bytes
+    }
 }
 
 struct Watcher {
@@ -71,6 +83,21 @@ pub(crate) struct Past {
 }
 
 impl Audiences {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The part of an audience's bytes that is put down to each of its watchers.
+    pub fn share(&self, (key, view): (&Key, ViewId)) -> usize {
+        let audience = &self.all[&self.ids[&(key.clone(), view)]];
+        audience.bytes() / audience.watchers.len()
+    }
+
+    pub fn set_runner_bytes(&mut self, id: SubscriptionId, bytes: usize) {
+        let Some(audience) = self.all.get_mut(&id) else { return };
+        self.bytes = self.bytes + bytes - std::mem::replace(&mut audience.runner_bytes, bytes);
+    }
+
     /// The watcher is sent nothing until it has been allowed. `subscribe` is given the audience's subscription, if it has one.
     pub fn join(
         &mut self,
@@ -83,7 +110,8 @@ impl Audiences {
         let id = subscribe(self.ids.get(&(key.clone(), view)).copied(), feeds);
         self.ids.insert((key.clone(), view), id);
         let audience = self.all.entry(id).or_insert_with(|| {
-            let (value, edition, round, watchers, alarm) = Default::default();
+            let (value, edition, round, watchers, alarm, runner_bytes, is_paused) = Default::default();
+            self.bytes += room::subscription_bytes(key);
             Audience {
                 key: key.clone(),
                 text: key.as_str().into(),
@@ -93,6 +121,8 @@ impl Audiences {
                 round,
                 watchers,
                 alarm,
+                runner_bytes,
+                is_paused,
             }
         });
         let watcher = Watcher {
@@ -138,6 +168,7 @@ impl Audiences {
             if let Some(at) = audience.alarm {
                 self.alarms.remove(&(at, id));
             }
+            self.bytes -= audience.bytes();
             self.ids.remove(&(audience.key.clone(), audience.view));
             self.all.remove(&id);
             feeds.cancel(id);
@@ -174,7 +205,9 @@ impl Audiences {
         let Some(audience) = self.all.get_mut(&id) else { return };
         // A change that the view hides must not give itself away by a message.
         if audience.edition == 0 || audience.value != value {
+            self.bytes -= audience.bytes();
             (audience.value, audience.edition) = (value, audience.edition + 1);
+            self.bytes += audience.bytes();
         } else if audience.round == round {
             return;
         }
@@ -207,14 +240,14 @@ impl Audiences {
     }
 
     /// Sends the values that are due, and says when more are.
-    pub fn poll(&mut self, now: Time, context: &mut Context) -> Option<Time> {
+    pub fn poll(&mut self, now: Time, feeds: &mut Feeds, context: &mut Context) -> Option<Time> {
         let (mut sent_bytes, mut later) = (SaltedMap::<ConnectionId, usize>::default(), Vec::new());
         while let Some(&(due_at, id)) = self.alarms.first().filter(|(at, _)| *at <= now) {
             self.alarms.pop_first();
-            let Audience { text, value, edition, round, watchers, alarm, .. } =
+            let Audience { text, value, edition, round, watchers, alarm, is_paused, .. } =
                 self.all.get_mut(&id).expect("an alarm goes with its audience");
             *alarm = None;
-            for (&who, watcher) in watchers {
+            for (&who, watcher) in watchers.iter_mut() {
                 if watcher.edition == *edition || !watcher.may_see(now, *round) || self.stalled.contains(&who)
                 {
                     continue;
@@ -234,6 +267,13 @@ impl Audiences {
                 (watcher.edition, watcher.next_at) = (*edition, now + TICK);
                 context.counters.count(Event::ChangesSent);
                 context.say(who, ServerMessage::Changed { key: text.clone(), value: value.clone() });
+            }
+            let goes_without = |(who, it): (_, &Watcher)| {
+                it.edition != *edition && (*is_paused || self.stalled.contains(who))
+            };
+            if watchers.iter().all(goes_without) != *is_paused {
+                *is_paused ^= true;
+                feeds.wishes.set_paused(id, *is_paused);
             }
             later.extend(alarm.map(|at| (at, id)));
         }

@@ -46,8 +46,9 @@ pub struct Config {
     pub total_bytes: usize,
     /// The most objects that one connection may watch.
     pub connection_watches: usize,
-    /// The same, for all connections together. The objects that live queries have read are held to it too, by themselves.
-    pub total_watches: usize,
+    /// The memory for all watches together, with their values and what live queries have read. Beyond it, the accounts that
+    /// hold the most lose watches.
+    pub watch_bytes: usize,
     /// How many of one connection's watches may be of live queries. A player chooses the arguments, so each may need its own runs.
     pub connection_queries: usize,
     /// How many gateways of this node, numbered from 0, share their runs of live queries.
@@ -84,7 +85,7 @@ impl Default for Config {
             connection_bytes: 4 << 20,
             total_bytes: 256 << 20,
             connection_watches: 256,
-            total_watches: 1 << 20,
+            watch_bytes: 1 << 30,
             connection_queries: 8,
             shards: 1,
             watch_recheck: Duration::from_secs(4),

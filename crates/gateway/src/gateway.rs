@@ -333,7 +333,9 @@ impl Gateway {
         match body {
             Body::Want(id, wish, round) => self.live.handle_want(now.time, (from, id), wish, round),
             Body::Cancel(id) => self.live.handle_cancel((from, id), &mut self.feeds),
-            Body::Update(update) => {
+            Body::Pause(id, is_paused) => self.live.handle_pause(now.time, (from, id), is_paused),
+            Body::Update(update, runner_bytes) => {
+                self.watches.set_runner_bytes(update.id, runner_bytes);
                 self.watches.handle_update(now.time, update, &mut self.feeds, &mut self.context)
             }
         }
@@ -422,9 +424,12 @@ impl Gateway {
         for cell in self.feeds.fall_back_on_homes(now.time, self.context.cells.layout()) {
             self.live.handle_lost(now.time, cell, &mut self.feeds);
         }
-        let live_at = self.live.poll(now, &mut self.context);
+        let account_of = |id| self.connections.get(&id).map_or("", |it| &*it.connection.account);
+        self.watches.make_room(account_of, &mut self.feeds, &mut self.context);
         let asker = |id| self.connections.get(&id)?.connection.asker();
         let watches_at = self.watches.poll(now, asker, &mut self.feeds, &mut self.context);
+        self.pass_notes(now);
+        let live_at = self.live.poll(now, &mut self.context);
         let listeners_at = self.listeners.poll(now.time, &mut self.feeds, &mut self.context);
         let feeds_at = self.feeds.poll(now, &mut self.context);
         self.push_at = [watches_at, listeners_at, live_at, feeds_at].into_iter().flatten().min();

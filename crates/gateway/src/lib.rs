@@ -31,6 +31,7 @@ mod output;
 mod pace;
 mod paths;
 mod pause;
+mod room;
 mod schedule;
 mod session;
 mod sources;

@@ -20,6 +20,8 @@ const LOG_PARTS: u64 = 5;
 const MAX_CHECKPOINT_BYTES: u64 = 96 << 20;
 const MAX_RETAINED_BYTES: u64 = 96 << 20;
 const LEAST_DEFAULT_BYTES: u64 = 32 << 20;
+/// Enough for 30,000 watches of small objects that are all different, so that a small budget does not shut players out.
+const LEAST_WATCH_BYTES: u64 = 64 << 20;
 /// Huge pages are faster, but those that are partly used add some hundreds of megabytes to a node.
 const HUGE_PAGES_FROM_BYTES: u64 = 2 << 30;
 
@@ -81,6 +83,11 @@ impl Budget {
     /// These come on top of the budget. The least is what one player may leave unread.
     pub fn gateway_buffers(self, gateways: usize) -> u64 {
         (self.0 / 8 / gateways as u64).clamp(16 << 20, 256 << 20)
+    }
+
+    /// So do these.
+    pub fn gateway_watches(self, gateways: usize) -> u64 {
+        (self.0 / 4).max(LEAST_WATCH_BYTES) / gateways as u64
     }
 }
 

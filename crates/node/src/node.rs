@@ -374,6 +374,7 @@ fn gateway(
         moves: default.moves.filter(|_| !config.no_player_moves),
         reaches: logic.reaches(),
         shards: shards as u16,
+        watch_bytes: config.budget().gateway_watches(shards) as usize,
         ..default
     };
     let id = GatewayId { node: control.id(), shard };

@@ -19,7 +19,6 @@ pub(super) struct Inputs {
     all: SaltedMap<SubscriptionId, Input>,
     /// What each query's last run has read.
     reads: SaltedMap<QueryId, Vec<SubscriptionId>>,
-    total_reads: usize,
 }
 
 struct Input {
@@ -40,11 +39,6 @@ impl Inputs {
         self.all.contains_key(&id)
     }
 
-    /// Of all queries but this one.
-    pub fn reads_besides(&self, query: QueryId) -> usize {
-        self.total_reads - self.reads.get(&query).map_or(0, Vec::len)
-    }
-
     /// Replaces what the query depends on. Objects that are new here are looked for at `cell` first.
     pub fn set(&mut self, query: QueryId, reads: Vec<(Key, Digest)>, cell: CellId, feeds: &mut Feeds) {
         let mut ids = Vec::from_iter(reads.into_iter().map(|(key, digest)| {
@@ -56,7 +50,6 @@ impl Inputs {
         }));
         ids.sort_unstable();
         let before = self.reads.remove(&query).unwrap_or_default();
-        self.total_reads = self.total_reads + ids.len() - before.len();
         for id in before.into_iter().filter(|id| ids.binary_search(id).is_err()) {
             let input = self.all.get_mut(&id).expect("an input stays while it is read");
             input.readers.remove(&query);

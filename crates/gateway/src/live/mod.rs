@@ -16,6 +16,7 @@ mod inputs;
 mod leaders;
 mod places;
 mod runner;
+mod window;
 
 use unzoned_api::Key;
 use unzoned_api::host::{SaltedMap, ViewId};
@@ -36,7 +37,10 @@ pub(crate) enum Body {
     /// Answered by an update of this round, even if the subscription exists and nothing has changed.
     Want(SubscriptionId, Wish, Round),
     Cancel(SubscriptionId),
-    Update(Update),
+    /// While a subscription is paused, a change of what the query has read is no reason to run it.
+    Pause(SubscriptionId, bool),
+    /// With the memory that the query takes at its runner, besides its reply.
+    Update(Update, usize),
 }
 
 #[derive(Clone, Debug)]
@@ -74,6 +78,13 @@ impl Wishes {
         let wish = Wish { is_judge: std::mem::take(&mut kept.is_judge), ..kept.clone() };
         self.notes.push((self.runner_of(&wish.key), Body::Want(id, wish, round)));
         true
+    }
+
+    /// Does nothing if the subscription is not a query's.
+    pub fn set_paused(&mut self, id: SubscriptionId, is_paused: bool) {
+        if let Some(wish) = self.all.get(&id) {
+            self.notes.push((self.runner_of(&wish.key), Body::Pause(id, is_paused)));
+        }
     }
 
     pub fn cancel(&mut self, id: SubscriptionId) {

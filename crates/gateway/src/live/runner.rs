@@ -4,21 +4,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use unzoned_api::host::{Rejection, SaltedMap, ViewId};
+use smol_str::SmolStr;
+use unzoned_api::host::{SaltedMap, ViewId};
 use unzoned_api::{Bytes, Key};
-use unzoned_protocol::code;
-use unzoned_wire::feed::{Content, Round, Run, SubscriptionId, TICK, Update};
+use unzoned_wire::feed::{Content, NODE_WINDOW_BYTES, Round, Run, SubscriptionId, TICK, Update};
 use unzoned_wire::request::{Connection, Request, Work};
 use unzoned_wire::{CellId, GatewayId, Now, Time};
 
 use super::inputs::Inputs;
 use super::leaders::Leaders;
 use super::places::{Places, Stay};
+use super::window::Windows;
 use super::{Body, Wish};
-use crate::Event;
 use crate::context::Context;
 use crate::feeds::Feeds;
 use crate::names::salt;
+use crate::{Event, room};
 
 /// A run that is unanswered for this long is tried in another cell. A task would have been given up by then.
 const MOVE_AFTER_SILENCE: Duration = Duration::from_secs(5);
@@ -26,6 +27,10 @@ const MOVE_AFTER_SILENCE: Duration = Duration::from_secs(5);
 const RERUN_INTERVAL: Duration = Duration::from_millis(1);
 /// But all within this time.
 const RERUNS_WITHIN: Duration = Duration::from_secs(2);
+/// What an answer has besides its reply and the keys that were read, and what each of those has besides its text.
+const FRAMING_BYTES: usize = 16;
+/// What is expected of an answer while no query of that name has had one.
+const UNKNOWN_ANSWER_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct QueryId(u64);
@@ -45,6 +50,9 @@ pub(crate) struct Runner {
     inputs: Inputs,
     leaders: Leaders,
     places: Places,
+    windows: Windows,
+    /// The size of the last answer to a query of each name. Only those that the game has are answered.
+    usual_bytes: SaltedMap<SmolStr, usize>,
     last_id: u64,
     /// Starts at random.
     last_number: u64,
@@ -60,6 +68,10 @@ struct Query {
     subscribers: BTreeMap<Subscriber, Rounds>,
     /// That of the last run, unless it failed.
     reply: Option<Bytes>,
+    /// The size of that run's answer, or more if a recent one was larger.
+    answer_bytes: Option<usize>,
+    /// The memory that its subscribers have been told of. It is at least what the query takes, and at most twice that.
+    told_bytes: usize,
     answered_at: Option<Time>,
     flight: Option<Flight>,
     alarm: Option<Time>,
@@ -71,6 +83,7 @@ struct Rounds {
     /// What was wanted when the last run was sent.
     sent: Option<Round>,
     answered: Option<Round>,
+    is_paused: bool,
 }
 
 /// One run. Any copy's answer will do, since all were sent after the last run was answered.
@@ -99,6 +112,8 @@ impl Runner {
             inputs,
             leaders,
             places,
+            windows: Windows::default(),
+            usual_bytes: SaltedMap::default(),
             last_id,
             last_number: seed,
             notes,
@@ -126,12 +141,32 @@ impl Runner {
     fn add(&mut self, key: Key, view: ViewId, cell: CellId) -> QueryId {
         let cell = self.places.usual(&key).unwrap_or(cell);
         self.last_id += 1;
-        let (id, (stay, subscribers, reply, answered_at, flight, alarm)) =
+        let (id, (stay, subscribers, reply, answer_bytes, told_bytes, answered_at, flight, alarm)) =
             (QueryId(self.last_id), Default::default());
         self.ids.insert((key.clone(), view), id);
-        self.queries
-            .insert(id, Query { key, view, cell, stay, subscribers, reply, answered_at, flight, alarm });
+        self.queries.insert(
+            id,
+            Query {
+                key,
+                view,
+                cell,
+                stay,
+                subscribers,
+                reply,
+                answer_bytes,
+                told_bytes,
+                answered_at,
+                flight,
+                alarm,
+            },
+        );
         id
+    }
+
+    pub fn handle_pause(&mut self, now: Time, who: Subscriber, is_paused: bool) {
+        let Some(&id) = self.subscribers.get(&who) else { return };
+        self.query(id).subscribers.entry(who).or_default().is_paused = is_paused;
+        self.wake(now, id);
     }
 
     pub fn handle_cancel(&mut self, who: Subscriber, feeds: &mut Feeds) {
@@ -145,6 +180,7 @@ impl Runner {
             alarm.into_iter().for_each(|at| _ = self.alarms.remove(&(at, id)));
             self.inputs.set(id, Vec::new(), cell, feeds);
             self.leaders.set(id, None, feeds);
+            self.windows.release(id);
         }
     }
 
@@ -167,17 +203,11 @@ impl Runner {
     ) {
         let Some(&id) = self.flights.get(&number) else { return };
         context.cells.reached(now, cell);
-        let (content, reads, leader) = match run {
+        let (mut content, reads, leader) = match run {
             Run::Busy => {
                 let flight = self.query(id).flight.as_mut().expect("a number goes with its flight");
                 (flight.unanswered_since, flight.heard_at) = (None, now);
                 return;
-            }
-            Run::Replied { reads, .. }
-                if self.inputs.reads_besides(id) + reads.len() > context.config.total_watches =>
-            {
-                let message = "this node has as many live queries as it can; try later, or at another node";
-                (Content::Failed(Rejection::new(code::TOO_MANY_WATCHES, message)), Vec::new(), None)
             }
             Run::Replied { reply, reads, term } => (Content::Shown(Some(reply)), reads, Some((cell, term))),
             Run::Failed(why) => (Content::Failed(why), Vec::new(), None),
@@ -185,16 +215,34 @@ impl Runner {
         };
         context.counters.count(Event::LiveQueriesRun);
         self.flights.remove(&number);
+        self.windows.release(id);
+        let keys = || reads.iter().map(|(key, _)| key);
+        let held_bytes = keys().chain([&self.queries[&id].key]).map(room::subscription_bytes).sum();
+        let keys_bytes: usize = keys().map(|key| FRAMING_BYTES + key.as_str().len()).sum();
         self.inputs.set(id, reads, cell, feeds);
         self.leaders.set(id, leader, feeds);
         let query = self.queries.get_mut(&id).expect("a flight goes with its query");
-        let reply = if let Content::Shown(reply) = &content { reply.clone() } else { None };
-        let is_news = reply.is_none() || reply != query.reply;
-        (query.reply, query.answered_at, query.flight) = (reply, Some(now), None);
+        let mut is_news = !(held_bytes..=2 * held_bytes).contains(&query.told_bytes);
+        if is_news {
+            query.told_bytes = held_bytes;
+        }
+        match &mut content {
+            // Audiences keep the bytes that they have, so an equal copy would be held besides.
+            Content::Shown(reply) if *reply == query.reply => reply.clone_from(&query.reply),
+            Content::Shown(reply) => (query.reply, is_news) = (reply.clone(), true),
+            _ => (query.reply, is_news) = (None, true),
+        }
+        if let Some(reply) = &query.reply {
+            let bytes = FRAMING_BYTES + reply.len() + keys_bytes;
+            query.answer_bytes = Some(bytes.max(query.answer_bytes.unwrap_or(0) / 8 * 7));
+            self.usual_bytes.insert(query.key.kind().into(), bytes);
+        }
+        (query.answered_at, query.flight) = (Some(now), None);
         for (&(shard, id), rounds) in &mut query.subscribers {
             if let Some(round) = rounds.sent.filter(|_| is_news || rounds.answered != rounds.sent) {
                 rounds.answered = Some(round);
-                self.notes.push((shard, Body::Update(Update { id, round, content: content.clone() })));
+                let update = Update { id, round, content: content.clone() };
+                self.notes.push((shard, Body::Update(update, query.told_bytes)));
             }
         }
         self.wake(now, id);
@@ -249,18 +297,29 @@ impl Runner {
             self.alarms.pop_first();
             let query = self.queries.get_mut(&id).expect("an alarm goes with its query");
             query.alarm = None;
-            if query.flight.is_none() {
-                let is_owed = query.subscribers.values().any(|it| it.answered != Some(it.wanted));
-                let is_orphan = query.reply.is_some() && !self.leaders.has(id);
-                if !is_owed && !is_orphan && !self.inputs.have_changed(id) {
-                    continue;
-                }
-                // After a snapshot's return it must not get the number of a run that its machine has forgotten.
-                self.last_number = self.last_number.wrapping_add(1 + u64::from(salt(now) as u32));
-                self.flights.insert(self.last_number, id);
-                query.cell = self.places.better(now.time, &query.key, &mut query.stay).unwrap_or(query.cell);
-                query.launch(now, self.last_number);
+            if query.flight.is_some() {
+                self.windows.release(id);
+                query.send(now.time, self.gateway, context);
+                self.wake(now.time, id);
+                continue;
             }
+            let is_owed = query.subscribers.values().any(|it| it.answered != Some(it.wanted));
+            let is_orphan = query.reply.is_some() && !self.leaders.has(id);
+            let is_awaited = query.subscribers.values().any(|it| !it.is_paused);
+            if is_owed || is_orphan || is_awaited && self.inputs.have_changed(id) {
+                query.cell = self.places.better(now.time, &query.key, &mut query.stay).unwrap_or(query.cell);
+                let usual_bytes = || self.usual_bytes.get(query.key.kind()).copied();
+                let bytes = query.answer_bytes.or_else(usual_bytes).unwrap_or(UNKNOWN_ANSWER_BYTES);
+                self.windows.enqueue(id, query.cell, bytes);
+            }
+        }
+        while let Some(id) = self.windows.admit(NODE_WINDOW_BYTES / usize::from(context.config.shards.max(1)))
+        {
+            // After a snapshot's return it must not get the number of a run that its machine has forgotten.
+            self.last_number = self.last_number.wrapping_add(1 + u64::from(salt(now) as u32));
+            self.flights.insert(self.last_number, id);
+            let query = self.queries.get_mut(&id).expect("a query leaves its window when it goes");
+            query.launch(now, self.last_number);
             query.send(now.time, self.gateway, context);
             self.wake(now.time, id);
         }

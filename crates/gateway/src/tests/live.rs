@@ -19,10 +19,14 @@ struct Scene {
     gateways: [Gateway; 2],
     now_ms: u64,
     value: u8,
+    /// A part of the object that no reply shows.
+    hidden: u64,
     /// The cell that has the object.
     owner: u32,
     /// Of each cell. With each new one, its leader is in another process, whose build adds 100 to replies.
     terms: [u64; 3],
+    /// How many objects a query that is named `wide` reads.
+    wide_reads: usize,
     /// Whether the rules give leases.
     may_lapse: bool,
     /// While this is some, the rules say `busy` to all but these accounts, each of which is judged once.
@@ -52,9 +56,12 @@ struct Feed {
 
 impl Scene {
     fn new(watchers: u64) -> Scene {
+        Scene::with(watchers, Config::default())
+    }
+
+    fn with(watchers: u64, config: Config) -> Scene {
         let gateways = [0, 1].map(|shard| {
-            let (id, config) =
-                (GatewayId { node: NodeId(0), shard }, Config { shards: 2, ..Config::default() });
+            let (id, config) = (GatewayId { node: NodeId(0), shard }, Config { shards: 2, ..config.clone() });
             Gateway::new(id, config, layout(true), Box::new(DevTokens), shard.into())
         });
         let (terms, silent, refusing, feeds, runs, held, said) = Default::default();
@@ -65,6 +72,8 @@ impl Scene {
             value: 1,
             owner: 0,
             terms,
+            hidden: 0,
+            wide_reads: 500,
             may_lapse,
             judged,
             asks,
@@ -132,15 +141,19 @@ impl Scene {
                 self.asks += 1;
                 Outcome::Verdict(Verdict::Allowed { view: permit, may_lapse: self.may_lapse })
             }
-            Work::Query { view, .. } => {
+            Work::Query { key, view } => {
+                let bytes = if key.kind() == "@live:large" { 200 << 10 } else { 1 };
+                let reads = if key.kind() == "@live:wide" { self.wide_reads } else { 1 };
                 self.runs.push(cell);
                 Outcome::Ran(Box::new(match self.value {
                     _ if view != permit => Run::OtherBuild,
                     0 => Run::Failed(Rejection::new("not_found", "")),
                     value => Run::Replied {
-                        reply: vec![value + 100 * term as u8].into(),
+                        reply: vec![value + 100 * term as u8; bytes].into(),
                         term,
-                        reads: vec![("lot/1".into(), self.digest())],
+                        reads: (0..reads)
+                            .map(|it| (Key::new("lot", &it.to_string()), self.digest()))
+                            .collect(),
                     },
                 }))
             }
@@ -173,7 +186,7 @@ impl Scene {
     }
 
     fn digest(&self) -> Digest {
-        Digest(self.value.into())
+        Digest(u64::from(self.value) + (self.hidden << 8))
     }
 
     fn push(&mut self, shard: usize, cell: u32) {
@@ -425,4 +438,73 @@ fn a_connection_may_watch_only_a_few_live_queries() {
     let mut scene = Scene::new(1);
     (1..=8).for_each(|it| scene.say(1, ClientMessage::Watch { key: format!("@live:other/{it}") }));
     assert_eq!(scene.pass(100), format!("{}1:too_many_watches", "1:1 ".repeat(8)));
+}
+
+impl Scene {
+    fn watch_seven(&mut self, watcher: u64, name: &str) {
+        (0..7).for_each(|it| {
+            self.say(watcher, ClientMessage::Watch { key: format!("@live:{name}/{watcher}{it}") })
+        });
+    }
+}
+
+#[test]
+fn large_replies_and_many_reads_count_against_their_watchers_memory_and_others_are_served() {
+    for name in ["large", "wide"] {
+        let mut scene = Scene::with(1, Config { watch_bytes: 1 << 20, ..Config::default() });
+        scene.watch_seven(1, name);
+        assert!(scene.pass(500).contains("1:too_many_watches"));
+        scene.join(3);
+        assert_eq!(scene.pass(500), "3:1");
+        scene.write(2);
+        let said = scene.pass(500);
+        assert_eq!(said, format!("{}3:2", "1:2 ".repeat(if name == "wide" { 2 } else { 5 })));
+    }
+}
+
+#[test]
+fn a_query_that_comes_to_read_more_is_counted_again_though_its_reply_is_the_same() {
+    let mut scene = Scene::with(1, Config { watch_bytes: 1 << 20, ..Config::default() });
+    scene.wide_reads = 1;
+    scene.watch_seven(1, "wide");
+    assert!(!scene.pass(500).contains("too_many_watches"));
+    scene.wide_reads = 500;
+    scene.hidden += 1;
+    scene.write(1);
+    assert!(scene.pass(500).contains("1:too_many_watches"));
+}
+
+#[test]
+fn only_a_window_of_replies_is_on_its_way_and_a_small_one_passes_the_large() {
+    let mut scene = Scene::new(8);
+    (1..=8).for_each(|watcher| scene.watch_seven(watcher, "large"));
+    scene.pass(1000);
+    scene.held = Some(Vec::new());
+    scene.write(2);
+    scene.pass(10);
+    // Each of the two gateways has half of the window.
+    assert_eq!(scene.held.as_ref().unwrap().len(), 2 * 3 + 1);
+    scene.release();
+    scene.held = Some(Vec::new());
+    let said = scene.pass(10);
+    assert!((1..=8).all(|it| said.contains(&format!("{it}:2"))), "{said}");
+    scene.release();
+    assert_eq!(format!("{said} {}", scene.pass(1000)).matches(":2").count(), 8 * 8);
+}
+
+#[test]
+fn a_query_whose_watchers_are_all_stalled_waits_for_them_and_then_ends_on_the_latest() {
+    let mut scene = Scene::new(2);
+    scene.pass(100);
+    let stall = |scene: &mut Scene, id: u64, is_stalled| {
+        scene.gateways[id as usize % 2].set_stalled(at_ms(scene.now_ms), ConnectionId(id), is_stalled)
+    };
+    stall(&mut scene, 1, true);
+    scene.write_in(0, 20);
+    stall(&mut scene, 2, true);
+    scene.runs.clear();
+    scene.write_in(0, 40);
+    assert_eq!(scene.runs.len(), 1);
+    stall(&mut scene, 1, false);
+    assert_eq!(scene.pass(200), "1:29 1:40");
 }

@@ -307,12 +307,36 @@ fn a_watcher_that_cannot_keep_up_is_shown_each_object_in_turn() {
 }
 
 #[test]
-fn a_connection_and_a_gateway_each_have_room_for_only_so_many_watches() {
-    let mut scene = Scene::new(2, Config { connection_watches: 2, total_watches: 3, ..Config::default() });
+fn a_connection_has_room_for_only_so_many_watches() {
+    let mut scene = Scene::new(2, Config { connection_watches: 2, ..Config::default() });
     for (id, key) in [(1, "ship/1"), (1, BOSS), (1, "ship/2"), (2, "ship/2")] {
         scene.say(id, ClientMessage::Watch { key: key.into() });
     }
-    assert_eq!(scene.settle(), "1:too_many_watches 2:too_many_watches");
+    assert_eq!(scene.settle(), "1:too_many_watches");
+}
+
+#[test]
+fn a_gateway_that_is_full_of_watches_ends_those_of_the_account_with_the_most() {
+    let mut scene = Scene::new(2, Config { watch_bytes: 64 << 10, ..Config::default() });
+    (0..200).for_each(|it| scene.say(1, ClientMessage::Watch { key: format!("ship/{it}") }));
+    let mut said = scene.settle();
+    (0..5).for_each(|it| scene.say(2, ClientMessage::Watch { key: format!("boat/{it}") }));
+    said += &scene.settle();
+    assert!(said.contains("1:too_many_watches") && !said.contains("2:"), "{said}");
+    assert!((12..64).contains(&scene.gateway.status().watches));
+}
+
+#[test]
+fn large_views_are_held_to_the_gateways_memory_and_one_that_many_share_counts_once() {
+    let mut scene = Scene::new(50, Config { watch_bytes: 1 << 20, ..Config::default() });
+    (0..10).for_each(|it| scene.say(1, ClientMessage::Watch { key: format!("ship/{it}") }));
+    scene.settle();
+    for cell in Vec::from_iter(scene.feeds.keys().copied()) {
+        scene.push(cell, scene.updates(cell, Content::Shown(Some(vec![7; 200 << 10].into()))));
+    }
+    let said = scene.settle();
+    assert_eq!([said.matches("too_many").count(), said.matches("1:too_many").count()], [7, 7], "{said}");
+    assert_eq!(scene.gateway.status().watches, 50 + 3);
 }
 
 #[test]
