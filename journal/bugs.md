@@ -39,6 +39,28 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [snapshot-run-mints-other-names](bugs/snapshot-run-mints-other-names.md#what-is-left) | `known_bug_a_task_that_is_refused_after_an_attempt_gets_the_same_minted_names_when_it_is_sent_again` |
 | [players-crowd-an-heir](bugs/players-crowd-an-heir.md#what-is-left) | `known_bug_a_node_whose_one_cell_has_most_of_the_load_is_not_sent_most_of_the_players` |
 | [some-sick-nodes-are-not-shunned](bugs/some-sick-nodes-are-not-shunned.md) | `known_bug_a_node_that_dies_whenever_it_leads_is_soon_left_without_a_lead`, `known_bug_a_node_whose_link_is_still_broken_is_not_tried_again_at_the_players_cost`, `known_bug_a_leader_whose_processor_is_evenly_slow_hands_over` |
+| [waiting-tasks-swell-a-leader](bugs/waiting-tasks-swell-a-leader.md), memory-cap-kills-each-heir | [`waiting-tasks-swell-a-leader.py`](../testing/open-bugs/cases/waiting-tasks-swell-a-leader.py) |
+| [channels-swell-a-node](bugs/channels-swell-a-node.md) | [`channels-swell-a-node.py`](../testing/open-bugs/cases/channels-swell-a-node.py) |
+| [live-queries-stop-all-tasks](bugs/live-queries-stop-all-tasks.md) | [`live-queries-stop-all-tasks.py`](../testing/open-bugs/cases/live-queries-stop-all-tasks.py) |
+| [one-reader-stops-its-players](bugs/one-reader-stops-its-players.md) | [`one-reader-stops-its-players.py`](../testing/open-bugs/cases/one-reader-stops-its-players.py) |
+| [one-search-reserves-all-it-has-read](bugs/one-search-reserves-all-it-has-read.md) | [`one-search-reserves-all-it-has-read.py`](../testing/open-bugs/cases/one-search-reserves-all-it-has-read.py) |
+| [piled-timers-starve-a-task](bugs/piled-timers-starve-a-task.md) | [`piled-timers-starve-a-task.py`](../testing/open-bugs/cases/piled-timers-starve-a-task.py) |
+| [starved-leader-is-excused](bugs/starved-leader-is-excused.md) | [`starved-leader-is-excused.py`](../testing/open-bugs/cases/starved-leader-is-excused.py) |
+| [writes-get-sound-disks-shunned](bugs/writes-get-sound-disks-shunned.md) | [`writes-get-sound-disks-shunned.py`](../testing/open-bugs/cases/writes-get-sound-disks-shunned.py) |
+| [quiet-node-thinks-it-is-overloaded](bugs/quiet-node-thinks-it-is-overloaded.md) | `known_bug_the_limit_stays_at_its_maximum_while_a_few_tasks_are_answered_promptly` |
+| [any-new-leader-resends-all](bugs/any-new-leader-resends-all.md) | `known_bug_a_new_leader_of_a_cell_that_nobody_uses_costs_no_requests` |
+| [shunned-players-are-sent-to-a-dead-node](bugs/shunned-players-are-sent-to-a-dead-node.md) | `known_bug_every_player_of_a_sick_machine_is_soon_sent_to_a_node_that_is_alive` |
+| [cut-zone-freezes-its-watchers](bugs/cut-zone-freezes-its-watchers.md) | [`cut-zone-freezes-its-watchers.py`](../testing/open-bugs/cases/cut-zone-freezes-its-watchers.py) |
+| [guess-makes-a-task-unavailable](bugs/guess-makes-a-task-unavailable.md) | [`guess-makes-a-task-unavailable.py`](../testing/open-bugs/cases/guess-makes-a-task-unavailable.py) |
+| [ticks-stay-in-a-resting-cell](bugs/ticks-stay-in-a-resting-cell.md) | [`ticks-stay-in-a-resting-cell.py`](../testing/open-bugs/cases/ticks-stay-in-a-resting-cell.py) |
+| [one-account-bars-a-live-query](bugs/one-account-bars-a-live-query.md) | [`one-account-bars-a-live-query.py`](../testing/open-bugs/cases/one-account-bars-a-live-query.py) |
+| [live-runaway-bars-its-watchers](bugs/live-runaway-bars-its-watchers.md) | [`live-runaway-bars-its-watchers.py`](../testing/open-bugs/cases/live-runaway-bars-its-watchers.py) |
+| [runaways-restart-all-nodes-at-once](bugs/runaways-restart-all-nodes-at-once.md) | [`runaways-restart-all-nodes-at-once.py`](../testing/open-bugs/cases/runaways-restart-all-nodes-at-once.py) |
+| [slow-sweep-bars-all-sweeps](bugs/slow-sweep-bars-all-sweeps.md) | [`slow-sweep-bars-all-sweeps.py`](../testing/open-bugs/cases/slow-sweep-bars-all-sweeps.py) |
+| [second-exit-holds-its-cell](bugs/second-exit-holds-its-cell.md) | [`second-exit-holds-its-cell.py`](../testing/open-bugs/cases/second-exit-holds-its-cell.py) |
+| [kept-field-stops-the-auction-house](bugs/kept-field-stops-the-auction-house.md) | `known_bug_a_type_that_keeps_newer_fields_is_deleted_after_it_has_been_read` |
+| [narrow-leader-keeps-its-lead](bugs/narrow-leader-keeps-its-lead.md) | [`narrow-leader-keeps-its-lead.py`](../testing/open-bugs/cases/narrow-leader-keeps-its-lead.py) |
+| [paused-node-holds-a-restore](bugs/paused-node-holds-a-restore.md) | [`paused-node-holds-a-restore.py`](../testing/open-bugs/cases/paused-node-holds-a-restore.py) |
 
 **Suspected, and not reproduced.** The page that is named says more.
 

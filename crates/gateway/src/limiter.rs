@@ -182,4 +182,22 @@ mod tests {
         });
         assert_eq!(is_queued, [false, false, false, true, false]);
     }
+
+    /// A known bug: `journal/bugs/quiet-node-thinks-it-is-overloaded.md`.
+    #[test]
+    #[should_panic(expected = "a quiet time counts as overload")]
+    fn known_bug_the_limit_stays_at_its_maximum_while_a_few_tasks_are_answered_promptly() {
+        let is_overloaded_by_a_task_every = |gap_ms: usize| {
+            let (mut limiter, took) = (Limiter::new(&Config::default()), Duration::from_millis(10));
+            // The task whose answer is sampled is the only one here.
+            let load = Load { sessions: 9, tasks: 1, moving_tasks: 1, bytes: 0 };
+            for now_ms in (0..60_000).step_by(gap_ms) {
+                limiter.task_finished(took);
+                limiter.sample(Time(now_ms * 1000), took, &Path::default(), load);
+            }
+            limiter.is_overloaded()
+        };
+        assert!(!is_overloaded_by_a_task_every(25), "forty tasks a second are too many");
+        assert!(!is_overloaded_by_a_task_every(1100), "a quiet time counts as overload");
+    }
 }

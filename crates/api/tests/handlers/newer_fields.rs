@@ -187,3 +187,23 @@ fn parts_that_look_alike_are_not_traded_by_a_type_that_opts_in_for_its_own_field
         })
         .unwrap();
 }
+
+/// As `expire` does with what an index has found.
+fn read_and_delete_a_knight(stored: Json) -> Result<(), String> {
+    let retired = knights(|_| stored.clone()).run(|tx| {
+        let gold = tx.read(knight(1))?.gold;
+        tx.write(player(1))?.gold += u64::from(gold);
+        tx.delete(knight(1))
+    });
+    retired.map(drop).map_err(|rejection| format!("{rejection:?}"))
+}
+
+/// A known bug: `journal/bugs/kept-field-stops-the-auction-house.md`.
+#[test]
+#[should_panic(expected = "a kept field stops the deletion")]
+fn known_bug_a_type_that_keeps_newer_fields_is_deleted_after_it_has_been_read() {
+    read_and_delete_a_knight(json!({"gold": 5, "pack": {"slots": 4}})).unwrap();
+    let newer = read_and_delete_a_knight(json!({"gold": 5, "pack": {"slots": 4}, "title": 1}));
+    assert!(!newer.as_ref().is_err_and(|it| it.contains("`title`")), "a kept field stops the deletion");
+    newer.unwrap();
+}

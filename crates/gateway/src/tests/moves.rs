@@ -233,3 +233,46 @@ fn known_bug_a_node_whose_one_cell_has_most_of_the_load_is_not_sent_most_of_the_
     assert!(hints > 0, "nobody moves");
     assert!(hints <= 2 * 400 / 8, "one node draws them");
 }
+
+/// A known bug: `journal/bugs/shunned-players-are-sent-to-a-dead-node.md`.
+#[test]
+#[should_panic(expected = "some are only ever sent to the dead node")]
+fn known_bug_every_player_of_a_sick_machine_is_soon_sent_to_a_node_that_is_alive() {
+    // Node 1 leads the players' cell. If node 2 has died, it leads that one's too. Nobody follows a hint here.
+    let is_always_sent_to_node_2 = |has_died| {
+        let (mut scene, nodes) = (Scene::new(Config::default(), 2, true, None), (0..8).map(NodeId));
+        let seats = (0..8).map(|cell| vec![NodeId(cell), NodeId((cell + 7) % 8)]).collect();
+        scene.gateway.set_layout(Layout::founded(nodes.collect(), seats, true).into());
+        if has_died {
+            scene.gateway.handle_news(at_ms(0), LeaderNews { cell: CellId(2), leader: NodeId(1), term: 2 });
+        }
+        scene.gateway.set_unsteady(true);
+        let hints = scene.play(&[1], 30_000);
+        assert!(hints.len() >= 8, "too few hints: {hints:?}");
+        hints.iter().filter(|it| it.1 == "c 1").count() * 2 >= hints.len()
+    };
+    assert!(!is_always_sent_to_node_2(false), "the leader is passed over");
+    assert!(!is_always_sent_to_node_2(true), "some are only ever sent to the dead node");
+}
+
+/// A known bug: `journal/bugs/any-new-leader-resends-all.md`.
+#[test]
+#[should_panic(expected = "every waiting request is sent again")]
+fn known_bug_a_new_leader_of_a_cell_that_nobody_uses_costs_no_requests() {
+    let copies = |has_new_leader| {
+        let mut scene = Scene::new(Config::default(), 100, true, None);
+        scene.play(&[0], 1000);
+        for id in (0..100).map(ConnectionId) {
+            scene.gateway.handle_message(at_ms(1000), id, task(scene.seq + 1, scene.seq));
+        }
+        assert_eq!(scene.gateway.take_requests(at_ms(1000)).len(), 100);
+        if has_new_leader {
+            scene
+                .gateway
+                .handle_news(at_ms(1040), LeaderNews { cell: CellId(2), leader: NodeId(1), term: 2 });
+        }
+        scene.gateway.take_requests(at_ms(1050)).len()
+    };
+    assert_eq!(copies(false), 0, "they have timed out");
+    assert!(copies(true) < 100, "every waiting request is sent again");
+}
