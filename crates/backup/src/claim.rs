@@ -83,7 +83,8 @@ impl Tenure {
         let contest = async {
             let files = judge(reach, folder, origin).await?;
             ensure!(files.iter().all(|file| writer_of(file) <= Some(writer)), Displaced);
-            let is_claim = |file: &str| file.starts_with(OF_A_FOLLOWER) || file.starts_with(OF_A_BACKUP);
+            let is_claim =
+                |file: &str| number_in(file, OF_A_FOLLOWER).or(number_in(file, OF_A_BACKUP)).is_some();
             delete(folder, files.iter().filter(|file| **file != claim && is_claim(file))).await?;
             // Only this listing is sure to have all that the others have reported.
             let last = layers_among(&judge(reach, folder, origin).await?).pop();
@@ -108,10 +109,13 @@ impl Tenure {
 
 /// Of a claim or a published layer.
 fn writer_of(file: &str) -> Option<u64> {
-    match file.strip_prefix(OF_A_FOLLOWER) {
-        Some(writer) => u64::from_str_radix(writer, 16).ok(),
-        None => Name::of(file).filter(|&(_, is_manifest)| is_manifest).map(|(name, _)| name.number.writer),
-    }
+    let layer = Name::of(file).filter(|&(_, is_manifest)| is_manifest);
+    layer.map(|(name, _)| name.number.writer).or(number_in(file, OF_A_FOLLOWER))
+}
+
+/// `None` unless the file is a claim of that kind.
+fn number_in(file: &str, kind: &str) -> Option<u64> {
+    u64::from_str_radix(file.strip_prefix(kind).filter(|it| it.len() > RANDOM_BITS as usize / 4)?, 16).ok()
 }
 
 /// A try that is never published.
@@ -133,7 +137,7 @@ async fn judge(reach: &impl Reach, folder: &impl Folder, origin: &Origin) -> Res
         let files = list(folder, usize::MAX).await?;
         let has_layers = files.iter().filter_map(|file| Name::of(file)).any(|(name, _)| name.label_ms > 0);
         let is_foreign = |file: &&String| {
-            *file == MANIFEST || !has_layers && Name::of(file).is_none() && !file.starts_with(OF_A_FOLLOWER)
+            *file == MANIFEST || !has_layers && Name::of(file).is_none() && writer_of(file).is_none()
         };
         let foreign = Vec::from_iter(files.iter().filter(is_foreign));
         let Some(other) = foreign.first() else { break files };

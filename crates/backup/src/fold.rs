@@ -190,6 +190,17 @@ mod tests {
     }
 
     #[test]
+    fn a_time_after_every_label_means_the_last_cut_though_earlier_ones_have_later_labels() {
+        let folder = InMemory::default();
+        chain(&folder);
+        let name = Name { number: Number { writer: 1, tick: 5 }, ..name_of(5, Kind::Base) };
+        let origin = Origin { began_ms: 5, ..Origin::default() };
+        now(Manifest::new(origin, 1, Vec::new(), None).publish(&folder, &name.prefix()));
+        let taken = |at| now(Archive::at(&folder, Some(Time(at)))).manifest.taken().0;
+        assert_eq!([999, 60, 45, 5].map(taken), [5, 60, 40, 5]);
+    }
+
+    #[test]
     fn a_copy_of_a_moment_needs_nothing_of_its_folder() {
         let folder = InMemory::default();
         let (_, mut worlds) = chain(&folder);

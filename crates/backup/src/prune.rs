@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::claim::Tenure;
 use crate::manifest::Layer;
@@ -14,15 +15,17 @@ use crate::{Archive, Folder, Pin, way};
 
 /// Pruning comes round at least this often in the time that is kept.
 pub(crate) const ROUNDS: u32 = 64;
+/// A bucket takes tens of milliseconds for each.
+const FILES_AT_ONCE: usize = 16;
 /// Two followers of release 0.4 could write their chains in turns, so the ways to a few more moments than the first are kept.
 const WAYS_KEPT: usize = 4;
 
+/// In any order. It begins no more after the first failure.
 pub(crate) async fn delete(folder: &impl Folder, files: impl IntoIterator<Item: AsRef<str>>) -> Result<()> {
-    for file in files {
-        let file = file.as_ref();
-        folder.remove(file).await.with_context(|| format!("cannot remove {file}"))?;
-    }
-    Ok(())
+    let remove =
+        async |file: &str| folder.remove(file).await.with_context(|| format!("cannot remove {file}"));
+    let removals = stream::iter(files).map(async |file| remove(file.as_ref()).await);
+    removals.buffer_unordered(FILES_AT_ONCE).try_collect().await
 }
 
 /// For the caller's own files, which nothing has been published with. One that stays only takes room.
@@ -63,10 +66,14 @@ impl<F: Folder> Pruning<'_, F> {
         delete(self.folder, litter).await?;
 
         let mut old = self.unneeded(&ages, pace).await?;
+        // A listing may miss a pin that is being renewed, so the first counts too.
+        self.spare_those_pinned_among(&files, &mut old, &ages);
         // The latest manifests go first, so what a kill leaves is whole. A restore pins, and then looks for its manifests.
         // So it either finds one gone before it has loaded anything, or its pin is seen before the parts go.
         self.spare_pinned(&mut old, &ages).await?;
-        delete(self.folder, old.iter().rev().map(|name| name.manifest())).await?;
+        for name in old.iter().rev() {
+            delete(self.folder, [name.manifest()]).await?;
+        }
         self.spare_pinned(&mut old, &ages).await?;
         let is_old_part = |(name, is_manifest): (Name, bool)| !is_manifest && old.contains(&name);
         delete(self.folder, files.iter().filter(|file| Name::of(file).is_some_and(is_old_part))).await
@@ -82,11 +89,15 @@ impl<F: Folder> Pruning<'_, F> {
         if !old.is_empty() {
             let files = self.folder.list(usize::MAX).await?;
             self.tenure.check(self.folder).await?;
-            for pin in files.iter().filter_map(|file| Pin::named(file)).filter(|pin| self.counts(pin, ages)) {
-                old.retain(|name| !pin.span.contains(&name.number));
-            }
+            self.spare_those_pinned_among(&files, old, ages);
         }
         Ok(())
+    }
+
+    fn spare_those_pinned_among(&self, files: &[String], old: &mut BTreeSet<Name>, ages: &Ages<'_>) {
+        for pin in files.iter().filter_map(|file| Pin::named(file)).filter(|pin| self.counts(pin, ages)) {
+            old.retain(|name| !pin.span.contains(&name.number));
+        }
     }
 
     /// The layers before the first moment that stays, but for those that make it up. It has read those, and found them sound.

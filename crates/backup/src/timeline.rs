@@ -90,10 +90,15 @@ impl<'a, F: Folder> Timeline<'a, F> {
     /// The time that a cut was reported with always means that cut. If a clock has been set back, any other time may fit two,
     /// and means the one that was stored later.
     async fn moment_at(&self, at: Option<Time>) -> Result<Name> {
-        let Some(at) = at else { return Ok(self.names[self.names.len() - 1]) };
+        let last = self.names[self.names.len() - 1];
+        let Some(at) = at else { return Ok(last) };
         let mut begun = Vec::from_iter(moments(&self.names).filter(|copies| copies[0].label_ms <= at.0));
         begun.sort_unstable_by_key(|copies| Reverse((copies[0].label_ms, copies[0].number)));
-        let mut nearest = Vec::new();
+        let (mut nearest, all_have_begun) = (Vec::new(), self.names.iter().all(|it| it.label_ms <= at.0));
+        if all_have_begun && begun[0][0].number != last.number {
+            begun.retain(|copies| copies[0].number != last.number);
+            begun.splice(..0, moments(&self.names).next_back());
+        }
         for copies in begun {
             match self.manifest_of(copies).await.map(|it| it.taken()) {
                 Ok(taken) if taken == at => return Ok(copies[0]),

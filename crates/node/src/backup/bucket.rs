@@ -59,7 +59,7 @@ pub fn open(bucket: &Bucket) -> anyhow::Result<(Arc<dyn ObjectStore>, Eraser)> {
         .with_http_connector(Connector)
         .with_retry(RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() });
     let (store, client) = (store.build()?, Connector.connect(&ClientOptions::new())?);
-    Ok((Arc::new(PrefixStore::new(store.clone(), prefix.clone())), Eraser { store, prefix, client }))
+    Ok((Arc::new(PrefixStore::new(store.clone(), prefix.clone())), Eraser::new(store, prefix, client)))
 }
 
 /// See [`unzoned_backup::Folder::publish`].

@@ -1,10 +1,11 @@
 //! Deletes a bucket's file for good. Where versions are kept, a plain deletion would only hide it, with any erased account in it.
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use object_store::aws::AmazonS3;
-use object_store::client::{HttpClient, HttpRequest, HttpRequestBody};
+use object_store::client::{HttpClient, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse};
 use object_store::path::Path;
 use object_store::signer::{SignedUrlOptions, Signer};
 use object_store::{Error, ObjectStoreExt};
@@ -15,28 +16,34 @@ const SIGNATURE_LASTS: Duration = Duration::from_secs(900);
 const MAX_VERSIONS: usize = 32;
 /// That of a file from a time when the bucket kept none.
 const NO_VERSION: &str = "null";
+const RETRIES: u32 = 5;
+const FIRST_RETRY_AFTER: Duration = Duration::from_millis(100);
 
 pub struct Eraser {
-    pub store: AmazonS3,
-    pub prefix: Path,
+    store: AmazonS3,
+    prefix: Path,
     /// The library has no call that deletes a version, but it signs one.
-    pub client: HttpClient,
+    client: HttpClient,
+    /// Once that is known, no file is hidden first: after a kill, nobody would see it again.
+    keeps_versions: AtomicBool,
 }
 
 impl Eraser {
+    pub fn new(store: AmazonS3, prefix: Path, client: HttpClient) -> Eraser {
+        Eraser { store, prefix, client, keeps_versions: false.into() }
+    }
+
     pub async fn erase(&self, name: &str) -> io::Result<()> {
         let path = Path::from_iter(self.prefix.parts().chain(Path::from(name).parts()));
+        if !self.keeps_versions.load(Relaxed) {
+            let Some(marker) = self.delete(&path, None).await? else { return Ok(()) };
+            self.keeps_versions.store(true, Relaxed);
+            self.delete(&path, Some(&marker)).await?;
+        }
         for _ in 0..MAX_VERSIONS {
             let version = match self.store.head(&path).await {
                 Err(Error::NotFound { .. }) => return Ok(()),
-                file => file?.version,
-            };
-            let Some(version) = version else {
-                if let Some(marker) = self.delete(&path, None).await? {
-                    self.delete(&path, Some(NO_VERSION)).await?;
-                    self.delete(&path, Some(&marker)).await?;
-                }
-                return Ok(());
+                file => file?.version.unwrap_or(NO_VERSION.into()),
             };
             if let Err(error) = self.delete(&path, Some(&version)).await {
                 // A plain backup needs no more than that its spare files are out of sight.
@@ -53,16 +60,13 @@ impl Eraser {
     async fn delete(&self, path: &Path, version: Option<&str>) -> io::Result<Option<String>> {
         let options = SignedUrlOptions::default().with_query(version.map(|it| ("versionId", it)));
         let url = self.store.signed_url_opts(Method::DELETE, path, SIGNATURE_LASTS, &options).await?;
-        let mut request = HttpRequest::new(HttpRequestBody::empty());
-        *request.method_mut() = Method::DELETE;
-        *request.uri_mut() = url.as_str().parse().map_err(io::Error::other)?;
-        let answer = self.client.execute(request).await.map_err(io::Error::other)?;
+        let answer = self.send(url.as_str()).await?;
         let (status, header) = (answer.status(), |name| answer.headers().get(name)?.to_str().ok());
         if status.is_success() || status.as_u16() == 404 {
             let is_hidden = header("x-amz-delete-marker") == Some("true");
             return Ok(header("x-amz-version-id").filter(|_| is_hidden).map(String::from));
         }
-        Err(match version.filter(|_| status.is_client_error()) {
+        Err(match version.filter(|_| matches!(status.as_u16(), 400 | 403 | 405)) {
             Some(_) => io::Error::new(
                 io::ErrorKind::PermissionDenied,
                 format!(
@@ -72,5 +76,24 @@ impl Eraser {
             ),
             None => io::Error::other(format!("the bucket answers {status}")),
         })
+    }
+
+    async fn send(&self, url: &str) -> io::Result<HttpResponse> {
+        let mut retries = 0;
+        loop {
+            let mut request = HttpRequest::new(HttpRequestBody::empty());
+            *request.method_mut() = Method::DELETE;
+            *request.uri_mut() = url.parse().map_err(io::Error::other)?;
+            let answer = self.client.execute(request).await;
+            let may_pass = match &answer {
+                Ok(answer) => answer.status().is_server_error() || answer.status().as_u16() == 429,
+                Err(error) => error.kind() != HttpErrorKind::Timeout,
+            };
+            if !may_pass || retries == RETRIES {
+                return answer.map_err(io::Error::other);
+            }
+            tokio::time::sleep(FIRST_RETRY_AFTER * (1 << retries)).await;
+            retries += 1;
+        }
     }
 }
