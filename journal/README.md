@@ -58,6 +58,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [385](385-indexes.md) Indexes that keep themselves, and sweeps
 - [386](386-live-queries.md) Live queries: the first design
 - [460](460-live-queries.md) Live queries
+- [600](600-the-folder-of-a-follower.md) The folder of a following backup
 - [610](610-what-a-live-query-depends-on.md) What a live query depends on
 - [611](611-what-watches-may-hold.md) What watches may hold
 - [461](461-timing-the-market.md) Timing the market

@@ -75,6 +75,19 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 | bug | how it showed |
 |---|---|
+| [keep-deletes-young-cuts](bugs/keep-deletes-young-cuts.md) | `--keep` deleted cuts that were seconds old |
+| [fast-clock-deletes-every-cut](bugs/fast-clock-deletes-every-cut.md) | A clock that was ahead for three seconds deleted every earlier cut |
+| [fast-clock-misdates-later-cuts](bugs/fast-clock-misdates-later-cuts.md) | One run with a fast clock misdated all later cuts |
+| [two-followers-spoil-a-folder](bugs/two-followers-spoil-a-folder.md) | Two followers that started together deleted each other's files |
+| [bucket-outage-spoils-a-base](bugs/bucket-outage-spoils-a-base.md) | An outage left a folded base with a manifest and no parts |
+| [plain-backup-hides-the-cuts](bugs/plain-backup-hides-the-cuts.md) | A plain backup and a follower both succeeded in one folder |
+| [pruning-pulls-a-restore-away](bugs/pruning-pulls-a-restore-away.md) | A follower deleted the cut that a restore was loading |
+| [versioned-bucket-keeps-the-erased](bugs/versioned-bucket-keeps-the-erased.md) | A bucket with versions kept every deleted cut |
+| [full-backup-disk-stays-full](bugs/full-backup-disk-stays-full.md) | A follower could free nothing on a disk that its first chain had filled |
+| [damaged-copy-hides-sound-cuts](bugs/damaged-copy-hides-sound-cuts.md) | One bad bit in a fold hid cuts that did not need it |
+| [pruning-stops-the-cuts](bugs/pruning-stops-the-cuts.md) | No cut was stored while old ones were deleted from a slow disk |
+| [empty-folder-is-refused](bugs/empty-folder-is-refused.md) | A new disk or a bucket's new folder did not count as empty |
+| [local-restore-cannot-be-run-again](bugs/local-restore-cannot-be-run-again.md) | `cluster up --restore` took a later cut when it was run again |
 | [restore-after-recover-repeats-messages](bugs/restore-after-recover-repeats-messages.md) | Direct messages came twice if a recovered world was given up for a backup |
 | [quota-refuses-the-answer](bugs/quota-refuses-the-answer.md) | A paid purchase was stuck because its account was at its quota of timers |
 | [growth-brings-erased-names-back](bugs/growth-brings-erased-names-back.md) | After a node was added or drained, a cut had the names of accounts that had been erased |
