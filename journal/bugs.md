@@ -61,6 +61,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [kept-field-stops-the-auction-house](bugs/kept-field-stops-the-auction-house.md) | `known_bug_a_type_that_keeps_newer_fields_is_deleted_after_it_has_been_read` |
 | [narrow-leader-keeps-its-lead](bugs/narrow-leader-keeps-its-lead.md) | [`narrow-leader-keeps-its-lead.py`](../testing/open-bugs/cases/narrow-leader-keeps-its-lead.py) |
 | [paused-node-holds-a-restore](bugs/paused-node-holds-a-restore.md) | [`paused-node-holds-a-restore.py`](../testing/open-bugs/cases/paused-node-holds-a-restore.py) |
+| [far-storm-refuses-bystanders](bugs/far-storm-refuses-bystanders.md) | `known_bug_a_player_whose_answers_take_only_a_long_round_trip_is_a_bystander` |
 
 **Suspected, and not reproduced.** The page that is named says more.
 

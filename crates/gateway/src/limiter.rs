@@ -200,4 +200,19 @@ mod tests {
         assert!(!is_overloaded_by_a_task_every(25), "forty tasks a second are too many");
         assert!(!is_overloaded_by_a_task_every(1100), "a quiet time counts as overload");
     }
+
+    /// A known bug: `journal/bugs/far-storm-refuses-bystanders.md`.
+    #[test]
+    #[should_panic(expected = "in a far cluster, everybody seems to stand in a queue")]
+    fn known_bug_a_player_whose_answers_take_only_a_long_round_trip_is_a_bystander() {
+        let seems_queued = |round_trip_us: u64| {
+            let mut promptness = Promptness::Prompt;
+            for born_us in (0..10).map(|turn| turn * 200_000) {
+                promptness.note_answer(born_us, born_us + round_trip_us, &Config::default());
+            }
+            promptness == Promptness::Queued
+        };
+        assert!(!seems_queued(2_000), "quick answers count as slow");
+        assert!(!seems_queued(60_000), "in a far cluster, everybody seems to stand in a queue");
+    }
 }
