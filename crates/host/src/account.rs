@@ -18,17 +18,19 @@ use unzoned_cell::{CellId, Fullness, Headroom, Time};
 const MOST_RESERVE_BYTES: u64 = 256 << 20;
 /// A leader hears of a follower's fullness well within this time. What is logged meanwhile is written again by a checkpoint.
 const LOOKS_AHEAD: Duration = Duration::from_millis(250);
-/// The log's files may take this much for each replica, beside its size. They hold all that any cell has written since the
-/// oldest entry that is kept, so a limit for each cell would not bound them.
-const LOG_BYTES_PER_REPLICA: u64 = 1 << 30;
+/// The log's files may take this much for each replica, beside its size and their usual size. They hold all that any cell has written since the
+/// oldest entry that is kept, so a limit for each cell would not bound them. The manual says 1 GiB, since they go on growing
+/// until they have been purged.
+const LOG_BYTES_PER_REPLICA: u64 = 768 << 20;
 
 /// One look at the disk.
 #[derive(Clone, Debug, Default)]
 pub struct Reading {
     pub size_bytes: u64,
     pub free_bytes: u64,
-    /// What the log's files take.
+    /// What the log's files take, and what they may even if nothing is kept for another replica.
     pub log_bytes: u64,
+    pub usual_log_bytes: u64,
     /// All that has been written to them, since some time in the past.
     pub logged_bytes: u64,
     /// The most that a merge of files may need before it frees anything. Without that, to delete objects would free nothing.
@@ -77,7 +79,10 @@ impl Account {
             spare if spare < reserve / 4 => Fullness::Exhausted,
             spare if spare < reserve => Fullness::InReserve,
             spare if spare < reading.full_below_bytes() => Fullness::Full,
-            spare if spare < 3 * reserve + reading.merge_bytes || reading.log_bytes > most_log => {
+            spare
+                if spare < 3 * reserve + reading.merge_bytes
+                    || reading.log_bytes > reading.usual_log_bytes + most_log =>
+            {
                 Fullness::Tight
             }
             _ => Fullness::Roomy,
@@ -176,7 +181,7 @@ mod tests {
         let fullness = |log_mb| {
             account(Reading { log_bytes: log_mb * MB, ..reading(1 << 20, Holding::default()) }).fullness()
         };
-        assert_eq!([2048, 2049].map(fullness), [Fullness::Roomy, Fullness::Tight]);
+        assert_eq!([1536, 1537].map(fullness), [Fullness::Roomy, Fullness::Tight]);
     }
 
     #[test]

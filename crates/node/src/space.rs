@@ -53,6 +53,7 @@ pub fn watch(dir: &Path, board: &Board, store: &Store) -> anyhow::Result<()> {
         }
         cells.retain(|cell, _| sizes.contains_key(cell));
         (reading.log_bytes, reading.logged_bytes) = (store.log_bytes(), store.stats().wal_bytes);
+        reading.usual_log_bytes = store.usual_log_bytes();
         let disk = free_and_size(dir);
 
         let mut account = board.account.lock();

@@ -288,6 +288,11 @@ impl Store {
         self.engines.log.bytes()
     }
 
+    /// See [`Options::log_bytes`].
+    pub fn usual_log_bytes(&self) -> u64 {
+        self.engines.log.limit_bytes
+    }
+
     /// While the disk `is_tight`, garbage is collected sooner. No step of that writes over `scratch_bytes` before it frees any.
     pub fn set_leeway(&self, is_tight: bool, scratch_bytes: u64) {
         self.engines.objects.leeway.set(is_tight, scratch_bytes);

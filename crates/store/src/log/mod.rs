@@ -73,7 +73,7 @@ pub(crate) struct Log {
     regions: Mutex<BTreeMap<CellId, u64>>,
     synced: Arc<Synced>,
     /// See [`Options::log_bytes`].
-    limit_bytes: u64,
+    pub(crate) limit_bytes: u64,
     /// Locked after the ledger, and only for a moment.
     occupancy: Mutex<Occupancy>,
     /// The file that was being written at the last purge.
