@@ -46,7 +46,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [one-search-reserves-all-it-has-read](bugs/one-search-reserves-all-it-has-read.md) | [`one-search-reserves-all-it-has-read.py`](../testing/open-bugs/cases/one-search-reserves-all-it-has-read.py) |
 | [piled-timers-starve-a-task](bugs/piled-timers-starve-a-task.md) | [`piled-timers-starve-a-task.py`](../testing/open-bugs/cases/piled-timers-starve-a-task.py) |
 | [starved-leader-is-excused](bugs/starved-leader-is-excused.md) | [`starved-leader-is-excused.py`](../testing/open-bugs/cases/starved-leader-is-excused.py) |
-| [writes-get-sound-disks-shunned](bugs/writes-get-sound-disks-shunned.md) | [`writes-get-sound-disks-shunned.py`](../testing/open-bugs/cases/writes-get-sound-disks-shunned.py) |
 | [quiet-node-thinks-it-is-overloaded](bugs/quiet-node-thinks-it-is-overloaded.md) | `known_bug_the_limit_stays_at_its_maximum_while_a_few_tasks_are_answered_promptly` |
 | [any-new-leader-resends-all](bugs/any-new-leader-resends-all.md) | `known_bug_a_new_leader_of_a_cell_that_nobody_uses_costs_no_requests` |
 | [shunned-players-are-sent-to-a-dead-node](bugs/shunned-players-are-sent-to-a-dead-node.md) | `known_bug_every_player_of_a_sick_machine_is_soon_sent_to_a_node_that_is_alive` |
@@ -123,6 +122,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [slow-follower-fills-the-leaders-disk](bugs/slow-follower-fills-the-leaders-disk.md), [overload-fills-the-leaders-disk](bugs/slow-follower-fills-the-leaders-disk.md) | Under heavy writes, the log that a leader kept for a slow follower filled its disk and stopped it |
 | [growth-fills-a-disk](bugs/growth-fills-a-disk.md) | A world or a restore that outgrew its disks stopped their nodes |
 | [full-voter-never-catches-up](bugs/full-voter-never-catches-up.md), [half-full-disk-never-catches-up](bugs/full-voter-never-catches-up.md) | A replica refused a snapshot that fitted, or pulled one again and again that did not |
+| [writes-get-sound-disks-shunned](bugs/writes-get-sound-disks-shunned.md) | In an overload of writes, two sound nodes of three were shunned for their disks |
 
 ## Fixed since 92b0118b
 

@@ -1,19 +1,24 @@
-# writes-get-sound-disks-shunned: an overload of writes gets sound nodes shunned
+# writes-get-sound-disks-shunned: an overload of writes was blamed on the disks
 
-**Open.** A model that had not written the code found it, on real processes of ac1c0aa7.
+A model that had not written the code found it.
 
 ## How it showed
 
-Three nodes were alike, with their disks in memory. After about 15 s of more large writes than they could take, two were shunned for `disk`, and stayed so while the load lasted. One run had 15 changes of leader in 80 s. The manual says that nothing moves while all machines are equally bad.
+Three nodes were alike. After 15 s of an overload of large writes, two were shunned for `disk`, and the lead went from one to the next.
 
-## The cause
+## Cause
 
-A disk counts as slow if a replica has been ahead of its checkpoints for 5 s (`crates/host/src/checkup/`). That says which replica has the most to do, and not which disk is slow. The leader of an overloaded cell is always ahead, and so is a follower that is catching up.
+A node had that ailment if one of its replicas was often ahead of its disk. That says which replica has the most to do, and an overloaded cell's leader always has.
 
-## A cure to try
+## Fix
 
-Compare how long the nodes take for the same writes, such as a sync or a megabyte of a checkpoint. That has not been built.
+Each replica measures how long its syncs and checkpoints take for each byte of the log (`replica/src/toil.rs`). Followers tell their leader, and it tells them the best of all. To be ahead counts only if the replica's disk takes four times as long as that, or no other's is known.
+Only replicas of one cell are compared, since they write the same bytes. A node with little to write would look slow, for its syncs.
 
-## Its test
+## What it cost
 
-[`writes-get-sound-disks-shunned.py`](../../testing/open-bugs/cases/writes-get-sound-disks-shunned.py) ends once one node is shunned.
+A disk that is two or three times as slow as the others keeps its leads, unless a replica is ahead of it for five seconds on end.
+
+## Tests
+
+`a_leader_that_is_often_ahead_of_its_disk_stays_if_its_followers_disks_are_not_much_faster`, in the simulator.

@@ -34,6 +34,7 @@ mod spill;
 mod status;
 mod steward;
 mod supply;
+mod toil;
 mod writer;
 
 use std::time::Duration;
@@ -66,6 +67,7 @@ pub use self::setting::Setting;
 use self::snapshot::Download;
 use self::steward::{Steward, Survey};
 use self::supply::Supply;
+use self::toil::Toil;
 
 /// In election timeouts: long enough for the others to miss a leader, and for two elections.
 const SILENT_FOR: u32 = 4;
@@ -89,6 +91,9 @@ pub struct Replication {
     quiescence: Quiescence,
     /// What the last heartbeat said of its sender's node.
     leaders_fitness: Option<(NodeId, Fitness)>,
+    toil: Toil,
+    /// The [toil](Condition::disk_s_per_byte) that the last heartbeat gave.
+    leaders_best_toil: Option<f32>,
     /// The store is writing a checkpoint, and cannot take a snapshot meanwhile.
     checkpointing: bool,
     /// Spilled entries have been asked of the disk.
@@ -129,6 +134,8 @@ impl Replication {
             next_tick: Time(0),
             quiescence: Quiescence::default(),
             leaders_fitness: None,
+            toil: Toil::default(),
+            leaders_best_toil: None,
             checkpointing: false,
             is_reading_log: false,
             restart: Restart::default(),
@@ -198,6 +205,7 @@ impl Replication {
         if message.get_msg_type() == MessageType::MsgHeartbeat && message.term >= self.group.term() {
             self.leaders_fitness =
                 annex.condition.and_then(|it| Some((ReplicaId(message.from).node(), it.fitness?)));
+            self.leaders_best_toil = annex.condition.and_then(|it| it.disk_s_per_byte);
             self.group.step(now, message, annex);
             if annex.is_quiescent && self.group.leader_heard_at == Some(now) {
                 self.group.leader_heard_at = Some(now + quiescence::interval(setting.config));
@@ -514,7 +522,11 @@ impl Replication {
             self.is_reading_log = read.is_some();
             self.disk.extend(read);
         }
-        self.disk.drain(..).chain(self.group.writer.poll_request(now))
+        let write = self.group.writer.poll_request(now);
+        let bytes =
+            if let Some(DiskRequest::Append(it)) = &write { it.entries.iter().map(size_of).sum() } else { 0 };
+        self.toil.note(now, u8::from(self.group.writer.is_writing()) + u8::from(self.checkpointing), bytes);
+        self.disk.drain(..).chain(write)
     }
 
     /// Raft asks nothing of a node that is off the roll, or on behalf of one, so no majority can be made of them.
@@ -539,11 +551,8 @@ impl Replication {
         messages
     }
 
-    fn tell_standing(
-        &self,
-        &Setting { now, wish, config, is_warm, fitness, .. }: &Setting,
-        message: &mut Message,
-    ) {
+    fn tell_standing(&self, setting: &Setting, message: &mut Message) {
+        let Setting { now, wish, config, is_warm, fitness, .. } = *setting;
         let is_heartbeat = message.is_heartbeat();
         let Message::Raft(message, annex) = message else { return };
         if message.get_msg_type() == MessageType::MsgSnapshot {
@@ -558,6 +567,12 @@ impl Replication {
             is_warm,
             fitness,
             sync_ms,
+            disk_s_per_byte: self
+                .toil
+                .s_per_byte()
+                .into_iter()
+                .chain(self.steward.best_toil(setting, &self.group))
+                .reduce(f32::min),
             fullness: self.own_fullness(),
             is_crowded_out: self.headroom.is_crowded_out,
         });
