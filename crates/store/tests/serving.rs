@@ -3,6 +3,7 @@
 mod support;
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::bounded;
 use rand::rngs::SmallRng;
@@ -10,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use support::growth::Growth;
 use support::image::Image;
 use support::workload::Workload;
-use support::{Node, append, checkpoint, entries, options};
+use support::{Node, Replica, append, checkpoint, entries, options};
 use tempfile::{tempdir, tempdir_in};
 use unzoned_store::{DEFAULT_PROOF_DIR, Options};
 use unzoned_wire::CellId;
@@ -342,16 +343,33 @@ fn on_a_tight_disk_a_few_deletions_free_their_space() {
     let keys = Vec::from_iter((0..400).map(|n| format!("chest/{n}")));
     let keys = Vec::from_iter(keys.iter().map(String::as_str));
     replica.ask(checkpoint(1, &keys, &[7; 2000])).unwrap();
-    let before = node.store.object_bytes(CellId(1)).files;
-    let deletions = keys[..100].iter().map(|&key| (key.into(), None));
-    replica.ask(DiskRequest::Checkpoint(CheckpointJob::for_tests(2, 1, deletions.collect()))).unwrap();
-    node.store.set_leeway(true, 64 << 10);
-    let give_up_at = std::time::Instant::now() + std::time::Duration::from_secs(100);
-    while node.store.object_bytes(CellId(1)).files > before / 6 * 5 {
-        assert!(std::time::Instant::now() < give_up_at, "the garbage stays");
-        std::thread::sleep(std::time::Duration::from_millis(10));
-    }
+    delete_and_await_space(&node, &replica, &keys[..100], 140_000);
     assert_eq!(replica.objects().unwrap().len(), 300);
+}
+
+#[test]
+fn on_a_tight_disk_one_file_of_garbage_is_collected_though_its_cell_is_large() {
+    let dir = tempdir().unwrap();
+    let node = Node::open(dir.path());
+    let replica = node.replica(1).unwrap();
+    let keys = Vec::from_iter((0..400).map(|n| format!("chest/{n}")));
+    let keys = Vec::from_iter(keys.iter().map(String::as_str));
+    replica.ask(checkpoint(1, &keys[..8], &[7; 2000])).unwrap();
+    replica.ask(checkpoint(2, &keys[8..], &[7; 2000])).unwrap();
+    delete_and_await_space(&node, &replica, &keys[..6], 6000);
+}
+
+/// Deletes these objects of cell 1, and waits until a tight disk has got back so much.
+fn delete_and_await_space(node: &Node, replica: &Replica, keys: &[&str], bytes: u64) {
+    let before = node.store.object_bytes(CellId(1)).files;
+    let deletions = keys.iter().map(|&key| (key.into(), None));
+    replica.ask(DiskRequest::Checkpoint(CheckpointJob::for_tests(3, 1, deletions.collect()))).unwrap();
+    node.store.set_leeway(true, 64 << 10);
+    let give_up_at = Instant::now() + Duration::from_secs(60);
+    while node.store.object_bytes(CellId(1)).files > before - bytes {
+        assert!(Instant::now() < give_up_at, "the garbage stays");
+        std::thread::sleep(Duration::from_millis(10));
+    }
 }
 
 #[test]

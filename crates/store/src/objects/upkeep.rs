@@ -101,8 +101,13 @@ pub(super) fn garbage_is_overdue(shelf: &Shelf) -> bool {
 pub(super) fn segments_due(shelf: &Shelf, means: Means) -> BTreeSet<u64> {
     let file_bytes = shelf.files.file_bytes;
     let mut due = Vec::from_iter(shelf.segments.values());
-    if means.is_wasteful(shelf, garbage(shelf), 1) {
-        due.retain(|it| means.is_wasteful(shelf, (it.bytes() - it.live_bytes, it.live_bytes), 0));
+    let is_wasteful =
+        |it: &&Segment| means.is_wasteful(shelf, (it.bytes() - it.live_bytes, it.live_bytes), 0);
+    // A sixteenth of a large cell is many times the disk's reserve, so an eager one goes by each segment alone.
+    if means.is_eager && due.iter().any(is_wasteful)
+        || !means.is_eager && means.is_wasteful(shelf, garbage(shelf), 1)
+    {
+        due.retain(is_wasteful);
         due.sort_unstable_by_key(|it| 1000 * it.live_bytes / it.bytes());
     } else {
         due.retain(|it| it.live_bytes < file_bytes / SMALL_PER_FILE);
