@@ -88,6 +88,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [pruning-stops-the-cuts](bugs/pruning-stops-the-cuts.md) | No cut was stored while old ones were deleted from a slow disk |
 | [empty-folder-is-refused](bugs/empty-folder-is-refused.md) | A new disk or a bucket's new folder did not count as empty |
 | [local-restore-cannot-be-run-again](bugs/local-restore-cannot-be-run-again.md) | `cluster up --restore` took a later cut when it was run again |
+| [accepted-loss-is-not-held](bugs/accepted-loss-is-not-held.md) | After two `accept-loss` in a row, a cell went on without being compared with the others |
 | [restore-after-recover-repeats-messages](bugs/restore-after-recover-repeats-messages.md) | Direct messages came twice if a recovered world was given up for a backup |
 | [quota-refuses-the-answer](bugs/quota-refuses-the-answer.md) | A paid purchase was stuck because its account was at its quota of timers |
 | [growth-brings-erased-names-back](bugs/growth-brings-erased-names-back.md) | After a node was added or drained, a cut had the names of accounts that had been erased |

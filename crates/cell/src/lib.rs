@@ -23,9 +23,9 @@ use unzoned_replica as replication;
 use unzoned_wire::encoding;
 pub use unzoned_wire::{
     Ailment, CellId, Census, Counters, Counts, Era, Estate, Event, FORMAT, Fitness, Fullness, GatewayId,
-    Headroom, Latencies, Layout, LostTime, Move, NodeId, Now, OLDEST_FORMAT, Objection, Origin, Path,
-    Petition, Position, Postmark, Role, Roll, Routes, Run, SlotMap, Stage, Status, Stuck, Time, Uptime, Wish,
-    disk, feed, planted, query, request,
+    Headroom, Latencies, Layout, LostTime, LostWrites, Move, NodeId, Now, OLDEST_FORMAT, Objection, Origin,
+    Path, Petition, Position, Postmark, Role, Roll, Routes, Run, SlotMap, Stage, Status, Stuck, Time, Uptime,
+    Wish, disk, feed, planted, query, request,
 };
 pub use wire::packet;
 pub use workers::Workers;

@@ -63,8 +63,7 @@ pub struct Group {
     pub rng: SmallRng,
     pub lineage: u64,
     /// See `Replica::set_lost_writes`.
-    pub has_lost_writes: bool,
-    pub has_accepted_loss: bool,
+    pub lost_writes: crate::LostWrites,
     witness: Witness,
     pub marks: Marks,
     /// Until then the cell may be founded again from nothing, so its entries do not tell of commits.
@@ -144,8 +143,7 @@ impl Group {
             writer: Writer::default(),
             rng,
             lineage,
-            has_lost_writes: false,
-            has_accepted_loss: false,
+            lost_writes: Default::default(),
             witness: Witness::default(),
             proposed_in: None,
             leaders_commit: None,

@@ -45,8 +45,8 @@ use unzoned_base::Key;
 use unzoned_wire::disk::{self, Checkpoint, Damaged, DiskRequest, Recovered, Stored};
 use unzoned_wire::query::{self, Decree};
 use unzoned_wire::{
-    Counters, Era, Event, Fitness, Fullness, Headroom, NodeId, Objection, Origin, Petition, Position, Role,
-    Roll, Time, Uptime, Wish, planted, position,
+    Counters, Era, Event, Fitness, Fullness, Headroom, LostWrites, NodeId, Objection, Origin, Petition,
+    Position, Role, Roll, Time, Uptime, Wish, planted, position,
 };
 
 pub use self::config::Config;
@@ -307,12 +307,8 @@ impl Replication {
         self.group.log().state.released
     }
 
-    pub fn set_lost_writes(&mut self, has_lost_writes: bool) {
-        self.group.has_lost_writes = has_lost_writes;
-    }
-
-    pub fn set_accepted_loss(&mut self, has_accepted_loss: bool) {
-        self.group.has_accepted_loss = has_accepted_loss;
+    pub fn set_lost_writes(&mut self, lost_writes: LostWrites) {
+        self.group.lost_writes = lost_writes;
     }
 
     /// Returns whether that is news.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use unzoned_wire::disk::{DiskReply, MapWrite, Milestone, Recovered};
-use unzoned_wire::{CellId, Latencies};
+use unzoned_wire::{CellId, Latencies, LostWrites};
 
 use crate::alarm::Alarm;
 use crate::disk::Tenant;
@@ -241,6 +241,15 @@ impl Store {
     /// [`Store::has_lost_writes`] is not, until every replica has caught up.
     pub fn has_accepted_loss(&self, cell: CellId) -> bool {
         self.engines.loss.lock().is_given_up(cell)
+    }
+
+    /// Those two, as of one moment.
+    pub fn lost_writes(&self, cell: CellId) -> LostWrites {
+        match &*self.engines.loss.lock() {
+            loss if loss.is_lost(cell) => LostWrites::Missed,
+            loss if loss.is_given_up(cell) => LostWrites::Accepted,
+            _ => LostWrites::NoneKnown,
+        }
     }
 
     /// Whether [`Store::review_loss`] has anything to end. That may be a loss from before format 9, which etcd has yet to tell of.

@@ -388,6 +388,7 @@ impl Cluster {
                 machine.disk_bytes = free_bytes.map(|free| machine.disk.used_bytes() + free);
             }
             Fault::DiskFull(id, is_full) => self.node_mut(id).machine.is_disk_full = is_full,
+            Fault::LostWrites(id, lost) => self.node_mut(id).machine.lost_writes = lost,
             Fault::DiskHang(id, part, lasts) => self.node_mut(id).machine.hang = Some((part, now + lasts)),
             Fault::Load(id, lag, congested) => {
                 let machine = &mut self.node_mut(id).machine;

@@ -34,6 +34,8 @@ pub enum Fault {
     Heal(CutId),
     Weather(Weather),
     DiskLatency(NodeId, Latency),
+    /// What its store tells its replicas. The disk itself is left as it is.
+    LostWrites(NodeId, unzoned_cell::LostWrites),
     /// Whether other files have brought the disk down to its reserve.
     DiskFull(NodeId, bool),
     /// The disk ends so many bytes beyond what it holds now, or has no limit.

@@ -60,6 +60,7 @@ impl Node {
             costs: None,
             congested: false,
             is_disk_full: false,
+            lost_writes: Default::default(),
             disk_bytes: None,
             counts_bytes: false,
             corrupted: false,

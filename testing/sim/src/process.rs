@@ -78,6 +78,7 @@ pub struct Machine {
     pub congested: bool,
     /// Other files have brought its disk down to its reserve.
     pub is_disk_full: bool,
+    pub lost_writes: unzoned_cell::LostWrites,
     /// Its disk's size, if that has a limit.
     pub disk_bytes: Option<u64>,
     /// That takes long, so it begins only when some disk has been given a size.
@@ -266,8 +267,7 @@ impl Around<'_> {
         let Machine { lineage, etcd_contact, .. } = *self.machine;
         Surroundings {
             lineage,
-            has_lost_writes: false,
-            has_accepted_loss: false,
+            lost_writes: self.machine.lost_writes,
             etcd_contact,
             is_stopping,
             is_stalled: false,

@@ -208,8 +208,7 @@ impl Driver {
         let Shared { store, control, router, .. } = &*self.shared;
         Surroundings {
             lineage: store.lineage(),
-            has_lost_writes: store.has_lost_writes(self.cell),
-            has_accepted_loss: store.has_accepted_loss(self.cell),
+            lost_writes: store.lost_writes(self.cell),
             etcd_contact: control.contact(),
             is_stopping: router.board.stopping.load(Relaxed),
             is_stalled: router.board.stalls.any(),

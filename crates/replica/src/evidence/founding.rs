@@ -10,7 +10,7 @@ use crate::planted::{self, Bug};
 use crate::position::Position;
 use crate::query::Decree;
 use crate::setting::Setting;
-use crate::{Era, NodeId, Objection, Origin, Roll, Wish};
+use crate::{Era, LostWrites, NodeId, Objection, Origin, Roll, Wish};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Founding {
@@ -256,10 +256,10 @@ fn could_have_committed(wish: &Wish, heard: &Reports, lack: fn(&Report) -> bool)
 /// new era, in which it is held until it has been compared with them.
 fn decree_for_accepted_loss(wish: &Wish, heard: &Reports, unix_s: u64) -> Option<Decree> {
     let with_data = heard.values().filter(|it| !it.is_blank());
-    let first = with_data.clone().find(|it| it.has_accepted_loss)?.id.node();
+    let first = with_data.clone().find(|it| it.lost_writes == LostWrites::Accepted)?.id.node();
     let newest = heard.values().map(|it| Era::of(it.term)).fold(wish.era, Era::max);
     let after = wish.past_eras.iter().copied().chain([wish.era]);
-    could_have_committed(wish, heard, |it| it.has_lost_writes || it.has_accepted_loss).then(|| Decree {
+    could_have_committed(wish, heard, |it| it.lost_writes != LostWrites::NoneKnown).then(|| Decree {
         survivors: with_data.map(|it| it.id.node()).collect(),
         origin: Origin::of_accepted_loss(newest.next(unix_s, first), after),
     })
@@ -267,8 +267,8 @@ fn decree_for_accepted_loss(wish: &Wish, heard: &Reports, unix_s: u64) -> Option
 
 pub(crate) fn check_losses_can_be_made_good(wish: &Wish, hellos: &Reports) -> Result<(), String> {
     let heard = &of_newest_era(hellos);
-    let could_commit = could_have_committed(wish, heard, |it| it.has_lost_writes);
-    let behind = heard.values().filter(|it| it.has_lost_writes && !it.is_blank());
+    let could_commit = could_have_committed(wish, heard, |it| it.lost_writes == LostWrites::Missed);
+    let behind = heard.values().filter(|it| it.lost_writes == LostWrites::Missed && !it.is_blank());
     let behind = Vec::from_iter(behind.map(|it| it.id.node().0));
     if could_commit && !behind.is_empty() {
         return Err(format!(
@@ -283,7 +283,7 @@ pub(crate) fn check_losses_can_be_made_good(wish: &Wish, hellos: &Reports) -> Re
 /// may then tell them of a loss. So until it has heard, each counts as having one.
 pub(crate) fn is_loss_ruled_out(wish: &Wish, reports: &Reports) -> bool {
     let mut at_worst = reports.clone();
-    at_worst.values_mut().for_each(|it| it.has_lost_writes |= !it.has_heard_etcd);
+    at_worst.values_mut().filter(|it| !it.has_heard_etcd).for_each(|it| it.lost_writes = LostWrites::Missed);
     check_losses_can_be_made_good(wish, &at_worst).is_ok()
 }
 
@@ -375,9 +375,8 @@ mod tests {
                 Report {
                     id,
                     lineage: 0,
-                    has_lost_writes: false,
+                    lost_writes: LostWrites::NoneKnown,
                     has_heard_etcd: true,
-                    has_accepted_loss: false,
                     term: last.term,
                     last,
                     mark,
@@ -403,7 +402,9 @@ mod tests {
     fn a_cell_is_not_founded_again_if_a_commit_may_have_been_only_on_disks_that_lost_writes() {
         let goes_on = |logs: &[u64], voters: usize, behind: &[u16]| {
             let mut heard = reports(logs, &founded(&vec![5; voters], &[]));
-            behind.iter().for_each(|&node| heard.get_mut(&NodeId(node)).unwrap().has_lost_writes = true);
+            behind
+                .iter()
+                .for_each(|&node| heard.get_mut(&NodeId(node)).unwrap().lost_writes = LostWrites::Missed);
             let mut wish = Wish::new(heard.keys().copied().collect(), unzoned_wire::Stage::Open);
             wish.holders = heard.keys().copied().take(voters).collect();
             check_losses_can_be_made_good(&wish, &heard).is_ok()

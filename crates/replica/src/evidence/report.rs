@@ -7,18 +7,15 @@ use serde::{Deserialize, Serialize};
 use crate::membership::{Membership, ReplicaId};
 use crate::position::Mark;
 use crate::position::Position;
-use crate::{Era, NodeId, Wish};
+use crate::{Era, LostWrites, NodeId, Wish};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     pub id: ReplicaId,
     pub lineage: u64,
-    /// Its disk is known to lack writes that it had synced.
-    pub has_lost_writes: bool,
+    pub lost_writes: LostWrites,
     /// Its node has heard from etcd how far its disk had got. Until then it may have lost writes, and not know.
     pub has_heard_etcd: bool,
-    /// Its disk lacks writes that an operator has given up, and it has not caught up since.
-    pub has_accepted_loss: bool,
     pub term: u64,
     /// The end of its log.
     pub last: Position,

@@ -79,9 +79,8 @@ impl Setting<'_> {
         Report {
             id: group.id,
             lineage: group.lineage,
-            has_lost_writes: group.has_lost_writes,
+            lost_writes: group.lost_writes,
             has_heard_etcd: group.vigil.has_been_in_touch(),
-            has_accepted_loss: group.has_accepted_loss,
             term: log.state.term,
             last: log.last(),
             mark: group.marks.last(),

@@ -105,7 +105,7 @@ impl Recovery {
             (self.caller.trouble, self.caller.objection) =
                 (summons.is_none().then(|| NEEDS_ETCD.into()), None);
             pledge.report.vouches_for_etcd = group.vigil.is_unbroken() && is_granted(setting, nonce);
-            pledge.report.has_lost_writes = group.has_lost_writes;
+            pledge.report.lost_writes = group.lost_writes;
             pledge.report.has_heard_etcd = group.vigil.has_been_in_touch();
             // Until the disk has forgotten the old identity, a restart would bring it back.
             let report = Message::Report { nonce, report: pledge.report.clone().into() };

@@ -1,6 +1,7 @@
 //! Particular executions, staged by hand. Each ends with the same progress checks, audit and history check as
 //! a random seed.
 
+mod accepted_losses;
 mod backups;
 mod branches;
 mod broken_drafts;
