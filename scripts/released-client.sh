@@ -6,7 +6,7 @@ cd "$(dirname "$0")/.."
 
 old=$(mktemp -d)
 trap 'rm -rf "$old"' EXIT
-# Made by `git archive 92b0118b:clients/typescript`, so that a checkout needs no history.
+# Made by `git archive ac1c0aa7:clients/typescript`, so that a checkout needs no history.
 tar -xzf clients/typescript/test/fixtures/released.tar.gz -C "$old"
 ln -s "$PWD/clients/typescript/node_modules" "$old/node_modules"
 cd "$old"

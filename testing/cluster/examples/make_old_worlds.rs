@@ -1,4 +1,4 @@
-//! Has a release's `shop`, `archive` and `testbed` write the worlds that `tests/cluster/versions/format8.rs` brings forward.
+//! Has a release's `shop`, `archive` and `testbed` write the worlds that `tests/cluster/versions/formats_8_and_9.rs` brings forward.
 //!
 //! Usage: `make_old_worlds FOLDER_OF_PROGRAMS LIBFAKETIME OUT.tar.gz`. The nodes' clocks are set years back, so that the
 //! worlds are in the past of any machine that runs the tests.
@@ -65,8 +65,19 @@ async fn shop(programs: &str, libfaketime: &str, out: &Path) {
     for (seq, (name, args)) in (2..).zip(tasks) {
         assert_eq!(ann.task(seq, name, args).await["type"], "committed");
         if seq == 3 {
-            let read =
-                ["events", "sales", "--cluster", "DIR", "--as", "op", "--once", "--reader", "warehouse"];
+            let read = [
+                "events",
+                "sales",
+                "--cluster",
+                "DIR",
+                "--as",
+                "op",
+                "--once",
+                "--reader",
+                "warehouse",
+                "--",
+                "cat",
+            ];
             let mut count = 0;
             while count < 3 {
                 count += cluster.command(&read).succeeds().await.lines().count();

@@ -1,7 +1,7 @@
 //! Builds that may share a cluster, and builds that may not.
 
 mod format7;
-mod format8;
+mod formats_8_and_9;
 mod old_cuts;
 mod old_worlds;
 mod tools;

@@ -1,6 +1,6 @@
-//! Worlds that three games of 92b0118b wrote come forward whole, by their folders and by their backups.
+//! Worlds that three games of 92b0118b and of ac1c0aa7 wrote come forward whole, by their folders and by their backups.
 //!
-//! `examples/make_old_worlds.rs` made the fixture. Each world has the folders of three nodes, which were killed, a `backup`
+//! `examples/make_old_worlds.rs` made the fixtures. Each world has the folders of three nodes, which were killed, a `backup`
 //! from just before that, and `facts.json`, with what its clients had been told.
 //!
 //! - In the shop, twenty buyers had each been given 10 gems, and the last five had a second call pending.
@@ -23,7 +23,7 @@ use super::old_worlds::{FLAGS, assert_accounts_are_whole, take_folders, unpack, 
 use crate::observing::{metrics, sample};
 use crate::{ARCHIVE, TESTBED, call};
 
-const PACKED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-8.tar.gz");
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 
 #[derive(Clone, Copy)]
 enum Way {
@@ -32,9 +32,14 @@ enum Way {
 }
 
 /// Returns the running world, and its facts.
-async fn bring_forward(program: &str, game: &str, way: Way, payments: Option<&str>) -> (Cluster, Value) {
+async fn bring_forward(
+    program: &str,
+    game: &str,
+    (format, way): (u8, Way),
+    payments: Option<&str>,
+) -> (Cluster, Value) {
     let cluster = Cluster::new(program);
-    let old = unpack(&cluster, PACKED).await.join(game);
+    let old = unpack(&cluster, &format!("{FIXTURES}/format-{format}.tar.gz")).await.join(game);
     let backup = old.join("backup");
     let flags = match way {
         Way::Folders => {
@@ -48,9 +53,10 @@ async fn bring_forward(program: &str, game: &str, way: Way, payments: Option<&st
     (cluster, serde_json::from_slice(&fs::read(old.join("facts.json")).unwrap()).unwrap())
 }
 
-async fn assert_shop_is_whole(way: Way) {
+async fn assert_shop_is_whole(format: u8, way: Way) {
     let payments = Payments::start(|_| Some("5".into_response())).await;
-    let (cluster, facts) = bring_forward(env!("CARGO_BIN_EXE_shop"), "shop", way, Some(&payments.url)).await;
+    let (cluster, facts) =
+        bring_forward(env!("CARGO_BIN_EXE_shop"), "shop", (format, way), Some(&payments.url)).await;
     assert_accounts_are_whole(&cluster, &facts["session"]).await;
 
     let name = |number: usize| format!("buyer{number:02}");
@@ -95,8 +101,8 @@ fn allowed(facts: &Value, way: Way, client: u64) -> RangeInclusive<u64> {
     least.unwrap_or(0)..=fact("confirmed").map_or(0, |it| it + 1)
 }
 
-async fn assert_archive_is_whole(way: Way) {
-    let (cluster, facts) = bring_forward(ARCHIVE, "archive", way, None).await;
+async fn assert_archive_is_whole(format: u8, way: Way) {
+    let (cluster, facts) = bring_forward(ARCHIVE, "archive", (format, way), None).await;
     let client = cluster.client(0, "reader").await;
     let read = async || {
         let scores = call::<Page<u64, u64>>(&client, "list_scores", json!({})).await.entries;
@@ -139,48 +145,61 @@ async fn assert_payments_are_whole(cluster: &Cluster, facts: &Value, way: Way) {
     assert_eq!(join_all((0..48).map(|of| call::<i64>(&reader, "gold", json!({"of": of})))).await, expected);
 }
 
-#[tokio::test]
-async fn folders_of_format_8_keep_their_sessions_ids_timers_messages_events_and_pending_calls() {
-    assert_shop_is_whole(Way::Folders).await;
+macro_rules! tests_of {
+    ($module:ident, $format:literal) => {
+        mod $module {
+            use super::*;
+
+            const FORMAT: u8 = $format;
+
+            #[tokio::test]
+            async fn folders_keep_their_sessions_ids_timers_messages_events_and_pending_calls() {
+                assert_shop_is_whole(FORMAT, Way::Folders).await;
+            }
+
+            #[tokio::test]
+            async fn a_backup_keeps_its_sessions_ids_timers_messages_events_and_pending_calls() {
+                assert_shop_is_whole(FORMAT, Way::Backup).await;
+            }
+
+            #[tokio::test]
+            async fn folders_keep_their_collections() {
+                assert_archive_is_whole(FORMAT, Way::Folders).await;
+            }
+
+            #[tokio::test]
+            async fn a_backup_keeps_its_collections() {
+                assert_archive_is_whole(FORMAT, Way::Backup).await;
+            }
+
+            #[tokio::test]
+            async fn folders_that_were_killed_with_loans_in_flight_keep_every_payment() {
+                let (cluster, facts) = bring_forward(TESTBED, "testbed", (FORMAT, Way::Folders), None).await;
+                until("a loan of the old release to be returned", async || {
+                    let pages = join_all((0..3).map(|node| metrics(&cluster, node))).await;
+                    pages.iter().any(|page| sample(page, "loans_without_value_total") > Some(0.0))
+                })
+                .await;
+                assert_payments_are_whole(&cluster, &facts, Way::Folders).await;
+            }
+
+            #[tokio::test]
+            async fn a_backup_that_was_taken_with_loans_in_flight_has_no_half_of_a_payment() {
+                let (cluster, facts) = bring_forward(TESTBED, "testbed", (FORMAT, Way::Backup), None).await;
+                assert_payments_are_whole(&cluster, &facts, Way::Backup).await;
+            }
+        }
+    };
 }
 
-#[tokio::test]
-async fn a_backup_of_format_8_keeps_its_sessions_ids_timers_messages_events_and_pending_calls() {
-    assert_shop_is_whole(Way::Backup).await;
-}
-
-#[tokio::test]
-async fn folders_of_format_8_keep_their_collections() {
-    assert_archive_is_whole(Way::Folders).await;
-}
-
-#[tokio::test]
-async fn a_backup_of_format_8_keeps_its_collections() {
-    assert_archive_is_whole(Way::Backup).await;
-}
-
-#[tokio::test]
-async fn folders_of_format_8_that_were_killed_with_loans_in_flight_keep_every_payment() {
-    let (cluster, facts) = bring_forward(TESTBED, "testbed", Way::Folders, None).await;
-    until("a loan of the old release to be returned", async || {
-        let pages = join_all((0..3).map(|node| metrics(&cluster, node))).await;
-        pages.iter().any(|page| sample(page, "loans_without_value_total") > Some(0.0))
-    })
-    .await;
-    assert_payments_are_whole(&cluster, &facts, Way::Folders).await;
-}
-
-#[tokio::test]
-async fn a_backup_of_format_8_that_was_taken_with_loans_in_flight_has_no_half_of_a_payment() {
-    let (cluster, facts) = bring_forward(TESTBED, "testbed", Way::Backup, None).await;
-    assert_payments_are_whole(&cluster, &facts, Way::Backup).await;
-}
+tests_of!(format_8, 8);
+tests_of!(format_9, 9);
 
 /// 92b0118b backed up a game without tracking, whose account 1 had used an id. The fixture has only the runtime's objects of that.
 #[tokio::test]
 async fn an_erasure_does_not_end_while_an_id_that_format_8_stored_without_tracking_is_kept() {
     let cluster = Cluster::new(env!("CARGO_BIN_EXE_shop"));
-    let backup = unpack(&cluster, &PACKED.replace(".tar.gz", "-untracked.tar.gz")).await;
+    let backup = unpack(&cluster, &format!("{FIXTURES}/format-8-untracked.tar.gz")).await;
     cluster.up(&["--nodes", "1", "--restore", backup.to_str().unwrap(), "--", "--game", "tidefall"]).await;
     let op = Client::open(cluster.options(0, "dev-operator:op")).await.unwrap();
     let ids = async || cluster.command(&["export", "--cluster", "DIR", "--kind", "$id"]).succeeds().await;
