@@ -118,7 +118,7 @@ namespace Unzoned
         public IDisposable Live<T>(string name, Func<Writer, Writer> writeArgs, Func<Reader, T> read, Action<T> onValue,
             Action<RejectionException>? onRefused = null)
         {
-            string key = $"@live:{name}/{writeArgs(new Writer()).ToValue()}";
+            string key = $"@live:{name}/{writeArgs(new Writer()).ToValue().ToExactJson()}";
             return StartWatch(key, value => onValue(WrongTypeException.Decode(value, read, key)), onRefused, null);
         }
 

@@ -100,6 +100,9 @@ namespace Unzoned.Tests
                 using var watch = game.Watch.LiveLabel("live", text, label => { if (label.EndsWith("2")) shown.TrySetResult(label); }, unit: 0.1);
                 await Task.WhenAll(game.Tasks.Count(), game.Tasks.Count());
                 Assert.Equal(await shown.Task, text + " 0.2");
+                var endless = new TaskCompletionSource<string>();
+                using var other = game.Watch.LiveLabel("live", "", label => endless.TrySetResult(label), double.PositiveInfinity, endless.SetException);
+                Assert.Equal(await endless.Task, " inf");
             } },
             { "a walker enters a watcher's sight, moves and leaves it", async () =>
             {

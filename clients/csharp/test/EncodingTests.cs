@@ -27,6 +27,12 @@ namespace Unzoned.Tests
                 };
                 foreach (var (value, hex, text) in cases) Assert.Equal((Hex(value), FromHex(hex).ToString()), (hex, text));
             } },
+            { "a live query's key tells a whole float from an integer, and has the bytes of what JSON would change", () =>
+            {
+                Assert.Equal(Value.Map(("a", Value.List(1, 1.0, -2.0, 0.5))).ToExactJson(), "{\"a\":[1,1.0,-2.0,0.5]}");
+                Assert.Equal(FromHex("81a161810702").ToExactJson(), "{\"$msgpack\":[129,161,97,129,7,2]}");
+                Assert.Equal(Value.Map(("a", double.PositiveInfinity)).ToExactJson(), "{\"$msgpack\":[129,161,97,203,127,240,0,0,0,0,0,0]}");
+            } },
             { "lengths are right on both sides of each limit", () =>
             {
                 foreach (int length in new[] { 0, 15, 16, 31, 32, 255, 256, 65535, 65536 })

@@ -28,6 +28,7 @@
 
 use std::collections::BTreeMap;
 
+use serde::Deserialize;
 use unzoned_base::ViewId;
 
 use crate::boundary::{
@@ -117,9 +118,29 @@ pub(crate) fn attempt(
     })
 }
 
+/// The form of arguments that JSON would change, such as a map with integer keys.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Wrapped {
+    #[serde(rename = "$msgpack")]
+    bytes: Vec<u8>,
+}
+
 /// As MessagePack, which is what a JSON client's arguments for a task become too.
 fn arguments_in(key: &Key) -> Result<Vec<u8>> {
     let json = if key.name().is_empty() { "{}" } else { key.name() };
+    if let Ok(Wrapped { bytes }) = serde_json::from_str(json)
+        && json.trim_start().starts_with('{')
+    {
+        let mut rest = &bytes[..];
+        let is_whole = rmpv::decode::read_value(&mut rest).is_ok() && rest.is_empty();
+        return is_whole.then_some(bytes).ok_or_else(|| {
+            reject!(
+                code = code::BAD_ARGUMENTS,
+                "the bytes in a live query's key must be one value of MessagePack"
+            )
+        });
+    }
     let value: rmpv::Value = serde_json::from_str(json).map_err(|why| {
         reject!(code = code::BAD_ARGUMENTS, "a live query's key ends in its arguments, as JSON: {why}")
     })?;

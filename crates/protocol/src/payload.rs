@@ -141,8 +141,13 @@ pub fn write_json(value: &[u8], json: &mut Vec<u8>) {
     let start = json.len();
     if is_like_wrapper(value) || transcode_to_json(value, &mut *json).is_err() {
         json.truncate(start);
-        serde_json::to_writer(json, &serde_json::json!({ "$msgpack": value })).expect("bytes are plain data");
+        write_wrapped(value, json);
     }
+}
+
+/// Appends MessagePack as its bytes.
+pub(crate) fn write_wrapped(value: &[u8], json: &mut Vec<u8>) {
+    serde_json::to_writer(json, &serde_json::json!({ "$msgpack": value })).expect("bytes are plain data");
 }
 
 #[cfg(test)]

@@ -98,6 +98,38 @@ namespace Unzoned
         /// <summary>As JSON, unless it has a key that is no text, or a number that is not finite.</summary>
         public override string ToString() => Show(Read(), new StringBuilder()).ToString();
 
+        /// <summary>JSON from which a node gets just this value. What JSON would change goes as its bytes.</summary>
+        internal string ToExactJson() => SurvivesJson(Read()) ? ToString() : $"{{\"$msgpack\":[{string.Join(",", Bytes)}]}}";
+
+        static bool SurvivesJson(Reader reader)
+        {
+            var kind = reader.Next;
+            if (kind == ValueKind.Float)
+            {
+                // Mono prints some numbers as their neighbours, and -0 as 0.
+                double number = reader.Double();
+                return double.IsFinite(number) && double.TryParse(Digits(number), NumberStyles.Float, CultureInfo.InvariantCulture, out double again)
+                    && BitConverter.DoubleToInt64Bits(again) == BitConverter.DoubleToInt64Bits(number);
+            }
+            if (kind is not (ValueKind.Array or ValueKind.Map))
+            {
+                reader.Value();
+                return true;
+            }
+            for (int left = kind == ValueKind.Map ? reader.Map() : reader.Array(); left > 0; left--)
+            {
+                if (kind == ValueKind.Map && reader.Value().Kind != ValueKind.String || !SurvivesJson(reader)) return false;
+            }
+            return true;
+        }
+
+        /// <summary>A whole float keeps its fraction, or it would be read as an integer.</summary>
+        static string Digits(double number)
+        {
+            string digits = number.ToString("R", CultureInfo.InvariantCulture);
+            return double.IsFinite(number) && digits.IndexOfAny(new[] { '.', 'E' }) < 0 ? digits + ".0" : digits;
+        }
+
         static StringBuilder Quote(string plain, StringBuilder text)
         {
             text.Append('"');
@@ -113,7 +145,7 @@ namespace Unzoned
                 case ValueKind.Bool: return text.Append(reader.Bool() ? "true" : "false");
                 case ValueKind.Unsigned: return text.Append(reader.UInt().ToString(plain));
                 case ValueKind.Negative: return text.Append(reader.Int().ToString(plain));
-                case ValueKind.Float: return text.Append(reader.Double().ToString("R", plain));
+                case ValueKind.Float: return text.Append(Digits(reader.Double()));
                 case ValueKind.String: return Quote(reader.String(), text);
                 case ValueKind.Bytes: return text.Append('[').Append(string.Join(",", reader.Bytes())).Append(']');
                 case ValueKind.Array:

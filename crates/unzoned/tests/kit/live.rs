@@ -1,5 +1,7 @@
 //! What a live query may do, and who may watch it.
 
+use std::collections::BTreeMap;
+
 use serde_json::json;
 use unzoned::host::{Access, Call, Host, Logic, Missing, Origin, Value, ViewId};
 use unzoned::prelude::*;
@@ -47,8 +49,14 @@ fn search(tx: &Tx, gems: u32) -> Result<()> {
     (0..2 * gems).try_for_each(|it| tx.exists(Ref::<Gem>::named(it % gems)).map(drop))
 }
 
+#[task]
+fn echo(_: &Tx, counts: BTreeMap<u32, u32>, small: f32, large: f64) -> Result<String> {
+    Ok(format!("{counts:?} {small:?} {large:?}"))
+}
+
 fn world() -> World {
     let game = Game::new().indexes::<Gem>().task(dig).live_query(live::anyone, search);
+    let game = game.task(echo).live_query(live::anyone, echo);
     let game = game.live_query(|tx, (owner, _)| Ok(owner == tx.caller()), best_of);
     World::new(game.live_query(live::anyone, misbehave).live_query(live::anyone, length))
 }
@@ -87,6 +95,24 @@ fn a_live_querys_arguments_are_checked_as_a_tasks_are() {
     assert_eq!(code("best_of", json!(["ann", 2])), "bad_arguments");
     assert_eq!(code("best_of", json!({"owner": "ann", "count": 999})), "too_large");
     assert_eq!(code("length", json!({"queue": Queue::<u8>::named("secret")})), "forbidden");
+}
+
+#[test]
+fn a_live_query_gets_the_arguments_that_a_task_would_though_json_cannot_say_them() {
+    let ann = world().player("ann");
+    for (counts, small, large) in
+        [(0, 0.1, -0.0), (2, 0.1, 1.0), (0, 7.038531e-26, 1.0), (0, f32::NAN, 1.0), (0, 0.1, f64::INFINITY)]
+    {
+        let task = || echo((0..counts).map(|it| (it, 7)).collect(), small, large);
+        assert_eq!(ann.live(task()).unwrap(), ann.call(task()).unwrap());
+    }
+    for bytes in [&[][..], &[0x81], &[0x80, 0x80], &[0xdf, 0xff, 0xff, 0xff, 0xff], &[0xc1]] {
+        let key = format!("@live:echo/{}", json!({ "$msgpack": bytes }));
+        let game = Handlers::new().live_query(live::anyone, echo);
+        let origin = Origin::Watcher { operator: false };
+        let call = Call { name: "watch", args: key.as_bytes(), caller: "", origin, now_ms: 0, seed: &0 };
+        assert_eq!(game.run(&call, &mut Nameless).unwrap_err().code, "bad_arguments");
+    }
 }
 
 #[test]
