@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 pub use super::message::Hint;
-use super::message::{MAX_REQUEST_BYTES, Outcome, Request, Response, Try};
+use super::message::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Outcome, Request, Response, Try};
 use super::service::{Service, Services};
 use crate::accounts::settings::ERASED;
 use crate::boundary::{CALL_KIND, MAX_OBJECT_BYTES, Origin, Timer};
@@ -143,12 +143,19 @@ impl From<String> for Failure {
     }
 }
 
-/// Services answer 409 while an earlier try with the same key is still under way.
+/// What a try's last response comes to, on a node and in the test kit. Services answer 409 while an earlier try with the
+/// same key is still under way.
 pub fn judge(response: Response, retry_after_ms: u64) -> Result<Outcome, Failure> {
     match response.status {
         status @ (408 | 409 | 425 | 429 | 500..) => {
             Err(Failure { why: format!("the service answered {status}"), retry_after_ms })
         }
+        status @ (301..=303 | 307 | 308) => {
+            Ok(Outcome::Unknown(format!("it was redirected by a {status} that has no address to follow")))
+        }
+        status if response.body.len() > MAX_RESPONSE_BYTES => Ok(Outcome::Unknown(format!(
+            "the service answered {status}, with over {MAX_RESPONSE_BYTES} bytes"
+        ))),
         _ => Ok(Outcome::Answered(response)),
     }
 }

@@ -87,9 +87,7 @@ impl Http {
             };
             let location = response.headers().get(LOCATION).and_then(|it| str::from_utf8(it.as_bytes()).ok());
             let Some(location) = location.and_then(|location| url.join(location).ok()) else {
-                return Ok(Outcome::Unknown(format!(
-                    "it was redirected by a {status} that has no address to follow"
-                )));
+                return judge(Response::new(status, Vec::new()), 0);
             };
             url = location;
             // These may mean that the request has been carried out, and that its result is to be fetched.
@@ -123,14 +121,7 @@ async fn read(mut response: reqwest::Response) -> Result<Outcome, Failure> {
     {
         body.extend_from_slice(&chunk);
     }
-    let is_too_large = body.len() > MAX_RESPONSE_BYTES;
-    let outcome = judge(Response::new(status, body), retry_after_s.unwrap_or(0).saturating_mul(1000))?;
-    Ok(match is_too_large {
-        true => {
-            Outcome::Unknown(format!("the service answered {status}, with over {MAX_RESPONSE_BYTES} bytes"))
-        }
-        false => outcome,
-    })
+    judge(Response::new(status, body), retry_after_s.unwrap_or(0).saturating_mul(1000))
 }
 
 /// Without the URL, which may hold a player's data.

@@ -16,6 +16,7 @@ mod names;
 mod objects;
 mod outside;
 mod players;
+mod quotas;
 mod ranks;
 mod read_ids;
 mod rehearsal;

@@ -59,6 +59,17 @@ fn a_refusal_is_an_answer_and_a_service_that_stays_down_is_given_up() {
 }
 
 #[test]
+fn an_answer_that_is_too_large_or_a_redirect_leaves_the_outcome_unknown_as_on_a_node() {
+    for (status, bytes, is_unknown) in [(402, 128 << 10, false), (402, 129 << 10, true), (302, 0, true)] {
+        let (world, receipt) = (world(), Ref::named("first"));
+        world.serve("payments", move |_| Some(Response::new(status, vec![b'5'; bytes])));
+        world.player("ann").call(buy(receipt.clone())).unwrap();
+        world.advance(MINUTE);
+        assert_eq!(matches!(world.read(receipt), Purchase::Unknown(_)), is_unknown, "{status}, {bytes}");
+    }
+}
+
+#[test]
 fn a_task_that_is_rejected_calls_nobody_and_nor_does_a_request_that_could_not_be_sent() {
     let world = world();
     let tries = serve(&world, &[200]);
