@@ -102,6 +102,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [watched-views-swell-a-node](bugs/watched-views-swell-a-node.md), live-replies-outgrow-the-memory, few-accounts-fill-the-live-queries | Watches and live queries held memory outside any budget, and a few accounts could leave no room for others' |
 | [live-queries-fill-the-link](bugs/live-queries-fill-the-link.md) | One account's live queries filled the link between two nodes, and held up all players of one |
 | [csharp-live-changes-its-arguments](bugs/csharp-live-changes-its-arguments.md) | A live query got an integer for C#'s whole float, and could not be sent a map with integer keys |
+| [csharp-sends-other-defaults](bugs/csharp-sends-other-defaults.md) | A field that a C# game had not set was sent as its enum's first variant, or empty, and not as its default |
+| [kit-lacks-two-limits](bugs/kit-lacks-two-limits.md), but for quotas | The test kit took a service's oversized answer, or a redirect, for an answer |
 | [kit-passes-a-large-live-query](bugs/kit-passes-a-large-live-query.md) | The test kit let a live query read over 512 objects |
 | [salvage-has-keys-twice](bugs/salvage-has-keys-twice.md) | A salvage had stale second values for the objects of slots that had moved |
 | [duplicate-uses-up-a-purchase, duplicate-uses-up-a-timer](bugs/duplicate-uses-up-a-purchase.md) | A paid purchase, a timer or a hook that broke a unique index was deleted |

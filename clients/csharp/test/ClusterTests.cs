@@ -30,6 +30,17 @@ namespace Unzoned.Tests
                 Assert.Same(await tasks.Repeat(numbers), numbers);
                 Assert.Equal((await Assert.Fails<RejectionException>(tasks.Refuse())).Code, "rejected");
             } },
+            { "a field that is not set has the game's default, though replies have the same class", async () =>
+            {
+                using var client = await Client.Connect(cluster.For("rigger"));
+                var (tasks, fresh) = (new GameClient(client).Tasks, new Rigging());
+                var (back, isUsual) = await tasks.Rig(fresh);
+                Assert.True(isUsual, "the handler found other values");
+                Assert.Equal((fresh.Flag, fresh.Sails[1].Item1, back.Reach), (Colour.SeaGreen, "jib", double.PositiveInfinity));
+                Assert.Throws<InvalidOperationException>(() => _ = fresh.Reach);
+                (back, isUsual) = await tasks.Rig(new Rigging { Spares = { 4 }, Sails = { ("top", null) }, Reach = 0 });
+                Assert.Equal((isUsual, back.Spares[0], back.Sails.Count, back.Reach), (false, 4u, 3, 0.0));
+            } },
             { "an option with a default can be left out, set to null, or given", async () =>
             {
                 using var client = await Client.Connect(cluster.For("seller"));

@@ -46,7 +46,7 @@ fn seven() -> u32 {
 #[derive(Serialize, Deserialize, JsonSchema)]
 struct Gold(u64);
 
-#[derive(Serialize, Deserialize, JsonSchema)]
+#[derive(Serialize, Deserialize, JsonSchema, Debug)]
 #[serde(rename_all = "kebab-case")]
 pub enum Colour {
     Red,
@@ -161,7 +161,7 @@ pub struct Terms {
     depot: Option<IpAddr>,
 }
 
-#[derive(Serialize, Deserialize, JsonSchema, PartialEq)]
+#[derive(Serialize, Deserialize, JsonSchema, PartialEq, Debug)]
 #[serde(default)]
 pub struct Delivery {
     days: i8,
@@ -304,4 +304,48 @@ pub fn charter(_tx: &mut Tx, old: Option<Charter>) -> Result<(Charter, Hold, Opt
 #[task]
 pub fn trace(_tx: &mut Tx, address: Ipv4Addr) -> Result<(Ipv4Addr, IpAddr)> {
     Ok((address, address.into()))
+}
+
+/// It travels both ways, and every reply has all of its fields.
+#[derive(Serialize, Deserialize, JsonSchema, Debug)]
+#[serde(default)]
+pub struct Rigging {
+    flag: Colour,
+    sails: Vec<(String, Option<Colour>)>,
+    knots: BTreeMap<String, f32>,
+    spares: Vec<u32>,
+    size: (u8, i64),
+    keeper: Ref<Tally>,
+    seal: Vec<u8>,
+    delivery: Delivery,
+    reach: f64,
+    by_mast: BTreeMap<u32, u32>,
+    by_place: BTreeMap<(u8, u8), u8>,
+    port: Ipv4Addr,
+}
+
+impl Default for Rigging {
+    fn default() -> Rigging {
+        Rigging {
+            flag: Colour::SeaGreen,
+            sails: vec![("main".into(), None), ("jib".into(), Some(Colour::Red))],
+            knots: [("reef".into(), 0.1)].into(),
+            spares: Vec::new(),
+            size: (2, -9),
+            keeper: Ref::named("bosun"),
+            seal: vec![1, 200],
+            delivery: Delivery::default(),
+            reach: f64::INFINITY,
+            by_mast: [(1, 2)].into(),
+            by_place: [((1, 2), 3)].into(),
+            port: Ipv4Addr::LOCALHOST,
+        }
+    }
+}
+
+/// Also says whether the handler found every field at its default.
+#[task]
+pub fn rig(_tx: &mut Tx, rigging: Rigging) -> Result<(Rigging, bool)> {
+    let is_usual = format!("{rigging:?}") == format!("{:?}", Rigging::default());
+    Ok((rigging, is_usual))
 }

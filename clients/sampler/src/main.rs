@@ -86,7 +86,7 @@ fn refuse(_tx: &mut Tx) -> Result<()> {
 fn main() -> std::process::ExitCode {
     let tasks = Game::new().task(count).task(raid).task(join).task(say).task(repeat).task(refuse);
     let tasks = tasks.task(awkward::sell).task(awkward::agree).task(awkward::trace).task(awkward::moor);
-    let tasks = tasks.task(awkward::charter).task(stand).space(YARD).describe::<Said>();
+    let tasks = tasks.task(awkward::charter).task(awkward::rig).task(stand).space(YARD).describe::<Said>();
     let tasks = tasks.live_query(live::anyone, label);
     (tasks.task(awkward::echo).task(awkward::dispose)).watch(owner, Tally::clone).message::<Said>().main()
 }

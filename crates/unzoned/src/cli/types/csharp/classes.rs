@@ -2,11 +2,11 @@
 
 use serde_json::Value;
 
-use super::defaults::{fill_in, has_known_default};
+use super::defaults::{expression, fill_in, has_known_default, is_option};
 use super::forms::{Content, Field, Form, Variant};
 use super::names::{Scope, block, comment, literal};
 use super::types::{Type, Types};
-use crate::cli::schemas::{description, list};
+use crate::cli::schemas::description;
 
 /// A field, or a task's argument.
 pub(super) struct Member<'a> {
@@ -20,6 +20,8 @@ pub(super) struct Member<'a> {
     pub sends_null: bool,
     /// A reply may leave it out, and nothing says what that stands for. So it is not null then, but not set.
     may_be_unset: bool,
+    /// Every reply has it, but a task need not, and only the game knows its default. So it is left out until it is set.
+    has_unknown_default: bool,
     schema: &'a Value,
 }
 
@@ -32,11 +34,14 @@ impl<'a> Member<'a> {
     ) -> Member<'a> {
         let of = types.of(schema);
         let may_be_unset = types.are_received && is_optional && !has_known_default(schema);
-        let is_option =
-            matches!(of, Type::Option(_)) || list(schema, "anyOf").iter().any(|it| it["type"] == "null");
+        let is_option = matches!(of, Type::Option(_)) || is_option(schema);
         let sends_null = may_have_default && is_option;
+        let has_unknown_default = types.are_received
+            && !is_optional
+            && !is_option
+            && schema.get("default").is_some_and(|it| expression(&of, it).is_none());
         let of = if is_optional && !may_be_unset { of.optional() } else { of };
-        Member { key, name, of, is_optional, sends_null, may_be_unset, schema }
+        Member { key, name, of, is_optional, sends_null, may_be_unset, has_unknown_default, schema }
     }
 
     pub fn as_parameter(&self) -> String {
@@ -50,6 +55,10 @@ impl<'a> Member<'a> {
 
     /// What a reader does if the field has not come.
     fn if_left_out(&self) -> Option<String> {
+        if self.has_unknown_default {
+            let initial = self.of.initial(&Value::Null).unwrap_or("default".into());
+            return Some(format!("if (!v.__{0}.IsSet) v.{0} = {initial};\n", self.name));
+        }
         let name = Some(&self.name).filter(|_| self.is_optional)?;
         let is_left_out =
             if self.sends_null { format!("!v.__{name}.IsSet") } else { format!("v.{name} is null") };
@@ -61,12 +70,21 @@ impl<'a> Member<'a> {
         if self.may_be_unset {
             return format!("public U::Optional<{of}> {name};\n");
         }
-        if !self.sends_null {
+        let unset = if self.has_unknown_default {
+            let why =
+                format!("`{name}` has not been set, so it stands for a default that only the game knows");
+            format!("throw new global::System.InvalidOperationException({})", literal(&why))
+        } else if self.sends_null {
+            format!("({of})({})", self.of.initial(default).unwrap_or("default".into()))
+        } else if let Some(initial) =
+            expression(&self.of, default).filter(|_| !self.is_optional && !default.is_null())
+        {
+            return format!("public {of} {name} = {initial};\n");
+        } else {
             return declare_field(name, &self.of, default);
-        }
-        let initial = self.of.initial(default).unwrap_or("default".into());
+        };
         format!(
-            "public {of} {name} {{ get => __{name}.IsSet ? __{name}.Value : ({of})({initial}); set => __{name} = value; }}\n\
+            "public {of} {name} {{ get => __{name}.IsSet ? __{name}.Value : {unset}; set => __{name} = value; }}\n\
              internal U::Optional<{of}> __{name};\n"
         )
     }
@@ -74,15 +92,17 @@ impl<'a> Member<'a> {
 
 /// An expression that writes these to `w` as one map. `owner` goes before each name.
 pub(super) fn write_members(members: &[Member], owner: &str, tag: Option<(&str, &str)>) -> String {
-    let always = members.iter().filter(|it| !it.is_optional && !it.sends_null).count() + tag.iter().len();
+    let always =
+        members.iter().filter(|it| !it.is_optional && !it.sends_null && !it.has_unknown_default).count()
+            + tag.iter().len();
     let mut count = always.to_string();
     let mut writes = String::from_iter(
         tag.map(|(key, it)| format!("\n    .String({}).String({})", literal(key), literal(it))),
     );
-    for Member { key, name, of, is_optional, sends_null, may_be_unset, .. } in members {
+    for Member { key, name, of, is_optional, sends_null, may_be_unset, has_unknown_default, .. } in members {
         let (key, value) = (literal(key), format!("{owner}{name}"));
         writes += &match of {
-            _ if *sends_null || *may_be_unset => {
+            _ if *sends_null || *may_be_unset || *has_unknown_default => {
                 let value =
                     if owner.is_empty() || *may_be_unset { value } else { format!("{owner}__{name}") };
                 count += &format!(" + ({value}.IsSet ? 1 : 0)");

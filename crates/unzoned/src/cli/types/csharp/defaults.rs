@@ -1,9 +1,11 @@
-//! The default of a field that a reply has left out, where C# has no constant for it: a list, a map, an enum or a class.
+//! The default of a field that a reply has left out, or that a game has not set, where C# has no constant for it: a list, a
+//! map, an enum or a class.
 
 use serde_json::Value;
 use unzoned_api::annotations::DEFAULT_KEYWORD;
 
-use super::types::Type;
+use super::types::{BOOL, BYTES, DOUBLE, STRING, Type};
+use crate::cli::schemas::list;
 
 const NIL: u8 = 0xc0;
 
@@ -18,6 +20,66 @@ pub(super) fn fill_in(target: &str, of: &Type, schema: &Value) -> Option<String>
     if bytes[..] == [NIL] || of.initial(&schema["default"]).is_some() {
         return None;
     }
-    let bytes = Vec::from_iter(bytes.iter().map(Value::to_string)).join(", ");
-    Some(format!("{{ r = new U::Reader(new byte[] {{ {bytes} }}); {target} = {}; }}", of.read()))
+    Some(format!("{{ r = {}; {target} = {}; }}", reader(bytes), of.read()))
+}
+
+fn reader(bytes: &[impl ToString]) -> String {
+    let bytes = Vec::from_iter(bytes.iter().map(ToString::to_string)).join(", ");
+    format!("new U::Reader(new byte[] {{ {bytes} }})")
+}
+
+/// An expression for the schema's `default`, or `None` if JSON does not say surely what that is.
+pub(super) fn expression(of: &Type, default: &Value) -> Option<String> {
+    let has_parts = default.as_array().is_some_and(|it| !it.is_empty())
+        || default.as_object().is_some_and(|it| !it.is_empty());
+    let read = || {
+        let bytes = rmp_serde::to_vec(default).expect("JSON is plain data");
+        format!("new global::System.Func<U::Reader, {}>(r => {})({})", of.name(), of.read(), reader(&bytes))
+    };
+    is_faithful(of, default).then(|| of.initial(default).filter(|_| !has_parts).unwrap_or_else(read))
+}
+
+/// JSON has null for an infinite number, and text for an address or an integer key.
+fn is_faithful(of: &Type, json: &Value) -> bool {
+    match (of, json) {
+        (Type::Integer { .. } | Type::Single | &DOUBLE | Type::Ref(_), Value::Number(_)) => true,
+        (&STRING | Type::Enum(_) | Type::Ref(_), Value::String(_)) | (&BOOL, Value::Bool(_)) => true,
+        (&BYTES, Value::Array(_)) => true,
+        (Type::Option(some), Value::Null) => !matches!(&**some, Type::Single | &DOUBLE | Type::Value),
+        (Type::Option(some), _) => is_faithful(some, json),
+        (Type::List(item), Value::Array(all)) => all.iter().all(|it| is_faithful(item, it)),
+        (Type::Tuple(items), Value::Array(all)) => items.iter().zip(all).all(|(of, it)| is_faithful(of, it)),
+        (Type::Map(key, value), Value::Object(all)) => {
+            all.values().all(|it| **key == STRING && is_faithful(value, it))
+        }
+        _ => false,
+    }
+}
+
+pub(super) fn is_option(schema: &Value) -> bool {
+    list(schema, "type").contains(&"null".into())
+        || list(schema, "anyOf").iter().any(|it| it["type"] == "null")
+}
+
+/// A class that serves both ways is made from the reply's schema, which lacks a default that JSON cannot write.
+/// This gives it null for each field that the `input` need not have.
+pub(super) fn note_unwritten(input: &Value, output: &mut Value) {
+    let is_required = |schema: &Value, name: &str| list(schema, "required").contains(&name.into());
+    let fields = input["properties"].as_object().into_iter().flatten();
+    let fields = fields.filter(|(name, it)| !is_required(input, name) && !is_option(it));
+    let names = Vec::from_iter(fields.map(|(name, _)| name).filter(|name| is_required(output, name)));
+    for name in names {
+        let field = &mut output["properties"][name];
+        if !field.is_object() {
+            *field = Value::Object(Default::default());
+        }
+        field["default"] = field["default"].clone();
+    }
+    match output {
+        Value::Object(parts) => parts.iter_mut().for_each(|(key, part)| note_unwritten(&input[key], part)),
+        Value::Array(parts) => {
+            parts.iter_mut().enumerate().for_each(|(at, part)| note_unwritten(&input[at], part))
+        }
+        _ => {}
+    }
 }

@@ -42,6 +42,11 @@ pub(super) fn generate(schemas: &Schemas, namespace: &str) -> String {
     // One class serves both ways, so that a reply can be sent back, unless some field is another thing each way.
     let is_shared = |name: &str| outputs.contains_key(name);
     let differ = inputs.iter().any(|(name, input)| is_shared(name) && !are_alike(input, &outputs[name]));
+    let mut outputs = outputs.clone();
+    for (name, output) in outputs.iter_mut().filter(|_| !differ) {
+        defaults::note_unwritten(inputs.get(name).unwrap_or(&Value::Null), output);
+    }
+    let outputs = &outputs;
     let mut scope = Scope::without(["GameClient", "GameTasks", "GameWatches", "Kind", "Wire"]);
     let mut classes = Classes::default();
     let [mut received, mut sent] = [(outputs, true), (inputs, false)].map(|(definitions, are_received)| {

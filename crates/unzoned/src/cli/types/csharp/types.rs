@@ -34,10 +34,10 @@ pub(super) enum Type {
     Tuple(Vec<Type>),
 }
 
-const BOOL: Type = Type::Plain { name: "bool", method: "Bool" };
-const DOUBLE: Type = Type::Plain { name: "double", method: "Double" };
-const STRING: Type = Type::Plain { name: "string", method: "String" };
-const BYTES: Type = Type::Plain { name: "byte[]", method: "Bytes" };
+pub(super) const BOOL: Type = Type::Plain { name: "bool", method: "Bool" };
+pub(super) const DOUBLE: Type = Type::Plain { name: "double", method: "Double" };
+pub(super) const STRING: Type = Type::Plain { name: "string", method: "String" };
+pub(super) const BYTES: Type = Type::Plain { name: "byte[]", method: "Bytes" };
 
 /// The types that travel in one direction.
 pub(super) struct Types<'a> {
