@@ -18,7 +18,7 @@ Only the last was built. The others lost on paper.
 
 ## How it works
 
-1. A leader's node weighs each of its cell's runs of slots, from the heads of at most some thousands of objects (`store/src/objects/weighing.rs`, `node/src/homes.rs`). It does so after the store has changed, for at most a fiftieth of a thread's time.
+1. A leader's node weighs each of its cell's runs of slots, from the heads of at most some thousands of objects (`store/src/objects/weighing.rs`, `node/src/homes.rs`). A large run whose parts are uneven is reported in pieces. It does so after the store has changed, for at most a fiftieth of a thread's time.
 2. A cell whose own slots hold a quarter more than the mean, and at least 16 MiB more, gives its densest run, or a part of it, to a cell that has less than the mean (`planner/level.rs`). That is the one whose fullest node is the emptiest.
 3. The old rule, that cells have as many slots, then gives it others' *emptiest* slots. So names of the game's own still spread evenly.
 
@@ -34,6 +34,7 @@ A world in which every node has every cell is left alone.
 
 - The first version chose the emptiest cell as the taker. Neighbours share nodes, and the fullest of twelve had 1.28 times the mean in the planner's test. Choosing by nodes keeps it under 1.25.
 - It gave no slot that was larger than what the taker lacked, so a lopsided world of 150 cells never moved. Now one slot may go if that narrows the gap.
+- It took all slots of a run to be equally full. But 160 large objects lie in a run's first 160 slots, so empty slots were given away, and counted as full for ten minutes. The test on real nodes showed that, in four runs of five.
 
 The mover needed two changes. It exceeded `--move-rate` only by the moving slots' share of what tasks add, which a cell that gets all new objects would outrun. Now it may send all of that on top. And it left behind what had been used in the last ten seconds, which includes everything just inserted. Now one use does not count.
 
@@ -41,10 +42,10 @@ The mover needed two changes. It exceeded `--move-rate` only by the moving slots
 
 - What one cell mints for the whole world is logged again when it moves, on both sides, and empty slots bring some data back. In the planner's test, under two bytes move for each that is inserted. A lopsided world moves each byte once.
 - An old node of a collection, an old event or a timer may now rest in another cell, so its next use is a loan.
-- A slot that is larger than a cell should be is found by cutting runs, and moved up to five times in the test before it came to rest.
+- A slot that is larger than a cell should be may be missed by the samples. It is then found by cutting runs, and in the planner's test it moved up to five times before it came to rest.
 - The map gains runs: under 1,000 while one cell of twelve grows the world a hundredfold.
 
-On twelve nodes, after 519 MB of inserts at 10 MB a second, the fullest disk had 1.37 times the mean, with its log and garbage.
+On twelve nodes, after 519 MB of inserts at 10 MB a second, the fullest disk had 1.37 and 1.43 times the mean in two runs, with its log and garbage.
 
 ## The same names for every attempt
 

@@ -66,7 +66,7 @@ pub struct Homes {
     pub cell: CellId,
     /// Of all of its objects, without garbage, and of its log since the last checkpoint.
     pub bytes: u64,
-    /// Each of its runs of slots, with the bytes that its store has there.
+    /// Its slots, in pieces that are evenly full, each with the bytes that its store has there.
     pub runs: Vec<(Range<u32>, u64)>,
 }
 

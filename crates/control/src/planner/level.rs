@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use unzoned_wire::{CellId, Move, NodeId, Stage};
 
-use super::{Room, Survey};
+use super::{Room, Sizes, Survey};
 use crate::ClusterMap;
 
 /// A cell may exceed the mean by one part in so many, or by these bytes if that is more.
@@ -57,7 +57,7 @@ pub(super) fn plan(survey: &Survey, room: &mut Room, next: &mut ClusterMap) {
             let wanted = (mean - has).min(giver.home_bytes - mean) + slack / 2;
             // A run that is cut in ever smaller parts would take ever more moves.
             let goes_whole = sizes.of_slots(run) <= wanted + slack / 4;
-            let count = if goes_whole { u64::MAX } else { (wanted / sizes.density(run).max(1)).max(1) };
+            let count = if goes_whole { u64::MAX } else { last_slots_with(sizes, run, wanted) };
             let most = run.len() as u64 - u64::from(giver.runs.len() == 1);
             let slots = run.end - count.min(most) as u32..run.end;
             let bytes = sizes.of_slots(&slots);
@@ -72,6 +72,13 @@ pub(super) fn plan(survey: &Survey, room: &mut Room, next: &mut ClusterMap) {
             next.moves.push(order);
         }
     }
+}
+
+/// How many of the run's last slots have about these bytes.
+fn last_slots_with(sizes: &Sizes, run: &Range<u32>, wanted: u64) -> u64 {
+    let bytes_from = |start| sizes.of_slots(&(start..run.end));
+    let count = run.clone().rev().take_while(|&start| bytes_from(start) <= wanted).count() as u32;
+    u64::from(count) + u64::from(bytes_from(run.end - count) < wanted / 2)
 }
 
 /// Those of the open cells, unless one has not been measured.

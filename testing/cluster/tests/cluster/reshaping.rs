@@ -58,6 +58,20 @@ async fn timers_ids_sessions_and_watches_outlive_the_nodes_of_a_secured_cluster(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn what_one_cell_has_inserted_moves_to_other_cells() {
+    let cluster =
+        small_cluster(&["--nodes", "4", "--", "--checkpoint-after", "4MiB", "--move-rate", "32MiB"]).await;
+    let client = cluster.client(0, 1).await;
+    for _ in 0..160 {
+        call::<()>(&client, "append_and_fill", json!({"list": "fills", "bytes": 500_000})).await;
+    }
+    let moved = |node: &serde_json::Value| node["counters"]["objects_resettled"].as_u64().unwrap_or(0);
+    until("objects to move", async || cluster.node_statuses().await.iter().map(moved).sum::<u64>() >= 20)
+        .await;
+    assert_eq!(entries(&client, "fills").await.len(), 160);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_operators_mistakes_are_refused_and_cost_nothing() {
     let cluster = small_cluster(&["--nodes", "4"]).await;
     let load = Load::start(&cluster).await;
