@@ -45,7 +45,7 @@ The mover needed two changes. It exceeded `--move-rate` only by the moving slots
 - A slot that is larger than a cell should be may be missed by the samples. It is then found by cutting runs, and in the planner's test it moved up to five times before it came to rest.
 - The map gains runs: under 1,000 while one cell of twelve grows the world a hundredfold.
 
-On twelve nodes, after 519 MB of inserts at 10 MB a second, the fullest disk had 1.37 and 1.43 times the mean in two runs, with its log and garbage.
+On twelve nodes, after 519 MB of inserts at 10 MB a second, the fullest disk had 1.25 times the mean (1.37 and 1.43 before runs were weighed in pieces), with its log and garbage.
 
 ## The same names for every attempt
 
