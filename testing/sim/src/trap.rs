@@ -84,7 +84,13 @@ fn choose_bait(cluster: &mut Cluster) -> Bait {
         processes.flat_map(|p| p.counters()).filter(|&(_, n)| n > 0).map(|(name, _)| name).collect();
     let anything = cluster.env.dice.chance(0.3);
     // Other baits cover these. One more would change what every seed that has ever failed does.
-    let left_out = [Event::ReplicasPreserved, Event::RecallsRepeated, Event::WantsRepeated, Event::MailsSent];
+    let left_out = [
+        Event::ReplicasPreserved,
+        Event::RecallsRepeated,
+        Event::WantsRepeated,
+        Event::MailsSent,
+        Event::TasksWithoutRoom,
+    ];
     let events = Event::iter().filter(|event| !left_out.contains(event));
     let events = events.filter(|&event| anything || done.contains(&event.into())).map(Bait::Counted);
     let on_disk = [Bait::Append, Bait::Checkpoint, Bait::Snapshot];
