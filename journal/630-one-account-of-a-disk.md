@@ -33,7 +33,11 @@ Hooks may add 1 KiB, since a login writes, and nobody can delete anything withou
 - To copy a laggard's log whenever that frees twice as much only moves the trouble. The copies are compacted all at once, and no file goes meanwhile.
 - **So the store chooses the files itself** (`log/occupancy.rs`), and has the engine empty just those. It copies little at a time, and never more in all than the log's usual size. A kept log is not copied. It holds on to the other cells' dead entries, so its bound is one for the whole node.
 
-These were weighed on paper, and only the last of each was built.
+These were weighed on paper, and only the last of each was built. Three first tries failed:
+
+- A dead file's gain was at first allowed to pay for copying the live ones after it. A kept log was then still written 1.4 times over.
+- The log was let go at 1 GiB for each replica, and came within 3% of its bound before it had been purged. It now goes at three quarters of that.
+- Garbage was collected once it was a sixteenth of a cell. That is more than the reserve, so a tight disk now goes by each file.
 
 ## What it costs
 

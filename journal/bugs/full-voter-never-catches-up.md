@@ -19,6 +19,9 @@ The planner gave away only the seat of a full node that had no vote yet. Now it 
 
 To erase the old data first would make more snapshots fit. That was not done: the replica's log may be one of the two that have a commit.
 
+The voter with 39 MiB now catches up. On the disks that were 55% full no snapshot was begun, where five had been. That script's data has since been spread over all four disks, so its snapshot fits.
+With all four at 70% and no room anywhere, the replica stays behind until an operator makes room, and `status` says where and how much.
+
 ## What it cost
 
 While a snapshot uses the reserve, the node's other cells may refuse to grow.

@@ -15,6 +15,9 @@ No task, timer, load or merge asked whether there was room. And a deletion freed
 [One account of the disk](../630-one-account-of-a-disk.md). A task that would add data to a full disk gets `busy`, whether that is its leader's, a follower's or a lender's. Timers and hooks stay pending, a full cell keeps no object that it is sent,
 and a restore is refused with the reason. A merge or a collection begins only if it fits, and on a tight disk a sixteenth of garbage is enough for one.
 
+On three disks of 300 MB, a hundred players who made objects of 32 KB as fast as they could left 44 MB free. Rewrites then took that to 28, which is 2 MB into the reserve, and a third was deleted and made again.
+With objects of 300 bytes on disks of 150 MB, growth ended with 54 MB free, and merges left 23. A restore of 183 MB into disks of 150 was refused, and went through once they had been enlarged. Each is one run.
+
 ## What it cost
 
 The last one and a half reserves of a disk are not used for data, nor the room for one merge. One full replica stops its cell's growth until the planner has moved it.

@@ -15,6 +15,8 @@ The allowance for a laggard was for each cell, and never looked at the disk. And
 The store chooses which of the log's files are emptied, and never copies a long log. The node keeps [one account of its disk](../630-one-account-of-a-disk.md), and lets every kept log go at once when the disk gets tight, or the log's files exceed the node's bound.
 A backup's bookmark then keeps its entries in memory only.
 
+With the same two scripts no node stopped. The logs peaked at 3.1 GB on disks of 5.4 GB, where the manual allows 3.7, and the disks of 1.5 GB at 1.0.
+
 ## What it cost
 
 On a small disk a laggard needs a snapshot sooner. The log is never more than an eighth of the disk without a laggard.

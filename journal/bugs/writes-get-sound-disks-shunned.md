@@ -15,6 +15,8 @@ A node had that ailment if one of its replicas was often ahead of its disk. That
 Each replica measures how long its syncs and checkpoints take for each byte of the log (`replica/src/toil.rs`). Followers tell their leader, and it tells them the best of all. To be ahead counts only if the replica's disk takes four times as long as that, or no other's is known.
 Only replicas of one cell are compared, since they write the same bytes. A node with little to write would look slow, for its syncs.
 
+With the same script no node was shunned for its disk in 80 s. One was for `links`, on a machine that was busy with other work.
+
 ## What it cost
 
 A disk that is two or three times as slow as the others keeps its leads, unless a replica is ahead of it for five seconds on end.
