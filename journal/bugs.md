@@ -61,15 +61,38 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [narrow-leader-keeps-its-lead](bugs/narrow-leader-keeps-its-lead.md) | [`narrow-leader-keeps-its-lead.py`](../testing/open-bugs/cases/narrow-leader-keeps-its-lead.py) |
 | [paused-node-holds-a-restore](bugs/paused-node-holds-a-restore.md) | [`paused-node-holds-a-restore.py`](../testing/open-bugs/cases/paused-node-holds-a-restore.py) |
 | [far-storm-refuses-bystanders](bugs/far-storm-refuses-bystanders.md) | `known_bug_a_player_whose_answers_take_only_a_long_round_trip_is_a_bystander` |
+| [given-up-majority-runs-on](bugs/given-up-majority-runs-on.md) | `known_bug_a_majority_that_recover_has_given_up_acknowledges_nothing_that_is_then_lost` |
+| [silently-old-majority](bugs/silently-old-majority.md) | `known_bug_disks_that_go_back_with_every_witness_are_not_served` |
+| [recover-keeps-another-outcome](bugs/recover-keeps-another-outcome.md) | `known_bug_a_task_that_remains_after_recover_has_the_outcome_that_its_player_was_told` |
+| [cast-cuts-a-number](bugs/cast-cuts-a-number.md) | `known_bug_a_task_whose_cast_overflows_is_rejected` |
+| [dead-cells-copy-stops-writers](bugs/dead-cells-copy-stops-writers.md) | `known_bug_an_object_of_a_sound_cell_is_written_though_a_dead_cell_has_a_copy` |
+| [spare-misses-a-drain](bugs/spare-misses-a-drain.md) | `known_bug_a_spare_that_cannot_reach_etcd_serves_its_players_after_a_drain` |
+| [no-third-node](bugs/no-third-node.md) | [`no-third-node.py`](../testing/open-bugs/cases/no-third-node.py) |
+| [erased-read-gets-another-reply](bugs/erased-read-gets-another-reply.md) | `known_bug_a_repeated_read_gets_its_first_batch_or_is_told_that_it_was_withdrawn` |
+| [second-world](bugs/second-world.md#what-is-left) | [`second-world.py`](../testing/open-bugs/cases/second-world.py) |
+| [await-restore-joins-a-live-world](bugs/await-restore-joins-a-live-world.md#what-is-left) | [`await-restore-joins-a-live-world.py`](../testing/open-bugs/cases/await-restore-joins-a-live-world.py) |
+| [number-given-twice](bugs/number-given-twice.md#why-it-stays) | [`number-given-twice.py`](../testing/open-bugs/cases/number-given-twice.py) |
+| [copy-takes-the-originals-folder](bugs/copy-takes-the-originals-folder.md#what-is-left) | [`copy-takes-the-originals-folder.py`](../testing/open-bugs/cases/copy-takes-the-originals-folder.py) |
+| [diff-lists-unchanged-objects](bugs/diff-lists-unchanged-objects.md#what-is-left) | [`diff-lists-unchanged-objects.py`](../testing/open-bugs/cases/diff-lists-unchanged-objects.py) |
+| [console-misleads](bugs/console-misleads.md#what-is-left) | `known_bug_the_time_before_a_nodes_restart_has_its_tasks_or_a_gap`, `known_bug_the_last_minute_keeps_the_tasks_of_a_node_that_has_just_died`, `known_bug_a_task_that_waits_300_ms_in_a_queue_and_6_for_an_object_blames_the_queue` and [`console-misleads.py`](../testing/open-bugs/cases/console-misleads.py) |
 
-**Suspected, and not reproduced.** The page that is named says more.
+## Suspected, or without a test
 
-- A packed world that spread after a failover never caught up, and cheap tasks commit less under overload. [The cure for the collapse](bugs/collapse-at-full-size.md#what-is-left) may not reach either.
-- A node's id that an old map gives out twice [lost no commit](bugs/number-given-twice.md) when that was staged.
-- A newcomer never caught up in one seed, in which [heartbeats kept passing an append](bugs/overtaken-appends-are-dropped.md#the-simulators-jitter-did-the-same). By reading, a real link keeps their order.
-- With other seeds, one scenario's cell of four replicas waited though three ran, and another's slow replica did not catch up. [Neither was traced](325-tests-that-hang-on-luck.md#all-scenarios).
-- 1,000 real nodes have never run. With mimics on a real etcd, changes of the map [cost no lease](111-suspicions.md#leases-at-1000-nodes).
-- Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
+| what | why it has no test |
+|---|---|
+| A stolen node key, or the right to write to etcd, breaks every promise | [Nodes trust each other fully](../docs/limits.md#for-a-cluster). No check exists that could fail, and to add one takes another design |
+| Forty servers fall far short of 1.5 million tasks a second | It takes [those servers](../docs/reference/scale.md#on-separate-machines) |
+| Some things are slower than in 0.3: `busy` can take 800 ms, readers yield for 250 ms, piled-up timers trickle, hot objects queue apart later, logins spread a small world, and a task takes 13 to 18% more CPU. `check-release` refuses old outlines | The manual now describes these as the design, and no test here asserts a speed |
+| An older node may [drop a fresh field](bugs/drop-fields-left-on.md) if it hears late of a newer build | Suspected by reading |
+| The [generation counter](bugs/memory-goes-back.md) may not fire | It has never run on a hypervisor |
+| A packed world that spread after a failover never caught up, and cheap tasks commit less under overload | Not reproduced. [The cure for the collapse](bugs/collapse-at-full-size.md#what-is-left) may not reach either |
+| A newcomer never caught up in one seed, in which [heartbeats kept passing an append](bugs/overtaken-appends-are-dropped.md#the-simulators-jitter-did-the-same) | By reading, a real link keeps their order |
+| With other seeds, one scenario's cell of four replicas waited though three ran, and another's slow replica did not catch up | [Neither was traced](325-tests-that-hang-on-luck.md#all-scenarios) |
+| 3,241 tasks never ended in `chaos`, seed 5810008, on a starved machine | [Not traced](580-the-whole-check-a-fourth-time.md). It may have been a backlog or a hang |
+| Three elections at half load, and three stalls of some seconds | Each was seen once, and [never explained](111-suspicions.md#not-settled) |
+| Bursts of refusals, one of them 50 s after a lost zone, and 6,000 players who were never gathered | Not traced. Most were on forty servers |
+| 1,000 real nodes may not work | They have never run. With mimics on a real etcd, changes of the map [cost no lease](111-suspicions.md#leases-at-1000-nodes) |
+| The audit of `disks_while_growing`, a second founding and 23 promises may hide bugs | The last checks did not judge them |
 
 ## Fixed since ac1c0aa7
 
@@ -90,6 +113,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [local-restore-cannot-be-run-again](bugs/local-restore-cannot-be-run-again.md) | `cluster up --restore` took a later cut when it was run again |
 | [accepted-loss-is-not-held](bugs/accepted-loss-is-not-held.md) | After two `accept-loss` in a row, a cell went on without being compared with the others |
 | [restore-after-recover-repeats-messages](bugs/restore-after-recover-repeats-messages.md) | Direct messages came twice if a recovered world was given up for a backup |
+| [console-misleads](bugs/console-misleads.md#what-was-fixed), in part | The console showed a lead as moving to a shunned node, and resting cells as idle |
 | [quota-refuses-the-answer](bugs/quota-refuses-the-answer.md) | A paid purchase was stuck because its account was at its quota of timers |
 | [growth-brings-erased-names-back](bugs/growth-brings-erased-names-back.md) | After a node was added or drained, a cut had the names of accounts that had been erased |
 | [drain-fills-every-disk](bugs/drain-fills-every-disk.md), [drain-fills-the-other-disks](bugs/drain-fills-every-disk.md) | A drain filled the disks of the nodes that were to stay, and stopped them |

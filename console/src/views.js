@@ -26,7 +26,7 @@ const object = { title: "object", value: (it) => it.key, show: link, grows: true
 const health = {
   title: "health",
   value: (it) => it.troubles.join("; "),
-  show: (troubles, row) => [passage(row), troubles].filter(Boolean).join("; ") || "ok",
+  show: (troubles, row) => [passage(row), row.rests && "rests", troubles].filter(Boolean).join("; ") || "ok",
   grows: true,
 };
 const rate = (name, colour) => ({ name, colour, value: (point) => point.per_s[name] ?? 0 });

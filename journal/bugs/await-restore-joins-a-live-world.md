@@ -14,9 +14,10 @@ The flag counted only when a world was founded.
 
 A new node with the flag is refused by a world that was not restored, before it writes anything to etcd. `restore` says to drain nodes that have joined.
 
-## What it cost
+## What is left
 
 A world that was itself restored still admits such nodes, since the manual lets the flag stay. There only the advice has changed.
+[`await-restore-joins-a-live-world.py`](../../testing/open-bugs/cases/await-restore-joins-a-live-world.py) shows that, and is expected to fail. A cure to try is a flag that names its restore, and a map that keeps that name.
 
 ## Tests
 

@@ -18,6 +18,7 @@ The nodes of a copy have a `--copy-name`, which `--copy` chooses at random, for 
 ## What is left
 
 A copy that nobody declares has the same bytes as a cluster that has moved, so a folder still takes it for the original. That is a copy of real machines without `--copy-name`, and one that 0.4 made.
+A follower must go on after a move, so no rule can refuse it. [`copy-takes-the-originals-folder.py`](../../testing/open-bugs/cases/copy-takes-the-originals-folder.py) shows that, and is expected to fail.
 
 ## Test
 

@@ -18,6 +18,7 @@ That writer also marks an `IndexSet`, and any list in a flattened enum, whose or
 ## What is left
 
 A set still counts by its order where no type shows it: in a value of a `Map` or a `Queue`, in a timer's arguments, in a flattened enum, in an object that this build cannot read whole, and in a type that writes its items one by one. Then an unchanged object is printed. A change is not missed.
+[`diff-lists-unchanged-objects.py`](../../testing/open-bugs/cases/diff-lists-unchanged-objects.py) shows that for a `Map` and a flattened enum, and is expected to fail.
 
 ## Test
 

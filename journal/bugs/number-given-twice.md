@@ -16,6 +16,11 @@ It was taken out, since it saved no commit, and added a field to the map and a r
 
 Ids drawn at random have only 16 bits. Names in the handshake were not built: by reading, two owners that run at once are to the others like two processes of one node, whose replicas have different identities.
 
+## Why it stays
+
+The nodes that know better are down, and a node must be able to join while some are. The patch delays every join, and saves no commit.
+
 ## Tests
 
-`a_node_that_is_given_a_forgotten_nodes_id_does_not_answer_for_its_disk` has the case, on real processes.
+[`number-given-twice.py`](../../testing/open-bugs/cases/number-given-twice.py) shows two nodes with one id, and is expected to fail. Nodes whose names end in different numbers get those as their ids, and are spared.
+`a_node_that_is_given_a_forgotten_nodes_id_does_not_answer_for_its_disk` has the suspected loss, on real processes.

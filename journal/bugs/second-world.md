@@ -30,7 +30,8 @@ To accept the flag and ignore it would have spared old unit files. But a first s
 
 ## What is left
 
-An operator who runs `found` again, at an empty etcd, makes a second world.
+An operator who runs `found` again, at an empty etcd, makes a second world. All that the new node can read is as at a first start, so no rule can refuse it.
+[`second-world.py`](../../testing/open-bugs/cases/second-world.py) shows that, and is expected to fail.
 
 Asking the peers was considered, and not built. A new node knows of no peer but from etcd. It could listen for real nodes that knock at its address, but they knock only at the addresses in their map, and only while they run.
 Those that run put their map back into etcd anyway. So it would help only real nodes that reach the emptied ones and not etcd, and a node that lingers would keep a world that is restored at its old addresses from being founded.

@@ -326,4 +326,22 @@ mod tests {
             (130_000_000, "@map/scores")
         );
     }
+
+    /// A known bug: `journal/bugs/console-misleads.md`.
+    #[test]
+    #[should_panic(expected = "objects are blamed for a queue")]
+    fn known_bug_a_task_that_waits_300_ms_in_a_queue_and_6_for_an_object_blames_the_queue() {
+        let why = |lacks_an_object: bool| {
+            let (diary, mut story) = (&mut Diary::new(CellId(0), &Config::default()), Story::default());
+            if lacks_an_object {
+                let first_attempt = Now { time: Time(300_000), wall_us: 300_000 };
+                diary.note_attempt(first_attempt, "buy", Duration::from_micros(10), 1);
+                story.note_wait(&Key::from("stall/1"));
+            }
+            note(diary, "buy", (0, 306_000, 10), 1, &story);
+            diary.turn_page().slowest[0].why.clone()
+        };
+        assert_eq!(why(false), "a queue");
+        assert!(why(true) != Tale::OBJECTS, "objects are blamed for a queue");
+    }
 }

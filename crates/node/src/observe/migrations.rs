@@ -74,8 +74,8 @@ fn of_seats(wished: &[NodeId], status: &Status, names: &Names) -> Option<Migrati
         (true, false) => ("replica", format!("joining at {to}")),
         (true, true) => {
             let (from, to) = status.leader.zip(wished.first().copied()).filter(|(from, to)| from != to)?;
-            // While the wished leader is dead, nothing is moving.
-            names.is_heard(to).then(|| ("leader", format!("{} → {}", names.of(from), names.of(to))))?
+            // While the wished leader is dead or shunned, nothing is moving.
+            names.may_lead(to).then(|| ("leader", format!("{} → {}", names.of(from), names.of(to))))?
         }
     };
     Some(Migration::new(kind, format!("cell {}", status.cell), detail))

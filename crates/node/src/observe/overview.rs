@@ -76,6 +76,8 @@ pub struct CellRow {
     pub stage: Stage,
     pub leader: Option<String>,
     pub voters: Vec<String>,
+    /// The load does not need it.
+    pub rests: bool,
     pub tasks_per_s: u64,
     pub waiting: usize,
     pub cached_bytes: usize,
@@ -133,7 +135,7 @@ impl Gathered {
         let (mut recent, mut accounts) = (Page::default(), BTreeMap::<CellId, Vec<Account>>::new());
         let mut names = Names::default();
         for (member, word) in &words {
-            names.0.insert(member.id, (&member.profile.name, word.is_ok()));
+            names.0.insert(member.id, (&member.profile.name, word.ok()));
             let Ok(digest) = word else { continue };
             recent.merge(&digest.recent);
             for status in &digest.status.replicas {
@@ -174,9 +176,9 @@ impl Gathered {
     }
 }
 
-/// Each node's name, and whether it has been heard from.
+/// Each node's name, and its last word if it has been heard from.
 #[derive(Default)]
-pub struct Names<'a>(BTreeMap<NodeId, (&'a str, bool)>);
+pub struct Names<'a>(BTreeMap<NodeId, (&'a str, Option<&'a Digest>)>);
 
 impl Names<'_> {
     pub fn of(&self, node: NodeId) -> String {
@@ -194,8 +196,12 @@ impl Names<'_> {
         named().unwrap_or_else(|| words.into())
     }
 
-    pub fn is_heard(&self, node: NodeId) -> bool {
-        self.0.get(&node).is_some_and(|&(_, is_heard)| is_heard)
+    fn last_word(&self, node: NodeId) -> Option<&Digest> {
+        self.0.get(&node)?.1
+    }
+
+    pub fn may_lead(&self, node: NodeId) -> bool {
+        self.last_word(node).is_some_and(|word| word.status.shunned_for.is_none())
     }
 }
 
@@ -298,7 +304,7 @@ fn cell_row(cell: CellId, stage: Stage, accounts: &[Account], names: &Names, map
     let is_missed = leader.is_none() && stage != Stage::Founding;
     let mut troubles = Vec::from_iter(is_missed.then(|| missing.to_string()));
     troubles.extend(shortfall(voters, map.wanted_replicas()));
-    let unheard = voters.iter().filter(|&&node| !names.is_heard(node));
+    let unheard = voters.iter().filter(|&&node| names.last_word(node).is_none());
     troubles.extend(unheard.map(|&node| format!("no word from {}", names.of(node))));
     troubles.extend(best.and_then(|best| lateness(best.timers_late_ms)));
     let is_led = best.is_some_and(|best| best.role == Role::Leader);
@@ -311,5 +317,6 @@ fn cell_row(cell: CellId, stage: Stage, accounts: &[Account], names: &Names, map
         best.map(|best| (best.tasks_per_s, best.waiting, best.cached_bytes)).unwrap_or_default();
     let (leader, voters) =
         (leader.map(|node| names.of(node)), voters.iter().map(|&node| names.of(node)).collect());
-    CellRow { cell, stage, leader, voters, tasks_per_s, waiting, cached_bytes, troubles }
+    let rests = best.is_some_and(|best| best.rests);
+    CellRow { cell, stage, leader, voters, rests, tasks_per_s, waiting, cached_bytes, troubles }
 }

@@ -1,8 +1,8 @@
 //! The history and the overview, from made-up digests.
 
 use unzoned_api::Key;
-use unzoned_cell::page::{HotObject, Page};
-use unzoned_cell::{CellId, Move, NodeId, Now, Role, Stage, Status, Time, Wish};
+use unzoned_cell::page::{HotObject, Page, TaskCounts};
+use unzoned_cell::{Ailment, CellId, Move, NodeId, Now, Role, Stage, Status, Time, Wish};
 use unzoned_control::{ClusterId, ClusterMap, Planner, Policy, Profile};
 
 use super::digest::{Digest, Vitals};
@@ -62,10 +62,16 @@ impl Cluster {
     }
 
     fn round(&mut self, silent: &[u16]) -> Overview {
+        self.round_with(silent, |_, _| {})
+    }
+
+    fn round_with(&mut self, silent: &[u16], change: impl Fn(NodeId, &mut Digest)) -> Overview {
         self.now_s += 10;
         for node in self.map.layout().nodes {
             if let Some((since, _)) = self.gathered.ask(node).filter(|_| !silent.contains(&node.0)) {
-                self.gathered.hear(self.now().time, node, Ok(self.digest(node, since.after_s)), true);
+                let mut digest = self.digest(node, since.after_s);
+                change(node, &mut digest);
+                self.gathered.hear(self.now().time, node, Ok(digest), true);
             }
         }
         self.gathered.overview(self.now(), &self.map, "n1")
@@ -136,6 +142,65 @@ fn whatever_the_planner_has_begun_is_a_migration() {
     let expected = "drain of n4, slots of cell 0, leader of cell 1, replica of cell 2, retiring of cell 0, birth of cell 99";
     assert_eq!(seen.join(", "), expected);
     assert!(overview.cells.iter().all(|cell| cell.troubles.is_empty()));
+}
+
+#[test]
+fn no_lead_is_on_its_way_to_a_shunned_node() {
+    let mut cluster = Cluster::new(3);
+    let &[wished, heir, _] = cluster.map.layout().replicas(CellId(0)) else {
+        panic!("it has three replicas")
+    };
+    let moves = [None, Some(Ailment::Processor)].map(|ailment| {
+        let overview = cluster.round_with(&[], |node, digest| {
+            digest.status.shunned_for = ailment.filter(|_| node == wished);
+            digest.status.replicas[0].leader = Some(heir);
+        });
+        overview.migrations.len()
+    });
+    assert_eq!(moves, [1, 0]);
+}
+
+#[test]
+fn a_cell_that_rests_is_shown_as_that() {
+    let overview = Cluster::new(3).round_with(&[], |_, digest| digest.status.replicas[1].rests = true);
+    let resting = overview.cells.iter().filter(|it| it.rests).map(|it| it.cell);
+    assert_eq!(Vec::from_iter(resting), [CellId(1)]);
+}
+
+/// A known bug: `journal/bugs/console-misleads.md`.
+#[test]
+#[should_panic(expected = "the chart has a slump that never was")]
+fn known_bug_the_time_before_a_nodes_restart_has_its_tasks_or_a_gap() {
+    let lowest_rate = |was_watched: bool| {
+        let mut cluster = Cluster::new(3);
+        if was_watched {
+            cluster.round(&[]);
+        }
+        let started_s = cluster.now_s;
+        let overview = cluster
+            .round_with(&[], |node, digest| digest.steps.retain(|it| node.0 != 1 || it.at_s > started_s));
+        overview.history.iter().map(|point| point.per_s["committed"] as u64).min()
+    };
+    assert_eq!(lowest_rate(true), Some(3));
+    assert!(lowest_rate(false) == Some(3), "the chart has a slump that never was");
+}
+
+/// A known bug: `journal/bugs/console-misleads.md`.
+#[test]
+#[should_panic(expected = "a dead node's tasks are gone")]
+fn known_bug_the_last_minute_keeps_the_tasks_of_a_node_that_has_just_died() {
+    let mut cluster = Cluster::new(3);
+    let mut strikes = |silent: &[u16]| {
+        let overview = cluster.round_with(silent, |_, digest| {
+            digest
+                .recent
+                .tasks
+                .insert("strike".into(), TaskCounts { committed: 60, ..TaskCounts::default() });
+        });
+        overview.recent.tasks["strike"].committed
+    };
+    assert_eq!([strikes(&[]), strikes(&[])], [180; 2]);
+    assert!(strikes(&[2]) > 120, "a dead node's tasks are gone");
 }
 
 #[test]

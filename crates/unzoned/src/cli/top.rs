@@ -187,7 +187,7 @@ impl Top {
                 health(
                     &cell.troubles,
                     &match cell.stage {
-                        Stage::Open => "ok".into(),
+                        Stage::Open => if cell.rests { "rests" } else { "ok" }.into(),
                         stage => format!("{stage:?}").to_lowercase(),
                     },
                 ),

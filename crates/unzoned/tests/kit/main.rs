@@ -1,6 +1,7 @@
 //! The test kit, as `docs/game/testing.md` specifies it.
 
 mod accounts;
+mod casts;
 mod clock;
 mod duties;
 mod elsewhere;

@@ -213,3 +213,19 @@ fn an_erasure_spares_a_batch_that_is_known_to_have_only_others_events() {
     world.advance(HOUR / 60);
     assert!(world.traces_of("stall of annabel").contains(&KEY.into()));
 }
+
+/// A known bug: `journal/bugs/erased-read-gets-another-reply.md`.
+#[test]
+#[should_panic(expected = "the repeat has another reply")]
+fn known_bug_a_repeated_read_gets_its_first_batch_or_is_told_that_it_was_withdrawn() {
+    let (world, part) = after_a_read();
+    let repeat = || world.operator("op").call_with_id("monday", read(part));
+    let first = repeat().unwrap();
+    assert_eq!(first.events.len(), 1);
+    assert_eq!(repeat().unwrap(), first);
+    erase(&world);
+    match repeat() {
+        Ok(batch) => assert!(batch == first, "the repeat has another reply"),
+        Err(rejection) => assert_eq!(rejection.code, "withdrawn"),
+    }
+}

@@ -3,6 +3,7 @@
 mod bulk;
 mod counters;
 mod mistakes;
+mod sets;
 mod timers;
 
 use std::time::{Duration, Instant};
@@ -16,6 +17,6 @@ fn compute_for(time: Duration) {
 }
 
 fn main() -> std::process::ExitCode {
-    let parts = [bulk::install, counters::install, mistakes::install, timers::install];
+    let parts = [bulk::install, counters::install, mistakes::install, sets::install, timers::install];
     parts.into_iter().fold(Game::new(), |game, install| install(game)).main()
 }

@@ -34,6 +34,7 @@ mod near;
 mod observing;
 mod old_maps;
 mod one_death;
+mod out_of_reach;
 mod outages;
 mod overlapping;
 mod packing;
