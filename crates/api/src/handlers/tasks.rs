@@ -7,7 +7,7 @@ use super::{Audience, Handlers, Registered};
 use crate::boundary::Origin;
 use crate::outside::calls;
 use crate::schema::Stored;
-use crate::schema::probe::probe;
+use crate::schema::probe::{probe, takes, written};
 use crate::schema::stored_type::StoredType;
 use crate::shape::Signature;
 use crate::{Handler, Result, Task, Tx, arguments, guessable, hooks, timers};
@@ -122,6 +122,8 @@ impl StoredType {
             defaulted: &[],
             keeps_unknown_fields: false,
             probe: probe::<T>,
+            takes: takes::<T>,
+            written: written::<T>,
             upgrade: |_| Ok(None),
             marked: |_| Ok(None),
         }

@@ -1,6 +1,7 @@
 //! Fields that a build has been told to forget, such as one that a newer build added before it was rolled back.
 //!
-//! They are taken out of a value as it is read, so they are gone once it is next written.
+//! Such a field may be missing from what the build writes back, so it is gone once the value is next written. The type is still
+//! offered it, so a build that has the field keeps it. It is taken out first only if the value cannot be read with it.
 //!
 //! A value does not tell whether it was written before a rollback, or just now, in the next rollout. So while another build
 //! may be running, fields are dropped only from the values of lower revisions.
@@ -10,7 +11,9 @@ use std::sync::Arc;
 
 use rmpv::ValueRef;
 
-use super::plain::{parse_in_place, text};
+use super::notes::Notes;
+use super::plain::text;
+use super::within::items;
 use crate::boundary::Host;
 
 /// Paths such as `player.bag.*.traded`. Each begins with a kind, or with the task of a timer.
@@ -36,14 +39,68 @@ pub(crate) fn dropping<R>(
     outcome
 }
 
-/// A value of this kind without its dropped fields. `None` if it has none, or must keep them for now.
-pub(super) fn strip(kind: &str, body: &[u8], is_older: bool) -> Option<Vec<u8>> {
-    let (fields, _) =
-        DROPPED.with_borrow(Clone::clone).filter(|&(_, is_only_build)| is_only_build || is_older)?;
-    let mut paths = fields.iter().filter_map(|path| path.strip_prefix(kind)?.strip_prefix('.')).peekable();
-    paths.peek()?;
-    let (mut value, mut stripped) = (parse_in_place(body).ok()?, Vec::with_capacity(body.len()));
-    let removed: usize = paths.map(|path| remove(&mut value, path)).sum();
+/// The paths within a value of this kind. There are none while it must keep its fields.
+pub(super) fn paths(kind: &str, is_older: bool) -> Vec<String> {
+    DROPPED.with_borrow(|dropped| {
+        let fields = dropped.iter().filter(|it| it.1 || is_older).flat_map(|it| it.0.iter());
+        fields.filter_map(|path| Some(path.strip_prefix(kind)?.strip_prefix('.')?.into())).collect()
+    })
+}
+
+/// What a path leads to in one value.
+#[derive(Default)]
+pub(super) struct Trail<'a> {
+    pub names: Vec<&'a str>,
+    /// Of the lists on the way.
+    items: usize,
+}
+
+impl<'a> Trail<'a> {
+    pub fn of(value: &ValueRef<'a>, path: &str) -> Trail<'a> {
+        let mut trail = Trail::default();
+        trail.follow(value, path);
+        trail
+    }
+
+    /// Items of a set that differ only in the field become one without it, and no flag allows that.
+    pub fn has_more_items_than(&self, written: &Trail) -> bool {
+        self.items > written.items
+    }
+
+    fn follow(&mut self, value: &ValueRef<'a>, path: &str) {
+        match (value, path.split_once('.')) {
+            (ValueRef::Map(entries), None) => {
+                self.names.extend(entries.iter().filter_map(|it| text(&it.0)).filter(|name| *name == path))
+            }
+            (ValueRef::Map(entries), Some((step, rest))) => (entries.iter())
+                .filter(|(name, _)| step == "*" || text(name) == Some(step))
+                .for_each(|(_, part)| self.follow(part, rest)),
+            (ValueRef::Array(all), Some(("*", rest))) => {
+                self.items += items(all).0.len();
+                all.iter().for_each(|item| self.follow(item, rest));
+            }
+            (ValueRef::Array(all), Some((step, rest))) => {
+                step.parse().ok().and_then(|at: usize| all.get(at)).inspect(|item| self.follow(item, rest));
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Notes the stored names that need not be written back.
+pub(super) fn note(paths: &[String], stored: &ValueRef, marked: &ValueRef, notes: &Notes) {
+    for path in paths {
+        let trail = Trail::of(stored, path);
+        if !trail.has_more_items_than(&Trail::of(marked, path)) {
+            trail.names.iter().for_each(|name| notes.dropped.add(name));
+        }
+    }
+}
+
+/// The value without these fields. `None` if it has none of them.
+pub(super) fn strip(stored: &ValueRef, paths: &[String]) -> Option<Vec<u8>> {
+    let (mut value, mut stripped) = (stored.clone(), Vec::new());
+    let removed: usize = paths.iter().map(|path| remove(&mut value, path)).sum();
     (removed > 0 && rmpv::encode::write_value_ref(&mut stripped, &value).is_ok()).then_some(stripped)
 }
 

@@ -24,6 +24,8 @@ pub(crate) struct Notes {
     pub(super) taken: Addresses,
     /// Those that are passed over, and yet written again in their place, as a struct's own tag is.
     pub(super) tags: Addresses,
+    /// Those that the build has been told to [drop](super::dropping).
+    pub(super) dropped: Addresses,
     /// The pass is only to find the tags, so no struct is refused for looking renamed.
     pub(super) seeks_tags: bool,
     /// In such a pass, a struct that looks renamed gets this [sample](super::probe::sample) for each missing field.
@@ -37,6 +39,11 @@ pub(crate) struct Notes {
 impl Notes {
     pub(super) fn with_tags(tags: &Addresses) -> Notes {
         Notes { tags: tags.clone(), ..Notes::default() }
+    }
+
+    /// Whether nothing under this stored name is expected to be written back.
+    pub(super) fn is_left_out(&self, name: &ValueRef) -> bool {
+        self.ignored.has(name) || self.dropped.has(name)
     }
 
     /// Grows with each pass that fails, for as long as another is worth trying.

@@ -126,7 +126,7 @@ impl Digest {
             }
             Value::Map(entries) => {
                 for (key, value) in entries {
-                    if !(self.is_of_common_leaves && notes.ignored.has(key)) {
+                    if !(self.is_of_common_leaves && notes.is_left_out(key)) {
                         sum = sum.wrapping_add(self.of_entry(key, value, way, notes, counts));
                     }
                 }

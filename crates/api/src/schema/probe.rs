@@ -5,12 +5,17 @@
 
 use std::any::type_name;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::marker::PhantomData;
 
+use serde::Serialize;
 use serde::de::value::{BorrowedStrDeserializer, MapDeserializer, SeqDeserializer};
 use serde::de::{
     self, DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, IntoDeserializer, MapAccess,
     SeqAccess, VariantAccess, Visitor,
 };
+
+use super::Writer;
+use crate::{encoding, panics};
 
 /// A sample of a type that holds itself would never end.
 const MAX_SAMPLE_DEPTH: u8 = 32;
@@ -38,6 +43,8 @@ pub enum Asked {
     Plain {
         word: &'static str,
         within: &'static str,
+        /// A `deserialize_with` function is on the way to it.
+        is_by_function: bool,
     },
     Option,
     List {
@@ -69,10 +76,34 @@ pub enum Asked {
     Missing(Option<&'static str>),
 }
 
+/// A plain value to try at the end of a path.
+#[derive(Clone, Copy)]
+#[expect(missing_docs)]
+pub enum Leaf<'a> {
+    Number(i64),
+    Text(&'a str),
+}
+
 type Names = &'static [&'static str];
 
 pub(crate) fn probe<T: DeserializeOwned>(path: &[Step]) -> Option<Asked> {
     T::deserialize(Probe { path: Some(path), within: type_name::<T>(), ..Probe::default() }).err()?.0
+}
+
+/// Whether the type at the end of the path takes this value.
+pub(crate) fn takes<T: DeserializeOwned>(path: &[Step], leaf: Leaf) -> bool {
+    let probe = Probe { path: Some(path), leaf: Some(leaf), ..Probe::default() };
+    panics::attempt(|| probe.offer(PhantomData::<T>).err()?.0)
+        .is_some_and(|it| matches!(it, Asked::Missing(None)))
+}
+
+/// Encodes a whole value that has this `leaf`, or any sample, at the end of the path. Here a struct's field is a [`Step::Part`].
+pub(crate) fn written<T: DeserializeOwned + Serialize>(path: &[Step], leaf: Option<Leaf>) -> Option<Vec<u8>> {
+    let probe = Probe { path: Some(path), leaf, is_whole: true, picks_tags: true, ..Probe::default() };
+    panics::attempt(|| {
+        let (value, mut bytes) = (probe.offer(PhantomData::<T>).ok()?, Vec::new());
+        encoding::append(&mut bytes, &Writer::<_, false>(&value), &"a sample").ok().map(|()| bytes)
+    })
 }
 
 /// Some value of a type, or another one. So at most one of the two is its default.
@@ -103,6 +134,11 @@ struct Probe<'a> {
     /// What is left of it. `None` beside the path, where any sample will do.
     path: Option<&'a [Step<'a>]>,
     within: &'static str,
+    is_by_function: bool,
+    /// What the end of the path gets.
+    leaf: Option<Leaf<'a>>,
+    /// The probe does not stop there, and makes a whole value.
+    is_whole: bool,
     /// See [`sample`].
     is_other: bool,
     /// Whether a tagged enum gets a variant. A release's outline does without, so that it compares with those of older ones.
@@ -116,9 +152,20 @@ struct Probe<'a> {
 impl Probe<'_> {
     fn stop_if_there(self, asked: Asked) -> Result<Self, Stop> {
         match self.path {
+            Some([]) if self.is_whole || self.leaf.is_some() => Ok(Probe { path: None, ..self }),
             Some([]) => Err(Stop(Some(asked))),
             None if self.depth > MAX_SAMPLE_DEPTH => Err(Stop(None)),
             _ => Ok(self),
+        }
+    }
+
+    /// For a type that asks for a plain value. `Err` gives the visitor back, unless the leaf is due.
+    fn give_leaf<'de, V: Visitor<'de>>(self, visitor: V) -> Result<Result<V::Value, Stop>, V> {
+        match (self.path, self.leaf) {
+            (Some([]), Some(Leaf::Number(it @ 0..))) => Ok(visitor.visit_u64(it.unsigned_abs())),
+            (Some([]), Some(Leaf::Number(it))) => Ok(visitor.visit_i64(it)),
+            (Some([]), Some(Leaf::Text(it))) => Ok(visitor.visit_str(it)),
+            _ => Err(visitor),
         }
     }
 
@@ -151,7 +198,12 @@ impl Probe<'_> {
     }
 
     fn offer<'de, S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value, Stop> {
-        let value = seed.deserialize(Probe { within: type_name::<S::Value>(), ..self });
+        let within = type_name::<S::Value>();
+        let is_by_function = self.is_by_function || within.contains("::__DeserializeWith");
+        let value = seed.deserialize(Probe { within, is_by_function, ..self });
+        if value.is_ok() && self.path.is_some() && self.leaf.is_some() && !self.is_whole {
+            return Err(Stop(Some(Asked::Missing(None))));
+        }
         // What a sample lacks says nothing of the type at the end of the path.
         value.map_err(|stop| Stop(stop.0.filter(|_| self.path.is_some())))
     }
@@ -178,8 +230,8 @@ impl Probe<'_> {
                 visitor.visit_map(MapDeserializer::new(names.map(|(&name, _)| (name, sample))))?;
                 Err(Stop(Some(Asked::Missing(None))))
             }
-            Some(_) => visitor.visit_map(self.with_parts(1)),
-            None => visitor.visit_seq(self.with_parts(names.len())),
+            Some(_) if !self.is_whole => visitor.visit_map(self.with_parts(1)),
+            _ => visitor.visit_seq(self.with_parts(names.len())),
         }
     }
 }
@@ -187,8 +239,8 @@ impl Probe<'_> {
 macro_rules! plain {
     ($($($method:ident $word:literal)|+ => $visit:ident $sample:tt or $other:tt,)*) => {$($(
         fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Stop> {
-            self.stop_if_there(Asked::Plain { word: $word, within: self.within::<V::Value>() })?;
-            if self.is_other { visitor.$visit $other } else { visitor.$visit $sample }
+            self.stop_if_there(Asked::Plain { word: $word, within: self.within::<V::Value>(), is_by_function: self.is_by_function })?;
+            self.give_leaf(visitor).unwrap_or_else(|it| if self.is_other { it.$visit $other } else { it.$visit $sample })
         }
     )+)*};
 }
@@ -211,9 +263,11 @@ impl<'de> Deserializer<'de> for Probe<'_> {
 
     fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Stop> {
         let within = self.within::<V::Value>();
-        self.stop_if_there(Asked::Plain { word: "a string", within })?;
+        self.stop_if_there(Asked::Plain { word: "a string", within, is_by_function: self.is_by_function })?;
         let text = if self.is_other { "~2" } else { "~1" };
-        visitor.visit_str(crate::handles::sample_handle(within).as_deref().unwrap_or(text))
+        self.give_leaf(visitor).unwrap_or_else(|it| {
+            it.visit_str(crate::handles::sample_handle(within).as_deref().unwrap_or(text))
+        })
     }
 
     fn deserialize_string<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Stop> {

@@ -1,6 +1,6 @@
 //! A list of all the types of object in this program, for tools.
 
-use super::probe::{Asked, Step, probe};
+use super::probe::{Asked, Leaf, Step, probe, takes, written};
 use super::{Keeps, Reading};
 use crate::shape::Shape;
 use crate::{Object, Result};
@@ -22,6 +22,10 @@ pub struct StoredType {
     pub keeps_unknown_fields: bool,
     /// What the type asks for at the end of a path. `None` if it cannot be led there.
     pub probe: fn(&[Step]) -> Option<Asked>,
+    /// Whether the type at the end of a path takes a value.
+    pub takes: fn(&[Step], Leaf) -> bool,
+    /// Encodes a whole sample, with that value there. In this path, a struct's field goes by its place.
+    pub written: fn(&[Step], Option<Leaf>) -> Option<Vec<u8>>,
     /// Reads an object of any version, and encodes it again. `None` if that would drop a field, and for a task.
     pub upgrade: fn(Reading<'_>) -> Result<Option<Vec<u8>>>,
     /// The same, but its sets are marked, so it is only for comparing.
@@ -41,6 +45,8 @@ impl StoredType {
             defaulted: T::DEFAULTED,
             keeps_unknown_fields: !matches!(T::KEEPS, Keeps::Nothing),
             probe: probe::<T>,
+            takes: takes::<T>,
+            written: written::<T>,
             upgrade: upgrade::<T, false>,
             marked: upgrade::<T, true>,
         }

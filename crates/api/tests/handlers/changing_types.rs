@@ -436,7 +436,9 @@ fn what_a_conversion_has_moved_or_an_alias_has_renamed_is_not_kept() {
         }
     }
     let mut world = revised(json!({"gold": 5, "gifts": {"gold": 10}}));
-    change::<Bag>(&mut world, |bag| bag.gold += 1).unwrap();
+    assert_rejected(change::<Bag>(&mut world, |bag| bag.gold += 1), "outdated", "`gold`");
+    let game = unzoned_api::Handlers::new().drop_field("hero.gifts.gold");
+    world.run_in(game, |tx| tx.write(Ref::<Bag>::singleton()).map(|mut bag| bag.gold += 1)).unwrap();
     assert_eq!(stored(&world), json!({"gold": 16, "gifts": {}}));
     let mut world = world_with(json!({"coin": {"material": "Orichalcum"}}));
     change::<Purse>(&mut world, |purse| purse.coin.of = Metal::Gold).unwrap();

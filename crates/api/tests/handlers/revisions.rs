@@ -1,4 +1,5 @@
 //! A build refuses what another has stored if it would change or drop any of it, unless its own revision is higher.
+//! Even then it loses no name.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
@@ -11,15 +12,26 @@ use unzoned_api::prelude::*;
 use crate::heroes::*;
 use crate::world::{World, assert_rejected, call, pack};
 
-/// At the same revision, `T` takes no part of this, and names the `field` at fault. A higher revision reads it, and so
-/// does any in format 6.
+/// At the same revision, `T` takes no part of this, and names the `field` at fault. A higher revision reads it, and so does any in
+/// format 6. But they change nothing, since a name would be lost.
 #[track_caller]
 fn refuses<T: Object>(hero: Json, field: &str) {
+    assert_rejected(read::<T>(&mut world_with(hero.clone())), "outdated", field);
+    for mut world in [revised(hero.clone()), world_of(pack(&hero))] {
+        read::<T>(&mut world).unwrap();
+        let copy = |tx: &Tx| tx.insert(T::clone(&*tx.read(Ref::<T>::singleton())?));
+        assert_rejected(world.eval(copy), "outdated", "`Game::drop_field`");
+    }
+}
+
+/// The same, but only values would change, which a higher revision may do.
+#[track_caller]
+fn takes_a_revision<T: Object>(hero: Json, field: &str) {
     assert_rejected(read::<T>(&mut world_with(hero.clone())), "outdated", field);
     let world = &mut revised(hero.clone());
     change::<T>(world, |_| ()).unwrap();
     change::<T>(&mut world_of(bytes(world)).at_revision(1), |_| ()).unwrap();
-    read::<T>(&mut world_of(pack(&hero))).unwrap();
+    change::<T>(&mut world_of(pack(&hero)), |_| ()).unwrap();
 }
 
 #[track_caller]
@@ -84,7 +96,46 @@ fn a_field_that_was_added_or_renamed_out_of_sight_is_refused() {
 #[test]
 fn an_alias_out_of_sight_takes_a_higher_revision() {
     refuses::<Bag>(bag("list", json!([{"is": "Ring", "price": 1}])), "`price`");
-    refuses::<Bag>(bag("list", json!([{"is": "Band", "worth": 1}])), "`is`");
+    takes_a_revision::<Bag>(bag("list", json!([{"is": "Band", "worth": 1}])), "`is`");
+}
+
+/// Adds a ring to the set.
+fn wear(world: &mut World, game: Handlers) -> Result<Json, unzoned_api::host::Rejection> {
+    world.run_in(game, |tx| {
+        tx.write(Ref::<Bag>::singleton()).map(|mut it| _ = it.set.insert(Tagged::Ring { worth: 2 }))
+    })?;
+    Ok(stored(world)["list"].clone())
+}
+
+#[test]
+fn an_older_value_with_a_removed_field_in_a_tagged_enum_is_read_and_is_changed_only_once_that_is_dropped() {
+    let hero = bag("list", json!([{"is": "Ring", "worth": 1, "curse": {"level": 3}}]));
+    for mut world in [world_of(pack(&hero)), revised(hero.clone())] {
+        world.has_other_builds = true;
+        assert_eq!(read::<Bag>(&mut world).unwrap().list, [Tagged::Ring { worth: 1 }]);
+        assert_rejected(wear(&mut world, Handlers::new()), "outdated", "`curse`");
+        assert_eq!(stored(&world), hero);
+        let list = wear(&mut world, Handlers::new().drop_field("hero.list.*.curse"));
+        assert_eq!(list, Ok(json!([{"is": "Ring", "worth": 1}])));
+    }
+}
+
+#[test]
+fn an_alias_out_of_sight_is_read_before_its_name_is_dropped() {
+    let hero = bag("list", json!([{"is": "Ring", "price": 9}]));
+    for mut world in [revised(hero.clone()), world_with(hero)] {
+        let list = wear(&mut world, Handlers::new().drop_field("hero.list.*.price"));
+        assert_eq!(list, Ok(json!([{"is": "Ring", "worth": 9}])));
+    }
+}
+
+#[test]
+fn a_name_that_is_lost_out_of_sight_is_found_under_an_alias_and_beside_a_value_that_changes() {
+    heroes! { struct Worn { #[serde(alias = "gear")] items: BTreeMap<String, Tagged> } }
+    let worn = |ring| revised(json!({"gear": {"left": {"is": "Band", "worth": 1}, "right": ring}}));
+    let strip = |mut world| change::<Worn>(&mut world, |it| it.items.clear());
+    strip(worn(json!({"is": "Ring", "worth": 1}))).unwrap();
+    assert_rejected(strip(worn(json!({"is": "Ring", "worth": 1, "curse": 3}))), "outdated", "`curse`");
 }
 
 #[test]
@@ -156,7 +207,7 @@ fn a_list_whose_last_string_a_player_has_chosen_is_no_set() {
     fn sorted<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<String>, D::Error> {
         Ok(Vec::from_iter(BTreeSet::deserialize(from)?))
     }
-    refuses::<Names>(json!({"names": ["{", "a"]}), "`names`");
+    takes_a_revision::<Names>(json!({"names": ["{", "a"]}), "`names`");
 }
 
 #[test]
@@ -235,8 +286,8 @@ fn what_a_conversion_from_a_string_would_drop_is_refused_under_an_alias_too() {
     heroes! {
         struct Knight { #[serde(alias = "blade", deserialize_with = "parse", serialize_with = "print")] sword: Sword }
     }
-    refuses::<Knight>(json!({"sword": r#"{"edge":1,"level":9}"#}), "`sword`");
-    refuses::<Knight>(json!({"blade": r#"{"edge":1,"level":9}"#}), "`blade`");
+    takes_a_revision::<Knight>(json!({"sword": r#"{"edge":1,"level":9}"#}), "`sword`");
+    takes_a_revision::<Knight>(json!({"blade": r#"{"edge":1,"level":9}"#}), "`blade`");
     accepts::<Knight>(json!({"blade": r#"{"edge":1}"#}));
 }
 
@@ -251,13 +302,13 @@ fn a_number_that_would_be_rounded_or_capped_out_of_sight_is_refused() {
     }
     for exact in [1i64 << 24, -1 << 40] {
         accepts::<Price>(json!([1, null, exact]));
-        refuses::<Price>(json!([1, null, exact + exact.signum()]), "some of it");
-        refuses::<Price>(json!(exact + exact.signum()), "some of it");
+        takes_a_revision::<Price>(json!([1, null, exact + exact.signum()]), "some of it");
+        takes_a_revision::<Price>(json!(exact + exact.signum()), "some of it");
     }
-    refuses::<Price>(json!(0.1), "some of it");
+    takes_a_revision::<Price>(json!(0.1), "some of it");
     accepts::<Purse>(json!({"is": "Full", "gold": 1u64 << 53, "score": 1000}));
-    refuses::<Purse>(json!({"is": "Full", "gold": (1u64 << 53) + 1, "score": 1}), "`gold`");
-    refuses::<Purse>(json!({"is": "Full", "gold": 1, "score": 1001}), "`score`");
+    takes_a_revision::<Purse>(json!({"is": "Full", "gold": (1u64 << 53) + 1, "score": 1}), "`gold`");
+    takes_a_revision::<Purse>(json!({"is": "Full", "gold": 1, "score": 1001}), "`score`");
 }
 
 #[test]
@@ -383,7 +434,9 @@ fn a_timer_waits_for_a_build_that_reads_all_of_its_arguments() {
         (Call { origin: Origin::Timer, ..call("train", &timer.args) }, Handlers::new().scheduled(train));
     assert_eq!(game.references("train", &timer.args), ["hero/7".into()]);
     assert_rejected(world.attempt(&game, firing), "outdated", "`luck`");
-    world.attempt(&game.revision(1), firing).unwrap();
+    let game = game.revision(1);
+    assert_rejected(world.attempt(&game, firing), "outdated", "`luck`");
+    world.attempt(&game.drop_field("train._stats.luck"), firing).unwrap();
 }
 
 #[test]

@@ -188,6 +188,8 @@ fn run(command: Command, logic: Handlers) -> anyhow::Result<()> {
 }
 
 fn run_node(config: NodeConfig, logic: Handlers) -> anyhow::Result<()> {
+    // The check makes errors on its way, and the first one settles whether they capture backtraces.
+    unzoned_node::forgo_backtraces()?;
     let logic = release::drop_fields(logic, &config.drop_fields)?;
     let kinds = config.had_indexes.iter().map(|it| it.trim()).filter(|it| !it.is_empty());
     let logic = kinds.fold(logic, Handlers::had_indexes);

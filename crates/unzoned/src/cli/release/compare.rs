@@ -2,12 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use super::outline::{Form, Member, Outline, Outlines};
+use super::outline::{Form, Member, Outline, Outlines, SET};
 
 /// Of one kind or task. Types that hold each other can be reached in very many ways.
 const MAX_CHANGES: usize = 100;
 const UNSEEN: &str = "cannot be checked for a new default, unless both builds derive `JsonSchema` for the object, \
                       with an `example` for each checked type in a tuple";
+
+const UNSAMPLED: &str = "cannot be compared with what a release of Unzoned before 0.5 printed: build the older source \
+                         with this release";
 
 /// What a change means for going back, from the mildest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -122,8 +125,16 @@ impl Walk<'_> {
             );
         }
         match both {
-            (Form::Plain(old), Form::Plain(new)) if old == new => {}
+            (Form::Plain(word), Form::Plain(other)) if word == other => {
+                if was == is {
+                    self.values(path, old, new, word == "a string");
+                }
+            }
             (Form::Option(old), Form::Option(new)) => self.forms(path, old, new, nested),
+            // Without the new field, two items may be equal.
+            (Form::List(old), Form::List(new)) if was == Some(SET) => {
+                self.forms(&each, old, new, Effect::OneWay)
+            }
             (Form::List(old), Form::List(new)) => self.forms(&each, old, new, nested),
             (Form::Map(old_key, old), Form::Map(new_key, new)) => {
                 self.forms(&format!("{path}.(key)"), old_key, new_key, Effect::OneWay);
@@ -136,7 +147,10 @@ impl Walk<'_> {
                     self.forms(&path, was, is, nested);
                 }
             }
-            (Form::Struct { fields: old, denies_unknown }, Form::Struct { fields: new, .. }) => {
+            (
+                Form::Struct { fields: old, denies_unknown, unread: was_unread },
+                Form::Struct { fields: new, unread, .. },
+            ) => {
                 // A struct that lacks a field and has an unknown one looks renamed.
                 let (noun, added) = match added {
                     Effect::Kept if !self.old.keeps_unknown_fields => {
@@ -147,6 +161,15 @@ impl Walk<'_> {
                     }
                     _ => ("field", if *denies_unknown { nested } else { added }),
                 };
+                let is_old = |name: &&String| {
+                    was_unread.contains(name) || old.iter().any(|it| it.names.contains(name))
+                };
+                for name in unread.iter().filter(|it| !is_old(it)) {
+                    match self.old.is_sampled {
+                        true => self.note(added, &format!("{path}.{name}"), format!("is a new {noun}")),
+                        false => self.note(Effect::Unknown, &format!("{path}.{name}"), UNSAMPLED),
+                    }
+                }
                 self.left_out(path, old, new);
                 self.members(path, [old, new], noun, added, nested)
             }
@@ -169,6 +192,25 @@ impl Walk<'_> {
             (old, new) => {
                 self.note(Effect::OneWay, path, format!("changes from {} to {}", word(old), word(new)))
             }
+        }
+    }
+
+    /// Of a number or a text that goes through the game's own code.
+    fn values(&mut self, path: &str, old: &Form, new: &Form, is_text: bool) {
+        match (self.old.taken(old), self.new.taken(new)) {
+            (_, Some(new)) if new.is_hidden(is_text) => self.note(
+                Effect::Unknown,
+                path,
+                "takes values that cannot be seen, unless both builds derive `JsonSchema` for the object, and the schema \
+                 lists them or has their pattern",
+            ),
+            (_, Some(_)) if !self.old.is_sampled => self.note(Effect::Unknown, path, UNSAMPLED),
+            (None, _) => {}
+            (Some(old), Some(new)) if !new.has_the_schema_of(old) => {
+                self.note(Effect::Unknown, path, "checks its values, and its schema has changed")
+            }
+            (Some(old), Some(new)) if new.is_within(old) => {}
+            (Some(_), _) => self.note(Effect::OneWay, path, "takes values that the older build refuses or changes"),
         }
     }
 
@@ -273,7 +315,7 @@ fn word(form: &Form) -> String {
         Form::List(_) => "a list",
         Form::Map(..) => "a map",
         Form::Tuple(parts) => return format!("a tuple of {}", parts.len()),
-        Form::Short(_, tuple) => return word(tuple),
+        Form::Short(_, inner) | Form::Checked(_, inner) => return word(inner),
         Form::Struct { .. } => "a struct",
         Form::Enum(_) => "an enum",
         Form::Type(_) | Form::Hidden { .. } => "a tagged, untagged or flattened type",

@@ -5,16 +5,29 @@ use unzoned_api::host::probe::StoredType;
 
 use super::outline::{Form, Member, Outline};
 
-/// Several of the `types` may share a name, as a kind's versions do.
-pub(super) fn check(types: impl Iterator<Item = StoredType>, path: &str) -> Result<()> {
-    let ends = types.filter_map(|stored| {
+/// Several of the `types` may share a name: a kind's versions, and a task. An earlier version that lacks the field excuses no other.
+pub(super) fn check(
+    objects: impl Iterator<Item = StoredType>,
+    tasks: impl Iterator<Item = StoredType>,
+    path: &str,
+) -> Result<()> {
+    let end = |stored: StoredType| {
         let (rest, outline) = (path.strip_prefix(stored.name)?.strip_prefix('.')?, Outline::of(stored));
-        Some(knows(&outline, &outline.form, rest))
-    });
-    let is_known = ends.max_by_key(|it| it.as_ref().ok().map(|is_known| !is_known));
-    let is_known =
-        is_known.context("it must begin with a kind or a task, as `player.bag.*.traded` does")??;
-    ensure!(!is_known, "this build has that field. If the newer build is back, remove the setting");
+        Some((stored.version, knows(&outline, &outline.form, rest)))
+    };
+    let mut ends = Vec::from_iter(objects.filter_map(end));
+    let latest = ends.iter().map(|it| it.0).max().unwrap_or(1);
+    ends.extend(tasks.filter_map(end).map(|(_, is_known)| (latest, is_known)));
+    // What counts most comes last.
+    let rank = |(version, is_known): &(u16, Result<bool>)| match is_known {
+        Err(_) => (0, *version),
+        Ok(true) if *version < latest => (1, *version),
+        Ok(false) => (2, *version),
+        Ok(true) => (3, *version),
+    };
+    let (_, is_known) = (ends.into_iter().max_by_key(rank))
+        .context("it must begin with a kind or a task, as `player.bag.*.traded` does")?;
+    ensure!(!is_known?, "this build has that field. If the newer build is back, remove the setting");
     Ok(())
 }
 
@@ -31,6 +44,10 @@ fn knows(outline: &Outline, form: &Form, path: &str) -> Result<bool> {
             members.iter().find(is_it).map(|it| &it.form)
         }
         (Some(Form::List(inner) | Form::Map(_, inner)), _) if step == "*" => Some(&**inner),
+        // A key that the game's own code passes over.
+        (Some(Form::Map(_, values)), None) if matches!(outline.resolve(values), Some(Form::Plain(_))) => {
+            return Ok(false);
+        }
         (Some(Form::List(_) | Form::Map(..)), _) => {
             bail!("`{step}` is in a list or a map, so put `*.` before it")
         }

@@ -5,6 +5,7 @@ mod dropped;
 mod examples;
 mod indexes;
 mod outline;
+mod samples;
 mod schema;
 #[cfg(test)]
 mod tests;
@@ -59,7 +60,7 @@ impl CheckRelease {
 pub(super) fn drop_fields(game: Handlers, paths: &[String]) -> anyhow::Result<Handlers> {
     let game = paths.iter().map(|it| it.trim()).filter(|it| !it.is_empty()).fold(game, Handlers::drop_field);
     for path in game.dropped_fields() {
-        dropped::check(StoredType::objects().chain(game.stored_tasks()), path)
+        dropped::check(StoredType::objects(), game.stored_tasks(), path)
             .with_context(|| format!("cannot drop the field `{path}`"))?;
     }
     Ok(game)

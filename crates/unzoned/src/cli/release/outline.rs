@@ -9,10 +9,13 @@ use unzoned_api::host::Logic;
 use unzoned_api::host::probe::{Asked, Step, StoredType};
 use unzoned_api::shape::bare_name;
 
+use super::samples::{self, Taken, Turn, Way};
 use super::schema::{Description, Place};
 
 /// Only a type that holds itself through `#[serde(transparent)]` gets this deep.
 const MAX_STEPS: usize = 100;
+/// The [`Outline::restriction`] of a set.
+pub(super) const SET: &str = "a set";
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Outlines {
@@ -45,6 +48,9 @@ pub(super) struct Outline {
     /// See [`StoredType::keeps_unknown_fields`].
     #[serde(default)]
     pub keeps_unknown_fields: bool,
+    /// Releases before 0.5 printed nothing that only [`samples`] show.
+    #[serde(default)]
+    pub is_sampled: bool,
 }
 
 fn none_omitted() -> Option<Vec<usize>> {
@@ -62,10 +68,15 @@ pub(super) enum Form {
     Struct {
         fields: Vec<Member>,
         denies_unknown: bool,
+        /// The names that it writes and never reads, such as its own tag.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        unread: Vec<String>,
     },
     Enum(Vec<Member>),
     /// A type that takes only some values of its form, as a set takes only lists without repeats.
     Only(String, Box<Form>),
+    /// A number or a text of which the game's own code refuses or changes some values.
+    Checked(Taken, Box<Form>),
     /// A tuple that may do without some parts: each one's [`Member::has_default`].
     Short(Vec<Option<bool>>, Box<Form>),
     /// A place in [`Outline::types`].
@@ -103,7 +114,13 @@ impl Outlines {
 
 impl Outline {
     pub fn of(stored: StoredType) -> Outline {
-        let mut explorer = Explorer { stored, path: Vec::new(), types: Vec::new(), seen: BTreeMap::new() };
+        let mut explorer = Explorer {
+            stored,
+            path: Vec::new(),
+            turns: Vec::new(),
+            types: Vec::new(),
+            seen: BTreeMap::new(),
+        };
         let (form, omitted) =
             (explorer.form(Description::of(stored).whole()), (stored.omitted)().map(Vec::from));
         let defaulted = Some(stored.defaulted.into());
@@ -114,18 +131,26 @@ impl Outline {
             omitted,
             defaulted,
             is_detailed: true,
+            is_sampled: true,
             keeps_unknown_fields: stored.keeps_unknown_fields,
         }
     }
 
-    /// Looks through the references to `types`, and any [`Form::Only`] or [`Form::Short`]. `None` if they lead nowhere.
+    /// Looks through the references to `types`, and any form that only wraps another. `None` if they lead nowhere.
     pub fn resolve<'a>(&'a self, form: &'a Form) -> Option<&'a Form> {
-        self.layers(form).find(|form| !matches!(form, Form::Type(_) | Form::Only(..) | Form::Short(..)))
+        self.layers(form).find(|form| {
+            !matches!(form, Form::Type(_) | Form::Only(..) | Form::Checked(..) | Form::Short(..))
+        })
     }
 
     /// What the type is called, if it takes only some values of its form.
     pub fn restriction<'a>(&'a self, form: &'a Form) -> Option<&'a str> {
         self.layers(form).find_map(|form| if let Form::Only(name, _) = form { Some(&**name) } else { None })
+    }
+
+    /// `None` if it takes every sample.
+    pub fn taken<'a>(&'a self, form: &'a Form) -> Option<&'a Taken> {
+        self.layers(form).find_map(|form| if let Form::Checked(taken, _) = form { Some(taken) } else { None })
     }
 
     /// Whether a tuple does without this part, if that could be found out.
@@ -138,7 +163,7 @@ impl Outline {
     fn layers<'a>(&'a self, form: &'a Form) -> impl Iterator<Item = &'a Form> {
         let next = |form: &&'a Form| match form {
             Form::Type(at) => self.types.get(*at),
-            Form::Only(_, inner) | Form::Short(_, inner) => Some(&**inner),
+            Form::Only(_, inner) | Form::Checked(_, inner) | Form::Short(_, inner) => Some(&**inner),
             _ => None,
         };
         std::iter::successors(Some(form), next).take(MAX_STEPS)
@@ -156,7 +181,7 @@ impl Form {
             }
             "String" | "SmolStr" | "Bytes" | "ByteBuf" | "Vec" | "VecDeque" | "LinkedList" | "SmallVec"
             | "BinaryHeap" | "BTreeMap" | "HashMap" | "IndexMap" => return self,
-            "BTreeSet" | "HashSet" | "IndexSet" => "a set".into(),
+            "BTreeSet" | "HashSet" | "IndexSet" => SET.into(),
             "RankedMap" => "a `SortedMap`".into(),
             other => format!("a `{other}`"),
         };
@@ -167,6 +192,8 @@ impl Form {
 struct Explorer {
     stored: StoredType,
     path: Vec<Step<'static>>,
+    /// The same path, for a whole sample.
+    turns: Vec<Turn>,
     types: Vec<Form>,
     seen: BTreeMap<(&'static str, &'static [&'static str]), usize>,
 }
@@ -177,26 +204,33 @@ impl Explorer {
         let hidden = || Form::Hidden { schemas: place.gather() };
         match (self.stored.probe)(&self.path).filter(|_| self.path.len() < MAX_STEPS) {
             Some(Asked::Plain { word: "a name", .. }) => Form::Plain("a name".into()),
-            Some(Asked::Plain { word, within }) => Form::Plain(word.into()).read_as(within),
-            Some(Asked::Option) => Form::Option(self.inside(Step::Part(0), place.some()).into()),
-            Some(Asked::List { within }) => {
-                Form::List(self.inside(Step::Part(0), place.item(0)).into()).read_as(within)
+            Some(Asked::Plain { word, within, is_by_function }) => {
+                let (form, paths) = (Form::Plain(word.into()), (&*self.path, &*self.turns));
+                let is_own = samples::is_games_own(within)
+                    || is_by_function && (word != "a string" || within.ends_with("::String"));
+                match is_own.then(|| Taken::of(self.stored, paths, word, || place.gather())).flatten() {
+                    Some(taken) => Form::Checked(taken, form.into()),
+                    None => form,
+                }
+                .read_as(within)
             }
-            Some(Asked::Map { within }) => match self.inside(Step::Part(0), place.key()) {
+            Some(Asked::Option) => Form::Option(self.part(0, Way::Same, place.some()).into()),
+            Some(Asked::List { within }) => {
+                Form::List(self.part(0, Way::Item(0), place.item(0)).into()).read_as(within)
+            }
+            Some(Asked::Map { within }) => match self.part(0, Way::Key, place.key()) {
                 // It is a struct with a flattened field.
                 Form::Plain(key) if key == "a name" => hidden(),
-                key => {
-                    Form::Map(key.into(), self.inside(Step::Part(1), place.value()).into()).read_as(within)
-                }
+                key => Form::Map(key.into(), self.part(1, Way::Value, place.value()).into()).read_as(within),
             },
             Some(Asked::Tuple(parts)) => self.tuple(parts, place),
-            Some(Asked::Newtype { rust }) => self.once(rust, &[], |it| it.inside(Step::Part(0), place)),
+            Some(Asked::Newtype { rust }) => self.once(rust, &[], |it| it.part(0, Way::Same, place)),
             Some(Asked::Struct { rust: "", names }) => self.fields(names, place),
             // It is an enum with `tag` and `content`.
             Some(Asked::Struct { .. }) if place.has_variants() => hidden(),
             Some(Asked::Struct { rust, names }) => self.once(rust, names, |it| it.fields(names, place)),
             Some(Asked::Enum { rust, names }) => {
-                self.once(rust, names, |it| Form::Enum(it.members(names, place)))
+                self.once(rust, names, |it| Form::Enum(it.members(names, place, false)))
             }
             Some(Asked::Anything { rust, expected }) if rust == std::any::type_name::<unzoned_api::Key>() => {
                 let kind = expected.split('`').nth(1).unwrap_or_default();
@@ -206,10 +240,16 @@ impl Explorer {
         }
     }
 
-    fn inside(&mut self, step: Step<'static>, place: Place) -> Form {
+    fn part(&mut self, at: usize, way: Way, place: Place) -> Form {
+        self.inside(Step::Part(at), Turn { step: Step::Part(at), way }, place)
+    }
+
+    fn inside(&mut self, step: Step<'static>, turn: Turn, place: Place) -> Form {
         self.path.push(step);
+        self.turns.push(turn);
         let form = self.form(place);
         self.path.pop();
+        self.turns.pop();
         if !matches!(form, Form::Only(..)) {
             return form;
         }
@@ -233,7 +273,7 @@ impl Explorer {
     }
 
     fn tuple(&mut self, parts: usize, place: Place) -> Form {
-        let form = Form::Tuple((0..parts).map(|at| self.inside(Step::Part(at), place.item(at))).collect());
+        let form = Form::Tuple((0..parts).map(|at| self.part(at, Way::Item(at), place.item(at))).collect());
         let (mut given, mut defaults) = (Vec::new(), Vec::new());
         for at in 0..parts {
             defaults.push(self.missing(Step::Cut(&given)).map(|missing| missing.is_none()));
@@ -251,12 +291,14 @@ impl Explorer {
 
     fn fields(&mut self, names: &[&'static str], place: Place) -> Form {
         let denies_unknown = !names.is_empty() && self.identify("\0").is_none();
-        let mut fields = self.members(names, place);
+        let mut fields = self.members(names, place, true);
         self.find_defaults(&mut fields);
         for field in fields.iter_mut().filter(|it| it.has_default.is_none()) {
             field.has_default = place.does_without(&field.names);
         }
-        Form::Struct { fields, denies_unknown }
+        let mut unread = samples::written_names(self.stored, &self.turns);
+        unread.retain(|name| !names.contains(&&**name));
+        Form::Struct { fields, denies_unknown, unread }
     }
 
     /// Serde names only the first field that it misses, so this stops at one that takes no sample.
@@ -279,17 +321,16 @@ impl Explorer {
         if let Some(Asked::Missing(missing)) = asked { Some(missing) } else { None }
     }
 
-    fn members(&mut self, names: &[&'static str], place: Place) -> Vec<Member> {
+    fn members(&mut self, names: &[&'static str], place: Place, are_fields: bool) -> Vec<Member> {
         let identified = Vec::from_iter(names.iter().map(|&name| (name, self.identify(name))));
-        let member = |aliases: &[(&'static str, _)]| {
-            let names = Vec::from_iter(aliases.iter().map(|it| it.0.into()));
-            Member {
-                form: self.inside(Step::Named(aliases[0].0), place.member(&names)),
-                names,
-                has_default: None,
-            }
+        let member = |(at, aliases): (usize, &[(&'static str, _)])| {
+            let (step, names) =
+                (Step::Named(aliases[0].0), Vec::from_iter(aliases.iter().map(|it| it.0.into())));
+            let turn =
+                Turn { step: if are_fields { Step::Part(at) } else { step }, way: Way::Named(names.clone()) };
+            Member { form: self.inside(step, turn, place.member(&names)), names, has_default: None }
         };
-        identified.chunk_by(|a, b| a.1 == b.1).map(member).collect()
+        identified.chunk_by(|a, b| a.1 == b.1).enumerate().map(member).collect()
     }
 
     fn identify(&self, name: &'static str) -> Option<u64> {

@@ -18,7 +18,9 @@ macro_rules! types {
     )*};
 }
 
+mod checked;
 mod defaults;
+mod dropping;
 
 fn compared<Old: Object, New: Object>() -> Vec<compare::Change> {
     let [old, new] = [StoredType::object::<Old>(), StoredType::object::<New>()].map(Outline::of);
@@ -53,7 +55,7 @@ fn check<Old: Object, New: Object>(old: Old, new: New, expected: &[(Effect, &str
 }
 
 fn refusal<T: Object>(path: &str) -> String {
-    let outcome = super::dropped::check([StoredType::object::<T>()].into_iter(), path);
+    let outcome = super::dropped::check([StoredType::object::<T>()].into_iter(), [].into_iter(), path);
     outcome.err().map(|it| it.to_string()).unwrap_or_default()
 }
 
