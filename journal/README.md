@@ -280,3 +280,4 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [640](640-sharing-data-by-its-bytes.md) Sharing data out by its bytes, and what the same names for every attempt would take
 - [641](641-which-cells-work.md) Which cells work, and how many for a bulk load
 - [642](642-replicas-that-get-nowhere.md) One rule for replicas that get nowhere
+- [650](650-checking-a-revision-and-since.md) Checking a revision, and an index's `since`

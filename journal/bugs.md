@@ -98,6 +98,12 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 | bug | how it showed |
 |---|---|
+| [left-flag-drops-a-live-field](bugs/left-flag-drops-a-live-field.md) | With `--drop-fields` left on, a build lost a field that it had |
+| [check-release-misses-a-variant](bugs/check-release-misses-a-variant.md) | A new variant of an enum that is stored as a number passed as no change |
+| [dropped-field-stops-a-set](bugs/dropped-field-stops-a-set.md) | The printed rollback left a set unreadable, whose items differed only in the dropped field |
+| [drop-fields-blames-the-game](bugs/drop-fields-blames-the-game.md) | With backtraces on, a node with `--drop-fields` did not start |
+| [raised revision](650-checking-a-revision-and-since.md) | A raised revision dropped a field that the build missed inside a tagged enum |
+| [index misses an object](650-checking-a-revision-and-since.md), in part | Queries were short after a change of a default or a recovery, and nothing showed a wrong `since` |
 | [keep-deletes-young-cuts](bugs/keep-deletes-young-cuts.md) | `--keep` deleted cuts that were seconds old |
 | [fast-clock-deletes-every-cut](bugs/fast-clock-deletes-every-cut.md) | A clock that was ahead for three seconds deleted every earlier cut |
 | [fast-clock-misdates-later-cuts](bugs/fast-clock-misdates-later-cuts.md) | One run with a fast clock misdated all later cuts |

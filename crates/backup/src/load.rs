@@ -90,9 +90,11 @@ impl Sorter {
 
 /// Tells the world which history it continues, so that it knows its own listeners' cursors from others.
 pub(crate) async fn load_ancestor<R: Reach>(cluster: &Cluster<'_, R>, manifest: &Manifest) -> Result<()> {
-    let (key, starts) = (Starts::key_before(cluster.layout().start().restore), &manifest.starts);
-    send(cluster, manifest.origin.id, Vec::from_iter((!starts.is_empty()).then(|| (key, starts.encode()))))
-        .await
+    let (restore, starts) = (cluster.layout().start().restore, &manifest.starts);
+    let ancestor = (!starts.is_empty()).then(|| Starts::key_before(restore));
+    let salvage = manifest.doubts.is_some().then(|| Starts::key_of_salvage(restore));
+    let objects = ancestor.into_iter().chain(salvage).map(|key| (key, starts.encode()));
+    send(cluster, manifest.origin.id, objects.collect()).await
 }
 
 async fn send<R: Reach>(cluster: &Cluster<'_, R>, backup: u64, mut objects: Objects) -> Result<()> {

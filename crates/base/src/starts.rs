@@ -39,6 +39,11 @@ impl Starts {
         Key::new("@ancestor", &restore.to_string())
     }
 
+    /// They are here too if that backup was a salvage.
+    pub fn key_of_salvage(restore: u64) -> Key {
+        Key::new("@ancestor", &format!("{restore}.salvage"))
+    }
+
     /// As the object stores them.
     pub fn encode(&self) -> Bytes {
         rmp_serde::to_vec_named(self).expect("it is plain data").into()

@@ -7,6 +7,8 @@
 //!       +-------------------------+---- it is dropped -----+
 //! ```
 //!
+//! A recovery may have lost commits, so after one no index is whole until it is filled again. Nor is any in a salvage.
+//!
 //! A build that cannot keep an index which is listed here changes no object of that kind. One that would not even look
 //! here is shut out of the cluster before an index is listed: see [`Host::all_heed_indexes_of`](crate::host::Host::all_heed_indexes_of).
 
@@ -38,7 +40,11 @@ pub(super) struct Kept {
     /// The root. An index that is filled again gets another, so that the old one can be cleared meanwhile.
     pub tree: Key,
     /// It has the objects from before it was kept too.
-    pub is_whole: bool,
+    #[serde(rename = "is_whole")]
+    pub is_filled: bool,
+    /// The world's last recovery, when the filling began.
+    #[serde(default)]
+    pub recovery: u64,
 }
 
 /// The catalog as a task has read it.
@@ -71,6 +77,10 @@ pub(super) fn change<R>(tx: &Tx<'_>, change: impl FnOnce(&mut Vec<Kept>) -> R) -
 }
 
 impl Kept {
+    pub fn is_whole(&self, tx: &Tx<'_>) -> bool {
+        self.is_filled && self.recovery >= tx.handlers.start().recovery
+    }
+
     pub fn keys<'t, 'a>(&self, tx: &'t Tx<'a>) -> KeySet<'t, 'a> {
         KeySet::new(tx, self.tree.clone(), Declared::of(tx).has_tiny_objects)
     }
@@ -92,8 +102,8 @@ impl Kept {
     pub fn damage(&self) -> Error {
         reject!(
             code = code::UNINDEXED,
-            "the index `{0}` disagrees with an object, as it may if a field has changed its meaning, or after \
-             `recover`: an operator makes it anew with `sweep {0} --again`",
+            "the index `{0}` disagrees with an object, as it may if a field has changed its meaning, or its \
+             `since` is wrong: an operator makes it anew with `sweep {0} --again`",
             self.name
         )
     }

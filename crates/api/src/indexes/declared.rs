@@ -4,8 +4,9 @@ use std::any::TypeId;
 use std::cell::OnceCell;
 
 use crate::codec::InlineBytes;
+use crate::schema::Reading;
 use crate::value::Value;
-use crate::{Key, Object, Result, Tx, cached};
+use crate::{Key, Object, Ref, Result, Tx, cached};
 
 /// In a key, it stands between the fields and the object's name. No name has it, since UTF-8 does not.
 const BEFORE_NAME: u8 = 0xff;
@@ -47,6 +48,9 @@ pub(super) struct Index {
     place: usize,
     object: TypeId,
     write_fields: fn(&Tx<'_>, &Key, &Value, usize, &mut Vec<u8>) -> Result<()>,
+    has_fields_as_stored: fn(&Tx<'_>, &Key, &Value, usize) -> Result<bool>,
+    /// Has an object stored as this build reads it.
+    pub store_again: fn(&Tx<'_>, &Key) -> Result<()>,
 }
 
 #[derive(Default)]
@@ -86,7 +90,19 @@ impl Index {
                 object.write_fields(place, bytes);
                 Ok(())
             },
+            has_fields_as_stored: |tx, key, value, place| {
+                let (stamp, fields) = (tx.handlers.stamp, T::INDEXES[place].fields.iter().map(|it| it.0));
+                let object = cached::decode_object::<T>(key, value, stamp, &OnceCell::new())?;
+                Ok(value.is_proved::<T>()
+                    || Reading::new(value.bytes(), stamp, key).has_as_stored(&*object, fields))
+            },
+            store_again: |tx, key| tx.write(Ref::<T>::from_key(key.clone())).map(drop),
         }
+    }
+
+    /// Whether every build gives the object this build's key. Otherwise that may come of an upgrade, a default or a function.
+    pub fn has_fields_as_stored(&self, tx: &Tx<'_>, object: &Key, value: &Value) -> Result<bool> {
+        (self.has_fields_as_stored)(tx, object, value, self.place)
     }
 
     pub fn key_for(&self, tx: &Tx<'_>, object: &Key, value: &Value) -> Result<InlineBytes> {

@@ -1,6 +1,7 @@
 //! How a world comes to have an index, and gives it up.
 
 use serde::Deserialize;
+use unzoned_base::Starts;
 
 use super::catalog::{self, Kept, Listed, TREE_KIND};
 use super::declared::{Declared, Index};
@@ -30,7 +31,11 @@ pub(super) fn open_world(tx: &Tx<'_>, is_restored: bool) -> Result<()> {
     if is_restored {
         let listed = Listed::read(tx)?;
         let unheeded = listed.all().iter().find(|kept| !tx.all_heed_indexes_of(&kept.kind));
-        return unheeded.map_or(Ok(()), |kept| Err(host::unheeded_in_backup(&format!("`{}`", kept.kind))));
+        return match unheeded {
+            Some(kept) => Err(host::unheeded_in_backup(&format!("`{}`", kept.kind))),
+            None if listed.all().is_empty() => Ok(()),
+            None => take_over(tx),
+        };
     }
     for index in Declared::of(tx).indexes.iter().filter(|it| tx.all_heed_indexes_of(it.kind)) {
         // The world's own handler may go on to use the tree, so every attempt must give it the same name.
@@ -40,10 +45,28 @@ pub(super) fn open_world(tx: &Tx<'_>, is_restored: bool) -> Result<()> {
     Ok(())
 }
 
-fn keep(tx: &Tx<'_>, index: &Index, tree: &str, is_whole: bool) -> Result<()> {
+/// A restored world does not count its ancestor's recoveries, so it settles now which indexes were whole there.
+fn take_over(tx: &Tx<'_>) -> Result<()> {
+    let start = tx.handlers.start();
+    let ancestor = tx.stored(&Starts::key_before(start.restore))?.and_then(|it| Starts::decode(it.bytes()));
+    let last_recovery = ancestor.and_then(|mut it| it.recoveries.pop_last()).unwrap_or(0);
+    let is_salvaged = tx.stored(&Starts::key_of_salvage(start.restore))?.is_some();
+    let is_doubted = |kept: &Kept| is_salvaged || kept.recovery < last_recovery;
+    for kept in Listed::read(tx)?.all().iter().filter(|it| is_doubted(it)) {
+        sweeps::forget(tx, &kept.name)?;
+    }
+    catalog::change(tx, |all| {
+        for kept in all {
+            (kept.is_filled, kept.recovery) = (kept.is_filled && !is_doubted(kept), start.recovery);
+        }
+    })
+}
+
+fn keep(tx: &Tx<'_>, index: &Index, tree: &str, is_filled: bool) -> Result<()> {
     let tree = Key::new(TREE_KIND, tree);
     let (name, definition) = (index.name.clone(), index.definition.clone());
-    catalog::change(tx, |all| all.push(Kept { kind: index.kind.into(), name, definition, tree, is_whole }))
+    let (kind, recovery) = (index.kind.into(), tx.handlers.start().recovery);
+    catalog::change(tx, |all| all.push(Kept { kind, name, definition, tree, is_filled, recovery }))
 }
 
 fn give_up(tx: &Tx<'_>, name: &str) -> Result<bool> {
@@ -94,17 +117,21 @@ impl Sweep for Fill {
         let kept =
             kept.ok_or_else(|| reject!(code = code::UNINDEXED, "`{}` has been dropped", self.0.name))?;
         let mut edits = Edits::new(tx, kept)?;
+        let mut unsettled = Vec::new();
         for object in objects {
-            edits
-                .added
-                .extend(tx.stored(object)?.map(|value| self.0.key_for(tx, object, &value)).transpose()?);
+            let Some(value) = tx.stored(object)? else { continue };
+            edits.added.push(self.0.key_for(tx, object, &value)?);
+            unsettled.extend((!self.0.has_fields_as_stored(tx, object, &value)?).then_some(object));
         }
+        // A default that stayed unwritten could change, and the object would be listed under the old one.
+        tx.prefetch(unsettled.iter().map(|key| Need { key, access: Access::Write }))?;
+        unsettled.iter().try_for_each(|object| (self.0.store_again)(tx, object))?;
         upkeep::apply(tx, &[edits])
     }
 
     fn end(&self, tx: &Tx<'_>) -> Result<()> {
         catalog::change(tx, |all| {
-            all.iter_mut().filter(|kept| kept.name == self.0.name).for_each(|kept| kept.is_whole = true);
+            all.iter_mut().filter(|kept| kept.name == self.0.name).for_each(|kept| kept.is_filled = true);
         })
     }
 }

@@ -60,12 +60,19 @@ impl Search {
         }
         upkeep::catch_up(tx, &|kind| kind == self.kind)?;
         let listed = Listed::read(tx)?;
-        let kept = tx.note_misfit(listed.find(index).filter(|kept| kept.is_whole).ok_or_else(|| {
+        let kept = tx.note_misfit(listed.find(index).filter(|kept| kept.is_whole(tx)).ok_or_else(|| {
             let name = &index.name;
-            reject!(
-                code = code::UNINDEXED,
-                "the index `{name}` has not been filled yet: an operator does that with `sweep {name}`"
-            )
+            match listed.find(index).is_some_and(|kept| kept.is_filled) {
+                true => reject!(
+                    code = code::UNINDEXED,
+                    "the index `{name}` may lack objects since a recovery: an operator makes it anew with \
+                     `sweep {name} --again`"
+                ),
+                false => reject!(
+                    code = code::UNINDEXED,
+                    "the index `{name}` has not been filled yet: an operator does that with `sweep {name}`"
+                ),
+            }
         }))?;
         let Some((from, to)) = self.span() else { return Ok((Vec::new(), None)) };
         let [from, to] = [from, to].map(|bound| bound.map(|it| InlineBytes::from(&*it)));

@@ -367,10 +367,82 @@ fn a_new_version_needs_new_indexes_unless_it_vouches_for_their_fields() {
     assert_eq!(code(first(Rank::by_score().range(..))), "unindexed");
     assert_eq!(code(world.run(|tx| tx.delete(Ref::<Rank>::named("a")))), "outdated");
 
+    let read = |name| world.run(|tx| Ok(tx.read(Ref::<Rank>::named(name))?.level));
+    assert_eq!(read("a"), Ok(5));
+    assert!(read("b").unwrap_err().message.contains("`sweep rank.by_level --again`"));
+    assert!(first(Rank::by_level().range(101..)).unwrap_err().message.contains("disagrees"));
+    assert_eq!(code(world.sweep("rank.by_score")), "unindexed");
+
+    world.drop_index("rank.by_level");
+    world.sweep("rank.by_level").unwrap();
     world.sweep("rank.by_score").unwrap();
     assert_eq!(first(Rank::by_score().range(..)).unwrap(), "rank/b");
-    assert!(first(Rank::by_level().range(101..)).unwrap_err().message.contains("disagrees"));
-    assert_eq!(code(world.run(|tx| tx.delete(Ref::<Rank>::named("b")))), "unindexed");
+    assert_eq!(first(Rank::by_level().range(100..=100)).unwrap(), "rank/b");
+    assert_eq!(read("b"), Ok(100));
+}
+
+macro_rules! pet {
+    ($name:ident: $default:literal, $cap:literal) => {
+        mod $name {
+            use super::*;
+
+            #[derive(Object, Serialize, Deserialize, Clone)]
+            #[index(by_age = age)]
+            pub struct Pet {
+                #[serde(default = "default", deserialize_with = "capped")]
+                pub age: u8,
+            }
+
+            fn default() -> u8 {
+                $default
+            }
+
+            fn capped<'de, D: serde::Deserializer<'de>>(from: D) -> Result<u8, D::Error> {
+                Ok(u8::deserialize(from)?.min($cap))
+            }
+        }
+    };
+}
+
+pet!(first: 1, 99);
+pet!(second: 2, 20);
+
+#[test]
+fn an_object_that_lacked_an_indexed_field_is_found_though_the_default_changes() {
+    let world = World::new(Game::new());
+    world.plant_raw("pet/a", &json!({}));
+    world.deploy(Game::new().indexes::<first::Pet>());
+    world.sweep("pet.by_age").unwrap();
+    world.deploy(Game::new().indexes::<second::Pet>());
+    let age = world.read(Ref::<second::Pet>::named("a")).age;
+    assert_eq!(world.run(|tx| Ok(second::Pet::by_age().prefix(age).first(tx)?.is_some())), Ok(true));
+}
+
+#[test]
+fn an_object_is_unindexed_if_a_raised_revision_or_another_default_changes_an_indexed_field() {
+    let world = World::new(Game::new().indexes::<first::Pet>());
+    world.plant(Ref::named("young"), first::Pet { age: 3 });
+    world.plant(Ref::named("old"), first::Pet { age: 30 });
+    world.plant_raw("pet/bare", &json!({}));
+    world.deploy(Game::new().revision(1).indexes::<second::Pet>());
+    let age = |name| world.run(|tx| Ok(tx.read(Ref::<second::Pet>::named(name))?.age));
+    assert_eq!(age("young"), Ok(3));
+    assert_eq!([code(age("old")), code(age("bare"))], ["unindexed"; 2]);
+    world.drop_index("pet.by_age");
+    world.sweep("pet.by_age").unwrap();
+    assert_eq!([age("old"), age("bare")], [Ok(20), Ok(2)]);
+}
+
+#[test]
+fn after_a_recovery_no_index_answers_until_it_is_filled_again() {
+    let (world, recovered) = (stocked(), game());
+    let before = names(&world, Lot::by_price()).unwrap();
+    recovered.enter_world(unzoned::host::Start { restore: 0, recovery: 7 });
+    world.deploy(recovered);
+    assert!(names(&world, Lot::by_price()).unwrap_err().message.contains("`sweep lot.by_price --again`"));
+    world.drop_index("lot.by_price");
+    world.sweep("lot.by_price").unwrap();
+    assert_eq!(names(&world, Lot::by_price()), Ok(before));
 }
 
 #[test]
