@@ -46,7 +46,8 @@ impl Game {
     ///
     /// A build gives `outdated` for a value from another build, if it would change or drop some of it. Raise the
     /// revision when that is what you mean, as with an alias in a tagged enum. Write the number in the source, so that a
-    /// revert takes it back, and never take it from a CI counter. `docs/game/changing-types.md` specifies every case.
+    /// revert takes it back, and never take it from a CI counter. Values may then change as they are read, but a stored name is
+    /// lost only if [`Game::drop_field`] lists it. `docs/game/changing-types.md` specifies every case.
     pub fn revision(self, revision: u16) -> Game {
         Game(self.0.revision(revision))
     }
