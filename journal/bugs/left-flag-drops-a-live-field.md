@@ -12,7 +12,7 @@ Two guards failed. The check at a node's start took the most lenient of the kind
 
 ## Fix
 
-A node refuses the flag if the kind's latest version, or a task of that name, has the field.
+A node refuses the flag if the kind's latest version, or a task of that name, has the field. A program that has two types of one version, and chooses as it starts, is still let in if any of its types lacks the field. To refuse it stopped the tests that run several builds from one program.
 
 A read no longer hides a field from a type that can read it. The flag only excuses a name that is missing from what the build would write back. Fields are taken out first only if the value cannot be read with them, and then as few as will do.
 To take out only the names that a struct has passed over would not have reached tagged enums, which serde reads out of sight.

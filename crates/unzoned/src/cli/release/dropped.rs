@@ -1,5 +1,7 @@
 //! Checks the fields that a build is told to drop, so that a slip neither loses data nor passes in silence.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, bail, ensure};
 use unzoned_api::host::probe::StoredType;
 
@@ -16,7 +18,9 @@ pub(super) fn check(
         Some((stored.version, knows(&outline, &outline.form, rest)))
     };
     let mut ends = Vec::from_iter(objects.filter_map(end));
-    let latest = ends.iter().map(|it| it.0).max().unwrap_or(1);
+    let versions = BTreeSet::from_iter(ends.iter().map(|it| it.0));
+    // With two types of one version, none is known to be in use. One that has the field still keeps it, as it is read.
+    let latest = versions.last().copied().filter(|_| versions.len() == ends.len()).unwrap_or(u16::MAX);
     ends.extend(tasks.filter_map(end).map(|(_, is_known)| (latest, is_known)));
     // What counts most comes last.
     let rank = |(version, is_known): &(u16, Result<bool>)| match is_known {
