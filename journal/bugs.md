@@ -74,7 +74,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [number-given-twice](bugs/number-given-twice.md#why-it-stays) | [`number-given-twice.py`](../testing/open-bugs/cases/number-given-twice.py) |
 | [copy-takes-the-originals-folder](bugs/copy-takes-the-originals-folder.md#what-is-left) | [`copy-takes-the-originals-folder.py`](../testing/open-bugs/cases/copy-takes-the-originals-folder.py) |
 | [diff-lists-unchanged-objects](bugs/diff-lists-unchanged-objects.md#what-is-left) | [`diff-lists-unchanged-objects.py`](../testing/open-bugs/cases/diff-lists-unchanged-objects.py) |
-| [console-misleads](bugs/console-misleads.md#what-is-left) | `known_bug_the_time_before_a_nodes_restart_has_its_tasks_or_a_gap`, `known_bug_the_last_minute_keeps_the_tasks_of_a_node_that_has_just_died`, `known_bug_a_task_that_waits_300_ms_in_a_queue_and_6_for_an_object_blames_the_queue` and [`console-misleads.py`](../testing/open-bugs/cases/console-misleads.py) |
+| [console-misleads](bugs/console-misleads.md#what-is-left) | `known_bug_the_time_before_a_nodes_restart_has_its_tasks_or_a_gap`, `known_bug_the_last_minute_keeps_the_tasks_of_a_node_that_has_just_died`, `known_bug_a_task_that_waits_300_ms_in_a_queue_and_6_for_an_object_blames_the_queue`, `known_bug_a_nodes_health_can_be_read_in_a_window_of_1280_px` and [`console-misleads.py`](../testing/open-bugs/cases/console-misleads.py) |
 
 ## Suspected, or without a test
 
@@ -83,6 +83,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | A stolen node key, or the right to write to etcd, breaks every promise | [Nodes trust each other fully](../docs/limits.md#for-a-cluster). No check exists that could fail, and to add one takes another design |
 | Forty servers fall far short of 1.5 million tasks a second | It takes [those servers](../docs/reference/scale.md#on-separate-machines) |
 | Some things are slower than in 0.3: `busy` can take 800 ms, readers yield for 250 ms, piled-up timers trickle, hot objects queue apart later, logins spread a small world, and a task takes 13 to 18% more CPU. `check-release` refuses old outlines | The manual now describes these as the design, and no test here asserts a speed |
+| [Four blemishes of the console](bugs/console-misleads.md#what-is-left), such as a button's label | They mislead nobody about the world, and each test takes a browser and a cluster |
 | An older node may [drop a fresh field](bugs/drop-fields-left-on.md) if it hears late of a newer build | Suspected by reading |
 | The [generation counter](bugs/memory-goes-back.md) may not fire | It has never run on a hypervisor |
 | A packed world that spread after a failover never caught up, and cheap tasks commit less under overload | Not reproduced. [The cure for the collapse](bugs/collapse-at-full-size.md#what-is-left) may not reach either |

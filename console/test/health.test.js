@@ -119,3 +119,30 @@ test("a node that hangs does not look healthy until the page gives up on it", as
   }
   await shows("#health", "healthy");
 });
+
+test("a cell that rests says so", async (t) => {
+  const resting = (overview) => ({
+    ...overview,
+    cells: overview.cells.map((it) => ({ ...it, rests: true })),
+  });
+  const { shows } = await open(t, [], resting);
+  await shows("#cells td", "rests");
+});
+
+// See journal/bugs/console-misleads.md.
+test("known_bug_a_nodes_health_can_be_read_in_a_window_of_1280_px", async (t) => {
+  let troubles = [];
+  const troubled = (overview) => ({ ...overview, nodes: overview.nodes.map((it) => ({ ...it, troubles })) });
+  const { page, shows } = await open(t, [], troubled);
+  await page.setViewportSize({ width: 1280, height: 720 });
+  const isWhole = async (text) => {
+    await shows("#nodes td.grows", text);
+    return page.evaluate(() => {
+      const health = document.querySelector("#nodes td.grows");
+      return health.scrollWidth <= health.clientWidth;
+    });
+  };
+  assert(await isWhole("ok"));
+  troubles = ["it is shunned as a leader, since its process often gets no processor"];
+  assert(!(await isWhole(troubles[0])), "the bug is fixed: have this test assert the opposite");
+});
