@@ -281,3 +281,4 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [641](641-which-cells-work.md) Which cells work, and how many for a bulk load
 - [642](642-replicas-that-get-nowhere.md) One rule for replicas that get nowhere
 - [650](650-checking-a-revision-and-since.md) Checking a revision, and an index's `since`
+- [660](660-a-newcomer-doubts.md) A planner that has seen no other at work doubts the rolls: built, and not kept

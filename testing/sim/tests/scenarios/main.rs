@@ -25,6 +25,7 @@ mod instants;
 mod lanes;
 mod large_worlds;
 mod late_founding;
+mod left_folders;
 mod live;
 mod live_and_tasks;
 mod lone_voter;
