@@ -8,8 +8,8 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use reqwest::{Method, StatusCode};
 use tokio::runtime::{Builder, Runtime};
-use unzoned_control::ClusterMap;
 use unzoned_control::local::{Addresses, SecretsFolder};
+use unzoned_control::{ClusterId, ClusterMap};
 use unzoned_node::{AdminAccess, AdminClient, AdminError, NodeStatus};
 
 pub(super) const TIMEOUT: Duration = Duration::from_secs(2);
@@ -26,7 +26,25 @@ impl Admin {
         // It takes a socket for each node, or several.
         unzoned_node::raise_open_file_limit();
         let runtime = Builder::new_current_thread().enable_all().build()?;
-        Ok(Admin { runtime, client: access.client(cluster)? })
+        let admin = Admin { runtime, client: access.client(cluster)? };
+        if cluster.names.is_empty() && cluster.admin.len() > 1 {
+            admin.check_one_world(&cluster.admin)?;
+        }
+        Ok(admin)
+    }
+
+    fn check_one_world(&self, addresses: &[String]) -> anyhow::Result<()> {
+        let ask = async |address| {
+            let (world, _): (ClusterId, u64) =
+                self.client.fetch(address, "world/version", TIMEOUT).await.ok()?;
+            Some((address, world))
+        };
+        let answers = self.runtime.block_on(join_all(addresses.iter().map(String::as_str).map(ask)));
+        for pair in Vec::from_iter(answers.into_iter().flatten()).windows(2) {
+            let ((here, one), (there, other)) = (pair[0], pair[1]);
+            ensure!(one == other, "{here} and {there} are in different clusters: give the addresses of one");
+        }
+        Ok(())
     }
 
     /// For the cluster of `cluster up` in this folder.

@@ -61,10 +61,14 @@ async fn a_copy_is_another_world_to_a_following_backup_and_to_any_command_at_eve
     let mut follower = original.command(&follow).start(&original.log("follower"));
     original.until_logged("follower", "stored the base").await;
 
-    for flags in [&["--copy"][..], &["--", "--log", "info"]] {
+    let log = ["--", "--log", "info"];
+    for flags in [&["--copy"][..], &log, &["--", "--copy-name", "staging"], &log] {
         copy.up(flags).await;
         let both = format!("{},{}", original.node(0).admin, copy.node(0).admin);
         copy.command(&["list", "--kind", "list", "--cluster", &both]).fails_saying(&["different"]).await;
+        for words in [&["status"][..], &["drain", "n1"], &["next-turn", "n1"], &["inspect", "list/a"]] {
+            copy.command(words).args(&["--cluster", &both]).fails_saying(&["different clusters"]).await;
+        }
         copy.command(&follow).fails_saying(&["another world"]).await;
         copy.command(&["list", "--kind", "list", "--cluster", "DIR"]).succeeds().await;
         copy.down().await;

@@ -173,9 +173,13 @@ pub(super) fn set_programs(file: &mut ClusterFile, node_flags: &[String]) -> any
         node.command.splice(..node.command.len().min(1), [crate::cli::program()?]);
         if !node_flags.is_empty() {
             let copy = notes::name_in(&node.command);
+            let last_name = notes::take_flag(&mut node.command, notes::NAME_FLAG);
             notes::take(&mut node.command);
             let ours = node.command.iter().position(|word| is_last_flag(word)).map(|at| at + 1);
             node.command.splice(ours.unwrap_or(node.command.len()).., node_flags.iter().cloned());
+            if let Some(name) = notes::take_flag(&mut node.command, notes::NAME_FLAG).or(last_name) {
+                set_flag(&mut node.command, notes::NAME_FLAG, name);
+            }
             copy.map(|name| keep_notes_apart(&mut node.command, &name)).transpose()?;
         }
         let config = crate::cli::node_config(&node.command)?;
