@@ -106,6 +106,14 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [drop-fields-blames-the-game](bugs/drop-fields-blames-the-game.md) | With backtraces on, a node with `--drop-fields` did not start |
 | [raised revision](650-checking-a-revision-and-since.md) | A raised revision dropped a field that the build missed inside a tagged enum |
 | [index misses an object](650-checking-a-revision-and-since.md), in part | Queries were short after a change of a default or a recovery, and nothing showed a wrong `since` |
+| [interrupted-restore-leaves-its-copy](bugs/interrupted-restore-leaves-its-copy.md) | Ctrl-C left a copy of the world in `TMPDIR` |
+| [pin-leaves-a-silent-gap](bugs/pin-leaves-a-silent-gap.md) | Beside a pinned cut, a deleted time gave an older state |
+| [dense-fast-cuts-hide-the-later](bugs/dense-fast-cuts-hide-the-later.md) | After a fast clock, `--at` gave the earlier command's state |
+| [refused-deletion-hides-the-erased](bugs/refused-deletion-hides-the-erased.md) | A spell of refusals left erased accounts in a bucket for good |
+| [long-base-voids-a-fresh-pin](bugs/long-base-voids-a-fresh-pin.md) | A running restore's cut was deleted after a slow base |
+| [bad-sector-spoils-all-later-cuts](bugs/bad-sector-spoils-all-later-cuts.md) | A base that could not be read never ended its chain |
+| [copy-loses-its-name](bugs/copy-loses-its-name.md) | A copy became its original again at the next change of flags |
+| [drain-believes-another-world](bugs/drain-believes-another-world.md) | `drain` said that a node had left, while it held replicas |
 | [keep-deletes-young-cuts](bugs/keep-deletes-young-cuts.md) | `--keep` deleted cuts that were seconds old |
 | [fast-clock-deletes-every-cut](bugs/fast-clock-deletes-every-cut.md) | A clock that was ahead for three seconds deleted every earlier cut |
 | [fast-clock-misdates-later-cuts](bugs/fast-clock-misdates-later-cuts.md) | One run with a fast clock misdated all later cuts |

@@ -139,6 +139,17 @@ mod tests {
         layer
     }
 
+    /// By a later command than that of the chain.
+    fn store_base(folder: &InMemory, ms: u64) {
+        let name = Name { number: Number { writer: 1, tick: ms }, ..name_of(ms, Kind::Base) };
+        let origin = Origin { began_ms: ms, ..Origin::default() };
+        now(Manifest::new(origin, 1, Vec::new(), None).publish(folder, &name.prefix()));
+    }
+
+    fn refusal_at(folder: &InMemory, ms: u64) -> String {
+        Archive::at(folder, Some(Time(ms))).now_or_never().unwrap().err().unwrap().to_string()
+    }
+
     /// By reading all of it, and by its indexes.
     fn assert_has(folder: &InMemory, worlds: &[World], moments: std::ops::Range<usize>) {
         for at in moments.clone() {
@@ -193,11 +204,26 @@ mod tests {
     fn a_time_after_every_label_means_the_last_cut_though_earlier_ones_have_later_labels() {
         let folder = InMemory::default();
         chain(&folder);
-        let name = Name { number: Number { writer: 1, tick: 5 }, ..name_of(5, Kind::Base) };
-        let origin = Origin { began_ms: 5, ..Origin::default() };
-        now(Manifest::new(origin, 1, Vec::new(), None).publish(&folder, &name.prefix()));
+        store_base(&folder, 5);
         let taken = |at| now(Archive::at(&folder, Some(Time(at)))).manifest.taken().0;
-        assert_eq!([999, 60, 45, 5].map(taken), [5, 60, 40, 5]);
+        assert_eq!([999, 60, 40, 5].map(taken), [5, 60, 40, 5]);
+        assert!(refusal_at(&folder, 45).contains("two cuts fit"));
+        store_base(&folder, 70);
+        assert_eq!(taken(55), 5);
+    }
+
+    #[test]
+    fn the_cut_that_stays_before_a_gap_stands_for_its_own_time_only() {
+        let folder = InMemory::default();
+        let (layers, worlds) = chain(&folder);
+        fold_up(&folder, &layers[..5]);
+        folder.0.borrow_mut().retain(|name, _| !name.starts_with("30-") && !name.starts_with("40-"));
+        assert_has(&folder, &worlds, 4..6);
+        assert_eq!(now(Archive::at(&folder, Some(Time(20)))).manifest.taken(), Time(20));
+        assert!(refusal_at(&folder, 30).contains("gap"));
+        let (timeline, key) = (now(Timeline::read(&folder)), ship(0));
+        let history = timeline.history(&key, (Some(Time(10)), None), |_, _| Ok(())).now_or_never().unwrap();
+        assert!(history.unwrap_err().to_string().contains("gap"));
     }
 
     #[test]

@@ -17,6 +17,7 @@ use crate::call::Caller;
 use crate::claim::{Displaced, Tenure};
 use crate::copy::{ChainEnds, Copier, Made};
 use crate::fold::fold;
+use crate::frames::Unread;
 use crate::holders::{MomentLost, Tool};
 use crate::manifest::Layer;
 use crate::name::{Kind, Name, Number};
@@ -38,6 +39,8 @@ const FOLDS_FASTER: f64 = 8.0;
 const CUTS_IN_A_FOLD: usize = 256;
 /// A cut is tried so often again before its chain is given up.
 const RESTARTS_OF_A_CUT: u32 = 2;
+/// A chain ends once so many folds could not read it, though the store took a cut before each.
+const MOST_UNREAD: usize = 3;
 
 /// The settings of [`follow`], besides those of any backup.
 #[derive(Clone, Copy)]
@@ -236,17 +239,18 @@ impl<D: Dispatch, F: Folder, O: Fn() -> Origin> Follower<'_, D, F, O> {
     }
 
     async fn make_folds(&self) -> Result<Infallible> {
-        let mut may_be_base = true;
+        let (mut may_be_base, mut unread) = (true, BTreeSet::new());
         loop {
             self.reach.sleep(self.following.every).await;
-            let outcome = self.fold(may_be_base).await;
+            let outcome = self.fold(may_be_base, &mut unread).await;
             // A disk that has no room for a base may have it for a fold, which lets old cuts go.
             may_be_base = outcome.is_ok() || !may_be_base;
             outcome.or_else(|error| self.outlast("cannot fold old cuts", error))?;
         }
     }
 
-    async fn fold(&self, may_be_base: bool) -> Result<()> {
+    /// `unread` has the cuts up to which a fold has failed to read the chain.
+    async fn fold(&self, may_be_base: bool, unread: &mut BTreeSet<Name>) -> Result<()> {
         let names = Vec::from_iter(self.chain.borrow().iter().filter_map(|layer| layer.name));
         let (Some(base), Some(&last)) = (names.first(), names.last()) else { return Ok(()) };
         let age = Duration::from_millis(self.tick().saturating_sub(base.number.tick));
@@ -260,7 +264,10 @@ impl<D: Dispatch, F: Folder, O: Fn() -> Origin> Follower<'_, D, F, O> {
         let folded = fold(self.folder, name, layers, async |bytes| self.pace(bytes).await).await;
         let folded = folded.inspect_err(|error| {
             self.close(name, Duration::ZERO);
-            let is_lasting = kind_of(error).is_none_or(|it| it == ErrorKind::NotFound);
+            unread.retain(|it| it.number > base.number);
+            unread.extend(error.is::<Unread>().then_some(last));
+            let is_lasting =
+                unread.len() >= MOST_UNREAD || kind_of(error).is_none_or(|it| it == ErrorKind::NotFound);
             self.is_broken.update(|is_broken| is_broken || is_lasting && is_same_chain());
         })?;
         self.publish(name, &folded.manifest).await?;

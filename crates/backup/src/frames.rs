@@ -204,14 +204,13 @@ pub(crate) struct Reader<'a, F> {
 impl<'a, F: Folder> Reader<'a, F> {
     pub async fn open(folder: &'a F, prefix: &str, part: Part, at: Cursor) -> Result<Reader<'a, F>> {
         let name = part.file(prefix);
-        let size =
-            folder.size(&name).await.with_context(|| format!("cannot read {name}")).context(DAMAGED)?;
+        let size = folder.size(&name).await.with_context(|| format!("cannot read {name}")).context(Unread)?;
         Ok(Reader { folder, name, part, size, at, plain_bytes: 0, ahead: Bytes::new() })
     }
 
     /// `None` at the end of the file, if it is the whole of the part.
     pub async fn read(&mut self) -> Result<Option<Objects>> {
-        self.next().await.context(DAMAGED)
+        self.next().await.context(Unread)
     }
 
     async fn next(&mut self) -> Result<Option<Objects>> {
@@ -248,4 +247,7 @@ impl<'a, F: Folder> Reader<'a, F> {
     }
 }
 
-const DAMAGED: &str = "it is damaged or partial";
+/// A part could not be read, which may also be the store's fault.
+#[derive(Debug, thiserror::Error)]
+#[error("it is damaged or partial")]
+pub(crate) struct Unread;

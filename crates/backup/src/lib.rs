@@ -53,6 +53,7 @@ pub use folder::{Bucket, Folder, InMemory, NewFile, Place};
 pub use follow::{Following, follow};
 pub use job::{Job, Jobs};
 pub use manifest::{Manifest, Origin};
+pub use name::is_of_a_layer;
 pub use pin::Pin;
 pub use plan::Plan;
 pub use reach::Reach;

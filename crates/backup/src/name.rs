@@ -79,6 +79,10 @@ impl Name {
     }
 }
 
+pub fn is_of_a_layer(file: &str) -> bool {
+    Name::of(file).is_some()
+}
+
 /// The published layers among these files, in order.
 pub(crate) fn layers_among(files: &[String]) -> Vec<Name> {
     let manifests = files.iter().filter_map(|file| Name::of(file)).filter(|&(_, is_manifest)| is_manifest);

@@ -79,10 +79,8 @@ impl<F: Folder> Pruning<'_, F> {
         delete(self.folder, files.iter().filter(|file| Name::of(file).is_some_and(is_old_part))).await
     }
 
-    /// A pin ages only once the folder has gone on, since it cannot be renewed until then.
     fn counts(&self, pin: &Pin, ages: &Ages<'_>) -> bool {
-        let next = ages.0.iter().find(|(name, _)| name.number > pin.made_after);
-        next.is_none_or(|&(_, age)| age < Pin::LASTS.max(self.keep / 4))
+        ages.of_pin(pin.made_after) < Pin::LASTS.max(self.keep / 4)
     }
 
     async fn spare_pinned(&self, old: &mut BTreeSet<Name>, ages: &Ages<'_>) -> Result<()> {
@@ -179,6 +177,12 @@ impl<'a> Ages<'a> {
         Ages(ages)
     }
 
+    /// That of the second moment after it. A pin cannot be renewed before the first is stored, which may take long.
+    fn of_pin(&self, made_after: Number) -> Duration {
+        let after = |number| self.0.iter().find(|(name, _)| name.number > number);
+        after(made_after).and_then(|(name, _)| after(name.number)).map_or(Duration::ZERO, |it| it.1)
+    }
+
     /// The one that was the last three quarters of `keep` ago must. So do earlier ones, unless that takes a layer which would be
     /// older than `keep` by the next round. `None` if all stay.
     fn first_that_stays(&self, keep: Duration) -> Option<Number> {
@@ -189,5 +193,23 @@ impl<'a> Ages<'a> {
         let is_based = |&(name, _): &(&Name, _)| name.kind == Kind::Base && name.number == needed;
         let first = first.or_else(|| young.clone().next().filter(|_| !self.0.iter().any(is_based)));
         Some(first.map_or(needed, |(name, _)| name.number))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pin_is_not_as_old_as_the_base_that_was_being_made_beside_it() {
+        let number = |tick| Number { writer: 1, tick };
+        let names = [10, 20, 900_000].map(|tick| Name {
+            number: number(tick),
+            kind: Kind::Base,
+            attempt: 0,
+            label_ms: tick,
+        });
+        let age = |names| Ages::of(names, number(0), 900_007).of_pin(number(10)).as_millis();
+        assert_eq!([age(&names[..2]), age(&names)], [0, 7]);
     }
 }

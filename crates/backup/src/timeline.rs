@@ -14,13 +14,13 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use unzoned_api::Key;
 
 use crate::manifest::{Layer, MANIFEST};
-use crate::name::{Name, Number, layers_among, moments};
+use crate::name::{Kind, Name, Number, layers_among, moments};
 use crate::time::Time;
 use crate::{Archive, Folder, Manifest, way};
 
 /// A bucket takes tens of milliseconds for each read.
 const LAYERS_AT_ONCE: usize = 32;
-/// Of the moments up to a time, the nearest few by their labels are compared.
+/// Of the moments up to a time, the nearest few by their labels may have that very time.
 const NEAREST: usize = 4;
 
 /// What a folder held when it was listed.
@@ -88,47 +88,69 @@ impl<'a, F: Folder> Timeline<'a, F> {
     }
 
     /// The time that a cut was reported with always means that cut. If a clock has been set back, any other time may fit two,
-    /// and means the one that was stored later.
+    /// and means the one that was stored later. If that one's command ended before the time, nothing says whose clock was right.
     async fn moment_at(&self, at: Option<Time>) -> Result<Name> {
         let last = self.names[self.names.len() - 1];
         let Some(at) = at else { return Ok(last) };
-        let mut begun = Vec::from_iter(moments(&self.names).filter(|copies| copies[0].label_ms <= at.0));
-        begun.sort_unstable_by_key(|copies| Reverse((copies[0].label_ms, copies[0].number)));
-        let (mut nearest, all_have_begun) = (Vec::new(), self.names.iter().all(|it| it.label_ms <= at.0));
-        if all_have_begun && begun[0][0].number != last.number {
-            begun.retain(|copies| copies[0].number != last.number);
-            begun.splice(..0, moments(&self.names).next_back());
-        }
-        for copies in begun {
-            match self.manifest_of(copies).await.map(|it| it.taken()) {
-                Ok(taken) if taken == at => return Ok(copies[0]),
-                Ok(taken) if taken > at => {}
-                // One that cannot be read may be the one that is meant.
-                _ => nearest.push(copies[0]),
-            }
-            if nearest.len() == NEAREST {
-                break;
-            }
-        }
-        let Some(name) = nearest.into_iter().max() else {
+        let mut begun =
+            Vec::from_iter(moments(&self.names).rev().filter(|copies| copies[0].label_ms <= at.0));
+        let Some(latest) = self.first_by(&begun, at).await else {
             let first = self.manifest_of(moments(&self.names).next().unwrap_or_default()).await?.taken();
             bail!("it has nothing that early: its first cut is of {first}")
         };
-        Ok(name)
+        begun.sort_by_key(|copies| Reverse(copies[0].label_ms));
+        for copies in begun.iter().take(NEAREST) {
+            if self.manifest_of(copies).await.is_ok_and(|it| it.taken() == at) {
+                return Ok(copies[0]);
+            }
+        }
+        let (nearest, number) = (self.first_by(&begun, at).await.unwrap_or(latest), latest[0].number);
+        let goes_on = self.names.iter().any(|it| it.number > number && it.number.writer == number.writer);
+        if nearest != latest && !goes_on && self.names.iter().any(|it| it.label_ms > at.0) {
+            let (one, other) =
+                (self.manifest_of(nearest).await?.taken(), self.manifest_of(latest).await?.taken());
+            bail!(
+                "a clock was set back, so two cuts fit that time: that of {one}, and that of {other}, which was stored \
+                 later. Give one of these times"
+            );
+        }
+        Ok(latest[0])
     }
 
-    /// Refuses a time for which the chain once had a later cut than this.
+    /// The first of these moments that is not after `at`. One that cannot be read may be the one that is meant.
+    async fn first_by<'n>(&self, moments: &[&'n [Name]], at: Time) -> Option<&'n [Name]> {
+        for &copies in moments {
+            if !self.manifest_of(copies).await.is_ok_and(|it| it.taken() > at) {
+                return Some(copies);
+            }
+        }
+        None
+    }
+
+    /// Whether cuts are missing between two moments that are next to each other. `copies` are the later one's.
+    fn is_gap(&self, earlier: &Manifest, later: &Manifest, copies: &[Name]) -> bool {
+        if later.is_folded() {
+            return copies[0].kind != Kind::Cut;
+        }
+        let before = later.after.map_or(0, |it| it.began_ms);
+        earlier.origin.began_ms < before && self.names.iter().all(|it| it.label_ms != before)
+    }
+
+    /// Refuses a time for which the chain may once have had a later cut than this.
     async fn check_next(&self, name: Name, at: Time) -> Result<()> {
-        let Some(next) = moments(&self.names).find(|copies| copies[0].number > name.number) else {
+        let mut from_it = moments(&self.names).skip_while(|copies| copies[0].number < name.number);
+        let (Some(own), Some(next)) = (from_it.next(), from_it.next()) else { return Ok(()) };
+        let (Ok(own), Ok(later)) = (self.manifest_of(own).await, self.manifest_of(next).await) else {
             return Ok(());
         };
-        let before = self.manifest_of(next).await.ok().and_then(|it| it.after).map_or(0, |it| it.began_ms);
-        let is_missing = name.label_ms < before && self.names.iter().all(|it| it.label_ms != before);
-        ensure!(!is_missing || at.0 < before, way::gap_at(before));
+        ensure!(
+            at == own.taken() || !self.is_gap(&own, &later, next),
+            gap(&own, &later, "Choose another time")
+        );
         Ok(())
     }
 
-    /// Gives an object's value as of `since`, or of the first moment, and then each other value up to `until`.
+    /// Gives an object's value as of `since`, or of the first moment after any gap, and then each other value up to `until`.
     pub async fn history(
         &self,
         key: &Key,
@@ -172,24 +194,33 @@ impl<'a, F: Folder> Timeline<'a, F> {
         // A cut comes first, and has fewer keys than what stands for it.
         let look = async |name: Name| {
             let layer = Layer::read(self.folder, name).await?;
-            Ok((name.number, Archive::of(self.folder, vec![layer.clone()]).find(key).await?, layer.manifest))
+            Ok((Archive::of(self.folder, vec![layer.clone()]).find(key).await?, layer.manifest))
         };
         let later = moments(&self.names).filter(|copies| start < copies[0].number && copies[0].number <= end);
-        let looks = stream::iter(later).map(|copies| first_sound(copies, &look));
+        let looks =
+            stream::iter(later).map(async |copies| anyhow::Ok((copies, first_sound(copies, &look).await?)));
         let mut looks = std::pin::pin!(looks.buffered(LAYERS_AT_ONCE));
-        while let Some((number, found, manifest)) = looks.try_next().await? {
+        while let Some((copies, (found, manifest))) = looks.try_next().await? {
+            if self.is_gap(&last, &manifest, copies) {
+                ensure!(since.is_none(), gap(&last, &manifest, "Begin after that, or end before it"));
+                values.clear();
+            }
             let now = match manifest.after {
                 None => found.flatten(),
                 Some(link) if link == last.link() => found.unwrap_or(value.clone()),
-                Some(_) => self.archive_of(number).await?.get(key).await?,
+                Some(_) => self.archive_of(copies[0].number).await?.get(key).await?,
             };
-            if now != value {
+            if now != value || values.is_empty() {
                 values.push((manifest.taken(), now.clone()));
             }
             (last, value) = (manifest, now);
         }
         Ok(values)
     }
+}
+
+fn gap(earlier: &Manifest, later: &Manifest, advice: &str) -> String {
+    format!("it has a gap: the cuts between {} and {} are missing. {advice}", earlier.taken(), later.taken())
 }
 
 /// What `read` makes of the first of one moment's layers that it can read.

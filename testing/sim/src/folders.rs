@@ -42,6 +42,8 @@ struct Scene {
     /// For larger files, the disk is full.
     room_bytes: Cell<usize>,
     has_room_for_a_base: Cell<bool>,
+    /// Files that the disk cannot read.
+    unreadable: RefCell<BTreeSet<String>>,
     /// Each time in a report of a stored moment, and when that came.
     reports: RefCell<Vec<(Time, Micros)>>,
 }
@@ -52,7 +54,7 @@ struct Machine(Terminal, Rc<Scene>);
 
 impl Scene {
     fn new(seed: u64) -> Rc<Scene> {
-        let (files, originals, names, loss, reports) = Default::default();
+        let (files, originals, names, loss, unreadable, reports) = Default::default();
         let (dice, room_bytes) = (Dice::new(seed).into(), usize::MAX.into());
         Rc::new(Scene {
             dice,
@@ -62,6 +64,7 @@ impl Scene {
             loss,
             room_bytes,
             has_room_for_a_base: true.into(),
+            unreadable,
             reports,
         })
     }
@@ -146,6 +149,9 @@ impl Folder for Machine {
     }
 
     async fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        if self.1.unreadable.borrow().contains(name) {
+            return Err(io::Error::other("input/output error"));
+        }
         let name = name.to_owned();
         self.request(move |scene| now(scene.files.read(&name, range))).await
     }
@@ -354,4 +360,20 @@ pub fn keep_less_on_a_full_disk() -> [usize; 2] {
     world.run_for(KEEP + SECOND);
     assert!(objects_at(&scene.files, last) == objects_at(&scene.originals, last));
     [before, scene.files.0.borrow().len()]
+}
+
+/// Makes the parts of a follower's first base unreadable. Returns whether its last cut can be read a while later.
+pub fn follow_on_a_bad_sector() -> bool {
+    let (mut world, scene) = (World::new(Setup::quiet(0, 1, 1)), Scene::new(0));
+    let player = world.add_player(None);
+    world.send(player, &[], &["l0"], None);
+    world.run_for(SECOND);
+    let _follower = start(&mut world, &scene, DAY_MS, KEEP);
+    world.run_for(SECOND);
+    let is_part_of_a_base = |name: &String| name.contains("-base-") && !name.ends_with(MANIFEST);
+    scene.unreadable.replace(scene.names.borrow().iter().cloned().filter(is_part_of_a_base).collect());
+    world.run_for(KEEP);
+    let mut files = scene.files.0.take();
+    files.retain(|name, _| !scene.unreadable.borrow().contains(name));
+    now(async { Archive::at(InMemory(Rc::new(files.into())), None).await?.check().await }).is_ok()
 }

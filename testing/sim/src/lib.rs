@@ -80,7 +80,9 @@ pub use disk::Latency;
 pub use effort::Costs;
 pub use env::{MS, Micros, SECOND};
 pub use faults::{Damage, Fault};
-pub use folders::{back_up_beside_a_follower, follow_into_a_bad_folder, keep_less_on_a_full_disk};
+pub use folders::{
+    back_up_beside_a_follower, follow_into_a_bad_folder, follow_on_a_bad_sector, keep_less_on_a_full_disk,
+};
 pub use following::follow_a_storm;
 pub use nemesis::{Menace, Temper};
 pub use network::{Cut, ETCD, Weather};

@@ -195,6 +195,11 @@ fn every_reported_cut_outlasts_bad_storage_bad_clocks_and_a_second_follower() {
 }
 
 #[test]
+fn a_chain_that_cannot_be_read_gives_way_to_a_new_one() {
+    assert!(unzoned_sim::follow_on_a_bad_sector());
+}
+
+#[test]
 fn of_a_plain_backup_and_a_follower_that_start_together_on_one_folder_just_one_is_refused() {
     let outcomes = std::collections::BTreeSet::from_iter((0..40).map(unzoned_sim::back_up_beside_a_follower));
     assert_eq!(Vec::from_iter(outcomes), [[false, true], [true, false]]);

@@ -35,25 +35,37 @@ impl Eraser {
 
     pub async fn erase(&self, name: &str) -> io::Result<()> {
         let path = Path::from_iter(self.prefix.parts().chain(Path::from(name).parts()));
+        let may_hide = !unzoned_backup::is_of_a_layer(name);
+        if !may_hide
+            && !self.keeps_versions.load(Relaxed)
+            && self.version_of(&path).await?.is_some_and(|it| it != NO_VERSION)
+        {
+            self.keeps_versions.store(true, Relaxed);
+        }
         if !self.keeps_versions.load(Relaxed) {
             let Some(marker) = self.delete(&path, None).await? else { return Ok(()) };
             self.keeps_versions.store(true, Relaxed);
             self.delete(&path, Some(&marker)).await?;
         }
         for _ in 0..MAX_VERSIONS {
-            let version = match self.store.head(&path).await {
-                Err(Error::NotFound { .. }) => return Ok(()),
-                file => file?.version.unwrap_or(NO_VERSION.into()),
-            };
+            let Some(version) = self.version_of(&path).await? else { return Ok(()) };
             if let Err(error) = self.delete(&path, Some(&version)).await {
-                // A plain backup needs no more than that its spare files are out of sight.
-                if error.kind() == io::ErrorKind::PermissionDenied {
+                // A plain backup needs no more than that its spare files are out of sight. A cut's must be found again.
+                if may_hide && error.kind() == io::ErrorKind::PermissionDenied {
                     _ = self.delete(&path, None).await;
                 }
                 return Err(error);
             }
         }
         Err(io::Error::other("the bucket keeps versions of it that it does not delete"))
+    }
+
+    /// `None` if there is no such file.
+    async fn version_of(&self, path: &Path) -> io::Result<Option<String>> {
+        match self.store.head(path).await {
+            Err(Error::NotFound { .. }) => Ok(None),
+            file => Ok(Some(file?.version.unwrap_or(NO_VERSION.into()))),
+        }
     }
 
     /// Returns the version of the marker that now hides the file, if there is one.
@@ -95,5 +107,40 @@ impl Eraser {
             tokio::time::sleep(FIRST_RETRY_AFTER * (1 << retries)).await;
             retries += 1;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use axum::http::{Method, StatusCode, Uri};
+    use unzoned_backup::Bucket;
+
+    use super::*;
+
+    /// Whether the file is hidden by a try to erase it, in a bucket that refuses to delete versions.
+    async fn is_hidden_by_a_refusal(file: &str) -> bool {
+        let (port, is_hidden) =
+            (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(AtomicBool::new(false)));
+        let (endpoint, hidden) = (format!("http://{}", port.local_addr().unwrap()), is_hidden.clone());
+        let answer = move |method: Method, uri: Uri| {
+            let is_of_a_version = uri.query().is_some_and(|it| it.contains("versionId"));
+            hidden.fetch_or(method == Method::DELETE && !is_of_a_version, Relaxed);
+            let status = if is_of_a_version { StatusCode::FORBIDDEN } else { StatusCode::OK };
+            std::future::ready((status, [("x-amz-version-id", "1"), ("x-amz-delete-marker", "true")], "file"))
+        };
+        tokio::spawn(axum::serve(port, axum::Router::new().fallback(answer)).into_future());
+        let [region, name, prefix, key_id, secret] = ["word"; 5].map(String::from);
+        let bucket = Bucket { endpoint, region, name, prefix, key_id, secret, session_token: None };
+        let refusal = super::super::bucket::open(&bucket).unwrap().1.erase(file).await.unwrap_err();
+        assert_eq!(refusal.kind(), io::ErrorKind::PermissionDenied, "{refusal}");
+        is_hidden.load(Relaxed)
+    }
+
+    #[tokio::test]
+    async fn a_file_of_a_cut_that_cannot_be_deleted_stays_in_sight() {
+        assert!(!is_hidden_by_a_refusal("20-cut-0.objects").await);
+        assert!(is_hidden_by_a_refusal("0.objects").await);
     }
 }

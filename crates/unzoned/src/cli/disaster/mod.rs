@@ -7,6 +7,7 @@ mod place;
 mod reading;
 mod recover;
 mod restore;
+mod scratch;
 
 pub(super) use backup::Backup;
 pub(super) use past::{Diff, History};

@@ -5,13 +5,13 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use tempfile::TempDir;
 use unzoned_backup::{Archive, Pin, Place, Restored, Source, Time, Timeline, restore, restore_begun};
 use unzoned_node::{Remote, Storage};
 
 use super::backup::{describe, warn_of_doubts};
 use super::pinning::Pinned;
 use super::place::{S3, is_shared, within};
+use super::scratch::Scratch;
 use crate::cli::admin::Admin;
 use crate::cli::target::Target;
 
@@ -131,7 +131,7 @@ pub(in crate::cli) struct Found {
     objects: u64,
     pinned: Option<Pinned>,
     /// In place of a pin, where the folder takes none.
-    copy: Option<(Archive<Storage>, TempDir)>,
+    copy: Option<Archive<Scratch>>,
 }
 
 impl Found {
@@ -186,11 +186,7 @@ impl Found {
     fn copied(self, why: &anyhow::Error) -> Found {
         unzoned_node::remark!("The cut cannot be pinned, so it is copied to a temporary folder: {why:#}");
         let copy = within(&self.place, async |folder| {
-            let scratch = tempfile::tempdir()?;
-            Ok((
-                self.archive.read_through(folder).copy_to(Storage::Disk(scratch.path().into())).await?,
-                scratch,
-            ))
+            self.archive.read_through(folder).copy_to(Scratch::default()).await
         });
         if let Err(error) = &copy {
             unzoned_node::remark!(
@@ -212,9 +208,12 @@ impl Found {
         let source = if nodes_read {
             Source::Shared { manifest, place, run: rand::random() }
         } else {
-            Source::Here(self.copy.as_ref().map_or(&archive, |(copy, _)| copy))
+            Source::Here(&archive)
         };
-        let outcome = remote.run(restore(remote, &source, patience));
+        let outcome = match &self.copy {
+            Some(copy) => remote.run(restore(remote, &Source::Here(copy), patience)),
+            None => remote.run(restore(remote, &source, patience)),
+        };
         let restored = outcome.map_err(|error| {
             let begun = remote.run(restore_begun(remote, ASK_AFTER_A_FAILURE_FOR));
             let is_another = begun.as_ref().is_ok_and(|id| id.is_some_and(|id| id != manifest.origin.id));
