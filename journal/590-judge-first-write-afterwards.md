@@ -36,3 +36,9 @@ A start on a disk that is down to its reserve reads the log twice. While a node 
 - Objects of format 6 are converted before they are judged, since their engine writes whenever it reads. The old files stay until the verdict, but the folder has the new stamp.
 - A folder that is old as a whole has nothing to cut, and is opened and marked as before.
 - If a mark is deleted while the node is stopped, the folder's history brings it back. The history does not have a loss that only a resumed machine's own running process had noticed.
+
+## What an attack found
+
+A model that had not written the change spoilt, cut and removed files of 0.4's folders. Each refused start left `store/` as it was.
+
+One thing does change before the store is judged: a node joins first, and if it is the last to be upgraded, the map's format rises. So 0.4 cannot take a lone node back after a refused start, though this release serves the folder whole once the file is back. We left that. The store is judged against the map, so the map must come first, and the manual already says that there is no way back from the last node on.

@@ -66,6 +66,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [silently-old-majority](bugs/silently-old-majority.md) | `known_bug_disks_that_go_back_with_every_witness_are_not_served` |
 | [recover-keeps-another-outcome](bugs/recover-keeps-another-outcome.md) | `known_bug_a_task_that_remains_after_recover_has_the_outcome_that_its_player_was_told` |
 | [cast-cuts-a-number](bugs/cast-cuts-a-number.md) | `known_bug_a_task_whose_cast_overflows_is_rejected` |
+| [kit-lacks-two-limits](bugs/kit-lacks-two-limits.md#what-is-left) | `known_bug_an_account_has_its_quota_of_timers` |
 | [dead-cells-copy-stops-writers](bugs/dead-cells-copy-stops-writers.md) | `known_bug_an_object_of_a_sound_cell_is_written_though_a_dead_cell_has_a_copy` |
 | [spare-misses-a-drain](bugs/spare-misses-a-drain.md) | `known_bug_a_spare_that_cannot_reach_etcd_serves_its_players_after_a_drain` |
 | [no-third-node](bugs/no-third-node.md) | [`no-third-node.py`](../testing/open-bugs/cases/no-third-node.py) |
