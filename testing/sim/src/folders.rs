@@ -370,8 +370,8 @@ pub fn follow_on_a_bad_sector() -> bool {
     world.run_for(SECOND);
     let _follower = start(&mut world, &scene, DAY_MS, KEEP);
     world.run_for(SECOND);
-    let is_part_of_a_base = |name: &String| name.contains("-base-") && !name.ends_with(MANIFEST);
-    scene.unreadable.replace(scene.names.borrow().iter().cloned().filter(is_part_of_a_base).collect());
+    let is_part_of_a_base = |name: &&String| name.contains("-base-") && !name.ends_with(MANIFEST);
+    scene.unreadable.replace(scene.names.borrow().iter().filter(is_part_of_a_base).cloned().collect());
     world.run_for(KEEP);
     let mut files = scene.files.0.take();
     files.retain(|name, _| !scene.unreadable.borrow().contains(name));
