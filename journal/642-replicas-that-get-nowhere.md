@@ -6,12 +6,13 @@ The planner replaced a replica for two reasons: its node was away, or its node w
 
 ## The rule
 
-A node reports each replica that its leader does not count, and that has come no further for ten seconds (`control/src/headway.rs`). How far it has come is what it has applied, and then the most that any snapshot has pulled. So one that is begun again and again gains nothing.
+A node reports each replica that its leader does not count, and that has come no further for ten seconds (`control/src/headway.rs`). How far it has come is what it has applied, and then the most that any snapshot has pulled. So one that is begun again and again gains nothing, though [twice in a term is allowed](bugs/copying-replica-is-called-stalled.md).
 
 If that lasts for `--replace-after-ms` while the cell has a leader, the planner gives the seat to another node (`planner/stalls.rs`). A replica that says that it lacks room is not waited for. The old one keeps its vote until the new one has caught up, as in a drain.
 If the cell has no majority without it, or no node is free, or none has room, the map says so, and `status` prints it.
 
 - **A node on which a replica has stalled** gets another within ten minutes only if a rebuild has nowhere else to go, or a drain needs it. Otherwise evening out would hand the replica straight back.
+- **A node that has lacked room** is [doubted when it reports some](bugs/replica-goes-to-and-fro.md).
 - **A node that stays full** holds up the growth of all of its cells, though its replicas keep up. After the same time it gives one up. The time then begins again, since the freed space shows late, and it would otherwise lose them all.
 
 ## The options

@@ -167,6 +167,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [slow-follower-fills-the-leaders-disk](bugs/slow-follower-fills-the-leaders-disk.md), [overload-fills-the-leaders-disk](bugs/slow-follower-fills-the-leaders-disk.md) | Under heavy writes, the log that a leader kept for a slow follower filled its disk and stopped it |
 | [growth-fills-a-disk](bugs/growth-fills-a-disk.md) | A world or a restore that outgrew its disks stopped their nodes |
 | [full-voter-never-catches-up](bugs/full-voter-never-catches-up.md), [half-full-disk-never-catches-up](bugs/full-voter-never-catches-up.md) | A replica refused a snapshot that fitted, or pulled one again and again that did not |
+| [replica-goes-to-and-fro](bugs/replica-goes-to-and-fro.md) | A node was given a replica and turned it down, three times a second |
+| [copying-replica-is-called-stalled](bugs/copying-replica-is-called-stalled.md) | A replica was replaced while it copied at full speed, after its leader had changed |
 | [writes-get-sound-disks-shunned](bugs/writes-get-sound-disks-shunned.md) | In an overload of writes, two sound nodes of three were shunned for their disks |
 
 ## Fixed since 92b0118b

@@ -54,7 +54,7 @@ pub struct Report {
 /// A node's disk, in figures so coarse that they seldom change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Space {
-    /// What is free, beyond the node's reserve. With none, it builds no replica.
+    /// What new replicas may take, by the node's own account. With none, it builds no replica.
     pub room_bytes: u64,
     /// What each replica takes.
     pub cells: BTreeMap<CellId, u64>,

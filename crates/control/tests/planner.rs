@@ -528,6 +528,67 @@ fn a_node_that_stays_full_gives_up_one_replica_at_a_time() {
     assert_eq!(world.cells_of(NodeId(2)).count(), 2);
 }
 
+/// Nodes from the fifth on say that they have room, and yet turn every replica down. Says how many seats they were given.
+fn refuse(world: &mut World, seconds: u64) -> usize {
+    let refused = |world: &World| -> BTreeSet<(CellId, NodeId)> {
+        let seats = world.map.cells.iter().flat_map(|(&cell, it)| it.seats.iter().map(move |&id| (cell, id)));
+        seats.filter(|(_, id)| id.0 >= 5).collect()
+    };
+    world.ailment = |id, it| it.lacks_room.extend((0..4).map(CellId).filter(|_| id.0 >= 5));
+    let pass = |_| {
+        let before = refused(world);
+        world.pass(1);
+        refused(world).difference(&before).count()
+    };
+    (0..seconds).map(pass).sum()
+}
+
+#[test]
+fn a_node_that_turns_down_its_share_is_asked_ever_more_seldom_until_it_has_more_room() {
+    let mut world = with_one_cell_each(4, GIB);
+    // The fifth node takes the fourth's share, so no cell is born.
+    world.map.nodes[3].profile.share = SPARE;
+    world.join('a', 1);
+    world.room.insert(NodeId(5), GIB);
+    assert_eq!(refuse(&mut world, 600), 1);
+    assert!(
+        world.map.waits[0].starts_with("Moving a replica waits for room on n5."),
+        "{:?}",
+        world.map.waits
+    );
+    assert_eq!(refuse(&mut world, 4 * 3600), 4);
+    world.ailment = |_, _| {};
+    world.room.insert(NodeId(5), 2 * GIB);
+    world.reshape();
+    assert_eq!(world.cells_of(NodeId(5)).count(), 3);
+}
+
+#[test]
+fn a_rebuild_does_not_go_to_and_fro_between_nodes_that_turn_it_down() {
+    let mut world = with_one_cell_each(4, GIB);
+    world.room.values_mut().for_each(|room| *room = 1);
+    for id in [5, 6] {
+        world.join('a', SPARE);
+        world.room.insert(NodeId(id), GIB);
+    }
+    world.lose(&[4]);
+    assert!((1..=6).contains(&refuse(&mut world, 600)));
+    assert!(world.map.waits[0].starts_with("Rebuilding a replica waits for room"), "{:?}", world.map.waits);
+}
+
+#[test]
+fn a_node_that_a_replica_has_filled_is_not_given_one_for_the_room_that_its_going_frees() {
+    let mut world = with_one_cell_each(6, GIB);
+    world.room.insert(NodeId(2), 0);
+    world.pass(62);
+    world.reshape();
+    for (room_bytes, held) in [(2 * CELL_BYTES, 2), (GIB, 3)] {
+        world.room.insert(NodeId(2), room_bytes);
+        world.reshape();
+        assert_eq!(world.cells_of(NodeId(2)).count(), held);
+    }
+}
+
 const GIB: u64 = 1 << 30;
 
 #[test]

@@ -60,8 +60,10 @@ pub fn watch(dir: &Path, board: &Board, store: &Store) -> anyhow::Result<()> {
         if let Some((free_bytes, size_bytes)) = disk {
             account.note(now, Reading { free_bytes, size_bytes, ..reading });
         }
-        let (fullness, scratch_bytes, room_bytes) =
-            (account.fullness(), account.scratch_bytes(), account.room_bytes());
+        let (fullness, scratch_bytes) = (account.fullness(), account.scratch_bytes());
+        // The planner gets the figure that a new replica is held to. It counts the snapshots under way itself, and none
+        // comes before the first cell's.
+        let room_bytes = disk.map(|_| account.headroom(CellId(0)).for_new_replica_bytes);
         drop(account);
         store.set_leeway(fullness >= Fullness::Tight, scratch_bytes);
         let space =

@@ -14,6 +14,7 @@
 
 mod balance;
 mod cut_off;
+mod doubts;
 mod leads;
 mod level;
 mod lives;

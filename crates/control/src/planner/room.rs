@@ -28,7 +28,7 @@ impl Room {
         let spaces = || survey.health.iter().filter_map(|(&id, it)| Some((id, it, it.space.as_ref()?)));
         let mut room = Room::default();
         for (id, report, space) in spaces() {
-            room.left.insert(id, space.room_bytes);
+            room.left.insert(id, survey.stalls.doubts().believed(id, space.room_bytes));
             for (&cell, &bytes) in space.cells.iter().filter(|(cell, _)| report.voting.contains(cell)) {
                 // The smallest replica has the least garbage.
                 let need = with_garbage(bytes);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use unzoned_wire::{CellId, NodeId, Time};
 
+use super::doubts::Doubts;
 use crate::report::led_cells;
 use crate::{ClusterMap, Health};
 
@@ -20,12 +21,14 @@ pub(super) struct Stalls {
     /// It begins again whenever the node has lost a replica, whose space takes a while to show.
     full_since: BTreeMap<NodeId, Time>,
     overfull: BTreeSet<NodeId>,
+    doubts: Doubts,
 }
 
 impl Stalls {
     /// A replica that lacks room is given up at once, and any other after `patience`.
     pub fn learn(&mut self, now: Time, map: &ClusterMap, health: &Health, patience: Duration) {
         let (led, earlier) = (led_cells(health), std::mem::take(&mut self.stalled_since));
+        let mut refusing = BTreeSet::new();
         self.hopeless.clear();
         self.avoided_until.retain(|_, until| now < *until);
         for (cell, wish) in &map.cells {
@@ -34,6 +37,7 @@ impl Stalls {
                 let seat = (id, *cell);
                 if report.lacks_room.contains(cell) || report.is_full() && !led.voters.contains(&id) {
                     self.hopeless.insert(seat);
+                    refusing.insert(id);
                 } else if report.stalled.contains(cell) {
                     let since = earlier.get(&seat).copied().unwrap_or(now);
                     self.stalled_since.insert(seat, since);
@@ -50,6 +54,12 @@ impl Stalls {
             full.map(|(&id, _)| (id, self.full_since.get(&id).copied().unwrap_or(now))).collect();
         let overfull = self.full_since.iter().filter(|(_, since)| now - **since >= patience);
         self.overfull = overfull.map(|(&id, _)| id).collect();
+        let room = |&id: &NodeId| Some((id, health[&id].space.as_ref()?.room_bytes));
+        self.doubts.learn(now, refusing.union(&self.overfull).filter_map(room));
+    }
+
+    pub fn doubts(&self) -> &Doubts {
+        &self.doubts
     }
 
     /// The seats that should go to other nodes.
