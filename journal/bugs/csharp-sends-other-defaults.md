@@ -23,3 +23,7 @@ To give arguments classes of their own, as TypeScript has, was the other option.
 ## Test
 
 "a field that is not set has the game's default, though replies have the same class", in `clients/csharp/test/ClusterTests.cs`, with twelve kinds of field. It failed without the fix.
+
+## What an attack found
+
+A default that was a map with `bool` keys was sent with the key `"true"`, and rejected. JSON writes every key as text. A default now counts as unknown if a key reads as a number, a boolean or an address, and is left out until it is set. The test is `a_default_is_not_known_if_its_keys_may_have_been_other_than_text`.

@@ -1,6 +1,8 @@
 //! The default of a field that a reply has left out, or that a game has not set, where C# has no constant for it: a list, a
 //! map, an enum or a class.
 
+use std::net::IpAddr;
+
 use serde_json::Value;
 use unzoned_api::annotations::DEFAULT_KEYWORD;
 
@@ -39,7 +41,7 @@ pub(super) fn expression(of: &Type, default: &Value) -> Option<String> {
     is_faithful(of, default).then(|| of.initial(default).filter(|_| !has_parts).unwrap_or_else(read))
 }
 
-/// JSON has null for an infinite number, and text for an address or an integer key.
+/// JSON has null for an infinite number, and text for an address or any key.
 fn is_faithful(of: &Type, json: &Value) -> bool {
     match (of, json) {
         (Type::Integer { .. } | Type::Single | &DOUBLE | Type::Ref(_), Value::Number(_)) => true,
@@ -50,7 +52,8 @@ fn is_faithful(of: &Type, json: &Value) -> bool {
         (Type::List(item), Value::Array(all)) => all.iter().all(|it| is_faithful(item, it)),
         (Type::Tuple(items), Value::Array(all)) => items.iter().zip(all).all(|(of, it)| is_faithful(of, it)),
         (Type::Map(key, value), Value::Object(all)) => {
-            all.values().all(|it| **key == STRING && is_faithful(value, it))
+            let is_text = |name: &str| name.parse::<Value>().is_err() && name.parse::<IpAddr>().is_err();
+            all.iter().all(|(name, it)| **key == STRING && is_text(name) && is_faithful(value, it))
         }
         _ => false,
     }
@@ -81,5 +84,19 @@ pub(super) fn note_unwritten(input: &Value, output: &mut Value) {
             parts.iter_mut().enumerate().for_each(|(at, part)| note_unwritten(&input[at], part))
         }
         _ => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_default_is_not_known_if_its_keys_may_have_been_other_than_text() {
+        let map = Type::Map(STRING.into(), BOOL.into());
+        let known = ["ann", "true", "1.5", "::1"].map(|key| is_faithful(&map, &json!({key: true})));
+        assert_eq!(known, [true, false, false, false]);
     }
 }
