@@ -20,6 +20,8 @@ Only the last was built.
 A watch has a fixed size, and so has each subscription, and to those come the keys and the values. A query runs at another gateway than its watchers', so its runner sends along what it holds, and that is counted where the watcher is.
 The node's sum is then bounded, though gateways share no counter. It errs on the high side: a query that two gateways watch counts twice, and so does an object that two queries read.
 
+That did not last: it [cost honest players their watches](bugs/shared-queries-count-at-each-gateway.md), and the gateways now do share a counter.
+
 Nothing is kept for each account. At the limit the gateway looks through all watches, divides what each audience holds among its watchers, and ends watches until a sixteenth is free. So that look is rare, and no value pays for it.
 
 ## What is not counted

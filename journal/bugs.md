@@ -101,6 +101,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 | bug | how it showed |
 |---|---|
+| [shared-queries-count-at-each-gateway](bugs/shared-queries-count-at-each-gateway.md) | With eight gateways, honest players lost watches at an eighth of the limit |
 | [left-flag-drops-a-live-field](bugs/left-flag-drops-a-live-field.md) | With `--drop-fields` left on, a build lost a field that it had |
 | [check-release-misses-a-variant](bugs/check-release-misses-a-variant.md) | A new variant of an enum that is stored as a number passed as no change |
 | [dropped-field-stops-a-set](bugs/dropped-field-stops-a-set.md) | The printed rollback left a set unreadable, whose items differed only in the dropped field |

@@ -30,6 +30,8 @@ pub(crate) struct Audiences {
     stalled: SaltedSet<ConnectionId>,
     /// Of all audiences.
     bytes: usize,
+    /// The part of that which runners hold.
+    runners_bytes: usize,
 }
 
 struct Audience {
@@ -87,6 +89,10 @@ impl Audiences {
         self.bytes
     }
 
+    pub fn runners_bytes(&self) -> usize {
+        self.runners_bytes
+    }
+
     /// The part of an audience's bytes that is put down to each of its watchers.
     pub fn share(&self, (key, view): (&Key, ViewId)) -> usize {
         let audience = &self.all[&self.ids[&(key.clone(), view)]];
@@ -95,6 +101,7 @@ impl Audiences {
 
     pub fn set_runner_bytes(&mut self, id: SubscriptionId, bytes: usize) {
         let Some(audience) = self.all.get_mut(&id) else { return };
+        self.runners_bytes = self.runners_bytes + bytes - audience.runner_bytes;
         self.bytes = self.bytes + bytes - std::mem::replace(&mut audience.runner_bytes, bytes);
     }
 
@@ -169,6 +176,7 @@ impl Audiences {
                 self.alarms.remove(&(at, id));
             }
             self.bytes -= audience.bytes();
+            self.runners_bytes -= audience.runner_bytes;
             self.ids.remove(&(audience.key.clone(), audience.view));
             self.all.remove(&id);
             feeds.cancel(id);

@@ -1,5 +1,7 @@
 //! A gateway's limits and timeouts.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use unzoned_api::space::Reaches;
@@ -46,9 +48,11 @@ pub struct Config {
     pub total_bytes: usize,
     /// The most objects that one connection may watch.
     pub connection_watches: usize,
-    /// The memory for all watches together, with their values and what live queries have read. Beyond it, the accounts that
-    /// hold the most lose watches.
+    /// The memory for all of the node's watches, with their values and what live queries have read. Beyond it, the accounts
+    /// that hold the most lose watches.
     pub watch_bytes: usize,
+    /// What they hold. The node's gateways share this count.
+    pub watched_bytes: Arc<AtomicUsize>,
     /// How many of one connection's watches may be of live queries. A player chooses the arguments, so each may need its own runs.
     pub connection_queries: usize,
     /// How many gateways of this node, numbered from 0, share their runs of live queries.
@@ -86,6 +90,7 @@ impl Default for Config {
             total_bytes: 256 << 20,
             connection_watches: 256,
             watch_bytes: 1 << 30,
+            watched_bytes: Arc::default(),
             connection_queries: 8,
             shards: 1,
             watch_recheck: Duration::from_secs(4),

@@ -425,7 +425,7 @@ impl Gateway {
             self.live.handle_lost(now.time, cell, &mut self.feeds);
         }
         let account_of = |id| self.connections.get(&id).map_or("", |it| &*it.connection.account);
-        self.watches.make_room(account_of, &mut self.feeds, &mut self.context);
+        self.watches.make_room(now.time, account_of, self.live.bytes, &mut self.feeds, &mut self.context);
         let asker = |id| self.connections.get(&id)?.connection.asker();
         let watches_at = self.watches.poll(now, asker, &mut self.feeds, &mut self.context);
         self.pass_notes(now);

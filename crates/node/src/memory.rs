@@ -85,9 +85,9 @@ impl Budget {
         (self.0 / 8 / gateways as u64).clamp(16 << 20, 256 << 20)
     }
 
-    /// So do these.
-    pub fn gateway_watches(self, gateways: usize) -> u64 {
-        (self.0 / 4).max(LEAST_WATCH_BYTES) / gateways as u64
+    /// So do these, which all gateways share.
+    pub fn watches(self) -> u64 {
+        (self.0 / 4).max(LEAST_WATCH_BYTES)
     }
 }
 

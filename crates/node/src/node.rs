@@ -3,6 +3,7 @@
 //! A node must survive a crash anyway, so it stops as if by one, and the way back is tested at every restart.
 //! On SIGTERM it first hands over what it can: see [`leaving`].
 
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Duration;
@@ -216,13 +217,13 @@ async fn serve(
         crate::outside::start(services, inside, router.board.clone())?;
     }
     let greeters = Greeters::new(shards.div_ceil(2))?;
-    let mut all = Vec::new();
+    let (mut all, watched_bytes) = (Vec::new(), Arc::<AtomicUsize>::default());
     for (number, poll) in (0..).zip(polls) {
         let at = usize::from(number);
         let tokens = Checker::new(login.clone(), greeters.clone(), router.gateways[at].clone());
         all.push(Shard::new(
             number,
-            gateway(&config, &control, &*logic, tokens, number, shards),
+            gateway(&config, &control, &*logic, tokens, number, shards, watched_bytes.clone()),
             router.clone(),
             poll,
             config.gateway_buffer_bytes(shards),
@@ -364,6 +365,7 @@ fn gateway(
     tokens: Checker,
     shard: u16,
     shards: usize,
+    watched_bytes: Arc<AtomicUsize>,
 ) -> Gateway {
     let (cell, default) = (config.cell(1), unzoned_gateway::Config::default());
     let limits = unzoned_gateway::Config {
@@ -374,7 +376,8 @@ fn gateway(
         moves: default.moves.filter(|_| !config.no_player_moves),
         reaches: logic.reaches(),
         shards: shards as u16,
-        watch_bytes: config.budget().gateway_watches(shards) as usize,
+        watch_bytes: config.budget().watches() as usize,
+        watched_bytes,
         ..default
     };
     let id = GatewayId { node: control.id(), shard };

@@ -58,6 +58,8 @@ pub(crate) struct Runner {
     last_number: u64,
     /// Each with the gateway that it is for.
     pub notes: Vec<(u16, Body)>,
+    /// The memory that its queries take, besides their replies.
+    pub bytes: usize,
 }
 
 struct Query {
@@ -117,6 +119,7 @@ impl Runner {
             last_id,
             last_number: seed,
             notes,
+            bytes: 0,
         }
     }
 
@@ -174,7 +177,9 @@ impl Runner {
         let subscribers = &mut self.query(id).subscribers;
         subscribers.remove(&who);
         if subscribers.is_empty() {
-            let Query { key, view, cell, flight, alarm, .. } = self.queries.remove(&id).expect("it is there");
+            let Query { key, view, cell, flight, alarm, told_bytes, .. } =
+                self.queries.remove(&id).expect("it is there");
+            self.bytes -= told_bytes;
             self.ids.remove(&(key, view));
             flight.into_iter().for_each(|flight| _ = self.flights.remove(&flight.number));
             alarm.into_iter().for_each(|at| _ = self.alarms.remove(&(at, id)));
@@ -224,7 +229,7 @@ impl Runner {
         let query = self.queries.get_mut(&id).expect("a flight goes with its query");
         let mut is_news = !(held_bytes..=2 * held_bytes).contains(&query.told_bytes);
         if is_news {
-            query.told_bytes = held_bytes;
+            self.bytes = self.bytes + held_bytes - std::mem::replace(&mut query.told_bytes, held_bytes);
         }
         match &mut content {
             // Audiences keep the bytes that they have, so an equal copy would be held besides.

@@ -463,6 +463,21 @@ fn large_replies_and_many_reads_count_against_their_watchers_memory_and_others_a
 }
 
 #[test]
+fn a_query_counts_once_though_two_gateways_have_watchers_of_it() {
+    let held = |watchers| {
+        let config = Config { watch_bytes: 5 << 20, ..Config::default() };
+        let mut scene = Scene::with(2, config.clone());
+        for watcher in 1..=watchers {
+            (0..7)
+                .for_each(|it| scene.say(watcher, ClientMessage::Watch { key: format!("@live:wide/{it}") }));
+        }
+        assert!(!scene.pass(500).contains("too_many_watches"));
+        config.watched_bytes.load(std::sync::atomic::Ordering::Relaxed)
+    };
+    assert!(held(1) > 3 << 20 && held(2) < held(1) + (100 << 10), "{} and {}", held(1), held(2));
+}
+
+#[test]
 fn a_query_that_comes_to_read_more_is_counted_again_though_its_reply_is_the_same() {
     let mut scene = Scene::with(1, Config { watch_bytes: 1 << 20, ..Config::default() });
     scene.wide_reads = 1;
