@@ -8,7 +8,7 @@ and the one check that there was [kept voters out for good](bugs/full-voter-neve
 ## The design
 
 One thread reads the disk, every 100 ms, or every 20 ms once under 1 GiB is spare. `host::Account` takes from what is free all that the replicas have yet to checkpoint, and twice what was logged in the last quarter of a second.
-The rest gives one of five steps of `Fullness`, and everything else goes by that step. [The manual](../docs/concepts/overload.md#full-disks) has the table.
+The rest gives one of six steps of `Fullness`, and everything else goes by that step. [The manual](../docs/concepts/overload.md#full-disks) has the table.
 
 - Followers give their step with each answer to a heartbeat, and cells with each mail. A task may write to a borrowed object, and that ends up on the lender's disks.
 - Whether a task adds data is known only when its handler has run. Its writes are still private then, so it is thrown away like an attempt that lacked an object, and its session does not move. With room, that costs a task one test of a flag.
@@ -25,7 +25,7 @@ The rest gives one of five steps of `Fullness`, and everything else goes by that
 | **Wait only if the node's own data is most of what fills it** | Both of the above | One more flag |
 
 **Which tasks are refused.** To refuse every write would stop a whole game where only its growth needs to stop. To refuse only growth lets an overload of rewrites use up the reserve, with log and garbage. So there are two steps.
-Hooks may add 1 KiB, since a login writes, and nobody can delete anything without one.
+Hooks may add 1 KiB, since a login writes, and nobody can delete anything without one. That, and logins, [end at a later step](bugs/reads-with-ids-wedge-a-full-world.md).
 
 **The log's old files.** `raft-engine` deletes only its oldest files, and copies out what is live in them once a cell has stayed there for nine purges.
 

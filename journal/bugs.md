@@ -9,6 +9,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [memory-goes-back](bugs/memory-goes-back.md) | `known_bug_a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `known_bug_no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`, `known_bug_an_etcd_that_is_resumed_with_its_memory_and_one_bad_disk_lose_a_commit` |
 | [return-to-left-folders](bugs/return-to-left-folders.md) | `known_bug_two_nodes_that_return_together_to_folders_that_they_had_left_serve_no_old_state` |
 | [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#what-is-left) | `known_bug_a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed` and `known_bug_recover_keeps_a_branch_of_one_commit_whose_replica_died_as_it_committed`, of [fork-across-terms](bugs/fork-across-terms.md#what-is-left) |
+| [small-edits-fill-a-disk](bugs/small-edits-fill-a-disk.md#what-is-left) | `known_bug_checkpoints_of_equally_small_edits_take_about_equal_room` |
 | [busy-after-going-back](bugs/busy-after-going-back.md) | `known_bug_a_gateway_that_has_gone_back_says_no_busy_to_a_task_that_it_has_sent_and_forgotten` |
 | [resumed-recording](bugs/resumed-recording.md) | `known_bug_a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `known_bug_a_cell_outlives_a_death_and_a_reboot_at_once`, `known_bug_a_cell_outlives_the_death_of_its_stand_in_in_the_middle_of_their_muster`, `known_bug_a_cell_outlives_a_death_though_the_stand_in_restarts_before_word_of_the_founding`, `known_bug_five_replicas_outlive_two_deaths_though_only_some_join_a_second_muster` |
@@ -167,6 +168,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [new-events-file-is-not-synced](bugs/new-events-file-is-not-synced.md) | By reading, a power cut could take away a file that `events` had just made, after the cluster had deleted its events |
 | [slow-follower-fills-the-leaders-disk](bugs/slow-follower-fills-the-leaders-disk.md), [overload-fills-the-leaders-disk](bugs/slow-follower-fills-the-leaders-disk.md) | Under heavy writes, the log that a leader kept for a slow follower filled its disk and stopped it |
 | [growth-fills-a-disk](bugs/growth-fills-a-disk.md) | A world or a restore that outgrew its disks stopped their nodes |
+| [reads-with-ids-wedge-a-full-world](bugs/reads-with-ids-wedge-a-full-world.md) | In a full world, tasks' ids and logins used up the reserve, and then nothing could be read or deleted. Never released |
+| [small-edits-fill-a-disk](bugs/small-edits-fill-a-disk.md), in part | Checkpoints of small edits were not foreseen, and with under half of its reserve left a disk collected no garbage. Never released |
 | [full-voter-never-catches-up](bugs/full-voter-never-catches-up.md), [half-full-disk-never-catches-up](bugs/full-voter-never-catches-up.md) | A replica refused a snapshot that fitted, or pulled one again and again that did not |
 | [replica-goes-to-and-fro](bugs/replica-goes-to-and-fro.md) | A node was given a replica and turned it down, three times a second |
 | [copying-replica-is-called-stalled](bugs/copying-replica-is-called-stalled.md) | A replica was replaced while it copied at full speed, after its leader had changed |

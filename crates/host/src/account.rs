@@ -8,6 +8,7 @@
 //! | under 3, beside room for the largest merge | `Tight` |
 //! | under 1.5, beside that | `Full` |
 //! | under 1 | `InReserve` |
+//! | under 0.5, beside room for the largest merge | `Closed` |
 //! | under 0.25 | `Exhausted` |
 
 use std::collections::BTreeMap;
@@ -22,6 +23,8 @@ const LOOKS_AHEAD: Duration = Duration::from_millis(250);
 /// oldest entry that is kept, so a limit for each cell would not bound them. The manual says 1 GiB, since they go on growing
 /// until they have been purged.
 const LOG_BYTES_PER_REPLICA: u64 = 768 << 20;
+/// A byte of log is taken to have at most so many written again. So a replica with nothing to checkpoint holds no room.
+const MOST_REWRITTEN_PER_BYTE: u64 = 64;
 
 /// One look at the disk.
 #[derive(Clone, Debug, Default)]
@@ -46,6 +49,8 @@ pub struct Holding {
     pub live_bytes: u64,
     /// See [`Status::owed_bytes`](unzoned_cell::Status::owed_bytes).
     pub owed_bytes: u64,
+    /// What its recent checkpoints wrote beyond their log.
+    pub rewritten_bytes: u64,
     /// What has yet to come of a snapshot.
     pub awaited_bytes: u64,
 }
@@ -72,11 +77,12 @@ impl Account {
                 + reading.logged_bytes.saturating_sub(last.logged_bytes);
         }
         let (reserve, replicas) = (reserve_bytes(reading.size_bytes), || reading.replicas.values());
-        let owed = replicas().map(|it| it.owed_bytes).sum::<u64>() + 2 * self.recent_bytes;
+        let owed = replicas().map(Holding::next_checkpoint_bytes).sum::<u64>() + 2 * self.recent_bytes;
         let most_log: u64 = replicas().map(|it| it.live_bytes + LOG_BYTES_PER_REPLICA).sum();
         self.spare_bytes = reading.free_bytes.saturating_sub(owed);
         self.fullness = match self.spare_bytes {
             spare if spare < reserve / 4 => Fullness::Exhausted,
+            spare if spare < reserve / 2 + reading.merge_bytes => Fullness::Closed,
             spare if spare < reserve => Fullness::InReserve,
             spare if spare < reading.full_below_bytes() => Fullness::Full,
             spare
@@ -101,9 +107,10 @@ impl Account {
         Some(if self.fullness < Fullness::Full { beyond_reserve } else { 0 })
     }
 
-    /// What may be written by work that frees at least as much at its end.
+    /// What may be written by work that frees at least as much at its end. That goes on after all else has stopped, since
+    /// nothing else leads out of a disk that is `Exhausted`.
     pub fn scratch_bytes(&self) -> u64 {
-        let kept = |(_, reading): &(_, Reading)| reserve_bytes(reading.size_bytes) / 2;
+        let kept = |(_, reading): &(_, Reading)| reserve_bytes(reading.size_bytes) / 16;
         self.last.as_ref().map_or(u64::MAX, |last| self.spare_bytes.saturating_sub(kept(last)))
     }
 
@@ -120,10 +127,16 @@ impl Account {
                 && own_bytes < size_bytes.saturating_sub(free_bytes) / 2,
             free_bytes,
             for_new_replica_bytes: self.spare_bytes.saturating_sub(reading.full_below_bytes() + promised),
-            for_replacement_bytes: self.scratch_bytes().saturating_sub(promised),
+            for_replacement_bytes: self.spare_bytes.saturating_sub(reserve_bytes(size_bytes) / 2 + promised),
             checkpoint_bytes: if self.fullness == Fullness::Roomy { usize::MAX } else { early },
             stored_bytes: replicas.get(&cell).map_or(0, |it| it.live_bytes),
         }
+    }
+}
+
+impl Holding {
+    fn next_checkpoint_bytes(&self) -> u64 {
+        self.owed_bytes + self.rewritten_bytes.min(self.owed_bytes * MOST_REWRITTEN_PER_BYTE)
     }
 }
 
@@ -155,8 +168,18 @@ mod tests {
     fn a_disk_is_as_full_as_it_will_be_when_its_checkpoints_have_been_written() {
         use Fullness::*;
         let owing = Holding { owed_bytes: 50 * MB, ..Holding::default() };
-        let fullness = [400, 399, 249, 199, 124].map(|free_mb| account(reading(free_mb, owing)).fullness());
-        assert_eq!(fullness, [Roomy, Tight, Full, InReserve, Exhausted]);
+        let fullness =
+            [400, 399, 249, 199, 149, 124].map(|free_mb| account(reading(free_mb, owing)).fullness());
+        assert_eq!(fullness, [Roomy, Tight, Full, InReserve, Closed, Exhausted]);
+    }
+
+    #[test]
+    fn a_checkpoint_is_expected_to_rewrite_as_much_as_the_last_ones_unless_nothing_has_changed() {
+        let fullness = |owed_bytes| {
+            account(reading(320, Holding { owed_bytes, rewritten_bytes: 100 * MB, ..Holding::default() }))
+                .fullness()
+        };
+        assert_eq!([0, 2 * MB].map(fullness), [Fullness::Roomy, Fullness::Full]);
     }
 
     #[test]
@@ -164,6 +187,20 @@ mod tests {
         let account = account(Reading { merge_bytes: 300 * MB, ..reading(440, Holding::default()) });
         assert_eq!((account.fullness(), account.room_bytes()), (Fullness::Full, Some(0)));
         assert!(account.scratch_bytes() >= 300 * MB);
+    }
+
+    #[test]
+    fn logins_and_rewrites_stop_while_the_largest_merge_still_fits() {
+        let account = account(Reading { merge_bytes: 300 * MB, ..reading(349, Holding::default()) });
+        assert_eq!(account.fullness(), Fullness::Closed);
+        assert!(account.scratch_bytes() >= 300 * MB);
+    }
+
+    #[test]
+    fn a_disk_that_has_just_stopped_logging_can_still_collect_a_file_of_garbage() {
+        let account = account(reading(24, Holding::default()));
+        assert_eq!(account.fullness(), Fullness::Exhausted);
+        assert!(account.scratch_bytes() >= reserve_bytes(1000 * MB) / 8);
     }
 
     #[test]

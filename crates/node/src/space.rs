@@ -43,10 +43,17 @@ pub fn watch(dir: &Path, board: &Board, store: &Store) -> anyhow::Result<()> {
         let posted = |it: &Status| (it.cell, it.unmerged_bytes as u64, it.owed_bytes, it.awaited_bytes);
         let posted = Vec::from_iter(board.replicas.lock().values().map(posted));
         for (cell, unmerged_bytes, owed_bytes, awaited_bytes) in posted {
-            let ObjectBytes { files, live, merge } = store.object_bytes(cell);
-            reading
-                .replicas
-                .insert(cell, Holding { file_bytes: files, live_bytes: live, owed_bytes, awaited_bytes });
+            let ObjectBytes { files, live, merge, rewritten } = store.object_bytes(cell);
+            reading.replicas.insert(
+                cell,
+                Holding {
+                    file_bytes: files,
+                    live_bytes: live,
+                    owed_bytes,
+                    rewritten_bytes: rewritten,
+                    awaited_bytes,
+                },
+            );
             reading.merge_bytes = reading.merge_bytes.max(merge);
             let bytes = LEAST_CELL_BYTES.max(files + unmerged_bytes);
             sizes.insert(cell, cells.entry(cell).or_default().follow(now, bytes, u64::max));

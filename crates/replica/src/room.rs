@@ -85,7 +85,8 @@ impl Replication {
             let fits = |id| id == group.id || condition(id).is_some_and(|it| it.fullness <= most);
             group.membership().is_quorum(fits)
         };
-        let of_quorum = [Fullness::Tight, Fullness::Full].into_iter().find(has_quorum_at);
-        kept.map(|it| it.fullness).fold(own.max(of_quorum.unwrap_or(Fullness::InReserve)), Fullness::max)
+        let of_quorum =
+            [Fullness::Tight, Fullness::Full, Fullness::InReserve].into_iter().find(has_quorum_at);
+        kept.map(|it| it.fullness).fold(own.max(of_quorum.unwrap_or(Fullness::Closed)), Fullness::max)
     }
 }

@@ -39,4 +39,6 @@ pub struct ObjectBytes {
     pub live: u64,
     /// What a merge of all its heads would write, less what one that is under way has written.
     pub merge: u64,
+    /// About the most that a recent checkpoint wrote beyond its log. A small change has all of its object's head written again.
+    pub rewritten: u64,
 }

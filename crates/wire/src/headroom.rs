@@ -13,6 +13,8 @@ pub enum Fullness {
     Full,
     /// Only what reads or frees space goes on, since even a write that adds no data needs log.
     InReserve,
+    /// No player's session is opened, and no hook adds anything. What is left is for deleting, and for collecting the garbage.
+    Closed,
     /// Nothing more is logged. To its cells the node is as good as down.
     Exhausted,
 }

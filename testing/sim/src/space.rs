@@ -32,7 +32,16 @@ impl Space {
         let holding = |status: &Status| {
             let bytes = disk.volumes.get(&status.cell).map_or(0, |it| it.stored_bytes());
             let &Status { owed_bytes, awaited_bytes, .. } = status;
-            (status.cell, Holding { file_bytes: bytes, live_bytes: bytes, owed_bytes, awaited_bytes })
+            (
+                status.cell,
+                Holding {
+                    file_bytes: bytes,
+                    live_bytes: bytes,
+                    owed_bytes,
+                    rewritten_bytes: 0,
+                    awaited_bytes,
+                },
+            )
         };
         let reading = Reading {
             size_bytes,

@@ -35,7 +35,9 @@ impl Conditions {
     pub(crate) fn of(admin: &Admin) -> Conditions {
         let (round_trips, waits) = (*admin.board.round_trips.lock(), admin.board.waits.by_name());
         let syncs = admin.joined.get().map(|(_, store)| store.stats().sync_latencies).unwrap_or_default();
-        let strains = strain::of(admin.observer.history.lock().steps.iter(), clock::now().wall_ms() / 1000);
+        let mut strains =
+            strain::of(admin.observer.history.lock().steps.iter(), clock::now().wall_ms() / 1000);
+        strains.extend(strain::of_disk(admin.board.account.lock().fullness()).map(String::from));
         Conditions { round_trips, waits, syncs, strains, ..Conditions::since_boot() }
             .since(&admin.observer.at_start)
     }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use unzoned_cell::Fullness;
+
 use super::history::Step;
 
 /// A step counts for this long, since a node that is far behind answers nothing in most steps.
@@ -24,6 +26,17 @@ pub fn of<'a>(steps: impl Iterator<Item = &'a Step>, now_s: u64) -> Vec<String> 
     .filter(|&(is_so, _)| is_so)
     .map(|(_, words)| words.into())
     .collect()
+}
+
+/// It lasts even when players have stopped asking.
+pub fn of_disk(fullness: Fullness) -> Option<&'static str> {
+    match fullness {
+        Fullness::Roomy | Fullness::Tight => None,
+        Fullness::Full => Some("a disk too full for more data"),
+        Fullness::InReserve => Some("a disk too full for writes"),
+        Fullness::Closed => Some("a disk too full for writes and logins"),
+        Fullness::Exhausted => Some("a disk too full to log anything"),
+    }
 }
 
 #[cfg(test)]

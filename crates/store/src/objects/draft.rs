@@ -26,6 +26,8 @@ pub(super) struct Draft {
     bulks: Writer<Key>,
     last: Vec<u8>,
     buffer: Vec<u8>,
+    /// What was stored already, and has been written again because a delta came for it.
+    pub(super) rewritten_bytes: u64,
 }
 
 /// An object's head in the shelf that the draft began from.
@@ -51,6 +53,7 @@ impl Draft {
             bulks: Writer::new(&shelf.files, Kind::Bulks),
             last: Vec::new(),
             buffer: Vec::new(),
+            rewritten_bytes: 0,
             shelf,
         }
     }
@@ -68,11 +71,14 @@ impl Draft {
 
     pub(super) fn merge(&mut self, key: &Key, changes: &Changes) -> Result<()> {
         let (head, old) = self.find(key)?;
+        let rewritten = old.as_ref().filter(|_| changes.needs_base());
+        self.rewritten_bytes += rewritten.map_or(0, |old| old.bytes as u64);
         if let Some(Head::Split { bulk, ref patched }) = head
             && let Some(patched) = changes.merge_patched(patched).map_err(misfit(key))?
         {
             return self.replace(old, Some(Head::Split { bulk, patched }));
         }
+        self.rewritten_bytes += rewritten.and_then(|old| old.bulk).map_or(0, |bulk| bulk.bytes);
         let base = head.filter(|_| changes.needs_base()).map(|head| head.assemble(key, &mut self.old_bulks));
         let merged = changes.merge(base.transpose()?).map_err(misfit(key))?;
         let head = merged.map(|stored| self.store(key, stored)).transpose()?;

@@ -129,6 +129,30 @@ fn no_order_of_checkpoints_upkeep_and_restarts_changes_an_object_or_miscounts_a_
 }
 
 #[test]
+fn a_checkpoint_of_small_edits_tells_how_much_it_has_written_again() {
+    let bench = Bench::new();
+    bench.fill(0..100, 400);
+    assert_eq!(bench.objects.bytes(CELL).rewritten, 0);
+    bench.write([], 0..100);
+    assert!((40_000..42_000).contains(&bench.objects.bytes(CELL).rewritten));
+}
+
+/// The account of the disk only learns of it afterwards. See journal/bugs/small-edits-fill-a-disk.md.
+#[test]
+#[should_panic(expected = "a checkpoint is far larger than its log")]
+fn known_bug_checkpoints_of_equally_small_edits_take_about_equal_room() {
+    let bench = Bench::new();
+    bench.fill(0..200, 2000);
+    let edit_all = || {
+        let before = bench.objects.bytes(CELL).files;
+        bench.write([], 0..200);
+        bench.objects.bytes(CELL).files.saturating_sub(before)
+    };
+    let first = edit_all();
+    assert!((0..200).all(|_| edit_all() < 3 * first), "a checkpoint is far larger than its log");
+}
+
+#[test]
 fn objects_that_are_loaded_together_are_what_was_written_and_stop_at_their_limit() {
     let (bench, mut random) = (Bench::new(), StdRng::seed_from_u64(3));
     let (objects, keys) = (&bench.objects, Vec::from_iter((0..200).map(key)));

@@ -43,6 +43,48 @@ fn a_cell_whose_follower_is_full_adds_no_data_and_goes_on_reading() {
 }
 
 #[test]
+fn reads_with_ids_are_refused_before_their_ids_fill_the_reserve() {
+    play_with(Config::default(), 1, 1, |stage| {
+        let ([writer, asker, reader], node) = ([(); 3].map(|()| stage.player_in(A)), stage.leader(A));
+        let (list, size) = (stage.list_in(A, "x"), stage.cluster.disk(node).used_bytes() + ROOM_BYTES);
+        grow_until_refused(stage, writer, A, node);
+        let is_refused = |n: usize| {
+            let mark = stage.send(asker, &[&list], &[], Some(&format!("{n:x<50}-{n}")));
+            stage.run_for(2 * SECOND);
+            assert!(stage.cluster.disk(node).used_bytes() < size - size / 10, "it has gone into its reserve");
+            stage.answer(mark).is_none()
+        };
+        assert!((0..1000).any(is_refused));
+        stage.commit(reader, &[&list], &[]);
+        stage.apply(Fault::DiskRoom(node, None));
+    });
+}
+
+#[test]
+fn logins_are_refused_before_their_sessions_fill_the_disk() {
+    play_with(Config::default(), 1, 1, |stage| {
+        let ([writer, reader], node) = ([(); 2].map(|()| stage.player_in(A)), stage.leader(A));
+        let (list, size) = (stage.list_in(A, "x"), stage.cluster.disk(node).used_bytes() + ROOM_BYTES);
+        grow_until_refused(stage, writer, A, node);
+        let is_refused = |_| {
+            let player = stage.add_player(Some(node));
+            stage.run_for(2 * SECOND);
+            stage.session_name(player).is_none()
+        };
+        assert!((0..1000).any(is_refused));
+        assert!(stage.cluster.disk(node).used_bytes() < size - size / 25, "it has too little left to delete");
+        let operator = stage.add_guest("dev-operator:op");
+        for _ in 0..2000 {
+            stage.poll_guests();
+            stage.run_for(MS);
+        }
+        assert!(stage.guest(operator).session.name().is_some(), "an operator cannot log in");
+        stage.commit(reader, &[&list], &[]);
+        stage.apply(Fault::DiskRoom(node, None));
+    });
+}
+
+#[test]
 fn a_task_adds_nothing_to_what_it_has_borrowed_from_a_cell_that_is_full() {
     play_on(
         |seed| Setup::quiet(seed, 2, 1),

@@ -1,7 +1,7 @@
 //! Which tasks go on when a disk is full. That is known only once the handler has run, and nothing has come of it by then.
 
-use unzoned_api::code;
-use unzoned_api::host::{Access, Effects, Host, Origin, Rejection, is_builtin};
+use unzoned_api::host::{Access, Effects, Hook, Host, Origin, Rejection, Value, is_builtin};
+use unzoned_api::{Key, code};
 
 use super::attempt::Attempt;
 use super::runner::Assignment;
@@ -15,34 +15,43 @@ const SLACK_BYTES: usize = 1024;
 pub(super) fn is_there_for(
     task: &Assignment,
     effects: &Effects,
-    has_new_id: bool,
+    new_id: Option<&Key>,
     attempt: &mut Attempt,
 ) -> bool {
     let scene = attempt.serving.scene;
+    let mut stored_bytes = |key: &Key| size(key, attempt.get(key, Access::Write).ok().flatten().as_ref());
     let (mut fullness, mut before, mut after) = (scene.fullness, 0, 0);
-    for (key, value) in &effects.writes {
+    let id = new_id.map(|id| (id.clone(), Some(Value::new(effects.reply.clone()))));
+    for (key, value) in effects.writes.iter().chain(&id) {
         let place = scene.objects.find(key, Access::Write).map(|(place, _)| place);
         let lender = place.and_then(|place| scene.objects.at(place).lender);
         fullness = fullness.max(lender.map_or(Fullness::Roomy, |cell| scene.full_cells.of(cell)));
-        let size = |value: &unzoned_api::host::Value| key.as_str().len() + value.bytes().len();
-        before += attempt.get(key, Access::Write).ok().flatten().as_ref().map_or(0, size);
-        after += value.as_ref().map_or(0, size);
+        before += stored_bytes(key);
+        after += size(key, value.as_ref());
     }
     if let Some(timer) = task.timer.filter(|timer| timer.period_ms.is_none()) {
-        before += task.anchor.as_str().len() + timer.to_value().bytes().len();
+        before += size(task.anchor, Some(&timer.to_value()));
     }
-    if has_new_id {
-        after += effects.reply.len().saturating_sub(SLACK_BYTES);
-    }
-    if is_builtin(task.name) || matches!(task.origin, Origin::Hook(_)) {
-        before += SLACK_BYTES;
-    }
+    // Players can cause any number of these, so their slack has to end somewhere.
+    let is_open = fullness < Fullness::Closed;
+    before += match task.origin {
+        Origin::Hook(_) if is_open => SLACK_BYTES,
+        // The session is deleted with it.
+        Origin::Hook(Hook::Leave(_)) => stored_bytes(task.anchor),
+        Origin::Hook(_) => return after <= before,
+        origin if is_builtin(task.name) && (is_open || origin != Origin::Player) => SLACK_BYTES,
+        _ => 0,
+    };
     match fullness {
         _ if task.origin == Origin::NewWorld => true,
         Fullness::Roomy | Fullness::Tight => true,
         Fullness::Full => after <= before,
-        Fullness::InReserve | Fullness::Exhausted => after == 0 || after < before,
+        Fullness::InReserve | Fullness::Closed | Fullness::Exhausted => after == 0 || after < before,
     }
+}
+
+fn size(key: &Key, value: Option<&Value>) -> usize {
+    value.map_or(0, |value| key.as_str().len() + value.bytes().len())
 }
 
 /// It is no verdict, so a timer or a hook stays pending. A player is told `busy` instead.

@@ -95,7 +95,7 @@ pub(crate) fn run(serving: &mut Serving, task: &Assignment) -> Result<Finished, 
     if scene.is_any_full
         && !lacks_id
         && !lacks_objects
-        && result.as_ref().is_ok_and(|it| !room::is_there_for(task, it, new_id.is_some(), &mut attempt))
+        && result.as_ref().is_ok_and(|it| !room::is_there_for(task, it, new_id, &mut attempt))
     {
         serving.txn.count(Event::TasksWithoutRoom);
         return Ok(Finished { answer: Err(room::refusal()), wrote: false, lacks_room: true });

@@ -22,7 +22,7 @@ use crate::request::{
 };
 use crate::state::session::{Presence, Session};
 use crate::wire::errand::{Need, Needs};
-use crate::{CellId, Event, Path};
+use crate::{CellId, Event, Fullness, Path};
 
 /// After this many of one request's tasks, or this much of their writes and answers, the others get a turn.
 pub(crate) const TASKS_AT_A_TIME: usize = 64;
@@ -113,7 +113,8 @@ impl Serving<'_> {
 
     fn open(&mut self, connection: Connection, identity: Identity) -> Result<Outcome, Halt> {
         let (scene, draft) = (self.scene, self.scene.objects.draft());
-        if !draft.books().begun() || !draft.may_keep() {
+        let lacks_room = scene.fullness >= Fullness::Closed && !identity.operator;
+        if !draft.books().begun() || !draft.may_keep() || lacks_room {
             return Err(Halt::PutOff);
         }
         self.txn.count(Event::SessionsOpened);
