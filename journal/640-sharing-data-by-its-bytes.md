@@ -47,6 +47,13 @@ The mover needed two changes. It exceeded `--move-rate` only by the moving slots
 
 On twelve nodes, after 519 MB of inserts at 10 MB a second, the fullest disk had 1.25 times the mean (1.37 and 1.43 before runs were weighed in pieces), with its log and garbage.
 
+## Suspected, and not shown
+
+These come from reading the code. No run has shown either.
+
+- When a cell is retired, room is counted for its own data, but none is set aside for the other replicas of a draining node. Those may then find the disks full, and wait.
+- A run with a slot that has just moved is not believed to shrink for ten minutes. So what is deleted meanwhile still counts, and the planner may give away slots that are empty by then.
+
 ## The same names for every attempt
 
 [A task can still get other names](bugs/snapshot-run-mints-other-names.md#what-is-left) after `busy`, a move or a failover. Trading slots neither helps nor hurts that, and no cure was built.

@@ -20,4 +20,4 @@ A snapshot that always fails is tried three times in a term before its replica c
 
 ## Tests
 
-`a_snapshot_may_begin_again_after_a_hiccup_or_an_election_but_no_election_is_headway`, beside the code, failed before.
+`a_snapshot_may_begin_again_after_a_hiccup_or_an_election_but_no_election_is_headway`, beside the code, failed before. On real nodes, the replica now keeps its seats.

@@ -28,3 +28,5 @@ The planner does not know how much a replica adds to the largest merge. So one w
 ## Tests
 
 In `control/tests/planner.rs`, `a_node_that_turns_down_its_share_is_asked_ever_more_seldom_until_it_has_more_room` and the two after it failed before. In the first, the node was given a seat 298 times in ten minutes, and now once.
+
+On real nodes, the newcomer now takes the replicas that fit and is ready, the map rests, and `status` says that the next replica waits for room.
