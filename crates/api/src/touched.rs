@@ -243,13 +243,6 @@ impl Entry {
         self.before.as_ref().filter(|_| matches!(self.state, State::Unchanged | State::Opened(_)))
     }
 
-    /// The same with its key, if it has yet to pass [`Value::check_once`].
-    #[inline]
-    pub fn unchecked(&self, stamp: Stamp) -> Option<(Key, Value)> {
-        let value = self.unchanged().filter(|it| it.check_once(stamp, || Err(Error::MISSING)).is_err())?;
-        Some((self.key.clone(), value.clone()))
-    }
-
     /// What is stored that the object's type does not know, once it has been read.
     #[inline]
     pub fn unknown(&self) -> Option<(&Unknown, &Key)> {

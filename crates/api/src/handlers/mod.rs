@@ -15,7 +15,6 @@ use crate::numbering::Start;
 use crate::schema::stored_type::StoredType;
 use crate::schema::{Dropped, Stamp};
 use crate::shape::{Shape, Signature};
-use crate::value::Value;
 use crate::{Key, Result, Task, Tx, code, reject};
 
 type NewWorld = dyn Fn(&mut Tx<'_>) -> Result<()> + Send + Sync;
@@ -51,8 +50,6 @@ pub(crate) struct Upkeep {
     pub kinds: Vec<String>,
     /// Before anything else runs in a world. It is told whether that is a restored one.
     pub open_world: fn(&Tx<'_>, bool) -> Result<()>,
-    /// When a handler first reads an indexed object that another build has stored.
-    pub check_listed: fn(&Tx<'_>, &Key, &Value) -> Result<()>,
     /// After each handler that has succeeded.
     pub follow_changes: fn(&Tx<'_>) -> Result<()>,
 }

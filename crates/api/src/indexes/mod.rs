@@ -63,7 +63,6 @@ impl Handlers {
         let upkeep = self.upkeep.get_or_insert(Upkeep {
             kinds: Vec::new(),
             open_world: lifecycle::open_world,
-            check_listed: upkeep::check_listed,
             follow_changes: |tx| upkeep::catch_up(tx, &|kind| tx.handlers.heeds_indexes_of(kind)),
         });
         if !upkeep.kinds.iter().any(|it| it == kind) {

@@ -5,13 +5,12 @@
 use std::ops::Bound;
 
 use super::catalog::{Kept, Listed};
-use super::declared::{Declared, Index, fields_in};
+use super::declared::{Index, fields_in};
 use super::order::past;
 use crate::codec::InlineBytes;
 use crate::collections::{KeySet, MAX_KEY_BYTES};
 use crate::touched::Change;
-use crate::value::Value;
-use crate::{Key, Result, Tx, code, reject};
+use crate::{Result, Tx, code, reject};
 
 /// For the kinds that are wanted. If it fails, so does the task, unless it has not begun because a guard is held.
 pub(super) fn catch_up(tx: &Tx<'_>, is_wanted: &dyn Fn(&str) -> bool) -> Result<()> {
@@ -35,22 +34,6 @@ fn follow(tx: &Tx<'_>, changes: &[Change]) -> Result<()> {
         all.push(edits);
     }
     apply(tx, &all)
-}
-
-/// For an object that another build has stored. If its indexed fields change as it is read, it may be listed under others.
-pub(super) fn check_listed(tx: &Tx<'_>, object: &Key, value: &Value) -> Result<()> {
-    for index in Declared::of(tx).indexes.iter().filter(|it| it.kind == object.kind()) {
-        if index.has_fields_as_stored(tx, object, value)? {
-            continue;
-        }
-        if let Some(kept) = Listed::read(tx)?.find(index).filter(|it| it.is_whole(tx)) {
-            let key = index.key_for(tx, object, value)?;
-            if kept.keys(tx).page((Bound::Included(&key), Bound::Included(&key)), false, 1)?.0.is_empty() {
-                return Err(kept.damage());
-            }
-        }
-    }
-    Ok(())
 }
 
 /// What is to be done to one index.
@@ -109,12 +92,12 @@ pub(super) fn apply(tx: &Tx<'_>, all: &[Edits<'_, '_>]) -> Result<()> {
     KeySet::prefetch(tx, keys)?;
     for edits in all {
         for key in &edits.removed {
-            if !edits.keys.remove(key)? && edits.kept.is_whole(tx) {
+            if !edits.keys.remove(key)? && edits.kept.is_whole {
                 return Err(edits.kept.damage());
             }
         }
         for key in &edits.added {
-            if !edits.keys.insert(key)? && edits.kept.is_whole(tx) {
+            if !edits.keys.insert(key)? && edits.kept.is_whole {
                 return Err(edits.kept.damage());
             }
         }

@@ -367,18 +367,10 @@ fn a_new_version_needs_new_indexes_unless_it_vouches_for_their_fields() {
     assert_eq!(code(first(Rank::by_score().range(..))), "unindexed");
     assert_eq!(code(world.run(|tx| tx.delete(Ref::<Rank>::named("a")))), "outdated");
 
-    let read = |name| world.run(|tx| Ok(tx.read(Ref::<Rank>::named(name))?.level));
-    assert_eq!(read("a"), Ok(5));
-    assert!(read("b").unwrap_err().message.contains("`sweep rank.by_level --again`"));
-    assert!(first(Rank::by_level().range(101..)).unwrap_err().message.contains("disagrees"));
-    assert_eq!(code(world.sweep("rank.by_score")), "unindexed");
-
-    world.drop_index("rank.by_level");
-    world.sweep("rank.by_level").unwrap();
     world.sweep("rank.by_score").unwrap();
     assert_eq!(first(Rank::by_score().range(..)).unwrap(), "rank/b");
-    assert_eq!(first(Rank::by_level().range(100..=100)).unwrap(), "rank/b");
-    assert_eq!(read("b"), Ok(100));
+    assert!(first(Rank::by_level().range(101..)).unwrap_err().message.contains("disagrees"));
+    assert_eq!(code(world.run(|tx| tx.delete(Ref::<Rank>::named("b")))), "unindexed");
 }
 
 macro_rules! pet {
@@ -418,19 +410,16 @@ fn an_object_that_lacked_an_indexed_field_is_found_though_the_default_changes() 
     assert_eq!(world.run(|tx| Ok(second::Pet::by_age().prefix(age).first(tx)?.is_some())), Ok(true));
 }
 
+/// A known bug: `journal/bugs/query-misses-a-changed-object.md`.
 #[test]
-fn an_object_is_unindexed_if_a_raised_revision_or_another_default_changes_an_indexed_field() {
+#[should_panic(expected = "the query misses it in silence")]
+fn known_bug_a_query_does_not_miss_an_object_whose_indexed_field_a_raised_revision_changes() {
     let world = World::new(Game::new().indexes::<first::Pet>());
-    world.plant(Ref::named("young"), first::Pet { age: 3 });
     world.plant(Ref::named("old"), first::Pet { age: 30 });
-    world.plant_raw("pet/bare", &json!({}));
     world.deploy(Game::new().revision(1).indexes::<second::Pet>());
-    let age = |name| world.run(|tx| Ok(tx.read(Ref::<second::Pet>::named(name))?.age));
-    assert_eq!(age("young"), Ok(3));
-    assert_eq!([code(age("old")), code(age("bare"))], ["unindexed"; 2]);
-    world.drop_index("pet.by_age");
-    world.sweep("pet.by_age").unwrap();
-    assert_eq!([age("old"), age("bare")], [Ok(20), Ok(2)]);
+    assert_eq!(world.run(|tx| Ok(tx.read(Ref::<second::Pet>::named("old"))?.age)), Ok(20));
+    let is_found = world.run(|tx| Ok(second::Pet::by_age().prefix(20).first(tx)?.is_some()));
+    assert!(is_found != Ok(false), "the query misses it in silence");
 }
 
 #[test]
