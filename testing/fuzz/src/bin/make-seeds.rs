@@ -78,9 +78,12 @@ fn packets(packets: Vec<Packet>) {
             save("packet", &[bytes]);
         }
     }
-    let card = unzoned_node::fuzzing::peer_card();
-    save("peer", &[postcard(&(1u8, 1u32, ClusterId(1), NodeId(1), NodeId(2), &card, None::<()>))]);
-    save("peer", &[postcard(&(2u8, Ok::<_, String>(&card), None::<()>))]);
+    let (card, postscript) = (unzoned_node::fuzzing::peer_card(), (Vec::<String>::new(), 0u64, None::<()>));
+    save(
+        "peer",
+        &[postcard(&(1u8, 1u32, ClusterId(1), NodeId(1), NodeId(2), &card, None::<()>, &postscript))],
+    );
+    save("peer", &[postcard(&(2u8, Ok::<_, String>(&card), None::<()>, &postscript))]);
     save("peer", &[[&[3], &packets[0].0[..]].concat(), postcard(&(4u8, "sail", 7u64, 1u8))]);
 }
 
