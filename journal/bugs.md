@@ -68,6 +68,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [recover-keeps-another-outcome](bugs/recover-keeps-another-outcome.md) | `known_bug_a_task_that_remains_after_recover_has_the_outcome_that_its_player_was_told` |
 | [cast-cuts-a-number](bugs/cast-cuts-a-number.md) | `known_bug_a_task_whose_cast_overflows_is_rejected` |
 | [kit-lacks-two-limits](bugs/kit-lacks-two-limits.md#what-is-left) | `known_bug_an_account_has_its_quota_of_timers` |
+| [query-misses-a-changed-object](bugs/query-misses-a-changed-object.md) | `known_bug_a_query_does_not_miss_an_object_whose_indexed_field_a_raised_revision_changes` |
+| [pin-leaves-a-silent-gap](bugs/pin-leaves-a-silent-gap.md#what-is-left) | `known_bug_a_gap_that_ends_in_a_base_from_the_world_is_refused` |
 | [dead-cells-copy-stops-writers](bugs/dead-cells-copy-stops-writers.md) | `known_bug_an_object_of_a_sound_cell_is_written_though_a_dead_cell_has_a_copy` |
 | [spare-misses-a-drain](bugs/spare-misses-a-drain.md) | `known_bug_a_spare_that_cannot_reach_etcd_serves_its_players_after_a_drain` |
 | [no-third-node](bugs/no-third-node.md) | [`no-third-node.py`](../testing/open-bugs/cases/no-third-node.py) |
@@ -108,7 +110,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [dropped-field-stops-a-set](bugs/dropped-field-stops-a-set.md) | The printed rollback left a set unreadable, whose items differed only in the dropped field |
 | [drop-fields-blames-the-game](bugs/drop-fields-blames-the-game.md) | With backtraces on, a node with `--drop-fields` did not start |
 | [raised revision](650-checking-a-revision-and-since.md) | A raised revision dropped a field that the build missed inside a tagged enum |
-| [index misses an object](650-checking-a-revision-and-since.md), in part | Queries were short after a change of a default or a recovery, and nothing showed a wrong `since` |
+| [index misses an object](650-checking-a-revision-and-since.md), in part | Queries were short after a change of a default or a recovery |
 | [interrupted-restore-leaves-its-copy](bugs/interrupted-restore-leaves-its-copy.md) | Ctrl-C left a copy of the world in `TMPDIR` |
 | [pin-leaves-a-silent-gap](bugs/pin-leaves-a-silent-gap.md) | Beside a pinned cut, a deleted time gave an older state |
 | [dense-fast-cuts-hide-the-later](bugs/dense-fast-cuts-hide-the-later.md) | After a fast clock, `--at` gave the earlier command's state |

@@ -1,6 +1,6 @@
 # `pin-leaves-a-silent-gap`: beside a pinned cut, a deleted time gave an older state
 
-**Fixed.** It was found by an AI model that attacked the fixes of backups and of worlds, and had written none of them.
+**Fixed in part.** It was found by an AI model that attacked the fixes of backups and of worlds, and had written none of them.
 
 ## How it showed
 
@@ -16,7 +16,11 @@ The cut before a gap stands for its own time only. `history` begins after a gap,
 
 ## What it cost
 
-If a single cut is lost, the seconds before it are refused too. A gap that ends in a base which was taken from the world looks like a time when nothing followed, and still gives the cut before it, with its true time.
+If a single cut is lost, the seconds before it are refused too.
+
+## What is left
+
+A gap that ends in a base which was taken from the world looks like a time when nothing followed. It still gives the cut before it, under that cut's true time. A second attack showed that with real processes. The cure is for a base to note the moment before it. The test is `known_bug_a_gap_that_ends_in_a_base_from_the_world_is_refused`.
 
 ## Tests
 

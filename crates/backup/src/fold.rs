@@ -213,6 +213,31 @@ mod tests {
     }
 
     #[test]
+    fn a_cut_by_a_slow_clock_does_not_stand_for_the_time_by_which_that_is_set_forward() {
+        let folder = InMemory::default();
+        for (tick, label_ms) in [(1, 5000), (2, 6000), (3, 7), (4, 9000)] {
+            let name = Name { number: Number { writer: 1, tick }, ..name_of(label_ms, Kind::Base) };
+            let origin = Origin { began_ms: label_ms, ..Origin::default() };
+            now(Manifest::new(origin, 1, Vec::new(), None).publish(&folder, &name.prefix()));
+        }
+        assert!(refusal_at(&folder, 5500).contains("two cuts fit"));
+    }
+
+    /// A known bug: `journal/bugs/pin-leaves-a-silent-gap.md`.
+    #[test]
+    #[should_panic(expected = "an older cut is taken")]
+    fn known_bug_a_gap_that_ends_in_a_base_from_the_world_is_refused() {
+        let folder = InMemory::default();
+        chain(&folder);
+        store_base(&folder, 70);
+        folder.0.borrow_mut().retain(|name, _| !name.starts_with("50-") && !name.starts_with("60-"));
+        assert!(
+            Archive::at(&folder, Some(Time(60))).now_or_never().unwrap().is_err(),
+            "an older cut is taken"
+        );
+    }
+
+    #[test]
     fn the_cut_that_stays_before_a_gap_stands_for_its_own_time_only() {
         let folder = InMemory::default();
         let (layers, worlds) = chain(&folder);

@@ -22,6 +22,8 @@ use crate::{Archive, Folder, Manifest, way};
 const LAYERS_AT_ONCE: usize = 32;
 /// Of the moments up to a time, the nearest few by their labels may have that very time.
 const NEAREST: usize = 4;
+/// A cut's label and its tick may part by this much with no clock being set.
+const DRIFT_MS: u64 = 1000;
 
 /// What a folder held when it was listed.
 pub struct Timeline<'a, F> {
@@ -88,7 +90,7 @@ impl<'a, F: Folder> Timeline<'a, F> {
     }
 
     /// The time that a cut was reported with always means that cut. If a clock has been set back, any other time may fit two,
-    /// and means the one that was stored later. If that one's command ended before the time, nothing says whose clock was right.
+    /// and means the one that was stored later. If that one's clock never showed the time, nothing says whose clock was right.
     async fn moment_at(&self, at: Option<Time>) -> Result<Name> {
         let last = self.names[self.names.len() - 1];
         let Some(at) = at else { return Ok(last) };
@@ -105,7 +107,10 @@ impl<'a, F: Folder> Timeline<'a, F> {
             }
         }
         let (nearest, number) = (self.first_by(&begun, at).await.unwrap_or(latest), latest[0].number);
-        let goes_on = self.names.iter().any(|it| it.number > number && it.number.writer == number.writer);
+        // By the ticks, since the clock may have been set forward before the next cut.
+        let next =
+            self.names.iter().map(|it| it.number).find(|it| *it > number && it.writer == number.writer);
+        let goes_on = next.is_some_and(|it| at.0 - latest[0].label_ms <= it.tick - number.tick + DRIFT_MS);
         if nearest != latest && !goes_on && self.names.iter().any(|it| it.label_ms > at.0) {
             let (one, other) =
                 (self.manifest_of(nearest).await?.taken(), self.manifest_of(latest).await?.taken());
