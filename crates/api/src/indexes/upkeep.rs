@@ -92,12 +92,12 @@ pub(super) fn apply(tx: &Tx<'_>, all: &[Edits<'_, '_>]) -> Result<()> {
     KeySet::prefetch(tx, keys)?;
     for edits in all {
         for key in &edits.removed {
-            if !edits.keys.remove(key)? && edits.kept.is_whole {
+            if !edits.keys.remove(key)? && edits.kept.is_whole(tx) {
                 return Err(edits.kept.damage());
             }
         }
         for key in &edits.added {
-            if !edits.keys.insert(key)? && edits.kept.is_whole {
+            if !edits.keys.insert(key)? && edits.kept.is_whole(tx) {
                 return Err(edits.kept.damage());
             }
         }

@@ -265,7 +265,7 @@ fn probe(to: NodeId) -> Packet {
     let load = json!({
         "tasks_per_s": 0, "is_drowning": false, "is_in_storm": false, "mail_lag": zero, "credits": 2, "congested": false, "stuck": false,
         "room": 0, "crew": {"edition": 0, "last": 0}, "busy": 0, "handler_s": 0,
-        "anchor_kind": {"edition": 0, "tag": 0}, "shuns_newcomers": false, "added_bytes_per_s": 0,
+        "anchor_kind": {"edition": 0, "tag": 0}, "shuns_newcomers": false,
     });
     let mail = json!({
         "from": LeaderNews { cell: CellId(0), leader: SENDER, term: 1 }, "load": load, "fullness": "Roomy",
