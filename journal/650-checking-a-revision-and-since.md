@@ -34,6 +34,8 @@ None of this was timed.
 
 A query can still miss a wrongly listed object. Only a sweep could find them all. In a set, names are only counted, for all items and for those that share a tag. So one untagged variant that gains a name can hide another that loses it. A first try counted only all items, and two old tests showed the gap.
 
+An attack found two rough edges. A revision that filters items out of a list of a tagged enum is now refused, and the message names `drop_field`, which does not help there. A new version is the way. And after a recovery, a `sweep INDEX` without `--again` says "done", and `status` says nothing, while the queries' own message names the right command.
+
 A new version still drops what the old type does not list. The runtime's own objects are not compared.
 
 ## Tests

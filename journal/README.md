@@ -62,6 +62,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [610](610-what-a-live-query-depends-on.md) What a live query depends on
 - [611](611-what-watches-may-hold.md) What watches may hold
 - [461](461-timing-the-market.md) Timing the market
+- [650](650-checking-a-revision-and-since.md) Checking a revision, and an index's `since`
 
 ## Players and gateways
 
@@ -105,6 +106,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [52](52-messages-are-objects.md) Messages are objects, and the client holds the cursors
 - [150](150-objects-in-files-of-our-own.md) Objects in files of our own
 - [151](151-format-6-comes-forward.md) A folder of format 6 comes forward by a copy
+- [630](630-one-account-of-a-disk.md) One account of a disk, and what gives way when it fills
 
 ## Nodes and the control plane
 
@@ -143,6 +145,10 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [146](146-the-generation-counter.md) A machine that is resumed with its memory
 - [141](141-etcd-with-users.md) An etcd with users, and later versions of etcd
 - [620](620-which-world-and-which-build.md) Which world, and which build
+- [640](640-sharing-data-by-its-bytes.md) Sharing data out by its bytes, and what the same names for every attempt would take
+- [641](641-which-cells-work.md) Which cells work, and how many for a bulk load
+- [642](642-replicas-that-get-nowhere.md) One rule for replicas that get nowhere
+- [660](660-a-newcomer-doubts.md) A planner that has seen no other at work doubts the rolls: built, and not kept
 
 ## Evidence
 
@@ -202,6 +208,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [293](293-changed-tests-checked.md) The tests that changed after ffc20696, checked
 - [294](294-the-whole-check-a-third-time.md) The whole check from outside, a third time
 - [295](295-independent-testing-a-fourth-time.md) Independent testing a fourth time
+- [670](670-attacks-on-the-fixes.md) What five attacks on the fixes since ac1c0aa7 found, and what they left untried
 
 ## Speed
 
@@ -276,9 +283,3 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [551](551-where-the-time-goes.md) Where the time goes on twelve and forty servers
 - [552](552-each-change-on-rented-servers.md) What each change gained on rented servers
 - [553](553-storms-and-faults-on-forty.md) Storms and faults on forty servers
-- [630](630-one-account-of-a-disk.md) One account of a disk, and what gives way when it fills
-- [640](640-sharing-data-by-its-bytes.md) Sharing data out by its bytes, and what the same names for every attempt would take
-- [641](641-which-cells-work.md) Which cells work, and how many for a bulk load
-- [642](642-replicas-that-get-nowhere.md) One rule for replicas that get nowhere
-- [650](650-checking-a-revision-and-since.md) Checking a revision, and an index's `since`
-- [660](660-a-newcomer-doubts.md) A planner that has seen no other at work doubts the rolls: built, and not kept

@@ -20,7 +20,7 @@ A second attack (`slow-start-hides-earlier-cuts`) broke the first form of this. 
 
 ## What it cost
 
-After a clock was set back, some times that gave the right cut by luck are refused. An exact time always works. A test of this release expected the nearest cut for such a time, and now expects the refusal.
+After a clock was set back, some times that gave the right cut by luck are refused. An exact time always works. The tester's script can no longer judge, since it expects a value: a copy of it showed the refusal. A test of this release expected the nearest cut for such a time, and now expects the refusal.
 
 ## Tests
 
