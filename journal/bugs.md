@@ -48,6 +48,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [one-search-reserves-all-it-has-read](bugs/one-search-reserves-all-it-has-read.md) | [`one-search-reserves-all-it-has-read.py`](../testing/open-bugs/cases/one-search-reserves-all-it-has-read.py) |
 | [piled-timers-starve-a-task](bugs/piled-timers-starve-a-task.md) | [`piled-timers-starve-a-task.py`](../testing/open-bugs/cases/piled-timers-starve-a-task.py) |
 | [starved-leader-is-excused](bugs/starved-leader-is-excused.md) | [`starved-leader-is-excused.py`](../testing/open-bugs/cases/starved-leader-is-excused.py) |
+| [writes-get-sound-disks-shunned](bugs/writes-get-sound-disks-shunned.md) | [`writes-get-sound-disks-shunned.py`](../testing/open-bugs/cases/writes-get-sound-disks-shunned.py) |
 | [quiet-node-thinks-it-is-overloaded](bugs/quiet-node-thinks-it-is-overloaded.md) | `known_bug_the_limit_stays_at_its_maximum_while_a_few_tasks_are_answered_promptly` |
 | [any-new-leader-resends-all](bugs/any-new-leader-resends-all.md) | `known_bug_a_new_leader_of_a_cell_that_nobody_uses_costs_no_requests` |
 | [shunned-players-are-sent-to-a-dead-node](bugs/shunned-players-are-sent-to-a-dead-node.md) | `known_bug_every_player_of_a_sick_machine_is_soon_sent_to_a_node_that_is_alive` |
@@ -175,7 +176,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [full-voter-never-catches-up](bugs/full-voter-never-catches-up.md), [half-full-disk-never-catches-up](bugs/full-voter-never-catches-up.md) | A replica refused a snapshot that fitted, or pulled one again and again that did not |
 | [replica-goes-to-and-fro](bugs/replica-goes-to-and-fro.md) | A node was given a replica and turned it down, three times a second |
 | [copying-replica-is-called-stalled](bugs/copying-replica-is-called-stalled.md) | A replica was replaced while it copied at full speed, after its leader had changed |
-| [writes-get-sound-disks-shunned](bugs/writes-get-sound-disks-shunned.md) | In an overload of writes, two sound nodes of three were shunned for their disks |
+| [slow-disk-is-not-shunned](bugs/slow-disk-is-not-shunned.md) | A leader with far slower syncs was not shunned while its followers' disks were busy too. No release had this |
 
 ## Fixed since 92b0118b
 

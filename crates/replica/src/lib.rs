@@ -34,7 +34,6 @@ mod spill;
 mod status;
 mod steward;
 mod supply;
-mod toil;
 mod writer;
 
 use std::time::Duration;
@@ -67,7 +66,6 @@ pub use self::setting::Setting;
 use self::snapshot::Download;
 use self::steward::{Steward, Survey};
 use self::supply::Supply;
-use self::toil::Toil;
 
 /// In election timeouts: long enough for the others to miss a leader, and for two elections.
 const SILENT_FOR: u32 = 4;
@@ -91,9 +89,6 @@ pub struct Replication {
     quiescence: Quiescence,
     /// What the last heartbeat said of its sender's node.
     leaders_fitness: Option<(NodeId, Fitness)>,
-    toil: Toil,
-    /// The [toil](Condition::disk_s_per_byte) that the last heartbeat gave.
-    leaders_best_toil: Option<f32>,
     /// The store is writing a checkpoint, and cannot take a snapshot meanwhile.
     checkpointing: bool,
     /// Spilled entries have been asked of the disk.
@@ -134,8 +129,6 @@ impl Replication {
             next_tick: Time(0),
             quiescence: Quiescence::default(),
             leaders_fitness: None,
-            toil: Toil::default(),
-            leaders_best_toil: None,
             checkpointing: false,
             is_reading_log: false,
             restart: Restart::default(),
@@ -205,7 +198,6 @@ impl Replication {
         if message.get_msg_type() == MessageType::MsgHeartbeat && message.term >= self.group.term() {
             self.leaders_fitness =
                 annex.condition.and_then(|it| Some((ReplicaId(message.from).node(), it.fitness?)));
-            self.leaders_best_toil = annex.condition.and_then(|it| it.disk_s_per_byte);
             self.group.step(now, message, annex);
             if annex.is_quiescent && self.group.leader_heard_at == Some(now) {
                 self.group.leader_heard_at = Some(now + quiescence::interval(setting.config));
@@ -518,11 +510,7 @@ impl Replication {
             self.is_reading_log = read.is_some();
             self.disk.extend(read);
         }
-        let write = self.group.writer.poll_request(now);
-        let bytes =
-            if let Some(DiskRequest::Append(it)) = &write { it.entries.iter().map(size_of).sum() } else { 0 };
-        self.toil.note(now, u8::from(self.group.writer.is_writing()) + u8::from(self.checkpointing), bytes);
-        self.disk.drain(..).chain(write)
+        self.disk.drain(..).chain(self.group.writer.poll_request(now))
     }
 
     /// Raft asks nothing of a node that is off the roll, or on behalf of one, so no majority can be made of them.
@@ -547,8 +535,11 @@ impl Replication {
         messages
     }
 
-    fn tell_standing(&self, setting: &Setting, message: &mut Message) {
-        let Setting { now, wish, config, is_warm, fitness, .. } = *setting;
+    fn tell_standing(
+        &self,
+        &Setting { now, wish, config, is_warm, fitness, .. }: &Setting,
+        message: &mut Message,
+    ) {
         let is_heartbeat = message.is_heartbeat();
         let Message::Raft(message, annex) = message else { return };
         if message.get_msg_type() == MessageType::MsgSnapshot {
@@ -563,12 +554,6 @@ impl Replication {
             is_warm,
             fitness,
             sync_ms,
-            disk_s_per_byte: self
-                .toil
-                .s_per_byte()
-                .into_iter()
-                .chain(self.steward.best_toil(setting, &self.group))
-                .reduce(f32::min),
             fullness: self.own_fullness(),
             is_crowded_out: self.headroom.is_crowded_out,
         });

@@ -130,8 +130,6 @@ pub struct Condition {
     pub fitness: Option<Fitness>,
     /// How long a write to its log usually takes.
     pub sync_ms: u16,
-    /// Its [toil](crate::toil). A leader gives the least of all that it knows of.
-    pub disk_s_per_byte: Option<f32>,
     pub fullness: Fullness,
     /// See [`Headroom::is_crowded_out`](crate::Headroom::is_crowded_out).
     pub is_crowded_out: bool,

@@ -32,16 +32,6 @@ impl Replication {
         self.steward.fellows(setting, &self.group).chain(leader).collect()
     }
 
-    /// Whether its disk is known to be about as fast as the best of its cell's.
-    pub fn has_as_good_a_disk(&self, setting: &Setting) -> bool {
-        let best = if self.group.is_leader() {
-            self.steward.best_toil(setting, &self.group)
-        } else {
-            self.leaders_best_toil
-        };
-        best.is_some_and(|best| self.toil.keeps_up_with(best))
-    }
-
     pub fn term(&self) -> u64 {
         self.group.term()
     }

@@ -165,11 +165,6 @@ impl Steward {
         self.conditions.get(&id).copied().filter(|_| is_there)
     }
 
-    pub fn best_toil(&self, setting: &Setting, group: &Group) -> Option<f32> {
-        let toil = |&id: &ReplicaId| self.condition_if_there(setting, group, id)?.disk_s_per_byte;
-        self.conditions.keys().filter_map(toil).reduce(f32::min)
-    }
-
     /// Of the followers that are there.
     pub fn fellows(&self, setting: &Setting, group: &Group) -> impl Iterator<Item = (NodeId, Fitness)> {
         let fitness =

@@ -115,10 +115,6 @@ impl Writer {
         !self.queued.iter().map(|(_, synced)| synced).chain(in_flight).any(|synced| synced.unsettling)
     }
 
-    pub fn is_writing(&self) -> bool {
-        !self.in_flight.is_empty()
-    }
-
     /// How much has gathered behind the oldest write that is under way.
     pub fn backlog_bytes(&self) -> usize {
         let submitted: usize = self.in_flight.iter().skip(1).map(|it| it.bytes).sum();

@@ -96,7 +96,7 @@ pub struct Status {
     pub awaits_comparison: bool,
     /// It leads, and is about to pass that on.
     pub is_handing_over: bool,
-    /// Its disk is often too far behind for it to take on tasks, and another of the cell's may well be faster.
+    /// Its disk is often too far behind for it to take on tasks.
     #[serde(skip)]
     pub is_often_ahead_of_disk: bool,
     /// It leads, and some of its entries have yet to commit.

@@ -146,29 +146,6 @@ fn a_leader_whose_disk_stalls_for_half_of_the_time_hands_over_once_and_gets_the_
 }
 
 #[test]
-fn a_leader_that_is_often_ahead_of_its_disk_stays_if_its_followers_disks_are_not_much_faster() {
-    play_with(small_backlog(), 3, 3, |stage| {
-        let (player, leader, before) = (stage.player_in(A), stage.leader(A), term(stage));
-        let mut last = None;
-        for step in 0..3000 {
-            for node in stage.cluster.node_ids().into_iter().filter(|_| step % 150 == 0) {
-                stage.apply(Fault::DiskHang(
-                    node,
-                    Hang::Store,
-                    if node == leader { 1800 * MS } else { 800 * MS },
-                ));
-            }
-            if last.is_none_or(|mark| stage.answer(mark).is_some()) {
-                let list = stage.list_in(A, &format!("{step:x<100}"));
-                last = Some(stage.send(player, &[], &[&list], None));
-            }
-            stage.run_for(20 * MS);
-        }
-        assert_eq!(term(stage), before);
-    });
-}
-
-#[test]
 fn the_lead_does_not_go_round_while_all_disks_stall_but_leaves_one_that_hangs() {
     play_with(small_backlog(), 3, 3, |stage| {
         let (player, nodes, before) = (stage.player_in(A), stage.cluster.node_ids(), term(stage));
