@@ -1,6 +1,6 @@
 # Attacks on the fixes since ac1c0aa7
 
-Five AI models each took a family of fixes that they had not written, and tried to break it on release builds, as separate processes. The machine was very busy, so none of their timings counts.
+Six AI models each took a family of fixes that they had not written, and tried to break it on release builds, as separate processes. The machine was very busy, so none of their timings counts.
 
 ## What they found
 
@@ -11,6 +11,7 @@ Five AI models each took a family of fixes that they had not written, and tried 
 | The planner | [replica-goes-to-and-fro](bugs/replica-goes-to-and-fro.md), [copying-replica-is-called-stalled](bugs/copying-replica-is-called-stalled.md), and [slow-disk-is-not-shunned](bugs/slow-disk-is-not-shunned.md), whose cause we took out again | Three checked soaks with 49,000 inserts, 66 moves of slots, kills, wipes and drains |
 | Live queries, messages and rejections | [shared-queries-count-at-each-gateway](bugs/shared-queries-count-at-each-gateway.md), and [a default in C#](bugs/csharp-sends-other-defaults.md#what-an-attack-found) | 50 rounds of faults and 600 steps of an index matched a model. So did listeners in 68 restored worlds |
 | Changes of types, and the answers to the first row | [A lookup that broke sound pages](bugs/query-misses-a-changed-object.md), and a way round [each](bugs/dense-fast-cuts-hide-the-later.md) of [two](bugs/pin-leaves-a-silent-gap.md#what-is-left) fixes of `--at`. [Two rough edges](650-checking-a-revision-and-since.md#what-is-left) | 1,870 reads of a healthy folder, which 0.4 and then 0.5 followed, were never refused. Real nodes' indexes answered nothing after a recovery or a salvage until they were filled |
+| The answers to all those | Nothing new. Logins alone can still close a full world to new players, as the manual says | The finds' scripts. On a closed disk an operator logged in and deleted, four times of four, and players were back 6 s later. The watches' count did not leak |
 
 ## What we learnt
 
@@ -32,7 +33,7 @@ Each was read beside its old form by a model that had not changed it.
 
 ## Not attacked
 
-The fixes that answer the last four rows have had no attack of their own. Neither has the sampling of `check-release`.
+The planner's two last fixes were only read. The sampling of `check-release` has had no attack.
 
 ## Leads that were not shown
 
@@ -42,3 +43,5 @@ The fixes that answer the last four rows have had no attack of their own. Neithe
 - Under a load of 900 KB objects, a follower on a tight disk fell behind, and its snapshot did not fit. Once, a cell lost its leader twice under such a load.
 - A gateway works out shares once when it makes room, so accounts that share views might push out an honest one first.
 - The memory of eyes' tiles and of listeners is not counted.
+- On a disk of 100 MB with 63 MB free, editors got one burst of `busy` for up to 80 ms, in two runs of six. The forecast of a checkpoint may be counted on top of a merge.
+- The planner's doubt of a node's room may delay a repair, if that node is the only candidate.

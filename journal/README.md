@@ -208,7 +208,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [293](293-changed-tests-checked.md) The tests that changed after ffc20696, checked
 - [294](294-the-whole-check-a-third-time.md) The whole check from outside, a third time
 - [295](295-independent-testing-a-fourth-time.md) Independent testing a fourth time
-- [670](670-attacks-on-the-fixes.md) What five attacks on the fixes since ac1c0aa7 found, and what they left untried
+- [670](670-attacks-on-the-fixes.md) What six attacks on the fixes since ac1c0aa7 found, and what they left untried
 
 ## Speed
 

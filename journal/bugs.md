@@ -71,6 +71,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [kit-lacks-two-limits](bugs/kit-lacks-two-limits.md#what-is-left) | `known_bug_an_account_has_its_quota_of_timers` |
 | [query-misses-a-changed-object](bugs/query-misses-a-changed-object.md) | `known_bug_a_query_does_not_miss_an_object_whose_indexed_field_a_raised_revision_changes` |
 | [pin-leaves-a-silent-gap](bugs/pin-leaves-a-silent-gap.md#what-is-left) | `known_bug_a_gap_that_ends_in_a_base_from_the_world_is_refused` |
+| [slow-disk-is-not-shunned](bugs/slow-disk-is-not-shunned.md#what-is-left) | `known_bug_a_leader_whose_syncs_are_far_slower_hands_over_though_its_followers_are_always_writing_too` |
 | [dead-cells-copy-stops-writers](bugs/dead-cells-copy-stops-writers.md) | `known_bug_an_object_of_a_sound_cell_is_written_though_a_dead_cell_has_a_copy` |
 | [spare-misses-a-drain](bugs/spare-misses-a-drain.md) | `known_bug_a_spare_that_cannot_reach_etcd_serves_its_players_after_a_drain` |
 | [no-third-node](bugs/no-third-node.md) | [`no-third-node.py`](../testing/open-bugs/cases/no-third-node.py) |

@@ -17,3 +17,11 @@ The comparison is gone, and a replica that is often ahead of its disk counts as 
 ## What it cost
 
 The other bug is open again. [Its page](writes-get-sound-disks-shunned.md#what-failed) has the cures that failed.
+
+## Tests
+
+`a_leader_whose_log_stalls_twice_a_second_hands_over_though_its_followers_are_busy` fails with the comparison, and passes without.
+
+## What is left
+
+A second scenario fails either way: with one player, who waits for each answer, a leader whose syncs take 600 ms still leads after 30 s. That was not traced, nor run on 0.4. Its test is `known_bug_a_leader_whose_syncs_are_far_slower_hands_over_though_its_followers_are_always_writing_too`.

@@ -22,6 +22,8 @@ The replicas of a cell can compare how long they take for the same writes. Three
 
 In the overload, a leader was mostly ahead of its checkpoints, and ahead of its log for under a fifth of the time. The slow disk was only ahead of its log, for 30 to 45% of the time. So compare disks only for checkpoints, and let a log that is often behind count as it does now. That has not been built.
 
+Or also compare the quickest of the last 16 syncs, which took at most 9 ms in the overload and 150 ms on the slow disk. [That patch](writes-get-sound-disks-shunned-quickest.patch) goes on top of the first measure. Both scripts passed once with it. It has not met the two scenarios, and may miss a log that stalls on and off.
+
 ## Its test
 
 [`writes-get-sound-disks-shunned.py`](../../testing/open-bugs/cases/writes-get-sound-disks-shunned.py) ends once one node is shunned.

@@ -2,7 +2,7 @@
 
 use unzoned_cell::{CellId, Config, NodeId};
 use unzoned_check::Answer;
-use unzoned_sim::{Fault, Hang, MS, SECOND, Setup, World};
+use unzoned_sim::{Fault, Hang, Latency, MS, SECOND, Setup, World};
 
 use crate::stage::{A, B, Stage, play_on, play_with};
 
@@ -143,6 +143,40 @@ fn a_leader_whose_disk_stalls_for_half_of_the_time_hands_over_once_and_gets_the_
         assert!(stage.leader(A) != leader && term(stage) == before + 1, "{} terms", term(stage) - before);
         stage.until("the lead to return", |world| world.cluster.leader(A).is_some_and(|it| it.0 == leader));
     });
+}
+
+/// A player writes for 30 s, which keeps the followers' sound disks busy. The leader's gets `fault` twice a second.
+fn the_lead_leaves_for_a_busy_disk(fault: fn(NodeId) -> Fault) {
+    play_with(small_backlog(), 3, 3, |stage| {
+        let (player, leader) = (stage.player_in(A), stage.leader(A));
+        for node in stage.others(leader) {
+            stage.apply(Fault::DiskLatency(node, Latency(16 * MS)));
+        }
+        let mut last = None;
+        for step in 0..6000 {
+            if step % 100 == 0 {
+                stage.apply(fault(leader));
+            }
+            if last.is_none_or(|mark| stage.answer(mark).is_some()) {
+                let list = stage.list_in(A, &format!("{step:x<100}"));
+                last = Some(stage.send(player, &[], &[&list], None));
+            }
+            stage.run_for(5 * MS);
+        }
+        assert!(stage.leader(A) != leader, "the slow disk still leads");
+    });
+}
+
+/// A known bug: `journal/bugs/slow-disk-is-not-shunned.md`.
+#[test]
+#[should_panic(expected = "the slow disk still leads")]
+fn known_bug_a_leader_whose_syncs_are_far_slower_hands_over_though_its_followers_are_always_writing_too() {
+    the_lead_leaves_for_a_busy_disk(|leader| Fault::DiskLatency(leader, Latency(600 * MS)));
+}
+
+#[test]
+fn a_leader_whose_log_stalls_twice_a_second_hands_over_though_its_followers_are_busy() {
+    the_lead_leaves_for_a_busy_disk(|leader| Fault::DiskHang(leader, Hang::Log, 480 * MS));
 }
 
 #[test]
