@@ -12,9 +12,24 @@ pub struct Conditions {
     /// How many threads a cell is taken to have for its handlers
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..))]
     pub threads: u8,
-    /// Between any two nodes
+    /// How many of this machine's cores run the cells. It changes no result that is counted
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    pub cores: u8,
+    /// Between two nodes at the usual distance
     #[arg(long = "round-trip-ms", value_name = "MS", default_value = "2", value_parser = milliseconds)]
     pub round_trip: Duration,
+    /// The cells' distances from the network are log-normal, with this sigma
+    #[arg(long, value_name = "SIGMA", default_value_t = 0.0, value_parser = amount)]
+    pub uneven: f64,
+    /// None is more than so many times the usual one
+    #[arg(long, value_name = "TIMES", default_value_t = 1000.0, value_parser = amount, requires = "uneven")]
+    pub farthest: f64,
+    /// A node writes mail and answers only once in this long, as it does on a full network
+    #[arg(long = "beat-ms", value_name = "MS", default_value = "0", value_parser = milliseconds)]
+    pub beat: Duration,
+    /// No player is at the node that leads its cell
+    #[arg(long)]
+    pub far_players: bool,
     #[arg(long = "sync-ms", value_name = "MS", default_value = "1", value_parser = milliseconds)]
     pub sync: Duration,
     /// Every cell's work takes so many times as long
@@ -53,9 +68,10 @@ impl Conditions {
     }
 
     pub fn ideal(self) -> Conditions {
-        let (round_trip, sync, pauses_per_s) = Default::default();
+        let (round_trip, beat, sync, pauses_per_s) = Default::default();
         Conditions {
             round_trip,
+            beat,
             sync,
             pauses_per_s,
             cpu_scale: self.cpu_scale.min(0.1),
