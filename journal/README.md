@@ -283,3 +283,4 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [551](551-where-the-time-goes.md) Where the time goes on twelve and forty servers
 - [552](552-each-change-on-rented-servers.md) What each change gained on rented servers
 - [553](553-storms-and-faults-on-forty.md) Storms and faults on forty servers
+- [690](690-the-main-job-at-full-size.md) The main job at full size, on 150 servers: where the time went, and the first trials
