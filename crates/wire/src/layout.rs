@@ -257,8 +257,12 @@ impl Layout {
         self.cells.get(&cell).cloned().unwrap_or_else(|| Wish::new(Vec::new(), Stage::Open))
     }
 
+    #[inline]
     pub fn is_gone(&self, cell: CellId) -> bool {
-        cell.0 < self.births && !self.cells.contains_key(&cell)
+        // Each mail asks this three times, and most worlds have every cell that they ever had.
+        let has_all = self.cells.len() == self.births as usize
+            && self.cells.last_key_value().is_some_and(|(last, _)| last.0 < self.births);
+        cell.0 < self.births && !has_all && !self.cells.contains_key(&cell)
     }
 
     /// The cell's place among those that are best led by the same node.

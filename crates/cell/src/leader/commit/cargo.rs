@@ -2,9 +2,10 @@
 //!
 //! They are in no log entry, but they wait in memory and in links' queues, and every later letter waits behind them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use crate::CellId;
+use crate::cell_map::CellMap;
 use crate::state::books::LetterNo;
 
 /// For one cell. It takes 33 ms at 1 Gbit/s, which is well under the time after which letters are sent again.
@@ -16,7 +17,7 @@ pub(crate) const SMALL_BYTES: usize = 16 << 10;
 
 #[derive(Debug, Default)]
 pub(crate) struct CargoWindows {
-    cells: BTreeMap<CellId, Window>,
+    cells: CellMap<Window>,
     bytes: usize,
 }
 
@@ -28,7 +29,7 @@ struct Window {
 
 impl CargoWindows {
     pub(super) fn add(&mut self, to: CellId, letter: LetterNo, bytes: usize) {
-        let window = self.cells.entry(to).or_default();
+        let window = self.cells.get_or_default(to);
         window.letters.push_back((letter, bytes));
         window.bytes += bytes;
         self.bytes += bytes;

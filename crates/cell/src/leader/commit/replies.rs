@@ -1,6 +1,6 @@
 //! Responses on their way to gateways. Each is encoded when it is made, so nothing of a task outlives its run.
 
-use std::collections::BTreeMap;
+use rustc_hash::FxHashMap;
 
 use crate::GatewayId;
 use crate::request::Responses;
@@ -10,7 +10,7 @@ pub(crate) struct Replies {
     /// In the order in which they were begun.
     batches: Vec<(GatewayId, Responses)>,
     /// The batch that takes each gateway's next response.
-    open: BTreeMap<GatewayId, usize>,
+    open: FxHashMap<GatewayId, usize>,
 }
 
 impl Replies {

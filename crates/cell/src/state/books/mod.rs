@@ -33,6 +33,7 @@ pub(crate) use self::homes::{Departure, Handover, Stamp, Titles};
 pub(crate) use self::notes::{Note, Notes};
 pub(crate) use self::op::{Alarm, Letter, LetterNo, LoanChanges, LoanId, Loans, Op, Returned, Ring};
 use self::table::{Lookup, Table};
+use crate::cell_map::CellMap;
 use crate::disk::{Damaged, Encode};
 use crate::planted::{self, Bug};
 use crate::state::format::{self, FORMAT};
@@ -56,7 +57,7 @@ pub(crate) struct Books {
     departure: Option<Departure>,
     /// Few enough to stay in the processor's cache.
     claims: IndexMap<Key, Claim, Salted>,
-    channels: BTreeMap<CellId, Channel>,
+    channels: CellMap<Channel>,
     /// With the time at which each rings next.
     alarms: BTreeMap<Alarm, Ring>,
     begun: bool,
@@ -397,7 +398,7 @@ impl Books {
     }
 
     fn channel_mut(&mut self, peer: CellId) -> &mut Channel {
-        self.channels.entry(peer).or_default()
+        self.channels.get_or_default(peer)
     }
 
     fn next_loan(&self, to: CellId) -> (LoanId, Stamp) {
@@ -550,12 +551,12 @@ impl Encode for Books {
 }
 
 fn post(
-    channels: &mut BTreeMap<CellId, Channel>,
+    channels: &mut CellMap<Channel>,
     to: CellId,
     letter: Letter,
     effects: &mut impl FnMut(Effect<'_>),
 ) -> LetterNo {
-    let channel = channels.entry(to).or_default();
+    let channel = channels.get_or_default(to);
     let ends_loan = matches!(letter, Letter::Return { .. } | Letter::Returns { .. } | Letter::Kept { .. });
     assert!(!channel.closed || ends_loan, "posting {letter:?} to cell {to} after the farewell");
     effects(Effect::Posted(to, channel.last_posted().next(), &letter));

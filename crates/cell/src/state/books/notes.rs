@@ -6,6 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::Books;
+use crate::cell_map::CellMap;
 use crate::query::Restore;
 use crate::{CellId, Era, Position, Run};
 
@@ -46,7 +47,7 @@ pub(crate) struct Notes {
     pub restore: Option<Restore>,
     /// It has never dealt with any other cell that is older than itself.
     pub elders: Option<Vec<CellId>>,
-    peers: BTreeMap<CellId, Acquaintance>,
+    peers: CellMap<Acquaintance>,
     /// Every era that has been noted, except the first.
     eras: BTreeSet<Era>,
 }
@@ -72,6 +73,7 @@ impl StoredNotes {
 
 impl From<Notes> for StoredNotes {
     fn from(Notes { cut, released, restore, elders, peers, eras }: Notes) -> StoredNotes {
+        let peers = peers.iter().map(|(&cell, &peer)| (cell, peer)).collect();
         let mut stored = StoredNotes { cut, released, restore, elders, peers };
         let latest = stored.eras();
         let replaced = eras.difference(&latest).map(|&era| Acquaintance { era, ..Acquaintance::default() });
@@ -83,8 +85,8 @@ impl From<Notes> for StoredNotes {
 impl From<StoredNotes> for Notes {
     fn from(stored: StoredNotes) -> Notes {
         let eras = stored.eras();
-        let StoredNotes { cut, released, restore, elders, mut peers } = stored;
-        peers.retain(|cell, _| !SPARE_IDS.contains(&cell.0));
+        let StoredNotes { cut, released, restore, elders, peers } = stored;
+        let peers = peers.into_iter().filter(|(cell, _)| !SPARE_IDS.contains(&cell.0)).collect();
         Notes { cut, released, restore, elders, peers, eras }
     }
 }
@@ -132,11 +134,11 @@ impl Notes {
         match note {
             Note::Cut(number) => self.cut = self.cut.max(number),
             Note::Heard { from, at } => {
-                let peer = self.peers.entry(from).or_default();
+                let peer = self.peers.get_or_default(from);
                 *peer = Acquaintance { heard: peer.heard.max(at), era: peer.era.max(Era::of(at.term)) };
             }
             Note::Fence(cell, era) => {
-                let peer = self.peers.entry(cell).or_default();
+                let peer = self.peers.get_or_default(cell);
                 peer.era = peer.era.max(era);
             }
             Note::Release(era) => self.released = self.released.max(era),
