@@ -10,6 +10,8 @@ use unzoned_base::{SLOTS, Slot};
 
 use crate::CellId;
 
+const BLOCK_SLOTS: u32 = 64;
+
 /// Neighbouring slots with one holder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
@@ -23,13 +25,24 @@ type Mark = (u32, CellId, u32);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<Mark>", into = "Vec<Mark>")]
-pub struct SlotMap(Vec<Mark>);
+pub struct SlotMap {
+    marks: Vec<Mark>,
+    /// The place of the run that has the first slot of each block, and then that of the last run. Each key that a cell has not
+    /// got is looked up here, and this leaves one or two runs to search.
+    blocks: Vec<u16>,
+}
 
 impl SlotMap {
     /// A new world's: each of its cells has an equal run.
     pub fn founded(cells: u32) -> SlotMap {
         let cells = cells.clamp(1, SLOTS);
-        SlotMap((0..cells).map(|cell| ((cell * SLOTS).div_ceil(cells), CellId(cell), 0)).collect())
+        SlotMap::of((0..cells).map(|cell| ((cell * SLOTS).div_ceil(cells), CellId(cell), 0)).collect())
+    }
+
+    fn of(marks: Vec<Mark>) -> SlotMap {
+        let blocks =
+            (0..=SLOTS).step_by(BLOCK_SLOTS as usize).map(|slot| search(&marks, slot) as u16).collect();
+        SlotMap { marks, blocks }
     }
 
     /// The run that has this slot.
@@ -40,11 +53,11 @@ impl SlotMap {
 
     #[inline]
     pub fn holder(&self, slot: Slot) -> CellId {
-        self.0[self.position(slot.0)].1
+        self.marks[self.position(slot.0)].1
     }
 
     pub fn runs(&self) -> impl Iterator<Item = Run> {
-        (0..self.0.len()).map(|at| self.nth(at))
+        (0..self.marks.len()).map(|at| self.nth(at))
     }
 
     pub fn runs_of(&self, cell: CellId) -> impl Iterator<Item = Run> {
@@ -53,7 +66,7 @@ impl SlotMap {
 
     /// The runs, cut down to these slots.
     pub fn within(&self, slots: Range<u32>) -> impl Iterator<Item = Run> {
-        let runs = (self.position(slots.start)..self.0.len()).map(|at| self.nth(at));
+        let runs = (self.position(slots.start)..self.marks.len()).map(|at| self.nth(at));
         let cut = move |run: Run| Run {
             slots: run.slots.start.max(slots.start)..run.slots.end.min(slots.end),
             ..run
@@ -69,8 +82,12 @@ impl SlotMap {
 
     /// Takes in whatever of `run` is news.
     pub fn learn(&mut self, run: Run) {
-        for (Run { slots, holder, version }, _) in Vec::from_iter(self.news_in(run)) {
-            let at = self.position(slots.start);
+        let news = Vec::from_iter(self.news_in(run));
+        if news.is_empty() {
+            return;
+        }
+        for (Run { slots, holder, version }, _) in news {
+            let at = search(&self.marks, slots.start);
             let old = self.nth(at);
             let parts = [
                 (old.slots.start..slots.start, old.holder, old.version),
@@ -78,19 +95,28 @@ impl SlotMap {
                 (slots.end..old.slots.end, old.holder, old.version),
             ];
             let parts = parts.into_iter().filter(|(slots, ..)| !slots.is_empty());
-            self.0.splice(at..=at, parts.map(|(slots, holder, version)| (slots.start, holder, version)));
-            self.0.dedup_by_key(|&mut (_, holder, version)| (holder, version));
+            self.marks.splice(at..=at, parts.map(|(slots, holder, version)| (slots.start, holder, version)));
+            self.marks.dedup_by_key(|&mut (_, holder, version)| (holder, version));
         }
+        *self = SlotMap::of(std::mem::take(&mut self.marks));
     }
 
+    #[inline]
     fn position(&self, slot: u32) -> usize {
-        self.0.partition_point(|&(start, ..)| start <= slot) - 1
+        let block = (slot.min(SLOTS - 1) / BLOCK_SLOTS) as usize;
+        let [first, last] = [block, block + 1].map(|block| usize::from(self.blocks[block]));
+        first + search(&self.marks[first..=last], slot)
     }
 
     fn nth(&self, at: usize) -> Run {
-        let (start, holder, version) = self.0[at];
-        Run { slots: start..self.0.get(at + 1).map_or(SLOTS, |next| next.0), holder, version }
+        let (start, holder, version) = self.marks[at];
+        Run { slots: start..self.marks.get(at + 1).map_or(SLOTS, |next| next.0), holder, version }
     }
+}
+
+#[inline]
+fn search(marks: &[Mark], slot: u32) -> usize {
+    marks.partition_point(|&(start, ..)| start <= slot) - 1
 }
 
 impl Default for SlotMap {
@@ -106,13 +132,13 @@ impl TryFrom<Vec<Mark>> for SlotMap {
         let is_sound = marks.first().is_some_and(|first| first.0 == 0)
             && marks.is_sorted_by(|a, b| a.0 < b.0)
             && marks.iter().all(|mark| mark.0 < SLOTS);
-        is_sound.then_some(SlotMap(marks)).ok_or("the runs of slots are out of order")
+        is_sound.then(|| SlotMap::of(marks)).ok_or("the runs of slots are out of order")
     }
 }
 
 impl From<SlotMap> for Vec<Mark> {
     fn from(map: SlotMap) -> Vec<Mark> {
-        map.0
+        map.marks
     }
 }
 
@@ -138,6 +164,7 @@ mod tests {
                 run(9100..SLOTS, 1, 0),
             ];
             assert_eq!(Vec::from_iter(map.runs()), expected);
+            assert!(expected.iter().all(|run| run.slots.clone().all(|slot| map.run(Slot(slot)) == *run)));
         }
     }
 }
