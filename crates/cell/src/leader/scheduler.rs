@@ -203,10 +203,11 @@ impl Dispatch<'_> {
         {
             self.objects.draft.seal_if_full();
             done += jobs.max(1);
-            if self.cx.stopwatch.is_up() && self.cx.fresh_time() < until && done < JOBS_AT_A_TIME {
-                self.cx.stopwatch.start();
-            } else if self.cx.stopwatch.is_up() || done >= JOBS_AT_A_TIME {
+            let is_up = self.cx.stopwatch.is_up();
+            if done >= JOBS_AT_A_TIME || is_up && self.cx.fresh_time() >= until {
                 break;
+            } else if is_up {
+                self.cx.stopwatch.start();
             }
         }
     }

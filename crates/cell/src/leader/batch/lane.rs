@@ -135,6 +135,14 @@ impl Lane {
         let Scene { objects, waiting, .. } = batch.scene;
         let mut items =
             Vec::with_capacity(share.passengers.len() + if share.parts.is_empty() { 0 } else { 32 });
+        // What jobs need has been looked for already, so the books will not be asked about it.
+        for passenger in share.passengers {
+            if let Passenger::Job(job) = passenger {
+                self.keys.extend(job.needs.iter().map(|need| need.key.clone()));
+            }
+        }
+        objects.prefetch_values(&self.keys);
+        self.keys.clear();
         let mut add = |source, work: Work<'a>| {
             // A job's first run decodes its loans, which no other lane should have to wait for.
             let is_contended = || {
@@ -146,7 +154,6 @@ impl Lane {
         for (nth, passenger) in (share.first..).zip(share.passengers) {
             match passenger {
                 Passenger::Job(job) => {
-                    self.keys.extend(job.needs.iter().map(|need| need.key.clone()));
                     self.keys.extend(job.errand.anchor().filter(|_| job.needs.is_empty()).cloned());
                     add(Source::Passenger(nth), Work::Job(job));
                 }

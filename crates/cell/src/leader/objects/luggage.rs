@@ -1,6 +1,6 @@
 //! The objects that a visitor has brought in one letter. Those that it alone has needed go back in one letter too.
 
-use super::Objects;
+use super::{Borrowed, Objects};
 use crate::leader::Context;
 use crate::state::books::{Letter, LoanId, Loans, Op};
 use crate::wire::mail::Cargo;
@@ -12,6 +12,12 @@ use unzoned_api::Key;
 pub(crate) struct Luggage {
     pub loan: LoanId,
     keys: Vec<Key>,
+}
+
+impl Luggage {
+    pub fn has(&self, key: &Key) -> bool {
+        self.keys.contains(key)
+    }
 }
 
 impl Objects {
@@ -27,22 +33,31 @@ impl Objects {
         self.draft.record(Op::Take { from, letter: Letter::Loans(loans) });
         if cargo.len() != keys.len() {
             cx.counters.add(Event::LoansWithoutValue, keys.len() as u64);
-            self.give_back_together(keys);
+            self.draft.record(Op::ReturnTogether(keys.into_iter().map(|key| (key, 0)).collect()));
             return None;
         }
         keys.iter().zip(cargo).for_each(|(key, cargo)| self.hold_loan(from, key, cargo, true));
         Some(Luggage { loan, keys })
     }
 
-    /// Makes ordinary loans of it.
-    pub fn unpack(&mut self, Luggage { keys, .. }: Luggage) -> Vec<Key> {
-        keys.iter().for_each(|key| self.loan(key).expect("luggage does not leave").is_luggage = false);
-        keys
-    }
-
-    pub fn give_back_together(&mut self, keys: Vec<Key>) {
-        let mut end = |key| (self.loans.swap_remove(&key).map_or(0, |loan| loan.uses), key);
-        let all = keys.into_iter().map(&mut end).map(|(uses, key)| (key, uses)).collect();
-        self.draft.record(Op::ReturnTogether(all));
+    /// Gives back those that are spent, and makes ordinary loans of the rest. Returns whether any has gone back.
+    pub fn unpack(
+        &mut self,
+        Luggage { keys, .. }: Luggage,
+        mut is_spent: impl FnMut(&Objects, &Key, &Borrowed) -> bool,
+    ) -> bool {
+        let mut spent = Vec::with_capacity(keys.len());
+        for key in keys {
+            let nth = self.loans.get_index_of(&key).expect("luggage does not leave");
+            self.loans[nth].is_luggage = false;
+            if is_spent(self, &key, &self.loans[nth]) {
+                spent.extend(self.loans.swap_remove_index(nth).map(|(key, loan)| (key, loan.uses)));
+            }
+        }
+        let has_any_gone = !spent.is_empty();
+        if has_any_gone {
+            self.draft.record(Op::ReturnTogether(spent));
+        }
+        has_any_gone
     }
 }

@@ -91,6 +91,11 @@ impl<'a> Snapshot<'a> {
         });
     }
 
+    /// The same, but only for those that the cell owns.
+    pub fn prefetch_values(&self, keys: &[Key]) {
+        table::prefetch_entries(self.entries, keys, |_, found| cache::prefetch_values(found));
+    }
+
     #[inline]
     pub fn prefetch_marks(&self, place: Place) {
         prefetch(self.at(place).marks);

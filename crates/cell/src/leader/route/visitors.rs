@@ -6,6 +6,7 @@ use crate::leader::objects::Luggage;
 use crate::leader::route::job::Job;
 use crate::leader::scheduler::Dispatch;
 use crate::observe::diary::Story;
+use crate::wire::errand::Need;
 use crate::wire::mail::{Hint, Visit};
 use crate::wire::path::Step;
 
@@ -26,8 +27,13 @@ impl Dispatch<'_> {
 
     /// It must have run, or have pinned what it needs, before the broker's next turn.
     pub fn receive(&mut self, Visitor { job, luggage }: Visitor) {
+        let (waiting, objects) = (&self.jobs.waiting, &*self.objects);
+        let is_ready = job.needs.iter().all(|Need { key, access, .. }| {
+            (luggage.as_ref().is_some_and(|it| it.has(key)) || objects.get(key, *access).is_some())
+                && !waiting.is_reserved(key, *access, job.age)
+        });
         self.broker.luggage.extend(luggage);
-        self.review(job);
+        if is_ready { self.attempt(job) } else { self.review(job) }
     }
 
     fn welcome(&mut self, from: CellId, visit: Visit) -> Option<Box<Job>> {
