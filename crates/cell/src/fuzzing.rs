@@ -16,7 +16,7 @@ pub fn entry(entry: &[u8], object: &Bytes) -> Result<(), Damaged> {
             Op::Write { change, .. } => vec![change],
             Op::Take { letter: Letter::Return { changes, .. }, .. } => changes.into_vec(),
             Op::Take { letter: Letter::Returns { all, .. }, .. } => {
-                all.into_iter().flat_map(|it| it.change).collect()
+                all.iter().flat_map(|it| it.change.clone()).collect()
             }
             _ => continue,
         };

@@ -74,7 +74,7 @@ impl Inbox<'_> {
         let Some(key) = parcel.letter.key().cloned() else {
             return match parcel.letter {
                 Letter::Returns { loan, all } => {
-                    for Returned { key, .. } in &all {
+                    for Returned { key, .. } in all.iter() {
                         let is_pinned = self.0.jobs.waiting.wake_all(self.0.cx.now.time, key);
                         self.0.broker.handle_letter(key, is_pinned);
                     }

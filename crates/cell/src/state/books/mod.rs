@@ -348,7 +348,7 @@ impl Books {
             Op::Host { from, staying, returned } => {
                 let loan = self.take(from, Letter::Loans(staying), effects);
                 if !returned.is_empty() {
-                    post(&mut self.channels, from, Letter::Returns { loan, all: returned }, effects);
+                    post(&mut self.channels, from, Letter::Returns { loan, all: returned.into() }, effects);
                 }
             }
             Op::Copy { key, to } => {
@@ -433,7 +433,7 @@ impl Books {
             }
         }
         if let Some((to, loan)) = first.filter(|_| !all.is_empty()) {
-            post(&mut self.channels, to, Letter::Returns { loan, all }, effects);
+            post(&mut self.channels, to, Letter::Returns { loan, all: all.into() }, effects);
         }
     }
 

@@ -1,6 +1,7 @@
 //! What a cell writes in its log. An entry is a run of [`Op`]s, and never ends in the middle of a task.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -177,10 +178,10 @@ pub(crate) enum Letter {
     /// The `Slots` that they were for will not come.
     DropTitles,
     Loans(Loans),
-    /// A [`Letter::Return`] of each.
+    /// A [`Letter::Return`] of each. The books and the parcel share them.
     Returns {
         loan: LoanId,
-        all: Vec<Returned>,
+        all: Arc<Vec<Returned>>,
     },
 }
 
@@ -214,9 +215,11 @@ impl Letter {
             Letter::Loans(Loans { keys, keepable, stamp }) => {
                 keys.into_iter().for_each(|key| each(Letter::Loan { key, keepable, stamp }))
             }
-            Letter::Returns { loan, all } => all.into_iter().for_each(|Returned { key, change, uses }| {
-                each(Letter::Return { key, loan, changes: change.into_iter().collect(), uses })
-            }),
+            Letter::Returns { loan, all } => {
+                Arc::unwrap_or_clone(all).into_iter().for_each(|Returned { key, change, uses }| {
+                    each(Letter::Return { key, loan, changes: change.into_iter().collect(), uses })
+                })
+            }
             letter => each(letter),
         }
     }
