@@ -10,7 +10,7 @@ Six AI models each took a family of fixes that they had not written, and tried t
 | Opening a store, and full disks | A full world was wedged by reads with ids, or by logins. [Small edits fill a disk](bugs/small-edits-fill-a-disk.md) | 426 rounds of kills with 990,000 acknowledged tasks, and 81 missing, cut or spoilt files. Power cuts were not tried |
 | The planner | [replica-goes-to-and-fro](bugs/replica-goes-to-and-fro.md), [copying-replica-is-called-stalled](bugs/copying-replica-is-called-stalled.md), and [slow-disk-is-not-shunned](bugs/slow-disk-is-not-shunned.md), whose cause we took out again | Three checked soaks with 49,000 inserts, 66 moves of slots, kills, wipes and drains |
 | Live queries, messages and rejections | [shared-queries-count-at-each-gateway](bugs/shared-queries-count-at-each-gateway.md), and [a default in C#](bugs/csharp-sends-other-defaults.md#what-an-attack-found) | 50 rounds of faults and 600 steps of an index matched a model. So did listeners in 68 restored worlds |
-| Changes of types, and the answers to the first row | [A lookup that broke sound pages](bugs/query-misses-a-changed-object.md), and a way round [each](bugs/dense-fast-cuts-hide-the-later.md) of [two](bugs/pin-leaves-a-silent-gap.md#what-is-left) fixes of `--at`. [Two rough edges](650-checking-a-revision-and-since.md#what-is-left) | 1,870 reads of a healthy folder, which 0.4 and then 0.5 followed, were never refused. Real nodes' indexes answered nothing after a recovery or a salvage until they were filled |
+| Changes of types, and the answers to the first row | [A lookup that broke sound pages](bugs/query-misses-a-changed-object.md), and a way round [each](bugs/dense-fast-cuts-hide-the-later.md) of [two](bugs/pin-leaves-a-silent-gap.md#a-gap-that-ends-in-a-base-from-the-world) fixes of `--at`. [Two rough edges](650-checking-a-revision-and-since.md#what-is-left) | 1,870 reads of a healthy folder, which 0.4 and then 0.5 followed, were never refused. Real nodes' indexes answered nothing after a recovery or a salvage until they were filled |
 | The answers to all those | Nothing new. Logins alone can still close a full world to new players, as the manual says | The finds' scripts. On a closed disk an operator logged in and deleted, four times of four, and players were back 6 s later. The watches' count did not leak |
 
 ## What we learnt

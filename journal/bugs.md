@@ -70,7 +70,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [cast-cuts-a-number](bugs/cast-cuts-a-number.md) | `known_bug_a_task_whose_cast_overflows_is_rejected` |
 | [kit-lacks-two-limits](bugs/kit-lacks-two-limits.md#what-is-left) | `known_bug_an_account_has_its_quota_of_timers` |
 | [query-misses-a-changed-object](bugs/query-misses-a-changed-object.md) | `known_bug_a_query_does_not_miss_an_object_whose_indexed_field_a_raised_revision_changes` |
-| [pin-leaves-a-silent-gap](bugs/pin-leaves-a-silent-gap.md#what-is-left) | `known_bug_a_gap_that_ends_in_a_base_from_the_world_is_refused` |
 | [slow-disk-is-not-shunned](bugs/slow-disk-is-not-shunned.md#what-is-left) | `known_bug_a_leader_whose_syncs_are_far_slower_hands_over_though_its_followers_are_always_writing_too` |
 | [dead-cells-copy-stops-writers](bugs/dead-cells-copy-stops-writers.md) | `known_bug_an_object_of_a_sound_cell_is_written_though_a_dead_cell_has_a_copy` |
 | [spare-misses-a-drain](bugs/spare-misses-a-drain.md) | `known_bug_a_spare_that_cannot_reach_etcd_serves_its_players_after_a_drain` |
@@ -114,7 +113,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [raised revision](650-checking-a-revision-and-since.md) | A raised revision dropped a field that the build missed inside a tagged enum |
 | [index misses an object](650-checking-a-revision-and-since.md), in part | Queries were short after a change of a default or a recovery |
 | [interrupted-restore-leaves-its-copy](bugs/interrupted-restore-leaves-its-copy.md) | Ctrl-C left a copy of the world in `TMPDIR` |
-| [pin-leaves-a-silent-gap](bugs/pin-leaves-a-silent-gap.md) | Beside a pinned cut, a deleted time gave an older state |
+| [pin-leaves-a-silent-gap](bugs/pin-leaves-a-silent-gap.md) | Beside a pinned cut, a deleted time gave an older state, also if the next cut that stayed began a new chain |
 | [dense-fast-cuts-hide-the-later](bugs/dense-fast-cuts-hide-the-later.md) | After a fast clock, `--at` gave the earlier command's state |
 | [refused-deletion-hides-the-erased](bugs/refused-deletion-hides-the-erased.md) | A spell of refusals left erased accounts in a bucket for good |
 | [long-base-voids-a-fresh-pin](bugs/long-base-voids-a-fresh-pin.md) | A running restore's cut was deleted after a slow base |

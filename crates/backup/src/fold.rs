@@ -143,7 +143,9 @@ mod tests {
     fn store_base(folder: &InMemory, ms: u64) {
         let name = Name { number: Number { writer: 1, tick: ms }, ..name_of(ms, Kind::Base) };
         let origin = Origin { began_ms: ms, ..Origin::default() };
-        now(Manifest::new(origin, 1, Vec::new(), None).publish(folder, &name.prefix()));
+        let mut manifest = Manifest::new(origin, 1, Vec::new(), None);
+        manifest.follows = now(Timeline::read(folder)).names.last().map(|it| it.number);
+        now(manifest.publish(folder, &name.prefix()));
     }
 
     fn refusal_at(folder: &InMemory, ms: u64) -> String {
@@ -223,18 +225,15 @@ mod tests {
         assert!(refusal_at(&folder, 5500).contains("two cuts fit"));
     }
 
-    /// A known bug: `journal/bugs/pin-leaves-a-silent-gap.md`.
     #[test]
-    #[should_panic(expected = "an older cut is taken")]
-    fn known_bug_a_gap_that_ends_in_a_base_from_the_world_is_refused() {
+    fn a_gap_that_ends_in_a_base_from_the_world_is_refused() {
         let folder = InMemory::default();
         chain(&folder);
         store_base(&folder, 70);
+        assert_eq!(now(Archive::at(&folder, Some(Time(65)))).manifest.taken(), Time(60));
         folder.0.borrow_mut().retain(|name, _| !name.starts_with("50-") && !name.starts_with("60-"));
-        assert!(
-            Archive::at(&folder, Some(Time(60))).now_or_never().unwrap().is_err(),
-            "an older cut is taken"
-        );
+        assert!(refusal_at(&folder, 60).contains("gap"));
+        assert_eq!(now(Archive::at(&folder, Some(Time(40)))).manifest.taken(), Time(40));
     }
 
     #[test]

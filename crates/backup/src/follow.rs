@@ -23,7 +23,7 @@ use crate::manifest::Layer;
 use crate::name::{Kind, Name, Number};
 use crate::prune::{Pruning, ROUNDS};
 use crate::reach::Cluster;
-use crate::{Dispatch, Folder, Manifest, Origin, Plan};
+use crate::{Dispatch, Folder, Manifest, Origin, Plan, Timeline};
 
 /// A base can go once the next is three quarters of the time that is kept old, and must by the end of that time.
 const BASES_KEPT: u32 = 5;
@@ -176,6 +176,10 @@ impl<D: Dispatch, F: Folder, O: Fn() -> Origin> Follower<'_, D, F, O> {
     /// A cut if it comes `after` another layer. Otherwise a base.
     async fn make_layer(&self, tool: &Tool<'_, D>, after: Option<&Made>) -> Result<Made> {
         self.tenure.check(self.folder).await?;
+        let follows = match after {
+            Some(_) => None,
+            None => Timeline::read(self.folder).await?.names.last().map(|it| it.number),
+        };
         self.last_tick.update(|last| self.tick().max(last + 1));
         let (origin, number) = ((self.origin)(), Number { tick: self.last_tick.get(), ..self.tenure.first });
         let (kind, restarts) = if after.is_some() {
@@ -188,7 +192,8 @@ impl<D: Dispatch, F: Folder, O: Fn() -> Origin> Follower<'_, D, F, O> {
         let copier = Copier::of_layer(tool, self.folder, Some(&self.tenure.claim), origin, &prefix, after);
         let outcome = copier.attempts(restarts).await;
         copier.discard_unused_parts(&outcome).await;
-        let made = outcome.inspect_err(|_| self.close(name, Duration::ZERO))?;
+        let mut made = outcome.inspect_err(|_| self.close(name, Duration::ZERO))?;
+        made.manifest.follows = follows;
         let layer = Layer { name: Some(name), manifest: made.manifest.clone() };
         self.publish(name, &layer.manifest).await?;
         if after.is_none() {

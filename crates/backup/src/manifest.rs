@@ -16,7 +16,7 @@ use unzoned_api::channels::Starts;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::frames::{Framer, Part};
-use crate::name::{Kind, Name};
+use crate::name::{Kind, Name, Number};
 use crate::{Folder, InMemory, Time};
 
 /// Raise it when the files change, or the encoding of a session, a timer, a collection or a channel does.
@@ -60,6 +60,10 @@ pub struct Manifest {
     /// For a layer that was [folded](crate::fold) from others: the cut whose moment it has.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     stands_for: Option<Link>,
+    /// For a chain's base that was copied from the world: the folder's last moment until then. Without it, deleted cuts would look
+    /// like a time in which nothing followed the world. Format 3 lacks it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) follows: Option<Number>,
     /// Of this manifest with 0 here.
     checksum: u64,
 }
@@ -78,7 +82,7 @@ impl Manifest {
         parts: Vec<Part>,
         doubts: Option<Vec<String>>,
     ) -> Manifest {
-        let (starts, taken_ms, after, gone, stands_for, checksum) = Default::default();
+        let (starts, taken_ms, after, gone, stands_for, follows, checksum) = Default::default();
         Manifest {
             format: FORMAT,
             origin,
@@ -90,6 +94,7 @@ impl Manifest {
             after,
             gone,
             stands_for,
+            follows,
             checksum,
         }
     }

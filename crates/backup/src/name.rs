@@ -4,10 +4,12 @@
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
+
 use crate::manifest::MANIFEST;
 
 /// The place of a moment in its folder. No wall clock has a part in it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Number {
     /// Each command that takes the folder over has a higher one than all before it. Those of release 0.4 have 0.
     pub writer: u64,

@@ -136,6 +136,8 @@ impl<'a, F: Folder> Timeline<'a, F> {
     fn is_gap(&self, earlier: &Manifest, later: &Manifest, copies: &[Name]) -> bool {
         if later.is_folded() {
             return copies[0].kind != Kind::Cut;
+        } else if let Some(before) = later.follows {
+            return self.names.iter().all(|it| !(before..copies[0].number).contains(&it.number));
         }
         let before = later.after.map_or(0, |it| it.began_ms);
         earlier.origin.began_ms < before && self.names.iter().all(|it| it.label_ms != before)

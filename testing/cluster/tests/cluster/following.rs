@@ -145,6 +145,33 @@ async fn a_time_with_no_cut_a_gap_and_a_damaged_file_are_refused() {
 }
 
 #[tokio::test]
+async fn the_time_of_a_deleted_cut_is_refused_though_the_next_that_stays_begins_another_chain() {
+    let cluster = cluster(&["--nodes", "1"]).await;
+    let (mut first, client) = (follow(&cluster, &[]), cluster.client(0, "ann").await);
+    let kept = next_cut(&cluster).await;
+    let layers_kept = layers(&cluster).len();
+    append(&client, "l", 1).await;
+    let deleted = next_cut(&cluster).await;
+    first.kill().await.unwrap();
+    let mut second = follow(&cluster, &[]);
+    next_cut(&cluster).await;
+    second.kill().await.unwrap();
+    let since_kept = || cluster.command(&["history", "list/l", "--from", "DIR/cuts", "--since", &kept]);
+    assert_eq!(since_kept().succeeds().await.lines().count(), 2);
+
+    // As pruning leaves the folder beside a pinned cut.
+    let all = layers(&cluster);
+    let second_base = all.iter().rposition(|(_, it)| it["after"].is_null()).unwrap();
+    for (path, _) in &all[layers_kept..second_base] {
+        fs::remove_file(path).unwrap();
+    }
+    let export = |at: &str| cluster.command(&["export", "--from", "DIR/cuts", "--kind", "list", "--at", at]);
+    export(&deleted).fails_saying(&["gap"]).await;
+    since_kept().fails_saying(&["gap"]).await;
+    export(&kept).succeeds().await;
+}
+
+#[tokio::test]
 async fn a_follower_that_is_started_again_takes_the_folder_over_and_deletes_what_is_too_old() {
     let cluster = cluster(&["--nodes", "1"]).await;
     let mut first = follow(&cluster, &[]);
