@@ -85,6 +85,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [226](226-longer-rounds.md) Longer rounds, for players who do not wait
 - [160](160-a-csharp-client.md) A C# client
 - [161](161-one-suite-for-three-clients.md) One suite for three clients
+- [745](745-numbers-that-do-not-come-back.md) Numbers that a type reads and does not write
 - [313](313-floats-that-serde-copies.md) Floats that serde copies
 - [314](314-strings-that-somebody-vouches-for.md) Strings and defaults that somebody vouches for
 - [315](315-percentiles-that-are-bounds.md) Percentiles that are bounds

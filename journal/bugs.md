@@ -32,7 +32,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [awaits-leave-a-loop-that-waits-first](bugs/awaits-leave-a-loop-that-waits-first.md#what-remains) | `known_bug_a_loops_call_is_a_workers_if_the_loop_leaves_that_thread_without_a_poll`, in C# |
 | [workers-await-freezes-the-game](bugs/workers-await-freezes-the-game.md#what-remains) | `known_bug_a_thread_that_has_handed_the_loop_over_is_still_the_games`, `known_bug_a_worker_on_the_pool_is_taken_for_a_loop_that_awaits` and `known_bug_a_workers_await_of_the_end_goes_on_inside_a_poll`, in C# |
 | [left-out-tagged-struct](bugs/left-out-tagged-struct.md#what-is-left) | `known_bug_a_tagged_struct_that_would_be_left_out_gains_a_field_that_takes_no_sample` |
-| [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#what-is-left) | `known_bug_a_copied_f32_that_is_never_serialized_rounds_no_number`, in the Rust client |
 | [one-slow-cell-holds-all-down](bugs/one-slow-cell-holds-all-down.md#what-is-left) | `known_bug_no_bid_hears_nothing_for_a_second_though_some_who_are_outbid_are_in_a_cell_that_is_full` |
 | [prefetch-stalls-on-a-shared-link](bugs/prefetch-stalls-on-a-shared-link.md) | [`prefetch-stalls-on-a-shared-link.py`](../testing/open-bugs/cases/prefetch-stalls-on-a-shared-link.py) |
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
@@ -105,6 +104,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 | bug | how it showed |
 |---|---|
+| [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#in-floats-that-are-never-serialized) | The Rust client read 1000000031 as 1e9, in a tagged enum that did not serialize that field |
 | [shared-queries-count-at-each-gateway](bugs/shared-queries-count-at-each-gateway.md) | With eight gateways, honest players lost watches at an eighth of the limit |
 | [left-flag-drops-a-live-field](bugs/left-flag-drops-a-live-field.md) | With `--drop-fields` left on, a build lost a field that it had |
 | [check-release-misses-a-variant](bugs/check-release-misses-a-variant.md) | A new variant of an enum that is stored as a number passed as no change |

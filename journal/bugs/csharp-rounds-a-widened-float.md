@@ -34,10 +34,13 @@ In 92b0118b, a float in a tagged or untagged enum or a flattened struct still ro
 The client now notes the numbers there that an `f32` would round. If there are any, the result serializes itself, and a float that has come from rounding one is `BadReply`.
 So a type that is decoded must be `Serialize` too, which breaks programs at compile time. [313](../313-floats-that-serde-copies.md) has the other options and the costs.
 
-## What is left
+## In floats that are never serialized
 
-A float in such a part escapes if its type does not serialize it as that float, as with `skip_serializing`, or a `from` without its `into`. The only check that would see those takes a decoding for each number.
-`known_bug_a_copied_f32_that_is_never_serialized_rounds_no_number` shows it.
+In ac1c0aa7, a float in such a part still rounded if its type did not serialize it as that float, as with `skip_serializing`, or a `from` without its `into`.
+
+Now each such number that does not come back is replaced by bytes that no number takes, and the value is decoded again. The type's complaint names what it wanted there. If that is a float which would round the number, it is `BadReply`. [745](../745-numbers-that-do-not-come-back.md) has the options and the costs.
+
+A type that takes the exact number and rounds it in its own code, with `as` or by way of a `serde_json::Value`, is refused only if it serializes the rounding.
 
 Over JSON, 7.038531e-26 is refused there, where serde's cast gave the next `f32`. It is [the one](one-f32-is-refused-over-json.md) whose digits round twice.
 
@@ -46,6 +49,7 @@ Over JSON, 7.038531e-26 is refused there, where serde's cast gave the next `f32`
 "a number that its float cannot hold is of the wrong type" failed without the fix. The case that first showed it now passes.
 In Rust, `a_number_that_an_f32_cannot_hold_is_a_bad_reply` and `an_integer_that_an_f64_cannot_hold_is_a_bad_reply` fail without the fix, and `an_f32_is_read_though_it_has_come_as_json` tries 100,000 floats.
 `a_number_that_an_f32_in_a_tagged_enum_cannot_hold_is_a_bad_reply`, `no_float_rounds_in_any_part_that_serde_copies` and two more fail without the check of copied parts.
+`a_copied_f32_that_is_never_serialized_rounds_no_number` was an expected failure. It and `no_float_rounds_in_a_copied_part_that_is_hidden_as_a_whole` fail without the second decoding, and `all_that_fits_a_copied_part_is_read_though_it_is_never_serialized` holds the other side.
 
 ## Attempts to break it
 

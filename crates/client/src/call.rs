@@ -77,7 +77,7 @@ impl Reply {
     /// most of `f64` in an `f32`.
     ///
     /// `R` is `Serialize` because serde rounds the numbers of a tagged, untagged or flattened part where no decoder can see it,
-    /// so only the result can show that. A float there that `R` does not serialize as one is not checked.
+    /// so only the result can show that. Each large number there that `R` reads and does not serialize costs another decoding.
     pub fn decode<R: DeserializeOwned + Serialize>(&self) -> Result<R, Error> {
         exact::decode(&self.0).map_err(|error| Error::BadReply(error.to_string()))
     }
@@ -244,10 +244,16 @@ mod tests {
         assert_refused::<Prize<Vec<f32>>>(Prize::Gold { amount });
     }
 
-    /// A known bug: `journal/bugs/csharp-rounds-a-widened-float.md`.
+    /// It reads a `T`, and writes nothing of it.
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(bound(serialize = ""))]
+    struct Hidden<T> {
+        #[serde(skip_serializing)]
+        amount: T,
+    }
+
     #[test]
-    #[should_panic(expected = "it was rounded")]
-    fn known_bug_a_copied_f32_that_is_never_serialized_rounds_no_number() {
+    fn a_copied_f32_that_is_never_serialized_rounds_no_number() {
         #[derive(Debug, Serialize, Deserialize)]
         #[serde(tag = "is")]
         enum Hidden {
@@ -257,5 +263,35 @@ mod tests {
             },
         }
         assert_refused::<Hidden>(Prize::Gold { amount: 1_000_000_031.0_f64 });
+    }
+
+    fn amount<T>(it: T) -> BTreeMap<&'static str, T> {
+        [("amount", it)].into()
+    }
+
+    #[test]
+    fn no_float_rounds_in_a_copied_part_that_is_hidden_as_a_whole() {
+        #[derive(Debug, Serialize, Deserialize)]
+        struct Lenient {
+            #[serde(flatten, skip_serializing)]
+            _rest: Option<Hidden<f32>>,
+        }
+        let (tagged, untagged, flat) = copies(1_000_000_031_u64);
+        assert_refused::<Hidden<Prize<f32>>>(amount(&tagged));
+        assert_refused::<Hidden<Loose<f32>>>(amount(untagged));
+        assert_refused::<Hidden<Flat<Vec<Option<f32>>>>>(amount(flat));
+        assert_refused::<Lenient>(amount(1_000_000_031));
+        assert_refused::<Hidden<Prize<f64>>>(amount(Prize::Gold { amount: u64::MAX }));
+        // Neither the same number elsewhere nor a sound one before it hides it.
+        assert_refused::<(u64, Hidden<Prize<f32>>)>((1_000_000_031, amount(tagged)));
+        assert_refused::<Hidden<Prize<(u64, f32)>>>(amount(Prize::Gold { amount: (u64::MAX, 16_777_217) }));
+    }
+
+    #[test]
+    fn all_that_fits_a_copied_part_is_read_though_it_is_never_serialized() {
+        let all = (1.0_f64 / 3.0, 1.0_f32 / 3.0, u64::MAX, u64::MAX as f64, 16_777_217, 16_777_216.0_f32);
+        assert_eq!(read(&amount(copies(all))), Ok(Hidden { amount: copies(all) }));
+        let (sent, narrow) = (copies((0.1_f64, 16_777_217)), copies((0.1_f32, 16_777_217.0_f64)));
+        assert_eq!(read(&amount(sent)), Ok(Hidden { amount: narrow }));
     }
 }

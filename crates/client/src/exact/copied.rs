@@ -11,8 +11,15 @@ thread_local! {
     /// The length of `NUMBERS`, which is cheaper to read by itself.
     static COUNT: Cell<usize> = const { Cell::new(0) };
     static NUMBERS: RefCell<Vec<Number>> = const { RefCell::new(Vec::new()) };
-    /// For each place in `NUMBERS`, whether the type gets another number.
-    static REPLACED: RefCell<Vec<bool>> = const { RefCell::new(Vec::new()) };
+    /// For each place in `NUMBERS`, what the type gets instead.
+    static REPLACED: RefCell<Vec<Option<StandIn>>> = const { RefCell::new(Vec::new()) };
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum StandIn {
+    Neighbour(f32),
+    /// See [`super::probe`].
+    Probe,
 }
 
 #[inline]
@@ -27,23 +34,21 @@ pub(super) fn take_from(first: usize) -> Vec<Number> {
 
 /// Gives what to pass on in the number's place, if anything.
 #[inline]
-pub(super) fn note(number: Number) -> Option<f32> {
+pub(super) fn note(number: Number) -> Option<StandIn> {
     if number.is(number.narrow().into()) { None } else { push(number) }
 }
 
 #[cold]
-fn push(number: Number) -> Option<f32> {
+fn push(number: Number) -> Option<StandIn> {
     NUMBERS.with_borrow_mut(|numbers| numbers.push(number));
-    let (place, narrow) = (COUNT.replace(count() + 1), number.narrow());
-    // The next `f32` towards zero, which fits wherever the number does.
-    let other = || if narrow == 0.0 { f32::MIN_POSITIVE } else { f32::from_bits(narrow.to_bits() - 1) };
-    REPLACED.with_borrow(|replaced| replaced.get(place) == Some(&true)).then(other)
+    let place = COUNT.replace(count() + 1);
+    REPLACED.with_borrow(|replaced| replaced.get(place).copied().flatten())
 }
 
 /// `which` has an entry for each number that `read` will note.
-pub(super) fn replacing<T>(which: &[bool], read: impl FnOnce() -> T) -> T {
+pub(super) fn replacing<T>(which: &[Option<StandIn>], read: impl FnOnce() -> T) -> T {
     /// Also after a panic, or the thread's next value would get false numbers.
-    struct Restore(usize, Vec<bool>);
+    struct Restore(usize, Vec<Option<StandIn>>);
 
     impl Drop for Restore {
         fn drop(&mut self) {
@@ -52,6 +57,6 @@ pub(super) fn replacing<T>(which: &[bool], read: impl FnOnce() -> T) -> T {
         }
     }
 
-    let _restore = Restore(count(), REPLACED.replace([&vec![false; count()], which].concat()));
+    let _restore = Restore(count(), REPLACED.replace([&vec![None; count()], which].concat()));
     read()
 }

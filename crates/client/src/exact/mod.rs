@@ -2,18 +2,20 @@
 //!
 //! Where a type asks the decoder for a float, [`reading`] refuses the number at once. But serde copies a tagged, untagged or
 //! flattened part, and casts its numbers out of sight. So the numbers in such a part that a float would round are [`copied`] here too,
-//! and if there were any, the result is asked for its [`floats`].
+//! and if there were any, the result is asked which numbers it has [`written`]. One that has not come back gets a [`probe`].
 
 mod copied;
-mod floats;
+mod probe;
 mod reading;
+mod written;
 
 use rmp_serde::decode::Error;
 use serde::Serialize;
 use serde::de::{DeserializeOwned, Error as _};
 
-use self::floats::{Float, Floats};
+use self::copied::StandIn;
 use self::reading::Exact;
+use self::written::{Exactly, Written};
 
 #[inline]
 pub(crate) fn decode<R: DeserializeOwned + Serialize>(bytes: &[u8]) -> Result<R, Error> {
@@ -24,11 +26,9 @@ pub(crate) fn decode<R: DeserializeOwned + Serialize>(bytes: &[u8]) -> Result<R,
 
 #[inline(always)]
 fn read<R: DeserializeOwned>(bytes: &[u8]) -> Result<R, Error> {
-    R::deserialize(Exact(&mut rmp_serde::Deserializer::from_read_ref(bytes)))
+    R::deserialize(Exact(&mut rmp_serde::Deserializer::from_read_ref(bytes))).map_err(|it| it.0)
 }
 
-/// That a number's rounding is in the value proves nothing, since another field may have been sent just that.
-/// But if it goes when the number is replaced, it came from the number.
 #[cold]
 fn check<R: DeserializeOwned + Serialize>(
     value: Result<R, Error>,
@@ -36,22 +36,64 @@ fn check<R: DeserializeOwned + Serialize>(
     bytes: &[u8],
 ) -> Result<R, Error> {
     let value = value?;
-    let floats = Floats::of(&value)?;
-    let found = |number: &Number| number.roundings().filter(|&it| floats.count(it) > 0);
-    let suspects = Vec::from_iter(numbers.iter().map(|it| found(it).next().is_some() && !it.names_an_f32()));
-    if !suspects.contains(&true) {
-        return Ok(value);
+    let written = Written::of(&value)?;
+    let sent = Written::of(&rmp_serde::from_slice::<rmpv::Value>(bytes)?)?;
+    // Another field may have been sent the same number, so all of them must be there.
+    let is_missing = |it: &Number| it.count_in(&written) < it.count_in(&sent) && !it.names_an_f32();
+    let missing = Vec::from_iter(numbers.iter().copied().enumerate().filter(|(_, it)| is_missing(it)));
+    match rounded_in_sight::<R>(&missing, &written, bytes).or_else(|| rounded_unseen::<R>(&missing, bytes)) {
+        Some((number, float)) => Err(Error::custom(format_args!("an `{float}` cannot hold {number}"))),
+        None => Ok(value),
     }
-    let other = copied::replacing(&suspects, || read::<R>(bytes));
+}
+
+/// A copied number, after its place among those.
+type Placed = (usize, Number);
+/// A number, and the name of a float that has rounded it.
+type Rounded = (Number, &'static str);
+
+fn read_replacing<R: DeserializeOwned>(
+    numbers: &[Placed],
+    stand_in: fn(Number) -> StandIn,
+    bytes: &[u8],
+) -> Result<R, Error> {
+    let mut which = vec![None; numbers.last().map_or(0, |(place, _)| place + 1)];
+    numbers.iter().for_each(|&(place, number)| which[place] = Some(stand_in(number)));
+    copied::replacing(&which, || read(bytes))
+}
+
+/// That a number's rounding is in the value proves nothing, since another field may have been sent just that.
+/// But if it goes when the number is replaced, it came from the number, by whatever way.
+fn rounded_in_sight<R: DeserializeOwned + Serialize>(
+    missing: &[Placed],
+    written: &Written,
+    bytes: &[u8],
+) -> Option<Rounded> {
+    let is_there = |number: Number| number.roundings().any(|(it, _)| written.count(it) > 0);
+    let suspects = Vec::from_iter(missing.iter().copied().filter(|&(_, number)| is_there(number)));
+    if suspects.is_empty() {
+        return None;
+    }
+    let other = read_replacing::<R>(&suspects, |it| StandIn::Neighbour(it.neighbour()), bytes);
     // A type that takes no other number cannot be cleared.
-    let others = other.and_then(|other| Floats::of(&other)).unwrap_or_default();
-    let suspects = numbers.iter().zip(&suspects).filter(|(_, is_suspect)| **is_suspect);
-    for (number, _) in suspects {
-        if let Some(float) = found(number).find(|&it| others.count(it) < floats.count(it)) {
-            return Err(Error::custom(format_args!("an `{}` cannot hold {number}", float.name())));
-        }
+    let others = other.and_then(|other| Written::of(&other)).unwrap_or_default();
+    suspects.iter().find_map(|&(_, number)| {
+        let gone = number.roundings().find(|&(it, _)| others.count(it) < written.count(it));
+        gone.map(|(_, float)| (number, float))
+    })
+}
+
+/// Numbers that the type ignores take one decoding together. If it reads any, each takes one, since an error ends a decoding.
+fn rounded_unseen<R: DeserializeOwned>(missing: &[Placed], bytes: &[u8]) -> Option<Rounded> {
+    let wanted_for =
+        |numbers| probe::wanted_during(|| _ = read_replacing::<R>(numbers, |_| StandIn::Probe, bytes));
+    if missing.is_empty() || wanted_for(missing).is_empty() {
+        return None;
     }
-    Ok(value)
+    missing.chunks(1).find_map(|one| {
+        let (number, wanted) = (one[0].1, wanted_for(one));
+        number.roundings().find(|(_, float)| wanted.iter().any(|it| it == float)).map(|(_, it)| (number, it))
+    })
 }
 
 /// As it was sent.
@@ -91,10 +133,27 @@ impl Number {
         }
     }
 
-    /// For a number that is no `f32`.
-    fn roundings(self) -> impl Iterator<Item = Float> {
-        let wide = (!self.is(self.wide())).then(|| Float::Wide(self.wide().to_bits()));
-        [Float::Narrow(self.narrow().to_bits())].into_iter().chain(wide)
+    /// For a number that is no `f32`. Each comes with the name of its type.
+    fn roundings(self) -> impl Iterator<Item = (Exactly, &'static str)> {
+        let wide = (!self.is(self.wide())).then(|| (Exactly::Wide(self.wide().to_bits()), "f64"));
+        [(Exactly::Narrow(self.narrow().to_bits()), "f32")].into_iter().chain(wide)
+    }
+
+    /// The next `f32` towards zero, which fits wherever the number does.
+    fn neighbour(self) -> f32 {
+        let narrow = self.narrow();
+        if narrow == 0.0 { f32::MIN_POSITIVE } else { f32::from_bits(narrow.to_bits() - 1) }
+    }
+
+    /// As an integer or as an `f64`.
+    fn count_in(self, written: &Written) -> usize {
+        let whole = match self {
+            Number::Signed(it) => Some(it.into()),
+            Number::Unsigned(it) => Some(it.into()),
+            Number::Real(it) => Some(it as i128).filter(|&whole| whole as f64 == it),
+        };
+        let wide = self.is(self.wide()).then(|| Exactly::Wide(self.wide().to_bits()));
+        whole.map(Exactly::Whole).into_iter().chain(wide).map(|it| written.count(it)).sum()
     }
 
     /// Whether it is how JSON writes the `f32` that it rounds to.

@@ -6,7 +6,9 @@ use serde::de::{
     DeserializeSeed, Deserializer, EnumAccess, Error, MapAccess, SeqAccess, VariantAccess, Visitor,
 };
 
-use super::{Number, as_f32, copied};
+use super::copied::{self, StandIn};
+use super::probe::{PROBE, Watched};
+use super::{Number, as_f32};
 
 /// Acts as any of the pieces that serde passes between a format and a type.
 pub(super) struct Exact<T>(pub T);
@@ -72,13 +74,13 @@ macro_rules! wrap {
     ($bound:ident: $($method:ident($($name:ident: $type:ty),*))*) => {$(
         #[inline]
         fn $method<N: $bound<'de>>(self, $($name: $type,)* next: N) -> Result<N::Value, Self::Error> {
-            self.0.$method($($name,)* Exact(next))
+            self.0.$method($($name,)* Exact(next)).map_err(Watched)
         }
     )*};
 }
 
 impl<'de, D: Deserializer<'de>> Deserializer<'de> for Exact<D> {
-    type Error = D::Error;
+    type Error = Watched<D::Error>;
 
     wrap! {
         Visitor: deserialize_ignored_any() deserialize_identifier() deserialize_bool()
@@ -95,18 +97,18 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Exact<D> {
     }
 
     #[inline]
-    fn deserialize_any<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, D::Error> {
-        self.0.deserialize_any(Any(inner))
+    fn deserialize_any<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, Self::Error> {
+        self.0.deserialize_any(Any(inner)).map_err(Watched)
     }
 
     #[inline]
-    fn deserialize_f32<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, D::Error> {
-        self.0.deserialize_f32(Float { inner, is_narrow: true })
+    fn deserialize_f32<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, Self::Error> {
+        self.0.deserialize_f32(Float { inner, is_narrow: true }).map_err(Watched)
     }
 
     #[inline]
-    fn deserialize_f64<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, D::Error> {
-        self.0.deserialize_f64(Float { inner, is_narrow: false })
+    fn deserialize_f64<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, Self::Error> {
+        self.0.deserialize_f64(Float { inner, is_narrow: false }).map_err(Watched)
     }
 
     fn is_human_readable(&self) -> bool {
@@ -132,7 +134,7 @@ macro_rules! visit_the_rest {
     ($($method:ident($access:ident))+) => {$(
         #[inline]
         fn $method<A: $access<'de>>(self, inside: A) -> Result<V::Value, A::Error> {
-            self.0.$method(Exact(inside))
+            self.0.$method(Exact(inside)).map_err(|it| it.0)
         }
     )*};
 }
@@ -142,7 +144,11 @@ macro_rules! visit_numbers {
     ($($method:ident($type:ty $(, $kind:ident)?))*) => {$(
         #[inline]
         fn $method<E: Error>(self, sent: $type) -> Result<V::Value, E> {
-            $(let sent = copied::note(Number::$kind(sent.into())).map_or(sent, |other| other as $type);)?
+            $(match copied::note(Number::$kind(sent.into())) {
+                Some(StandIn::Neighbour(other)) => return self.0.$method(other as $type),
+                Some(StandIn::Probe) => return self.0.visit_bytes(PROBE),
+                None => {}
+            })?
             self.0.$method(sent)
         }
     )*};
@@ -169,16 +175,19 @@ impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for Exact<S> {
 
     #[inline]
     fn deserialize<D: Deserializer<'de>>(self, from: D) -> Result<S::Value, D::Error> {
-        self.0.deserialize(Exact(from))
+        self.0.deserialize(Exact(from)).map_err(|it| it.0)
     }
 }
 
 impl<'de, A: SeqAccess<'de>> SeqAccess<'de> for Exact<A> {
-    type Error = A::Error;
+    type Error = Watched<A::Error>;
 
     #[inline]
-    fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
-        self.0.next_element_seed(Exact(seed))
+    fn next_element_seed<S: DeserializeSeed<'de>>(
+        &mut self,
+        seed: S,
+    ) -> Result<Option<S::Value>, Self::Error> {
+        self.0.next_element_seed(Exact(seed)).map_err(Watched)
     }
 
     #[inline]
@@ -188,16 +197,16 @@ impl<'de, A: SeqAccess<'de>> SeqAccess<'de> for Exact<A> {
 }
 
 impl<'de, A: MapAccess<'de>> MapAccess<'de> for Exact<A> {
-    type Error = A::Error;
+    type Error = Watched<A::Error>;
 
     #[inline]
-    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
-        self.0.next_key_seed(Exact(seed))
+    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, Self::Error> {
+        self.0.next_key_seed(Exact(seed)).map_err(Watched)
     }
 
     #[inline]
-    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, A::Error> {
-        self.0.next_value_seed(Exact(seed))
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, Self::Error> {
+        self.0.next_value_seed(Exact(seed)).map_err(Watched)
     }
 
     #[inline]
@@ -207,20 +216,23 @@ impl<'de, A: MapAccess<'de>> MapAccess<'de> for Exact<A> {
 }
 
 impl<'de, A: EnumAccess<'de>> EnumAccess<'de> for Exact<A> {
-    type Error = A::Error;
+    type Error = Watched<A::Error>;
     type Variant = Exact<A::Variant>;
 
     #[inline]
-    fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<(S::Value, Self::Variant), A::Error> {
-        self.0.variant_seed(seed).map(|(name, contents)| (name, Exact(contents)))
+    fn variant_seed<S: DeserializeSeed<'de>>(
+        self,
+        seed: S,
+    ) -> Result<(S::Value, Self::Variant), Self::Error> {
+        self.0.variant_seed(seed).map(|(name, contents)| (name, Exact(contents))).map_err(Watched)
     }
 }
 
 impl<'de, A: VariantAccess<'de>> VariantAccess<'de> for Exact<A> {
-    type Error = A::Error;
+    type Error = Watched<A::Error>;
 
-    fn unit_variant(self) -> Result<(), A::Error> {
-        self.0.unit_variant()
+    fn unit_variant(self) -> Result<(), Self::Error> {
+        self.0.unit_variant().map_err(Watched)
     }
 
     wrap! { DeserializeSeed: newtype_variant_seed() }

@@ -1,43 +1,47 @@
-//! The floats in a value, found by having it serialize itself. Nothing is written.
+//! The numbers in a value, found by having it serialize itself. Nothing is written.
 
 use rmp_serde::decode::Error;
 use serde::de::Error as _;
 use serde::ser::{self, Serialize, Serializer};
 
-/// By its bits.
+/// A float goes by its bits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Float {
+pub(super) enum Exactly {
     Narrow(u32),
     Wide(u64),
-}
-
-impl Float {
-    pub fn name(self) -> &'static str {
-        if matches!(self, Float::Narrow(_)) { "f32" } else { "f64" }
-    }
+    Whole(i128),
 }
 
 /// Sorted.
 #[derive(Default)]
-pub(super) struct Floats(Vec<Float>);
+pub(super) struct Written(Vec<Exactly>);
 
-impl Floats {
-    pub fn of(value: &impl Serialize) -> Result<Floats, Error> {
-        let mut floats = Floats::default();
-        value.serialize(&mut floats).map_err(|why| {
+impl Written {
+    pub fn of(value: &impl Serialize) -> Result<Written, Error> {
+        let mut written = Written::default();
+        value.serialize(&mut written).map_err(|why| {
             Error::custom(format_args!("its type must be serialized to check its numbers: {why}"))
         })?;
-        floats.0.sort_unstable();
-        Ok(floats)
+        written.0.sort_unstable();
+        Ok(written)
     }
 
-    pub fn count(&self, float: Float) -> usize {
-        self.0.partition_point(|&it| it <= float) - self.0.partition_point(|&it| it < float)
+    pub fn count(&self, number: Exactly) -> usize {
+        self.0.partition_point(|&it| it <= number) - self.0.partition_point(|&it| it < number)
     }
 }
 
 type Outcome<T = ()> = Result<T, rmp_serde::encode::Error>;
 type Name = &'static str;
+
+macro_rules! keep {
+    ($($method:ident($number:ident: $type:ty) $kind:ident($kept:expr);)*) => {$(
+        fn $method(self, $number: $type) -> Outcome {
+            self.0.push(Exactly::$kind($kept));
+            Ok(())
+        }
+    )*};
+}
 
 macro_rules! pass_over {
     ($($method:ident($($type:ty),*))*) => {$(
@@ -65,18 +69,17 @@ macro_rules! open {
     )*};
 }
 
-impl Serializer for &mut Floats {
+impl Serializer for &mut Written {
     type Ok = ();
     type Error = rmp_serde::encode::Error;
 
-    fn serialize_f32(self, it: f32) -> Outcome {
-        self.0.push(Float::Narrow(it.to_bits()));
-        Ok(())
-    }
-
-    fn serialize_f64(self, it: f64) -> Outcome {
-        self.0.push(Float::Wide(it.to_bits()));
-        Ok(())
+    keep! {
+        serialize_f32(it: f32) Narrow(it.to_bits());
+        serialize_f64(it: f64) Wide(it.to_bits());
+        serialize_i32(it: i32) Whole(it.into());
+        serialize_i64(it: i64) Whole(it.into());
+        serialize_u32(it: u32) Whole(it.into());
+        serialize_u64(it: u64) Whole(it.into());
     }
 
     fn is_human_readable(&self) -> bool {
@@ -85,8 +88,8 @@ impl Serializer for &mut Floats {
 
     pass_over! {
         serialize_bool(bool) serialize_char(char) serialize_str(&str) serialize_bytes(&[u8])
-        serialize_i8(i8) serialize_i16(i16) serialize_i32(i32) serialize_i64(i64) serialize_i128(i128)
-        serialize_u8(u8) serialize_u16(u16) serialize_u32(u32) serialize_u64(u64) serialize_u128(u128)
+        serialize_i8(i8) serialize_i16(i16) serialize_i128(i128)
+        serialize_u8(u8) serialize_u16(u16) serialize_u128(u128)
         serialize_none() serialize_unit() serialize_unit_struct(Name) serialize_unit_variant(Name, u32, Name)
     }
 
@@ -105,7 +108,7 @@ impl Serializer for &mut Floats {
 
 macro_rules! take_parts {
     ($($parts:ident: $($method:ident($($type:ty)?))+;)*) => {$(
-        impl ser::$parts for &mut Floats {
+        impl ser::$parts for &mut Written {
             type Ok = ();
             type Error = rmp_serde::encode::Error;
 
