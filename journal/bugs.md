@@ -104,6 +104,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 | bug | how it showed |
 |---|---|
+| [erasure-misses-format-7](bugs/erasure-misses-format-7.md) | An erasure ended, and the reply to a read that 0.2 had stored still held the account's events |
 | [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#in-floats-that-are-never-serialized) | The Rust client read 1000000031 as 1e9, in a tagged enum that did not serialize that field |
 | [shared-queries-count-at-each-gateway](bugs/shared-queries-count-at-each-gateway.md) | With eight gateways, honest players lost watches at an eighth of the limit |
 | [left-flag-drops-a-live-field](bugs/left-flag-drops-a-live-field.md) | With `--drop-fields` left on, a build lost a field that it had |

@@ -43,6 +43,11 @@ const MENDERS: [(&str, Mender); 10] = [
 /// Stands for the kinds of all spaces' eyes.
 const EYES: &str = "@eye:*";
 
+/// The kinds of all that can be mended. One that ends in `*` stands for all that begin like it.
+pub fn mended_kinds() -> impl Iterator<Item = &'static str> {
+    MENDERS.into_iter().map(|(kind, _)| kind)
+}
+
 #[derive(Deserialize)]
 struct Suspects {
     keys: Vec<Key>,
@@ -55,7 +60,7 @@ fn mend(tx: &mut Tx<'_>, Suspects { keys, read_as }: Suspects) -> Result<()> {
     let mender_of = |key: &Key| {
         let own = Eye::space_of(key).map_or(key.kind(), |_| EYES);
         MENDERS.iter().find(|(kind, _)| *kind == own).map(|&(_, mender)| mender).ok_or_else(|| {
-            let kinds = MENDERS.map(|(kind, _)| kind).join(", ");
+            let kinds = Vec::from_iter(mended_kinds()).join(", ");
             reject!(code = code::BAD_ARGUMENTS, "{key} cannot be mended: only these kinds can: {kinds}")
         })
     };

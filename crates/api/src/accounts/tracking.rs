@@ -28,7 +28,7 @@ pub enum Tracking {
     Begin {},
     /// Deals with these objects, of the [`Unsigned::kinds`]. They must have been looked for after the beginning.
     Visit(Vec<Key>),
-    /// All have been visited.
+    /// All have been visited, and all that format 7 may have left has been [mended](crate::host::MEND).
     End(Unsigned),
 }
 

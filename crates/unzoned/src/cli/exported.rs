@@ -26,15 +26,28 @@ pub(super) struct WithExported {
 pub(super) struct Mend {
     #[command(flatten)]
     exported: WithExported,
+    #[command(flatten)]
+    readers: Readers,
+}
+
+#[derive(clap::Args)]
+pub(super) struct Readers {
     /// The operators as whom events were read. Only their ids and sessions lose replies that look like batches of events
     #[arg(long, value_name = "NAME")]
     read_as: Vec<String>,
 }
 
+impl Readers {
+    /// The arguments of [`MEND`].
+    pub fn mending(&self, keys: &[impl Serialize]) -> Value {
+        json!({"keys": keys, "read_as": self.read_as})
+    }
+}
+
 impl Mend {
     pub fn run(self) -> anyhow::Result<()> {
         let report = |count| say!("Checked {count} objects, and mended any that needed it");
-        self.exported.run(MEND, |keys| json!({"keys": keys, "read_as": self.read_as}), "@outbox", report)
+        self.exported.run(MEND, |keys| self.readers.mending(keys), "@outbox", report)
     }
 }
 

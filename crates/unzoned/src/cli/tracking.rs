@@ -1,15 +1,15 @@
-//! `track-accounts` has everything put on its account's lists, and then tells erasures that those are whole.
+//! `track-accounts` has everything put on its account's lists, mends what format 7 has left, and then tells erasures that those are whole.
 
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use serde_json::json;
-use unzoned_api::host::{TRACK_ACCOUNTS, Tracking};
+use serde_json::{Value, json};
+use unzoned_api::host::{MEND, TRACK_ACCOUNTS, Tracking, mended_kinds};
 use unzoned_api::{Key, Unsigned, code};
 use unzoned_backup::{Keys, PageStart, Plan, list};
 use unzoned_client::{Client, Error};
 
-use super::exported::{KEYS_PER_TASK, send};
+use super::exported::{KEYS_PER_TASK, Readers, send};
 use super::login::Login;
 use super::sweep::KEYS_PER_LIST;
 use super::target::Target;
@@ -24,6 +24,8 @@ pub(super) struct TrackAccounts {
     /// What becomes of messages and events that name no account
     #[arg(long, value_name = "WHAT")]
     unsigned: Choice,
+    #[command(flatten)]
+    readers: Readers,
     #[command(flatten)]
     login: Login,
     #[command(flatten)]
@@ -49,21 +51,29 @@ impl TrackAccounts {
             Choice::Keep => Unsigned::Keep,
         };
         world.play(begin)?;
-        let mut visited = 0;
-        for kind in unsigned.kinds() {
-            let mut after = None;
+        let visit_all = |kind: &str, task: &str, args: &dyn Fn(&[Key]) -> Value| {
+            let keys =
+                kind.strip_suffix('*').map_or(Keys::OfKind(kind.into()), |it| Keys::WithPrefix(it.into()));
+            let (mut after, mut visited) = (None, 0);
             loop {
-                let listing =
-                    list(remote, &plan, Keys::OfKind(kind.into()), PageStart::After(after), KEYS_PER_LIST);
+                let listing = list(remote, &plan, keys.clone(), PageStart::After(after), KEYS_PER_LIST);
                 let mut listing = remote.run(listing).context("cannot list")?;
-                (world.play(async |client: &Client| visit(client, &listing.keys).await))
+                (world.play(async |client: &Client| visit(client, task, args, &listing.keys).await))
                     .context("it has stopped, and erasures go on waiting: run it again")?;
                 visited += listing.keys.len();
                 after = listing.keys.pop();
                 if !listing.more {
-                    break;
+                    return anyhow::Ok(visited);
                 }
             }
+        };
+        let mut visited = 0;
+        // First, since it may stop to ask for the readers.
+        for kind in mended_kinds() {
+            visited += visit_all(kind, MEND, &|keys| self.readers.mending(keys))?;
+        }
+        for kind in unsigned.kinds() {
+            visited += visit_all(kind, TRACK_ACCOUNTS, &|keys| json!({"visit": keys}))?;
         }
         world.play(async |it: &Client| {
             Ok(it.call::<(), _>(TRACK_ACCOUNTS, &Tracking::End(unsigned)).await?)
@@ -87,9 +97,14 @@ async fn begin(client: &Client) -> anyhow::Result<()> {
     }
 }
 
-async fn visit(client: &Client, keys: &[Key]) -> anyhow::Result<()> {
+async fn visit(
+    client: &Client,
+    task: &str,
+    args: &dyn Fn(&[Key]) -> Value,
+    keys: &[Key],
+) -> anyhow::Result<()> {
     for keys in keys.chunks(KEYS_PER_TASK) {
-        send::<_, ()>(client, TRACK_ACCOUNTS, |keys| json!({"visit": keys}), keys).await?;
+        send::<_, ()>(client, task, args, keys).await?;
     }
     Ok(())
 }

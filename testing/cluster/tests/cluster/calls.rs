@@ -14,6 +14,7 @@ use unzoned_e2e::payments::Payments;
 use unzoned_e2e::{Cluster, Crash, Program, Socket, until};
 
 use crate::backups::text_of_a_backup;
+use crate::shop::{begin_erasure, end_erasure};
 use crate::{call, is_unavailable, rejection};
 
 const SHOP: &str = env!("CARGO_BIN_EXE_shop");
@@ -369,6 +370,28 @@ async fn mend_removes_the_batches_that_are_on_no_list_and_no_other_reply() {
         !is_in_a_backup(&cluster, "stall of annabel").await,
         "a batch that was read afresh is on no list"
     );
+}
+
+#[tokio::test]
+async fn an_erasure_does_not_end_while_a_batch_that_is_on_no_list_is_kept() {
+    let cluster = Cluster::new(SHOP);
+    cluster.up_command(&["--nodes", "1"]).env("SHOP_UNTRACKED", Some("1")).succeeds().await;
+    let old = Client::open(cluster.options(0, "dev-operator:old")).await.unwrap();
+    send_with_an_id(&old, "unlisted_batch", &json!({"key": "stall of bertrand"}), "sunday").await;
+    drop(old);
+    cluster.down().await;
+    cluster.up(&[]).await;
+
+    let op = Client::open(cluster.options(0, "dev-operator:op")).await.unwrap();
+    begin_erasure(&cluster, &op, "bertrand").await;
+    let track =
+        || cluster.command(&["track-accounts", "--cluster", "DIR", "--as", "op", "--unsigned", "keep"]);
+    track().fails_saying(&["operator#old", "--read-as"]).await;
+    assert!(is_in_a_backup(&cluster, "stall of bertrand").await);
+    assert!(call::<bool>(&op, "is_being_erased", json!({"account": "bertrand"})).await);
+    track().args(&["--read-as", "old"]).succeeds().await;
+    end_erasure(&op, "bertrand").await;
+    assert!(!is_in_a_backup(&cluster, "stall of bertrand").await, "a batch is still on no list");
 }
 
 #[tokio::test]

@@ -1,5 +1,5 @@
 //! The game of `unzoned-shop`. `SHOP_PAYMENTS` and `SHOP_MIRROR` are the URLs of the services that it lists.
-//! With `SHOP_UNTRACKED` it has only the tasks to be timed and those of this file, and tracks no accounts. With `SHOP_PATIENT` a try may take
+//! With `SHOP_UNTRACKED` it has only the tasks to be timed, `unlisted_batch` and those of this file, and tracks no accounts. With `SHOP_PATIENT` a try may take
 //! minutes. With `SHOP_KEYED` the keys of its sales are accounts.
 
 mod loads;
@@ -44,6 +44,7 @@ fn main() -> ExitCode {
     // A game is known by the crate of its first task.
     let untracked =
         Game::new().task(unzoned_shop::accounts::note).service("payments", service("SHOP_PAYMENTS"));
+    let untracked = untracked.operator(unzoned_shop::accounts::unlisted_batch);
     let game = if std::env::var_os("SHOP_UNTRACKED").is_some() { untracked } else { shop };
     loads::add_to(game.task(ping).task(pong_later).scheduled(pong)).main()
 }
