@@ -27,7 +27,7 @@ Strings, `(Reverse<i64>, Ref)`, a tuple of nine odd types, a `u32` that became a
 A reordered `(enum, u32)` never gave `None`. On two leaves of format 8, over half of its lookups were right and the rest were refused.
 
 The runs were repeated with the mended check, on 112 maps, with a renamed variant and a part that refuses every sample besides. No entry vanished.
-One rollback is [still refused](bugs/changed-key-hides-entries.md#what-is-left): that of a `Map` whose key has no samples, once a newer variant is stored.
+One rollback is [still refused](bugs/changed-key-hides-entries.md#what-ac1c0aa7-left): that of a `Map` whose key has no samples, once a newer variant is stored.
 
 **Sweeps, on three nodes.** Four ways to take a guard and change nothing stored 40 of 40 new versions and 40 of 40 added fields, through a `kill -9` of all nodes.
 

@@ -6,7 +6,7 @@ In each patch, the variable `TRIAL` turns the cure on.
 
 ## A range and a new order
 
-A sorted map's range [misses a key](bugs/changed-key-hides-entries.md#what-is-left) that a hand-written `Ord` has moved into it.
+A sorted map's range [misses a key](bugs/changed-key-hides-entries.md#what-ac1c0aa7-left) that a hand-written `Ord` has moved into it.
 
 Take two builds whose orders differ only at one key. Until a task has read that key, it does the same in both. And Rust does not tell a derived `Ord` from one that is written by hand.
 So a cure must read every key once for each build, for every key type that is the game's own, or else ignore `Ord`, which the games of 92b0118b rely on.

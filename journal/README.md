@@ -51,6 +51,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [130](130-a-declared-revision.md) A declared revision, a stamp, and one comparison
 - [147](147-runaways-take-nothing-from-others.md) Runaways that leak nothing, and take nothing from other players
 - [131](131-changes-from-the-types.md) Finding what changed from the types
+- [746](746-the-compiler-proves-a-keys-order.md) The compiler proves a key's order
 - [307](307-changed-keys.md) Noticing that a key's type has changed
 - [308](308-newer-fields.md) What an older build may do with a value that has a newer field
 - [560](560-the-last-wrong-answers.md) Two wrong answers that no rule could cure

@@ -36,16 +36,29 @@ A moved key that was the first or the last of its leaf left that leaf in order. 
 
 `to_page_through_a_sorted_map_is_refused_whichever_key_a_new_order_has_moved` moves each of 32 keys by four distances. It failed before, at the first.
 
-## What is left
+## What ac1c0aa7 left
 
-**The family is not closed, and no check within a task can close it.** If a new `Ord` moves one key into a range, that key lies in a leaf which the range has no reason to read. `known_bug_a_range_refuses_an_order_that_has_moved_only_one_real_key_into_it` has such a case.
-A lookup can still miss if the old order was hand-written too, or if the key holds a tagged or untagged enum, and so has no samples. So can one in a `Map`, if a hand-written `Serialize` changes for a few values.
+**No check within a task can close the family.** If a new `Ord` moves one key into a range, that key lies in a leaf which the range has no reason to read.
+A lookup could also miss if the old order was hand-written too, or if the key holds a tagged or untagged enum, and so has no samples. So could one in a `Map`, if a hand-written `Serialize` changes for a few values.
 
 | a cure for all | why not |
 |---|---|
 | Each build reads the whole map before it trusts it | [Built](../560-the-last-wrong-answers.md#a-range-and-a-new-order). It passes the test, but a range of a sound map of 33,000 entries is then `too_large`. Every release would stop every large map until a sweep had passed, and a sweep does not know a map's type |
 | A second tree, by hash, that says which keys exist | Not built. It doubles each insertion, and does nothing for ranges |
 | The stored bytes decide the order, and `Ord` does not | Not built. It closes the family, but refuses `Reverse` and every hand-written order, which 92b0118b allows |
+
+## The compiler proves the order
+
+A lookup or a range now compiles only for a key whose order and encoding are derived, down to its last part. `#[map_key]` derives them itself, so a written one conflicts with it. Such a key changes only with its definition, and samples show that.
+[746](../746-the-compiler-proves-a-keys-order.md) has the options and what it costs games. The second search of [the second attempt](#a-second-attempt) could no longer find anything, and is deleted with its test.
+
+The expected failure, a range under an order that has moved one key, no longer compiles. `crates/api/tests/ui/map_keys.rs` pins that error and the others, and its lookups compiled before.
+What can still be written with such a key is a page, and `a_map_of_format_8_is_refused_under_an_order_that_has_moved_only_one_real_key` shows that it is refused.
+
+## What samples cannot show
+
+- A map that was filled under a written order has no note of that. If the derived order that replaces it differs for a few real keys only, those can be missed. The upgrade step is to page through once, which finds them.
+- A root of format 8 has no samples until its first change, and a type with over 32 KiB of them has not all. Only the real keys that a task reads are checked then.
 
 ## Attempts to break it
 

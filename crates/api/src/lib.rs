@@ -96,7 +96,7 @@ pub use task::{Handler, Task};
 pub use timer_handle::TimerHandle;
 pub use tx::Tx;
 pub use unzoned_base::{Key, SLOTS, Slot};
-pub use unzoned_macros::{Codec, Indexable, Object, task};
+pub use unzoned_macros::{Codec, Indexable, Object, map_key, task};
 
 /// The name also stands for the derive of `schemars`. Ours takes the place of that only if this is imported with `*`.
 mod schema_trait {
@@ -109,7 +109,7 @@ pub mod prelude {
     // The derive finds its crate by this name, so a game need not depend on it.
     pub use schemars;
     pub use serde::{Deserialize, Serialize};
-    pub use unzoned_macros::{Codec, Indexable, JsonSchema, task};
+    pub use unzoned_macros::{Codec, Indexable, JsonSchema, map_key, task};
 
     pub use crate::collections::{Map, Page, Queue, RankedMap, SortedMap};
     pub use crate::indexes::{Cursor, Found};
@@ -121,7 +121,7 @@ pub mod prelude {
 /// For the macros' output only.
 #[doc(hidden)]
 pub mod __private {
-    pub use unzoned_macros::remove;
+    pub use unzoned_macros::{DerivedKey, remove};
     pub use {inventory, serde};
 
     pub use crate::__field_default as field_default;

@@ -1,10 +1,11 @@
-//! `#[task]`, and the derives of `Object`, `Codec`, `Indexable` and `JsonSchema`. Games get them from `unzoned::prelude`.
+//! `#[task]`, `#[map_key]`, and the derives of `Object`, `Codec`, `Indexable` and `JsonSchema`. Games get them from `unzoned::prelude`.
 //!
 //! None adds a name to the module that uses it. Their compile errors are pinned in `crates/api/tests/ui`.
 
 mod codec;
 mod index;
 mod json_schema;
+mod map_key;
 mod object;
 mod shape;
 mod task;
@@ -27,6 +28,24 @@ pub fn task(options: TokenStream, function: TokenStream) -> TokenStream {
         .and_then(|function| task::expand(options.into(), function))
         .unwrap_or_else(Error::into_compile_error)
         .into()
+}
+
+/// Lets a map look for keys of this type. Put it before any `#[derive]`.
+///
+/// It derives `Clone`, `Serialize`, `Deserialize`, `Ord` and what that needs, so that none can be written by hand. Your own derives may
+/// name them too. Each field must be a key, and serde's attributes may only rename.
+///
+/// `#[map_key(unsorted)]` is for a `Map` only. It leaves equality and order to you, and allows floats.
+#[proc_macro_attribute]
+pub fn map_key(options: TokenStream, item: TokenStream) -> TokenStream {
+    map_key::expand(options.into(), parse_macro_input!(item)).unwrap_or_else(Error::into_compile_error).into()
+}
+
+/// For that attribute's output only.
+#[doc(hidden)]
+#[proc_macro_derive(DerivedKey, attributes(sorted_key))]
+pub fn derived_key(item: TokenStream) -> TokenStream {
+    map_key::implement(&parse_macro_input!(item)).into()
 }
 
 /// Lets a type be stored in the world. Its kind is its name in snake case, or `#[object(kind = "...")]`.

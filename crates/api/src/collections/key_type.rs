@@ -3,6 +3,8 @@
 //! A sorted map finds a key by its order, and a `Map` by its encoding. If a release changed either, entries would seem
 //! to be gone. So a root keeps [made-up keys](super::sampler), in order, and a build must put those in the same order and,
 //! for a `Map`, encode them as they are. The real keys of each object that another build has stored are held to the same.
+//!
+//! Samples can stand for all keys only because no code of the game's [orders or encodes them](super::keys).
 
 use std::any::type_name;
 use std::cell::RefCell;
@@ -19,7 +21,6 @@ use serde::{Deserialize, Serialize};
 use super::handle::MAX_KEY_BYTES;
 use super::hashed::HASH_BYTES;
 use super::node::Sortable;
-use super::plain_order::plainly;
 use super::sampler::samples;
 use crate::schema::{Reading, Stamp, Writer};
 use crate::{Storable, encoding, panics};
@@ -41,7 +42,6 @@ pub(super) struct KeyType {
     /// Reads a key, and encodes it again.
     rewrite: fn(&[u8]) -> Option<Vec<u8>>,
     compare: fn(&[u8], &[u8]) -> Option<Ordering>,
-    may_hide_its_order: fn() -> bool,
 }
 
 /// A root's samples fit the type.
@@ -50,8 +50,6 @@ pub(super) struct Fit {
     pub more_samples: Option<Bytes>,
     /// They show all of the type.
     pub is_whole: bool,
-    /// The type orders them as a derived `Ord` would, but may have one of its own that treats a few real keys otherwise.
-    pub may_hide_its_order: bool,
 }
 
 /// An error says what the type does with the stored keys.
@@ -66,7 +64,6 @@ impl KeyType {
                 samples: || encoded_samples::<K>(write_sorted),
                 rewrite: |key| write_sorted(&read_sorted::<K>(key)?),
                 compare: |one, other| Some(read_sorted::<K>(one)?.cmp(&read_sorted(other)?)),
-                may_hide_its_order: may_hide_its_order::<K>,
             }
         }
     }
@@ -79,7 +76,6 @@ impl KeyType {
                 samples: || encoded_samples::<K>(write),
                 rewrite: |key| write(&rmp_serde::from_slice::<K>(key).ok()?),
                 compare: |one, other| Some(one.cmp(other)),
-                may_hide_its_order: || false,
             }
         }
     }
@@ -127,8 +123,7 @@ impl KeyType {
         }
         let (own, is_whole) = panics::attempt(|| Some((self.samples)())).unwrap_or_default();
         let is_whole = is_whole && !stored.is_empty();
-        let may_hide_its_order = panics::attempt(|| Some((self.may_hide_its_order)())).unwrap_or(false);
-        let fit = Fit { more_samples: None, is_whole, may_hide_its_order };
+        let fit = Fit { more_samples: None, is_whole };
         match self.merge(&known, own) {
             Some(all) if all.len() == known.len() => Ok(fit),
             // An older build only lacks some, and a newer one only has more. To do both looks like a rename.
@@ -159,18 +154,6 @@ impl KeyType {
     fn is_ascending(&self, keys: &[Vec<u8>]) -> bool {
         keys.is_sorted_by(|one, next| panics::attempt(|| (self.compare)(one, next)) == Some(Ordering::Less))
     }
-}
-
-/// See [`Fit::may_hide_its_order`]. The order of a type that has no part of the game's cannot have changed unseen.
-fn may_hide_its_order<K: Sortable>() -> bool {
-    let paths = type_name::<K>().split(|it: char| !it.is_alphanumeric() && !"_:".contains(it));
-    let mut crates = paths.filter_map(|path| Some(path.split_once("::")?.0));
-    if crates.all(|it| ["core", "alloc", "bytes"].contains(&it)) {
-        return false;
-    }
-    let mut samples = samples::<K>().0;
-    samples.sort();
-    !samples.is_empty() && samples.iter().map(plainly).is_sorted()
 }
 
 /// Each plain value in these keys, with the way to it.

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use super::handle::{Handle, Keys, impl_handle};
 use super::hashed::{HASH_BYTES, with_hash};
 use super::key_type::KeyType;
+use super::keys::MapKey;
 use super::page::Page;
 use super::sorted_map::SortedMap;
 use super::tree::Tree;
@@ -17,7 +18,7 @@ use crate::{Result, Storable, Tx, code, reject};
 
 /// A map of any size. Once it has many entries, tasks that use different keys seldom conflict.
 ///
-/// Two keys are the same if serde writes them the same.
+/// Two keys are the same if serde writes them the same. To be looked for, a key must be a [`MapKey`].
 ///
 /// ```
 /// # use unzoned_api::prelude::*;
@@ -56,12 +57,18 @@ impl<K: Serialize + DeserializeOwned, V: Storable> Map<K, V> {
     }
 
     /// The key's value, if it has one.
-    pub fn get(&self, tx: &Tx, key: &K) -> Result<Option<V>> {
+    pub fn get(&self, tx: &Tx, key: &K) -> Result<Option<V>>
+    where
+        K: MapKey,
+    {
         self.by_hash().get(tx, &self.hash(key)?)
     }
 
     /// Whether the key has a value.
-    pub fn contains_key(&self, tx: &Tx, key: &K) -> Result<bool> {
+    pub fn contains_key(&self, tx: &Tx, key: &K) -> Result<bool>
+    where
+        K: MapKey,
+    {
         self.by_hash().contains_key(tx, &self.hash(key)?)
     }
 
@@ -71,25 +78,37 @@ impl<K: Serialize + DeserializeOwned, V: Storable> Map<K, V> {
     }
 
     /// Sets the key's value, and returns the one that it had.
-    pub fn insert(&self, tx: &Tx, key: &K, value: V) -> Result<Option<V>> {
+    pub fn insert(&self, tx: &Tx, key: &K, value: V) -> Result<Option<V>>
+    where
+        K: MapKey,
+    {
         self.update(tx, key, |slot| slot.replace(value))
     }
 
     /// Removes the key, and returns its value.
-    pub fn remove(&self, tx: &Tx, key: &K) -> Result<Option<V>> {
+    pub fn remove(&self, tx: &Tx, key: &K) -> Result<Option<V>>
+    where
+        K: MapKey,
+    {
         self.update(tx, key, Option::take)
     }
 
     /// Has `change` set, alter or remove the key's value, and returns what it returns. This waits less
     /// than a `get` followed by an `insert`. Within `change`, any other use of that entry fails with `in_use`.
-    pub fn update<R>(&self, tx: &Tx, key: &K, change: impl FnOnce(&mut Option<V>) -> R) -> Result<R> {
+    pub fn update<R>(&self, tx: &Tx, key: &K, change: impl FnOnce(&mut Option<V>) -> R) -> Result<R>
+    where
+        K: MapKey,
+    {
         let hashed = self.hash(key)?;
         let is_same = |again: &K| self.hash(again).is_ok_and(|again| again == hashed);
         self.by_hash().update_as(tx, &hashed, || self.handle.check_key(key, is_same), change)
     }
 
     /// Removes the key without reading its value, which need not fit `V`. Says whether it was there.
-    pub fn discard(&self, tx: &Tx, key: &K) -> Result<bool> {
+    pub fn discard(&self, tx: &Tx, key: &K) -> Result<bool>
+    where
+        K: MapKey,
+    {
         self.by_hash().discard(tx, &self.hash(key)?)
     }
 
@@ -97,6 +116,7 @@ impl<K: Serialize + DeserializeOwned, V: Storable> Map<K, V> {
     pub fn prefetch<'k>(&self, tx: &Tx, keys: impl IntoIterator<Item = &'k K>) -> Result<()>
     where
         K: 'k,
+        K: MapKey,
     {
         let hashed: Vec<_> = keys.into_iter().map(|key| self.hash(key)).collect::<Result<_>>()?;
         self.by_hash().prefetch(tx, &hashed)
@@ -110,7 +130,7 @@ impl<K: Serialize + DeserializeOwned, V: Storable> Map<K, V> {
 
     fn scan(&self, tx: &Tx, after: Option<&K>, limit: usize) -> Result<Page<K, V>> {
         let after = after.map(|key| self.hash(key)).transpose()?;
-        let Page { entries, next } = self.by_hash().range(..).after(after).page(tx, limit)?;
+        let Page { entries, next } = self.by_hash().page(tx, after, limit)?;
         let entries = entries.into_iter().map(|(hashed, value)| Ok((self.unhash(&hashed)?, value)));
         let next = tx.note_misfit(next.map(|hashed| self.unhash(&hashed)).transpose())?;
         Ok(Page { entries: tx.note_misfit(entries.collect())?, next })

@@ -6,6 +6,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::handle::{Handle, impl_handle};
+use super::keys::SortedKey;
 use super::node::Node;
 use super::sorted_map::SortedMap;
 use super::tree::Tree;
@@ -52,7 +53,10 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
     }
 
     /// How many keys are less than this one, which need not be there. So the first has rank 0.
-    pub fn rank(&self, tx: &Tx, key: &K) -> Result<u64> {
+    pub fn rank(&self, tx: &Tx, key: &K) -> Result<u64>
+    where
+        K: SortedKey,
+    {
         let tree = self.tree(tx, |_| true)?;
         let Some(mut node) = self.counted(&tree)? else { return Ok(0) };
         let mut rank = 0;
@@ -65,7 +69,10 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
     }
 
     /// The key that has this rank, if there are so many.
-    pub fn key_at(&self, tx: &Tx, mut rank: u64) -> Result<Option<K>> {
+    pub fn key_at(&self, tx: &Tx, mut rank: u64) -> Result<Option<K>>
+    where
+        K: SortedKey,
+    {
         let tree = self.tree(tx, |_| true)?;
         let Some(mut node) = self.counted(&tree)?.filter(|root| Some(rank) < root.len()) else {
             return Ok(None);

@@ -7,6 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::handle::{Handle, Keys, impl_handle};
+use super::keys::SortedKey;
 use super::page::Page;
 use super::scan::{self, Span};
 use super::tree::Tree;
@@ -15,6 +16,8 @@ use crate::handles::SORTED_KIND;
 use crate::{Result, Storable, Tx};
 
 /// A map of any size, in the order of its keys. Tasks conflict only if their keys are close together.
+///
+/// To be looked for, a key must be a [`SortedKey`].
 ///
 /// ```
 /// # use unzoned_api::prelude::*;
@@ -57,7 +60,10 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
     }
 
     /// The key's value, if it has one.
-    pub fn get(&self, tx: &Tx, key: &K) -> Result<Option<V>> {
+    pub fn get(&self, tx: &Tx, key: &K) -> Result<Option<V>>
+    where
+        K: SortedKey,
+    {
         self.tree_at(tx, key)?
             .get(key)?
             .map(|bytes| tx.note_misfit(self.handle.decode(tx, &bytes)))
@@ -65,7 +71,10 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
     }
 
     /// Whether the key has a value.
-    pub fn contains_key(&self, tx: &Tx, key: &K) -> Result<bool> {
+    pub fn contains_key(&self, tx: &Tx, key: &K) -> Result<bool>
+    where
+        K: SortedKey,
+    {
         Ok(self.tree_at(tx, key)?.get(key)?.is_some())
     }
 
@@ -75,36 +84,63 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
     }
 
     /// Sets the key's value, and returns the one that it had.
-    pub fn insert(&self, tx: &Tx, key: &K, value: V) -> Result<Option<V>> {
+    pub fn insert(&self, tx: &Tx, key: &K, value: V) -> Result<Option<V>>
+    where
+        K: SortedKey,
+    {
         self.update(tx, key, |slot| slot.replace(value))
     }
 
     /// Removes the key, and returns its value.
-    pub fn remove(&self, tx: &Tx, key: &K) -> Result<Option<V>> {
+    pub fn remove(&self, tx: &Tx, key: &K) -> Result<Option<V>>
+    where
+        K: SortedKey,
+    {
         self.update(tx, key, Option::take)
     }
 
     /// Has `change` set, alter or remove the key's value, and returns what it returns. This waits less
     /// than a `get` followed by an `insert`. Within `change`, any other use of that entry fails with `in_use`.
-    pub fn update<R>(&self, tx: &Tx, key: &K, change: impl FnOnce(&mut Option<V>) -> R) -> Result<R> {
+    pub fn update<R>(&self, tx: &Tx, key: &K, change: impl FnOnce(&mut Option<V>) -> R) -> Result<R>
+    where
+        K: SortedKey,
+    {
         self.update_as(tx, key, || self.handle.check_key(key, |again| again.cmp(key).is_eq()), change)
     }
 
     /// Removes the key without reading its value, which need not fit `V`. Says whether it was there.
-    pub fn discard(&self, tx: &Tx, key: &K) -> Result<bool> {
+    pub fn discard(&self, tx: &Tx, key: &K) -> Result<bool>
+    where
+        K: SortedKey,
+    {
         let tree = self.tree_at(tx, key)?;
         tree.get_to_change(key)?.map_or(Ok(false), |_| tree.put(key, None).map(|()| true))
     }
 
     /// Fetches all that a change to these keys needs, so that the task does not wait for each in turn.
-    pub fn prefetch<'k>(&self, tx: &Tx, keys: impl IntoIterator<Item = &'k K>) -> Result<()> {
+    pub fn prefetch<'k>(&self, tx: &Tx, keys: impl IntoIterator<Item = &'k K>) -> Result<()>
+    where
+        K: SortedKey,
+    {
         self.tree(tx, |_| false)?.prefetch(&Vec::from_iter(keys))
     }
 
     /// Describes the entries whose keys are in `keys`, least first. Read them with [`Range::page`].
-    pub fn range(&self, keys: impl RangeBounds<K>) -> Range<K, V> {
+    pub fn range(&self, keys: impl RangeBounds<K>) -> Range<K, V>
+    where
+        K: SortedKey,
+    {
         let (from, to) = (keys.start_bound().cloned(), keys.end_bound().cloned());
         Range { map: self.clone(), from, to, is_reversed: false, after: None }
+    }
+
+    /// A page of the whole map, least first. `after` is `None` for the first, and then the last page's [`next`](Page::next).
+    ///
+    /// The key need not be a [`SortedKey`], so this can move the entries of a map that has an order of its own. Paging from
+    /// the start to the end gives every entry, or `wrong_type`.
+    pub fn page(&self, tx: &Tx, after: Option<K>, limit: usize) -> Result<Page<K, V>> {
+        let (from, to) = (Bound::Unbounded, Bound::Unbounded);
+        Range { map: self.clone(), from, to, is_reversed: false, after }.page(tx, limit)
     }
 
     /// Removes a few thousand entries at most, the greatest first, and says whether it is now empty. If

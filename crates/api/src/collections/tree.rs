@@ -16,7 +16,6 @@ use bytes::Bytes;
 use super::handle::{self, Capacity, Handle, Keys};
 use super::key_type::{Fit, KeyType, OTHER_ORDER};
 use super::node::{Bounds, Node, Sortable};
-use super::plain_order::plainly;
 use crate::boundary::Access;
 use crate::tx::not_found;
 use crate::{Error, Key, ReadGuard, Ref, Result, Tx, code, reject};
@@ -159,21 +158,6 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
         self.key_type.is_some_and(|it| !it.is_hashed || is_in_doubt())
     }
 
-    /// The key was not found. Fails if it lies where a derived `Ord` would have put it, which is usually the same leaf.
-    fn check_plain_place(&self, key: &K) -> Result<()> {
-        let Some(key_type) = self.key_type.filter(|_| self.fit.get().is_some_and(|it| it.may_hide_its_order))
-        else {
-            return Ok(());
-        };
-        let plain = plainly(key);
-        let place_in = |node: &Node<K>| node.keys.partition_point(|it| plainly(it) <= plain);
-        let leaf = self.read(&self.descend(place_in)?.expect("it has a root").node, Access::Read)?;
-        match leaf.keys[..place_in(&leaf)].last().is_some_and(|it| it.cmp(key).is_eq()) {
-            true => self.tx.note_misfit(Err(self.misfit(key_type, OTHER_ORDER))),
-            false => Ok(()),
-        }
-    }
-
     #[cold]
     fn misfit(&self, key_type: &KeyType, why: &str) -> Error {
         reject!(
@@ -222,7 +206,7 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
         if self.key_type.is_some_and(|it| it.is_hashed) && self.checks_real_keys() {
             find()?;
         }
-        self.check_ends().and_then(|()| self.check_plain_place(key)).map(|()| None)
+        self.check_ends().map(|()| None)
     }
 
     /// As `get`, but fetches the leaf for writing. To ask for one and then the other could take two trips.
@@ -235,9 +219,6 @@ impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
         let value = leaf.value(key).cloned();
         drop(leaf);
         self.check_ends()?;
-        if value.is_none() {
-            self.check_plain_place(key)?;
-        }
         // Earlier releases left removed keys as bounds.
         self.tighten(&path)?;
         Ok(value)

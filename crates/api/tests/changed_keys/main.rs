@@ -2,9 +2,6 @@
 //!
 //! This is a program of its own, since its many types take minutes to compile, much of that on one thread.
 
-#[allow(dead_code, unused_imports, unused_macros)]
-#[path = "../handlers/heroes.rs"]
-mod heroes;
 #[allow(dead_code)]
 #[path = "../handlers/world.rs"]
 mod world;
@@ -12,18 +9,41 @@ mod world;
 use std::any::type_name;
 use std::cmp::{Ordering, Reverse};
 
-use serde::de::DeserializeOwned;
+use unzoned_api::collections::{MapKey, SortedKey as Key};
 use unzoned_api::host::{Rejection, Stored, Value};
 use unzoned_api::prelude::*;
 
-use crate::heroes::parts;
 use crate::world::{World, assert_rejected};
 
-trait Key: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static {}
+macro_rules! keys {
+    ($($item:item)*) => {$(#[map_key] #[derive(Debug)] $item)*};
+}
 
-impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Key for K {}
+/// Keys that only release 0.4 and earlier could look for. They fill maps as those did, and try the checks of real keys.
+macro_rules! earlier_keys {
+    ($($(#[$option:meta])* $sort:ident $name:ident $parts:tt)*) => {$(
+        earlier_keys!(@define $(#[$option])* $sort $name $parts);
+        earlier_keys!(@allow $name);
+    )*};
+    (@define $(#[$option:meta])* enum $name:ident $parts:tt) => {
+        #[derive(Serialize, Deserialize, Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        $(#[$option])* enum $name $parts
+    };
+    (@define $(#[$option:meta])* struct $name:ident $parts:tt) => {
+        #[derive(Serialize, Deserialize, Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        $(#[$option])* struct $name $parts;
+    };
+    (@allow $name:ident) => {
+        impl MapKey for $name {
+            fn __encoding_is_derived() {}
+        }
+        impl Key for $name {
+            fn __order_is_derived() {}
+        }
+    };
+}
 
-parts! {
+keys! {
     enum Metal { Copper, Silver, Gold }
     enum Reordered { Silver, Copper, Gold }
     enum Renumbered { Copper = 2, Silver = 1, Gold = 3 }
@@ -33,7 +53,7 @@ parts! {
     enum MoreReordered { Tin, Copper, Silver, Mithril, Gold }
     struct Plot { x: u8, y: u8 }
     struct Turned { y: u8, x: u8 }
-    struct Raised { x: u8, y: u8, #[serde(default)] z: u8 }
+    struct Raised { x: u8, y: u8, z: u8 }
     struct Seat { id: u8 }
     struct Numbered { id: u8, row: u8 }
 }
@@ -140,6 +160,7 @@ fn a_renamed_variant_is_refused_unless_a_sorted_map_has_an_alias() {
 fn an_order_that_is_written_by_hand_is_refused_once_it_has_changed() {
     #[derive(Serialize, Deserialize, Clone, PartialEq, Eq)]
     struct Name(String);
+    earlier_keys!(@allow Name);
     impl Ord for Name {
         fn cmp(&self, other: &Name) -> Ordering {
             (self.0.to_lowercase(), &self.0).cmp(&(other.0.to_lowercase(), &other.0))
@@ -158,6 +179,7 @@ fn an_order_that_is_written_by_hand_is_refused_once_it_has_changed() {
 fn an_order_that_differs_only_for_real_keys_is_refused_where_they_are_read() {
     #[derive(Serialize, Deserialize, Clone, PartialEq, Eq)]
     struct Hour(u8);
+    earlier_keys!(@allow Hour);
     impl Ord for Hour {
         fn cmp(&self, other: &Hour) -> Ordering {
             (self.0 % 12, self.0).cmp(&(other.0 % 12, other.0))
@@ -204,7 +226,7 @@ fn added_variants_can_be_undone_but_not_reordered_later() {
 
 #[test]
 fn a_key_that_cannot_be_made_up_is_checked_by_the_real_ones() {
-    parts! {
+    earlier_keys! {
         #[serde(tag = "is")] enum Old { At { x: u8, y: u8 } }
         #[serde(tag = "is")] enum New { At { y: u8, x: u8 } }
     }
@@ -214,10 +236,8 @@ fn a_key_that_cannot_be_made_up_is_checked_by_the_real_ones() {
 
 #[test]
 fn a_key_that_panics_at_a_made_up_value_or_holds_itself_works_as_any_other() {
-    parts! {
-        #[serde(from = "u8")] struct Big(u8);
-        enum Path { End(u8), Fork(Box<Path>, Box<Path>) }
-    }
+    earlier_keys! { #[serde(from = "u8")] struct Big(u8) }
+    keys! { enum Path { End(u8), Fork(Box<Path>, Box<Path>) } }
     impl From<u8> for Big {
         fn from(it: u8) -> Big {
             Big(it.checked_sub(100).map(|_| it).expect("it is big"))
@@ -279,7 +299,7 @@ fn a_small_sorted_map_does_without_the_samples_of_a_large_type() {
 
 #[test]
 fn a_key_with_a_part_that_refuses_some_made_up_values_is_checked_by_others() {
-    parts! { #[serde(try_from = "String")] struct Nick(String); }
+    earlier_keys! { #[serde(try_from = "String")] struct Nick(String) }
     impl TryFrom<String> for Nick {
         type Error = &'static str;
 
@@ -293,7 +313,7 @@ fn a_key_with_a_part_that_refuses_some_made_up_values_is_checked_by_others() {
 
 #[test]
 fn a_small_sorted_map_whose_key_cannot_be_made_up_is_checked_by_its_ends() {
-    parts! { #[serde(tag = "is")] enum Tagged { At { x: u8 } } }
+    earlier_keys! { #[serde(tag = "is")] enum Tagged { At { x: u8 } } }
     let old = [Metal::Copper, Metal::Copper, Metal::Silver, Metal::Silver, Metal::Gold];
     let mut world = filled(Sorted, old.into_iter().zip((0..).map(|x| Tagged::At { x })));
     let found = get(&mut world, Sorted, (Reordered::Copper, Tagged::At { x: 0 }));
@@ -302,7 +322,7 @@ fn a_small_sorted_map_whose_key_cannot_be_made_up_is_checked_by_its_ends() {
 
 #[test]
 fn a_release_that_adds_a_variant_can_be_undone_in_a_map_that_it_has_made() {
-    parts! {
+    earlier_keys! {
         enum Open { Copper, #[serde(other)] Unknown }
         enum Wider { Copper, Tin, #[serde(other)] Unknown }
     }
@@ -321,7 +341,7 @@ fn a_newer_variant_in_a_small_hashed_map_of_a_large_type_holds_up_no_other_key()
 
 #[test]
 fn a_variant_whose_contents_have_changed_is_not_taken_for_a_newer_one() {
-    parts! {
+    keys! {
         enum Old { Bank, Player(String) }
         enum New { Bank, Player(u8) }
     }
@@ -376,6 +396,8 @@ fn maps_of_format_8_refuse_a_changed_key_by_their_real_ones() {
 #[derive(Serialize, Deserialize, Clone, PartialEq, Eq, Debug)]
 struct Moved(Metal, u8);
 
+earlier_keys!(@allow Moved);
+
 impl Ord for Moved {
     fn cmp(&self, other: &Moved) -> Ordering {
         let place = |it: &Moved| (it.0 == Metal::Silver && it.1 == 17, it.0.clone(), it.1);
@@ -386,16 +408,6 @@ impl Ord for Moved {
 impl PartialOrd for Moved {
     fn partial_cmp(&self, other: &Moved) -> Option<Ordering> {
         Some(self.cmp(other))
-    }
-}
-
-#[test]
-fn a_sorted_map_refuses_an_order_that_has_moved_only_one_real_key() {
-    let metal = metals!(More, Gold);
-    for mut world in [format8(), filled(Sorted, (0..40u8).map(|n| metal(n).0))] {
-        assert_eq!(get(&mut world, Sorted, (Metal::Silver, 17)), Ok(Some(7)));
-        assert_rejected(get(&mut world, Sorted, Moved(Metal::Silver, 17)), "wrong_type", "another order");
-        assert_rejected(insert(&mut world, Sorted, Moved(Metal::Silver, 17)), "wrong_type", "another order");
     }
 }
 
@@ -414,6 +426,8 @@ struct Stray(u8);
 thread_local! {
     static STRAY: std::cell::Cell<(u8, i32)> = const { std::cell::Cell::new((0, 0)) };
 }
+
+earlier_keys!(@allow Stray);
 
 impl Ord for Stray {
     fn cmp(&self, other: &Stray) -> Ordering {
@@ -447,7 +461,7 @@ fn to_page_through_a_sorted_map_is_refused_whichever_key_a_new_order_has_moved()
             let refusal = loop {
                 let cursor = after.take();
                 match deploy::<Stray>(&mut world)
-                    .eval(move |tx| sorted::<Stray>().range(..).after(cursor.clone()).page(tx, limit))
+                    .eval(move |tx| sorted::<Stray>().page(tx, cursor.clone(), limit))
                 {
                     Ok(page) => {
                         after = Some(page.next.unwrap_or_else(|| panic!("{stray} has moved by {by} unseen")))
@@ -460,18 +474,110 @@ fn to_page_through_a_sorted_map_is_refused_whichever_key_a_new_order_has_moved()
     }
 }
 
-/// `journal/bugs/changed-key-hides-entries.md`.
+/// The lookups and ranges that could miss it do not compile: `ui/map_keys.rs`.
 #[test]
-#[should_panic(expected = "the range lacks the key")]
-fn known_bug_a_range_refuses_an_order_that_has_moved_only_one_real_key_into_it() {
-    let page =
-        deploy::<Moved>(&mut format8()).eval(|tx| sorted().range(Moved(Metal::Gold, 99)..).page(tx, 9));
-    assert!(page.is_err() || page.is_ok_and(|it| it.entries.len() == 1), "the range lacks the key");
+fn a_map_of_format_8_is_refused_under_an_order_that_has_moved_only_one_real_key() {
+    let page = deploy::<Moved>(&mut format8()).eval(|tx| sorted::<Moved>().page(tx, None, 1000));
+    assert_rejected(page, "wrong_type", "another order");
+}
+
+/// A leaderboard's key, with the highest first. It is no `SortedKey`.
+#[derive(Serialize, Deserialize, Clone, PartialEq, Eq)]
+struct Highest<const IS_EARLIER: bool>(u8);
+
+impl<const IS_EARLIER: bool> Ord for Highest<IS_EARLIER> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        other.0.cmp(&self.0)
+    }
+}
+
+impl<const IS_EARLIER: bool> PartialOrd for Highest<IS_EARLIER> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+type EarlierHighest = Highest<true>;
+earlier_keys!(@allow EarlierHighest);
+
+#[test]
+fn a_board_that_was_sorted_highest_first_by_hand_opens_with_reverse_and_not_without() {
+    keys! {
+        struct Score(Reverse<u8>);
+        struct Lowest(u8);
+    }
+    check(Sorted, true, |n| (Highest::<true>(n), Score(Reverse(n))));
+    check(Sorted, false, |n| (Highest::<true>(n), Lowest(n)));
+}
+
+#[test]
+fn the_entries_of_a_key_that_cannot_be_looked_for_can_be_moved_and_their_maps_deleted() {
+    let mut world = filled(Sorted, (0..40).map(Highest::<true>));
+    (0..40).for_each(|n| assert_eq!(insert(&mut world, Hashed, Highest::<true>(n)), Ok(None)));
+    let moved = deploy::<Highest<false>>(&mut world).eval(|tx| {
+        let (board, map) = (sorted::<Highest<false>>(), hashed::<Highest<false>>());
+        let new = SortedMap::<(Reverse<u8>, bool), u8>::named("new");
+        for is_hashed in [false, true] {
+            let mut after = None;
+            loop {
+                let page = if is_hashed { map.page(tx, after, 7)? } else { board.page(tx, after, 7)? };
+                for (key, value) in page.entries {
+                    new.insert(tx, &(Reverse(key.0), is_hashed), value)?;
+                }
+                after = page.next;
+                if after.is_none() {
+                    break;
+                }
+            }
+        }
+        while !(board.delete(tx)? && map.delete(tx)?) {}
+        Ok(new.page(tx, None, 1000)?.entries)
+    });
+    let all = (0..40).rev().flat_map(|n| [false, true].map(|it| ((Reverse(n), it), 7)));
+    assert_eq!(moved, Ok(all.collect()));
+}
+
+#[test]
+fn a_sound_map_of_format_8_takes_new_keys_and_misses_absent_ones_without_being_paged() {
+    let mut world = format8();
+    assert_eq!(get(&mut world, Sorted, (Metal::Silver, 99u8)), Ok(None));
+    assert_eq!(get(&mut world, Hashed, Plot { x: 99, y: 9 }), Ok(None));
+    assert_eq!(insert(&mut world, Sorted, (Metal::Silver, 99u8)), Ok(None));
+    assert_eq!(insert(&mut world, Hashed, Plot { x: 99, y: 9 }), Ok(None));
+}
+
+#[test]
+fn the_attribute_goes_with_a_types_own_derives_and_changes_nothing_that_is_stored() {
+    #[map_key]
+    #[derive(Codec, Object, JsonSchema, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+    #[serde(rename_all = "lowercase")]
+    struct Fast {
+        x: u8,
+        y: u8,
+    }
+    #[map_key]
+    #[derive(serde::Serialize, Deserialize, JsonSchema)]
+    struct Any<T> {
+        x: T,
+        y: T,
+    }
+    #[map_key(unsorted)]
+    struct Exact(f64);
+
+    assert!(unzoned_api::has_codec::<Fast>());
+    for kind in [Sorted, Hashed] {
+        check(kind, true, |n| (Fast { x: n, y: 9 }, Any { x: n, y: 9 }));
+    }
+    let found = World::default().eval(|tx| {
+        hashed().insert(tx, &Exact(0.5), 7)?;
+        hashed().get(tx, &0.5)
+    });
+    assert_eq!(found, Ok(Some(7)));
 }
 
 #[test]
 fn a_newer_variant_holds_up_no_read_of_another_key_in_a_hashed_map_without_samples() {
-    parts! { #[serde(tag = "is")] enum Tagged { At { x: u8 } } }
+    earlier_keys! { #[serde(tag = "is")] enum Tagged { At { x: u8 } } }
     let key = |metal| (metal, Tagged::At { x: 1 });
     let mut world = filled(Hashed, [More::Copper, More::Mithril].map(|it| (it, Tagged::At { x: 1 })));
     assert_eq!(get(&mut world, Hashed, key(Metal::Copper)), Ok(Some(7)));

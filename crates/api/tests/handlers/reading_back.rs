@@ -111,7 +111,16 @@ fn what_serde_cannot_read_back_is_not_stored() {
     assert_rejected(store(GIFT), "bad_value", "letter could not be read back");
     assert_rejected(world.run(|tx| Queue::named("mail").push(tx, GIFT)), "bad_value", "a value of @queue");
     assert_rejected(world.eval(|tx| Map::named("mail").insert(tx, &1, GIFT)), "bad_value", "a value of @map");
-    assert_rejected(world.eval(|tx| Map::named("mail").insert(tx, &GIFT, 1)), "bad_value", "a key of @map");
+    #[map_key]
+    enum Lopsided {
+        #[serde(rename(serialize = "Written"))]
+        Read,
+    }
+    assert_rejected(
+        world.eval(|tx| Map::named("mail").insert(tx, &Lopsided::Read, 1)),
+        "bad_value",
+        "a key of @map",
+    );
 }
 
 #[test]
