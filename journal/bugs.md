@@ -67,7 +67,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [recover-keeps-another-outcome](bugs/recover-keeps-another-outcome.md) | `known_bug_a_task_that_remains_after_recover_has_the_outcome_that_its_player_was_told` |
 | [cast-cuts-a-number](bugs/cast-cuts-a-number.md) | `known_bug_a_task_whose_cast_overflows_is_rejected` |
 | [kit-lacks-two-limits](bugs/kit-lacks-two-limits.md#what-is-left) | `known_bug_an_account_has_its_quota_of_timers` |
-| [query-misses-a-changed-object](bugs/query-misses-a-changed-object.md) | `known_bug_a_query_does_not_miss_an_object_whose_indexed_field_a_raised_revision_changes` |
+| [query-misses-a-changed-object](bugs/query-misses-a-changed-object.md) | `known_bug_a_query_does_not_miss_an_object_whose_indexed_field_an_upgrade_changes_despite_since` |
 | [slow-disk-is-not-shunned](bugs/slow-disk-is-not-shunned.md#what-is-left) | `known_bug_a_leader_whose_syncs_are_far_slower_hands_over_though_its_followers_are_always_writing_too` |
 | [dead-cells-copy-stops-writers](bugs/dead-cells-copy-stops-writers.md) | `known_bug_an_object_of_a_sound_cell_is_written_though_a_dead_cell_has_a_copy` |
 | [spare-misses-a-drain](bugs/spare-misses-a-drain.md) | `known_bug_a_spare_that_cannot_reach_etcd_serves_its_players_after_a_drain` |
@@ -103,6 +103,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 | bug | how it showed |
 |---|---|
+| [query-misses-a-changed-object](bugs/query-misses-a-changed-object.md#a-raised-revision), in part | A query missed an object whose indexed field a function read in another way, under a raised revision |
 | [changed-key-hides-entries](bugs/changed-key-hides-entries.md#the-compiler-proves-the-order) | A range missed a key that a written `Ord` had moved into it |
 | [erasure-misses-format-7](bugs/erasure-misses-format-7.md) | An erasure ended, and the reply to a read that 0.2 had stored still held the account's events |
 | [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#in-floats-that-are-never-serialized) | The Rust client read 1000000031 as 1e9, in a tagged enum that did not serialize that field |

@@ -1,6 +1,6 @@
 # `query-misses-a-changed-object`: an index lists an object under a value that it no longer has
 
-**Open.** The manual has said so since indexes came.
+**Fixed in part.** The manual has said so since indexes came.
 
 ## How it shows
 
@@ -14,10 +14,23 @@ A model that attacked it found sound games that it broke. In a world of 0.4 whos
 
 We took it out. It had only been a sample anyway: a query that read no such object still missed it.
 
-## What might work
+## A raised revision
 
-`check-release` could say which indexed fields a build reads in another way. Or a page could fetch all its lookups at once.
+The derives see whether a function of the game's reads an indexed field: `with` or `deserialize_with` on the field, or `from` or `try_from` on the object or on a wrapper. Such an index now notes the revision that listed its objects, and **answers `unindexed` to a higher one until it is filled again.** No object has to be read for that, so it is no sample. Other indexes are as they were, so a game that raises its revision at each release pays only if an indexed field has such a function.
 
-## Test
+Builds of two revisions run side by side in a rollout, which takes two more rules:
 
-`known_bug_a_query_does_not_miss_an_object_whose_indexed_field_a_raised_revision_changes`, in the test kit's tests.
+- A lower revision that changes objects lowers the note. So a sweep that ran before the rollout's end does not count.
+- A higher revision that stores another value for such a field makes the index unfilled for all. It cannot find the old entry, and after a rollback the lower revision would have missed the object. The first design lacked this. The second missed an object that is opened for writing and left as it is read, which is stored anew too.
+
+It costs those games their queries of that index, from the start of such a rollout to the end of the sweep. `check-release` lists the step. An index that 0.4 filled counts as revision 0.
+
+## What is left
+
+A wrong `since` is still taken at its word. So is a raised revision that changes a field in a way that no derive sees: by a written `Deserialize`, or by giving its name to another field.
+The same cure would do for `since`, but a sweep after each new version is just what `since` is there to spare.
+
+## Tests
+
+`a_query_does_not_miss_an_object_whose_indexed_field_a_raised_revision_changes` was the expected failure, in the test kit's tests. The three after it are for rollouts, rollbacks and the indexes that go on.
+`known_bug_a_query_does_not_miss_an_object_whose_indexed_field_an_upgrade_changes_despite_since` shows what is left.

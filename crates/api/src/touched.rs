@@ -21,7 +21,7 @@ use unzoned_base::SaltedMap;
 
 use crate::boundary::{Access, CACHING_AS_WRITTEN, Effects, MAX_OBJECTS, MAX_WRITTEN_BYTES, Timer};
 use crate::cached::{self, AnyObject};
-use crate::schema::{STAMP_BYTES, Stamp, Unknown};
+use crate::schema::{STAMP_BYTES, Stamp, Stored, Unknown};
 use crate::value::Value;
 use crate::{Error, Key, Object, Result, code, panics, reject};
 
@@ -140,7 +140,8 @@ impl Touched {
     pub fn take_changes(&mut self, is_wanted: &dyn Fn(&str) -> bool, stamp: Stamp) -> Result<Vec<Change>> {
         let mut changes = Vec::new();
         let entries = self.entries.iter_mut().enumerate();
-        for (place, entry) in entries.filter(|(_, it)| it.has_unreported_change && is_wanted(it.key.kind())) {
+        let is_changed = |it: &Entry| it.has_unreported_change || it.is_revised(stamp);
+        for (place, entry) in entries.filter(|(_, it)| is_changed(it) && is_wanted(it.key.kind())) {
             let after = entry.to_be_stored(stamp)?;
             let before = match self.reported.iter_mut().find(|it| it.0 == place) {
                 Some((_, last)) => std::mem::replace(last, after.clone()),
@@ -280,6 +281,14 @@ impl Entry {
             State::Encoded { .. } => Err(wrong_type()),
             State::Deleted => Ok(None),
         }
+    }
+
+    /// Whether it will be stored anew though the task has only opened it, since this revision reads it in another way.
+    fn is_revised(&self, stamp: Stamp) -> bool {
+        let (State::Opened(object), Some(before)) = (&self.state, &self.before) else { return false };
+        Stored::of(before.bytes()).writer.map_or(0, |it| it.revision) < stamp.revision
+            && self.unknown.get().is_none()
+            && !object.is_stored_as(&self.key, before, stamp)
     }
 
     fn to_be_stored(&self, stamp: Stamp) -> Result<Option<Value>> {

@@ -37,9 +37,11 @@ pub fn expand(item: &DeriveInput, version: u16) -> Result<Option<TokenStream>> {
                 .map(|Field { ty, .. }| quote_spanned!(ty.span()=> <#ty as #api::indexes::Indexable>)),
         );
         let (text, members) = (name.unraw().to_string(), fields.iter().map(|it| &it.ident));
+        let is_converted = converts(&item.attrs) || fields.iter().any(|it| converts(&it.attrs));
         declarations.push(quote! {
             #api::indexes::Declaration {
                 name: #text, is_unique: #is_unique, since: #since, fields: &[#((#texts, #traits::describe)),*],
+                is_converted: #is_converted #(|| #traits::IS_CONVERTED)*,
             }
         });
         writers.push(quote!(#place => { #(#traits::write_key(&self.#members, key);)* }));
@@ -136,10 +138,13 @@ fn parse_fields(option: &ParseNestedMeta<'_>) -> Result<(bool, Vec<Ident>)> {
 
 pub fn indexable(item: &DeriveInput) -> Result<TokenStream> {
     let (api, name) = (crate::api_path(), &item.ident);
+    let mut is_converted = quote!(false);
     let (description, write, more) = match &item.data {
         Data::Struct(data) if data.fields.len() == 1 && item.generics.params.is_empty() => {
             let (member, inner) = (data.fields.members(), data.fields.iter().map(|it| &it.ty).next());
             let indexable = quote_spanned!(inner.span()=> <#inner as #api::indexes::Indexable>);
+            let is_own = converts(&item.attrs) || data.fields.iter().any(|it| converts(&it.attrs));
+            is_converted = quote!(#is_own || #indexable::IS_CONVERTED);
             // A bound without a parameter would have to hold.
             let ranged =
                 quote!(impl #api::indexes::Ranged for #name where for<'a> #inner: #api::indexes::Ranged {});
@@ -162,6 +167,8 @@ pub fn indexable(item: &DeriveInput) -> Result<TokenStream> {
     Ok(quote! {
         #[automatically_derived]
         impl #api::indexes::Indexable for #name {
+            const IS_CONVERTED: bool = #is_converted;
+
             fn describe() -> ::std::string::String {
                 #description
             }
@@ -172,6 +179,14 @@ pub fn indexable(item: &DeriveInput) -> Result<TokenStream> {
         }
         #more
     })
+}
+
+/// Whether serde has a function of the game's read this type or field.
+fn converts(attributes: &[Attribute]) -> bool {
+    let options = ["with", "deserialize_with", "from", "try_from", "remote"];
+    crate::codec::serde_options(attributes)
+        .flatten()
+        .any(|it| options.iter().any(|name| it.path().is_ident(name)))
 }
 
 /// An index has a variant under its stored name, so it must have only one.

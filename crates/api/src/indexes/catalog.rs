@@ -8,6 +8,7 @@
 //! ```
 //!
 //! A recovery may have lost commits, so after one no index is whole until it is filled again. Nor is any in a salvage.
+//! And if a function of the game's reads an index's fields, it is whole only for the revisions up to the one that listed them.
 //!
 //! A build that cannot keep an index which is listed here changes no object of that kind. One that would not even look
 //! here is shut out of the cluster before an index is listed: see [`Host::all_heed_indexes_of`](crate::host::Host::all_heed_indexes_of).
@@ -17,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::declared::{Declared, Index};
 use crate::boundary::INDEXES_KEY;
 use crate::collections::KeySet;
-use crate::{Error, Key, Object, ReadGuard, Ref, Result, Tx, code, reject};
+use crate::{Error, Key, Object, ReadGuard, Ref, Result, Tx, code, reject, sweeps};
 
 pub(super) const TREE_KIND: &str = "@index";
 
@@ -45,6 +46,9 @@ pub(super) struct Kept {
     /// The world's last recovery, when the filling began.
     #[serde(default)]
     pub recovery: u64,
+    /// The lowest of the builds that have listed objects here. It is kept only if a field is [converted](super::Declaration).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u16>,
 }
 
 /// The catalog as a task has read it.
@@ -76,9 +80,54 @@ pub(super) fn change<R>(tx: &Tx<'_>, change: impl FnOnce(&mut Vec<Kept>) -> R) -
     Ok(outcome)
 }
 
+pub(super) fn unfilled(name: &str) -> Error {
+    reject!(
+        code = code::UNINDEXED,
+        "the index `{name}` has not been filled yet: an operator does that with `sweep {name}`"
+    )
+}
+
 impl Kept {
-    pub fn is_whole(&self, tx: &Tx<'_>) -> bool {
-        self.is_filled && self.recovery >= tx.handlers.start().recovery
+    /// Fails unless the index has each object under the key that this build gives it.
+    pub fn check_whole(&self, tx: &Tx<'_>, index: &Index) -> Result<()> {
+        let name = &self.name;
+        let since = match self.is_filled {
+            false => return Err(unfilled(name)),
+            true if self.recovery < tx.handlers.start().recovery => "a recovery",
+            true if self.is_of_a_lower_revision(tx, index) => {
+                "the revision was raised, as a function reads one of its fields"
+            }
+            true => return Ok(()),
+        };
+        Err(reject!(
+            code = code::UNINDEXED,
+            "the index `{name}` may lack objects since {since}: an operator makes it anew with `sweep {name} --again`"
+        ))
+    }
+
+    pub fn is_of_a_lower_revision(&self, tx: &Tx<'_>, index: &Index) -> bool {
+        index.revision(tx).is_some_and(|own| own > self.revision.unwrap_or(0))
+    }
+
+    /// From now on no build takes it for whole, until a new sweep has filled it.
+    pub fn spoil(&self, tx: &Tx<'_>) -> Result<()> {
+        if self.is_filled {
+            self.update(tx, |it| it.is_filled = false)?;
+        }
+        sweeps::forget(tx, &self.name)
+    }
+
+    fn update(&self, tx: &Tx<'_>, update: impl Fn(&mut Kept)) -> Result<()> {
+        change(tx, |all| all.iter_mut().filter(|it| it.name == self.name).for_each(update))
+    }
+
+    /// This build lists objects. A higher revision that has filled the index might read those in another way.
+    pub fn note_revision(&self, tx: &Tx<'_>, index: &Index) -> Result<()> {
+        let revision = index.revision(tx);
+        if revision.is_some() && revision < self.revision {
+            self.update(tx, |it| it.revision = revision)?;
+        }
+        Ok(())
     }
 
     pub fn keys<'t, 'a>(&self, tx: &'t Tx<'a>) -> KeySet<'t, 'a> {

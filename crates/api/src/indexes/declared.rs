@@ -33,6 +33,8 @@ pub struct Declaration {
     /// The version of the type since which its fields have had their meaning.
     pub since: u16,
     pub fields: &'static [Field],
+    /// A function of the game's reads a field, so a higher revision may give it another value.
+    pub is_converted: bool,
 }
 
 /// Its name, and the description of its type.
@@ -98,6 +100,11 @@ impl Index {
             },
             store_again: |tx, key| tx.write(Ref::<T>::from_key(key.clone())).map(drop),
         }
+    }
+
+    /// The build's, if the keys depend on it.
+    pub fn revision(&self, tx: &Tx<'_>) -> Option<u16> {
+        self.declaration.is_converted.then_some(tx.handlers.stamp.revision)
     }
 
     /// Whether every build gives the object this build's key. Otherwise that may come of an upgrade, a default or a function.

@@ -66,7 +66,8 @@ fn keep(tx: &Tx<'_>, index: &Index, tree: &str, is_filled: bool) -> Result<()> {
     let tree = Key::new(TREE_KIND, tree);
     let (name, definition) = (index.name.clone(), index.definition.clone());
     let (kind, recovery) = (index.kind.into(), tx.handlers.start().recovery);
-    catalog::change(tx, |all| all.push(Kept { kind, name, definition, tree, is_filled, recovery }))
+    let revision = index.revision(tx);
+    catalog::change(tx, |all| all.push(Kept { kind, name, definition, tree, is_filled, recovery, revision }))
 }
 
 fn give_up(tx: &Tx<'_>, name: &str) -> Result<bool> {

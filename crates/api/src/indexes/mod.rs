@@ -78,6 +78,13 @@ impl Handlers {
         indexes.map(|index| (&*index.name, &*index.definition))
     }
 
+    /// The indexes that must be filled again after the revision is raised, each with this build's.
+    #[doc(hidden)]
+    pub fn converted_indexes(&self) -> impl Iterator<Item = (&str, u16)> {
+        let indexes = self.registry::<Declared>().into_iter().flat_map(|it| &it.indexes);
+        indexes.filter(|it| it.declaration.is_converted).map(|it| (&*it.name, self.stamp.revision))
+    }
+
     /// Splits the indexes' objects at four entries, so that a small test reaches every path.
     #[doc(hidden)]
     pub fn with_tiny_indexes(mut self) -> Handlers {

@@ -15,6 +15,10 @@ use crate::{Object, Ref};
     note = "for an enum without fields, or a struct that wraps one value, add `#[derive(Indexable)]` to it"
 )]
 pub trait Indexable {
+    /// See [`Declaration::is_converted`](super::Declaration).
+    #[doc(hidden)]
+    const IS_CONVERTED: bool = false;
+
     /// Two types that are described alike are written alike.
     #[doc(hidden)]
     fn describe() -> String;
@@ -147,6 +151,8 @@ impl<T: Object> Indexable for Ref<T> {
 
 #[diagnostic::do_not_recommend]
 impl<F: Indexable> Indexable for Option<F> {
+    const IS_CONVERTED: bool = F::IS_CONVERTED;
+
     fn describe() -> String {
         format!("optional {}", F::describe())
     }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use super::catalog::Listed;
+use super::catalog::{Listed, unfilled};
 use super::declared::Declared;
 use super::order::past;
 use super::upkeep;
@@ -60,20 +60,8 @@ impl Search {
         }
         upkeep::catch_up(tx, &|kind| kind == self.kind)?;
         let listed = Listed::read(tx)?;
-        let kept = tx.note_misfit(listed.find(index).filter(|kept| kept.is_whole(tx)).ok_or_else(|| {
-            let name = &index.name;
-            match listed.find(index).is_some_and(|kept| kept.is_filled) {
-                true => reject!(
-                    code = code::UNINDEXED,
-                    "the index `{name}` may lack objects since a recovery: an operator makes it anew with \
-                     `sweep {name} --again`"
-                ),
-                false => reject!(
-                    code = code::UNINDEXED,
-                    "the index `{name}` has not been filled yet: an operator does that with `sweep {name}`"
-                ),
-            }
-        }))?;
+        let kept = listed.find(index).ok_or_else(|| unfilled(&index.name));
+        let kept = tx.note_misfit(kept.and_then(|kept| kept.check_whole(tx, index).map(|()| kept)))?;
         let Some((from, to)) = self.span() else { return Ok((Vec::new(), None)) };
         let [from, to] = [from, to].map(|bound| bound.map(|it| InlineBytes::from(&*it)));
         let (keys, has_more) = kept.keys(tx).page((from.as_ref(), to.as_ref()), self.is_reversed, limit)?;

@@ -26,6 +26,12 @@ fn follow(tx: &Tx<'_>, changes: &[Change]) -> Result<()> {
             let key_for =
                 |value: &Option<_>| value.as_ref().map(|it| edits.index.key_for(tx, key, it)).transpose();
             let (old, new) = (key_for(before)?, key_for(after)?);
+            // It is listed as the lower revision read it. After a rollback, that would not find it as it is stored now.
+            if let Some(before) = before.as_ref().filter(|_| kept.is_of_a_lower_revision(tx, edits.index))
+                && !edits.index.has_fields_as_stored(tx, key, before)?
+            {
+                kept.spoil(tx)?;
+            }
             if old != new {
                 edits.removed.extend(old);
                 edits.added.extend(new);
@@ -91,13 +97,15 @@ pub(super) fn apply(tx: &Tx<'_>, all: &[Edits<'_, '_>]) -> Result<()> {
     let keys = all.iter().flat_map(|it| it.removed.iter().chain(&it.added).map(|key| (&it.keys, key)));
     KeySet::prefetch(tx, keys)?;
     for edits in all {
+        let is_whole = || edits.kept.check_whole(tx, edits.index).is_ok();
+        edits.kept.note_revision(tx, edits.index)?;
         for key in &edits.removed {
-            if !edits.keys.remove(key)? && edits.kept.is_whole(tx) {
+            if !edits.keys.remove(key)? && is_whole() {
                 return Err(edits.kept.damage());
             }
         }
         for key in &edits.added {
-            if !edits.keys.insert(key)? && edits.kept.is_whole(tx) {
+            if !edits.keys.insert(key)? && is_whole() {
                 return Err(edits.kept.damage());
             }
         }

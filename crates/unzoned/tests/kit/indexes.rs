@@ -410,15 +410,85 @@ fn an_object_that_lacked_an_indexed_field_is_found_though_the_default_changes() 
     assert_eq!(world.run(|tx| Ok(second::Pet::by_age().prefix(age).first(tx)?.is_some())), Ok(true));
 }
 
-/// A known bug: `journal/bugs/query-misses-a-changed-object.md`.
 #[test]
-#[should_panic(expected = "the query misses it in silence")]
-fn known_bug_a_query_does_not_miss_an_object_whose_indexed_field_a_raised_revision_changes() {
+fn a_query_does_not_miss_an_object_whose_indexed_field_a_raised_revision_changes() {
     let world = World::new(Game::new().indexes::<first::Pet>());
     world.plant(Ref::named("old"), first::Pet { age: 30 });
     world.deploy(Game::new().revision(1).indexes::<second::Pet>());
     assert_eq!(world.run(|tx| Ok(tx.read(Ref::<second::Pet>::named("old"))?.age)), Ok(20));
     let is_found = world.run(|tx| Ok(second::Pet::by_age().prefix(20).first(tx)?.is_some()));
+    assert!(is_found.unwrap_err().message.contains("`sweep pet.by_age --again`"));
+}
+
+fn pets_of_twenty(world: &World) -> Result<usize, String> {
+    let page = world.run(|tx| second::Pet::by_age().prefix(20).page(tx, 9).map(|it| it.entries.len()));
+    page.map_err(|it| it.code.into())
+}
+
+#[test]
+fn an_index_of_a_converted_field_is_whole_again_after_a_sweep_unless_a_lower_revision_has_added_to_it() {
+    let (old, new) =
+        (|| Game::new().indexes::<first::Pet>(), || Game::new().revision(1).indexes::<second::Pet>());
+    let world = World::new(old());
+    world.run(|tx| tx.create(Ref::named("a"), first::Pet { age: 30 })).unwrap();
+    world.deploy(new());
+    world.drop_index("pet.by_age");
+    world.sweep("pet.by_age").unwrap();
+    assert_eq!(pets_of_twenty(&world), Ok(1));
+    world.deploy(old());
+    world.run(|tx| tx.create(Ref::named("b"), first::Pet { age: 40 })).unwrap();
+    assert_eq!(world.run(|tx| Ok(first::Pet::by_age().prefix(40).first(tx)?.is_some())), Ok(true));
+    world.deploy(new());
+    assert_eq!(pets_of_twenty(&world), Err("unindexed".into()));
+}
+
+#[test]
+fn after_a_rollback_an_index_answers_unless_the_higher_revision_has_stored_another_value_for_its_field() {
+    for (age, found) in [(10, Ok(0)), (30, Err("unindexed".into()))] {
+        let (world, pet) = (World::new(Game::new().indexes::<first::Pet>()), Ref::<second::Pet>::named("a"));
+        world.plant(Ref::named("a"), first::Pet { age });
+        world.deploy(Game::new().revision(1).indexes::<second::Pet>());
+        world.run(|tx| tx.write(&pet).map(drop)).unwrap();
+        world.deploy(Game::new().indexes::<first::Pet>());
+        let count = || world.run(|tx| Ok(first::Pet::by_age().prefix(20).page(tx, 9)?.entries.len()));
+        assert_eq!(count().map_err(|it| String::from(it.code)), found);
+        world.sweep("pet.by_age").unwrap();
+        assert_eq!(count(), Ok(usize::from(age == 30)));
+    }
+}
+
+#[test]
+fn a_raised_revision_stops_only_the_indexes_whose_own_fields_a_function_reads() {
+    #[derive(Indexable, Serialize, Deserialize, Clone)]
+    #[serde(from = "u8")]
+    struct Level(u8);
+    impl From<u8> for Level {
+        fn from(it: u8) -> Level {
+            Level(it.min(50))
+        }
+    }
+    #[derive(Object, Serialize, Deserialize, Clone)]
+    #[index(by_gold = gold, by_level = (gold, level))]
+    struct Hero {
+        gold: u8,
+        level: Option<Level>,
+    }
+    let world = World::new(Game::new().revision(1).indexes::<Hero>());
+    assert_eq!(world.run(|tx| Hero::by_level().first(tx).map(drop)), Ok(()));
+    world.deploy(Game::new().revision(2).indexes::<Hero>());
+    assert_eq!(world.run(|tx| Hero::by_gold().first(tx).map(drop)), Ok(()));
+    assert_eq!(code(world.run(|tx| Hero::by_level().first(tx).map(drop))), "unindexed");
+}
+
+/// A known bug: `journal/bugs/query-misses-a-changed-object.md`.
+#[test]
+#[should_panic(expected = "the query misses it in silence")]
+fn known_bug_a_query_does_not_miss_an_object_whose_indexed_field_an_upgrade_changes_despite_since() {
+    let world = World::new(Game::new().indexes::<RankV1>());
+    world.plant(Ref::named("a"), RankV1 { score: 1, level: 200 });
+    world.deploy(Game::new().indexes::<Rank>());
+    assert_eq!(world.read(Ref::<Rank>::named("a")).level, 100);
+    let is_found = world.run(|tx| Ok(Rank::by_level().prefix(100).first(tx)?.is_some()));
     assert!(is_found != Ok(false), "the query misses it in silence");
 }
 

@@ -25,6 +25,9 @@ pub(super) struct Outlines {
     /// Each one's definition.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub indexes: BTreeMap<String, String>,
+    /// See [`Handlers::converted_indexes`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub converted_indexes: BTreeMap<String, u16>,
     /// See [`Logic::indexed_kinds`].
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub indexed_kinds: BTreeSet<String>,
@@ -107,6 +110,7 @@ impl Outlines {
             objects: objects.into_iter().map(outline).collect(),
             tasks: game.stored_tasks().map(outline).collect(),
             indexes: game.declared_indexes().map(|(name, it)| (name.into(), it.into())).collect(),
+            converted_indexes: game.converted_indexes().map(|(name, it)| (name.into(), it)).collect(),
             indexed_kinds: game.indexed_kinds().iter().cloned().collect(),
         }
     }
